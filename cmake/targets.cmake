@@ -1,0 +1,20 @@
+# Adds the static library tillerkv_<name> from every source file below the current directory.
+# The remaining arguments are its dependencies.
+function(tillerkv_add_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  add_library(tillerkv_${name} STATIC ${sources})
+  target_link_libraries(tillerkv_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Adds the GoogleTest executable <name>_test from every source file below the current directory.
+function(tillerkv_add_test name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main)
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
+  add_test(NAME ${name} COMMAND ${name}_test)
+endfunction()
+
+enable_testing()
+find_package(GTest CONFIG REQUIRED)
+find_package(Threads REQUIRED)

@@ -1,0 +1,14 @@
+// Size limits. An operation beyond one fails with ErrorCode::too_large.
+#pragma once
+
+#include <cstddef>
+
+namespace tillerkv {
+
+inline constexpr std::size_t kMaxKeyBytes = 10'000;
+inline constexpr std::size_t kMaxValueBytes = std::size_t{1} << 20;
+// The sum of all keys, values and range bounds that a transaction writes, and of its read ranges.
+inline constexpr std::size_t kMaxTransactionBytes = std::size_t{10} << 20;
+inline constexpr std::size_t kMaxClientIdBytes = 255;
+
+}  // namespace tillerkv

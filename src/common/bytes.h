@@ -1,0 +1,81 @@
+// Encoding of the packed lists on the commit and read paths, which are parsed in place without copies.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <cstring>
+#include <string>
+#include <string_view>
+
+namespace tillerkv {
+
+static_assert(std::endian::native == std::endian::little);
+
+// Appends an unsigned LEB128 integer.
+inline void append_varint(std::string& output, std::uint64_t value) {
+  for (; value >= 0x80; value >>= 7) output += static_cast<char>(value | 0x80);
+  output += static_cast<char>(value);
+}
+
+inline void append_fixed64(std::string& output, std::uint64_t value) {
+  output.append(reinterpret_cast<const char*>(&value), sizeof(value));
+}
+
+// Appends a varint length, then `bytes`.
+inline void append_string(std::string& output, std::string_view bytes) {
+  append_varint(output, bytes.size());
+  output += bytes;
+}
+
+// Reads what the append functions wrote. After a read past the end, every read returns zero or an empty string,
+// is_at_end() is true and is_valid() is false.
+class ByteReader {
+ public:
+  explicit ByteReader(std::string_view bytes) : remaining_(bytes) {}
+
+  bool is_at_end() const { return remaining_.empty(); }
+  bool is_valid() const { return is_valid_; }
+  std::string_view get_remaining() const { return remaining_; }
+
+  std::uint64_t read_varint() {
+    std::uint64_t value = 0;
+    for (int shift = 0; shift < 64 && !remaining_.empty(); shift += 7) {
+      const auto byte = static_cast<unsigned char>(remaining_.front());
+      remaining_.remove_prefix(1);
+      value |= std::uint64_t{byte & 0x7fU} << shift;
+      if (byte < 0x80) return value;
+    }
+    invalidate();
+    return 0;
+  }
+
+  std::uint64_t read_fixed64() {
+    std::uint64_t value = 0;
+    const std::string_view bytes = read_bytes(sizeof(value));
+    if (is_valid_) std::memcpy(&value, bytes.data(), bytes.size());
+    return value;
+  }
+
+  std::string_view read_bytes(std::uint64_t size) {
+    if (size > remaining_.size()) {
+      invalidate();
+      return {};
+    }
+    const std::string_view bytes = remaining_.substr(0, size);
+    remaining_.remove_prefix(size);
+    return bytes;
+  }
+
+  std::string_view read_string() { return read_bytes(read_varint()); }
+
+  void invalidate() {
+    is_valid_ = false;
+    remaining_ = {};
+  }
+
+ private:
+  std::string_view remaining_;
+  bool is_valid_ = true;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "protocol/operations.h"
+#include "tillerkv/error.h"
+
+namespace tillerkv {
+
+// Maps keys and ranges to the version of their last write. Answers are exact: no missed and no false conflict.
+// Not thread-safe. No call does work in proportion to the size of the whole index.
+class ConflictIndex {
+ public:
+  struct Conflict {
+    ReadRange range;  // Points into the checked `reads`.
+    Version version;  // A write to `range` that is newer than the snapshot.
+  };
+
+  // The index will hold every write after `floor`. It raises its floor to stay within `max_memory_bytes`.
+  ConflictIndex(Version floor, std::size_t max_memory_bytes);
+  ~ConflictIndex();
+
+  // Returns one of the packed `reads` that was written after `snapshot_version`.
+  // The answer is incomplete if snapshot_version < get_floor().
+  std::optional<Conflict> find_conflict(std::string_view reads, Version snapshot_version) const;
+  // Records the packed `mutations`, and does a bounded step of pruning. `version` must not decrease.
+  void add_writes(std::string_view mutations, Version version);
+  // Allows the writes through `version` to be pruned.
+  void raise_floor(Version version);
+
+  Version get_floor() const;
+  std::size_t get_memory_bytes() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tillerkv

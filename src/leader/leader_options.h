@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+
+#include "common/time.h"
+
+namespace tillerkv {
+
+struct LeaderOptions {
+  // Conflict history is kept for this much history time, within this much memory.
+  Duration conflict_retention = 30s;
+  std::size_t conflict_memory_bytes = std::size_t{1} << 30;
+  std::size_t max_cached_clients = 4'000'000;
+  std::size_t max_batches_in_flight = 4;
+  std::size_t max_batch_bytes = std::size_t{256} << 10;
+  // Shared equally by the nodes.
+  std::size_t total_credit_count = 16'384;
+  std::size_t total_credit_bytes = std::size_t{64} << 20;
+  // How much of the log a node replays when it starts to follow.
+  std::size_t replay_tail_bytes = std::size_t{8} << 20;
+  Duration broadcast_interval = 10ms;
+};
+
+}  // namespace tillerkv

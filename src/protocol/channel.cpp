@@ -1,0 +1,116 @@
+#include "protocol/channel.h"
+
+#include "common/keys.h"
+#include "protocol/conversions.h"
+
+namespace tillerkv {
+namespace {
+
+// A keepalive follows at most two ticks after the last message.
+constexpr int kTicksPerIdleTimeout = 8;
+constexpr Duration kMinTickInterval = 5ms;
+constexpr std::size_t kMaxQueuedBytes = 4 * kMaxFrameBytes;
+
+}  // namespace
+
+std::unexpected<Error> reject_message(const proto::Message& message) {
+  return make_error(ErrorCode::protocol_error, "message type {} is not valid on this connection",
+                    static_cast<int>(message.body_case()));
+}
+
+Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const Identity& identity,
+                 Duration idle_timeout, Role required_role, Handlers handlers)
+    : connection_(std::move(connection)),
+      callbacks_(std::make_shared<Callbacks>(std::move(handlers))),
+      cluster_id_(identity.cluster_id),
+      required_role_(required_role),
+      tick_timer_(loop.create_timer([this] { handle_tick(); })),
+      idle_timeout_(idle_timeout),
+      tick_interval_(idle_timeout / kTicksPerIdleTimeout) {
+  connection_->set_handler(*this);
+  proto::Message message;
+  proto::Hello& hello = *message.mutable_hello();
+  hello.set_cluster_id(identity.cluster_id);
+  hello.set_name(identity.name);
+  hello.set_address(identity.address);
+  hello.set_incarnation(identity.incarnation);
+  hello.set_idle_timeout_ms(to_milliseconds(idle_timeout));
+  send_message(message);
+  tick_timer_->start(tick_interval_);
+}
+
+Channel::~Channel() { callbacks_->is_channel_destroyed = true; }
+
+void Channel::send_message(const proto::Message& message) {
+  if (!connection_ || has_overflowed_) return;
+  if (connection_->get_queued_bytes() > kMaxQueuedBytes) {
+    has_overflowed_ = true;
+    return tick_timer_->start(Duration::zero());
+  }
+  connection_->send_frame(message);
+  has_sent_since_tick_ = true;
+}
+
+void Channel::handle_frame(std::string_view payload) {
+  proto::Message message;
+  if (!message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+    return close_with_error(format_error(ErrorCode::protocol_error, "frame of {} bytes is malformed", payload.size()));
+  }
+  if (message.has_goodbye()) return handle_close(decode_error(message.goodbye()));
+  if (peer_ && payload.empty()) return;
+  const std::shared_ptr<Callbacks> callbacks = callbacks_;
+  const Result<void> result = peer_ ? callbacks->handlers.handle_message(message) : handle_hello(message);
+  if (!result && !callbacks->is_channel_destroyed) close_with_error(result.error());
+}
+
+Result<void> Channel::handle_hello(proto::Message& message) {
+  if (!message.has_hello()) return reject_message(message);
+  const proto::Hello& hello = message.hello();
+  if (!cluster_id_.empty() && !hello.cluster_id().empty() && hello.cluster_id() != cluster_id_) {
+    return make_error(ErrorCode::wrong_cluster, "cluster ID {} differs from cluster ID {}",
+                      quote_key(hello.cluster_id()), quote_key(cluster_id_));
+  }
+  peer_role_ = connection_->get_peer_role();
+  if (peer_role_ < required_role_) {
+    return make_error(ErrorCode::permission_denied, "the certificate's role does not permit this connection");
+  }
+  const Duration peer_timeout = std::chrono::milliseconds(hello.idle_timeout_ms());
+  tick_interval_ = std::max(kMinTickInterval, std::min(idle_timeout_, peer_timeout) / kTicksPerIdleTimeout);
+  tick_timer_->start(tick_interval_);
+  peer_ = std::move(*message.mutable_hello());
+  if (callbacks_->handlers.handle_open) callbacks_->handlers.handle_open();
+  return {};
+}
+
+void Channel::handle_tick() {
+  if (has_overflowed_) {
+    return handle_close(format_error(ErrorCode::overloaded, "more than {} bytes are unsent", kMaxQueuedBytes));
+  }
+  const std::uint64_t received_bytes = connection_->get_received_bytes();
+  // Only a complete Hello counts as activity, which bounds the duration of the handshake.
+  const bool is_active = std::exchange(received_bytes_at_tick_, received_bytes) != received_bytes && peer_;
+  idle_duration_ = is_active ? Duration::zero() : idle_duration_ + tick_interval_;
+  if (idle_duration_ >= idle_timeout_) {
+    return handle_close(format_error(ErrorCode::timeout, "received nothing for {} ms", to_milliseconds(idle_timeout_)));
+  }
+  if (!std::exchange(has_sent_since_tick_, false)) connection_->send_frame(proto::Message::default_instance());
+  tick_timer_->start(tick_interval_);
+}
+
+void Channel::close_with_error(const Error& error) {
+  proto::Message message;
+  encode_error(error, *message.mutable_goodbye());
+  send_message(message);
+  handle_close(error);
+}
+
+void Channel::handle_close(const Error& error) {
+  // `error` may belong to the connection.
+  const Error reason = error;  // NOLINT(performance-unnecessary-copy-initialization)
+  connection_.reset();
+  tick_timer_->cancel();
+  const std::shared_ptr<Callbacks> callbacks = callbacks_;
+  callbacks->handlers.handle_close(reason);
+}
+
+}  // namespace tillerkv

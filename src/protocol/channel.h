@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "runtime/event_loop.h"
+#include "wire.pb.h"
+
+namespace tillerkv {
+
+// Who a process is. A client leaves `name` and `address` empty.
+struct Identity {
+  std::string cluster_id;
+  std::string name;
+  std::string address;
+  std::uint64_t incarnation = 0;
+};
+
+// The result of a message handler for a message type that it does not accept.
+std::unexpected<Error> reject_message(const proto::Message& message);
+
+// Messages over a connection, with a handshake that checks the cluster ID, and keepalives that detect a silent peer.
+// Handlers are never called from inside a method of the channel. Destruction is allowed inside a handler.
+class Channel : private ConnectionHandler {
+ public:
+  struct Handlers {
+    std::function<void()> handle_open;
+    // May move from `message`. An error is sent to the peer and closes the channel.
+    std::function<Result<void>(proto::Message& message)> handle_message;
+    // The last call, with or without an earlier handle_open.
+    std::function<void(const Error&)> handle_close;
+  };
+
+  // Closes after receiving nothing for `idle_timeout`, or if the peer's role is below `required_role`.
+  Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const Identity& identity, Duration idle_timeout,
+          Role required_role, Handlers handlers);
+  ~Channel() override;
+
+  // Does nothing after the channel has closed. A peer that does not read its messages is disconnected.
+  void send_message(const proto::Message& message);
+
+  bool is_open() const { return peer_.has_value() && connection_; }
+  // Requires an earlier handle_open.
+  const proto::Hello& get_peer() const { return *peer_; }
+  Role get_peer_role() const { return peer_role_; }
+  std::size_t get_queued_bytes() const { return connection_ ? connection_->get_queued_bytes() : 0; }
+
+ private:
+  // Outlives the channel while a handler runs.
+  struct Callbacks {
+    Handlers handlers;
+    bool is_channel_destroyed = false;
+  };
+
+  void handle_frame(std::string_view payload) override;
+  void handle_close(const Error& error) override;
+  Result<void> handle_hello(proto::Message& message);
+  void handle_tick();
+  void close_with_error(const Error& error);
+
+  std::unique_ptr<Connection> connection_;
+  std::shared_ptr<Callbacks> callbacks_;
+  std::string cluster_id_;
+  Role required_role_;
+  Role peer_role_ = Role::read_only;
+  std::optional<proto::Hello> peer_;
+  std::unique_ptr<Timer> tick_timer_;
+  Duration idle_timeout_;
+  Duration tick_interval_;
+  // Counted in ticks, not read from the clock, so that a pause of this process does not close its channels.
+  Duration idle_duration_{};
+  std::uint64_t received_bytes_at_tick_ = 0;
+  bool has_sent_since_tick_ = false;
+  bool has_overflowed_ = false;
+};
+
+}  // namespace tillerkv

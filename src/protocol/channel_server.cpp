@@ -1,0 +1,53 @@
+#include "protocol/channel_server.h"
+
+#include "common/logging.h"
+
+namespace tillerkv {
+
+ChannelServer::ChannelServer(Host& host, EventLoop& loop, Service service, Identity identity, Duration idle_timeout,
+                             Role required_role, Handlers handlers)
+    : loop_(loop),
+      identity_(std::move(identity)),
+      idle_timeout_(idle_timeout),
+      required_role_(required_role),
+      handlers_(std::move(handlers)) {
+  host.add_acceptor(service, loop,
+                    [this](std::unique_ptr<Connection> connection) { accept_connection(std::move(connection)); });
+}
+
+Channel* ChannelServer::find_channel(ChannelId id) const {
+  const auto entry = channels_.find(id);
+  return entry != channels_.end() && entry->second->is_open() ? entry->second.get() : nullptr;
+}
+
+void ChannelServer::send_message(ChannelId id, const proto::Message& message) const {
+  if (Channel* channel = find_channel(id)) channel->send_message(message);
+}
+
+void ChannelServer::broadcast_message(const proto::Message& message) const {
+  for (const auto& [id, channel] : channels_) {
+    if (channel->is_open()) channel->send_message(message);
+  }
+}
+
+void ChannelServer::accept_connection(std::unique_ptr<Connection> connection) {
+  const ChannelId id = ++last_id_;
+  std::unique_ptr<Channel>& channel = channels_[id];
+  Channel::Handlers handlers{
+      .handle_open =
+          [this, id, &channel] {
+            if (handlers_.handle_open) handlers_.handle_open(id, *channel);
+          },
+      .handle_message = [this, id,
+                         &channel](proto::Message& message) { return handlers_.handle_message(id, *channel, message); },
+      .handle_close =
+          [this, id](const Error& error) {
+            LOG_DEBUG("accepted connection {} closed: {}", id, error.message);
+            channels_.erase(id);
+            if (handlers_.handle_close) handlers_.handle_close(id);
+          }};
+  channel = std::make_unique<Channel>(loop_, std::move(connection), identity_, idle_timeout_, required_role_,
+                                      std::move(handlers));
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "protocol/channel.h"
+#include "runtime/host.h"
+
+namespace tillerkv {
+
+// Identifies an accepted channel. Never 0 and never reused.
+using ChannelId = std::uint64_t;
+
+// Accepts and owns the channels of one service on one loop.
+class ChannelServer {
+ public:
+  struct Handlers {
+    std::function<void(ChannelId, Channel&)> handle_open;  // Optional.
+    std::function<Result<void>(ChannelId, Channel&, proto::Message&)> handle_message;
+    std::function<void(ChannelId)> handle_close;  // Optional. May come without handle_open.
+  };
+
+  ChannelServer(Host& host, EventLoop& loop, Service service, Identity identity, Duration idle_timeout,
+                Role required_role, Handlers handlers);
+
+  // Returns null unless the channel is open.
+  Channel* find_channel(ChannelId id) const;
+  // Drops `message` unless the channel is open.
+  void send_message(ChannelId id, const proto::Message& message) const;
+  // Sends `message` on every open channel.
+  void broadcast_message(const proto::Message& message) const;
+
+ private:
+  void accept_connection(std::unique_ptr<Connection> connection);
+
+  EventLoop& loop_;
+  Identity identity_;
+  Duration idle_timeout_;
+  Role required_role_;
+  Handlers handlers_;
+  std::map<ChannelId, std::unique_ptr<Channel>> channels_;
+  ChannelId last_id_ = 0;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,42 @@
+// Conversions between wire messages and the types that the logic uses.
+#pragma once
+
+#include <cstdint>
+
+#include "common.pb.h"
+#include "tillerkv/error.h"
+
+namespace tillerkv {
+
+// A committed log record and the newest version at it. Points are ordered by `index`.
+struct CommitPoint {
+  Version version = 0;
+  std::uint64_t epoch = 0;
+  std::uint64_t index = 0;
+
+  // Replaces this point if `other` is newer.
+  void advance_to(const CommitPoint& other) {
+    if (other.index > index) *this = other;
+  }
+};
+
+inline CommitPoint decode_point(const proto::CommitPoint& point) {
+  return {point.version(), point.epoch(), point.index()};
+}
+
+inline void encode_point(const CommitPoint& point, proto::CommitPoint& output) {
+  output.set_version(point.version);
+  output.set_epoch(point.epoch);
+  output.set_index(point.index);
+}
+
+inline Error decode_error(const proto::Error& error) {
+  return {.code = static_cast<ErrorCode>(error.code()), .message = error.message()};
+}
+
+inline void encode_error(const Error& error, proto::Error& output) {
+  output.set_code(static_cast<std::uint32_t>(error.code));
+  output.set_message(error.message);
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,89 @@
+#include "protocol/log_record.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "protocol/operations.h"
+#include "protocol/topology.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr std::uint64_t kFormatVersion = 1;
+constexpr std::size_t kChecksumBytes = 8;
+
+std::uint64_t compute_checksum(std::string_view record_bytes) {
+  return XXH3_64bits(record_bytes.data() + kChecksumBytes, record_bytes.size() - kChecksumBytes);
+}
+
+void append_if_inside(std::string& output, const Mutation& mutation, std::span<const KeyRange> ranges) {
+  auto range = std::ranges::upper_bound(ranges, mutation.key, std::less<>(), &KeyRange::end);
+  if (mutation.type != MutationType::clear_range) {
+    if (range != ranges.end() && range->begin <= mutation.key) append_mutation(output, mutation);
+    return;
+  }
+  for (; range != ranges.end() && range->begin < mutation.operand; ++range) {
+    append_mutation(output, {mutation.type, std::max<std::string_view>(mutation.key, range->begin),
+                             std::min<std::string_view>(mutation.operand, range->end)});
+  }
+}
+
+}  // namespace
+
+LogRecordPtr LogRecord::create(const RecordHeader& header, std::string_view entries, const proto::Topology* topology) {
+  auto record = std::make_shared<LogRecord>();
+  record->header_ = header;
+  std::string& bytes = record->bytes_;
+  bytes.reserve(entries.size() + 64);
+  bytes.resize(kChecksumBytes);
+  for (const auto field : {kFormatVersion, header.epoch, header.index, header.last_version, header.history_time_ms}) {
+    append_varint(bytes, field);
+  }
+  append_string(bytes, topology ? topology->SerializeAsString() : "");
+  if (topology) record->topology_ = std::make_shared<proto::Topology>(*topology);
+  record->entries_offset_ = bytes.size();
+  bytes += entries;
+  const std::uint64_t checksum = compute_checksum(bytes);
+  std::memcpy(bytes.data(), &checksum, kChecksumBytes);
+  return record;
+}
+
+Result<LogRecordPtr> LogRecord::parse(std::string bytes) {
+  ByteReader reader(bytes);
+  const std::uint64_t checksum = reader.read_fixed64();
+  if (!reader.is_valid() || checksum != compute_checksum(bytes)) {
+    return make_error(ErrorCode::corruption, "log record of {} bytes has an invalid checksum", bytes.size());
+  }
+  if (const std::uint64_t format_version = reader.read_varint(); format_version != kFormatVersion) {
+    return make_error(ErrorCode::corruption, "log record has format version {}, expected {}", format_version,
+                      kFormatVersion);
+  }
+  auto record = std::make_shared<LogRecord>();
+  record->header_ = {reader.read_varint(), reader.read_varint(), reader.read_varint(), reader.read_varint()};
+  if (const std::string_view topology_bytes = reader.read_string(); !topology_bytes.empty()) {
+    auto topology = std::make_shared<proto::Topology>();
+    if (!topology->ParseFromArray(topology_bytes.data(), static_cast<int>(topology_bytes.size())) ||
+        !validate_topology(*topology)) {
+      reader.invalidate();
+    }
+    record->topology_ = std::move(topology);
+  }
+  if (!reader.is_valid()) return make_error(ErrorCode::corruption, "log record has a malformed header");
+  record->entries_offset_ = bytes.size() - reader.get_remaining().size();
+  record->bytes_ = std::move(bytes);
+  return record;
+}
+
+LogRecordPtr LogRecord::filter_mutations(std::span<const KeyRange> ranges) const {
+  std::string entries;
+  std::string selected;
+  visit_entries([&](Version version, std::string_view mutations) {
+    selected.clear();
+    visit_mutations(mutations, [&](const Mutation& mutation) { append_if_inside(selected, mutation, ranges); });
+    if (!selected.empty()) append_entry(entries, version, selected);
+  });
+  return create(header_, entries, topology_.get());
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,65 @@
+#include "protocol/topology.h"
+
+#include <set>
+
+#include "protocol/log_record.h"
+
+namespace tillerkv {
+
+const proto::Server* find_server(const proto::Topology& topology, std::string_view name) {
+  const auto& servers = topology.servers();
+  const auto server = std::find_if(servers.begin(), servers.end(), [&](auto& entry) { return entry.name() == name; });
+  return server == servers.end() ? nullptr : &*server;
+}
+
+int find_shard_index(const proto::Topology& topology, std::string_view key) {
+  const auto& shards = topology.shards();
+  const auto next = std::upper_bound(shards.begin(), shards.end(), key,
+                                     [](std::string_view left, const auto& shard) { return left < shard.begin(); });
+  return static_cast<int>(next - shards.begin()) - 1;
+}
+
+std::string_view get_shard_end(const proto::Topology& topology, int shard_index) {
+  return shard_index + 1 < topology.shards_size() ? topology.shards(shard_index + 1).begin() : kKeySpaceEnd;
+}
+
+Result<void> validate_topology(const proto::Topology& topology) {
+  std::set<std::string_view> names;
+  for (const auto& server : topology.servers()) {
+    if (server.name().empty() || !names.insert(server.name()).second) {
+      return make_error(ErrorCode::invalid_argument, "server name {} is empty or repeated", quote_key(server.name()));
+    }
+  }
+  const auto are_servers = [&](const auto& members) {
+    return !members.empty() && std::all_of(members.begin(), members.end(), [&](const std::string& name) {
+      return names.contains(name) && std::count(members.begin(), members.end(), name) == 1;
+    });
+  };
+  if (!are_servers(topology.log_members())) {
+    return make_error(ErrorCode::invalid_argument, "log_members is empty, repeats a name or names an unknown server");
+  }
+  if (topology.shards().empty() || !topology.shards(0).begin().empty()) {
+    return make_error(ErrorCode::invalid_argument, "shards do not begin at the empty key");
+  }
+  for (int index = 0; index < topology.shards_size(); ++index) {
+    const auto& shard = topology.shards(index);
+    if (shard.begin() >= get_shard_end(topology, index) || !are_servers(shard.replicas())) {
+      return make_error(ErrorCode::invalid_argument, "shard {} has an invalid range or replica list", index);
+    }
+  }
+  return {};
+}
+
+proto::Topology create_initial_topology(std::span<const proto::Server> servers, int log_member_count) {
+  proto::Topology topology;
+  topology.set_index(kGenesisPoint.index);
+  proto::Shard& shard = *topology.add_shards();
+  for (const auto& server : servers) {
+    *topology.add_servers() = server;
+    if (topology.log_members_size() < log_member_count) topology.add_log_members(server.name());
+    if (shard.replicas_size() < kShardReplicaCount) shard.add_replicas(server.name());
+  }
+  return topology;
+}
+
+}  // namespace tillerkv

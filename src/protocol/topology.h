@@ -1,0 +1,36 @@
+// Queries on a topology.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "common.pb.h"
+#include "common/keys.h"
+#include "common/result.h"
+
+namespace tillerkv {
+
+using TopologyPtr = std::shared_ptr<const proto::Topology>;
+
+inline constexpr int kShardReplicaCount = 3;
+
+template <typename Names>
+bool contains_name(const Names& names, std::string_view name) {
+  return std::find(names.begin(), names.end(), name) != names.end();
+}
+
+inline int get_quorum_size(const proto::Topology& topology) { return topology.log_members_size() / 2 + 1; }
+
+// Returns null if there is no server with `name`.
+const proto::Server* find_server(const proto::Topology& topology, std::string_view name);
+// Returns the index of the shard that holds `key`.
+int find_shard_index(const proto::Topology& topology, std::string_view key);
+std::string_view get_shard_end(const proto::Topology& topology, int shard_index);
+
+Result<void> validate_topology(const proto::Topology& topology);
+// Returns the topology of a new cluster: the first `log_member_count` servers hold the log, the first three one shard.
+proto::Topology create_initial_topology(std::span<const proto::Server> servers, int log_member_count);
+
+}  // namespace tillerkv

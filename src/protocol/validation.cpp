@@ -1,0 +1,152 @@
+#include "protocol/validation.h"
+
+#include "common/keys.h"
+#include "protocol/rows.h"
+#include "tillerkv/limits.h"
+
+namespace tillerkv {
+namespace {
+
+Result<void> validate_size(std::string_view name, std::size_t size, std::size_t limit) {
+  if (size <= limit) return {};
+  return make_error(ErrorCode::too_large, "{} size {} bytes exceeds the limit of {} bytes", name, size, limit);
+}
+
+Result<void> validate_key_below(std::string_view key, std::string_view limit_key) {
+  RETURN_IF_ERROR(validate_size("key", key.size(), kMaxKeyBytes));
+  if (key < limit_key) return {};
+  return make_error(ErrorCode::invalid_argument, "key {} is a system key: user keys must not start with byte 0xff",
+                    quote_key(key));
+}
+
+Result<void> validate_range_below(std::string_view begin, std::string_view end, std::string_view limit_key) {
+  RETURN_IF_ERROR(validate_size("range bound", std::max(begin.size(), end.size()), kMaxKeyBytes + 1));
+  if (begin > end) {
+    return make_error(ErrorCode::invalid_argument, "range is inverted: begin {} is greater than end {}",
+                      quote_key(begin), quote_key(end));
+  }
+  if (end <= limit_key) return {};
+  return make_error(ErrorCode::invalid_argument, "range end {} includes system keys: the maximum end is {}",
+                    quote_key(end), quote_key(limit_key));
+}
+
+Result<void> validate_versionstamped_key(std::string_view key) {
+  std::uint32_t offset = 0;
+  if (key.size() < sizeof(offset)) return make_error(ErrorCode::invalid_argument, "versionstamped key has no offset");
+  key.copy(reinterpret_cast<char*>(&offset), sizeof(offset), key.size() - sizeof(offset));
+  key.remove_suffix(sizeof(offset));
+  if (std::size_t{offset} + sizeof(Version) > key.size()) {
+    return make_error(ErrorCode::invalid_argument, "versionstamp offset {} leaves fewer than 8 of the key's {} bytes",
+                      offset, key.size());
+  }
+  return validate_key(key);
+}
+
+Result<void> validate_operations(const proto::CommitRequest& request) {
+  Result<void> result;
+  std::size_t transaction_bytes = 0;
+  const bool is_well_formed =
+      visit_mutations(request.mutations(),
+                      [&](const Mutation& mutation) {
+                        transaction_bytes += std::max<std::size_t>(1, mutation.key.size() + mutation.operand.size());
+                        if (result) result = validate_mutation(mutation);
+                      }) &&
+      visit_read_ranges(request.reads(), [&](const ReadRange& range) {
+        transaction_bytes += std::max<std::size_t>(1, range.begin.size() + range.end.size());
+        if (result) result = range.end.empty() ? validate_key(range.begin) : validate_range(range.begin, range.end);
+      });
+  if (!is_well_formed) return make_error(ErrorCode::protocol_error, "mutations or read ranges are malformed");
+  RETURN_IF_ERROR(result);
+  return validate_transaction_size(transaction_bytes);
+}
+
+Result<void> validate_sequence(const proto::CommitRequest& request) {
+  if (request.sequence() == 0 || request.sequence() > kMaxSequence) {
+    return make_error(ErrorCode::invalid_argument, "sequence {} is outside 1 to {}", request.sequence(), kMaxSequence);
+  }
+  if (request.delivered_first() > request.delivered_last() || request.delivered_last() >= request.sequence() ||
+      (request.delivered_first() == 0) != (request.delivered_last() == 0)) {
+    return make_error(ErrorCode::protocol_error, "delivered sequences {} to {} are invalid for sequence {}",
+                      request.delivered_first(), request.delivered_last(), request.sequence());
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> validate_key(std::string_view key) { return validate_key_below(key, kSystemKeyBegin); }
+
+Result<void> validate_range(std::string_view begin, std::string_view end) {
+  return validate_range_below(begin, end, kSystemKeyBegin);
+}
+
+Result<void> validate_mutation(const Mutation& mutation) {
+  switch (mutation.type) {
+    case MutationType::clear_range:
+      return validate_range(mutation.key, mutation.operand);
+    case MutationType::set_versionstamped_key:
+      RETURN_IF_ERROR(validate_versionstamped_key(mutation.key));
+      return validate_size("value", mutation.operand.size(), kMaxValueBytes);
+    case MutationType::add:
+    case MutationType::clear:
+      if (mutation.operand.size() != (mutation.type == MutationType::add ? sizeof(std::int64_t) : 0)) {
+        return make_error(ErrorCode::protocol_error, "operand size {} is invalid for mutation type {}",
+                          mutation.operand.size(), static_cast<int>(mutation.type));
+      }
+      break;
+    case MutationType::set:
+      break;
+  }
+  RETURN_IF_ERROR(validate_key(mutation.key));
+  return validate_size("value", mutation.operand.size(), kMaxValueBytes);
+}
+
+Result<void> validate_client_id(std::string_view client_id) {
+  if (client_id.empty()) return make_error(ErrorCode::invalid_argument, "client_id is empty");
+  return validate_size("client_id", client_id.size(), kMaxClientIdBytes);
+}
+
+Result<void> validate_transaction_size(std::size_t transaction_bytes) {
+  return validate_size("transaction", transaction_bytes, kMaxTransactionBytes);
+}
+
+Result<void> validate_read_request(const proto::ReadRequest& request, Role role) {
+  const std::string_view limit_key = role >= Role::admin ? kKeySpaceEnd : kSystemKeyBegin;
+  ByteReader keys(request.keys());
+  for (std::size_t key_count = 1; !keys.is_at_end(); ++key_count) {
+    if (key_count > kMaxKeysPerRead) {
+      return make_error(ErrorCode::too_large, "key count exceeds the limit of {} per request", kMaxKeysPerRead);
+    }
+    RETURN_IF_ERROR(validate_key_below(keys.read_string(), limit_key));
+  }
+  if (!keys.is_valid()) return make_error(ErrorCode::protocol_error, "key list is malformed");
+  if (static_cast<std::size_t>(request.ranges_size()) > kMaxRangesPerRead) {
+    return make_error(ErrorCode::too_large, "range count {} exceeds the limit of {} per request", request.ranges_size(),
+                      kMaxRangesPerRead);
+  }
+  for (const auto& range : request.ranges())
+    RETURN_IF_ERROR(validate_range_below(range.begin(), range.end(), limit_key));
+  return {};
+}
+
+Result<void> validate_commit_request(const proto::CommitRequest& request, Role role) {
+  using Request = proto::CommitRequest;
+  if (!Request::Kind_IsValid(request.kind())) {
+    return make_error(ErrorCode::protocol_error, "request kind {} is unknown", static_cast<int>(request.kind()));
+  }
+  if (request.kind() == Request::ADMIN) {
+    if (role < Role::admin) return make_error(ErrorCode::permission_denied, "the request needs the admin role");
+    return {};
+  }
+  if (request.kind() != Request::VALIDATE) {
+    if (role < Role::read_write)
+      return make_error(ErrorCode::permission_denied, "the request needs the read-write role");
+    if (request.kind() != Request::OPEN_SESSION) RETURN_IF_ERROR(validate_sequence(request));
+  }
+  if (request.kind() != Request::VALIDATE || !request.client_id().empty()) {
+    RETURN_IF_ERROR(validate_client_id(request.client_id()));
+  }
+  return validate_operations(request);
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,29 @@
+// Checks of user input. The client library applies them for an early error, and nodes apply them to every request.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "client.pb.h"
+#include "common/result.h"
+#include "protocol/operations.h"
+#include "runtime/event_loop.h"
+
+namespace tillerkv {
+
+inline constexpr std::uint64_t kMaxSequence = (std::uint64_t{1} << 63) - 1;
+// The distance between the sequences of consecutive sessions of one client ID, so that no sequence is used by two.
+inline constexpr std::uint64_t kSessionSequenceGap = 1'000'000;
+
+Result<void> validate_key(std::string_view key);
+// An empty range is valid. `end` may be kSystemKeyBegin, and a bound may be one byte longer than a key.
+Result<void> validate_range(std::string_view begin, std::string_view end);
+Result<void> validate_mutation(const Mutation& mutation);
+Result<void> validate_client_id(std::string_view client_id);
+Result<void> validate_transaction_size(std::size_t transaction_bytes);
+
+// System rows are readable with Role::admin.
+Result<void> validate_read_request(const proto::ReadRequest& request, Role role);
+Result<void> validate_commit_request(const proto::CommitRequest& request, Role role);
+
+}  // namespace tillerkv

@@ -1,0 +1,85 @@
+// The interfaces through which protocol logic reaches time, threads and the network.
+// Production implements them with Asio, the simulator with a seeded scheduler.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+#include "common/time.h"
+
+namespace google::protobuf {
+class MessageLite;
+}
+
+namespace tillerkv {
+
+using Task = std::move_only_function<void()>;
+
+// A longer frame closes the connection with ErrorCode::too_large, before its payload is buffered.
+inline constexpr std::size_t kMaxFrameBytes = std::size_t{64} << 20;
+
+// The component that a connection addresses. The numbers are part of the wire format.
+enum class Service : std::uint8_t { client = 1, peer = 2, log = 3, shard = 4 };
+
+// What the other end of a connection may do; each role includes those before it. Without TLS it is `server`.
+enum class Role { read_only, read_write, admin, server };
+
+// Runs one task on its loop. Destruction cancels it, and is allowed inside the task.
+class Timer {
+ public:
+  virtual ~Timer() = default;
+  // Replaces any pending expiry. With a zero `delay`, the task runs after the input that is ready now has been
+  // handled and before buffered output is written, without a system call: this is how batches form.
+  virtual void start(Duration delay) = 0;
+  virtual void cancel() = 0;
+  // False while the task runs.
+  virtual bool is_pending() const = 0;
+};
+
+// Called on the connection's loop, never from inside a method of the Connection.
+class ConnectionHandler {
+ public:
+  virtual ~ConnectionHandler() = default;
+  // `payload` is valid until the call returns.
+  virtual void handle_frame(std::string_view payload) = 0;
+  // The last call. Also reports a failure to connect.
+  virtual void handle_close(const Error& error) = 0;
+};
+
+// An ordered stream of frames: the receiver gets a prefix of what was sent. Destruction closes it, after one
+// attempt to write buffered output; it is allowed inside a handler call, and no call follows.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+  // Must be called before control returns to the loop.
+  virtual void set_handler(ConnectionHandler& handler) = 0;
+  // Buffers one frame, also before the connection is established. The frames of one loop iteration share one write.
+  virtual void send_frame(const google::protobuf::MessageLite& message) = 0;
+  // Bytes that are buffered and not yet written.
+  virtual std::size_t get_queued_bytes() const = 0;
+  // Total bytes received, including those of an incomplete frame.
+  virtual std::uint64_t get_received_bytes() const = 0;
+  virtual Role get_peer_role() const = 0;
+};
+
+// One thread. Only `post` may be called from another thread, except before the host starts and after it stops.
+class EventLoop {
+ public:
+  virtual ~EventLoop() = default;
+  virtual Instant get_time() const = 0;
+  virtual std::uint64_t draw_random() = 0;
+  // Tasks posted by one thread run in order.
+  virtual void post(Task task) = 0;
+  virtual std::unique_ptr<Timer> create_timer(Task task) = 0;
+  // `address` is "host:port". Never blocks.
+  virtual std::unique_ptr<Connection> connect(const std::string& address, Service service) = 0;
+
+  // Returns a uniformly distributed duration in [0, limit].
+  Duration draw_jitter(Duration limit) { return Duration(draw_random() % (limit.count() + 1)); }
+};
+
+}  // namespace tillerkv

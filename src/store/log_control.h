@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "protocol/conversions.h"
+#include "protocol/topology.h"
+
+namespace tillerkv {
+
+// What the lease holder's log writer offers to the management of the table service.
+class LogControl {
+ public:
+  virtual ~LogControl() = default;
+  // The newest topology in the log. Never null.
+  virtual const TopologyPtr& get_topology() const = 0;
+  // True if `epoch_start` and that topology are committed.
+  virtual bool can_change_topology() const = 0;
+  // Appends `topology` and sets its index. Requires can_change_topology(), and a change of at most one log member.
+  virtual void append_topology(proto::Topology topology) = 0;
+  // True if log member or learner `name` is connected, verified and close to the end of the log.
+  virtual bool is_replica_current(std::string_view name) const = 0;
+  virtual CommitPoint get_commit_point() const = 0;
+  // Total size of the records that this lease holder has committed.
+  virtual std::uint64_t get_committed_bytes() const = 0;
+  // Allows the replicas to discard the records through `index`. A lower value than before is ignored.
+  virtual void set_trim_index(std::uint64_t index) = 0;
+};
+
+}  // namespace tillerkv

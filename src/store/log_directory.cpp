@@ -1,0 +1,114 @@
+#include "store/log_directory.h"
+
+#include <set>
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kIdleTimeout = 1s;
+
+}  // namespace
+
+LogDirectory::LogDirectory(EventLoop& loop, Identity identity, bool is_node,
+                           const std::vector<std::string>& seed_addresses, Handlers handlers)
+    : loop_(loop), identity_(std::move(identity)), is_node_(is_node), handlers_(std::move(handlers)) {
+  for (const std::string& address : seed_addresses) add_replica(address);
+}
+
+void LogDirectory::add_replica(const std::string& address) {
+  Replica& replica = replicas_[address];
+  if (replica.link) return;
+  Channel::Handlers handlers;
+  handlers.handle_open = [this, &replica] {
+    replica.name = replica.link->get_peer().name();
+    proto::Message message;
+    message.mutable_notice_request()->set_is_node(is_node_);
+    replica.link->send_message(message);
+    if (handlers_.handle_link_reset) handlers_.handle_link_reset(replica.name);
+  };
+  handlers.handle_message = [this, &replica](proto::Message& message) -> Result<void> {
+    if (message.has_log_notice()) {
+      handle_notice(replica, *message.mutable_log_notice());
+      return {};
+    }
+    if (!handlers_.handle_message) return reject_message(message);
+    // Two addresses may lead to one name; only the link that send_message uses speaks for it.
+    if (find_replica(replica.name) != &replica) return {};
+    return handlers_.handle_message(replica.name, message);
+  };
+  handlers.handle_close = [this, &replica](const Error&) {
+    if (replica.name.empty()) return;
+    const std::string name = std::exchange(replica.name, {});
+    replica.has_notice = false;
+    replica.notice.Clear();
+    if (handlers_.handle_link_reset) handlers_.handle_link_reset(name);
+    if (handlers_.handle_change) handlers_.handle_change();
+  };
+  replica.link = std::make_unique<Link>(loop_, identity_, address, Service::log, kIdleTimeout, std::move(handlers));
+}
+
+void LogDirectory::handle_notice(Replica& replica, proto::LogNotice& notice) {
+  if (!notice.has_presence()) notice.mutable_presence()->Swap(replica.notice.mutable_presence());
+  if (notice.has_topology() && (!topology_ || notice.topology().index() > topology_->index())) {
+    topology_ = std::make_shared<proto::Topology>(std::move(*notice.mutable_topology()));
+  }
+  notice.clear_topology();
+  commit_point_.advance_to(decode_point(notice.commit_point()));
+  replica.notice = std::move(notice);
+  replica.has_notice = true;
+  if (topology_) connect_members(*topology_);
+  if (handlers_.handle_change) handlers_.handle_change();
+}
+
+void LogDirectory::connect_members(const proto::Topology& topology) {
+  for (const proto::Server& server : topology.servers()) {
+    if (!contains_name(topology.log_members(), server.name()) && server.name() != topology.log_learner()) continue;
+    if (find_replica(server.name())) continue;
+    const std::string address = find_address(server.name());
+    add_replica(address.empty() ? server.address() : address);
+  }
+}
+
+const LogDirectory::Replica* LogDirectory::find_replica(std::string_view name) const {
+  for (const auto& [address, replica] : replicas_) {
+    if (replica.name == name && replica.link->is_open()) return &replica;
+  }
+  return nullptr;
+}
+
+void LogDirectory::send_message(std::string_view name, const proto::Message& message) const {
+  if (const Replica* replica = find_replica(name)) replica->link->send_message(message);
+}
+
+std::string LogDirectory::find_address(std::string_view name) const {
+  if (const Replica* replica = find_replica(name)) return replica->link->get_address();
+  for (const auto& [address, replica] : replicas_) {
+    for (const proto::Server& server : replica.notice.presence().servers()) {
+      if (server.name() == name) return server.address();
+    }
+  }
+  const proto::Server* server = topology_ ? find_server(*topology_, name) : nullptr;
+  return server ? server->address() : "";
+}
+
+std::vector<proto::Server> LogDirectory::get_present_servers() const {
+  std::map<std::string_view, const proto::Server*> by_name;
+  for (const auto& [address, replica] : replicas_) {
+    for (const proto::Server& server : replica.notice.presence().servers()) by_name.emplace(server.name(), &server);
+  }
+  std::vector<proto::Server> servers;
+  servers.reserve(by_name.size());
+  for (const auto& [name, server] : by_name) servers.push_back(*server);
+  return servers;
+}
+
+std::vector<std::string> LogDirectory::get_node_addresses() const {
+  std::set<std::string_view> addresses;
+  for (const auto& [address, replica] : replicas_) {
+    const auto& reported = replica.notice.presence().node_addresses();
+    addresses.insert(reported.begin(), reported.end());
+  }
+  return {addresses.begin(), addresses.end()};
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/conversions.h"
+#include "protocol/link.h"
+#include "protocol/topology.h"
+
+namespace tillerkv {
+
+// A process's view of the table service: links to the log replicas, and what their notices report.
+class LogDirectory {
+ public:
+  // All are optional.
+  struct Handlers {
+    // A notice arrived, or a link closed.
+    std::function<void()> handle_change;
+    // The link to replica `name` opened or closed; messages in flight were lost.
+    std::function<void(const std::string& name)> handle_link_reset;
+    // Any message other than a notice.
+    std::function<Result<void>(const std::string& name, proto::Message&)> handle_message;
+  };
+
+  struct Replica {
+    std::unique_ptr<Link> link;
+    std::string name;         // Empty until the first handshake.
+    bool has_notice = false;  // False while the link is closed.
+    proto::LogNotice notice;  // Without topology; with the latest presence.
+  };
+
+  // `seed_addresses` are table servers. The other log replicas are found from the topology.
+  LogDirectory(EventLoop& loop, Identity identity, bool is_node, const std::vector<std::string>& seed_addresses,
+               Handlers handlers);
+
+  // The newest topology that is known to be committed; null before the first notice that has one.
+  const TopologyPtr& get_topology() const { return topology_; }
+  const CommitPoint& get_commit_point() const { return commit_point_; }
+  // Returns the address at which table server `name` listens now, or an empty string.
+  std::string find_address(std::string_view name) const;
+  // The table servers, in the topology or not, that are connected to some log replica. Sorted by name.
+  std::vector<proto::Server> get_present_servers() const;
+  // The nodes that are connected to some log replica. Sorted.
+  std::vector<std::string> get_node_addresses() const;
+
+  // By address.
+  const std::map<std::string, Replica>& get_replicas() const { return replicas_; }
+  // Returns null unless the link to `name` is open.
+  const Replica* find_replica(std::string_view name) const;
+  // Drops `message` unless the link to `name` is open.
+  void send_message(std::string_view name, const proto::Message& message) const;
+  // Opens links to the log members and the learner of `topology`, which need not be committed.
+  void connect_members(const proto::Topology& topology);
+
+  const Identity& get_identity() const { return identity_; }
+
+ private:
+  void add_replica(const std::string& address);
+  void handle_notice(Replica& replica, proto::LogNotice& notice);
+
+  EventLoop& loop_;
+  Identity identity_;
+  bool is_node_;
+  Handlers handlers_;
+  std::map<std::string, Replica> replicas_;
+  TopologyPtr topology_;
+  CommitPoint commit_point_;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/log_record.h"
+#include "store/log_directory.h"
+
+namespace tillerkv {
+
+// Delivers committed records in order, from whichever log replica has them. Destruction is allowed inside a handler.
+class LogFollower {
+ public:
+  struct Options {
+    // 0: start at the tail.
+    std::uint64_t next_index = 0;
+    // How far before the end of the log a stream starts at the tail, or after a gap.
+    std::uint64_t tail_bytes = 0;
+    // Ascending and disjoint ranges whose mutations are delivered; absent for all. Every record is delivered.
+    std::optional<std::vector<KeyRange>> filter;
+    std::string preferred_replica;
+  };
+
+  struct Handlers {
+    // The stream continues after `base` and not at the expected index, which was 0 or is trimmed on every replica.
+    std::function<void(const proto::LogBase& base)> handle_gap;
+    // The consecutive records that arrived in one loop iteration. Flow control releases them when the call returns.
+    std::function<void(std::span<const LogRecordPtr> records)> handle_records;
+  };
+
+  LogFollower(EventLoop& loop, const LogDirectory& directory, Options options, Handlers handlers);
+  ~LogFollower();
+
+  // Reports a committed record that is needed soon. A replica that holds it advances its commit point, and a source
+  // that does not deliver it is replaced. It costs no message if the record arrives by itself.
+  void add_commit_hint(const CommitPoint& point);
+
+ private:
+  class Implementation;
+  std::shared_ptr<Implementation> implementation_;
+};
+
+}  // namespace tillerkv

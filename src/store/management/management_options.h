@@ -1,0 +1,7 @@
+#pragma once
+
+namespace tillerkv {
+
+struct ManagementOptions {};
+
+}  // namespace tillerkv

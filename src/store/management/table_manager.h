@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client.pb.h"
+#include "store/log_control.h"
+#include "store/log_directory.h"
+#include "store/management/management_options.h"
+
+namespace tillerkv {
+
+// Runs on the lease holder, from the commit of `epoch_start` until the lease is lost. Watches the shard replicas,
+// trims the log, reports when commits must wait, and changes the topology. All of its lasting state is the topology.
+class TableManager {
+ public:
+  TableManager(EventLoop& loop, const LogDirectory& directory, LogControl& log, const ManagementOptions& options);
+  ~TableManager();
+
+  // Empty unless new batches must wait for the shard replicas. Cheap: the leader calls it for each batch.
+  const std::string& get_throttle_reason() const;
+  // Starts the operation by appending a topology, or refuses it. Idempotent. `overloaded` means: ask again shortly.
+  Result<void> execute_admin(const proto::AdminRequest& request);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+
+#include "common/time.h"
+#include "table/log/log_storage.h"
+
+namespace tillerkv {
+
+struct LogOptions {
+  LogStorageOptions storage;
+  // Holds the restart marker. It must be outside the data directory, and lose its content when the machine boots.
+  std::string marker_directory = "/dev/shm";
+  Duration lease_duration = 300ms;
+  // Committed records that stay in memory for followers.
+  std::size_t cache_bytes = std::size_t{64} << 20;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "protocol/log_record.h"
+#include "runtime/file_system.h"
+
+namespace tillerkv {
+
+struct LogStorageOptions {
+  std::string directory;
+  std::size_t segment_bytes = std::size_t{64} << 20;
+  bool is_direct = true;
+};
+
+// The durable state of a log replica: consecutive records in recycled, preallocated segments, and one small state
+// blob. All calls block. One thread writes; another may call read_records and prepare_segment concurrently.
+//
+// A write that returns success is durable. After a failed write the storage stays usable: the caller assumes the
+// earlier content, later writes never depend on the failed one, and recovery may or may not find it.
+class LogStorage {
+ public:
+  struct Recovery {
+    std::string state;  // Empty if none was saved.
+    // A checksum failed, or a file was missing, in data that had been synced. Only a valid prefix was recovered,
+    // and `state` may be old or empty. The next open reports it again unless save_state has succeeded since.
+    bool is_damaged = false;
+  };
+
+  // Recovers the directory, or creates it, and makes what it found durable. Works on a full disk if the directory
+  // was opened before. Calls `visit_record` for the stored records in the order of writing: a record whose index
+  // does not follow that of its predecessor replaces all records from that index on, or all records after a gap.
+  // Returns an error for an I/O failure or an unknown format version, not for damage.
+  static Result<std::unique_ptr<LogStorage>> open(FileSystem& file_system, const LogStorageOptions& options,
+                                                  const std::function<void(const LogRecordPtr&)>& visit_record,
+                                                  Recovery& recovery);
+  virtual ~LogStorage() = default;
+
+  // Writes consecutive `records` with one sync. If the first index is not above the last stored one, they atomically
+  // replace the records from there on. If it leaves a gap, they replace all records.
+  virtual Result<void> append_records(std::span<const LogRecordPtr> records) = 0;
+  // Atomically replaces the state blob. Needs no free space unless the blob has grown past 1 MiB.
+  virtual Result<void> save_state(std::string_view state) = 0;
+  // Releases the segments that hold only records through `index`.
+  virtual Result<void> trim_records(std::uint64_t index) = 0;
+  // Counts successful appends and state saves. Recovery never finds a lower count unless the disk lost a write.
+  virtual std::uint64_t get_write_count() const = 0;
+
+  // Returns consecutive records from `first_index`: at least one, then more up to about `max_bytes`.
+  // Returns `corruption` for a checksum failure, and `unavailable` if first_index is not stored.
+  virtual Result<std::vector<LogRecordPtr>> read_records(std::uint64_t first_index, std::size_t max_bytes) = 0;
+  // Ensures that a spare segment exists, so that append_records need not wait for the allocation of one.
+  virtual Result<void> prepare_segment() = 0;
+};
+
+}  // namespace tillerkv

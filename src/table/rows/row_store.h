@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "client.pb.h"
+#include "common/keys.h"
+#include "common/result.h"
+
+namespace tillerkv {
+
+struct VersionedMutations {
+  Version version;
+  std::string_view mutations;  // Packed; without set_versionstamped_key.
+};
+
+struct RowStoreStatistics {
+  std::uint64_t disk_bytes = 0;
+  std::uint64_t written_bytes = 0;  // By flushes and compactions, since the store was opened.
+  bool is_write_stalled = false;
+};
+
+// Multi-version rows of one table server. All calls may block.
+// One thread calls write_mutations and raise_horizon. Every other method is thread-safe.
+// After any error other than transaction_too_old, the owner destroys the store and opens it again.
+class RowStore {
+ public:
+  virtual ~RowStore() = default;
+
+  // Applies `entries` in order and replaces the metadata. A crash keeps a prefix of these calls, each whole.
+  // Versions do not decrease for any one key, and are not below the horizon; of two writes at one version the later
+  // wins. Versions may decrease between different keys, when a range is copied from a peer.
+  virtual Result<void> write_mutations(std::span<const VersionedMutations> entries, std::string_view metadata) = 0;
+  // Makes all completed writes durable. Writes continue meanwhile.
+  virtual Result<void> flush_writes() = 0;
+  // The metadata of the newest write that is known to be durable; empty if there is none. Does not block.
+  virtual std::string get_durable_metadata() const = 0;
+
+  // Allows versions below `horizon` to be discarded. A lower value than before is ignored.
+  virtual Result<void> raise_horizon(Version horizon) = 0;
+  // Never decreases while the store is open. After a restart it is at least as high as any discarded version needs.
+  virtual Version get_horizon() const = 0;
+
+  // Sets `values` and `ranges` of `reply` for the keys and ranges of `request`, as of `version`. The reply is bounded
+  // by kReadReplyBytes. Requires that all writes through `version` to those keys have completed.
+  // Returns transaction_too_old if `version` is below the horizon.
+  virtual Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) = 0;
+
+  // Cheap approximations. The split key is strictly inside `range`, or empty.
+  virtual std::uint64_t estimate_size(const KeyRange& range) = 0;
+  virtual std::string find_split_key(const KeyRange& range) = 0;
+  virtual RowStoreStatistics get_statistics() = 0;
+};
+
+// Opens the store, or creates it. With `should_erase`, first discards its content, which is the remedy for
+// `corruption`. At most one store from a factory exists at a time.
+using RowStoreFactory = std::function<Result<std::unique_ptr<RowStore>>(bool should_erase)>;
+
+}  // namespace tillerkv

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/host.h"
+#include "table/log/log_options.h"
+#include "table/rows/row_store.h"
+#include "table/shard/shard_options.h"
+
+namespace tillerkv {
+
+class LogReplica;
+class ShardReplica;
+
+struct TableOptions {
+  std::string cluster_id;
+  std::string name;     // Unique in the cluster, and the same after a restart.
+  std::string address;  // At which other processes reach this one.
+  std::vector<std::string> table_addresses;
+  LogOptions log;
+  ShardOptions shard;
+};
+
+// A table server: one log replica, which is idle unless the topology names it, and one shard replica.
+class TableServer {
+ public:
+  // Recovers the log. Fails if the directory belongs to another cluster or server, or cannot be read.
+  // After a failure, the host's loops must not be started.
+  static Result<std::unique_ptr<TableServer>> open(Host& host, const TableOptions& options, RowStoreFactory open_rows);
+  ~TableServer();
+
+ private:
+  TableServer();
+
+  std::unique_ptr<LogReplica> log_replica_;
+  std::unique_ptr<ShardReplica> shard_replica_;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,5 @@
+file(GLOB test_lists CONFIGURE_DEPENDS */CMakeLists.txt)
+foreach(test_list ${test_lists})
+  cmake_path(GET test_list PARENT_PATH directory)
+  add_subdirectory(${directory})
+endforeach()
