@@ -1,0 +1,196 @@
+#include "leader/conflict_index.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <random>
+#include <string>
+
+#include "common/keys.h"
+#include "tillerkv/limits.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr std::size_t kLargeBudget = std::size_t{1} << 30;
+
+std::string pack_mutation(MutationType type, std::string_view key, std::string_view operand = {}) {
+  std::string mutations;
+  append_mutation(mutations, {type, key, operand});
+  return mutations;
+}
+
+std::string pack_read(std::string_view begin, std::string_view end = {}) {
+  std::string reads;
+  append_read_range(reads, {begin, end});
+  return reads;
+}
+
+// Keeps every write, and answers by a scan.
+class Oracle {
+ public:
+  void add_writes(std::string_view mutations, Version version) {
+    visit_mutations(mutations, [&](const Mutation& mutation) {
+      const bool is_range = mutation.type == MutationType::clear_range;
+      std::string end = is_range ? std::string(mutation.operand) : get_successor_key(mutation.key);
+      if (mutation.key < end) writes_.push_back({{std::string(mutation.key), std::move(end)}, version});
+    });
+  }
+
+  // Returns whether `range` was written at a version in [min_version, max_version].
+  bool is_written(const ReadRange& range, Version min_version, Version max_version) const {
+    const std::string end = range.end.empty() ? get_successor_key(range.begin) : std::string(range.end);
+    if (range.begin >= end) return false;
+    for (auto write = writes_.rbegin(); write != writes_.rend() && write->version >= min_version; ++write) {
+      if (write->version <= max_version && write->range.begin < end && range.begin < write->range.end) return true;
+    }
+    return false;
+  }
+
+ private:
+  struct Write {
+    KeyRange range;
+    Version version;
+  };
+  std::deque<Write> writes_;
+};
+
+struct Scenario {
+  const char* name;
+  std::size_t max_memory_bytes;
+  int transaction_count;
+  int max_suffix_bytes;
+  std::size_t prefix_bytes;
+  int clear_range_percent;
+  int max_mutation_count;
+  Version retained_versions;
+};
+
+void PrintTo(const Scenario& scenario, std::ostream* output) { *output << scenario.name; }
+
+class RandomizedConflictIndexTest : public testing::TestWithParam<Scenario> {
+ protected:
+  std::uint64_t draw(std::uint64_t limit) { return random_() % limit; }
+
+  std::string draw_key() {
+    constexpr std::string_view kAlphabet("\0\1ab\x80\xff", 6);
+    std::string key(draw(4) == 0 ? draw(GetParam().prefix_bytes + 1) : GetParam().prefix_bytes, 'a');
+    for (auto count = draw(GetParam().max_suffix_bytes + 1); count > 0; --count) key += kAlphabet[draw(6)];
+    return key;
+  }
+
+  // Most ranges are narrow, because a wide one always conflicts. Some are inverted.
+  std::string draw_range_end(const std::string& begin) {
+    if (draw(50) == 0) return draw_key();
+    return draw(2) == 0 ? begin + static_cast<char>(draw(256)) : begin.substr(0, begin.size() - draw(2)) + "b";
+  }
+
+  std::string draw_mutations() {
+    std::string mutations;
+    for (auto count = draw(GetParam().max_mutation_count + 1); count > 0; --count) {
+      const std::string key = draw_key();
+      if (static_cast<int>(draw(100)) < GetParam().clear_range_percent) {
+        append_mutation(mutations, {MutationType::clear_range, key, draw_range_end(key)});
+      } else {
+        append_mutation(mutations, {draw(2) == 0 ? MutationType::set : MutationType::add, key, "12345678"});
+      }
+    }
+    return mutations;
+  }
+
+  std::string draw_reads() {
+    std::string reads;
+    for (auto count = 1 + draw(2); count > 0; --count) {
+      const std::string key = draw_key();
+      append_read_range(reads, {key, draw(2) == 0 ? "" : draw_range_end(key)});
+    }
+    return reads;
+  }
+
+ private:
+  std::mt19937_64 random_{static_cast<std::uint64_t>(testing::UnitTest::GetInstance()->random_seed())};
+};
+
+TEST_P(RandomizedConflictIndexTest, AgreesWithOracle) {
+  SCOPED_TRACE(testing::Message() << "--gtest_random_seed=" << testing::UnitTest::GetInstance()->random_seed());
+  const Scenario& scenario = GetParam();
+  Version version = 100;
+  ConflictIndex index(version, scenario.max_memory_bytes);
+  Oracle oracle;
+  int conflict_count = 0;
+  for (int transaction = 0; transaction < scenario.transaction_count; ++transaction) {
+    version += transaction == 0 ? 1 : draw(3);
+    if (draw(20'000) == 0) version += Version{1} << 33;
+    const std::string mutations = draw_mutations();
+    const Version previous_floor = index.get_floor();
+    index.add_writes(mutations, version);
+    oracle.add_writes(mutations, version);
+    ASSERT_LE(index.get_memory_bytes(), scenario.max_memory_bytes);
+    ASSERT_GE(index.get_floor(), previous_floor);
+    ASSERT_LE(index.get_floor(), version);
+    if (scenario.max_memory_bytes == kLargeBudget) ASSERT_EQ(index.get_floor(), previous_floor);
+    if (draw(100) == 0 && version > scenario.retained_versions) index.raise_floor(version - scenario.retained_versions);
+
+    const Version age = draw(Version{1} << draw(draw(10) == 0 ? 18 : 9));
+    const Version snapshot_version = version - std::min(age, version - index.get_floor());
+    const std::string reads = draw_reads();
+    if (const auto conflict = index.find_conflict(reads, snapshot_version)) {
+      ++conflict_count;
+      ASSERT_GT(conflict->version, snapshot_version);
+      ASSERT_TRUE(oracle.is_written(conflict->range, conflict->version, conflict->version)) << transaction;
+    } else {
+      visit_read_ranges(reads, [&](const ReadRange& range) {
+        ASSERT_FALSE(oracle.is_written(range, snapshot_version + 1, version)) << transaction;
+      });
+    }
+  }
+  EXPECT_GT(conflict_count, 0);
+  EXPECT_LT(conflict_count, scenario.transaction_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Scenarios, RandomizedConflictIndexTest,
+                         testing::Values(Scenario{"few_keys", kLargeBudget, 30'000, 3, 0, 10, 3, 5'000},
+                                         Scenario{"many_keys", kLargeBudget, 100'000, 14, 6, 0, 5, 60'000},
+                                         Scenario{"rare_ranges", kLargeBudget, 60'000, 12, 20, 1, 5, 1'000'000},
+                                         Scenario{"only_ranges", kLargeBudget, 30'000, 12, 3, 100, 3, 20'000},
+                                         Scenario{"large_transactions", kLargeBudget, 60, 14, 10, 1, 8'000, 50},
+                                         Scenario{"long_keys", 32 << 20, 3'000, 8, kMaxKeyBytes - 9, 10, 3, 9'000},
+                                         Scenario{"small_budget", 1 << 20, 60'000, 12, 9, 5, 5, 1'000'000},
+                                         Scenario{"tiny_budget", 16 << 10, 20'000, 3, 9, 5, 5, 1'000'000}),
+                         testing::PrintToStringParamName());
+
+TEST(ConflictIndexTest, ReportsOnlyWritesAfterSnapshot) {
+  ConflictIndex index(1, kLargeBudget);
+  index.add_writes(pack_mutation(MutationType::set, "key", "value"), 5);
+  const std::string reads = pack_read("other") + pack_read("key");
+
+  const auto conflict = index.find_conflict(reads, 4);
+
+  ASSERT_TRUE(conflict);
+  EXPECT_EQ(conflict->range.begin, "key");
+  EXPECT_EQ(conflict->version, 5);
+  EXPECT_FALSE(index.find_conflict(reads, 5));
+}
+
+TEST(ConflictIndexTest, ExcludesRangeEnds) {
+  ConflictIndex index(1, kLargeBudget);
+  index.add_writes(pack_mutation(MutationType::clear_range, "b", "d"), 5);
+
+  EXPECT_FALSE(index.find_conflict(pack_read("a", "b") + pack_read("d") + pack_read("d", "e"), 1));
+  EXPECT_TRUE(index.find_conflict(pack_read("b"), 1));
+  EXPECT_TRUE(index.find_conflict(pack_read("c", "cc"), 1));
+}
+
+TEST(ConflictIndexTest, KeepsMemoryFlatWhileFloorRises) {
+  ConflictIndex index(1, kLargeBudget);
+  std::size_t early_peak_bytes = 0;
+  for (Version version = 2; version < 600'000; ++version) {
+    index.add_writes(pack_mutation(MutationType::clear, fmt::format("key/{}", 1'000'000 + version)), version);
+    if (version > 20'000) index.raise_floor(version - 20'000);
+    if (version < 200'000) early_peak_bytes = std::max(early_peak_bytes, index.get_memory_bytes());
+  }
+  EXPECT_LE(index.get_memory_bytes(), early_peak_bytes * 5 / 4);
+}
+
+}  // namespace
+}  // namespace tillerkv
