@@ -1,0 +1,64 @@
+// Checks a history against the promises P1 to P5 of docs/guarantees.md.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "checker/history/history.h"
+
+namespace tillerkv::checker {
+
+enum class Promise : std::uint8_t { durability, serializability, fencing, exactly_once, availability };
+inline constexpr std::size_t kPromiseCount = 5;
+inline constexpr std::array<std::string_view, kPromiseCount> kPromiseNames = {
+    "P1 durability", "P2 strict serializability", "P3 fencing", "P4 exactly once", "P5 availability"};
+
+struct CheckOptions {
+  // P5 is checked only if set. It requires continuous load, and an excess_fault event for each fault that the cluster
+  // need not tolerate.
+  bool checks_availability = false;
+  Time max_outage = 10'000'000'000;
+  // The shortest interval without an acknowledged write that counts as an outage.
+  Time min_outage = 20'000'000;
+};
+
+struct Verdict {
+  // The number of facts that were compared. With 0, the history says nothing about the promise.
+  std::uint64_t check_count = 0;
+  std::uint64_t violation_count = 0;
+  std::vector<std::string> counterexamples;  // Of the first few violations.
+};
+
+// An interval in which no write was acknowledged, without the parts that an excess_fault covers.
+struct Outage {
+  Time begin = 0;
+  Time duration = 0;
+  // Leaderless snapshots that were started and read successfully within the interval.
+  std::uint64_t snapshot_count = 0;
+};
+
+struct Report {
+  std::array<Verdict, kPromiseCount> verdicts;
+  std::uint64_t operation_count = 0;
+  std::uint64_t commit_count = 0;  // Distinct committed write transactions.
+  std::uint64_t rejection_count = 0;
+  std::uint64_t unknown_count = 0;  // Commit calls that returned an unknown outcome.
+  std::uint64_t epoch_count = 0;    // Distinct epochs in the committed log.
+  std::vector<Outage> outages;      // Ascending by `begin`; filled if checks_availability is set.
+
+  Verdict& get_verdict(Promise promise) { return verdicts[static_cast<std::size_t>(promise)]; }
+  const Verdict& get_verdict(Promise promise) const { return verdicts[static_cast<std::size_t>(promise)]; }
+  bool has_violation() const;
+};
+
+// Takes O(n log n) time for n operations and returned rows. A commit whose outcome stays unknown violates P4.
+// Throws std::runtime_error if an event's operations are malformed.
+Report check_history(const History& history, const CheckOptions& options = {});
+
+// Returns one line per promise, each followed by its counterexamples.
+std::string format_verdicts(const Report& report);
+
+}  // namespace tillerkv::checker

@@ -1,0 +1,70 @@
+#include "checker/history/history.h"
+
+#include "checker/history/encoding.h"
+
+namespace tillerkv::checker {
+
+void OperationList::append_operation(const Operation& operation) {
+  encode_integer(bytes, std::to_underlying(operation.kind));
+  encode_string(bytes, operation.key);
+  switch (operation.kind) {
+    case OperationKind::get:
+    case OperationKind::set:
+      encode_integer(bytes, operation.value.has_value());
+      if (operation.value) encode_string(bytes, *operation.value);
+      break;
+    case OperationKind::get_range:
+      encode_string(bytes, operation.end);
+      encode_integer(bytes, operation.limit);
+      encode_integer(bytes, operation.is_reverse);
+      encode_integer(bytes, operation.rows.size());
+      for (const auto& [key, value] : operation.rows) {
+        encode_string(bytes, key);
+        encode_string(bytes, value);
+      }
+      break;
+    case OperationKind::clear:
+      break;
+    case OperationKind::clear_range:
+      encode_string(bytes, operation.end);
+      break;
+    case OperationKind::add:
+      encode_integer(bytes, operation.delta);
+      break;
+  }
+}
+
+std::vector<Operation> OperationList::parse_operations() const {
+  std::vector<Operation> operations;
+  for (Decoder decoder(bytes); !decoder.is_at_end();) {
+    Operation& operation = operations.emplace_back();
+    operation.kind = decoder.decode_enumerator(OperationKind::add);
+    operation.key = decoder.decode_string();
+    switch (operation.kind) {
+      case OperationKind::get:
+      case OperationKind::set:
+        if (decoder.decode_integer() != 0) operation.value = decoder.decode_string();
+        break;
+      case OperationKind::get_range:
+        operation.end = decoder.decode_string();
+        operation.limit = decoder.decode_integer();
+        operation.is_reverse = decoder.decode_integer() != 0;
+        for (std::uint64_t row_count = decoder.decode_integer(); row_count > 0; --row_count) {
+          const std::string_view key = decoder.decode_string();
+          operation.rows.emplace_back(key, decoder.decode_string());
+        }
+        break;
+      case OperationKind::clear:
+        break;
+      case OperationKind::clear_range:
+        operation.end = decoder.decode_string();
+        break;
+      case OperationKind::add:
+        operation.delta = static_cast<std::int64_t>(decoder.decode_integer());
+        break;
+    }
+  }
+  return operations;
+}
+
+}  // namespace tillerkv::checker

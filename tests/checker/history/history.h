@@ -1,0 +1,109 @@
+// What clients sent and received, and what the log replicas reported as committed.
+// A history must hold every write to the keys that it reads, and these keys must be absent at its start.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+namespace tillerkv::checker {
+
+// Nanoseconds on a clock that all recorders share, up to History::clock_uncertainty.
+using Time = std::int64_t;
+using Rows = std::vector<std::pair<std::string, std::string>>;
+
+// The numbers of all enumerators in this file are part of the file format.
+enum class OperationKind : std::uint8_t { get, get_range, set, clear, clear_range, add };
+
+// A write, or a successful read with its result.
+struct Operation {
+  OperationKind kind = OperationKind::get;
+  std::string key;                   // For a range: its begin.
+  std::string end;                   // get_range, clear_range.
+  std::optional<std::string> value;  // get: the result. set: the argument.
+  std::int64_t delta = 0;            // add.
+  std::uint32_t limit = 0;           // get_range; 0 for no limit.
+  bool is_reverse = false;           // get_range.
+  Rows rows;                         // get_range: the result.
+
+  bool is_write() const { return kind != OperationKind::get && kind != OperationKind::get_range; }
+  bool operator==(const Operation&) const = default;
+};
+
+// Operations in program order. They are packed, because a history holds tens of millions.
+struct OperationList {
+  std::string bytes;
+
+  void append_operation(const Operation& operation);
+  // Throws std::runtime_error if `bytes` is malformed.
+  std::vector<Operation> parse_operations() const;
+};
+
+enum class EventKind : std::uint8_t {
+  transaction,          // One attempt, from its first operation to the result of its commit.
+  strict_snapshot,      // snapshot(), and the reads through it. `completion` is that of the snapshot() call.
+  leaderless_snapshot,  // A stale snapshot or one at an explicit version, and the reads through it.
+  get_outcome,
+  acknowledge_outcomes,
+  open_session,
+  // An injected fault that exceeds the tolerated set from `invocation` to `completion`. P5 does not apply during it.
+  excess_fault,
+};
+
+enum class Outcome : std::uint8_t {
+  // A transaction committed, get_outcome reported a commit, or another call succeeded.
+  // A read-only transaction may have `version` 0, if `run` returned an application error that its reads caused.
+  succeeded,
+  // The commit has not landed and cannot land: a retryable error, session_fenced, or such a result of get_outcome.
+  rejected,
+  // The call failed and says nothing about the commit.
+  unknown,
+  // The transaction was never submitted for commit.
+  abandoned,
+  // sequence_reused. `version` is that of the original commit, or 0 if that was rejected.
+  reused,
+  // outcome_discarded.
+  discarded,
+};
+
+struct Event {
+  EventKind kind = EventKind::transaction;
+  Outcome outcome = Outcome::unknown;
+  Time invocation = 0;
+  Time completion = 0;
+  // The version at which `operations` read; 0 if there was no read.
+  std::uint64_t snapshot_version = 0;
+  // The commit version, or a read-only transaction's position in the serial order.
+  std::uint64_t version = 0;
+  // Events with the same client_id and sequence concern one commit. A transaction with sequence 0 has no other copy.
+  // For open_session, `sequence` is the session's last_committed_sequence.
+  std::string client_id;
+  std::uint64_t sequence = 0;
+  // Chosen by the recorder, unique per client_id: links open_session to the session's transactions. 0 outside one.
+  std::uint64_t session_id = 0;
+  // For counterexamples only: the action, the error or the fault.
+  std::string label;
+  OperationList operations;
+};
+
+// A record that a log replica reported as committed. One record may be reported any number of times.
+struct CommittedRecord {
+  std::string replica;
+  std::uint64_t epoch = 0;
+  std::uint64_t index = 0;
+  std::uint64_t hash = 0;  // Of the record's bytes.
+};
+
+// The order of events and of records does not matter.
+struct History {
+  std::deque<Event> events;
+  std::deque<CommittedRecord> records;
+  // The largest difference between the clocks of two recorders.
+  Time clock_uncertainty = 0;
+};
+
+}  // namespace tillerkv::checker
