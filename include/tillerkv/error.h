@@ -41,6 +41,9 @@ enum class ErrorCode : std::uint32_t {
   io_error = 40,
   corruption = 41,
   wrong_shard = 42,
+
+  // For the errors of a transaction function. Never sent.
+  application_error = 50,
 };
 
 // Returns the name of the enumerator.

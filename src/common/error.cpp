@@ -48,6 +48,8 @@ std::string_view get_error_name(ErrorCode code) {
       return "corruption";
     case ErrorCode::wrong_shard:
       return "wrong_shard";
+    case ErrorCode::application_error:
+      return "application_error";
   }
   return "unrecognized_error";
 }

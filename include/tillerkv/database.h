@@ -1,0 +1,112 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "tillerkv/transaction.h"
+
+namespace tillerkv {
+
+namespace client {
+class ClientOwner;
+struct SessionState;
+}  // namespace client
+
+struct ConnectOptions {
+  // Empty: the cluster of the first node that answers.
+  std::string cluster_id = {};
+  // Mutual TLS: the paths of PEM files. Set all three or none.
+  std::string tls_ca_file = {};
+  std::string tls_certificate_file = {};
+  std::string tls_key_file = {};
+  // The client leaves a node that has sent nothing for this long.
+  Timeout idle_timeout = std::chrono::milliseconds(300);
+};
+
+struct SnapshotOptions {
+  // Reads at this version, with no leader.
+  std::optional<Version> version = {};
+  // Reads at the newest version that the node knows, with no leader.
+  bool allow_stale = false;
+  // Bounds the call, and each read of the snapshot.
+  Timeout timeout = kDefaultTimeout;
+};
+
+struct Outcome {
+  bool is_committed = false;
+  Version version = 0;  // 0 unless committed.
+};
+
+// Totals since the Database was created.
+struct ClientStatistics {
+  std::uint64_t commit_attempt_count = 0;  // Commits submitted; resends and validations are not counted.
+  std::uint64_t commit_count = 0;          // Those that succeeded.
+  std::uint64_t abort_count = 0;           // Those that got a decided rejection.
+  std::uint64_t unknown_outcome_count = 0;
+  std::uint64_t resend_count = 0;  // Further copies of any request.
+  std::uint64_t connection_count = 0;
+};
+
+// One generation of a client ID. Its commits fail with session_fenced once a newer session has been opened.
+// A thread-safe handle; commits may be concurrent.
+class Session : public TransactionSource<Session> {
+ public:
+  explicit Session(std::shared_ptr<client::SessionState> state) : state_(std::move(state)) {}
+
+  const std::string& get_client_id() const;
+  std::uint64_t get_generation() const;
+  // The highest sequence that the client ID had committed when the session opened, or that this session has committed
+  // since; 0 if none.
+  std::uint64_t get_last_committed_sequence() const;
+
+ private:
+  friend TransactionSource;
+  Transaction create_transaction(Timeout timeout, bool is_run) const;
+
+  std::shared_ptr<client::SessionState> state_;
+};
+
+// A thread-safe handle to a client; copies share it. Destroying the last copy closes the client: transactions,
+// snapshots and sessions do not keep it open. After fork, the child's copy reconnects under new client IDs, and
+// objects that it created before the fork fail with ErrorCode::closed.
+class Database : public TransactionSource<Database> {
+ public:
+  explicit Database(std::shared_ptr<client::ClientOwner> owner) : owner_(std::move(owner)) {}
+
+  // By default, the snapshot includes every commit that was acknowledged before the call.
+  Future<Snapshot> snapshot(SnapshotOptions options = {}) const;
+
+  // The outcome is final: an undecided sequence is aborted.
+  Future<Outcome> get_outcome(std::string_view client_id, std::uint64_t sequence,
+                              Timeout timeout = kDefaultTimeout) const;
+  // Discards the outcomes of `client_id` through `sequence`. Those sequences can never be committed again.
+  Future<void> acknowledge_outcomes(std::string_view client_id, std::uint64_t sequence,
+                                    Timeout timeout = kDefaultTimeout) const;
+  // Fences the older sessions of `client_id`.
+  Future<Session> open_session(std::string_view client_id, Timeout timeout = kDefaultTimeout) const;
+
+  // Runs `task` later on the client's thread, where calls need no cross-thread hop. Drops it if the client is closed.
+  void post(std::move_only_function<void()> task) const;
+  // Completes on the client's thread after `delay`.
+  Future<void> sleep_for(Timeout delay) const;
+
+  ClientStatistics get_statistics() const;
+  // Ends every operation in progress with ErrorCode::closed, or unknown_outcome for a commit that may land.
+  void close() const;
+
+ private:
+  friend TransactionSource;
+  Transaction create_transaction(Timeout timeout, bool is_run) const;
+
+  std::shared_ptr<client::ClientOwner> owner_;
+};
+
+// Starts a client with its own thread. `addresses` is "host:port,host:port,...": the first is preferred, and one live
+// node is enough. Checks the arguments and does not wait for a connection.
+Result<Database> connect(std::string_view addresses, const ConnectOptions& options = {});
+
+}  // namespace tillerkv

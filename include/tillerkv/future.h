@@ -1,0 +1,138 @@
+// The result of an asynchronous operation, consumed by a callback, by co_await, or by a blocking wait.
+#pragma once
+
+#include <atomic>
+#include <coroutine>
+#include <exception>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <type_traits>
+#include <utility>
+
+#include "tillerkv/error.h"
+
+namespace tillerkv {
+
+template <typename T>
+class Future;
+
+namespace detail {
+
+// True on the thread of any connected Database.
+bool is_client_thread();
+// Returns an application_error that describes the exception being handled.
+Error describe_current_exception();
+
+// The producer stores `result` and the consumer stores `callback`; whichever is second runs the callback.
+template <typename T>
+struct FutureState {
+  enum Stage : int { empty, has_result, has_callback, has_waiter };
+
+  void publish_result() {
+    const Stage previous = stage.exchange(has_result, std::memory_order_acq_rel);
+    if (previous == has_callback) std::exchange(callback, nullptr)(*result);
+    if (previous == has_waiter) stage.notify_one();
+  }
+
+  // Returns false if the result is already available.
+  bool register_consumer(Stage consumer) {
+    Stage expected = empty;
+    return stage.compare_exchange_strong(expected, consumer, std::memory_order_acq_rel);
+  }
+
+  std::atomic<Stage> stage = empty;
+  std::optional<Result<T>> result;
+  std::move_only_function<void(Result<T>&)> callback;
+};
+
+}  // namespace detail
+
+// The producing side of a Future.
+template <typename T>
+class Promise {
+ public:
+  Promise() : state_(std::make_shared<detail::FutureState<T>>()) {}
+
+  // Call each of these at most once.
+  Future<T> get_future() const { return Future<T>(state_); }
+  void set_result(Result<T>&& result) const {
+    state_->result.emplace(std::move(result));
+    state_->publish_result();
+  }
+
+ private:
+  std::shared_ptr<detail::FutureState<T>> state_;
+};
+
+// An operation that has already started; destroying the future does not cancel it. Consume it at most once.
+// Callbacks and coroutines continue on the client's thread, which they must not block, or at once on the calling
+// thread if the result is already available.
+//
+// A coroutine may return Future<T>. It starts at once, and ends with `co_return` of a Result<T> (`co_return {};` for
+// void). An exception that leaves it becomes ErrorCode::application_error.
+template <typename T>
+class [[nodiscard]] Future {
+  using State = detail::FutureState<T>;
+
+ public:
+  using ValueType = T;
+
+  Future(Future&&) noexcept = default;
+  Future& operator=(Future&&) noexcept = default;
+
+  // Calls `callback(Result<T>)` exactly once. The callback must not throw.
+  template <typename Callback>
+  void then(Callback callback) {
+    state_->callback = [callback = std::move(callback)](Result<T>& result) mutable { callback(std::move(result)); };
+    if (!state_->register_consumer(State::has_callback)) std::exchange(state_->callback, nullptr)(*state_->result);
+  }
+
+  // Blocks until the operation ends. On the client's thread, where that would deadlock, returns invalid_argument.
+  Result<T> wait() {
+    if (!await_ready() && detail::is_client_thread()) {
+      Error error;
+      error.message = "wait() was called on the client's thread: use co_await or then(); the operation continues";
+      return std::unexpected(std::move(error));
+    }
+    if (state_->register_consumer(State::has_waiter)) state_->stage.wait(State::has_waiter, std::memory_order_acquire);
+    return await_resume();
+  }
+
+  bool await_ready() const { return state_->stage.load(std::memory_order_acquire) == State::has_result; }
+  Result<T> await_resume() { return std::move(*state_->result); }
+
+  bool await_suspend(std::coroutine_handle<> handle) {
+    state_->callback = [handle](Result<T>&) { handle.resume(); };
+    return state_->register_consumer(State::has_callback);
+  }
+
+  class promise_type {  // NOLINT(readability-identifier-naming)
+   public:
+    // Destroys the coroutine's variables before its consumer continues.
+    struct FinalAwaiter : std::suspend_always {
+      void await_suspend(std::coroutine_handle<promise_type> handle) const noexcept {
+        const std::shared_ptr<State> state = std::move(handle.promise().state_);
+        handle.destroy();
+        state->publish_result();
+      }
+    };
+
+    Future get_return_object() { return Future(state_); }
+    std::suspend_never initial_suspend() noexcept { return {}; }
+    FinalAwaiter final_suspend() noexcept { return {}; }
+    void return_value(Result<T> result) { state_->result.emplace(std::move(result)); }
+    void unhandled_exception() { state_->result.emplace(std::unexpect, detail::describe_current_exception()); }
+
+   private:
+    std::shared_ptr<State> state_ = std::make_shared<State>();
+  };
+
+ private:
+  friend class Promise<T>;
+  explicit Future(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,91 @@
+// The reads that transactions and snapshots share.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tillerkv/future.h"
+
+namespace tillerkv {
+
+namespace client {
+class ReadOperation;
+class TransactionState;
+}  // namespace client
+
+using Timeout = std::chrono::nanoseconds;
+inline constexpr Timeout kDefaultTimeout = std::chrono::seconds(30);
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+
+  bool operator==(const KeyValue&) const = default;
+};
+
+// Keys and ranges to read in one round trip.
+class ReadSet {
+ public:
+  ReadSet() {}  // NOLINT(modernize-use-equals-default): g++ 12 needs a user-provided constructor inside co_await.
+
+  ReadSet& add_key(std::string_view key);
+  // See Reader::get_range.
+  ReadSet& add_range(std::string_view begin, std::string_view end, std::uint32_t limit = 0, bool reverse = false);
+
+ private:
+  friend class client::ReadOperation;
+
+  struct Range {
+    std::string begin;
+    std::string end;
+    std::uint32_t limit;
+    bool is_reverse;
+  };
+
+  std::string packed_keys_;
+  std::size_t key_count_ = 0;
+  std::vector<Range> ranges_;
+};
+
+// One element for each key and each range of the ReadSet, in the order in which they were added.
+struct ReadResult {
+  std::vector<std::optional<std::string>> values;
+  std::vector<std::vector<KeyValue>> ranges;
+};
+
+// A thread-safe handle; copies refer to the same object. Arguments are copied before a call returns.
+// Reads may be concurrent, and all use one snapshot.
+class Reader {
+ public:
+  // Yields std::nullopt for an absent key.
+  Future<std::optional<std::string>> get(std::string_view key) const;
+  Future<std::vector<std::optional<std::string>>> get_many(std::span<const std::string> keys) const;
+  // Yields the first `limit` rows (0: all) of [begin, end), in descending order if `reverse`.
+  // The maximum `end` is "\xff".
+  Future<std::vector<KeyValue>> get_range(std::string_view begin, std::string_view end, std::uint32_t limit = 0,
+                                          bool reverse = false) const;
+  Future<ReadResult> read(ReadSet reads) const;
+
+ protected:
+  explicit Reader(std::shared_ptr<client::TransactionState> state) : state_(std::move(state)) {}
+  client::TransactionState& get_state() const { return *state_; }
+
+ private:
+  std::shared_ptr<client::TransactionState> state_;
+};
+
+// The state at one version, which stays readable while a handle exists.
+class Snapshot : public Reader {
+ public:
+  explicit Snapshot(std::shared_ptr<client::TransactionState> state) : Reader(std::move(state)) {}
+
+  Version get_version() const;
+};
+
+}  // namespace tillerkv

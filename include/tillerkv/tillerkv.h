@@ -1,0 +1,9 @@
+// The tillerkv client. Requires C++23. See docs/client.md.
+#pragma once
+
+#include "tillerkv/database.h"
+#include "tillerkv/error.h"
+#include "tillerkv/future.h"
+#include "tillerkv/limits.h"
+#include "tillerkv/reader.h"
+#include "tillerkv/transaction.h"

@@ -1,0 +1,147 @@
+#pragma once
+
+#include <cstdint>
+#include <exception>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <type_traits>
+
+#include "tillerkv/reader.h"
+
+namespace tillerkv {
+
+struct CommitOptions {
+  // A caller-owned identity; set both or neither. Its outcome is kept until Database::acknowledge_outcomes.
+  std::string_view client_id = {};
+  std::optional<std::uint64_t> sequence = {};
+  // Default: the timeout given to `begin`.
+  std::optional<Timeout> timeout = {};
+};
+
+struct CommitId {
+  std::string client_id;
+  std::uint64_t sequence = 0;
+
+  bool operator==(const CommitId&) const = default;
+};
+
+// A read sees the transaction's earlier writes, over a snapshot that the first read chooses. Read results are
+// provisional until the commit succeeds. Dropping a transaction without a commit discards it.
+class Transaction : public Reader {
+ public:
+  explicit Transaction(std::shared_ptr<client::TransactionState> state) : Reader(std::move(state)) {}
+
+  // Writes are buffered. After an invalid write the commit fails with the same error, so these results may be ignored.
+  Result<void> set(std::string_view key, std::string_view value) const;
+  Result<void> clear(std::string_view key) const;
+  Result<void> clear_range(std::string_view begin, std::string_view end) const;
+  // Adds to a little-endian int64 without reading it. An absent key is 0, and overflow wraps.
+  Result<void> add(std::string_view key, std::int64_t delta) const;
+  // Sets `key` with its 8 bytes at `offset` replaced by the big-endian commit version. This transaction's own reads do
+  // not see the row.
+  Result<void> set_versionstamped_key(std::string_view key, std::uint32_t offset, std::string_view value) const;
+
+  // Waits for reads in progress, then yields the commit version; for a read-only transaction, a version at which all
+  // its reads hold. After unknown_outcome, another call resends the same commit. After a decided outcome, it repeats
+  // that outcome.
+  Future<Version> commit(CommitOptions options = {}) const;
+
+  // 0 until a read has chosen the snapshot.
+  Version get_snapshot_version() const;
+  // Set once a commit has been assigned an identity. Read-only transactions have none.
+  std::optional<CommitId> get_commit_id() const;
+  // The result of the last commit or validation, also of an attempt of `run`; std::nullopt if none has ended.
+  std::optional<Result<Version>> get_commit_result() const;
+
+  // The step of `run` that follows each call of the function; see TransactionSource::begin_run. Commits, or only
+  // validates the reads if `has_function_failed`. Yields the transaction for the next call, or std::nullopt if the
+  // function's own result or error is final.
+  Future<std::optional<Transaction>> finish_attempt(bool has_function_failed) const;
+};
+
+namespace detail {
+
+template <typename T>
+inline constexpr bool kIsFuture = false;
+template <typename T>
+inline constexpr bool kIsFuture<Future<T>> = true;
+
+template <typename T, typename Function>
+Future<T> run_asynchronously(Transaction transaction, Function function) {
+  while (true) {
+    Future<T> attempt = function(transaction);
+    Result<T> result = co_await attempt;
+    Future<std::optional<Transaction>> step = transaction.finish_attempt(!result);
+    Result<std::optional<Transaction>> next = co_await step;
+    if (!next) co_return std::unexpected(std::move(next.error()));
+    if (!*next) co_return std::move(result);
+    transaction = std::move(**next);
+  }
+}
+
+template <typename FunctionResult, typename Function>
+FunctionResult run_synchronously(Transaction transaction, Function& function) {
+  if (is_client_thread()) {
+    Error error;
+    error.message = "the blocking form of run was called on the client's thread: pass a function that returns a Future";
+    return std::unexpected(std::move(error));
+  }
+  while (true) {
+    std::optional<FunctionResult> result;
+    std::exception_ptr exception;
+    try {
+      result.emplace(function(transaction));
+    } catch (...) {
+      exception = std::current_exception();
+    }
+    Result<std::optional<Transaction>> next = transaction.finish_attempt(!result || !*result).wait();
+    if (!next) return std::unexpected(std::move(next.error()));
+    if (!*next && exception) std::rethrow_exception(exception);
+    if (!*next) return std::move(*result);
+    transaction = std::move(**next);
+  }
+}
+
+}  // namespace detail
+
+// The operations that Database and Session share.
+template <typename Derived>
+class TransactionSource {
+ public:
+  // `timeout` bounds each call on the transaction.
+  Transaction begin(Timeout timeout = kDefaultTimeout) const {
+    return static_cast<const Derived&>(*this).create_transaction(timeout, false);
+  }
+
+  // Calls `function(Transaction&)`, commits, and repeats both after a decided rejection, for at most `timeout`. The
+  // writes of at most one call are applied. If the function fails, nothing is written, and its error or exception is
+  // passed on once its reads are known to be current.
+  // - A function that returns Future<T> is asynchronous, and `run` returns Future<T>.
+  // - A function that returns Result<T> runs on the calling thread, and `run` blocks and returns Result<T>.
+  template <typename Function>
+  auto run(Function&& function, Timeout timeout = kDefaultTimeout) const {
+    using FunctionResult = std::invoke_result_t<Function&, Transaction&>;
+    if constexpr (detail::kIsFuture<FunctionResult>) {
+#if defined(__GNUC__) && !defined(__clang__) && __GNUC__ < 13
+      static_assert(std::is_lvalue_reference_v<Function> || std::is_trivially_destructible_v<Function>,
+                    "g++ 12 destroys a temporary lambda inside co_await twice: store the lambda in a variable");
+#endif
+      return detail::run_asynchronously<typename FunctionResult::ValueType>(begin_run(timeout),
+                                                                            std::forward<Function>(function));
+    } else {
+      return detail::run_synchronously<FunctionResult>(begin_run(timeout), function);
+    }
+  }
+
+  // For language bindings: returns the first transaction of a `run`, to be ended by Transaction::finish_attempt.
+  Transaction begin_run(Timeout timeout = kDefaultTimeout) const {
+    return static_cast<const Derived&>(*this).create_transaction(timeout, true);
+  }
+
+ private:
+  friend Derived;
+  TransactionSource() = default;
+};
+
+}  // namespace tillerkv
