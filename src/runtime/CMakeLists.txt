@@ -1,0 +1,1 @@
+tillerkv_add_library(runtime tillerkv_common tillerkv_proto)

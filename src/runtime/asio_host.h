@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "runtime/host.h"
+#include "runtime/posix_file_system.h"
+
+namespace tillerkv {
+
+class Connector;
+class EpollLoop;
+
+struct HostOptions {
+  // "host:port"; port 0 selects a free one. Empty: the host does not listen.
+  std::string listen_address;
+  // Bounds name resolution, connecting and the exchange of preambles together.
+  Duration handshake_timeout = 5s;
+};
+
+// The production host: one thread for each loop, and one that establishes connections.
+// Order of use: create; create loops, acceptors and the objects that use them; start; stop; destroy those objects;
+// destroy the host. A forked child has none of the threads and shares the parent's sockets, so it must neither use nor
+// destroy the host or those objects. It may create a new host.
+class AsioHost final : public Host {
+ public:
+  static Result<std::unique_ptr<AsioHost>> create(const HostOptions& options);
+  ~AsioHost() override;
+
+  // Both must precede `start`. `create_loop` throws std::system_error if the process has no free descriptor.
+  EventLoop& create_loop(std::string_view name) override;
+  void add_acceptor(Service service, EventLoop& loop, Acceptor acceptor) override;
+  FileSystem& get_file_system() override { return file_system_; }
+  std::uint16_t get_listen_port() const;
+
+  // The threads receive no asynchronous signals.
+  void start();
+  // Joins the threads after their current iteration, and destroys pending tasks. Idempotent; not for a loop's thread.
+  void stop();
+
+ private:
+  struct NamedLoop {
+    std::string name;
+    std::unique_ptr<EpollLoop> loop;
+  };
+
+  explicit AsioHost(std::unique_ptr<Connector> connector);
+
+  PosixFileSystem file_system_;
+  std::vector<NamedLoop> loops_;
+  std::unique_ptr<Connector> connector_;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <map>
+#include <mutex>
+#include <random>
+#include <span>
+#include <vector>
+
+#include "runtime/connector.h"
+#include "runtime/descriptor.h"
+#include "runtime/event_loop.h"
+
+namespace tillerkv {
+
+class SocketConnection;
+
+// The production event loop. Each iteration waits once, reads once from each ready socket, runs posted tasks, runs
+// expired and then zero-delay timers, and writes once to each socket that has output, in the order of first use.
+// A timer runs at most once per iteration, so one that restarts itself cannot starve input or output.
+// It calls epoll directly because Asio spends a second system call on every read; see journal/event-loop.md.
+class EpollLoop final : public EventLoop {
+ public:
+  // Throws std::system_error if the process has no free descriptor.
+  explicit EpollLoop(Connector& connector);
+
+  Instant get_time() const override { return std::chrono::steady_clock::now(); }
+  std::uint64_t draw_random() override { return random_generator_(); }
+  void post(Task task) override;
+  std::unique_ptr<Timer> create_timer(Task task) override;
+  std::unique_ptr<Connection> connect(const std::string& address, Service service) override;
+
+  // Blocks until `request_stop`, which is thread-safe.
+  void run();
+  void request_stop();
+  // Destroys the posted tasks, and returns whether there were any. Requires that the loop is not running.
+  bool discard_tasks();
+
+  // For SocketConnection. `operation` is EPOLL_CTL_ADD or EPOLL_CTL_MOD; events are level-triggered.
+  Result<void> watch_socket(int operation, const Descriptor& socket, std::uint32_t events, SocketConnection& owner);
+  void unwatch_socket(const Descriptor& socket, const SocketConnection& owner);
+  void schedule_flush(SocketConnection& connection) { flush_queue_.push_back(&connection); }
+  void cancel_flush(SocketConnection& connection) { std::erase(flush_queue_, &connection); }
+  // Shared by all connections. Its size bounds the input that one connection contributes to an iteration.
+  std::span<char> get_read_buffer() { return *read_buffer_; }
+
+ private:
+  class LoopTimer;
+  using TimerQueue = std::multimap<Instant, LoopTimer*>;
+  using ReadBuffer = std::array<char, std::size_t{512} << 10>;
+
+  void wait_for_events();
+  bool prepare_to_block();
+  void run_posted_tasks();
+  void run_timers();
+
+  Connector& connector_;
+  Descriptor epoll_;
+  Descriptor wake_event_;
+  Descriptor alarm_;
+  std::mt19937_64 random_generator_;
+  std::unique_ptr<ReadBuffer> read_buffer_ = std::make_unique_for_overwrite<ReadBuffer>();
+  std::array<epoll_event, 256> event_storage_{};
+  std::span<epoll_event> ready_events_;
+  std::vector<SocketConnection*> flush_queue_;
+  std::vector<Task> running_tasks_;
+  TimerQueue timers_;
+  // Strictly increasing. Timers with a deadline up to this time run in the current iteration.
+  Instant iteration_time_;
+  Instant alarm_time_;
+  bool is_stopping_ = false;
+
+  std::mutex mutex_;  // Guards the members below.
+  std::vector<Task> posted_tasks_;
+  bool needs_wake_ = false;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,154 @@
+#include "runtime/socket_connection.h"
+
+#include <google/protobuf/message_lite.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "common/logging.h"
+
+namespace tillerkv {
+namespace {
+
+using FrameLength = std::uint32_t;
+
+// A buffer above this capacity is released once it is mostly unused.
+constexpr std::size_t kRetainedBufferBytes = std::size_t{2} << 20;
+
+void erase_prefix(std::string& buffer, std::size_t prefix_bytes) {
+  buffer.erase(0, prefix_bytes);
+  if (buffer.capacity() > kRetainedBufferBytes && buffer.size() < buffer.capacity() / 4) buffer.shrink_to_fit();
+}
+
+}  // namespace
+
+SocketConnection::~SocketConnection() {
+  *self_ = nullptr;
+  if (abandon_attempt_) abandon_attempt_();
+  if (socket_.is_open()) write_output();
+  close_socket();
+}
+
+void SocketConnection::start_connecting(Connector& connector, const std::string& address, Service service) {
+  abandon_attempt_ = connector.connect(address, service, [&loop = loop_, self = self_](Result<Descriptor> socket) {
+    loop.post([self, socket = std::move(socket)]() mutable {
+      if (*self != nullptr) (*self)->handle_connect_result(std::move(socket));
+    });
+  });
+}
+
+void SocketConnection::handle_connect_result(Result<Descriptor> socket) {
+  abandon_attempt_ = nullptr;
+  if (!socket) return close_with_error(socket.error());
+  if (const Result<void> result = attach_socket(std::move(*socket)); !result) close_with_error(result.error());
+}
+
+Result<void> SocketConnection::attach_socket(Descriptor socket) {
+  RETURN_IF_ERROR(loop_.watch_socket(EPOLL_CTL_ADD, socket, EPOLLIN, *this));
+  socket_ = std::move(socket);
+  if (!output_.empty()) schedule_flush();
+  return {};
+}
+
+void SocketConnection::send_frame(const google::protobuf::MessageLite& message) {
+  if (is_output_closed_) return;
+  const std::size_t payload_bytes = message.ByteSizeLong();
+  const std::size_t offset = output_.size();
+  const std::size_t new_size = offset + sizeof(FrameLength) + payload_bytes;
+  output_.resize_and_overwrite(new_size, [&](char* bytes, std::size_t /*capacity*/) {
+    const auto length = static_cast<FrameLength>(payload_bytes);
+    std::memcpy(bytes + offset, &length, sizeof(length));
+    message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(bytes + offset + sizeof(length)));
+    return new_size;
+  });
+  if (socket_.is_open() && !is_write_blocked_) schedule_flush();
+}
+
+void SocketConnection::handle_events(std::uint32_t events) {
+  if ((events & EPOLLOUT) != 0) schedule_flush();
+  if ((events & ~EPOLLOUT) != 0) read_input();
+}
+
+void SocketConnection::read_input() {
+  CHECK(handler_ != nullptr);
+  const std::span<char> buffer = loop_.get_read_buffer();
+  const ssize_t read_bytes = ::recv(socket_.get_number(), buffer.data(), buffer.size(), 0);
+  if (read_bytes < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  if (read_bytes <= 0) {
+    const std::string reason = read_bytes == 0 ? "the peer closed the connection" : describe_errno();
+    return close_with_error({.code = ErrorCode::unavailable, .message = reason});
+  }
+  received_bytes_ += read_bytes;
+
+  // The payload must stay valid if the handler destroys this connection.
+  std::string assembled = std::move(partial_frame_);
+  std::string_view input(buffer.data(), read_bytes);
+  if (!assembled.empty()) input = assembled.append(input);
+  const std::shared_ptr<SocketConnection*> self = self_;
+  while (input.size() >= sizeof(FrameLength)) {
+    FrameLength length = 0;
+    std::memcpy(&length, input.data(), sizeof(length));
+    if (length > kMaxFrameBytes) {
+      return close_with_error(
+          format_error(ErrorCode::too_large, "frame of {} bytes exceeds the limit of {}", length, kMaxFrameBytes));
+    }
+    if (input.size() - sizeof(length) < length) break;
+    handler_->handle_frame(input.substr(sizeof(length), length));
+    if (*self == nullptr) return;
+    input.remove_prefix(sizeof(length) + length);
+  }
+  if (assembled.empty()) {
+    assembled = input;
+  } else {
+    erase_prefix(assembled, assembled.size() - input.size());
+  }
+  partial_frame_ = std::move(assembled);
+}
+
+void SocketConnection::schedule_flush() {
+  if (!std::exchange(is_flush_scheduled_, true)) loop_.schedule_flush(*this);
+}
+
+void SocketConnection::flush_output() {
+  is_flush_scheduled_ = false;
+  write_output();
+  if (is_write_blocked_ == (get_queued_bytes() > 0)) return;
+  is_write_blocked_ = !is_write_blocked_;
+  CHECK(loop_.watch_socket(EPOLL_CTL_MOD, socket_, is_write_blocked_ ? EPOLLIN | EPOLLOUT : EPOLLIN, *this));
+}
+
+void SocketConnection::write_output() {
+  if (get_queued_bytes() == 0) return;
+  const ssize_t sent_bytes =
+      ::send(socket_.get_number(), output_.data() + written_bytes_, get_queued_bytes(), MSG_NOSIGNAL);
+  if (sent_bytes >= 0) {
+    written_bytes_ += sent_bytes;
+  } else if (errno != EAGAIN && errno != EINTR) {
+    // The read side reports the failure, after it has delivered the frames that arrived, which may give the reason.
+    ::shutdown(socket_.get_number(), SHUT_RDWR);
+    is_output_closed_ = true;
+    written_bytes_ = output_.size();
+  }
+  // Moving the remainder only when it is the smaller part keeps the total cost linear.
+  if (written_bytes_ >= get_queued_bytes()) erase_prefix(output_, std::exchange(written_bytes_, 0));
+}
+
+void SocketConnection::close_socket() {
+  is_output_closed_ = true;
+  if (std::exchange(is_flush_scheduled_, false)) loop_.cancel_flush(*this);
+  if (!socket_.is_open()) return;
+  loop_.unwatch_socket(socket_, *this);
+  // The peer must see the end of the stream even if a forked child holds a copy of the descriptor.
+  ::shutdown(socket_.get_number(), SHUT_WR);
+  socket_ = Descriptor();
+}
+
+void SocketConnection::close_with_error(const Error& error) {
+  close_socket();
+  erase_prefix(output_, output_.size());
+  written_bytes_ = 0;
+  CHECK(handler_ != nullptr);
+  handler_->handle_close(error);
+}
+
+}  // namespace tillerkv
