@@ -53,7 +53,8 @@ class LogStorage {
   // Returns consecutive records from `first_index`: at least one, then more up to about `max_bytes`.
   // Returns `corruption` for a checksum failure, and `unavailable` if first_index is not stored.
   virtual Result<std::vector<LogRecordPtr>> read_records(std::uint64_t first_index, std::size_t max_bytes) = 0;
-  // Ensures that a spare segment exists, so that append_records need not wait for the allocation of one.
+  // Removes surplus segments and ensures that a spare one exists, so that append_records need not extend a file.
+  // Cheap if there is nothing to do. Call it after appends and after trim_records.
   virtual Result<void> prepare_segment() = 0;
 };
 

@@ -1,0 +1,120 @@
+#include "table/log/storage/manifest.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "common/bytes.h"
+#include "common/test_hooks.h"
+#include "table/log/storage/block_buffer.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr std::uint64_t kFormatVersion = 1;
+constexpr std::array<std::string_view, 2> kSlotNames = {"manifest-0", "manifest-1"};
+constexpr std::string_view kTemporaryName = "manifest.tmp";
+// Holds a state blob of 1 MiB and several thousand segments.
+constexpr std::size_t kSlotBlocks = count_blocks((1024 + 64) << 10);
+
+BlockBuffer pad_bytes(std::string_view bytes, std::size_t min_block_count) {
+  BlockBuffer buffer(std::max(min_block_count, count_blocks(bytes.size())));
+  std::ranges::copy(bytes, buffer.get_span().begin());
+  std::ranges::fill(buffer.get_span().subspan(bytes.size()), '\0');
+  return buffer;
+}
+
+std::string encode_manifest(const Manifest& manifest) {
+  std::string body;
+  for (const std::uint64_t field : {kFormatVersion, manifest.generation, manifest.write_count,
+                                    std::uint64_t{manifest.is_damaged}, manifest.segments.size()}) {
+    append_varint(body, field);
+  }
+  for (const SegmentInfo& segment : manifest.segments) {
+    for (const std::uint64_t field : {segment.file_number, segment.first_generation, segment.end_block,
+                                      segment.allocated_blocks, std::uint64_t{segment.is_faulty}}) {
+      append_varint(body, field);
+    }
+  }
+  append_string(body, manifest.state);
+  std::string bytes;
+  append_fixed64(bytes, XXH3_64bits(body.data(), body.size()));
+  append_string(bytes, body);
+  return bytes;
+}
+
+Result<std::optional<Manifest>> decode_manifest(std::string_view bytes, const std::string& path) {
+  ByteReader envelope(bytes);
+  const std::uint64_t checksum = envelope.read_fixed64();
+  const std::string_view body = envelope.read_string();
+  if (body.empty() || checksum != XXH3_64bits(body.data(), body.size())) return std::nullopt;
+  ByteReader reader(body);
+  if (const std::uint64_t format_version = reader.read_varint(); format_version != kFormatVersion) {
+    return make_error(ErrorCode::invalid_argument, "{} has log format version {}, expected {}", path, format_version,
+                      kFormatVersion);
+  }
+  Manifest manifest{reader.read_varint(), reader.read_varint(), reader.read_varint() != 0};
+  for (std::uint64_t count = reader.read_varint(); count > 0 && reader.is_valid(); --count) {
+    manifest.segments.push_back({reader.read_varint(), reader.read_varint(), reader.read_varint(), reader.read_varint(),
+                                 reader.read_varint() != 0});
+  }
+  manifest.state = reader.read_string();
+  if (!reader.is_valid()) return std::nullopt;
+  return manifest;
+}
+
+}  // namespace
+
+bool is_manifest_name(std::string_view file_name) { return std::ranges::count(kSlotNames, file_name) != 0; }
+
+Result<std::optional<Manifest>> ManifestSlots::read_manifest(const std::vector<std::string>& file_names) {
+  std::array<std::optional<Manifest>, 2> copies;
+  for (std::size_t index = 0; index < copies.size(); ++index) {
+    if (std::ranges::count(file_names, kSlotNames[index]) == 0) continue;
+    const std::string path = fmt::format("{}/{}", directory_, kSlotNames[index]);
+    auto file = file_system_.open_file(path, is_direct_);
+    RETURN_IF_ERROR(file);
+    auto content = BlockBuffer::read_file(**file);
+    RETURN_IF_ERROR(content);
+    auto copy = decode_manifest(content->get_bytes(), path);
+    RETURN_IF_ERROR(copy);
+    copies[index] = std::move(*copy);
+    if (content->get_block_count() >= kSlotBlocks) files_[index] = std::move(*file);
+  }
+  if (copies[0] && copies[1]) {
+    // A newer copy is from an incomplete write, and may be readable without being durable.
+    first_slot_ = copies[1]->generation > copies[0]->generation ? 1 : 0;
+    return std::move(copies[first_slot_]);
+  }
+  if (copies[0] || copies[1]) count_probe("log_manifest_slot_invalid");
+  first_slot_ = copies[0] ? 1 : 0;
+  return std::move(copies[1 - first_slot_]);
+}
+
+Result<void> ManifestSlots::write_manifest(const Manifest& manifest) {
+  const BlockBuffer buffer = pad_bytes(encode_manifest(manifest), 1);
+  RETURN_IF_ERROR(write_slot(first_slot_, buffer.get_bytes()));
+  first_slot_ = 1 - first_slot_;
+  return write_slot(first_slot_, buffer.get_bytes());
+}
+
+Result<void> ManifestSlots::write_slot(std::size_t slot_index, std::string_view bytes) {
+  if (!files_[slot_index]) return create_slot(slot_index, bytes);
+  RETURN_IF_ERROR(files_[slot_index]->write_at(0, bytes));
+  return files_[slot_index]->sync_data();
+}
+
+// The rename makes a crash during creation distinguishable from damage.
+Result<void> ManifestSlots::create_slot(std::size_t slot_index, std::string_view bytes) {
+  const std::string temporary_path = fmt::format("{}/{}", directory_, kTemporaryName);
+  auto file = file_system_.open_file(temporary_path, is_direct_);
+  RETURN_IF_ERROR(file);
+  RETURN_IF_ERROR((*file)->write_at(0, pad_bytes(bytes, kSlotBlocks).get_bytes()));
+  RETURN_IF_ERROR((*file)->sync_data());
+  RETURN_IF_ERROR(file_system_.rename_file(temporary_path, fmt::format("{}/{}", directory_, kSlotNames[slot_index])));
+  RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  files_[slot_index] = std::move(*file);
+  return {};
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,62 @@
+// The list of segments and the state blob, stored as two identical copies; see docs/log-format.md.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/file_system.h"
+
+namespace tillerkv {
+
+struct SegmentInfo {
+  std::uint64_t file_number = 0;
+  // Blocks of a lower generation are left from an earlier use of the file.
+  std::uint64_t first_generation = 0;
+  // The frames before this block are durable.
+  std::uint64_t end_block = 0;
+  // The file durably has at least this many blocks.
+  std::uint64_t allocated_blocks = 0;
+  // A write failed or damage was found. The file is not written again.
+  bool is_faulty = false;
+};
+
+struct Manifest {
+  // Increases with each write of the manifest. The frames of this generation follow the last segment's end_block.
+  std::uint64_t generation = 0;
+  std::uint64_t write_count = 0;
+  bool is_damaged = false;
+  std::vector<SegmentInfo> segments;  // In the order of writing.
+  std::string state;
+};
+
+// A write updates one slot after the other and succeeds only when both are durable. A single invalid slot, whether
+// torn or corrupt, therefore never hides a successful write.
+class ManifestSlots {
+ public:
+  ManifestSlots(FileSystem& file_system, std::string directory, bool is_direct)
+      : file_system_(file_system), directory_(std::move(directory)), is_direct_(is_direct) {}
+
+  // Returns the newest valid manifest, if any. `file_names` is the content of the directory. Call it once, first.
+  Result<std::optional<Manifest>> read_manifest(const std::vector<std::string>& file_names);
+  // After an error, read_manifest may later return either `manifest` or the one before it.
+  Result<void> write_manifest(const Manifest& manifest);
+
+ private:
+  Result<void> write_slot(std::size_t slot_index, std::string_view bytes);
+  Result<void> create_slot(std::size_t slot_index, std::string_view bytes);
+
+  FileSystem& file_system_;
+  std::string directory_;
+  bool is_direct_;
+  std::array<std::unique_ptr<File>, 2> files_;  // Null if the slot must be created.
+  // The slot that is written first. The other one is valid and durable meanwhile.
+  std::size_t first_slot_ = 0;
+};
+
+// True for the files whose presence shows that a manifest was written.
+bool is_manifest_name(std::string_view file_name);
+
+}  // namespace tillerkv

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <set>
+
+#include "table/log/log_storage.h"
+#include "table/log/storage/manifest.h"
+#include "table/log/storage/record_index.h"
+#include "table/log/storage/segment_pool.h"
+
+namespace tillerkv {
+
+// The implementation of LogStorage. The manifest alone decides which bytes belong to the log, so that starting a
+// segment, abandoning a failed write and trimming are each one atomic manifest write.
+class SegmentedLog final : public LogStorage {
+ public:
+  using RecordVisitor = std::function<void(const LogRecordPtr&)>;
+
+  SegmentedLog(FileSystem& file_system, const LogStorageOptions& options);
+
+  // Must succeed before any other call. Defined in recovery.cpp.
+  Result<Recovery> recover_directory(const RecordVisitor& visit_record);
+
+  Result<void> append_records(std::span<const LogRecordPtr> records) override;
+  Result<void> save_state(std::string_view state) override;
+  Result<void> trim_records(std::uint64_t index) override;
+  std::uint64_t get_write_count() const override { return write_count_; }
+  Result<std::vector<LogRecordPtr>> read_records(std::uint64_t first_index, std::size_t max_bytes) override;
+  Result<void> prepare_segment() override;
+
+ private:
+  // Adds the valid frames of one segment to the log. Returns false if the segment is damaged.
+  Result<bool> recover_segment(SegmentInfo info, bool is_last, const RecordVisitor& visit_record);
+  Result<void> quarantine_files(const std::set<std::uint64_t>& file_numbers, const std::vector<std::string>& names);
+  Result<void> recover_spare(std::uint64_t file_number);
+
+  bool needs_new_segment(std::uint64_t frame_blocks) const;
+  Result<void> start_segment();
+  // Makes `manifest` durable under a new generation, and then current.
+  Result<void> commit_manifest(Manifest manifest);
+  void release_segment(const SegmentInfo& info, std::shared_ptr<File> file);
+
+  FileSystem& file_system_;
+  const LogStorageOptions options_;
+  ManifestSlots slots_;
+  SegmentPool pool_;
+  RecordIndex index_;
+  std::atomic<std::uint64_t> write_count_ = 0;
+
+  // The rest belongs to the writing thread. The last segment's entry is ahead of the stored manifest.
+  Manifest manifest_;
+  std::deque<std::shared_ptr<File>> files_;  // Parallel to manifest_.segments.
+  // After a failed manifest write, recovery may find either generation, so no frame can be written until one succeeds.
+  bool is_manifest_uncertain_ = false;
+};
+
+}  // namespace tillerkv
