@@ -1,0 +1,5 @@
+foreach(name rocksdb snappy lz4 zstd bz2 z)
+  find_library(${name}_LIBRARY lib${name}.a REQUIRED)
+  list(APPEND rocksdb_libraries ${${name}_LIBRARY})
+endforeach()
+tillerkv_add_library(rows tillerkv_protocol ${rocksdb_libraries})

@@ -1,0 +1,2 @@
+tillerkv_add_library(test_support tillerkv_protocol)
+target_include_directories(tillerkv_test_support PUBLIC ${PROJECT_SOURCE_DIR})

@@ -1,0 +1,206 @@
+#include "tests/support/memory_row_store.h"
+
+#include <mutex>
+#include <set>
+
+#include "common/logging.h"
+#include "protocol/operations.h"
+
+namespace tillerkv {
+namespace {
+
+using KeyVersions = decltype(MemoryRowState::rows)::mapped_type;
+
+std::optional<std::string_view> find_value(const KeyVersions& versions, Version version) {
+  const auto next = versions.upper_bound(version);
+  if (next == versions.begin()) return std::nullopt;
+  return std::prev(next)->second;
+}
+
+class MemoryRowStore final : public RowStore {
+ public:
+  MemoryRowStore(MemoryRowState& durable_state, MemoryRowStoreOptions options)
+      : durable_state_(durable_state), options_(std::move(options)), state_(durable_state) {
+    for (const auto& [key, versions] : state_.rows) {
+      for (const auto& [version, value] : versions) collectable_keys_.emplace(version, key);
+    }
+  }
+
+  Result<void> write_mutations(std::span<const VersionedMutations> entries, std::string_view metadata) override {
+    RETURN_IF_ERROR(inject_error(RowStoreOperation::write));
+    const std::lock_guard lock(mutex_);
+    for (const auto& entry : entries) {
+      if (!entry.mutations.empty()) CHECK_LE(state_.horizon, entry.version);
+      CHECK(
+          visit_mutations(entry.mutations, [&](const Mutation& mutation) { apply_mutation(mutation, entry.version); }));
+    }
+    state_.metadata = metadata;
+    return {};
+  }
+
+  Result<void> flush_writes() override {
+    RETURN_IF_ERROR(inject_error(RowStoreOperation::flush));
+    const std::lock_guard lock(mutex_);
+    for (const std::string& key : std::exchange(dirty_keys_, {})) {
+      durable_state_.rows.erase(key);
+      if (const auto row = state_.rows.find(key); row != state_.rows.end()) durable_state_.rows.insert(*row);
+    }
+    durable_state_.metadata = state_.metadata;
+    durable_state_.horizon = state_.horizon;
+    return {};
+  }
+
+  std::string get_durable_metadata() const override {
+    const std::lock_guard lock(mutex_);
+    return durable_state_.metadata;
+  }
+
+  Result<void> raise_horizon(Version horizon) override {
+    RETURN_IF_ERROR(inject_error(RowStoreOperation::raise_horizon));
+    const std::lock_guard lock(mutex_);
+    state_.horizon = std::max(state_.horizon, horizon);
+    while (!collectable_keys_.empty() && collectable_keys_.begin()->first <= state_.horizon) {
+      discard_versions(collectable_keys_.extract(collectable_keys_.begin()).mapped());
+    }
+    return {};
+  }
+
+  Version get_horizon() const override {
+    const std::lock_guard lock(mutex_);
+    return state_.horizon;
+  }
+
+  Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) override {
+    RETURN_IF_ERROR(inject_error(RowStoreOperation::read));
+    const std::lock_guard lock(mutex_);
+    if (version < state_.horizon) {
+      return make_error(ErrorCode::transaction_too_old, "version {} is below horizon {}", version, state_.horizon);
+    }
+    reply.clear_values();
+    reply.clear_ranges();
+    for (ByteReader keys(request.keys()); !keys.is_at_end() && reply.values().size() <= options_.reply_bytes;) {
+      append_optional_value(*reply.mutable_values(), read_value(keys.read_string(), version));
+    }
+    std::size_t reply_bytes = reply.values().size();
+    for (const auto& range : request.ranges()) {
+      proto::RangeReply& output = *reply.add_ranges();
+      if (range.begin() >= range.end()) continue;
+      const auto first = state_.rows.lower_bound(range.begin());
+      const auto last = state_.rows.lower_bound(range.end());
+      if (range.is_reverse()) {
+        scan_rows(std::reverse_iterator(last), std::reverse_iterator(first), range, version, reply_bytes, output);
+      } else {
+        scan_rows(first, last, range, version, reply_bytes, output);
+      }
+      reply_bytes += output.rows().size();
+    }
+    return {};
+  }
+
+  std::uint64_t estimate_size(const KeyRange& range) override {
+    const std::lock_guard lock(mutex_);
+    std::uint64_t size = 0;
+    for (const auto& [key, value] : list_newest_rows(range)) size += key.size() + value.size();
+    return size;
+  }
+
+  std::string find_split_key(const KeyRange& range) override {
+    const std::lock_guard lock(mutex_);
+    const auto rows = list_newest_rows(range);
+    return rows.size() < 2 ? std::string() : std::string(rows[rows.size() / 2].first);
+  }
+
+  RowStoreStatistics get_statistics() override { return {}; }
+
+ private:
+  Result<void> inject_error(RowStoreOperation operation) const {
+    return options_.inject_error ? options_.inject_error(operation) : Result<void>();
+  }
+
+  std::optional<std::string_view> read_value(std::string_view key, Version version) const {
+    const auto row = state_.rows.find(key);
+    return row == state_.rows.end() ? std::nullopt : find_value(row->second, version);
+  }
+
+  std::vector<std::pair<std::string_view, std::string_view>> list_newest_rows(const KeyRange& range) const {
+    std::vector<std::pair<std::string_view, std::string_view>> rows;
+    for (auto row = state_.rows.lower_bound(range.begin); row != state_.rows.end() && row->first < range.end; ++row) {
+      if (const auto& value = row->second.rbegin()->second) rows.emplace_back(row->first, *value);
+    }
+    return rows;
+  }
+
+  void write_value(const std::string& key, Version version, std::optional<std::string> value) {
+    KeyVersions& versions = state_.rows[key];
+    if (!versions.empty()) CHECK_LE(versions.rbegin()->first, version);
+    versions[version] = std::move(value);
+    dirty_keys_.insert(key);
+    collectable_keys_.emplace(version, key);
+  }
+
+  void apply_mutation(const Mutation& mutation, Version version) {
+    const std::string key(mutation.key);
+    if (mutation.type == MutationType::clear_range) {
+      for (auto row = state_.rows.lower_bound(key); row != state_.rows.end() && row->first < mutation.operand; ++row) {
+        CHECK_LE(row->second.rbegin()->first, version);
+        if (row->second.rbegin()->second) write_value(row->first, version, std::nullopt);
+      }
+    } else if (mutation.type == MutationType::clear) {
+      write_value(key, version, std::nullopt);
+    } else if (mutation.type == MutationType::add) {
+      write_value(key, version, apply_add(read_value(key, version).value_or(""), mutation.operand));
+    } else {
+      CHECK(mutation.type == MutationType::set);
+      write_value(key, version, std::string(mutation.operand));
+    }
+  }
+
+  // Keeps the newest version at or below the horizon, unless it is a tombstone.
+  void discard_versions(const std::string& key) {
+    const auto row = state_.rows.find(key);
+    if (row == state_.rows.end()) return;
+    KeyVersions& versions = row->second;
+    auto first_kept = versions.upper_bound(state_.horizon);
+    if (find_value(versions, state_.horizon)) --first_kept;
+    versions.erase(versions.begin(), first_kept);
+    if (versions.empty()) state_.rows.erase(row);
+    dirty_keys_.insert(key);
+  }
+
+  template <typename Iterator>
+  void scan_rows(Iterator row, Iterator last, const proto::RangeRequest& range, Version version,
+                 std::size_t reply_bytes, proto::RangeReply& output) const {
+    for (std::size_t key_count = 0; row != last; ++row, ++key_count) {
+      if (reply_bytes + output.rows().size() > options_.reply_bytes || key_count == options_.max_scanned_keys) {
+        output.set_resume_key(range.is_reverse() ? get_successor_key(row->first) : row->first);
+        return;
+      }
+      const auto value = find_value(row->second, version);
+      if (!value) continue;
+      append_row(*output.mutable_rows(), row->first, *value);
+      output.set_row_count(output.row_count() + 1);
+      if (output.row_count() == range.limit()) return;
+    }
+  }
+
+  MemoryRowState& durable_state_;
+  const MemoryRowStoreOptions options_;
+  mutable std::mutex mutex_;
+  MemoryRowState state_;
+  // The keys that differ between state_ and durable_state_.
+  std::set<std::string> dirty_keys_;
+  // Each key may have versions to discard once the horizon reaches the version.
+  std::multimap<Version, std::string> collectable_keys_;
+};
+
+}  // namespace
+
+RowStoreFactory make_memory_row_store_factory(MemoryRowState& durable_state, MemoryRowStoreOptions options) {
+  return [&durable_state, options = std::move(options)](bool should_erase) -> Result<std::unique_ptr<RowStore>> {
+    if (options.inject_error) RETURN_IF_ERROR(options.inject_error(RowStoreOperation::open));
+    if (should_erase) durable_state = {};
+    return std::make_unique<MemoryRowStore>(durable_state, options);
+  };
+}
+
+}  // namespace tillerkv

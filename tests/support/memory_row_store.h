@@ -1,0 +1,37 @@
+// A plain RowStore in memory, for the simulator and as the reference in differential tests.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/rows.h"
+#include "table/rows/row_store.h"
+
+namespace tillerkv {
+
+// What a MemoryRowStore has made durable. It outlives the store, and a copy of it is a disk image.
+struct MemoryRowState {
+  // By key, then by version; nullopt is a tombstone.
+  std::map<std::string, std::map<Version, std::optional<std::string>>, std::less<>> rows;
+  std::string metadata;
+  Version horizon = 0;
+};
+
+enum class RowStoreOperation { open, write, flush, raise_horizon, read };
+
+struct MemoryRowStoreOptions {
+  // Called before each operation. An error is returned to the caller, and the operation has no effect.
+  std::function<Result<void>(RowStoreOperation)> inject_error;
+  // Small values make partial replies frequent.
+  std::size_t reply_bytes = kReadReplyBytes;
+  std::size_t max_scanned_keys = 10'000;  // Per range, tombstones included; at least 1.
+};
+
+// The stores copy `durable_state` when they open, and update it in flush_writes only. It must outlive them.
+// They abort the process when a write violates the preconditions of write_mutations.
+RowStoreFactory make_memory_row_store_factory(MemoryRowState& durable_state, MemoryRowStoreOptions options = {});
+
+}  // namespace tillerkv
