@@ -45,8 +45,8 @@ struct OperationList {
 
 enum class EventKind : std::uint8_t {
   transaction,          // One attempt, from its first operation to the result of its commit.
-  strict_snapshot,      // snapshot(), and the reads through it. `completion` is that of the snapshot() call.
-  leaderless_snapshot,  // A stale snapshot or one at an explicit version, and the reads through it.
+  strict_snapshot,      // snapshot(), and the reads through it. It succeeds if snapshot() does.
+  leaderless_snapshot,  // A stale snapshot or one at an explicit version, through the completion of its reads.
   get_outcome,
   acknowledge_outcomes,
   open_session,

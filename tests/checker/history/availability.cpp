@@ -1,0 +1,89 @@
+// P5: commit outages are bounded, and leaderless snapshots keep working.
+#include <algorithm>
+#include <limits>
+
+#include "checker/history/findings.h"
+#include "checker/history/stages.h"
+
+namespace tillerkv::checker {
+namespace {
+
+// In a longer outage, a snapshot that only succeeds after the outage did not keep working.
+constexpr Time kMinOutageWithSnapshots = 2'000'000'000;
+
+// Returns the intervals without an acknowledged write, from the first transaction to the last.
+std::vector<Outage> find_outages(const History& history, const Decisions& decisions,
+                                 const std::vector<const Event*>& faults, Time min_outage) {
+  std::vector<std::pair<Time, Time>> served_intervals;
+  served_intervals.reserve(decisions.commits.size());
+  for (const Commit& commit : decisions.commits) {
+    served_intervals.emplace_back(commit.acknowledgement->completion, commit.acknowledgement->completion);
+  }
+  Time begin = std::numeric_limits<Time>::max();
+  Time end = std::numeric_limits<Time>::min();
+  for (const Event& event : history.events) {
+    if (event.kind != EventKind::transaction) continue;
+    begin = std::min(begin, event.invocation);
+    end = std::max(end, event.outcome == Outcome::succeeded ? event.invocation : event.completion);
+  }
+  if (begin > end) return {};
+  served_intervals.emplace_back(end, end);
+  for (const Event* fault : faults) served_intervals.emplace_back(fault->invocation, fault->completion);
+  std::ranges::sort(served_intervals);
+
+  std::vector<Outage> outages;
+  for (const auto& [interval_begin, interval_end] : served_intervals) {
+    if (interval_begin > end) break;
+    if (interval_begin - begin >= min_outage) outages.push_back({.begin = begin, .duration = interval_begin - begin});
+    begin = std::max(begin, interval_end);
+  }
+  return outages;
+}
+
+// Returns whether `event` overlaps a fault or the following `recovery_duration`.
+bool is_excused(const Event& event, const std::vector<const Event*>& faults, Time recovery_duration) {
+  return std::ranges::any_of(faults, [&](const Event* fault) {
+    return event.completion >= fault->invocation && event.invocation <= fault->completion + recovery_duration;
+  });
+}
+
+}  // namespace
+
+void check_availability(const History& history, const Decisions& decisions, const CheckOptions& options,
+                        Report& report) {
+  std::vector<const Event*> faults;
+  for (const Event& event : history.events) {
+    if (event.kind == EventKind::excess_fault) faults.push_back(&event);
+  }
+  report.outages = find_outages(history, decisions, faults, options.min_outage);
+  std::vector<const Event*> delayed_snapshots(report.outages.size());
+  for (const Event& event : history.events) {
+    if (event.kind != EventKind::leaderless_snapshot) continue;
+    count_check(report, Promise::availability);
+    if (event.outcome != Outcome::succeeded && !is_excused(event, faults, 0)) {
+      add_violation(report, Promise::availability, "a snapshot read that needs no leader failed: ", event);
+    }
+    const auto next = std::ranges::upper_bound(report.outages, event.invocation, {}, &Outage::begin);
+    if (next == report.outages.begin()) continue;
+    Outage& outage = *std::prev(next);
+    const Time outage_end = outage.begin + outage.duration;
+    outage.snapshot_count += event.outcome == Outcome::succeeded && event.completion < outage_end;
+    if (event.invocation + kMinOutageWithSnapshots <= outage_end && !is_excused(event, faults, options.max_outage)) {
+      delayed_snapshots[next - report.outages.begin() - 1] = &event;
+    }
+  }
+  for (std::size_t index = 0; index < report.outages.size(); ++index) {
+    const Outage& outage = report.outages[index];
+    count_check(report, Promise::availability);
+    if (outage.duration > options.max_outage) {
+      add_violation(report, Promise::availability, "no write was acknowledged for ", outage.duration / 1'000'000,
+                    " ms from time_ns=", outage.begin);
+    }
+    if (delayed_snapshots[index] && outage.snapshot_count == 0) {
+      add_violation(report, Promise::availability, "no snapshot read completed in the outage of ",
+                    outage.duration / 1'000'000, " ms that delayed ", *delayed_snapshots[index]);
+    }
+  }
+}
+
+}  // namespace tillerkv::checker

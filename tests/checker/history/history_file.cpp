@@ -1,0 +1,95 @@
+#include "checker/history/history_file.h"
+
+#include <sstream>
+
+#include "checker/history/encoding.h"
+
+namespace tillerkv::checker {
+namespace {
+
+constexpr std::string_view kFileHeader = "tillerkv-history 1\n";
+
+std::string encode_event(const Event& event) {
+  std::string payload;
+  encode_integer(payload, std::to_underlying(event.kind));
+  encode_integer(payload, std::to_underlying(event.outcome));
+  encode_integer(payload, event.invocation);
+  encode_integer(payload, event.completion);
+  encode_integer(payload, event.snapshot_version);
+  encode_integer(payload, event.version);
+  encode_string(payload, event.client_id);
+  encode_integer(payload, event.sequence);
+  encode_integer(payload, event.session_id);
+  encode_string(payload, event.label);
+  encode_string(payload, event.operations.bytes);
+  return payload;
+}
+
+Event decode_event(Decoder decoder) {
+  return {.kind = decoder.decode_enumerator(EventKind::excess_fault),
+          .outcome = decoder.decode_enumerator(Outcome::discarded),
+          .invocation = static_cast<Time>(decoder.decode_integer()),
+          .completion = static_cast<Time>(decoder.decode_integer()),
+          .snapshot_version = decoder.decode_integer(),
+          .version = decoder.decode_integer(),
+          .client_id = std::string(decoder.decode_string()),
+          .sequence = decoder.decode_integer(),
+          .session_id = decoder.decode_integer(),
+          .label = std::string(decoder.decode_string()),
+          .operations = {std::string(decoder.decode_string())}};
+}
+
+std::string encode_record(const CommittedRecord& record) {
+  std::string payload;
+  encode_string(payload, record.replica);
+  encode_integer(payload, record.epoch);
+  encode_integer(payload, record.index);
+  encode_integer(payload, record.hash);
+  return payload;
+}
+
+CommittedRecord decode_record(Decoder decoder) {
+  return {.replica = std::string(decoder.decode_string()),
+          .epoch = decoder.decode_integer(),
+          .index = decoder.decode_integer(),
+          .hash = decoder.decode_integer()};
+}
+
+void write_frame(std::ostream& output, char type, std::string_view payload) {
+  std::string frame(1, type);
+  encode_string(frame, payload);
+  output << frame;
+}
+
+}  // namespace
+
+void write_history(const History& history, std::ostream& output) {
+  output << kFileHeader;
+  for (const Event& event : history.events) write_frame(output, 'E', encode_event(event));
+  for (const CommittedRecord& record : history.records) write_frame(output, 'R', encode_record(record));
+  write_frame(output, 'Z', "");
+}
+
+void merge_history(std::istream& input, History& history) {
+  std::ostringstream contents;
+  contents << input.rdbuf();
+  if (!contents.view().starts_with(kFileHeader)) {
+    throw std::runtime_error("the file does not start with \"tillerkv-history 1\"");
+  }
+  Decoder decoder(contents.view().substr(kFileHeader.size()));
+  while (true) {
+    const char type = decoder.decode_bytes(1).front();
+    const Decoder payload(decoder.decode_string());
+    if (type == 'E') {
+      history.events.push_back(decode_event(payload));
+    } else if (type == 'R') {
+      history.records.push_back(decode_record(payload));
+    } else if (type == 'Z' && decoder.is_at_end()) {
+      return;
+    } else {
+      throw std::runtime_error("the history holds an unexpected frame of type " + std::to_string(type));
+    }
+  }
+}
+
+}  // namespace tillerkv::checker

@@ -1,0 +1,115 @@
+#include "checker/history/model_store.h"
+
+namespace tillerkv::checker {
+
+std::int64_t decode_counter(std::string_view value) {
+  std::uint64_t counter = 0;
+  for (std::size_t index = 0; index < value.size() && index < 8; ++index) {
+    counter |= std::uint64_t{static_cast<unsigned char>(value[index])} << (8 * index);
+  }
+  return static_cast<std::int64_t>(counter);
+}
+
+std::string encode_counter(std::int64_t value) {
+  std::string bytes;
+  for (int shift = 0; shift < 64; shift += 8) bytes += static_cast<char>(static_cast<std::uint64_t>(value) >> shift);
+  return bytes;
+}
+
+void ModelStore::apply_writes(std::span<const Operation> operations, std::uint64_t version) {
+  for (const Operation& operation : operations) {
+    if (operation.is_write()) apply_write(operation, version, nullptr);
+  }
+}
+
+void ModelStore::apply_write(const Operation& write, std::uint64_t version, UndoLog* undo_log) {
+  if (write.kind == OperationKind::clear || write.kind == OperationKind::clear_range) {
+    const std::string end = write.kind == OperationKind::clear ? write.key + '\0' : write.end;
+    for (auto row = cells_.lower_bound(write.key); row != cells_.end() && row->first < end; row = cells_.erase(row)) {
+      if (undo_log) undo_log->emplace_back(row->first, row->second);
+    }
+    return;
+  }
+  const auto [row, is_new] = cells_.try_emplace(write.key);
+  Cell& cell = row->second;
+  if (undo_log) undo_log->emplace_back(write.key, is_new ? std::nullopt : std::optional(cell));
+  if (write.kind == OperationKind::set) {
+    cell = {.value = write.value.value_or(""), .write_version = version};
+    return;
+  }
+  const std::uint64_t sum = static_cast<std::uint64_t>(decode_counter(cell.value)) + write.delta;
+  // The result of an uncommitted add still depends on the last committed write.
+  cell = {.value = encode_counter(static_cast<std::int64_t>(sum)),
+          .write_version = undo_log ? cell.write_version : version,
+          .is_counter = true};
+}
+
+std::optional<Mismatch> ModelStore::find_mismatch(std::span<const Operation> operations,
+                                                  std::uint64_t max_write_version) {
+  while (!operations.empty() && operations.back().is_write()) operations = operations.first(operations.size() - 1);
+  UndoLog undo_log;
+  std::optional<Mismatch> mismatch;
+  for (const Operation& operation : operations) {
+    if (operation.is_write()) {
+      apply_write(operation, /*version=*/0, &undo_log);
+      continue;
+    }
+    mismatch = operation.kind == OperationKind::get ? compare_point(operation, max_write_version)
+                                                    : compare_range(operation, max_write_version);
+    if (mismatch) break;
+  }
+  for (auto entry = undo_log.rbegin(); entry != undo_log.rend(); ++entry) {
+    if (entry->second) {
+      cells_[entry->first] = std::move(*entry->second);
+    } else {
+      cells_.erase(entry->first);
+    }
+  }
+  return mismatch;
+}
+
+std::optional<Mismatch> ModelStore::compare_cell(const Operation& read, const std::string& key, const Cell* cell,
+                                                 const std::string* observed, std::uint64_t max_write_version) {
+  if (!cell && !observed) return std::nullopt;
+  if (cell && observed && cell->value == *observed && cell->write_version <= max_write_version) return std::nullopt;
+  Mismatch mismatch{.read = &read, .key = key};
+  if (observed) mismatch.observed = *observed;
+  if (cell) {
+    mismatch.expected = cell->value;
+    mismatch.write_version = cell->write_version;
+    mismatch.is_counter = cell->is_counter;
+  }
+  return mismatch;
+}
+
+std::optional<Mismatch> ModelStore::compare_point(const Operation& read, std::uint64_t max_write_version) const {
+  const auto row = cells_.find(read.key);
+  return compare_cell(read, read.key, row == cells_.end() ? nullptr : &row->second, read.value ? &*read.value : nullptr,
+                      max_write_version);
+}
+
+std::optional<Mismatch> ModelStore::compare_range(const Operation& read, std::uint64_t max_write_version) const {
+  auto first = cells_.lower_bound(read.key);
+  auto last = read.key < read.end ? cells_.lower_bound(read.end) : first;
+  for (std::size_t index = 0;; ++index) {
+    const Cells::value_type* expected = nullptr;
+    if (first != last && (read.limit == 0 || index < read.limit)) expected = read.is_reverse ? &*--last : &*first++;
+    const auto* observed = index < read.rows.size() ? &read.rows[index] : nullptr;
+    if (!expected && !observed) return std::nullopt;
+    if (expected && observed && expected->first != observed->first) {
+      // The row that comes first in scan order is missing on the other side.
+      if ((expected->first < observed->first) != read.is_reverse) {
+        observed = nullptr;
+      } else {
+        expected = nullptr;
+      }
+    }
+    if (auto mismatch =
+            compare_cell(read, expected ? expected->first : observed->first, expected ? &expected->second : nullptr,
+                         observed ? &observed->second : nullptr, max_write_version)) {
+      return mismatch;
+    }
+  }
+}
+
+}  // namespace tillerkv::checker

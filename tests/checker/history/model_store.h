@@ -1,0 +1,56 @@
+// The reference semantics of reads and writes: one ordered map.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "checker/history/history.h"
+
+namespace tillerkv::checker {
+
+// Interprets `value` as a little-endian int64, padded or truncated to 8 bytes.
+std::int64_t decode_counter(std::string_view value);
+std::string encode_counter(std::int64_t value);
+
+// The first key at which a recorded read differs from the model.
+struct Mismatch {
+  const Operation* read = nullptr;
+  std::string key;
+  std::optional<std::string> expected;
+  std::optional<std::string> observed;
+  // Of the last committed write to `key`, if `key` is present.
+  std::uint64_t write_version = 0;
+  bool is_counter = false;
+};
+
+class ModelStore {
+ public:
+  void apply_writes(std::span<const Operation> operations, std::uint64_t version);
+
+  // Executes `operations` with read-your-writes, and leaves the store unchanged. A row that was written after
+  // `max_write_version` is a mismatch even if its value is the recorded one.
+  std::optional<Mismatch> find_mismatch(std::span<const Operation> operations, std::uint64_t max_write_version);
+
+ private:
+  struct Cell {
+    std::string value;
+    std::uint64_t write_version = 0;
+    bool is_counter = false;
+  };
+  using Cells = std::map<std::string, Cell>;
+  using UndoLog = std::vector<std::pair<std::string, std::optional<Cell>>>;
+
+  // `undo_log` is null for a committed write.
+  void apply_write(const Operation& write, std::uint64_t version, UndoLog* undo_log);
+  std::optional<Mismatch> compare_point(const Operation& read, std::uint64_t max_write_version) const;
+  std::optional<Mismatch> compare_range(const Operation& read, std::uint64_t max_write_version) const;
+  static std::optional<Mismatch> compare_cell(const Operation& read, const std::string& key, const Cell* cell,
+                                              const std::string* observed, std::uint64_t max_write_version);
+
+  Cells cells_;
+};
+
+}  // namespace tillerkv::checker

@@ -1,0 +1,194 @@
+// P1 and P2: replays the commits in version order, and compares every read with the replayed state.
+#include <algorithm>
+#include <limits>
+#include <set>
+
+#include "checker/history/findings.h"
+#include "checker/history/model_store.h"
+#include "checker/history/stages.h"
+
+namespace tillerkv::checker {
+namespace {
+
+constexpr std::uint64_t kMaxVersion = std::numeric_limits<std::uint64_t>::max();
+// Finding the writer of an unexpected value scans the history, so it is done for the first mismatches only.
+constexpr std::size_t kMaxWriterSearches = 8;
+
+std::string describe_mismatch(const Mismatch& mismatch) {
+  const auto describe_value = [&](const std::optional<std::string>& value) -> std::string {
+    if (!value) return "absent";
+    return mismatch.is_counter ? std::to_string(decode_counter(*value)) : quote_bytes(*value);
+  };
+  std::ostringstream text;
+  if (const Operation& read = *mismatch.read; read.kind == OperationKind::get_range) {
+    text << "in get_range(" << quote_bytes(read.key) << ", " << quote_bytes(read.end) << ", limit=" << read.limit
+         << ", reverse=" << read.is_reverse << ") ";
+  }
+  text << "key " << quote_bytes(mismatch.key) << " was read as " << describe_value(mismatch.observed) << ", expected "
+       << describe_value(mismatch.expected);
+  if (mismatch.write_version != 0) text << " from version " << mismatch.write_version;
+  return text.str();
+}
+
+// The keys that unresolved transactions write. Their expected values are unknown.
+class UncertainKeys {
+ public:
+  explicit UncertainKeys(const std::vector<const Event*>& transactions) {
+    for (const Event* transaction : transactions) {
+      for (const Operation& operation : transaction->operations.parse_operations()) {
+        if (operation.kind == OperationKind::clear_range) {
+          ranges_.emplace(operation.key, operation.end);
+        } else if (operation.is_write()) {
+          keys_.insert(operation.key);
+        }
+      }
+    }
+  }
+
+  bool contains_key(const std::string& key) const {
+    return keys_.contains(key) ||
+           std::ranges::any_of(ranges_, [&](const auto& range) { return range.first <= key && key < range.second; });
+  }
+
+ private:
+  std::set<std::string> keys_;
+  std::set<std::pair<std::string, std::string>> ranges_;
+};
+
+class Replay {
+ public:
+  Replay(const History& history, const Decisions& decisions, Report& report)
+      : history_(history), decisions_(decisions), report_(report), uncertain_keys_(decisions.unresolved_transactions) {}
+
+  // Applies the commits through `version`, and checks the reads of each against the state just before it.
+  void advance_to(std::uint64_t version) {
+    for (; applied_count_ < decisions_.commits.size(); ++applied_count_) {
+      const Commit& commit = decisions_.commits[applied_count_];
+      if (commit.version > version) break;
+      count_check(report_, Promise::serializability);
+      std::vector<Operation> operations;
+      std::optional<std::string> failure;
+      for (const Event* copy : commit.copies) {
+        operations = copy->operations.parse_operations();
+        failure = copy->snapshot_version >= commit.version ? "its snapshot does not precede its commit"
+                                                           : find_overwritten_read(*copy, operations);
+        if (!failure) break;
+      }
+      if (failure) {
+        add_violation(report_, Promise::serializability, *commit.copies.back(), " committed at version ",
+                      commit.version, ", but ", *failure);
+      }
+      store_.apply_writes(operations, commit.version);
+    }
+  }
+
+  void check_read_only_position(const ReadOnlyPosition& position) {
+    count_check(report_, Promise::serializability);
+    if (const auto failure = find_overwritten_read(*position.event, position.event->operations.parse_operations())) {
+      add_violation(report_, Promise::serializability, "read-only ", *position.event, " must hold at version ",
+                    position.version, ", but ", *failure);
+    }
+  }
+
+  void check_snapshot_reads(const Event& event) {
+    const std::vector<Operation> operations = event.operations.parse_operations();
+    report_.operation_count += operations.size();
+    for (const Operation& operation : operations) {
+      if (!operation.is_write()) count_check(report_, Promise::durability);
+    }
+    const auto mismatch = store_.find_mismatch(operations, kMaxVersion);
+    if (!mismatch || uncertain_keys_.contains_key(mismatch->key)) return;
+    inconsistent_events_.insert(&event);
+    const auto [promise, cause] = classify_mismatch(*mismatch, event.snapshot_version);
+    add_violation(report_, promise, cause, ": ", describe_mismatch(*mismatch), ", by ", event);
+  }
+
+ private:
+  std::optional<std::string> find_overwritten_read(const Event& event, const std::vector<Operation>& operations) {
+    if (inconsistent_events_.contains(&event)) return std::nullopt;
+    const auto mismatch = store_.find_mismatch(operations, event.snapshot_version);
+    if (!mismatch || uncertain_keys_.contains_key(mismatch->key)) return std::nullopt;
+    return "a read was overwritten: " + describe_mismatch(*mismatch);
+  }
+
+  static bool has_written_observed_value(const Event& event, const Mismatch& mismatch) {
+    if (!event.operations.bytes.contains(*mismatch.observed)) return false;
+    return std::ranges::any_of(event.operations.parse_operations(), [&](const Operation& operation) {
+      return operation.kind == OperationKind::set && operation.key == mismatch.key &&
+             operation.value == mismatch.observed;
+    });
+  }
+
+  // Returns the promise that a wrong read at `version` most likely breaks, and why.
+  std::pair<Promise, std::string> classify_mismatch(const Mismatch& mismatch, std::uint64_t version) {
+    const std::pair lost_write(Promise::durability, "an acknowledged write is missing");
+    if (!mismatch.observed) return lost_write;
+    if (mismatch.is_counter) {
+      if (decode_counter(*mismatch.observed) < decode_counter(*mismatch.expected)) return lost_write;
+      return {Promise::exactly_once, "an add was applied twice, or although it was rejected"};
+    }
+    // Later mismatches are mostly consequences of the earlier ones.
+    if (++writer_search_count_ > kMaxWriterSearches) return {last_promise_, "a read is wrong"};
+    auto result = classify_by_writer(mismatch, version).value_or(lost_write);
+    last_promise_ = result.first;
+    return result;
+  }
+
+  // Returns nothing if an earlier commit wrote the observed value.
+  std::optional<std::pair<Promise, std::string>> classify_by_writer(const Mismatch& mismatch,
+                                                                    std::uint64_t version) const {
+    for (const Commit& commit : decisions_.commits) {
+      if (!has_written_observed_value(*commit.first_copy, mismatch)) continue;
+      if (commit.version <= version) return std::nullopt;
+      return {
+          {Promise::serializability, "a write of the later version " + std::to_string(commit.version) + " is visible"}};
+    }
+    for (const Event& event : history_.events) {
+      if (!has_written_observed_value(event, mismatch)) continue;
+      std::ostringstream cause;
+      cause << "a write of the uncommitted " << event << " is visible";
+      return {{Promise::exactly_once, cause.str()}};
+    }
+    return {{Promise::serializability, "no transaction set the value that was read"}};
+  }
+
+  const History& history_;
+  const Decisions& decisions_;
+  Report& report_;
+  UncertainKeys uncertain_keys_;
+  ModelStore store_;
+  std::size_t applied_count_ = 0;
+  // Their reads are wrong at their snapshot already, which is reported once.
+  std::set<const Event*> inconsistent_events_;
+  std::size_t writer_search_count_ = 0;
+  Promise last_promise_ = Promise::durability;
+};
+
+}  // namespace
+
+void check_reads(const History& history, const Decisions& decisions, const std::vector<ReadOnlyPosition>& positions,
+                 Report& report) {
+  struct Step {
+    ReadOnlyPosition position;
+    bool is_snapshot = false;
+  };
+  std::vector<Step> steps;
+  for (const Event& event : history.events) {
+    if (!event.operations.bytes.empty()) steps.push_back({{event.snapshot_version, &event}, true});
+  }
+  for (const ReadOnlyPosition& position : positions) steps.push_back({position, false});
+  std::ranges::sort(steps, {}, [](const Step& step) { return std::pair(step.position.version, !step.is_snapshot); });
+
+  Replay replay(history, decisions, report);
+  for (const Step& step : steps) {
+    replay.advance_to(step.position.version);
+    if (step.is_snapshot) {
+      replay.check_snapshot_reads(*step.position.event);
+    } else {
+      replay.check_read_only_position(step.position);
+    }
+  }
+  replay.advance_to(kMaxVersion);
+}
+
+}  // namespace tillerkv::checker

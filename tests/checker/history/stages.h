@@ -1,0 +1,43 @@
+// The stages of check_history.
+#pragma once
+
+#include <vector>
+
+#include "checker/history/checker.h"
+
+namespace tillerkv::checker {
+
+// A write transaction that landed.
+struct Commit {
+  std::uint64_t version = 0;
+  // The transaction events of which one landed. All have the same writes; their reads may differ.
+  std::vector<const Event*> copies;
+  const Event* first_copy = nullptr;       // The copy with the earliest invocation.
+  const Event* acknowledgement = nullptr;  // The earliest event that reported the commit.
+};
+
+struct Decisions {
+  std::vector<Commit> commits;  // Ascending by version.
+  // Read-only transactions that succeeded.
+  std::vector<const Event*> read_only_transactions;
+  // Transactions for which the history does not say whether they landed.
+  std::vector<const Event*> unresolved_transactions;
+};
+
+// A read-only transaction whose reads must hold at `version`.
+struct ReadOnlyPosition {
+  std::uint64_t version = 0;
+  const Event* event = nullptr;
+};
+
+// Derives one outcome per commit from all events that concern it.
+Decisions check_outcomes(const History& history, Report& report);
+void check_sessions(const History& history, const Decisions& decisions, Report& report);
+std::vector<ReadOnlyPosition> check_real_time_order(const History& history, const Decisions& decisions, Report& report);
+void check_reads(const History& history, const Decisions& decisions, const std::vector<ReadOnlyPosition>& positions,
+                 Report& report);
+void check_log(const History& history, Report& report);
+void check_availability(const History& history, const Decisions& decisions, const CheckOptions& options,
+                        Report& report);
+
+}  // namespace tillerkv::checker

@@ -1,0 +1,338 @@
+#include "checker/history/checker.h"
+
+#include <gmock/gmock.h>
+
+#include <sstream>
+
+#include "checker/history/history_file.h"
+#include "checker/history/model_store.h"
+
+namespace tillerkv::checker {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr Time kSecond = 1'000'000'000;
+
+Operation make_get(std::string key, std::optional<std::string> value) {
+  return {.kind = OperationKind::get, .key = std::move(key), .value = std::move(value)};
+}
+Operation make_set(std::string key, std::string value) {
+  return {.kind = OperationKind::set, .key = std::move(key), .value = std::move(value)};
+}
+Operation make_add(std::string key, std::int64_t delta) {
+  return {.kind = OperationKind::add, .key = std::move(key), .delta = delta};
+}
+Operation make_clear_range(std::string begin, std::string end) {
+  return {.kind = OperationKind::clear_range, .key = std::move(begin), .end = std::move(end)};
+}
+Operation make_scan(Rows rows, std::uint32_t limit = 0, bool is_reverse = false) {
+  return {.kind = OperationKind::get_range,
+          .key = "a",
+          .end = "z",
+          .limit = limit,
+          .is_reverse = is_reverse,
+          .rows = std::move(rows)};
+}
+
+// Each added event starts after the previous one has completed.
+class CheckerTest : public testing::Test {
+ protected:
+  Event& add_event(Event event, const std::vector<Operation>& operations = {}) {
+    event.invocation = time += 10;
+    event.completion = time += 10;
+    for (const Operation& operation : operations) event.operations.append_operation(operation);
+    return history.events.emplace_back(std::move(event));
+  }
+  Event& add_commit(std::uint64_t snapshot_version, std::uint64_t version, const std::vector<Operation>& operations) {
+    return add_event({.outcome = Outcome::succeeded, .snapshot_version = snapshot_version, .version = version},
+                     operations);
+  }
+  Event& add_snapshot(std::uint64_t version, const std::vector<Operation>& operations,
+                      EventKind kind = EventKind::strict_snapshot) {
+    return add_event({.kind = kind, .outcome = Outcome::succeeded, .snapshot_version = version}, operations);
+  }
+  // Adds a call for ("client", 1).
+  Event& add_call(EventKind kind, Outcome outcome, std::uint64_t version,
+                  const std::vector<Operation>& operations = {}) {
+    return add_event({.kind = kind, .outcome = outcome, .version = version, .client_id = "client", .sequence = 1},
+                     operations);
+  }
+  Event& add_session(std::uint64_t session_id) {
+    Event& event = add_call(EventKind::open_session, Outcome::succeeded, 0);
+    event.sequence = 0;
+    event.session_id = session_id;
+    return event;
+  }
+
+  void expect_no_violation() {
+    const Report report = check_history(history, options);
+    EXPECT_FALSE(report.has_violation()) << format_verdicts(report);
+  }
+  void expect_only_violation(Promise promise, const std::string& text) {
+    const Report report = check_history(history, options);
+    for (const Verdict& verdict : report.verdicts) {
+      if (&verdict == &report.get_verdict(promise)) {
+        EXPECT_THAT(verdict.counterexamples, ElementsAre(HasSubstr(text)));
+      } else {
+        EXPECT_THAT(verdict.counterexamples, IsEmpty());
+      }
+    }
+  }
+
+  History history;
+  CheckOptions options;
+  Time time = 0;
+};
+
+TEST_F(CheckerTest, AcceptsReadYourWritesInLimitedAndReverseScans) {
+  add_commit(0, 10, {make_set("a", "1"), make_set("b", "2"), make_set("c", "3"), make_set("z", "outside")});
+  add_commit(15, 20,
+             {make_clear_range("b", "c"), make_set("d", "4"), make_scan({{"a", "1"}, {"c", "3"}}, 2),
+              make_scan({{"d", "4"}, {"c", "3"}}, 2, true), make_get("b", std::nullopt)});
+  add_snapshot(10, {make_scan({{"a", "1"}, {"b", "2"}, {"c", "3"}})}, EventKind::leaderless_snapshot);
+  add_snapshot(20, {make_scan({{"a", "1"}, {"c", "3"}, {"d", "4"}})});
+  expect_no_violation();
+}
+
+TEST_F(CheckerTest, PadsTruncatesAndWrapsCounters) {
+  add_commit(0, 10, {make_set("short", "\x01"), make_set("long", encode_counter(INT64_MAX) + "tail")});
+  add_commit(0, 11, {make_add("short", 1), make_add("long", 1), make_add("absent", -3)});
+  add_snapshot(11, {make_get("short", encode_counter(2)), make_get("long", encode_counter(INT64_MIN)),
+                    make_get("absent", encode_counter(-3))});
+  expect_no_violation();
+}
+
+TEST_F(CheckerTest, DetectsMissingAcknowledgedCommit) {
+  add_commit(0, 10, {make_set("a", "1")});
+  add_commit(0, 11, {make_set("a", "2")});
+  add_snapshot(12, {make_scan({{"a", "1"}})});
+  expect_only_violation(Promise::durability, R"(key "a" was read as "1", expected "2" from version 11)");
+}
+
+TEST_F(CheckerTest, DetectsRowSkippedByReverseScan) {
+  add_commit(0, 10, {make_set("a", "1"), make_set("b", "2")});
+  add_snapshot(10, {make_scan({{"a", "1"}}, 1, true)});
+  expect_only_violation(Promise::durability, R"(key "b" was read as absent)");
+}
+
+TEST_F(CheckerTest, DetectsScanBeyondLimit) {
+  add_commit(0, 10, {make_set("a", "1"), make_set("b", "2")});
+  add_snapshot(10, {make_scan({{"a", "1"}, {"b", "2"}}, 1)});
+  expect_only_violation(Promise::durability, R"(key "b")");
+}
+
+TEST_F(CheckerTest, DetectsWrongReadOfRejectedTransaction) {
+  add_commit(0, 10, {make_set("a", "1")});
+  add_event({.outcome = Outcome::rejected, .snapshot_version = 9}, {make_get("a", "1"), make_set("b", "2")});
+  expect_only_violation(Promise::serializability, "later version 10");
+}
+
+TEST_F(CheckerTest, DetectsLostUpdate) {
+  add_commit(5, 10, {make_get("a", std::nullopt), make_set("a", "1")});
+  add_commit(5, 11, {make_get("a", std::nullopt), make_set("a", "2")});
+  expect_only_violation(Promise::serializability, "overwritten");
+}
+
+TEST_F(CheckerTest, DetectsOverwriteWithEqualValue) {
+  add_commit(0, 10, {make_set("a", "1")});
+  add_commit(0, 11, {make_set("a", "1")});
+  add_commit(10, 12, {make_get("a", "1"), make_set("b", "2")});
+  expect_only_violation(Promise::serializability, "from version 11");
+}
+
+TEST_F(CheckerTest, DetectsPhantom) {
+  add_commit(5, 10, {make_scan({}), make_set("a", "1")});
+  add_commit(5, 11, {make_scan({}), make_set("b", "2")});
+  expect_only_violation(Promise::serializability, "in get_range");
+}
+
+TEST_F(CheckerTest, AcceptsWriteBeyondScannedPartOfLimitedScan) {
+  add_commit(0, 10, {make_set("a", "1")});
+  add_commit(0, 11, {make_set("b", "2")});
+  add_commit(10, 12, {make_scan({{"a", "1"}}, 1), make_set("c", "3")});
+  expect_no_violation();
+}
+
+TEST_F(CheckerTest, DetectsCommitAgainstRealTimeOrderBeyondClockUncertainty) {
+  add_commit(0, 11, {make_set("a", "1")});
+  add_commit(0, 10, {make_set("b", "2")});
+  expect_only_violation(Promise::serializability, "real-time order");
+  history.clock_uncertainty = 10;
+  expect_no_violation();
+}
+
+TEST_F(CheckerTest, DetectsStaleStrictSnapshot) {
+  add_commit(0, 10, {make_set("a", "1")});
+  add_snapshot(9, {make_get("a", std::nullopt)});
+  expect_only_violation(Promise::serializability, "real-time order");
+}
+
+TEST_F(CheckerTest, DetectsStaleReadOnlyTransaction) {
+  add_commit(0, 10, {make_set("a", "1")});
+  add_commit(9, 9, {make_get("a", std::nullopt)});
+  expect_only_violation(Promise::serializability, "real-time order");
+}
+
+TEST_F(CheckerTest, DetectsApplicationErrorOnStaleReads) {
+  add_commit(0, 10, {make_set("a", "1")});
+  add_commit(9, 0, {make_get("b", std::nullopt)});
+  expect_no_violation();
+  add_commit(9, 0, {make_get("a", std::nullopt)});
+  expect_only_violation(Promise::serializability, "must hold at version 10");
+}
+
+TEST_F(CheckerTest, DetectsTwoCommitsWithOneVersion) {
+  add_commit(0, 10, {make_set("a", "1")});
+  add_commit(0, 10, {make_set("b", "2")}).invocation = 0;
+  expect_only_violation(Promise::serializability, "one version");
+}
+
+TEST_F(CheckerTest, DetectsVisibleWriteOfRetryableError) {
+  add_event({.outcome = Outcome::rejected}, {make_set("a", "1")});
+  add_snapshot(10, {make_get("a", "1")});
+  expect_only_violation(Promise::exactly_once, "uncommitted");
+}
+
+TEST_F(CheckerTest, AppliesDuplicatesOnceAndDetectsSecondApplication) {
+  add_call(EventKind::transaction, Outcome::unknown, 0, {make_add("a", 5)});
+  add_call(EventKind::get_outcome, Outcome::succeeded, 10);
+  add_call(EventKind::transaction, Outcome::succeeded, 10, {make_add("a", 5)});
+  add_call(EventKind::transaction, Outcome::reused, 10, {make_add("a", 7)});
+  add_snapshot(20, {make_get("a", encode_counter(5))});
+  expect_no_violation();
+  add_snapshot(20, {make_get("a", encode_counter(10))});
+  expect_only_violation(Promise::exactly_once, "applied twice");
+}
+
+TEST_F(CheckerTest, DetectsTwoVersionsForOneSequence) {
+  add_call(EventKind::transaction, Outcome::succeeded, 10, {make_set("a", "1")});
+  add_call(EventKind::transaction, Outcome::succeeded, 11, {make_set("a", "1")});
+  expect_only_violation(Promise::exactly_once, "two commit versions");
+}
+
+TEST_F(CheckerTest, DetectsUnreportedSequenceReuse) {
+  add_call(EventKind::transaction, Outcome::succeeded, 10, {make_set("a", "1")});
+  add_call(EventKind::transaction, Outcome::succeeded, 10, {make_set("a", "2")});
+  expect_only_violation(Promise::exactly_once, "different sets of writes");
+}
+
+TEST_F(CheckerTest, DetectsCommitAfterAbort) {
+  add_call(EventKind::get_outcome, Outcome::rejected, 0);
+  add_call(EventKind::transaction, Outcome::succeeded, 10, {make_set("a", "1")});
+  expect_only_violation(Promise::exactly_once, "both committed and rejected");
+}
+
+TEST_F(CheckerTest, DetectsCommitThatWasNeverSent) {
+  add_call(EventKind::get_outcome, Outcome::succeeded, 10);
+  expect_only_violation(Promise::exactly_once, "no copy");
+}
+
+TEST_F(CheckerTest, ReportsUnresolvedCommitWithoutBlamingItsReaders) {
+  add_call(EventKind::transaction, Outcome::unknown, 0, {make_set("a", "1")});
+  add_snapshot(10, {make_get("a", "1")});
+  expect_only_violation(Promise::exactly_once, "never learned");
+}
+
+TEST_F(CheckerTest, DetectsDiscardBeforeAcknowledgement) {
+  add_call(EventKind::transaction, Outcome::succeeded, 10, {make_set("a", "1")});
+  add_call(EventKind::get_outcome, Outcome::discarded, 0);
+  add_call(EventKind::acknowledge_outcomes, Outcome::succeeded, 0);
+  add_call(EventKind::get_outcome, Outcome::discarded, 0);
+  expect_only_violation(Promise::exactly_once, "discarded before");
+}
+
+TEST_F(CheckerTest, DetectsExecutionBelowWatermark) {
+  add_call(EventKind::acknowledge_outcomes, Outcome::succeeded, 0);
+  add_call(EventKind::transaction, Outcome::succeeded, 10, {make_set("a", "1")});
+  expect_only_violation(Promise::exactly_once, "executed after");
+}
+
+TEST_F(CheckerTest, DetectsCommitOfFencedSession) {
+  add_session(1);
+  add_session(2);
+  Event& transaction = add_call(EventKind::transaction, Outcome::succeeded, 10, {make_set("a", "1")});
+  transaction.session_id = 2;
+  expect_no_violation();
+  transaction.session_id = 1;
+  expect_only_violation(Promise::exactly_once, "fenced session");
+}
+
+TEST_F(CheckerTest, DetectsCommitAboveLastCommittedSequence) {
+  add_session(1);
+  add_call(EventKind::transaction, Outcome::succeeded, 10, {make_set("a", "1")}).session_id = 1;
+  Event& successor = add_session(2);
+  expect_only_violation(Promise::exactly_once, "last_committed_sequence");
+  successor.sequence = 1;
+  expect_no_violation();
+}
+
+TEST_F(CheckerTest, DetectsDivergentReplicas) {
+  history.records = {{"first", 2, 7, 100}, {"second", 2, 7, 100}, {"second", 3, 8, 101}};
+  expect_no_violation();
+  history.records.push_back({"third", 2, 7, 999});
+  expect_only_violation(Promise::fencing, "one index");
+}
+
+TEST_F(CheckerTest, DetectsRecordOfDeposedEpoch) {
+  history.records = {{"first", 2, 9, 102}, {"first", 2, 7, 100}, {"second", 3, 8, 101}};
+  expect_only_violation(Promise::fencing, "deposed");
+}
+
+TEST_F(CheckerTest, DetectsLongOutageOutsideExcessFault) {
+  options.checks_availability = true;
+  add_commit(0, 10, {make_set("a", "1")});
+  time += 11 * kSecond;
+  add_commit(0, 11, {make_set("a", "2")});
+  expect_only_violation(Promise::availability, "11000 ms");
+  history.events.push_back({.kind = EventKind::excess_fault, .invocation = 30, .completion = 2 * kSecond});
+  expect_no_violation();
+}
+
+TEST_F(CheckerTest, DetectsFailedLeaderlessSnapshot) {
+  options.checks_availability = true;
+  add_event({.kind = EventKind::leaderless_snapshot, .outcome = Outcome::unknown});
+  expect_only_violation(Promise::availability, "needs no leader");
+}
+
+TEST_F(CheckerTest, DetectsSnapshotsThatWaitForTheElection) {
+  options.checks_availability = true;
+  add_commit(0, 10, {make_set("a", "1")});
+  Event& snapshot = add_snapshot(10, {make_get("a", "1")}, EventKind::leaderless_snapshot);
+  time += 3 * kSecond;
+  add_commit(0, 11, {make_set("a", "2")});
+  expect_no_violation();
+  snapshot.completion = time + 1;
+  expect_only_violation(Promise::availability, "no snapshot read completed");
+}
+
+TEST_F(CheckerTest, FileRoundTripKeepsEveryFieldAndRejectsTruncation) {
+  add_event({.outcome = Outcome::reused,
+             .snapshot_version = 3,
+             .version = 4,
+             .client_id = "client",
+             .sequence = 5,
+             .session_id = 6,
+             .label = "label"},
+            {make_scan({{"a", "1"}}, 2, true), make_add("b", -1)});
+  history.records = {{"first", 2, 7, UINT64_MAX}};
+  std::stringstream file;
+  write_history(history, file);
+
+  History merged;
+  merge_history(file, merged);
+  std::stringstream copy;
+  write_history(merged, copy);
+  EXPECT_EQ(copy.str(), file.str());
+  EXPECT_THAT(merged.events.at(0).operations.parse_operations(),
+              ElementsAre(make_scan({{"a", "1"}}, 2, true), make_add("b", -1)));
+  for (std::size_t size = 0; size < file.str().size(); ++size) {
+    std::istringstream prefix(file.str().substr(0, size));
+    EXPECT_THROW(merge_history(prefix, merged), std::runtime_error) << "size=" << size;
+  }
+}
+
+}  // namespace
+}  // namespace tillerkv::checker
