@@ -1,0 +1,355 @@
+#include "tests/support/simulated_network.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "common/bytes.h"
+#include "common/logging.h"
+#include "tests/support/simulated_host.h"
+
+namespace tillerkv {
+namespace {
+
+// Unread bytes beyond this count as queued at the sender.
+constexpr std::size_t kSocketBufferBytes = std::size_t{64} << 10;
+
+}  // namespace
+
+struct SimulatedNetwork::Machine {
+  std::string address;
+  SimulatedHost* host = nullptr;
+  bool is_powered_off = false;
+  bool is_isolated = false;
+  std::vector<const Machine*> blocked_targets;
+  std::vector<SocketPtr> open_sockets;
+
+  bool can_reach(const Machine& target) const {
+    return !is_isolated && !target.is_isolated && !target.is_powered_off &&
+           std::ranges::find(blocked_targets, &target) == blocked_targets.end();
+  }
+};
+
+struct SimulatedNetwork::Segment {
+  enum class Kind { connect, frame, close };
+
+  Kind kind;
+  std::string payload;  // With `close`: the reason.
+  Duration arrival_time{};
+};
+
+// One end of a connection, and the segments that travel to it.
+struct SimulatedNetwork::Socket {
+  Machine& machine;
+  Machine& peer_machine;
+  Service service;
+  std::weak_ptr<Socket> peer;
+  SimulatedLoop* loop = nullptr;  // Null before it is accepted and after it is closed.
+  ConnectionHandler* handler = nullptr;
+  std::vector<std::string> output;
+  std::size_t output_bytes = 0;
+  std::vector<Segment> in_flight;
+  std::vector<Segment> postponed;
+  std::vector<Segment> input;
+  std::size_t unread_bytes = 0;
+  std::uint64_t received_bytes = 0;
+  bool is_arrival_scheduled = false;
+  bool is_read_scheduled = false;
+  bool is_held = false;
+  bool is_reset = false;  // It neither sends nor receives any more.
+};
+
+class SimulatedNetwork::SimulatedConnection : public Connection {
+ public:
+  // Keeps the peer's socket, which answers with a reset after it has closed.
+  SimulatedConnection(SimulatedNetwork& network, SocketPtr socket, SocketPtr peer)
+      : network_(network), socket_(std::move(socket)), peer_(std::move(peer)) {}
+
+  ~SimulatedConnection() override {
+    socket_->handler = nullptr;
+    if (!socket_->loop) return;
+    network_.write_output(socket_);
+    network_.close_socket(socket_, /*should_notify_peer=*/!socket_->is_reset);
+  }
+
+  void set_handler(ConnectionHandler& handler) override { socket_->handler = &handler; }
+
+  void send_frame(const google::protobuf::MessageLite& message) override {
+    if (!socket_->loop) return;
+    if (socket_->output.empty()) {
+      socket_->loop->schedule_output([&network = network_, socket = socket_] { network.write_output(socket); });
+    }
+    socket_->output_bytes += socket_->output.emplace_back(message.SerializeAsString()).size();
+  }
+
+  std::size_t get_queued_bytes() const override {
+    return socket_->output_bytes + (peer_ ? std::max(peer_->unread_bytes, kSocketBufferBytes) - kSocketBufferBytes : 0);
+  }
+  std::uint64_t get_received_bytes() const override { return socket_->received_bytes; }
+  Role get_peer_role() const override { return Role::server; }
+
+ private:
+  SimulatedNetwork& network_;
+  SocketPtr socket_;
+  SocketPtr peer_;
+};
+
+proto::Message::BodyCase SimulatedFrame::get_type() const {
+  return static_cast<proto::Message::BodyCase>(ByteReader(payload).read_varint() >> 3);
+}
+
+proto::Message SimulatedFrame::decode_message() const {
+  proto::Message message;
+  CHECK(message.ParseFromArray(payload.data(), static_cast<int>(payload.size())));
+  return message;
+}
+
+SimulatedNetwork::SimulatedNetwork(SimulatedScheduler& scheduler, NetworkOptions options)
+    : scheduler_(scheduler), options_(std::move(options)) {}
+
+SimulatedNetwork::~SimulatedNetwork() = default;
+
+SimulatedNetwork::Machine& SimulatedNetwork::get_machine(const std::string& address) {
+  std::unique_ptr<Machine>& machine = machines_[address];
+  if (!machine) machine = std::make_unique<Machine>(address);
+  return *machine;
+}
+
+void SimulatedNetwork::set_blocked(const std::string& source_address, const std::string& target_address,
+                                   bool is_blocked) {
+  auto& targets = get_machine(source_address).blocked_targets;
+  std::erase(targets, &get_machine(target_address));
+  if (is_blocked) return targets.push_back(&get_machine(target_address));
+  retry_held_frames();
+}
+
+void SimulatedNetwork::set_partitioned(const std::string& first_address, const std::string& second_address,
+                                       bool is_partitioned) {
+  set_blocked(first_address, second_address, is_partitioned);
+  set_blocked(second_address, first_address, is_partitioned);  // NOLINT(readability-suspicious-call-argument)
+}
+
+void SimulatedNetwork::set_isolated(const std::string& address, bool is_isolated) {
+  get_machine(address).is_isolated = is_isolated;
+  retry_held_frames();
+}
+
+void SimulatedNetwork::heal_partitions() {
+  for (const auto& [address, machine] : machines_) {
+    machine->is_isolated = false;
+    machine->blocked_targets.clear();
+  }
+  retry_held_frames();
+}
+
+void SimulatedNetwork::reset_connections(const std::string& first_address, const std::string& second_address,
+                                         double probability, bool is_half_open) {
+  for (const SocketPtr& socket : std::vector(get_machine(first_address).open_sockets)) {
+    if (!second_address.empty() && socket->peer_machine.address != second_address) continue;
+    if (scheduler_.get_random().draw_bool(probability)) abort_socket(socket, !is_half_open);
+  }
+}
+
+void SimulatedNetwork::set_filter(Filter filter) {
+  filter_ = std::move(filter);
+  retry_held_frames();
+}
+
+void SimulatedNetwork::retry_held_frames() {
+  for (const SocketPtr& socket : std::exchange(held_sockets_, {})) {
+    socket->is_held = false;
+    std::ranges::move(socket->postponed, std::inserter(socket->in_flight, socket->in_flight.begin()));
+    socket->postponed.clear();
+    schedule_arrival(socket, options_.latency.draw_delay(scheduler_.get_random()));
+  }
+}
+
+void SimulatedNetwork::attach_host(SimulatedHost& host) {
+  Machine& machine = get_machine(host.get_address());
+  CHECK(machine.host == nullptr);
+  machine.host = &host;
+  if (std::exchange(machine.is_powered_off, false)) retry_held_frames();
+}
+
+void SimulatedNetwork::detach_host(SimulatedHost& host, bool is_silent) {
+  Machine& machine = get_machine(host.get_address());
+  machine.host = nullptr;
+  machine.is_powered_off = is_silent;
+  for (const SocketPtr& socket : std::vector(machine.open_sockets)) {
+    const SocketPtr peer = socket->peer.lock();
+    if (peer && (is_silent || scheduler_.get_random().draw_bool(0.5))) discard_suffix(*peer);
+    close_socket(socket, /*should_notify_peer=*/!is_silent);
+  }
+}
+
+std::unique_ptr<Connection> SimulatedNetwork::open_connection(SimulatedLoop& loop, const std::string& address,
+                                                              Service service) {
+  Machine& source = get_machine(loop.get_host().get_address());
+  auto socket = std::make_shared<Socket>(source, get_machine(address), service);
+  auto peer = std::make_shared<Socket>(get_machine(address), source, service, socket);
+  socket->peer = peer;
+  if (source.host == &loop.get_host()) {
+    socket->loop = &loop;
+    source.open_sockets.push_back(socket);
+    send_segment(peer, {Segment::Kind::connect}, 3 * options_.latency.draw_delay(scheduler_.get_random()));
+  }
+  return std::make_unique<SimulatedConnection>(*this, std::move(socket), std::move(peer));
+}
+
+void SimulatedNetwork::write_output(const SocketPtr& socket) {
+  const SocketPtr peer = socket->peer.lock();
+  if (peer && socket->loop && !socket->is_reset && !socket->output.empty()) {
+    const Duration latency = options_.latency.draw_delay(scheduler_.get_random());
+    for (std::string& payload : socket->output) {
+      scheduler_.extend_trace(XXH3_64bits(payload.data(), payload.size()));
+      peer->unread_bytes += payload.size();
+      if (payload.size() > kMaxFrameBytes) abort_socket(socket, /*should_notify_peer=*/true);
+      send_segment(peer, {Segment::Kind::frame, std::move(payload)}, latency);
+    }
+    if (scheduler_.get_random().draw_bool(options_.reset_probability))
+      abort_socket(socket, /*should_notify_peer=*/true);
+  }
+  socket->output.clear();
+  socket->output_bytes = 0;
+}
+
+void SimulatedNetwork::send_segment(const SocketPtr& target, Segment segment, Duration latency) {
+  segment.arrival_time = scheduler_.get_time() + latency;
+  target->in_flight.push_back(std::move(segment));
+  if (target->in_flight.size() == 1) schedule_arrival(target, latency);
+}
+
+void SimulatedNetwork::close_socket(const SocketPtr& socket, bool should_notify_peer) {
+  socket->loop = nullptr;
+  std::erase(socket->machine.open_sockets, socket);
+  if (const SocketPtr peer = socket->peer.lock(); peer && should_notify_peer) {
+    send_segment(peer, {Segment::Kind::close, "closed by the peer"},
+                 options_.latency.draw_delay(scheduler_.get_random()));
+  }
+}
+
+void SimulatedNetwork::abort_socket(const SocketPtr& socket, bool should_notify_peer) {
+  if (std::exchange(socket->is_reset, true)) return;
+  if (const SocketPtr peer = socket->peer.lock()) {
+    discard_suffix(*peer);
+    if (should_notify_peer) {
+      send_segment(peer, {Segment::Kind::close, "reset"}, options_.latency.draw_delay(scheduler_.get_random()));
+    }
+  }
+  socket->input.push_back({Segment::Kind::close, "reset"});
+  scheduler_.schedule_task(Duration::zero(), [this, target = SocketPtr(socket)] { notify_reader(target); });
+}
+
+void SimulatedNetwork::discard_suffix(Socket& target) {
+  target.in_flight.resize(scheduler_.get_random().draw_index(target.in_flight.size() + 1));
+}
+
+void SimulatedNetwork::schedule_arrival(const SocketPtr& socket, Duration delay) {
+  if (std::exchange(socket->is_arrival_scheduled, true)) return;
+  scheduler_.schedule_task(delay, [this, target = SocketPtr(socket)] { receive_segments(target); });
+}
+
+void SimulatedNetwork::receive_segments(const SocketPtr& socket) {
+  socket->is_arrival_scheduled = false;
+  std::vector<Segment>& in_flight = socket->in_flight;
+  std::size_t count = 0;
+  for (; count < in_flight.size(); ++count) {
+    if (in_flight[count].arrival_time > scheduler_.get_time()) {
+      schedule_arrival(socket, in_flight[count].arrival_time - scheduler_.get_time());
+      break;
+    }
+    if (!receive_segment(socket, in_flight[count])) {
+      hold_socket(socket);
+      break;
+    }
+  }
+  in_flight.erase(in_flight.begin(), in_flight.begin() + static_cast<std::ptrdiff_t>(count));
+  notify_reader(socket);
+}
+
+bool SimulatedNetwork::receive_segment(const SocketPtr& socket, Segment& segment) {
+  if (!socket->peer_machine.can_reach(socket->machine)) return false;
+  if (segment.kind == Segment::Kind::connect) {
+    if (!socket->machine.can_reach(socket->peer_machine)) return false;
+    accept_socket(socket);
+  } else if (!socket->loop || socket->is_reset) {
+    const SocketPtr peer = socket->peer.lock();
+    if (peer && peer->loop && peer->in_flight.empty()) {
+      send_segment(peer, {Segment::Kind::close, "reset"}, options_.latency.draw_delay(scheduler_.get_random()));
+    }
+  } else if (segment.kind == Segment::Kind::frame) {
+    return receive_frame(socket, segment.payload);
+  } else {
+    socket->input.push_back(std::move(segment));
+  }
+  return true;
+}
+
+bool SimulatedNetwork::receive_frame(const SocketPtr& socket, std::string& payload) {
+  const SimulatedFrame frame{socket->peer_machine.address, socket->machine.address, socket->service, payload};
+  switch (filter_ ? filter_(frame) : FrameAction::deliver) {
+    case FrameAction::hold:
+      return false;
+    case FrameAction::reset:
+      abort_socket(socket, /*should_notify_peer=*/true);
+      break;
+    case FrameAction::drop:
+      socket->unread_bytes -= payload.size();
+      break;
+    case FrameAction::postpone:
+      socket->postponed.push_back({Segment::Kind::frame, std::move(payload)});
+      hold_socket(socket);
+      break;
+    case FrameAction::deliver:
+      if (scheduler_.get_random().draw_bool(options_.duplicate_probability) && options_.may_duplicate(frame)) {
+        socket->unread_bytes += payload.size();
+        socket->input.push_back({Segment::Kind::frame, payload});
+      }
+      socket->input.push_back({Segment::Kind::frame, std::move(payload)});
+  }
+  return true;
+}
+
+void SimulatedNetwork::accept_socket(const SocketPtr& socket) {
+  SocketPtr peer = socket->peer.lock();
+  if (!peer || !peer->loop) return;
+  auto listener = socket->machine.host ? socket->machine.host->select_listener(socket->service) : nullptr;
+  if (!listener) {
+    return send_segment(peer, {Segment::Kind::close, "refused"}, options_.latency.draw_delay(scheduler_.get_random()));
+  }
+  socket->loop = listener->loop;
+  socket->machine.open_sockets.push_back(socket);
+  socket->loop->post(
+      [listener, connection = std::make_unique<SimulatedConnection>(*this, socket, std::move(peer))]() mutable {
+        listener->acceptor(std::move(connection));
+      });
+}
+
+void SimulatedNetwork::hold_socket(const SocketPtr& socket) {
+  if (!std::exchange(socket->is_held, true)) held_sockets_.push_back(socket);
+}
+
+void SimulatedNetwork::notify_reader(const SocketPtr& socket) {
+  if (!socket->loop || socket->input.empty() || std::exchange(socket->is_read_scheduled, true)) return;
+  socket->loop->deliver_input([target = SocketPtr(socket)] { read_input(*target); });
+}
+
+void SimulatedNetwork::read_input(Socket& socket) {
+  // A handler may block, and more input may arrive meanwhile.
+  for (std::size_t index = 0; index < socket.input.size() && socket.handler; ++index) {
+    const Segment segment = std::move(socket.input[index]);
+    if (segment.kind == Segment::Kind::close) {
+      std::exchange(socket.handler, nullptr)
+          ->handle_close(
+              format_error(ErrorCode::closed, "connection to {}: {}", socket.peer_machine.address, segment.payload));
+    } else {
+      socket.unread_bytes -= segment.payload.size();
+      socket.received_bytes += sizeof(std::uint32_t) + segment.payload.size();
+      socket.handler->handle_frame(segment.payload);
+    }
+  }
+  socket.input.clear();
+  socket.is_read_scheduled = false;
+}
+
+}  // namespace tillerkv

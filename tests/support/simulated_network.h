@@ -1,0 +1,112 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "runtime/event_loop.h"
+#include "tests/support/simulated_scheduler.h"
+#include "wire.pb.h"
+
+namespace tillerkv {
+
+class SimulatedHost;
+class SimulatedLoop;
+
+// A frame that has reached its destination.
+struct SimulatedFrame {
+  const std::string& source_address;
+  const std::string& target_address;
+  Service service;
+  std::string_view payload;
+
+  // Cheap: does not parse the body.
+  proto::Message::BodyCase get_type() const;
+  proto::Message decode_message() const;
+};
+
+enum class FrameAction {
+  deliver,
+  hold,      // It and all later frames of its direction wait, until retry_held_frames or set_filter.
+  reset,     // Resets the connection, which loses the frame.
+  drop,      // Later frames are delivered without it. TCP never does this, nor the next.
+  postpone,  // Later frames pass it, and it waits as with `hold`.
+};
+
+struct NetworkOptions {
+  DelayDistribution latency{.minimum = 50us, .maximum = 250us};
+  // For each write.
+  double reset_probability = 0;
+  // For each frame that `may_duplicate` accepts: the receiver gets it twice. TCP never does this.
+  double duplicate_probability = 0;
+  std::function<bool(const SimulatedFrame&)> may_duplicate;
+};
+
+// Connections with TCP semantics between simulated hosts. It must outlive the hosts.
+class SimulatedNetwork {
+ public:
+  using Filter = std::function<FrameAction(const SimulatedFrame&)>;
+
+  explicit SimulatedNetwork(SimulatedScheduler& scheduler, NetworkOptions options = {});
+  ~SimulatedNetwork();
+
+  SimulatedScheduler& get_scheduler() const { return scheduler_; }
+  NetworkOptions& get_options() { return options_; }
+
+  // While blocked, data from `source_address` to `target_address` waits, and neither can connect to the other.
+  void set_blocked(const std::string& source_address, const std::string& target_address, bool is_blocked);
+  // Blocks or unblocks both directions.
+  void set_partitioned(const std::string& first_address, const std::string& second_address, bool is_partitioned);
+  // Blocks or unblocks all traffic of `address`, independently of the above.
+  void set_isolated(const std::string& address, bool is_isolated);
+  // Undoes the three calls above.
+  void heal_partitions();
+  // Resets each connection between the two addresses with `probability`; an empty `second_address` matches all.
+  // With `is_half_open`, only the first address is told, and the other learns of it when it next sends.
+  void reset_connections(const std::string& first_address, const std::string& second_address = "",
+                         double probability = 1, bool is_half_open = false);
+
+  // `filter` decides each arriving frame. It runs outside every loop, and must not crash a host or replace itself:
+  // it can schedule a task that does.
+  void set_filter(Filter filter);
+  void retry_held_frames();
+
+  // The remaining methods are for the simulated host and loop.
+  void attach_host(SimulatedHost& host);
+  void detach_host(SimulatedHost& host, bool is_silent);
+  std::unique_ptr<Connection> open_connection(SimulatedLoop& loop, const std::string& address, Service service);
+
+ private:
+  struct Machine;
+  struct Segment;
+  struct Socket;
+  class SimulatedConnection;
+  using SocketPtr = std::shared_ptr<Socket>;
+
+  Machine& get_machine(const std::string& address);
+  void write_output(const SocketPtr& socket);
+  void send_segment(const SocketPtr& target, Segment segment, Duration latency);
+  void close_socket(const SocketPtr& socket, bool should_notify_peer);
+  void abort_socket(const SocketPtr& socket, bool should_notify_peer);
+  void discard_suffix(Socket& target);
+  void schedule_arrival(const SocketPtr& socket, Duration delay);
+  void receive_segments(const SocketPtr& socket);
+  bool receive_segment(const SocketPtr& socket, Segment& segment);
+  bool receive_frame(const SocketPtr& socket, std::string& payload);
+  void accept_socket(const SocketPtr& socket);
+  void hold_socket(const SocketPtr& socket);
+  void notify_reader(const SocketPtr& socket);
+  static void read_input(Socket& socket);
+
+  SimulatedScheduler& scheduler_;
+  NetworkOptions options_;
+  Filter filter_;
+  std::map<std::string, std::unique_ptr<Machine>> machines_;
+  std::vector<SocketPtr> held_sockets_;
+};
+
+}  // namespace tillerkv

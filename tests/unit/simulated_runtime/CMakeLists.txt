@@ -1,0 +1,1 @@
+tillerkv_add_test(simulated_runtime tillerkv_test_support)
