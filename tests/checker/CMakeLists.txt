@@ -1,1 +1,2 @@
 add_subdirectory(history)
+add_subdirectory(workload)

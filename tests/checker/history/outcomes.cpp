@@ -98,6 +98,13 @@ class OutcomeChecker {
                   .copies = select_copies(events, Outcome::succeeded),
                   .acknowledgement = &acknowledgement};
     std::vector<const Event*> unknown_copies = select_copies(events, Outcome::unknown);
+    if (!unknown_copies.empty()) {
+      // A copy that was sent after the commit was reported is not the one that landed.
+      const Event* first_copy = std::ranges::min(unknown_copies, {}, &Event::invocation);
+      std::erase_if(unknown_copies, [&](const Event* copy) {
+        return copy->invocation >= acknowledgement.completion && get_writes(*copy) != get_writes(*first_copy);
+      });
+    }
     if (commit.copies.empty()) commit.copies.swap(unknown_copies);
     if (commit.copies.empty()) {
       add_violation(report_, Promise::exactly_once, "no copy can have landed, but a commit is reported by ",

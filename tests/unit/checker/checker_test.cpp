@@ -207,6 +207,14 @@ TEST_F(CheckerTest, AppliesDuplicatesOnceAndDetectsSecondApplication) {
   expect_only_violation(Promise::exactly_once, "applied twice");
 }
 
+TEST_F(CheckerTest, IgnoresOtherWritesSentAfterTheOutcomeWasKnown) {
+  add_call(EventKind::transaction, Outcome::unknown, 0, {make_set("a", "1")});
+  add_call(EventKind::get_outcome, Outcome::succeeded, 10);
+  add_call(EventKind::transaction, Outcome::unknown, 0, {make_set("a", "2")});
+  add_snapshot(20, {make_get("a", "1")});
+  expect_no_violation();
+}
+
 TEST_F(CheckerTest, DetectsTwoVersionsForOneSequence) {
   add_call(EventKind::transaction, Outcome::succeeded, 10, {make_set("a", "1")});
   add_call(EventKind::transaction, Outcome::succeeded, 11, {make_set("a", "1")});

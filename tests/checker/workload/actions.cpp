@@ -1,0 +1,115 @@
+#include "checker/workload/actions.h"
+
+#include <functional>
+
+namespace tillerkv::checker {
+namespace {
+
+constexpr std::uint64_t kSequencesPerClientId = 32;
+
+}  // namespace
+
+Future<void> Actions::execute_random_action() {
+  const std::uint64_t percentile = recorder_.draw_below(100);
+  if (percentile < 3) return use_sessions();
+  if (percentile < 8) return read_strict_snapshot();
+  if (percentile < 20) return commit_duplicates();
+  return execute_transaction(recorder_.draw_source());
+}
+
+Future<void> Actions::execute_transaction(const Source& source) {
+  const auto execute_body = [&](const char* label, auto body) {
+    return recorder_.draw_one_in(2) ? recorder_.run_transaction(source, label, std::bind_front(body, &game_))
+                                    : recorder_.commit_transaction(source, label, std::bind_front(body, &game_));
+  };
+  const std::uint64_t percentile = recorder_.draw_below(100);
+  if (percentile < 1)
+    return recorder_.commit_transaction(source, "hold_open", std::bind_front(&Game::hold_open, &game_));
+  if (percentile < 10) return execute_body("read_only", &Game::read_players);
+  if (percentile < 25) return execute_body("mix", &Game::mix_operations);
+  if (percentile < 40) return execute_body("toggle_seat", &Game::toggle_seat);
+  if (percentile < 55) return execute_body("increment", &Game::increment_counter);
+  if (percentile < 75) return execute_body("write_blindly", &Game::write_blindly);
+  return execute_body("trade", &Game::trade_item);
+}
+
+Future<void> Actions::read_strict_snapshot() {
+  // The closure outlives its coroutine, because read_snapshot owns it.
+  return recorder_.read_snapshot(recorder_.draw_source(), "snapshot", {},
+                                 [this](RecordedReader& reader) -> Future<void> {
+                                   if (recorder_.draw_one_in(16))
+                                     co_await recorder_.sleep_up_to(options_.max_open_duration);
+                                   co_return co_await game_.read_players(reader);
+                                 });
+}
+
+Future<void> Actions::read_leaderless_snapshot() {
+  const Source source = recorder_.draw_source();
+  const std::optional<Version> version =
+      recorder_.draw_one_in(2) ? recorder_.draw_recent_version(source) : std::nullopt;
+  return recorder_.read_snapshot(source, version ? "at_version" : "allow_stale",
+                                 {.version = version, .allow_stale = !version},
+                                 std::bind_front(&Game::read_players, &game_));
+}
+
+CommitId Actions::take_commit_id() {
+  if (idle_ids_.empty()) return {fmt::format("{}{}/{}", options_.key_prefix, options_.name, ++client_id_count_), 1};
+  std::swap(idle_ids_[recorder_.draw_below(idle_ids_.size())], idle_ids_.back());
+  CommitId id = std::move(idle_ids_.back());
+  idle_ids_.pop_back();
+  ++id.sequence;
+  return id;
+}
+
+Future<void> Actions::commit_duplicates() {
+  const CommitId id = take_commit_id();
+  const TransactionBody body = game_.create_repeatable_body();
+  std::vector<Future<Outcome>> calls;
+  const std::uint64_t copy_count = 1 + recorder_.draw_below(3);
+  const std::uint64_t query_index = recorder_.draw_below(4 * copy_count);
+  for (std::uint64_t index = 0; index < copy_count; ++index) {
+    if (index == query_index) calls.push_back(recorder_.query_outcome(id, recorder_.draw_commit_timeout()));
+    calls.push_back(recorder_.commit_copy(id, "duplicate", body));
+    if (recorder_.draw_one_in(4)) co_await recorder_.sleep_up_to(options_.max_short_timeout);
+  }
+  bool is_decided = false;
+  for (Future<Outcome>& call : calls) {
+    const Result<Outcome> outcome = co_await call;
+    is_decided |= outcome == Outcome::succeeded || outcome == Outcome::rejected;
+  }
+  if (!is_decided) co_await recorder_.resolve_outcome(id);
+  if (recorder_.is_expired()) co_return {};
+
+  // The outcome must not change: not later, not for other mutations, and not after it is discarded.
+  if (recorder_.draw_one_in(32)) co_await recorder_.sleep_up_to(options_.max_open_duration);
+  if (recorder_.draw_one_in(4)) co_await recorder_.commit_copy(id, "resend", body);
+  if (recorder_.draw_one_in(8)) co_await recorder_.commit_copy(id, "reuse", game_.create_repeatable_body());
+  if (recorder_.draw_one_in(4)) {
+    co_await recorder_.query_outcome({id.client_id, 1 + recorder_.draw_below(id.sequence)}, options_.timeout);
+  }
+  if (recorder_.draw_one_in(8)) {
+    co_await recorder_.acknowledge_outcomes(id);
+    co_await recorder_.commit_copy(id, "resend_late", body);
+  }
+  if (id.sequence < kSequencesPerClientId) idle_ids_.push_back(id);
+  co_return {};
+}
+
+Future<void> Actions::use_sessions() {
+  const std::string client_id =
+      fmt::format("{}session/{}", options_.key_prefix, recorder_.draw_below(options_.player_count));
+  AWAIT_OR_RETURN(session, recorder_.open_session(client_id));
+  co_await execute_transaction(session);
+  std::vector<Future<void>> calls;
+  for (std::uint64_t count = recorder_.draw_below(4); count > 0; --count) calls.push_back(execute_transaction(session));
+  if (recorder_.draw_one_in(2)) {
+    if (const Result<Source> successor = co_await recorder_.open_session(client_id)) {
+      calls.push_back(execute_transaction(*successor));
+    }
+    calls.push_back(recorder_.commit_transaction(session, "fenced", std::bind_front(&Game::write_blindly, &game_)));
+  }
+  for (Future<void>& call : calls) co_await call;
+  co_return {};
+}
+
+}  // namespace tillerkv::checker

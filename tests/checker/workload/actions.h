@@ -1,0 +1,32 @@
+// The actions of the workload: sequences of client calls.
+#pragma once
+
+#include "checker/workload/game.h"
+
+namespace tillerkv::checker {
+
+// An action resolves its own unknown outcomes before it ends. Its result has no meaning.
+class Actions {
+ public:
+  Actions(Recorder& recorder, Game& game, const WorkloadOptions& options)
+      : recorder_(recorder), game_(game), options_(options) {}
+
+  Future<void> execute_random_action();
+  Future<void> read_leaderless_snapshot();
+
+ private:
+  Future<void> execute_transaction(const Source& source);
+  Future<void> read_strict_snapshot();
+  Future<void> commit_duplicates();
+  Future<void> use_sessions();
+  CommitId take_commit_id();
+
+  Recorder& recorder_;
+  Game& game_;
+  const WorkloadOptions& options_;
+  // The caller-owned client IDs that no action uses now, each with its last sequence.
+  std::vector<CommitId> idle_ids_;
+  std::uint64_t client_id_count_ = 0;
+};
+
+}  // namespace tillerkv::checker

@@ -1,0 +1,45 @@
+// The key space of the workload, and the bodies of its transactions. The rows of each player are:
+//   wallet        gold; written together with the player's first items
+//   item/<id>     an item, which trades move between players
+//   counter       changed by add, and by read-modify-write
+//   note/<0..7>   changed by blind writes, clears and clear_range
+//   seat/<0..7>   at most one exists: it is inserted only into the empty range
+#pragma once
+
+#include "checker/workload/recorder.h"
+
+namespace tillerkv::checker {
+
+class Game {
+ public:
+  Game(Recorder& recorder, const WorkloadOptions& options) : recorder_(recorder), options_(options) {}
+
+  Future<void> trade_item(RecordedTransaction& transaction);
+  Future<void> increment_counter(RecordedTransaction& transaction);
+  Future<void> write_blindly(RecordedTransaction& transaction);
+  Future<void> toggle_seat(RecordedTransaction& transaction);
+  // Interleaves random writes and reads on the same keys.
+  Future<void> mix_operations(RecordedTransaction& transaction);
+  // Reads, waits, reads again, and writes elsewhere.
+  Future<void> hold_open(RecordedTransaction& transaction);
+  Future<void> read_players(RecordedReader& reader);
+  // Returns a body that makes the same writes on every call. It may read too.
+  TransactionBody create_repeatable_body();
+
+  // Reads every row. Fails with application_error if an item or gold was lost or duplicated.
+  Future<void> audit_players(RecordedReader& reader);
+
+ private:
+  // Returns the key prefix of a random player.
+  std::string draw_player();
+  std::string draw_note_key(const std::string& player);
+  Operation draw_read(const std::string& player);
+  void write_randomly(RecordedTransaction& transaction, const std::string& player);
+  std::string create_unique_value();
+
+  Recorder& recorder_;
+  const WorkloadOptions& options_;
+  std::uint64_t value_count_ = 0;
+};
+
+}  // namespace tillerkv::checker

@@ -1,0 +1,86 @@
+#include "checker/workload/recorder.h"
+
+namespace tillerkv::checker {
+namespace {
+
+Rows convert_rows(std::vector<KeyValue>& rows) {
+  Rows converted;
+  converted.reserve(rows.size());
+  for (KeyValue& row : rows) converted.emplace_back(std::move(row.key), std::move(row.value));
+  return converted;
+}
+
+}  // namespace
+
+Future<std::vector<Operation>> RecordedReader::read_batch(std::vector<Operation> reads) {
+  ReadSet read_set;
+  for (const Operation& read : reads) {
+    if (read.kind == OperationKind::get) {
+      read_set.add_key(read.key);
+    } else {
+      read_set.add_range(read.key, read.end, read.limit, read.is_reverse);
+    }
+  }
+  AWAIT_OR_RETURN(result, reader_.read(std::move(read_set)));
+  std::size_t value_index = 0;
+  std::size_t range_index = 0;
+  for (Operation& read : reads) {
+    if (read.kind == OperationKind::get) {
+      read.value = std::move(result.values.at(value_index++));
+    } else {
+      read.rows = convert_rows(result.ranges.at(range_index++));
+    }
+    operations_.append_operation(read);
+  }
+  co_return std::move(reads);
+}
+
+Future<std::optional<std::string>> RecordedReader::get(std::string key) {
+  AWAIT_OR_RETURN(value, reader_.get(key));
+  operations_.append_operation({.kind = OperationKind::get, .key = std::move(key), .value = value});
+  co_return std::move(value);
+}
+
+Future<Rows> RecordedReader::get_range(std::string begin, std::string end, std::uint32_t limit, bool is_reverse) {
+  AWAIT_OR_RETURN(rows, reader_.get_range(begin, end, limit, is_reverse));
+  Operation read{.kind = OperationKind::get_range,
+                 .key = std::move(begin),
+                 .end = std::move(end),
+                 .limit = limit,
+                 .is_reverse = is_reverse,
+                 .rows = convert_rows(rows)};
+  operations_.append_operation(read);
+  co_return std::move(read.rows);
+}
+
+// An invalid write makes the commit fail with the same error, so the results of the writes are ignored.
+void RecordedTransaction::set(std::string key, std::string value) {
+  std::ignore = transaction_.set(key, value);
+  record_write({.kind = OperationKind::set, .key = std::move(key), .value = std::move(value)});
+}
+
+void RecordedTransaction::clear(std::string key) {
+  std::ignore = transaction_.clear(key);
+  record_write({.kind = OperationKind::clear, .key = std::move(key)});
+}
+
+void RecordedTransaction::clear_range(std::string begin, std::string end) {
+  std::ignore = transaction_.clear_range(begin, end);
+  record_write({.kind = OperationKind::clear_range, .key = std::move(begin), .end = std::move(end)});
+}
+
+void RecordedTransaction::add(std::string key, std::int64_t delta) {
+  std::ignore = transaction_.add(key, delta);
+  record_write({.kind = OperationKind::add, .key = std::move(key), .delta = delta});
+}
+
+void RecordedTransaction::record_write(const Operation& write) {
+  if (!read_prefix_bytes_) read_prefix_bytes_ = get_operations().bytes.size();
+  get_mutable_operations().append_operation(write);
+}
+
+OperationList RecordedTransaction::get_initial_reads() const {
+  return {get_operations().bytes.substr(0, read_prefix_bytes_.value_or(std::string::npos))};
+}
+
+}  // namespace tillerkv::checker

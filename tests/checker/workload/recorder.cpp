@@ -1,0 +1,244 @@
+#include "checker/workload/recorder.h"
+
+namespace tillerkv::checker {
+namespace {
+
+constexpr std::size_t kRecentVersionCount = 64;
+constexpr Duration kMaxResolutionDelay = 20ms;
+
+// A commit error other than these says that the commit has not landed and cannot land.
+Outcome classify_commit_error(const Error& error) {
+  switch (error.code) {
+    case ErrorCode::unknown_outcome:
+      return Outcome::unknown;
+    case ErrorCode::sequence_reused:
+      return Outcome::reused;
+    case ErrorCode::outcome_discarded:
+      return Outcome::discarded;
+    default:
+      return Outcome::rejected;
+  }
+}
+
+bool is_explained_by_faults(ErrorCode code) {
+  return code < ErrorCode::invalid_argument || code == ErrorCode::closed || code == ErrorCode::application_error;
+}
+
+Transaction begin_transaction(const Database& database, const Source& source, Duration timeout) {
+  return source.session ? source.session->begin(timeout) : database.begin(timeout);
+}
+
+}  // namespace
+
+Recorder::Recorder(EventLoop& loop, std::vector<Database> databases, const WorkloadOptions& options, History& history)
+    : loop_(loop),
+      databases_(std::move(databases)),
+      options_(options),
+      history_(history),
+      recent_versions_(databases_.size()) {}
+
+Duration Recorder::draw_commit_timeout() {
+  return draw_one_in(16) ? 1us + loop_.draw_jitter(options_.max_short_timeout) : options_.timeout;
+}
+
+Future<void> Recorder::sleep_up_to(Duration limit) {
+  if (!co_await databases_.front().sleep_for(loop_.draw_jitter(limit))) is_closed_ = true;
+  co_return {};
+}
+
+std::optional<Version> Recorder::draw_recent_version(const Source& source) {
+  const std::deque<Version>& versions = recent_versions_[source.database_index];
+  if (versions.empty()) return std::nullopt;
+  return draw_one_in(2) ? versions.back() : versions[draw_below(versions.size())];
+}
+
+Event Recorder::start_event(EventKind kind, const char* label, const CommitId& id) const {
+  return {.kind = kind,
+          .invocation = options_.get_time(),
+          .client_id = id.client_id,
+          .sequence = id.sequence,
+          .label = label};
+}
+
+Event Recorder::start_transaction_event(const Source& source, const char* label) const {
+  Event event = start_event(EventKind::transaction, label);
+  event.session_id = source.session_id;
+  return event;
+}
+
+Outcome Recorder::finish_event(Event event, Outcome outcome) {
+  event.outcome = outcome;
+  event.completion = options_.get_time();
+  history_.events.push_back(std::move(event));
+  return outcome;
+}
+
+void Recorder::note_error(Event& event, const Error& error) {
+  event.label += fmt::format(": {}", get_error_name(error.code));
+  if (event.kind == EventKind::leaderless_snapshot) event.label += ": " + error.message;
+  if (error.code == ErrorCode::closed) is_closed_ = true;
+  if (!is_explained_by_faults(error.code) && !unexpected_error_) {
+    unexpected_error_ = format_error(error.code, "unexpected error in {}: {}", event.label, error.message);
+  }
+}
+
+void Recorder::finish_transaction_event(Event event, const RecordedTransaction& transaction, Outcome outcome) {
+  event.snapshot_version = transaction.get_transaction().get_snapshot_version();
+  event.operations = transaction.get_operations();
+  finish_event(std::move(event), outcome);
+}
+
+Outcome Recorder::record_commit(Event event, const Source& source, const RecordedTransaction& transaction,
+                                const Result<Version>& result) {
+  const Outcome outcome = result ? Outcome::succeeded : classify_commit_error(result.error());
+  if (!result) note_error(event, result.error());
+  if (result) event.version = *result;
+  if (outcome == Outcome::reused) event.version = result.error().version;
+  // The checker needs an identity only to relate this event to others.
+  if (event.sequence == 0 && (outcome == Outcome::unknown || (result && source.session))) {
+    if (std::optional<CommitId> id = transaction.get_transaction().get_commit_id()) {
+      event.client_id = std::move(id->client_id);
+      event.sequence = id->sequence;
+    }
+  }
+  if (result && transaction.has_writes()) {
+    ++commit_count_;
+    std::deque<Version>& versions = recent_versions_[source.database_index];
+    versions.push_back(*result);
+    if (versions.size() > kRecentVersionCount) versions.pop_front();
+  }
+  finish_transaction_event(std::move(event), transaction, outcome);
+  return outcome;
+}
+
+Future<void> Recorder::run_transaction(Source source, const char* label, TransactionBody body) {
+  Event event = start_transaction_event(source, label);
+  std::optional<RecordedTransaction> attempt;
+  const auto call_body = [&](Transaction& transaction) {
+    // `run` promises that an attempt which it repeats is never applied.
+    if (attempt) finish_transaction_event(event, *attempt, Outcome::rejected);
+    return body(attempt.emplace(transaction));
+  };
+  const Duration timeout = draw_commit_timeout();
+  const Result<void> result = co_await (source.session ? source.session->run(call_body, timeout)
+                                                       : databases_[source.database_index].run(call_body, timeout));
+  if (result) {
+    const Result<Version> version = attempt->get_transaction().get_commit_result().value_or(Version{0});
+    record_commit(std::move(event), source, *attempt, version.value_or(0));
+  } else if (result.error().code == ErrorCode::application_error) {
+    // The error is a result like any other: it counts as a read-only transaction, and its writes must not land.
+    if (attempt->has_writes()) finish_transaction_event(event, *attempt, Outcome::abandoned);
+    note_error(event, result.error());
+    event.snapshot_version = attempt->get_transaction().get_snapshot_version();
+    event.operations = attempt->get_initial_reads();
+    finish_event(std::move(event), Outcome::succeeded);
+  } else if (record_commit(std::move(event), source, *attempt, std::unexpected(result.error())) == Outcome::unknown) {
+    co_await resolve_outcome({result.error().client_id, result.error().sequence});
+  }
+  co_return {};
+}
+
+Future<void> Recorder::commit_transaction(Source source, const char* label, TransactionBody body) {
+  Event event = start_transaction_event(source, label);
+  RecordedTransaction transaction(begin_transaction(databases_[source.database_index], source, options_.timeout));
+  if (const Result<void> result = co_await body(transaction); !result) {
+    note_error(event, result.error());
+    finish_transaction_event(std::move(event), transaction, Outcome::abandoned);
+    co_return {};
+  }
+  if (transaction.has_writes()) event.invocation = options_.get_time();
+  const Transaction& handle = transaction.get_transaction();
+  const Result<Version> result = co_await handle.commit({.timeout = draw_commit_timeout()});
+  if (record_commit(event, source, transaction, result) != Outcome::unknown) co_return {};
+
+  const CommitId id{result.error().client_id, result.error().sequence};
+  if (draw_one_in(2)) {
+    event.client_id = id.client_id;
+    event.sequence = id.sequence;
+    const Result<Version> second_result = co_await handle.commit({.timeout = options_.timeout});
+    if (record_commit(event, source, transaction, second_result) != Outcome::unknown) co_return {};
+  }
+  co_return co_await resolve_outcome(id);
+}
+
+Future<Outcome> Recorder::commit_copy(CommitId id, const char* label, TransactionBody body) {
+  const Source source = draw_source();
+  RecordedTransaction transaction(databases_[source.database_index].begin(options_.timeout));
+  const Result<void> body_result = co_await body(transaction);
+  Event event = start_event(EventKind::transaction, label, id);
+  if (!body_result) {
+    note_error(event, body_result.error());
+    finish_transaction_event(std::move(event), transaction, Outcome::abandoned);
+    co_return Outcome::abandoned;
+  }
+  const Result<Version> result = co_await transaction.get_transaction().commit(
+      {.client_id = id.client_id, .sequence = id.sequence, .timeout = draw_commit_timeout()});
+  co_return record_commit(std::move(event), source, transaction, result);
+}
+
+Future<Outcome> Recorder::query_outcome(CommitId id, Duration timeout) {
+  Event event = start_event(EventKind::get_outcome, "get_outcome", id);
+  const auto result = co_await databases_[draw_source().database_index].get_outcome(id.client_id, id.sequence, timeout);
+  if (!result) {
+    note_error(event, result.error());
+    const bool is_discarded = result.error().code == ErrorCode::outcome_discarded;
+    co_return finish_event(std::move(event), is_discarded ? Outcome::discarded : Outcome::unknown);
+  }
+  event.version = result->version;
+  co_return finish_event(std::move(event), result->is_committed ? Outcome::succeeded : Outcome::rejected);
+}
+
+Future<void> Recorder::resolve_outcome(CommitId id) {
+  while (!is_expired() && co_await query_outcome(id, options_.timeout) == Outcome::unknown) {
+    co_await sleep_up_to(kMaxResolutionDelay);
+  }
+  co_return {};
+}
+
+Future<Outcome> Recorder::acknowledge_outcomes(CommitId id) {
+  Event event = start_event(EventKind::acknowledge_outcomes, "acknowledge", id);
+  const Result<void> result = co_await databases_[draw_source().database_index].acknowledge_outcomes(
+      id.client_id, id.sequence, draw_commit_timeout());
+  if (!result) note_error(event, result.error());
+  co_return finish_event(std::move(event), result ? Outcome::succeeded : Outcome::unknown);
+}
+
+Future<Source> Recorder::open_session(std::string client_id) {
+  Source source = draw_source();
+  source.session_id = loop_.draw_random() | 1;
+  Event event = start_event(EventKind::open_session, "open_session", {client_id, 0});
+  event.session_id = source.session_id;
+  const Result<Session> session =
+      co_await databases_[source.database_index].open_session(client_id, draw_commit_timeout());
+  if (!session) {
+    note_error(event, session.error());
+    finish_event(std::move(event), Outcome::unknown);
+    co_return std::unexpected(session.error());
+  }
+  event.sequence = session->get_last_committed_sequence();
+  finish_event(std::move(event), Outcome::succeeded);
+  source.session = *session;
+  co_return source;
+}
+
+Future<void> Recorder::read_snapshot(Source source, const char* label, SnapshotOptions options,
+                                     std::function<Future<void>(RecordedReader&)> body) {
+  const bool is_strict = !options.version && !options.allow_stale;
+  Event event = start_event(is_strict ? EventKind::strict_snapshot : EventKind::leaderless_snapshot, label);
+  options.timeout = options_.timeout;
+  const Result<Snapshot> snapshot = co_await databases_[source.database_index].snapshot(options);
+  Result<void> result;
+  if (snapshot) {
+    RecordedReader reader(*snapshot);
+    result = co_await body(reader);
+    event.snapshot_version = options.version.value_or(snapshot->get_version());
+    event.operations = reader.get_operations();
+  } else {
+    result = std::unexpected(snapshot.error());
+  }
+  if (!result) note_error(event, result.error());
+  finish_event(std::move(event), result || (is_strict && snapshot) ? Outcome::succeeded : Outcome::unknown);
+  co_return result;
+}
+
+}  // namespace tillerkv::checker
