@@ -5,17 +5,18 @@
 
 #include "client.pb.h"
 #include "store/log_directory.h"
+#include "store/reads/read_router_options.h"
 
 namespace tillerkv {
 
 // Sends reads to shard replicas: splits a request by shard, selects replicas, hedges and retries. Needs no leader.
 class ReadRouter {
  public:
-  // May move from `reply`, and may start other reads.
+  // May move from `reply`, and may start other reads. Must not destroy the router.
   using Callback = std::move_only_function<void(proto::ReadReply& reply)>;
 
   // `directory` supplies the topology and the addresses, and may have neither yet.
-  ReadRouter(EventLoop& loop, const LogDirectory& directory);
+  ReadRouter(EventLoop& loop, const LogDirectory& directory, const ReadRouterOptions& options = {});
   // Discards the pending callbacks.
   ~ReadRouter();
 

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+
+#include "common/time.h"
+
+namespace tillerkv {
+
+// journal/read-path.md explains the defaults.
+struct ReadRouterOptions {
+  // A read without a reply goes to a second replica after this long, or later if all replicas are slow.
+  Duration min_hedge_delay = 6ms;
+  // The preferred replica gets the reads until another one is expected to be faster by this much.
+  Duration affinity_margin = 2ms;
+  // A table server that gets no reads: the one that owns the router.
+  std::string excluded_server;
+  // Beyond either limit, a read fails with `overloaded`.
+  std::size_t max_pending_count = 65'536;
+  std::size_t max_pending_bytes = std::size_t{256} << 20;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <string>
+
+#include "protocol/conversions.h"
+#include "protocol/link.h"
+
+namespace tillerkv {
+
+// A router's connections to one shard replica, and its estimate of that replica's health.
+class ShardEndpoint {
+ public:
+  struct Handlers {
+    std::function<void(ShardEndpoint&, proto::ReadReply&)> handle_reply;
+    // The connection that carried read `id` closed.
+    std::function<void(ShardEndpoint&, std::uint64_t id)> handle_loss;
+  };
+
+  // `identity` and `handlers` outlive the endpoint.
+  ShardEndpoint(EventLoop& loop, const Identity& identity, const Handlers& handlers)
+      : loop_(loop), identity_(identity), handlers_(handlers) {}
+
+  // Reconnects if `address` changed, and reports the reads in flight as lost. An empty address disconnects.
+  void set_address(const std::string& address);
+  bool is_open() const { return !lanes_.empty() && lanes_.front().link->is_open(); }
+  // Requires is_open(). `message` holds a ReadRequest whose id is not 0.
+  void send_read(const proto::Message& message, Instant now);
+  // Drops `message` unless is_open().
+  void send_message(const proto::Message& message);
+
+  // Marks the replica as one to avoid, until it answers a probe within the `timely_latency` of send_probe.
+  void mark_suspect(Instant now);
+  bool is_suspect() const { return is_suspect_; }
+  // Sends an empty read at `point` if the replica is suspect or its latency estimate is old.
+  void send_probe(const CommitPoint& point, Duration timely_latency, Instant now);
+  Duration get_latency() const { return latency_; }
+  // The smoothed latency, plus the service time of the reads in flight.
+  Duration estimate_delay() const;
+
+ private:
+  // One connection. The server assigns each to one of its reader threads.
+  struct Lane {
+    std::unique_ptr<Link> link;
+    absl::flat_hash_map<std::uint64_t, Instant> send_times;  // By read ID.
+    Instant progress_time;                                   // Of the last reply, or the first send after it.
+  };
+
+  void add_lane();
+  Lane& select_lane(Instant now);
+  void handle_reply(Lane& lane, proto::ReadReply& reply);
+  void report_losses(Lane& lane);
+
+  EventLoop& loop_;
+  const Identity& identity_;
+  const Handlers& handlers_;
+  std::string address_;
+  std::list<Lane> lanes_;
+  std::size_t in_flight_count_ = 0;
+  Duration latency_{};
+  Duration timely_latency_{};
+  Instant reply_time_;
+  bool is_suspect_ = false;
+  Duration avoidance_duration_{};
+  Instant probe_time_;  // The earliest for the next probe of a suspect replica.
+  Instant recovery_time_;
+};
+
+}  // namespace tillerkv
