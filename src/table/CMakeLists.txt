@@ -1,2 +1,3 @@
 add_subdirectory(rows)
 add_subdirectory(log)
+add_subdirectory(shard)

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+
 #include "common/time.h"
 
 namespace tillerkv {
@@ -8,6 +10,14 @@ struct ShardOptions {
   int read_thread_count = 8;
   // Versions stay readable for this much history time.
   Duration version_retention = 60s;
+  // A pin expires after this long unless it is renewed.
+  Duration pin_duration = 60s;
+  // The rows are flushed when either limit is reached, which bounds the log that a restart replays.
+  Duration flush_interval = 30s;
+  std::uint64_t flush_bytes = std::uint64_t{1} << 30;
+  // Limits on the copying of missing ranges from other replicas.
+  std::uint64_t copy_bytes_per_second = 100'000'000;
+  int parallel_copy_count = 4;
 };
 
 }  // namespace tillerkv

@@ -1,0 +1,66 @@
+// The key ranges that a replica is assigned, and those that it holds.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client.pb.h"
+#include "protocol/topology.h"
+#include "tillerkv/error.h"
+
+namespace tillerkv {
+
+bool is_shard_assigned(const proto::Shard& shard, std::string_view server_name);
+// Returns the ranges of the assigned shards: ascending, with adjacent ones merged.
+std::vector<KeyRange> get_assigned_ranges(const proto::Topology& topology, std::string_view server_name);
+bool is_whole_key_space(std::span<const KeyRange> ranges);
+
+// Since when a range has been complete. Both fields are 0 for a range that was never copied.
+struct Availability {
+  Version readable_from = 0;
+  std::uint64_t copy_sequence = 0;  // Of the newest copied chunk in the range; see ShardPosition.
+
+  void merge_with(const Availability& other) {
+    readable_from = std::max(readable_from, other.readable_from);
+    copy_sequence = std::max(copy_sequence, other.copy_sequence);
+  }
+};
+
+// The ranges whose rows are complete from some version through the applied one.
+class AvailableRanges {
+ public:
+  static AvailableRanges create_whole();
+  static std::optional<AvailableRanges> parse(std::string_view bytes);
+  std::string serialize() const;
+
+  // Both return nothing if a part is missing.
+  std::optional<Availability> find_range(std::string_view begin, std::string_view end) const;
+  std::optional<Availability> find_request(const proto::ReadRequest& request) const;
+  // Returns the first missing part of [begin, end).
+  std::optional<KeyRange> find_missing(std::string_view begin, std::string_view end) const;
+  // Ascending, with adjacent ones merged.
+  std::vector<KeyRange> get_ranges() const;
+
+  // `range` is missing. With `should_merge`, it joins a range that ends at its beginning, which loses its history.
+  void add_range(const KeyRange& range, const Availability& availability, bool should_merge);
+  // Removes what is outside `kept`, which is ascending and disjoint, and returns it.
+  std::vector<KeyRange> retain_ranges(std::span<const KeyRange> kept);
+  // Merges adjacent ranges that are both at or below `limit` in each field. Returns whether any were.
+  bool merge_ranges(const Availability& limit);
+
+ private:
+  struct Entry {
+    std::string begin;
+    std::string end;
+    Availability availability;
+  };
+
+  // Returns the first entry that ends after `key`.
+  std::vector<Entry>::const_iterator find_entry(std::string_view key) const;
+
+  std::vector<Entry> entries_;  // Ascending and disjoint.
+};
+
+}  // namespace tillerkv

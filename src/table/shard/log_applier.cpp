@@ -1,0 +1,180 @@
+#include "table/shard/log_applier.h"
+
+#include "common/logging.h"
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 100ms;
+constexpr int kHorizonStepsPerRetention = 60;
+constexpr Duration kPromptFlushInterval = 1s;
+constexpr Duration kMinReopenDelay = 250ms;
+constexpr Duration kMaxReopenDelay = 8s;
+// A store must work for this long to reset the delay.
+constexpr Duration kStableDuration = 60s;
+constexpr Duration kReleasePollInterval = 10ms;
+
+}  // namespace
+
+LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Identity& identity,
+                       const std::vector<std::string>& table_addresses, const ShardOptions& options,
+                       RowStoreFactory open_store, std::function<void()> notify_readers)
+    : loop_(loop),
+      flush_loop_(host.create_loop("shard-flush")),
+      state_(state),
+      options_(options),
+      open_store_(std::move(open_store)),
+      notify_readers_(std::move(notify_readers)),
+      directory_(loop, identity, /*is_node=*/false, table_addresses,
+                 {.handle_change = [this] { state_.announced_point.store_point(directory_.get_commit_point()); }}),
+      copier_(loop, directory_, options,
+              {.handle_range_copied = [this] { needs_prompt_flush_ = true; },
+               .handle_write_error = [this](const Error& error) { record_error(error); }}),
+      timeline_(options.version_retention),
+      open_timer_(loop.create_timer([this] { this->open_store(); })),
+      maintenance_timer_(loop.create_timer([this] { run_maintenance(); })) {
+  open_timer_->start(Duration::zero());
+}
+
+void LogApplier::add_commit_hint(const CommitPoint& point) {
+  commit_hint_.advance_to(point);
+  if (follower_) follower_->add_commit_hint(commit_hint_);
+}
+
+void LogApplier::close_store() {
+  if (writer_) std::exchange(writer_, nullptr)->close_view();
+}
+
+void LogApplier::open_store() {
+  close_store();
+  // The other loops release the store when they see the view without it.
+  if (store_.use_count() > 1) return open_timer_->start(kReleasePollInterval);
+  store_.reset();
+  ++store_generation_;
+  open_time_ = flush_time_ = loop_.get_time();
+  if (should_erase_) {
+    count_probe("shard_store_erased");
+    LOG_WARNING("erasing the damaged row store; it will be rebuilt from the log and the other replicas");
+  }
+  Result<std::unique_ptr<RowStore>> store = open_store_(should_erase_);
+  if (!store) return record_error(store.error());
+  should_erase_ = false;
+  store_ = std::move(*store);
+  auto writer =
+      ShardWriter::open(loop_, state_, directory_.get_identity().name, store_, store_generation_, notify_readers_);
+  if (!writer) return record_error(writer.error());
+  writer_ = std::move(*writer);
+  timeline_ = VersionTimeline(options_.version_retention);
+  flushed_bytes_ = 0;
+  // After a write error, only a flush shows whether the disk works again.
+  needs_prompt_flush_ = writer_->get_position().point.index == 0 || state_.store_error.get_value().has_value();
+  state_.store_error.set_value(std::nullopt);
+  follow_log();
+  maintenance_timer_->start(kMaintenanceInterval);
+}
+
+void LogApplier::handle_store_error(std::uint64_t store_generation, const Error& error) {
+  const bool is_new = follower_ || (error.code == ErrorCode::corruption && !should_erase_);
+  if (store_generation == store_generation_ && is_new) record_error(error);
+}
+
+void LogApplier::record_error(const Error& error) {
+  count_probe("shard_store_failed");
+  follower_.reset();
+  copier_.restart_copying(nullptr);
+  maintenance_timer_->cancel();
+  state_.store_error.set_value(error);
+  if (error.code == ErrorCode::corruption) {
+    should_erase_ = true;
+    close_store();
+  }
+  const bool was_stable = loop_.get_time() - open_time_ >= kStableDuration;
+  reopen_delay_ = std::clamp(was_stable ? Duration::zero() : 2 * reopen_delay_, kMinReopenDelay, kMaxReopenDelay);
+  LOG_ERROR("the row store failed with {}: {}; reopening it in {} ms", get_error_name(error.code), error.message,
+            to_milliseconds(reopen_delay_));
+  open_timer_->start(reopen_delay_);
+}
+
+void LogApplier::follow_log() {
+  LogFollower::Options options{.next_index = writer_->get_position().point.index + 1,
+                               .preferred_replica = directory_.get_identity().name};
+  if (!is_whole_key_space(writer_->get_assigned())) options.filter = writer_->get_assigned();
+  follower_ = std::make_unique<LogFollower>(
+      loop_, directory_, std::move(options),
+      LogFollower::Handlers{
+          .handle_gap = [this](const proto::LogBase& base) { handle_gap(base); },
+          .handle_records = [this](std::span<const LogRecordPtr> records) { handle_records(records); }});
+  follower_->add_commit_hint(commit_hint_);
+  copier_.restart_copying(writer_.get());
+}
+
+void LogApplier::handle_gap(const proto::LogBase& base) {
+  const std::uint64_t applied_index = writer_->get_position().point.index;
+  if (base.point().index() <= applied_index) return;
+  count_probe("shard_log_gap");
+  LOG_WARNING("the log no longer holds index {}; continuing after index {} and copying the rows from other replicas",
+              applied_index + 1, base.point().index());
+  const std::vector<KeyRange> filter = writer_->get_assigned();
+  if (const Result<void> result = writer_->skip_to_base(base); !result) return record_error(result.error());
+  needs_prompt_flush_ = true;
+  if (writer_->get_assigned() != filter) return follow_log();
+  copier_.restart_copying(writer_.get());
+}
+
+void LogApplier::handle_records(std::span<const LogRecordPtr> records) {
+  while (!records.empty() && records.front()->get_header().index <= writer_->get_position().point.index) {
+    records = records.subspan(1);
+  }
+  while (!records.empty()) {
+    const auto change =
+        std::ranges::find_if(records, [](const LogRecordPtr& record) { return record->get_topology() != nullptr; });
+    const bool has_change = change != records.end();
+    const std::span batch(records.begin(), has_change ? change + 1 : change);
+    records = records.subspan(batch.size());
+    const std::vector<KeyRange> filter = has_change ? writer_->get_assigned() : std::vector<KeyRange>();
+    if (const Result<void> result = writer_->apply_records(batch); !result) return record_error(result.error());
+    copier_.keep_records(batch);
+    timeline_.add_version(writer_->get_position().point.version, writer_->get_position().history_time_ms);
+    // The remaining records were filtered for the old assignment.
+    if (has_change && writer_->get_assigned() != filter) return follow_log();
+  }
+}
+
+void LogApplier::run_maintenance() {
+  maintenance_timer_->start(kMaintenanceInterval);
+  const std::string durable_metadata = store_->get_durable_metadata();
+  flush_if_due(durable_metadata);
+  const Instant now = loop_.get_time();
+  if (now - horizon_time_ < options_.version_retention / kHorizonStepsPerRetention) return;
+  horizon_time_ = now;
+  const Version horizon =
+      copier_.limit_horizon(state_.pins.limit_horizon(timeline_.get_oldest_retained_version(), now));
+  const Result<void> result =
+      writer_->raise_horizon(horizon, decode_position(durable_metadata).value_or(ShardPosition{}));
+  if (!result) record_error(result.error());
+}
+
+void LogApplier::flush_if_due(const std::string& durable_metadata) {
+  const ShardPosition& position = writer_->get_position();
+  if (is_flushing_ || position.point.index == 0 || durable_metadata == encode_position(position)) return;
+  const Instant now = loop_.get_time();
+  const Duration interval =
+      needs_prompt_flush_ ? std::min(kPromptFlushInterval, options_.flush_interval) : options_.flush_interval;
+  if (now - flush_time_ < interval && writer_->get_written_bytes() - flushed_bytes_ < options_.flush_bytes) return;
+  is_flushing_ = true;
+  needs_prompt_flush_ = false;
+  flush_time_ = now;
+  flushed_bytes_ = writer_->get_written_bytes();
+  flush_loop_.post([this, store_generation = store_generation_] {
+    // The task must not own the store: a task that never runs is destroyed after the server.
+    const ShardViewPtr view = state_.view.get_value();
+    const bool is_open = view->store && view->store_generation == store_generation;
+    loop_.post([this, store_generation, result = is_open ? view->store->flush_writes() : Result<void>()] {
+      is_flushing_ = false;
+      if (!result) handle_store_error(store_generation, result.error());
+    });
+  });
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "common/version_timeline.h"
+#include "runtime/host.h"
+#include "store/log_follower.h"
+#include "table/shard/range_copier.h"
+
+namespace tillerkv {
+
+// Owns the store: opens it, feeds it the committed log and copied chunks, decides when to flush it and how far to
+// raise its horizon, and reopens it after an error. Its methods run on `loop`, which blocks while the store does.
+class LogApplier {
+ public:
+  LogApplier(Host& host, EventLoop& loop, ShardState& state, const Identity& identity,
+             const std::vector<std::string>& table_addresses, const ShardOptions& options, RowStoreFactory open_store,
+             std::function<void()> notify_readers);
+
+  void add_commit_hint(const CommitPoint& point);
+  void handle_store_error(std::uint64_t store_generation, const Error& error);
+
+ private:
+  void open_store();
+  void close_store();
+  void record_error(const Error& error);
+  void follow_log();
+  void handle_gap(const proto::LogBase& base);
+  void handle_records(std::span<const LogRecordPtr> records);
+  void run_maintenance();
+  void flush_if_due(const std::string& durable_metadata);
+
+  EventLoop& loop_;
+  EventLoop& flush_loop_;
+  ShardState& state_;
+  ShardOptions options_;
+  RowStoreFactory open_store_;
+  std::function<void()> notify_readers_;
+  LogDirectory directory_;
+  std::shared_ptr<RowStore> store_;
+  std::uint64_t store_generation_ = 0;
+  std::unique_ptr<ShardWriter> writer_;    // Non-null while the store serves reads.
+  std::unique_ptr<LogFollower> follower_;  // Non-null while the store accepts writes.
+  CommitPoint commit_hint_;                // Each is reported once, so a new follower gets the newest.
+  RangeCopier copier_;
+  VersionTimeline timeline_;
+  Instant horizon_time_;
+
+  bool should_erase_ = false;
+  Duration reopen_delay_{};
+  Instant open_time_;
+
+  bool is_flushing_ = false;
+  bool needs_prompt_flush_ = false;
+  // When the last flush started, and the writer's byte count at that time.
+  Instant flush_time_;
+  std::uint64_t flushed_bytes_ = 0;
+
+  std::unique_ptr<Timer> open_timer_;
+  std::unique_ptr<Timer> maintenance_timer_;
+};
+
+}  // namespace tillerkv

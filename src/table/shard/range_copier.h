@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "store/reads/read_router.h"
+#include "table/shard/shard_options.h"
+#include "table/shard/shard_writer.h"
+
+namespace tillerkv {
+
+// Copies the assigned ranges that are missing from other replicas, in chunks; see journal/checkpoints.md.
+// Runs on the apply loop.
+class RangeCopier {
+ public:
+  struct Handlers {
+    // A missing range, which ends at or before the end of its shard, is now available.
+    std::function<void()> handle_range_copied;
+    std::function<void(const Error&)> handle_write_error;
+  };
+
+  RangeCopier(EventLoop& loop, const LogDirectory& directory, const ShardOptions& options, Handlers handlers);
+
+  // Discards the chunks in flight, and copies what `writer` is missing, unless it is null. Must follow each change of
+  // the assigned ranges and each gap. Allowed inside a handler.
+  void restart_copying(ShardWriter* writer);
+  // Must follow each ShardWriter::apply_records.
+  void keep_records(std::span<const LogRecordPtr> records);
+  // Returns the lower of `horizon` and the version of each chunk in flight.
+  Version limit_horizon(Version horizon) const;
+
+ private:
+  // The copying of one missing range.
+  struct Transfer {
+    Chunk chunk;  // `range` is all that remains. `version` is 0 unless a read is in flight.
+    std::uint64_t read_id = 0;
+    std::size_t kept_bytes = 0;
+    // Set after a failure. Until then the transfer occupies its slot; then another range may take it.
+    std::optional<Instant> release_time;
+  };
+
+  void advance_transfers();
+  std::optional<KeyRange> find_next_range();
+  void request_chunk(Transfer& transfer);
+  void handle_reply(std::uint64_t read_id, proto::ReadReply& reply);
+  void abandon_transfer(Transfer& transfer);
+
+  EventLoop& loop_;
+  const LogDirectory& directory_;
+  ShardOptions options_;
+  Handlers handlers_;
+  ShardWriter* writer_ = nullptr;
+  std::unique_ptr<ReadRouter> router_;  // Null while nothing is missing.
+  std::vector<Transfer> transfers_;
+  int shard_cursor_ = 0;
+  std::uint64_t last_read_id_ = 0;
+  Instant next_request_time_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,73 @@
+#include "table/shard/shard_format.h"
+
+#include "protocol/operations.h"
+#include "protocol/rows.h"
+
+namespace tillerkv {
+namespace {
+
+// Covers the position and both rows.
+constexpr std::uint64_t kFormatVersion = 1;
+constexpr std::string_view kTopologyKey = "\xff\xff/topology";
+constexpr std::string_view kAvailableKey = "\xff\xff/available";
+static_assert(kTopologyKey > kKeySpaceEnd && kAvailableKey > kKeySpaceEnd);
+
+Result<std::string> read_row(RowStore& store, std::string_view key, Version version) {
+  proto::ReadRequest request;
+  append_string(*request.mutable_keys(), key);
+  proto::ReadReply reply;
+  // After a restart the horizon may be above the durable position, and no row is newer than that position.
+  RETURN_IF_ERROR(store.read_rows(request, std::max(version, store.get_horizon()), reply));
+  ByteReader values(reply.values());
+  const std::optional<std::string_view> value = read_optional_value(values);
+  if (!value) return make_error(ErrorCode::corruption, "row {} is absent at version {}", quote_key(key), version);
+  return std::string(*value);
+}
+
+}  // namespace
+
+std::string encode_position(const ShardPosition& position) {
+  std::string metadata;
+  for (const std::uint64_t field : {kFormatVersion, position.point.version, position.point.epoch, position.point.index,
+                                    position.history_time_ms, position.copy_sequence}) {
+    append_varint(metadata, field);
+  }
+  return metadata;
+}
+
+Result<ShardPosition> decode_position(std::string_view metadata) {
+  if (metadata.empty()) return ShardPosition{};
+  ByteReader reader(metadata);
+  if (const std::uint64_t format_version = reader.read_varint(); format_version != kFormatVersion) {
+    return make_error(ErrorCode::invalid_argument, "shard metadata has format version {}, expected {}", format_version,
+                      kFormatVersion);
+  }
+  const ShardPosition position{
+      {reader.read_varint(), reader.read_varint(), reader.read_varint()}, reader.read_varint(), reader.read_varint()};
+  if (!reader.is_valid()) return make_error(ErrorCode::corruption, "shard metadata is truncated");
+  return position;
+}
+
+void append_topology_row(std::string& mutations, const proto::Topology& topology) {
+  append_mutation(mutations, {MutationType::set, kTopologyKey, topology.SerializeAsString()});
+}
+
+void append_available_row(std::string& mutations, const AvailableRanges& available) {
+  append_mutation(mutations, {MutationType::set, kAvailableKey, available.serialize()});
+}
+
+Result<ShardLayout> read_layout(RowStore& store, const ShardPosition& position) {
+  if (position.point.index == 0) return ShardLayout{};
+  Result<std::string> topology_bytes = read_row(store, kTopologyKey, position.point.version);
+  RETURN_IF_ERROR(topology_bytes);
+  Result<std::string> available_bytes = read_row(store, kAvailableKey, position.point.version);
+  RETURN_IF_ERROR(available_bytes);
+  auto topology = std::make_shared<proto::Topology>();
+  std::optional<AvailableRanges> available = AvailableRanges::parse(*available_bytes);
+  if (!available || !topology->ParseFromString(*topology_bytes) || !validate_topology(*topology)) {
+    return make_error(ErrorCode::corruption, "the stored topology or list of available ranges is malformed");
+  }
+  return ShardLayout{std::move(topology), std::move(*available)};
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,33 @@
+// What a shard replica stores beside the rows. The position is the store's metadata, which every write replaces.
+// The topology and the available ranges can be large and change rarely, so each is a row beyond the key space.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "protocol/conversions.h"
+#include "table/rows/row_store.h"
+#include "table/shard/available_ranges.h"
+
+namespace tillerkv {
+
+struct ShardPosition {
+  CommitPoint point;  // Of the last applied record.
+  std::uint64_t history_time_ms = 0;
+  std::uint64_t copy_sequence = 0;  // The number of chunks that were copied into this store.
+};
+
+struct ShardLayout {
+  TopologyPtr topology;  // At the position; null at index 0.
+  AvailableRanges available = AvailableRanges::create_whole();
+};
+
+std::string encode_position(const ShardPosition& position);
+// Empty `metadata` is index 0. An unknown format version is not `corruption`, so that the store is not erased.
+Result<ShardPosition> decode_position(std::string_view metadata);
+
+void append_topology_row(std::string& mutations, const proto::Topology& topology);
+void append_available_row(std::string& mutations, const AvailableRanges& available);
+Result<ShardLayout> read_layout(RowStore& store, const ShardPosition& position);
+
+}  // namespace tillerkv

@@ -1,0 +1,215 @@
+#include "table/shard/shard_reader.h"
+
+#include "common/test_hooks.h"
+#include "protocol/log_record.h"
+#include "protocol/validation.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kIdleTimeout = 10s;
+constexpr Duration kExpiryInterval = 5ms;
+constexpr Duration kCommittedWait = 500ms;
+// The wait for a version that no commit point proves: time for a record that is on its way.
+constexpr Duration kUnprovenWait = 20ms;
+constexpr std::size_t kMaxWaitingCount = 16'384;
+constexpr std::size_t kMaxWaitingBytes = std::size_t{32} << 20;
+constexpr std::size_t kMaxQueuedReplyBytes = std::size_t{64} << 20;
+
+Version get_required_version(const proto::ReadRequest& request) {
+  return request.version() != 0 ? request.version() : std::max(request.known_point().version(), kGenesisPoint.version);
+}
+
+}  // namespace
+
+ShardReader::ShardReader(Host& host, EventLoop& loop, ShardState& state, const Identity& identity,
+                         const ShardOptions& options, Handlers handlers)
+    : loop_(loop),
+      state_(state),
+      pin_duration_(options.pin_duration),
+      handlers_(std::move(handlers)),
+      server_(host, loop, Service::shard, identity, kIdleTimeout, Role::admin,
+              {.handle_message = [this](ChannelId id, Channel& channel,
+                                        proto::Message& message) { return handle_message(id, channel, message); }}),
+      status_publisher_(loop, state, server_, identity.name),
+      load_selector_(loop),
+      view_(state.view.get_value()),
+      expiry_timer_(loop.create_timer([this] { expire_reads(); })) {}
+
+Result<void> ShardReader::handle_message(ChannelId id, Channel& channel, proto::Message& message) {
+  if (message.has_shard_status_request()) {
+    status_publisher_.add_subscriber(id);
+  } else if (channel.get_peer_role() < Role::server) {
+    return make_error(ErrorCode::permission_denied, "only a server may read from a shard replica");
+  } else if (message.has_read_request()) {
+    handle_read(id, channel, *message.mutable_read_request());
+  } else if (message.has_pin_request()) {
+    const Version version = message.pin_request().version();
+    if (version != 0) state_.pins.add_pin(version, loop_.get_time() + pin_duration_);
+  } else {
+    return reject_message(message);
+  }
+  return {};
+}
+
+void ShardReader::handle_read(ChannelId id, Channel& channel, proto::ReadRequest& request) {
+  if (const Result<void> result = validate_read_request(request, Role::server); !result) {
+    return send_error(channel, request, result.error());
+  }
+  if (load_selector_.should_sample()) sample_load(request);
+  if (try_read(channel, request)) return;
+  if (waiting_reads_.size() >= kMaxWaitingCount || waiting_bytes_ >= kMaxWaitingBytes) {
+    count_probe("shard_waiting_reads_full");
+    return send_error(channel, request,
+                      format_error(ErrorCode::unavailable, "{} reads wait for the log", waiting_reads_.size()));
+  }
+  if (request.known_point().index() > hinted_index_) {
+    hinted_index_ = request.known_point().index();
+    handlers_.handle_commit_hint(decode_point(request.known_point()));
+  }
+  Duration wait = is_committed(request) ? kCommittedWait : kUnprovenWait;
+  if (request.timeout_ms() != 0) wait = std::min<Duration>(wait, std::chrono::milliseconds(request.timeout_ms()));
+  const Version version = get_required_version(request);
+  const std::size_t request_bytes = request.ByteSizeLong();
+  waiting_bytes_ += request_bytes;
+  const auto entry =
+      waiting_reads_.emplace(version, WaitingRead{id, loop_.get_time() + wait, request_bytes, std::move(request)});
+  if (!expiry_timer_->is_pending()) expiry_timer_->start(kExpiryInterval);
+  if (entry == waiting_reads_.begin()) resume_reads();
+}
+
+void ShardReader::refresh_view() {
+  const std::uint64_t generation = state_.view_generation;
+  if (generation == view_generation_) return;
+  view_generation_ = generation;
+  view_ = state_.view.get_value();
+}
+
+bool ShardReader::try_read(Channel& channel, const proto::ReadRequest& request) {
+  if (channel.get_queued_bytes() > kMaxQueuedReplyBytes) {
+    send_error(channel, request,
+               format_error(ErrorCode::overloaded, "more than {} reply bytes are unsent", kMaxQueuedReplyBytes));
+    return true;
+  }
+  while (true) {
+    refresh_view();
+    const CommitPoint applied_point = state_.applied_point.load_point();
+    proto::ReadReply& reply = *reply_message_.mutable_read_reply();
+    reply.mutable_values()->clear();
+    reply.clear_ranges();
+    const Result<void> result = read_version(request, applied_point, reply);
+    if (state_.revocation_count > view_->revocation_count) {
+      count_probe("shard_read_revoked");
+      continue;
+    }
+    if (result) {
+      reply.set_id(request.id());
+      encode_point(applied_point, *reply.mutable_known_point());
+      channel.send_message(reply_message_);
+      return true;
+    }
+    if (result.error().code == ErrorCode::future_version) return false;
+    send_error(channel, request, result.error());
+    return true;
+  }
+}
+
+Result<void> ShardReader::read_version(const proto::ReadRequest& request, const CommitPoint& applied_point,
+                                       proto::ReadReply& reply) {
+  if (!view_->store) return make_error(ErrorCode::unavailable, "the row store is not open");
+  const std::optional<Availability> availability = view_->layout.available.find_request(request);
+  if (!availability) return make_error(ErrorCode::wrong_shard, "the replica does not hold all requested keys");
+  if (applied_point.version < get_required_version(request) && is_safeguard_enabled("wait_for_read_version")) {
+    return std::unexpected(Error{.code = ErrorCode::future_version});
+  }
+  reply.set_version(request.version() != 0 ? request.version() : applied_point.version);
+  if (reply.version() < availability->readable_from && is_safeguard_enabled("check_readable_from")) {
+    count_probe("shard_read_before_copy");
+    return make_error(ErrorCode::transaction_too_old, "version {} is below {}, at which the replica copied the keys",
+                      reply.version(), availability->readable_from);
+  }
+  Result<void> result = view_->store->read_rows(request, reply.version(), reply);
+  if (result) return result;
+  if (result.error().code != ErrorCode::transaction_too_old) {
+    handlers_.handle_store_error(view_->store_generation, result.error());
+  } else if (request.version() != 0) {
+    return result;
+  }
+  return make_error(ErrorCode::unavailable, "the row store cannot read: {}", result.error().message);
+}
+
+void ShardReader::send_error(Channel& channel, const proto::ReadRequest& request, const Error& error) {
+  proto::Message message;
+  proto::ReadReply& reply = *message.mutable_read_reply();
+  reply.set_id(request.id());
+  encode_error(error, *reply.mutable_error());
+  CommitPoint point = state_.applied_point.load_point();
+  point.advance_to(state_.announced_point.load_point());
+  encode_point(point, *reply.mutable_known_point());
+  channel.send_message(message);
+}
+
+void ShardReader::sample_load(const proto::ReadRequest& request) {
+  for (ByteReader keys(request.keys()); !keys.is_at_end();) {
+    state_.load_sampler.add_key(keys.read_string(), loop_.draw_random());
+  }
+  for (const proto::RangeRequest& range : request.ranges())
+    state_.load_sampler.add_key(range.begin(), loop_.draw_random());
+}
+
+bool ShardReader::is_committed(const proto::ReadRequest& request) const {
+  return request.version() <= request.known_point().version() ||
+         request.version() <= state_.announced_point.load_point().version;
+}
+
+void ShardReader::notify_change() {
+  const std::uint64_t revocation_count = state_.revocation_count;
+  const bool is_revoked = std::exchange(notified_revocation_count_, revocation_count) != revocation_count;
+  if (!is_revoked && wake_version_ > state_.applied_point.load_point().version) return;
+  wake_version_ = kNoVersion;
+  loop_.post([this] { resume_reads(); });
+}
+
+ShardReader::WaitingReads::iterator ShardReader::remove_waiting(WaitingReads::iterator entry) {
+  waiting_bytes_ -= entry->second.request_bytes;
+  return waiting_reads_.erase(entry);
+}
+
+void ShardReader::resume_reads() {
+  refresh_view();
+  while (!waiting_reads_.empty()) {
+    const auto entry = waiting_reads_.begin();
+    // This store precedes the load of the applied point, and the apply loop does the reverse: one of them sees the
+    // other.
+    if (entry->first > state_.applied_point.load_point().version) {
+      wake_version_ = entry->first;
+      if (entry->first > state_.applied_point.load_point().version) return;
+    }
+    Channel* channel = server_.find_channel(entry->second.channel_id);
+    if (!channel || try_read(*channel, entry->second.request)) remove_waiting(entry);
+  }
+  wake_version_ = kNoVersion;
+}
+
+void ShardReader::expire_reads() {
+  resume_reads();
+  const Instant now = loop_.get_time();
+  for (auto entry = waiting_reads_.begin(); entry != waiting_reads_.end();) {
+    const WaitingRead& read = entry->second;
+    if (read.deadline > now) {
+      ++entry;
+      continue;
+    }
+    count_probe("shard_waiting_read_expired");
+    if (Channel* channel = server_.find_channel(read.channel_id)) {
+      send_error(*channel, read.request,
+                 format_error(is_committed(read.request) ? ErrorCode::unavailable : ErrorCode::future_version,
+                              "version {} is above the applied version {}", entry->first,
+                              state_.applied_point.load_point().version));
+    }
+    entry = remove_waiting(entry);
+  }
+  if (!waiting_reads_.empty()) expiry_timer_->start(kExpiryInterval);
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+
+#include "protocol/channel_server.h"
+#include "table/shard/shard_options.h"
+#include "table/shard/status_publisher.h"
+
+namespace tillerkv {
+
+// Serves the connections of one reader loop. Reads run inline; one that is ahead of the applied version waits.
+class ShardReader {
+ public:
+  struct Handlers {
+    // A read waits for this committed record.
+    std::function<void(const CommitPoint&)> handle_commit_hint;
+    StoreErrorHandler handle_store_error;
+  };
+
+  ShardReader(Host& host, EventLoop& loop, ShardState& state, const Identity& identity, const ShardOptions& options,
+              Handlers handlers);
+
+  // Called on the apply loop after it publishes a point or a view. Posts a task only if this reader needs one.
+  void notify_change();
+
+ private:
+  struct WaitingRead {
+    ChannelId channel_id;
+    Instant deadline;
+    std::size_t request_bytes;
+    proto::ReadRequest request;
+  };
+  using WaitingReads = std::multimap<Version, WaitingRead>;
+
+  Result<void> handle_message(ChannelId id, Channel& channel, proto::Message& message);
+  void handle_read(ChannelId id, Channel& channel, proto::ReadRequest& request);
+  // Replies and returns true, unless the version of `request` is not applied yet.
+  bool try_read(Channel& channel, const proto::ReadRequest& request);
+  Result<void> read_version(const proto::ReadRequest& request, const CommitPoint& applied_point,
+                            proto::ReadReply& reply);
+  void send_error(Channel& channel, const proto::ReadRequest& request, const Error& error);
+  void refresh_view();
+  void sample_load(const proto::ReadRequest& request);
+  bool is_committed(const proto::ReadRequest& request) const;
+  void resume_reads();
+  void expire_reads();
+  WaitingReads::iterator remove_waiting(WaitingReads::iterator entry);
+
+  static constexpr Version kNoVersion = ~Version{0};
+
+  EventLoop& loop_;
+  ShardState& state_;
+  Duration pin_duration_;
+  Handlers handlers_;
+  ChannelServer server_;
+  StatusPublisher status_publisher_;
+  LoadSampler::Selector load_selector_;
+  ShardViewPtr view_;
+  std::uint64_t view_generation_ = 0;
+  proto::Message reply_message_;  // Reused, to keep its buffers.
+  WaitingReads waiting_reads_;    // By the version that they wait for.
+  std::size_t waiting_bytes_ = 0;
+  std::uint64_t hinted_index_ = 0;
+  std::unique_ptr<Timer> expiry_timer_;
+
+  // The lowest version that a read waits for. The apply loop resets it when it posts resume_reads.
+  alignas(ShardState::kCacheLineBytes) std::atomic<Version> wake_version_ = kNoVersion;
+  std::uint64_t notified_revocation_count_ = 0;  // Used only by the apply loop.
+};
+
+}  // namespace tillerkv

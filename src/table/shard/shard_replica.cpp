@@ -1,0 +1,83 @@
+#include "table/shard/shard_replica.h"
+
+#include "common/logging.h"
+#include "table/shard/log_applier.h"
+#include "table/shard/shard_reader.h"
+#include "table/shard/store_monitor.h"
+
+namespace tillerkv {
+
+// Connects the loops. Each kind of message to the apply loop is coalesced, so its queue is bounded while it blocks.
+class ShardReplica::Implementation {
+ public:
+  Implementation(Host& host, Identity identity, std::vector<std::string> table_addresses, const ShardOptions& options,
+                 RowStoreFactory open_store)
+      : identity_(std::move(identity)),
+        table_addresses_(std::move(table_addresses)),
+        apply_loop_(host.create_loop("shard-apply")),
+        applier_(host, apply_loop_, state_, identity_, table_addresses_, options, std::move(open_store),
+                 [this] {
+                   for (const auto& reader : readers_) reader->notify_change();
+                 }),
+        monitor_(host.create_loop("shard-monitor"), state_, identity_.name) {
+    const ShardReader::Handlers handlers{
+        .handle_commit_hint = [this](const CommitPoint& point) { post_commit_hint(point); },
+        .handle_store_error = [this](std::uint64_t generation, const Error& error) { post_error(generation, error); }};
+    for (int index = 0; index < options.read_thread_count; ++index) {
+      EventLoop& loop = host.create_loop(fmt::format("shard-read-{}", index));
+      readers_.push_back(std::make_unique<ShardReader>(host, loop, state_, identity_, options, handlers));
+    }
+  }
+
+ private:
+  void post_commit_hint(const CommitPoint& point) {
+    if (point.index <= hinted_index_) return;
+    {
+      const std::lock_guard lock(hint_mutex_);
+      hint_.advance_to(point);
+      hinted_index_ = hint_.index;
+    }
+    if (is_hint_posted_.exchange(true)) return;
+    apply_loop_.post([this] {
+      is_hint_posted_ = false;
+      applier_.add_commit_hint(get_hint());
+    });
+  }
+
+  CommitPoint get_hint() {
+    const std::lock_guard lock(hint_mutex_);
+    return hint_;
+  }
+
+  void post_error(std::uint64_t store_generation, const Error& error) {
+    std::atomic<std::uint64_t>& reported =
+        error.code == ErrorCode::corruption ? corrupt_generation_ : failed_generation_;
+    if (reported.exchange(store_generation) == store_generation) return;
+    apply_loop_.post([this, store_generation, error] { applier_.handle_store_error(store_generation, error); });
+  }
+
+  ShardState state_;
+  Identity identity_;
+  std::vector<std::string> table_addresses_;
+  EventLoop& apply_loop_;
+  LogApplier applier_;
+  StoreMonitor monitor_;
+  std::vector<std::unique_ptr<ShardReader>> readers_;
+  std::mutex hint_mutex_;
+  CommitPoint hint_;
+  std::atomic<std::uint64_t> hinted_index_ = 0;
+  std::atomic<bool> is_hint_posted_ = false;
+  std::atomic<std::uint64_t> failed_generation_ = 0;
+  std::atomic<std::uint64_t> corrupt_generation_ = 0;
+};
+
+ShardReplica::ShardReplica(Host& host, Identity identity, std::vector<std::string> table_addresses,
+                           ShardOptions options, RowStoreFactory open_store) {
+  CHECK(options.read_thread_count > 0 && options.parallel_copy_count > 0 && options.copy_bytes_per_second > 0);
+  implementation_ = std::make_unique<Implementation>(host, std::move(identity), std::move(table_addresses), options,
+                                                     std::move(open_store));
+}
+
+ShardReplica::~ShardReplica() = default;
+
+}  // namespace tillerkv

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/channel.h"
+#include "runtime/host.h"
+#include "table/rows/row_store.h"
+#include "table/shard/shard_options.h"
+
+namespace tillerkv {
+
+// Keeps the rows of the shards that the topology assigns to this server, and serves Service::shard.
+// A read returns exactly the state at its version, or an error. The store is opened once the host runs; its errors are
+// reported in ShardStatus, and it is reopened until it works.
+class ShardReplica {
+ public:
+  ShardReplica(Host& host, Identity identity, std::vector<std::string> table_addresses, ShardOptions options,
+               RowStoreFactory open_store);
+  ~ShardReplica();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tillerkv

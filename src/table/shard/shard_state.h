@@ -1,0 +1,105 @@
+// What the loops of a shard replica share. The read path loads atomics only.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "shard.pb.h"
+#include "table/shard/load_sampler.h"
+#include "table/shard/pin_set.h"
+#include "table/shard/shard_format.h"
+
+namespace tillerkv {
+
+// A value that is copied under a mutex.
+template <typename T>
+class Guarded {
+ public:
+  T get_value() const {
+    const std::lock_guard lock(mutex_);
+    return value_;
+  }
+  void set_value(T value) {
+    const std::lock_guard lock(mutex_);
+    std::swap(value_, value);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  T value_{};
+};
+
+// A commit point that one thread stores and others load without a lock.
+class AtomicPoint {
+ public:
+  void store_point(const CommitPoint& point) {
+    ++sequence_;
+    version_ = point.version;
+    epoch_ = point.epoch;
+    index_ = point.index;
+    ++sequence_;
+  }
+
+  CommitPoint load_point() const {
+    while (true) {
+      const std::uint64_t sequence = sequence_;
+      const CommitPoint point{version_, epoch_, index_};
+      if (sequence % 2 == 0 && sequence == sequence_) return point;
+    }
+  }
+
+ private:
+  std::atomic<std::uint64_t> sequence_ = 0;  // Odd during a store.
+  std::atomic<Version> version_ = 0;
+  std::atomic<std::uint64_t> epoch_ = 0;
+  std::atomic<std::uint64_t> index_ = 0;
+};
+
+// An immutable description of what is readable. Whoever holds it keeps the store open.
+struct ShardView {
+  std::shared_ptr<RowStore> store;  // Null while the store is closed.
+  ShardLayout layout;
+  std::uint64_t store_generation = 0;  // Counts the times that a store was opened.
+  std::uint64_t revocation_count = 0;
+};
+using ShardViewPtr = std::shared_ptr<const ShardView>;
+
+// Reports by `begin`, with `end` and the size and load fields.
+using ShardMeasurements = std::map<std::string, proto::ShardReport>;
+
+struct ShardState {
+  static constexpr std::size_t kCacheLineBytes = 64;
+
+  ShardState() {
+    view.set_value(std::make_shared<ShardView>());
+    shard_measurements.set_value(std::make_shared<ShardMeasurements>());
+  }
+
+  // Written by the apply loop. A range enters the view after its rows are written and applied_point is stored.
+  alignas(kCacheLineBytes) AtomicPoint applied_point;
+  // Incremented after `view` is replaced.
+  alignas(kCacheLineBytes) std::atomic<std::uint64_t> view_generation = 0;
+  // Raised before the rows of an available range are cleared or stop following applied_point. A read is valid only if
+  // this still equals its view's count after the read.
+  std::atomic<std::uint64_t> revocation_count = 0;
+  std::atomic<Version> horizon = 0;
+  Guarded<ShardViewPtr> view;
+
+  // The newest commit point that a log replica has announced.
+  alignas(kCacheLineBytes) AtomicPoint announced_point;
+  std::atomic<Instant> write_start_time = Instant::max();  // Of the write in progress.
+  std::atomic<std::uint64_t> copied_bytes = 0;
+  Guarded<std::optional<Error>> store_error;
+  Guarded<RowStoreStatistics> statistics;
+  Guarded<std::shared_ptr<const ShardMeasurements>> shard_measurements;
+  PinSet pins;
+  LoadSampler load_sampler;
+};
+
+// Reports an error of the store with that generation. Callable from any loop.
+using StoreErrorHandler = std::function<void(std::uint64_t store_generation, const Error& error)>;
+
+}  // namespace tillerkv

@@ -1,0 +1,153 @@
+#include "table/shard/shard_writer.h"
+
+#include "common/logging.h"
+#include "common/test_hooks.h"
+#include "protocol/operations.h"
+
+namespace tillerkv {
+
+ShardWriter::ShardWriter(EventLoop& loop, ShardState& state, std::string server_name,
+                         std::function<void()> notify_readers)
+    : loop_(loop),
+      state_(state),
+      server_name_(std::move(server_name)),
+      notify_readers_(std::move(notify_readers)),
+      load_selector_(loop) {}
+
+Result<std::unique_ptr<ShardWriter>> ShardWriter::open(EventLoop& loop, ShardState& state, std::string server_name,
+                                                       std::shared_ptr<RowStore> store, std::uint64_t store_generation,
+                                                       std::function<void()> notify_readers) {
+  Result<ShardPosition> position = decode_position(store->get_durable_metadata());
+  RETURN_IF_ERROR(position);
+  Result<ShardLayout> layout = read_layout(*store, *position);
+  RETURN_IF_ERROR(layout);
+  std::unique_ptr<ShardWriter> writer(new ShardWriter(loop, state, std::move(server_name), std::move(notify_readers)));
+  writer->position_ = *position;
+  writer->assigned_ =
+      layout->topology ? get_assigned_ranges(*layout->topology, writer->server_name_) : layout->available.get_ranges();
+  state.horizon = store->get_horizon();
+  state.applied_point.store_point(position->point);
+  writer->view_ = {std::move(store), std::move(*layout), store_generation, state.revocation_count};
+  writer->publish_view();
+  writer->notify_readers_();
+  return writer;
+}
+
+void ShardWriter::close_view() {
+  view_.store.reset();
+  view_.layout.available = {};
+  ++view_.revocation_count;
+  publish_view();
+  state_.applied_point.store_point({});
+  notify_readers_();
+}
+
+void ShardWriter::publish_view() {
+  available_ranges_ = view_.layout.available.get_ranges();
+  state_.view.set_value(std::make_shared<ShardView>(view_));
+  ++state_.view_generation;
+  state_.revocation_count = view_.revocation_count;
+}
+
+void ShardWriter::add_entries(const LogRecord& record) {
+  record.visit_entries([this](Version version, std::string_view mutations) {
+    entries_.push_back({version, mutations});
+    if (!load_selector_.should_sample()) return;
+    visit_mutations(mutations, [this](const Mutation& mutation) {
+      state_.load_sampler.add_key(mutation.key, loop_.draw_random());
+    });
+  });
+}
+
+Result<void> ShardWriter::write_entries() {
+  for (const VersionedMutations& entry : entries_) written_bytes_ += entry.mutations.size();
+  state_.write_start_time = loop_.get_time();
+  Result<void> result = view_.store->write_mutations(entries_, encode_position(position_));
+  state_.write_start_time = Instant::max();
+  entries_.clear();
+  if (result) {
+    state_.applied_point.store_point(position_.point);
+    notify_readers_();
+  }
+  return result;
+}
+
+std::string ShardWriter::change_layout(TopologyPtr topology, std::span<const KeyRange> kept) {
+  std::string mutations;
+  for (const KeyRange& range : view_.layout.available.retain_ranges(kept)) {
+    count_probe("shard_range_dropped");
+    ++view_.revocation_count;
+    // An empty store needs no range tombstone, which would slow its reads.
+    if (view_.layout.topology) append_mutation(mutations, {MutationType::clear_range, range.begin, range.end});
+  }
+  view_.layout.topology = std::move(topology);
+  append_topology_row(mutations, *view_.layout.topology);
+  append_available_row(mutations, view_.layout.available);
+  publish_view();
+  return mutations;
+}
+
+Result<void> ShardWriter::apply_records(std::span<const LogRecordPtr> records) {
+  CHECK_EQ(records.front()->get_header().index, position_.point.index + 1);
+  const bool should_filter = has_missing_ranges() && is_safeguard_enabled("skip_unavailable_mutations");
+  std::vector<LogRecordPtr> filtered_records;
+  for (const LogRecordPtr& record : records) {
+    add_entries(should_filter ? *filtered_records.emplace_back(record->filter_mutations(available_ranges_)) : *record);
+  }
+  const LogRecord& last = *records.back();
+  position_.point = last.get_header().get_point();
+  position_.history_time_ms = last.get_header().history_time_ms;
+  std::string layout_mutations;
+  if (last.get_topology()) {
+    assigned_ = get_assigned_ranges(*last.get_topology(), server_name_);
+    layout_mutations = change_layout(last.get_topology(), assigned_);
+    entries_.push_back({position_.point.version, layout_mutations});
+  }
+  return write_entries();
+}
+
+Result<void> ShardWriter::skip_to_base(const proto::LogBase& base) {
+  CHECK_LT(position_.point.index, base.point().index());
+  position_.point = decode_point(base.point());
+  position_.history_time_ms = base.history_time_ms();
+  assigned_ = get_assigned_ranges(base.topology(), server_name_);
+  const std::vector<KeyRange> kept = is_safeguard_enabled("copy_after_gap") ? std::vector<KeyRange>() : assigned_;
+  const std::string mutations = change_layout(std::make_shared<proto::Topology>(base.topology()), kept);
+  entries_.push_back({position_.point.version, mutations});
+  return write_entries();
+}
+
+Result<void> ShardWriter::install_chunk(const Chunk& chunk) {
+  entries_.push_back({chunk.version, chunk.mutations});
+  std::vector<LogRecordPtr> filtered_records;
+  for (const LogRecordPtr& record : chunk.later_records) {
+    if (!is_safeguard_enabled("replay_after_chunk")) break;
+    add_entries(*filtered_records.emplace_back(record->filter_mutations({&chunk.range, 1})));
+  }
+  // A merge across a shard boundary would take away the history of the preceding shard.
+  const proto::Topology& topology = *view_.layout.topology;
+  const bool is_inside_shard =
+      topology.shards(find_shard_index(topology, chunk.range.begin)).begin() != chunk.range.begin;
+  AvailableRanges available = view_.layout.available;
+  available.add_range(chunk.range, {chunk.version, ++position_.copy_sequence}, is_inside_shard);
+  std::string layout_mutations;
+  append_available_row(layout_mutations, available);
+  entries_.push_back({position_.point.version, layout_mutations});
+  RETURN_IF_ERROR(write_entries());
+  view_.layout.available = std::move(available);
+  state_.copied_bytes += chunk.mutations.size();
+  publish_view();
+  return {};
+}
+
+Result<void> ShardWriter::raise_horizon(Version horizon, const ShardPosition& durable_position) {
+  if (horizon > state_.horizon) {
+    RETURN_IF_ERROR(view_.store->raise_horizon(horizon));
+    state_.horizon = view_.store->get_horizon();
+  }
+  // The stored list is equivalent, so it is rewritten only with the next change.
+  if (view_.layout.available.merge_ranges({state_.horizon, durable_position.copy_sequence})) publish_view();
+  return {};
+}
+
+}  // namespace tillerkv

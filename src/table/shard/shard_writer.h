@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "log.pb.h"
+#include "protocol/log_record.h"
+#include "table/shard/shard_state.h"
+
+namespace tillerkv {
+
+// The rows of `range` at `version`, read from another replica.
+struct Chunk {
+  KeyRange range;
+  Version version = 0;
+  std::string mutations;                    // One `set` for each row.
+  std::vector<LogRecordPtr> later_records;  // All that were applied after `version`.
+};
+
+// Makes every change to one open store, and publishes it to the readers. Runs on the apply loop.
+// After an error, no further change is allowed, and what was published stays readable.
+class ShardWriter {
+ public:
+  // Reads the position and the layout from `store`, and publishes them. `notify_readers` follows each publication.
+  static Result<std::unique_ptr<ShardWriter>> open(EventLoop& loop, ShardState& state, std::string server_name,
+                                                   std::shared_ptr<RowStore> store, std::uint64_t store_generation,
+                                                   std::function<void()> notify_readers);
+  // Withdraws the store from the readers.
+  void close_view();
+
+  const ShardPosition& get_position() const { return position_; }
+  const ShardLayout& get_layout() const { return view_.layout; }
+  // The whole key space at index 0.
+  const std::vector<KeyRange>& get_assigned() const { return assigned_; }
+  bool has_missing_ranges() const { return available_ranges_ != assigned_; }
+  // The total size of the mutations that this writer has written.
+  std::uint64_t get_written_bytes() const { return written_bytes_; }
+
+  // `records` follow the position and hold the mutations of exactly the assigned ranges. Only the last may change the
+  // topology.
+  Result<void> apply_records(std::span<const LogRecordPtr> records);
+  // Discards all rows and continues after `base`, which is ahead of the position.
+  Result<void> skip_to_base(const proto::LogBase& base);
+  // `chunk.range` is missing and has been assigned since `chunk.version`, which is not below the horizon.
+  Result<void> install_chunk(const Chunk& chunk);
+  // Also shortens the list of available ranges, whose history below the horizon no longer matters.
+  Result<void> raise_horizon(Version horizon, const ShardPosition& durable_position);
+
+ private:
+  ShardWriter(EventLoop& loop, ShardState& state, std::string server_name, std::function<void()> notify_readers);
+
+  void add_entries(const LogRecord& record);
+  // Adopts `topology`, makes what is outside `kept` unavailable, and returns the mutations that store both.
+  std::string change_layout(TopologyPtr topology, std::span<const KeyRange> kept);
+  Result<void> write_entries();
+  void publish_view();
+
+  EventLoop& loop_;
+  ShardState& state_;
+  std::string server_name_;
+  std::function<void()> notify_readers_;
+  LoadSampler::Selector load_selector_;
+  ShardView view_;
+  ShardPosition position_;
+  std::vector<KeyRange> assigned_;
+  std::vector<KeyRange> available_ranges_;
+  std::vector<VersionedMutations> entries_;  // Of the next write.
+  std::uint64_t written_bytes_ = 0;
+};
+
+}  // namespace tillerkv

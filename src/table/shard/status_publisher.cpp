@@ -1,0 +1,91 @@
+#include "table/shard/status_publisher.h"
+
+#include "protocol/log_record.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kStatusInterval = 20ms;
+constexpr Duration kShardListInterval = 500ms;
+constexpr Duration kStalledWriteDuration = 250ms;
+// A subscriber with more unsent bytes is skipped.
+constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 20;
+
+}  // namespace
+
+StatusPublisher::StatusPublisher(EventLoop& loop, const ShardState& state, const ChannelServer& server,
+                                 std::string server_name)
+    : loop_(loop),
+      state_(state),
+      server_(server),
+      server_name_(std::move(server_name)),
+      timer_(loop.create_timer([this] { send_statuses(); })) {}
+
+void StatusPublisher::add_subscriber(ChannelId id) {
+  subscribers_[id] = {};
+  timer_->start(Duration::zero());
+}
+
+void StatusPublisher::send_statuses() {
+  std::erase_if(subscribers_, [this](const auto& entry) { return !server_.find_channel(entry.first); });
+  for (auto& [id, subscriber] : subscribers_) {
+    Channel& channel = *server_.find_channel(id);
+    if (channel.get_queued_bytes() <= kMaxQueuedBytes) send_status(channel, subscriber);
+  }
+  if (!subscribers_.empty()) timer_->start(kStatusInterval);
+}
+
+void StatusPublisher::send_status(Channel& channel, Subscriber& subscriber) {
+  const Instant now = loop_.get_time();
+  const ShardViewPtr view = state_.view.get_value();
+  std::string durable_metadata = view->store ? view->store->get_durable_metadata() : "";
+  const ShardPosition durable_position = decode_position(durable_metadata).value_or(ShardPosition{});
+  const RowStoreStatistics statistics = state_.statistics.get_value();
+  proto::Message message;
+  proto::ShardStatus& status = *message.mutable_shard_status();
+  encode_point(state_.applied_point.load_point(), *status.mutable_applied_point());
+  // The positions may be past the removal of a range that `view` still has.
+  if (state_.revocation_count > view->revocation_count) return;
+  status.set_flushed_index(durable_position.point.index);
+  status.set_horizon(state_.horizon);
+  status.set_topology_index(view->layout.topology ? view->layout.topology->index() : 0);
+  if (const std::optional<Error> error = state_.store_error.get_value()) encode_error(*error, *status.mutable_error());
+  status.set_is_write_stalled(statistics.is_write_stalled ||
+                              state_.write_start_time.load() < now - kStalledWriteDuration);
+  status.set_copied_bytes(state_.copied_bytes);
+  status.set_disk_bytes(statistics.disk_bytes);
+  if (now >= subscriber.expiry_time || durable_metadata != subscriber.durable_metadata ||
+      status.topology_index() != subscriber.topology_index || view->revocation_count != subscriber.revocation_count) {
+    subscriber = {std::move(durable_metadata), status.topology_index(), view->revocation_count,
+                  now + kShardListInterval};
+    status.set_has_shards(true);
+    if (view->layout.topology) add_shard_reports(view->layout, durable_position, status);
+  }
+  channel.send_message(message);
+}
+
+void StatusPublisher::add_shard_reports(const ShardLayout& layout, const ShardPosition& durable_position,
+                                        proto::ShardStatus& status) const {
+  const std::shared_ptr<const ShardMeasurements> measurements = state_.shard_measurements.get_value();
+  const proto::Topology& topology = *layout.topology;
+  for (int index = 0; index < topology.shards_size(); ++index) {
+    if (!is_shard_assigned(topology.shards(index), server_name_)) continue;
+    const std::string& begin = topology.shards(index).begin();
+    const std::string_view end = get_shard_end(topology, index);
+    proto::ShardReport& report = *status.add_shards();
+    if (const auto entry = measurements->find(begin); entry != measurements->end() && entry->second.end() == end) {
+      report = entry->second;
+    }
+    report.set_begin(begin);
+    report.set_end(std::string(end));
+    const std::optional<Availability> availability = layout.available.find_range(begin, end);
+    if (!availability) continue;
+    // The shard has been complete since its last chunk, so any flush after that chunk holds it.
+    report.set_is_durable(durable_position.point.index != 0 &&
+                          availability->copy_sequence <= durable_position.copy_sequence);
+    report.set_readable_from(std::max({availability->readable_from, status.horizon(), kGenesisPoint.version}));
+    report.set_has_full_history(availability->readable_from <= status.horizon());
+  }
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "protocol/channel_server.h"
+#include "table/shard/shard_state.h"
+
+namespace tillerkv {
+
+// Sends ShardStatus to the subscribers among the channels of one reader loop. Makes no blocking call to the store.
+class StatusPublisher {
+ public:
+  StatusPublisher(EventLoop& loop, const ShardState& state, const ChannelServer& server, std::string server_name);
+
+  // The subscription ends with the channel.
+  void add_subscriber(ChannelId id);
+
+ private:
+  // What the last list of shards to a subscriber was based on.
+  struct Subscriber {
+    std::string durable_metadata;
+    std::uint64_t topology_index = 0;
+    std::uint64_t revocation_count = 0;
+    Instant expiry_time;
+  };
+
+  void send_statuses();
+  void send_status(Channel& channel, Subscriber& subscriber);
+  void add_shard_reports(const ShardLayout& layout, const ShardPosition& durable_position,
+                         proto::ShardStatus& status) const;
+
+  EventLoop& loop_;
+  const ShardState& state_;
+  const ChannelServer& server_;
+  std::string server_name_;
+  std::map<ChannelId, Subscriber> subscribers_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace tillerkv

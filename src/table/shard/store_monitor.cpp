@@ -1,0 +1,71 @@
+#include "table/shard/store_monitor.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kStatisticsInterval = 100ms;
+constexpr Duration kShardInterval = 1s;
+// A size split key is reused for as many rounds as it takes to find about this many in each.
+constexpr std::size_t kSplitKeysPerRound = 64;
+constexpr std::size_t kMinLoadSampleCount = 16;
+
+// Returns the key that divides the sorted `keys` most evenly, or an empty one if a side would have under a tenth.
+std::string find_load_split_key(std::span<const std::string> keys) {
+  if (keys.size() < kMinLoadSampleCount) return "";
+  const auto [first, last] = std::ranges::equal_range(keys, keys[keys.size() / 2]);
+  const auto lower_count = first - keys.begin();
+  const auto upper_count = keys.end() - last;
+  if (std::max(lower_count, upper_count) < std::ssize(keys) / 10) return "";
+  return lower_count >= upper_count ? *first : *last;
+}
+
+}  // namespace
+
+StoreMonitor::StoreMonitor(EventLoop& loop, ShardState& state, std::string server_name)
+    : loop_(loop),
+      state_(state),
+      server_name_(std::move(server_name)),
+      sample_time_(loop.get_time()),
+      timer_(loop.create_timer([this] { measure_store(); })) {
+  timer_->start(kStatisticsInterval);
+}
+
+void StoreMonitor::measure_store() {
+  timer_->start(kStatisticsInterval);
+  const ShardViewPtr view = state_.view.get_value();
+  if (!view->store) return;
+  if (view->layout.topology && loop_.get_time() - sample_time_ >= kShardInterval) {
+    measure_shards(*view->store, *view->layout.topology);
+    state_.shard_measurements.set_value(std::make_shared<ShardMeasurements>(shards_));
+  }
+  state_.statistics.set_value(view->store->get_statistics());
+}
+
+void StoreMonitor::measure_shards(RowStore& store, const proto::Topology& topology) {
+  const Instant now = loop_.get_time();
+  const double seconds = std::chrono::duration<double>(now - std::exchange(sample_time_, now)).count();
+  LoadSampler::Sample sample = state_.load_sampler.take_sample();
+  std::ranges::sort(sample.keys);
+  const double rate_per_key =
+      static_cast<double>(sample.operation_count) / seconds / std::max(1.0, static_cast<double>(sample.keys.size()));
+  const ShardMeasurements previous = std::exchange(shards_, {});
+  const std::size_t split_key_period = previous.size() / kSplitKeysPerRound + 1;
+  ++round_;
+  for (int index = 0; index < topology.shards_size(); ++index) {
+    if (!is_shard_assigned(topology.shards(index), server_name_)) continue;
+    const KeyRange range{topology.shards(index).begin(), std::string(get_shard_end(topology, index))};
+    proto::ShardReport& report = shards_[range.begin];
+    report.set_end(range.end);
+    report.set_size_bytes(store.estimate_size(range));
+    const auto old = previous.find(range.begin);
+    const bool is_reusable =
+        old != previous.end() && old->second.end() == range.end && (round_ + shards_.size()) % split_key_period != 0;
+    report.set_size_split_key(is_reusable ? old->second.size_split_key() : store.find_split_key(range));
+    const std::span keys(std::ranges::lower_bound(sample.keys, range.begin),
+                         std::ranges::lower_bound(sample.keys, range.end));
+    report.set_operations_per_second(static_cast<std::uint64_t>(rate_per_key * static_cast<double>(keys.size())));
+    report.set_load_split_key(find_load_split_key(keys));
+  }
+}
+
+}  // namespace tillerkv
