@@ -1,0 +1,60 @@
+#include "store/management/cluster_view.h"
+
+#include <algorithm>
+
+namespace tillerkv {
+
+const ServerView& ClusterView::get_server(std::string_view name) const {
+  static const ServerView unknown_server;
+  const auto server = servers.find(name);
+  return server == servers.end() ? unknown_server : server->second;
+}
+
+const proto::ShardReport* ClusterView::find_report(std::string_view name, int shard_index) const {
+  const auto& status = get_server(name).status;
+  if (!status || status->topology_index() != topology->index()) return nullptr;
+  const std::string& begin = topology->shards(shard_index).begin();
+  const auto report = std::partition_point(status->shards().begin(), status->shards().end(),
+                                           [&](const proto::ShardReport& entry) { return entry.begin() < begin; });
+  const bool is_match = report != status->shards().end() && report->begin() == begin &&
+                        report->end() == get_shard_end(*topology, shard_index);
+  return is_match ? &*report : nullptr;
+}
+
+bool ClusterView::has_durable_copy(std::string_view name, int shard_index) const {
+  const proto::ShardReport* report = find_report(name, shard_index);
+  return report && report->is_durable();
+}
+
+bool ClusterView::is_draining(std::string_view name) const {
+  const proto::Server* server = find_server(*topology, name);
+  return server && server->is_draining();
+}
+
+std::vector<ShardUsage> ClusterView::compute_shard_usage() const {
+  std::vector<ShardUsage> shards(topology->shards_size());
+  for (int index = 0; index < topology->shards_size(); ++index) {
+    ShardUsage& usage = shards[index];
+    std::uint64_t report_count = 0;
+    std::uint64_t highest_load = 0;
+    for (const std::string& name : topology->shards(index).replicas()) {
+      const proto::ShardReport* report = find_report(name, index);
+      if (!report || report->readable_from() == 0) continue;
+      ++report_count;
+      usage.size_bytes += report->size_bytes();
+      usage.load += report->operations_per_second();
+      if (usage.size_split_key.empty()) usage.size_split_key = report->size_split_key();
+      if (report->operations_per_second() >= highest_load && !report->load_split_key().empty()) {
+        highest_load = report->operations_per_second();
+        usage.load_split_key = report->load_split_key();
+      }
+    }
+    if (report_count == 0) continue;
+    usage.is_known = true;
+    usage.size_bytes /= report_count;
+    usage.load /= report_count;
+  }
+  return shards;
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,15 @@
+// A replica moves in two topologies. The first adds an `incoming` server and marks a replica as `outgoing`; the second
+// exchanges them once the copy is complete. The number of complete copies therefore never decreases.
+#pragma once
+
+#include <span>
+
+#include "store/management/cluster_view.h"
+
+namespace tillerkv {
+
+// Completes and cancels the moves of `next`. Then starts moves: first from dead servers, then from draining ones,
+// then for balance. `next` has the shards of view.topology, to which `usage` refers.
+void plan_shard_placement(const ClusterView& view, std::span<const ShardUsage> usage, proto::Topology& next);
+
+}  // namespace tillerkv

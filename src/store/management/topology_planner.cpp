@@ -1,0 +1,20 @@
+#include "store/management/topology_planner.h"
+
+#include "store/management/membership.h"
+#include "store/management/shard_boundaries.h"
+#include "store/management/shard_placement.h"
+
+namespace tillerkv {
+
+proto::Topology plan_topology(const ClusterView& view) {
+  proto::Topology next = *view.topology;
+  const std::vector<ShardUsage> usage = view.compute_shard_usage();
+  plan_log_members(view, next);
+  plan_shard_placement(view, usage, next);
+  // After placement, because it changes the shard indexes.
+  plan_shard_boundaries(view, usage, next);
+  plan_server_list(view, next);
+  return next;
+}
+
+}  // namespace tillerkv
