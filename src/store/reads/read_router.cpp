@@ -76,7 +76,6 @@ class ReadRouter::Implementation {
       return rejection_timer_->start(Duration::zero());
     }
     hedge_budget_.add_read();
-    newest_point_.advance_to(decode_point(request.known_point()));
     const Instant now = loop_.get_time();
     const Duration timeout = request.timeout_ms() ? std::chrono::milliseconds(request.timeout_ms()) : kDefaultTimeout;
     start_read(std::move(request), std::move(callback), now + timeout, now);
@@ -155,10 +154,9 @@ class ReadRouter::Implementation {
     proto::ReadRequest& request = *read->message.mutable_read_request();
     const Instant deadline = read->deadline;
     if (request.version() == 0) {
-      newest_point_.advance_to(directory_.get_commit_point());
-      if (newest_point_.version == 0) return discover_version(std::move(read), now);
-      request.set_version(newest_point_.version);
-      encode_point(newest_point_, *request.mutable_known_point());
+      advance_known_point(request);
+      if (request.known_point().version() == 0) return discover_version(std::move(read), now);
+      request.set_version(request.known_point().version());
     }
     struct Merge {
       SplitRead split;
@@ -178,12 +176,24 @@ class ReadRouter::Implementation {
     }
   }
 
+  void advance_known_point(proto::ReadRequest& request) {
+    newest_point_.advance_to(directory_.get_commit_point());
+    if (newest_point_.index > request.known_point().index())
+      encode_point(newest_point_, *request.mutable_known_point());
+  }
+
+  bool is_version_committed(const Read& read) const {
+    const proto::ReadRequest& request = read.message.read_request();
+    return request.version() <= std::max(request.known_point().version(), newest_point_.version);
+  }
+
   // Obtains a version for the parts of `read` from an empty read.
   void discover_version(std::unique_ptr<Read> read, Instant now) {
     count_probe("read_version_discovered");
     const Instant deadline = read->deadline;
     Callback callback = [this, read = std::move(read)](proto::ReadReply& reply) {
       if (reply.has_error()) return read->callback(reply);
+      *read->message.mutable_read_request()->mutable_known_point() = reply.known_point();
       start_read(std::move(*read->message.mutable_read_request()), std::move(read->callback), read->deadline,
                  loop_.get_time());
     };
@@ -195,10 +205,7 @@ class ReadRouter::Implementation {
     ShardEndpoint* endpoint = pool_.select_endpoint(read.group_index, read.tried);
     if (!endpoint) return false;
     proto::ReadRequest& request = *read.message.mutable_read_request();
-    if (request.version() > request.known_point().version()) {
-      newest_point_.advance_to(directory_.get_commit_point());
-      encode_point(newest_point_, *request.mutable_known_point());
-    }
+    if (request.version() > request.known_point().version()) advance_known_point(request);
     request.set_timeout_ms(std::max<std::int64_t>(1, to_milliseconds(read.deadline - now)));
     read.tried.push_back(endpoint);
     read.awaited.push_back(endpoint);
@@ -256,8 +263,7 @@ class ReadRouter::Implementation {
   // Returns 0 for a refusal that the caller never sees, and more for a more definite one.
   int rank_refusal(const Read& read, const Error& error) const {
     if (error.code == ErrorCode::transaction_too_old) return 3;
-    if (error.code == ErrorCode::future_version)
-      return read.message.read_request().version() > newest_point_.version ? 2 : 0;
+    if (error.code == ErrorCode::future_version) return is_version_committed(read) ? 0 : 2;
     return error.code == ErrorCode::overloaded ? 1 : 0;
   }
 
@@ -280,7 +286,7 @@ class ReadRouter::Implementation {
     if (!route_read(read, now)) return;
     if (!read.awaited.empty()) {
       // Every replica delays a version that is not known to exist.
-      if (read.message.read_request().version() <= newest_point_.version) read.awaited.back()->mark_suspect(now);
+      if (is_version_committed(read)) read.awaited.back()->mark_suspect(now);
       if (pool_.select_endpoint(read.group_index, read.tried)) {
         if (!hedge_budget_.take_token()) return schedule_retry(read, now);
         count_probe("read_hedged");
@@ -332,7 +338,7 @@ class ReadRouter::Implementation {
   std::size_t pending_bytes_ = 0;
   std::uint64_t last_id_ = 0;
   std::uint64_t tick_count_ = 0;
-  CommitPoint newest_point_;
+  CommitPoint newest_point_;  // From table servers only: a request's point may come from a client.
   HedgeBudget hedge_budget_;
   std::unique_ptr<Timer> check_timer_;
   std::unique_ptr<Timer> rejection_timer_;

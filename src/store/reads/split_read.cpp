@@ -28,6 +28,7 @@ SplitRead::SplitRead(const RouteTable& routes, const proto::ReadRequest& request
     RangeSource& source =
         range_sources_.emplace_back(RangeSource{part_index, parts_[part_index].ranges_size(), range.limit()});
     proto::RangeRequest& part_range = *parts_[part_index].add_ranges() = range;
+    if (range.begin() < range.end()) source.start_key = range.is_reverse() ? range.end() : range.begin();
     if (route.boundary) {
       source.boundary = *route.boundary;
       *(range.is_reverse() ? part_range.mutable_begin() : part_range.mutable_end()) = *route.boundary;
@@ -50,14 +51,18 @@ proto::ReadReply SplitRead::merge_replies() {
     if (reply.known_point().index() > merged.known_point().index()) *merged.mutable_known_point() = reply.known_point();
   }
   for (const std::size_t part_index : key_parts_) {
-    if (values[part_index].is_at_end() || merged.values().size() > kReadReplyBytes) return merged;
+    if (values[part_index].is_at_end() || merged.values().size() > kReadReplyBytes) break;
     append_optional_value(*merged.mutable_values(), read_optional_value(values[part_index]));
   }
   std::size_t reply_bytes = merged.values().size();
   for (RangeSource& source : range_sources_) {
     proto::ReadReply& reply = replies_[source.part_index];
-    if (source.range_index >= reply.ranges_size() || reply_bytes > kReadReplyBytes) break;
-    proto::RangeReply& range = *merged.add_ranges() = std::move(*reply.mutable_ranges(source.range_index));
+    proto::RangeReply& range = *merged.add_ranges();
+    if (source.range_index >= reply.ranges_size() || reply_bytes > kReadReplyBytes) {
+      if (source.start_key) range.set_resume_key(std::move(*source.start_key));
+      continue;
+    }
+    range = std::move(*reply.mutable_ranges(source.range_index));
     reply_bytes += range.rows().size();
     const bool is_at_limit = source.limit != 0 && range.row_count() >= source.limit;
     if (source.boundary && !range.has_resume_key() && !is_at_limit) range.set_resume_key(std::move(*source.boundary));

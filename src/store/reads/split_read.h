@@ -18,7 +18,8 @@ class SplitRead {
   std::vector<proto::ReadRequest> take_parts() { return std::move(parts_); }
   // Moves from the successful `reply` to part `part_index`. Returns true once every part has a reply.
   bool add_reply(std::size_t part_index, proto::ReadReply& reply);
-  // Returns the longest prefix of the keys, then of the ranges, that the replies hold and that fits in one reply.
+  // Returns the values of the longest prefix of the keys that the replies hold, and a result for each range, within the
+  // size of one reply.
   proto::ReadReply merge_replies();
 
  private:
@@ -27,6 +28,7 @@ class SplitRead {
     int range_index;
     std::uint32_t limit;
     std::optional<std::string> boundary;
+    std::optional<std::string> start_key;  // The resume key of a scan without progress; absent for an empty range.
   };
 
   std::vector<proto::ReadRequest> parts_;

@@ -25,6 +25,8 @@ struct RowStoreStatistics {
 
 // Multi-version rows of one table server. All calls may block.
 // One thread calls write_mutations and raise_horizon. Every other method is thread-safe.
+// A store opens in the state of get_durable_metadata. The owner keeps rows of its own at keys above kKeySpaceEnd, which
+// it sets and reads singly.
 // After any error other than transaction_too_old, the owner destroys the store and opens it again.
 class RowStore {
  public:

@@ -38,7 +38,7 @@ LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Ide
 }
 
 void LogApplier::add_commit_hint(const CommitPoint& point) {
-  commit_hint_.advance_to(point);
+  commit_hint_ = point;
   if (follower_) follower_->add_commit_hint(commit_hint_);
 }
 
@@ -143,6 +143,7 @@ void LogApplier::handle_records(std::span<const LogRecordPtr> records) {
 
 void LogApplier::run_maintenance() {
   maintenance_timer_->start(kMaintenanceInterval);
+  state_.hinted_index = 0;
   const std::string durable_metadata = store_->get_durable_metadata();
   flush_if_due(durable_metadata);
   const Instant now = loop_.get_time();
@@ -167,7 +168,7 @@ void LogApplier::flush_if_due(const std::string& durable_metadata) {
   flush_time_ = now;
   flushed_bytes_ = writer_->get_written_bytes();
   flush_loop_.post([this, store_generation = store_generation_] {
-    // The task must not own the store: a task that never runs is destroyed after the server.
+    // Taken from the view, because a task that owned the store and never ran would outlive the server.
     const ShardViewPtr view = state_.view.get_value();
     const bool is_open = view->store && view->store_generation == store_generation;
     loop_.post([this, store_generation, result = is_open ? view->store->flush_writes() : Result<void>()] {

@@ -63,8 +63,8 @@ void ShardReader::handle_read(ChannelId id, Channel& channel, proto::ReadRequest
     return send_error(channel, request,
                       format_error(ErrorCode::unavailable, "{} reads wait for the log", waiting_reads_.size()));
   }
-  if (request.known_point().index() > hinted_index_) {
-    hinted_index_ = request.known_point().index();
+  if (request.known_point().index() > state_.hinted_index) {
+    state_.hinted_index = request.known_point().index();
     handlers_.handle_commit_hint(decode_point(request.known_point()));
   }
   Duration wait = is_committed(request) ? kCommittedWait : kUnprovenWait;

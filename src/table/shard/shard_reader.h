@@ -62,7 +62,6 @@ class ShardReader {
   proto::Message reply_message_;  // Reused, to keep its buffers.
   WaitingReads waiting_reads_;    // By the version that they wait for.
   std::size_t waiting_bytes_ = 0;
-  std::uint64_t hinted_index_ = 0;
   std::unique_ptr<Timer> expiry_timer_;
 
   // The lowest version that a read waits for. The apply loop resets it when it posts resume_reads.

@@ -31,22 +31,12 @@ class ShardReplica::Implementation {
 
  private:
   void post_commit_hint(const CommitPoint& point) {
-    if (point.index <= hinted_index_) return;
-    {
-      const std::lock_guard lock(hint_mutex_);
-      hint_.advance_to(point);
-      hinted_index_ = hint_.index;
-    }
+    hint_.set_value(point);
     if (is_hint_posted_.exchange(true)) return;
     apply_loop_.post([this] {
       is_hint_posted_ = false;
-      applier_.add_commit_hint(get_hint());
+      applier_.add_commit_hint(hint_.get_value());
     });
-  }
-
-  CommitPoint get_hint() {
-    const std::lock_guard lock(hint_mutex_);
-    return hint_;
   }
 
   void post_error(std::uint64_t store_generation, const Error& error) {
@@ -63,9 +53,7 @@ class ShardReplica::Implementation {
   LogApplier applier_;
   StoreMonitor monitor_;
   std::vector<std::unique_ptr<ShardReader>> readers_;
-  std::mutex hint_mutex_;
-  CommitPoint hint_;
-  std::atomic<std::uint64_t> hinted_index_ = 0;
+  Guarded<CommitPoint> hint_;
   std::atomic<bool> is_hint_posted_ = false;
   std::atomic<std::uint64_t> failed_generation_ = 0;
   std::atomic<std::uint64_t> corrupt_generation_ = 0;

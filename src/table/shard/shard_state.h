@@ -90,6 +90,8 @@ struct ShardState {
 
   // The newest commit point that a log replica has announced.
   alignas(kCacheLineBytes) AtomicPoint announced_point;
+  // Readers pass on only a commit hint above this index. It is reset periodically, so that a wrong hint does not last.
+  std::atomic<std::uint64_t> hinted_index = 0;
   std::atomic<Instant> write_start_time = Instant::max();  // Of the write in progress.
   std::atomic<std::uint64_t> copied_bytes = 0;
   Guarded<std::optional<Error>> store_error;
