@@ -1,0 +1,136 @@
+#include "table/log/log_disk.h"
+
+#include "common/logging.h"
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kPrepareInterval = 50ms;
+
+}  // namespace
+
+LogDisk::LogDisk(Host& host, EventLoop& loop, std::unique_ptr<LogStorage> storage, RestartMarker marker,
+                 std::uint64_t incarnation, bool is_verified)
+    : loop_(loop),
+      writer_loop_(host.create_loop("log-write")),
+      reader_loop_(host.create_loop("log-read")),
+      background_loop_(host.create_loop("log-prepare")),
+      storage_(std::move(storage)),
+      marker_(std::move(marker)),
+      incarnation_(incarnation),
+      is_marker_enabled_(is_verified),
+      write_timer_(writer_loop_.create_timer([this] { execute_operations(); })),
+      prepare_timer_(background_loop_.create_timer([this] { prepare_segment(); })) {}
+
+void LogDisk::append_records(std::vector<LogRecordPtr> records) {
+  std::size_t bytes = 0;
+  for (const LogRecordPtr& record : records) bytes += record->get_bytes().size();
+  submit_operation(std::move(records), bytes);
+}
+
+void LogDisk::save_state(std::string state) {
+  const std::size_t bytes = state.size();
+  submit_operation(SaveState{std::move(state)}, bytes);
+}
+
+void LogDisk::enable_marker() { submit_operation(EnableMarker{}, 0); }
+void LogDisk::trim_records(std::uint64_t index) { submit_operation(Trim{index}, 0); }
+
+void LogDisk::wait_until_durable(Task callback) {
+  if (pending_.empty() || !is_safeguard_enabled("sync")) return callback();
+  pending_.back().callbacks.push_back(std::move(callback));
+}
+
+Duration LogDisk::get_pending_duration() const {
+  return pending_.empty() ? Duration::zero() : loop_.get_time() - pending_.front().start_time;
+}
+
+void LogDisk::read_records(std::uint64_t first_index, std::size_t max_bytes, ReadCallback callback) {
+  reader_loop_.post([this, first_index, max_bytes, callback = std::move(callback)]() mutable {
+    loop_.post([records = storage_->read_records(first_index, max_bytes), callback = std::move(callback)]() mutable {
+      callback(std::move(records));
+    });
+  });
+}
+
+void LogDisk::submit_operation(Operation operation, std::size_t bytes) {
+  pending_.push_back({loop_.get_time(), bytes, {}});
+  pending_bytes_ += bytes;
+  writer_loop_.post([this, operation = std::move(operation)]() mutable {
+    operations_.push_back(std::move(operation));
+    if (!write_timer_->is_pending()) write_timer_->start(Duration::zero());
+  });
+}
+
+void LogDisk::handle_progress(std::size_t completed_count, std::optional<Error> error) {
+  if (error && !error_) LOG_ERROR("log write failed and will be repeated: {}", error->message);
+  if (!error && error_) LOG_INFO("log writes have resumed");
+  error_ = std::move(error);
+  for (; completed_count > 0; --completed_count) {
+    PendingOperation operation = std::move(pending_.front());
+    pending_.pop_front();
+    pending_bytes_ -= operation.bytes;
+    for (Task& callback : operation.callbacks) callback();
+  }
+}
+
+void LogDisk::execute_operations() {
+  Result<void> result;
+  while (result && !operations_.empty()) {
+    const Result<std::size_t> count = execute_next_operations();
+    if (!count) {
+      result = std::unexpected(count.error());
+      break;
+    }
+    operations_.erase(operations_.begin(), operations_.begin() + static_cast<std::ptrdiff_t>(*count));
+    unreported_count_ += *count;
+  }
+  const Result<void> marked =
+      is_marker_enabled_ ? marker_.write_content({incarnation_, storage_->get_write_count()}) : Result<void>();
+  if (result) result = marked;
+  if (!result) {
+    count_probe("log_write_failed");
+    write_timer_->start(kRetryDelay);
+  }
+  loop_.post([this, completed_count = marked ? std::exchange(unreported_count_, 0) : 0,
+              error = result ? std::nullopt : std::optional(result.error())]() mutable {
+    handle_progress(completed_count, std::move(error));
+  });
+}
+
+Result<std::size_t> LogDisk::execute_next_operations() {
+  const Operation& first = operations_.front();
+  if (const auto* save = std::get_if<SaveState>(&first)) {
+    RETURN_IF_ERROR(storage_->save_state(save->state));
+  } else if (const auto* trim = std::get_if<Trim>(&first)) {
+    // The next trim covers these segments again.
+    if (const auto trimmed = storage_->trim_records(trim->index); !trimmed) {
+      LOG_WARNING("log trim through index {} failed: {}", trim->index, trimmed.error().message);
+    }
+  } else if (std::holds_alternative<EnableMarker>(first)) {
+    is_marker_enabled_ = true;
+  } else {
+    std::vector<LogRecordPtr> records;
+    std::size_t count = 0;
+    for (const Operation& operation : operations_) {
+      const auto* next = std::get_if<std::vector<LogRecordPtr>>(&operation);
+      if (!next || (count > 0 && next->front()->get_header().index != records.back()->get_header().index + 1)) break;
+      records.insert(records.end(), next->begin(), next->end());
+      ++count;
+    }
+    // Only a server that stores records needs spare segments.
+    if (!std::exchange(has_appended_, true)) background_loop_.post([this] { prepare_segment(); });
+    RETURN_IF_ERROR(storage_->append_records(records));
+    return count;
+  }
+  return 1;
+}
+
+void LogDisk::prepare_segment() {
+  // After a failure, append_records allocates the segment itself and reports the error.
+  prepare_timer_->start(storage_->prepare_segment() ? kPrepareInterval : 5 * kRetryDelay);
+}
+
+}  // namespace tillerkv

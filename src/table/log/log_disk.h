@@ -1,0 +1,87 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "runtime/host.h"
+#include "table/log/log_storage.h"
+#include "table/log/restart_marker.h"
+
+namespace tillerkv {
+
+// Runs a log replica's disk operations on their own threads, so that lease renewals never wait for a sync.
+// Writes complete in order, and those that wait together share one sync. A failed write is repeated from memory
+// until it succeeds; nothing after it completes meanwhile.
+class LogDisk {
+ public:
+  using ReadCallback = std::move_only_function<void(Result<std::vector<LogRecordPtr>>)>;
+
+  // All methods and callbacks run on `loop`. The marker is maintained from the start if `is_verified`.
+  LogDisk(Host& host, EventLoop& loop, std::unique_ptr<LogStorage> storage, RestartMarker marker,
+          std::uint64_t incarnation, bool is_verified);
+
+  void append_records(std::vector<LogRecordPtr> records);
+  void save_state(std::string state);
+  void enable_marker();
+  // Calls `callback` when all earlier writes are durable and the marker covers them; at once if there are none.
+  void wait_until_durable(Task callback);
+
+  void trim_records(std::uint64_t index);
+  void read_records(std::uint64_t first_index, std::size_t max_bytes, ReadCallback callback);
+
+  // Why the oldest pending write failed.
+  const std::optional<Error>& get_error() const { return error_; }
+  std::size_t get_pending_bytes() const { return pending_bytes_; }
+  Duration get_pending_duration() const;
+
+ private:
+  struct SaveState {
+    std::string state;
+  };
+  struct EnableMarker {};
+  struct Trim {
+    std::uint64_t index;
+  };
+  using Operation = std::variant<std::vector<LogRecordPtr>, SaveState, EnableMarker, Trim>;
+
+  struct PendingOperation {
+    Instant start_time;
+    std::size_t bytes;
+    std::vector<Task> callbacks;
+  };
+
+  void submit_operation(Operation operation, std::size_t bytes);
+  void handle_progress(std::size_t completed_count, std::optional<Error> error);
+  // On the writer's loop.
+  void execute_operations();
+  Result<std::size_t> execute_next_operations();
+  // On the background loop.
+  void prepare_segment();
+
+  EventLoop& loop_;
+  EventLoop& writer_loop_;
+  EventLoop& reader_loop_;
+  EventLoop& background_loop_;
+  std::unique_ptr<LogStorage> storage_;
+
+  std::deque<PendingOperation> pending_;
+  std::size_t pending_bytes_ = 0;
+  std::optional<Error> error_;
+
+  // Owned by the writer's loop.
+  RestartMarker marker_;
+  std::uint64_t incarnation_;
+  bool is_marker_enabled_;
+  std::deque<Operation> operations_;
+  std::size_t unreported_count_ = 0;
+  bool has_appended_ = false;
+  std::unique_ptr<Timer> write_timer_;
+
+  std::unique_ptr<Timer> prepare_timer_;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/channel_server.h"
+#include "table/log/log_disk.h"
+#include "table/log/log_index.h"
+
+namespace tillerkv {
+
+// Sends a replica's records to others: committed ones to followers, and any to a lease holder that aligns a replica.
+class LogPublisher {
+ public:
+  using RecordsCallback = std::move_only_function<void(std::span<const LogRecordPtr>)>;
+
+  // `commit_index` must stay within `index`.
+  LogPublisher(EventLoop& loop, const ChannelServer& channels, const LogIndex& index, LogDisk& disk,
+               const std::uint64_t& commit_index);
+
+  Result<void> add_follower(ChannelId id, const proto::FollowRequest& request);
+  void remove_follower(ChannelId id) { followers_.erase(id); }
+  void handle_progress(ChannelId id, std::uint64_t consumed_bytes);
+  // Call when the commit index has advanced.
+  void schedule_publication();
+
+  // Passes consecutive records of the present log from `first_index`, at once if they are in memory.
+  // Passes none if they are absent or unreadable.
+  void load_records(std::uint64_t first_index, std::uint64_t last_index, RecordsCallback callback);
+  // The highest index that could not be read from the disk; 0 if there is none.
+  std::uint64_t get_unreadable_index() const { return unreadable_index_; }
+
+ private:
+  struct Follower {
+    std::uint64_t next_index = 0;
+    std::uint64_t tail_bytes = 0;
+    std::optional<std::vector<KeyRange>> filter;
+    std::uint64_t sent_bytes = 0;
+    std::uint64_t consumed_bytes = 0;
+    bool is_loading = false;
+  };
+
+  void publish_records(ChannelId id, Follower& follower);
+  void send_records(ChannelId id, std::span<const LogRecordPtr> records);
+
+  const ChannelServer& channels_;
+  const LogIndex& index_;
+  LogDisk& disk_;
+  const std::uint64_t& commit_index_;
+  std::map<ChannelId, Follower> followers_;
+  std::unique_ptr<Timer> publish_timer_;
+  std::uint64_t unreadable_index_ = 0;
+};
+
+}  // namespace tillerkv

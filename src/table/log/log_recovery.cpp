@@ -1,0 +1,123 @@
+#include "table/log/log_recovery.h"
+
+#include "common/logging.h"
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr std::uint32_t kStateFormatVersion = 1;
+// No commit has this version, so an entry with it identifies a base record.
+constexpr Version kBaseRecordVersion = 0;
+
+bool is_base_record(const LogRecord& record) {
+  bool is_base = false;
+  if (record.get_topology()) {
+    record.visit_entries([&](Version version, std::string_view) { is_base = version == kBaseRecordVersion; });
+  }
+  return is_base;
+}
+
+proto::LogBase create_base(const RecordHeader& header, const proto::Topology* topology) {
+  proto::LogBase base;
+  encode_point(header.get_point(), *base.mutable_point());
+  base.set_history_time_ms(header.history_time_ms);
+  if (topology) *base.mutable_topology() = *topology;
+  return base;
+}
+
+// Builds the index from the stored records. Until the state's base is known, a log that does not start with a base
+// record or the first record has a provisional base without an epoch or a topology.
+void replay_record(LogIndex& index, const LogRecordPtr& record, std::size_t cache_bytes) {
+  const RecordHeader& header = record->get_header();
+  if (is_base_record(*record)) return index.reset_to_base(create_base(header, record->get_topology().get()));
+  if (header.index <= index.get_base().index || header.index > index.get_last().index + 1) {
+    index.reset_to_base(create_base({.index = header.index - 1}, nullptr));
+  }
+  index.put_record(record);
+  index.evict_records(header.index, cache_bytes);
+}
+
+// Returns false if records between the state's base and the stored ones are missing.
+bool apply_saved_base(LogIndex& index, proto::LogState& state) {
+  const std::uint64_t saved_index = state.base().point().index();
+  const RecordHeader& base = index.get_base();
+  if (base.epoch != 0 && base.index > saved_index) {
+    *state.mutable_base() = index.describe_base(base.index);
+    return true;
+  }
+  const bool is_adjacent = base.index == saved_index;
+  const bool is_complete = base.index <= saved_index;
+  if (is_adjacent || index.contains_position(state.base().point().epoch(), saved_index)) {
+    index.trim_to_base(state.base());
+  } else {
+    index.reset_to_base(state.base());
+  }
+  return is_complete;
+}
+
+Result<void> parse_state(const std::string& bytes, const Identity& identity, const std::string& directory,
+                         proto::LogState& state) {
+  if (!state.ParseFromString(bytes) || state.format_version() != kStateFormatVersion) {
+    return make_error(ErrorCode::corruption, "log state in {} has format version {}, expected {}", directory,
+                      state.format_version(), kStateFormatVersion);
+  }
+  if (state.cluster_id() != identity.cluster_id || state.name() != identity.name) {
+    return make_error(ErrorCode::wrong_cluster, "{} belongs to server {} of cluster {}, not to server {} of cluster {}",
+                      directory, quote_key(state.name()), quote_key(state.cluster_id()), quote_key(identity.name),
+                      quote_key(identity.cluster_id));
+  }
+  return {};
+}
+
+}  // namespace
+
+LogRecordPtr create_base_record(const proto::LogBase& base) {
+  std::string entries;
+  append_entry(entries, kBaseRecordVersion, "");
+  return LogRecord::create(get_base_header(base), entries, &base.topology());
+}
+
+Result<RecoveredLog> recover_log(FileSystem& file_system, const Identity& identity, const LogOptions& options) {
+  RecoveredLog log;
+  LogStorage::Recovery recovery;
+  auto storage = LogStorage::open(
+      file_system, options.storage,
+      [&](const LogRecordPtr& record) { replay_record(log.index, record, options.cache_bytes); }, recovery);
+  RETURN_IF_ERROR(storage);
+  log.storage = std::move(*storage);
+  proto::LogState& state = log.state;
+  if (!recovery.state.empty()) RETURN_IF_ERROR(parse_state(recovery.state, identity, options.storage.directory, state));
+  const bool is_damaged = !apply_saved_base(log.index, state) || recovery.is_damaged;
+  if (is_damaged) count_probe("log_recovery_found_damage");
+
+  auto marker = RestartMarker::open(file_system, options.marker_directory, identity.cluster_id, identity.name);
+  RETURN_IF_ERROR(marker);
+  log.marker = std::move(*marker);
+  const auto content = log.marker.read_content();
+  RETURN_IF_ERROR(content);
+  const bool has_marker = content->incarnation != 0;
+  const bool is_behind_marker = has_marker && (content->incarnation != state.incarnation() ||
+                                               content->write_count > log.storage->get_write_count());
+  if (is_behind_marker) count_probe("log_recovery_found_old_disk");
+  state.set_has_lost_state(state.has_lost_state() || recovery.state.empty() || is_damaged || is_behind_marker);
+  log.is_verified = has_marker && (!state.has_lost_state() || !is_safeguard_enabled("verify_marker"));
+
+  state.set_format_version(kStateFormatVersion);
+  state.set_cluster_id(identity.cluster_id);
+  state.set_name(identity.name);
+  state.set_promised_epoch(std::max(state.promised_epoch(), log.index.get_last().epoch));
+  // A new incarnation makes every older copy of the directory differ from the marker. A marker that is about to
+  // differ from a good disk is erased first, so that a crash here does not look like an old disk.
+  state.set_incarnation(identity.incarnation);
+  if (log.is_verified) RETURN_IF_ERROR(log.marker.write_content({}));
+  RETURN_IF_ERROR(log.storage->save_state(state.SerializeAsString()));
+  RETURN_IF_ERROR(
+      log.marker.write_content({log.is_verified ? identity.incarnation : 0, log.storage->get_write_count()}));
+  LOG_INFO("log recovered: base_index={} last_index={} promised_epoch={} is_verified={} is_damaged={} is_old_disk={}",
+           log.index.get_base().index, log.index.get_last().index, state.promised_epoch(), log.is_verified, is_damaged,
+           is_behind_marker);
+  return log;
+}
+
+}  // namespace tillerkv

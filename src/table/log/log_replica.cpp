@@ -1,0 +1,380 @@
+#include "table/log/log_replica.h"
+
+#include "common/logging.h"
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kIdleTimeout = 3s;
+constexpr Duration kTickInterval = 100ms;
+// One lease holder's window is far smaller; this bounds what successive holders queue on a stalled disk.
+constexpr std::size_t kMaxPendingBytes = std::size_t{128} << 20;
+
+bool is_admin_message(const proto::Message& message) {
+  return message.has_initialize_request() || message.has_trust_request() || message.has_follow_request() ||
+         (message.has_vote_request() && message.vote_request().phase() == proto::VoteRequest::STATUS);
+}
+
+}  // namespace
+
+LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, const LogOptions& options,
+                       RecoveredLog log)
+    : loop_(loop),
+      identity_(identity),
+      cache_bytes_(options.cache_bytes),
+      state_(std::move(log.state)),
+      index_(std::move(log.index)),
+      commit_index_(std::max(index_.get_base().index, std::min(index_.get_last().index, kGenesisPoint.index))),
+      is_verified_(log.is_verified),
+      lease_(options.lease_duration),
+      disk_(host, loop, std::move(log.storage), std::move(log.marker), identity.incarnation, log.is_verified),
+      channels_(host, loop, Service::log, identity, kIdleTimeout, Role::admin,
+                {.handle_message = std::bind_front(&LogReplica::handle_message, this),
+                 .handle_close = std::bind_front(&LogReplica::handle_close, this)}),
+      publisher_(loop, channels_, index_, disk_, commit_index_),
+      broadcaster_(channels_),
+      tick_timer_(loop.create_timer([this] { handle_tick(); })),
+      lease_timer_(loop.create_timer([this] {
+        const Instant now = loop_.get_time();
+        lease_.is_vacant(now) ? schedule_notice(true) : lease_timer_->start(lease_.get_expiry() - now);
+      })),
+      notice_timer_(loop.create_timer([this] { send_notice(); })),
+      reply_timer_(
+          loop.create_timer([this] { send_append_reply(lease_.get_channel_id(), state_.promised_epoch(), 0, false); })) {
+  tick_timer_->start(kTickInterval);
+}
+
+Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::Message& message) {
+  if (message.has_follow_progress()) {
+    const CommitPoint hint = decode_point(message.follow_progress().commit_hint());
+    if (channel.get_peer_role() == Role::server && index_.contains_position(hint.epoch, hint.index)) {
+      if (hint.index > commit_index_) count_probe("commit_advanced_by_read");
+      advance_commit(hint.index);
+    }
+    publisher_.handle_progress(id, message.follow_progress().consumed_bytes());
+    return {};
+  }
+  if (!is_admin_message(message) &&
+      (channel.get_peer_role() != Role::server || channel.get_peer().cluster_id().empty())) {
+    return make_error(ErrorCode::permission_denied, "only a server of cluster {} may use the lease and the log",
+                      quote_key(identity_.cluster_id));
+  }
+  switch (message.body_case()) {
+    case proto::Message::kAppendRequest:
+      return handle_append(id, *message.mutable_append_request());
+    case proto::Message::kVoteRequest:
+      handle_vote(id, message.vote_request());
+      return {};
+    case proto::Message::kReleaseRequest:
+      if (is_granted_to(message.release_request().epoch(), message.release_request().holder())) {
+        lease_.release_lease(message.release_request().successor());
+        schedule_notice(true);
+      }
+      return {};
+    case proto::Message::kFetchRequest:
+      handle_fetch(id, message.fetch_request());
+      return {};
+    case proto::Message::kFollowRequest:
+      return publisher_.add_follower(id, message.follow_request());
+    case proto::Message::kNoticeRequest:
+      broadcaster_.add_subscriber(id, channel.get_peer(), message.notice_request().is_node());
+      schedule_notice(false);
+      return {};
+    case proto::Message::kPing:
+      channel.send_message(message);
+      return {};
+    case proto::Message::kInitializeRequest:
+      return handle_initialize(id, message.initialize_request().topology());
+    case proto::Message::kTrustRequest:
+      LOG_WARNING("an operator declared the disk trusted at last_index={}", index_.get_last().index);
+      become_verified();
+      disk_.wait_until_durable([this, id] { send_status(id, 0, true, true); });
+      return {};
+    default:
+      return reject_message(message);
+  }
+}
+
+void LogReplica::handle_close(ChannelId id) {
+  publisher_.remove_follower(id);
+  broadcaster_.remove_subscriber(id);
+  if (id == lease_.get_channel_id()) schedule_notice(true);
+  lease_.handle_channel_close(id);
+}
+
+void LogReplica::handle_tick() {
+  tick_timer_->start(kTickInterval);
+  trim_log();
+  broadcaster_.update_presence();
+  publisher_.schedule_publication();
+  schedule_notice(true);
+}
+
+bool LogReplica::is_granted_to(std::uint64_t epoch, const proto::Holder& holder) const {
+  return epoch == state_.promised_epoch() && holder.incarnation() == state_.holder().incarnation();
+}
+
+void LogReplica::handle_vote(ChannelId id, const proto::VoteRequest& request) {
+  switch (request.phase()) {
+    case proto::VoteRequest::PRE_VOTE: {
+      const bool is_available =
+          lease_.is_vacant(loop_.get_time()) || is_granted_to(state_.promised_epoch(), request.holder());
+      return send_status(id, request.request_id(), is_available && !disk_.get_error(), false);
+    }
+    case proto::VoteRequest::GRANT:
+      return handle_grant(id, request);
+    case proto::VoteRequest::RECHECK: {
+      const bool is_granted = is_granted_to(request.epoch(), request.holder());
+      if (is_granted) renew_lease(id);
+      return send_status(id, request.request_id(), is_granted, false);
+    }
+    default:
+      return send_status(id, request.request_id(), false, true);
+  }
+}
+
+void LogReplica::handle_grant(ChannelId id, const proto::VoteRequest& request) {
+  if (request.epoch() > state_.promised_epoch() && request.observed_epoch() >= state_.promised_epoch()) {
+    promise_epoch(request.epoch(), request.holder());
+  }
+  if (!is_granted_to(request.epoch(), request.holder())) return send_status(id, request.request_id(), false, false);
+  renew_lease(id);
+  disk_.wait_until_durable([this, id, request] {
+    send_status(id, request.request_id(), is_granted_to(request.epoch(), request.holder()), true);
+  });
+}
+
+void LogReplica::promise_epoch(std::uint64_t epoch, const proto::Holder& holder) {
+  state_.set_promised_epoch(epoch);
+  *state_.mutable_holder() = holder;
+  save_state();
+  alignment_ = {};
+  lease_.start_epoch();
+  schedule_notice(true);
+}
+
+void LogReplica::renew_lease(ChannelId id) {
+  const Instant now = loop_.get_time();
+  const bool was_vacant = lease_.is_vacant(now);
+  lease_.renew_lease(id, now);
+  if (was_vacant != lease_.is_vacant(now)) schedule_notice(true);
+  if (!lease_timer_->is_pending()) lease_timer_->start(lease_.get_expiry() - now);
+}
+
+Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& request) {
+  const std::uint64_t epoch = request.epoch();
+  if (epoch < state_.promised_epoch()) {
+    count_probe("append_fenced");
+    if (is_safeguard_enabled("fence")) {
+      send_append_reply(id, epoch, 0, false);
+      return {};
+    }
+    promise_epoch(epoch, request.holder());
+  }
+  // Only the winner of an epoch appends, even if this replica granted that epoch to another candidate.
+  if (epoch > state_.promised_epoch() || (request.has_holder() && !is_granted_to(epoch, request.holder()))) {
+    promise_epoch(epoch, request.holder());
+  }
+  renew_lease(id);
+  if (request.has_holder() && lease_.set_standbys(request.standbys())) schedule_notice(true);
+
+  bool needs_status = request.needs_status();
+  if (!needs_status) {
+    if (request.has_base()) RETURN_IF_ERROR(install_base(request.base()));
+    const Result<bool> is_stored = store_records(request);
+    RETURN_IF_ERROR(is_stored);
+    needs_status = !*is_stored;
+  }
+  advance_commit(std::min(request.commit_index(), alignment_.matched_index));
+  trim_index_ = std::max(trim_index_, request.trim_index());
+  if (request.verify_incarnation() == identity_.incarnation) alignment_.verify_index = request.verify_index();
+  verify_if_caught_up();
+  if (needs_status || request.round() != 0) send_append_reply(id, epoch, request.round(), needs_status);
+  return {};
+}
+
+Result<void> LogReplica::install_base(const proto::LogBase& base) {
+  const CommitPoint point = decode_point(base.point());
+  if (point.index <= commit_index_ || index_.contains_position(point.epoch, point.index)) return {};
+  RETURN_IF_ERROR(validate_topology(base.topology()));
+  count_probe("log_reset_to_base");
+  LOG_INFO("log restarts after index {}, which the other replicas have trimmed", point.index);
+  index_.reset_to_base(base);
+  commit_index_ = point.index;
+  disk_.append_records({create_base_record(base)});
+  *state_.mutable_base() = base;
+  save_state();
+  publisher_.schedule_publication();
+  return {};
+}
+
+// Returns false if the records do not extend this replica's log.
+Result<bool> LogReplica::store_records(proto::AppendRequest& request) {
+  std::uint64_t last_index = request.previous_index();
+  if (last_index > commit_index_ && !index_.contains_position(request.previous_epoch(), last_index)) return false;
+  if (!request.records().empty() && disk_.get_pending_bytes() > kMaxPendingBytes) return false;
+  std::vector<LogRecordPtr> records;
+  for (std::string& bytes : *request.mutable_records()) {
+    Result<LogRecordPtr> record = LogRecord::parse(std::move(bytes));
+    RETURN_IF_ERROR(record);
+    const RecordHeader& header = (*record)->get_header();
+    if (header.index != ++last_index || header.epoch > request.epoch() ||
+        (header.index == kGenesisPoint.index && !(*record)->get_topology())) {
+      return make_error(ErrorCode::protocol_error, "record ({}, {}) is invalid at index {} of epoch {}", header.epoch,
+                        header.index, last_index, request.epoch());
+    }
+    if (records.empty()) {
+      if (header.index <= index_.get_base().index || index_.contains_position(header.epoch, header.index)) continue;
+      if (header.index <= commit_index_) {
+        return make_error(ErrorCode::corruption, "record ({}, {}) would replace a committed record; commit_index={}",
+                          header.epoch, header.index, commit_index_);
+      }
+      if (header.index <= index_.get_last().index) count_probe("log_suffix_replaced");
+    }
+    records.push_back(std::move(*record));
+  }
+  if (!records.empty()) {
+    for (const LogRecordPtr& record : records) index_.put_record(record);
+    disk_.append_records(std::move(records));
+  }
+  record_match(last_index);
+  return true;
+}
+
+void LogReplica::record_match(std::uint64_t index) {
+  if (index <= alignment_.matched_index) return;
+  alignment_.matched_index = index;
+  disk_.wait_until_durable([this, index, epoch = state_.promised_epoch()] {
+    if (epoch != state_.promised_epoch() || index > alignment_.matched_index) return;
+    alignment_.durable_index = std::max(alignment_.durable_index, index);
+    index_.evict_records(index, cache_bytes_);
+    verify_if_caught_up();
+    if (!reply_timer_->is_pending()) reply_timer_->start(Duration::zero());
+  });
+}
+
+void LogReplica::advance_commit(std::uint64_t index) {
+  if (index <= commit_index_) return;
+  if (index_.find_topology(index) != index_.find_topology(commit_index_)) schedule_notice(true);
+  commit_index_ = index;
+  publisher_.schedule_publication();
+}
+
+void LogReplica::send_append_reply(ChannelId id, std::uint64_t epoch, std::uint64_t round, bool needs_status) {
+  proto::Message message;
+  proto::AppendReply& reply = *message.mutable_append_reply();
+  reply.set_epoch(epoch);
+  reply.set_promised_epoch(state_.promised_epoch());
+  reply.set_round(round);
+  reply.set_durable_index(alignment_.durable_index);
+  reply.set_is_verified(is_verified_);
+  if (disk_.get_error()) encode_error(*disk_.get_error(), *reply.mutable_disk_error());
+  if (needs_status) {
+    describe_replica(*reply.mutable_status());
+    reply.mutable_status()->clear_topology();
+  }
+  channels_.send_message(id, message);
+}
+
+void LogReplica::handle_fetch(ChannelId id, const proto::FetchRequest& request) {
+  publisher_.load_records(request.first_index(), index_.get_last().index,
+                          [this, id, request](std::span<const LogRecordPtr> records) {
+                            proto::Message message;
+                            proto::FetchReply& reply = *message.mutable_fetch_reply();
+                            reply.set_request_id(request.request_id());
+                            reply.set_promised_epoch(state_.promised_epoch());
+                            for (const LogRecordPtr& record : records) reply.add_records(record->get_bytes());
+                            if (request.first_index() <= index_.get_base().index) *reply.mutable_base() = state_.base();
+                            channels_.send_message(id, message);
+                          });
+}
+
+void LogReplica::trim_log() {
+  // The records in memory stay, so that a node that takes over without a warm standby finds a tail to replay.
+  const std::uint64_t index = std::min({trim_index_, commit_index_, index_.get_first_cached_index() - 1});
+  if (index <= index_.get_base().index || disk_.get_error()) return;
+  count_probe("log_trimmed");
+  *state_.mutable_base() = index_.describe_base(index);
+  index_.trim_to_base(state_.base());
+  save_state();
+  disk_.trim_records(index);
+}
+
+Result<void> LogReplica::handle_initialize(ChannelId id, const proto::Topology& topology) {
+  RETURN_IF_ERROR(validate_topology(topology));
+  const bool is_empty = index_.get_last().index == 0 && state_.promised_epoch() == 0;
+  if (is_empty) {
+    LOG_INFO("creating cluster {}", quote_key(identity_.cluster_id));
+    const LogRecordPtr genesis =
+        LogRecord::create({kGenesisPoint.epoch, kGenesisPoint.index, kGenesisPoint.version, 0}, "", &topology);
+    index_.put_record(genesis);
+    disk_.append_records({genesis});
+    state_.set_has_lost_state(false);
+    promise_epoch(kGenesisPoint.epoch, {});
+    advance_commit(kGenesisPoint.index);
+  }
+  disk_.wait_until_durable([this, id, is_empty] { send_status(id, 0, is_empty, true); });
+  return {};
+}
+
+void LogReplica::verify_if_caught_up() {
+  if (alignment_.verify_index != 0 && alignment_.durable_index >= alignment_.verify_index) become_verified();
+}
+
+void LogReplica::become_verified() {
+  if (is_verified_ || std::exchange(is_verifying_, true)) return;
+  if (state_.has_lost_state()) {
+    state_.set_has_lost_state(false);
+    save_state();
+  }
+  disk_.enable_marker();
+  disk_.wait_until_durable([this] {
+    LOG_INFO("log replica is verified at epoch {}", state_.promised_epoch());
+    is_verified_ = true;
+    reply_timer_->start(Duration::zero());
+  });
+}
+
+void LogReplica::describe_replica(proto::LogStatus& status) const {
+  index_.describe_log(status);
+  status.set_promised_epoch(state_.promised_epoch());
+  *status.mutable_holder() = state_.holder();
+  status.set_is_verified(is_verified_);
+  status.set_has_lost_state(state_.has_lost_state());
+  status.set_commit_index(commit_index_);
+  status.set_sync_pending_ms(to_milliseconds(disk_.get_pending_duration()));
+  if (disk_.get_error()) encode_error(*disk_.get_error(), *status.mutable_disk_error());
+}
+
+void LogReplica::send_status(ChannelId id, std::uint64_t request_id, bool is_granted, bool needs_shards) {
+  proto::Message message;
+  proto::LogStatus& status = *message.mutable_log_status();
+  describe_replica(status);
+  status.set_request_id(request_id);
+  status.set_is_granted(is_granted);
+  if (!needs_shards && status.has_topology()) status.mutable_topology()->clear_shards();
+  channels_.send_message(id, message);
+}
+
+void LogReplica::schedule_notice(bool is_urgent) {
+  is_notice_urgent_ |= is_urgent;
+  if (!notice_timer_->is_pending()) notice_timer_->start(Duration::zero());
+}
+
+void LogReplica::send_notice() {
+  proto::LogNotice notice;
+  notice.set_promised_epoch(state_.promised_epoch());
+  notice.set_holder_address(state_.holder().address());
+  notice.set_is_vacant(lease_.is_vacant(loop_.get_time()));
+  for (const std::string& address : lease_.get_standbys()) notice.add_standbys(address);
+  encode_point(index_.get_header(commit_index_).get_point(), *notice.mutable_commit_point());
+  notice.set_base_index(index_.get_base().index);
+  notice.set_unreadable_index(publisher_.get_unreadable_index());
+  notice.set_last_index(index_.get_last().index);
+  const TopologyPtr newest_topology = index_.find_topology(index_.get_last().index);
+  notice.set_is_member(newest_topology && contains_name(newest_topology->log_members(), identity_.name));
+  broadcaster_.send_notice(notice, index_.find_topology(commit_index_), std::exchange(is_notice_urgent_, false));
+}
+
+}  // namespace tillerkv

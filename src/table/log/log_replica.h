@@ -1,0 +1,80 @@
+#pragma once
+
+#include <memory>
+
+#include "protocol/channel_server.h"
+#include "table/log/lease_state.h"
+#include "table/log/log_disk.h"
+#include "table/log/log_publisher.h"
+#include "table/log/log_recovery.h"
+#include "table/log/notice_broadcaster.h"
+
+namespace tillerkv {
+
+// One replica of the lease and the commit log. It starts nothing itself: it grants epochs, refuses lower ones, and
+// stores what the holder of its promised epoch sends.
+class LogReplica {
+ public:
+  LogReplica(Host& host, EventLoop& loop, const Identity& identity, const LogOptions& options, RecoveredLog log);
+
+ private:
+  // What the replica knows of the log of its promised epoch's holder.
+  struct Alignment {
+    std::uint64_t matched_index = 0;
+    std::uint64_t durable_index = 0;
+    std::uint64_t verify_index = 0;
+  };
+
+  Result<void> handle_message(ChannelId id, Channel& channel, proto::Message& message);
+  void handle_close(ChannelId id);
+  void handle_tick();
+
+  void handle_vote(ChannelId id, const proto::VoteRequest& request);
+  void handle_grant(ChannelId id, const proto::VoteRequest& request);
+  bool is_granted_to(std::uint64_t epoch, const proto::Holder& holder) const;
+  void promise_epoch(std::uint64_t epoch, const proto::Holder& holder);
+  void renew_lease(ChannelId id);
+
+  Result<void> handle_append(ChannelId id, proto::AppendRequest& request);
+  Result<void> install_base(const proto::LogBase& base);
+  Result<bool> store_records(proto::AppendRequest& request);
+  void record_match(std::uint64_t index);
+  void advance_commit(std::uint64_t index);
+  void send_append_reply(ChannelId id, std::uint64_t epoch, std::uint64_t round, bool needs_status);
+  void handle_fetch(ChannelId id, const proto::FetchRequest& request);
+  void trim_log();
+
+  Result<void> handle_initialize(ChannelId id, const proto::Topology& topology);
+  void verify_if_caught_up();
+  void become_verified();
+
+  void describe_replica(proto::LogStatus& status) const;
+  void send_status(ChannelId id, std::uint64_t request_id, bool is_granted, bool needs_shards);
+  void schedule_notice(bool is_urgent);
+  void send_notice();
+  void save_state() { disk_.save_state(state_.SerializeAsString()); }
+
+  EventLoop& loop_;
+  Identity identity_;
+  std::size_t cache_bytes_;
+  proto::LogState state_;
+  LogIndex index_;
+  std::uint64_t commit_index_;
+  std::uint64_t trim_index_ = 0;
+  bool is_verified_;
+  bool is_verifying_ = false;
+  Alignment alignment_;
+  LeaseState lease_;
+  bool is_notice_urgent_ = false;
+
+  LogDisk disk_;
+  ChannelServer channels_;
+  LogPublisher publisher_;
+  NoticeBroadcaster broadcaster_;
+  std::unique_ptr<Timer> tick_timer_;
+  std::unique_ptr<Timer> lease_timer_;
+  std::unique_ptr<Timer> notice_timer_;
+  std::unique_ptr<Timer> reply_timer_;
+};
+
+}  // namespace tillerkv

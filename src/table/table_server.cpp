@@ -1,0 +1,24 @@
+#include "table/table_server.h"
+
+#include "table/log/log_replica.h"
+#include "table/shard/shard_replica.h"
+
+namespace tillerkv {
+
+TableServer::TableServer() = default;
+TableServer::~TableServer() = default;
+
+Result<std::unique_ptr<TableServer>> TableServer::open(Host& host, const TableOptions& options,
+                                                       RowStoreFactory open_rows) {
+  EventLoop& log_loop = host.create_loop("log");
+  const Identity identity{options.cluster_id, options.name, options.address, log_loop.draw_random() | 1};
+  Result<RecoveredLog> log = recover_log(host.get_file_system(), identity, options.log);
+  RETURN_IF_ERROR(log);
+  std::unique_ptr<TableServer> server(new TableServer());
+  server->log_replica_ = std::make_unique<LogReplica>(host, log_loop, identity, options.log, std::move(*log));
+  server->shard_replica_ =
+      std::make_unique<ShardReplica>(host, identity, options.table_addresses, options.shard, std::move(open_rows));
+  return server;
+}
+
+}  // namespace tillerkv
