@@ -6,7 +6,7 @@
 #include <string>
 #include <string_view>
 
-#include "common.pb.h"
+#include "log.pb.h"
 #include "common/bytes.h"
 #include "common/keys.h"
 #include "common/result.h"
@@ -27,6 +27,11 @@ struct RecordHeader {
 
   CommitPoint get_point() const { return {last_version, epoch, index}; }
 };
+
+// The header of the record that `base` stands for.
+inline RecordHeader get_base_header(const proto::LogBase& base) {
+  return {base.point().epoch(), base.point().index(), base.point().version(), base.history_time_ms()};
+}
 
 // Appends one entry: the packed mutations of `version`. Versions in a record do not decrease.
 inline void append_entry(std::string& entries, Version version, std::string_view mutations) {

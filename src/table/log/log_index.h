@@ -56,9 +56,4 @@ class LogIndex {
   std::map<std::uint64_t, TopologyPtr> topologies_;  // By the index from which each is in force.
 };
 
-// The header of the record that `base` stands for.
-inline RecordHeader get_base_header(const proto::LogBase& base) {
-  return {base.point().epoch(), base.point().index(), base.point().version(), base.history_time_ms()};
-}
-
 }  // namespace tillerkv

@@ -41,7 +41,7 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
       })),
       notice_timer_(loop.create_timer([this] { send_notice(); })),
       reply_timer_(
-          loop.create_timer([this] { send_append_reply(lease_.get_channel_id(), state_.promised_epoch(), 0, false); })) {
+          loop.create_timer([this] { channels_.send_message(lease_.get_channel_id(), create_append_reply(state_.promised_epoch())); })) {
   tick_timer_->start(kTickInterval);
 }
 
@@ -167,7 +167,7 @@ Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& reque
   if (epoch < state_.promised_epoch()) {
     count_probe("append_fenced");
     if (is_safeguard_enabled("fence")) {
-      send_append_reply(id, epoch, 0, false);
+      channels_.send_message(id, create_append_reply(epoch));
       return {};
     }
     promise_epoch(epoch, request.holder());
@@ -179,18 +179,27 @@ Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& reque
   renew_lease(id);
   if (request.has_holder() && lease_.set_standbys(request.standbys())) schedule_notice(true);
 
-  bool needs_status = request.needs_status();
-  if (!needs_status) {
+  bool is_refused = false;
+  if (!request.needs_status()) {
     if (request.has_base()) RETURN_IF_ERROR(install_base(request.base()));
     const Result<bool> is_stored = store_records(request);
     RETURN_IF_ERROR(is_stored);
-    needs_status = !*is_stored;
+    is_refused = !*is_stored;
   }
   advance_commit(std::min(request.commit_index(), alignment_.matched_index));
   trim_index_ = std::max(trim_index_, request.trim_index());
   if (request.verify_incarnation() == identity_.incarnation) alignment_.verify_index = request.verify_index();
   verify_if_caught_up();
-  if (needs_status || request.round() != 0) send_append_reply(id, epoch, request.round(), needs_status);
+  if (!is_refused && request.round() == 0) return {};
+  proto::Message message = create_append_reply(epoch);
+  proto::AppendReply& reply = *message.mutable_append_reply();
+  reply.set_round(request.round());
+  reply.set_is_refused(is_refused);
+  if (request.needs_status()) {
+    describe_replica(*reply.mutable_status());
+    reply.mutable_status()->clear_topology();
+  }
+  channels_.send_message(id, message);
   return {};
 }
 
@@ -261,20 +270,15 @@ void LogReplica::advance_commit(std::uint64_t index) {
   publisher_.schedule_publication();
 }
 
-void LogReplica::send_append_reply(ChannelId id, std::uint64_t epoch, std::uint64_t round, bool needs_status) {
+proto::Message LogReplica::create_append_reply(std::uint64_t epoch) const {
   proto::Message message;
   proto::AppendReply& reply = *message.mutable_append_reply();
   reply.set_epoch(epoch);
   reply.set_promised_epoch(state_.promised_epoch());
-  reply.set_round(round);
   reply.set_durable_index(alignment_.durable_index);
   reply.set_is_verified(is_verified_);
   if (disk_.get_error()) encode_error(*disk_.get_error(), *reply.mutable_disk_error());
-  if (needs_status) {
-    describe_replica(*reply.mutable_status());
-    reply.mutable_status()->clear_topology();
-  }
-  channels_.send_message(id, message);
+  return message;
 }
 
 void LogReplica::handle_fetch(ChannelId id, const proto::FetchRequest& request) {

@@ -40,7 +40,7 @@ class LogReplica {
   Result<bool> store_records(proto::AppendRequest& request);
   void record_match(std::uint64_t index);
   void advance_commit(std::uint64_t index);
-  void send_append_reply(ChannelId id, std::uint64_t epoch, std::uint64_t round, bool needs_status);
+  proto::Message create_append_reply(std::uint64_t epoch) const;
   void handle_fetch(ChannelId id, const proto::FetchRequest& request);
   void trim_log();
 

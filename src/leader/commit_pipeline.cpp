@@ -1,0 +1,170 @@
+#include "leader/commit_pipeline.h"
+
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+namespace {
+
+using Request = proto::CommitRequest;
+
+constexpr Duration kThrottlePollInterval = 2ms;
+// Credits normally keep the queue far shorter; it grows when nodes give up on requests during a long stall.
+constexpr std::size_t kQueueLimitPerCredit = 4;
+constexpr std::size_t kMinQueueCount = 1024;
+constexpr std::size_t kMinQueueBytes = std::size_t{256} << 20;
+constexpr Duration kOverloadRetryDelay = 20ms;
+
+}  // namespace
+
+CommitPipeline::CommitPipeline(EventLoop& loop, Store& store, const LeaderOptions& options, Resolver& resolver,
+                               ReplySender send_reply)
+    : loop_(loop),
+      store_(store),
+      options_(options),
+      resolver_(resolver),
+      send_reply_(std::move(send_reply)),
+      commit_point_(resolver.get_last_replayed().get_point()),
+      history_origin_(loop.get_time() - std::chrono::milliseconds(resolver.get_last_replayed().history_time_ms)),
+      loader_(loop, store, commit_point_, [this] { schedule_batch(); }),
+      batch_timer_(loop.create_timer([this] { form_batches(); })) {}
+
+void CommitPipeline::submit_request(PendingRequest pending) {
+  ++request_count_;
+  // Outside a session, a validation needs no client row, and so never waits behind commits.
+  if (pending.request.kind() == Request::VALIDATE && pending.request.generation() == 0) return validate_reads(pending);
+  if (waiting_count_ >= std::max(kMinQueueCount, kQueueLimitPerCredit * options_.total_credit_count) ||
+      waiting_bytes_ >= std::max(kMinQueueBytes, kQueueLimitPerCredit * options_.total_credit_bytes)) {
+    count_probe("leader_queue_full");
+    HeldReply held{pending.origin};
+    held.reply.set_id(pending.request.id());
+    encode_error(format_error(ErrorCode::overloaded, "the leader holds {} requests of {} bytes", waiting_count_,
+                              waiting_bytes_),
+                 *held.reply.mutable_error());
+    held.reply.mutable_error()->set_retry_delay_ms(to_milliseconds(kOverloadRetryDelay));
+    return release_reply(held);
+  }
+  ++waiting_count_;
+  waiting_bytes_ += pending.count_bytes();
+  queue_.push_back(std::move(pending));
+  schedule_batch();
+}
+
+void CommitPipeline::validate_reads(const PendingRequest& pending) {
+  Validation& validation = validations_.emplace_back(store_.confirm_lease(), HeldReply{pending.origin});
+  proto::CommitReply& reply = validation.held.reply;
+  reply.set_id(pending.request.id());
+  if (resolver_.check_reads(pending.request, reply)) reply.set_version(commit_point_.version);
+  if (!is_safeguard_enabled("read_only_confirmation")) {
+    validation.round = 0;
+    schedule_batch();
+  }
+}
+
+void CommitPipeline::schedule_batch() {
+  if (!batch_timer_->is_pending()) batch_timer_->start(Duration::zero());
+}
+
+void CommitPipeline::form_batches() {
+  if (!is_safeguard_enabled("read_only_confirmation")) handle_confirmation(0);
+  for (bool has_more = true; has_more && !is_stopped_ && batches_.size() < options_.max_batches_in_flight;) {
+    if (!store_.get_throttle_reason().empty()) {
+      count_probe("commits_throttled");
+      return batch_timer_->start(kThrottlePollInterval);
+    }
+    std::vector<HeldReply> replies;
+    while (has_more && resolver_.get_batch_bytes() < options_.max_batch_bytes) has_more = decide_next_request(replies);
+
+    if (resolver_.get_batch_bytes() > 0 || std::exchange(has_admin_change_, false)) {
+      const std::uint64_t history_time_ms = to_milliseconds(loop_.get_time() - history_origin_);
+      const Resolver::Batch batch = resolver_.seal_batch(history_time_ms);
+      store_.append_batch(batch.entries, batch.last_version, history_time_ms);
+      batches_.push_back({batch.last_version, std::move(replies)});
+      ++batch_count_;
+    } else if (!batches_.empty()) {
+      // These replies changed nothing, but may repeat outcomes that are still in flight.
+      std::ranges::move(replies, std::back_inserter(batches_.back().replies));
+    } else {
+      for (HeldReply& held : replies) release_reply(held);
+    }
+  }
+}
+
+bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
+  std::optional<std::string> overflow_row;
+  if (auto client = loader_.take_loaded_client()) {
+    resolver_.add_client_row(client->client_id, std::move(client->entry));
+    overflow_row = std::move(client->overflow_row);
+    queue_.insert(queue_.begin(), std::move_iterator(client->requests.begin()),
+                  std::move_iterator(client->requests.end()));
+  }
+  if (queue_.empty()) return false;
+  PendingRequest pending = std::move(queue_.front());
+  queue_.pop_front();
+  const Request& request = pending.request;
+
+  HeldReply held{pending.origin};
+  held.reply.set_id(request.id());
+  if (request.kind() == Request::ADMIN) {
+    const Result<void> result = store_.execute_admin(request.admin());
+    if (!result) encode_error(result.error(), *held.reply.mutable_error());
+    has_admin_change_ |= result.has_value();
+  } else if (loader_.try_hold_request(pending)) {
+    return true;
+  } else if (auto missing = resolver_.decide_request(request, overflow_row ? &*overflow_row : nullptr, held.reply)) {
+    loader_.load_client(std::move(pending), std::move(*missing));
+    return true;
+  }
+
+  --waiting_count_;
+  waiting_bytes_ -= pending.count_bytes();
+  if (request.kind() == Request::COMMIT) count_outcome(held.reply);
+  if (request.kind() == Request::VALIDATE && !held.reply.has_error()) {
+    validate_reads(pending);
+  } else {
+    replies.push_back(std::move(held));
+  }
+  return true;
+}
+
+void CommitPipeline::count_outcome(const proto::CommitReply& reply) {
+  ++(reply.has_error() ? rejection_counts_[static_cast<ErrorCode>(reply.error().code())] : commit_count_);
+  if (reply.has_conflict_range()) hot_keys_.count_conflict(reply.conflict_range());
+}
+
+void CommitPipeline::handle_commit(const CommitPoint& point) {
+  commit_point_.advance_to(point);
+  resolver_.set_committed_version(commit_point_.version);
+  while (!batches_.empty() && batches_.front().last_version <= commit_point_.version) {
+    for (HeldReply& held : batches_.front().replies) release_reply(held);
+    batches_.pop_front();
+  }
+  loader_.schedule_reads();
+  if (waiting_count_ > 0) schedule_batch();
+}
+
+void CommitPipeline::handle_confirmation(std::uint64_t round) {
+  while (!validations_.empty() && validations_.front().round <= round) {
+    release_reply(validations_.front().held);
+    validations_.pop_front();
+  }
+}
+
+void CommitPipeline::release_reply(HeldReply& held) {
+  encode_point(commit_point_, *held.reply.mutable_known_point());
+  send_reply_(held.origin, held.reply);
+}
+
+void CommitPipeline::describe_pipeline(proto::NodeStatus& status) const {
+  hot_keys_.describe_keys(status);
+  auto& counters = *status.mutable_counters();
+  counters["leader_requests_total"] = request_count_;
+  counters["leader_batches_total"] = batch_count_;
+  counters["leader_commits_total"] = commit_count_;
+  counters["leader_waiting_requests"] = waiting_count_;
+  counters["leader_batches_in_flight"] = batches_.size();
+  for (const auto& [code, count] : rejection_counts_) {
+    counters[fmt::format("leader_rejections_{}_total", get_error_name(code))] = count;
+  }
+}
+
+}  // namespace tillerkv

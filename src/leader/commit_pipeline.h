@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "leader/client_loader.h"
+#include "leader/hot_keys.h"
+#include "leader/resolver.h"
+#include "store/store.h"
+
+namespace tillerkv {
+
+// The serving leader of one epoch. Forms batches from whatever is waiting, keeps several in flight, and releases each
+// reply only when the state that it reveals is durable. Destruction drops all requests; their nodes resend them.
+class CommitPipeline {
+ public:
+  // May move from `reply`. It must not destroy the pipeline.
+  using ReplySender = std::function<void(OriginId origin, proto::CommitReply& reply)>;
+
+  // `resolver` has replayed the log through the `epoch_start` of the lease that `store` holds.
+  CommitPipeline(EventLoop& loop, Store& store, const LeaderOptions& options, Resolver& resolver,
+                 ReplySender send_reply);
+
+  // `pending.request` is valid. Never sends a reply from inside this call, except `overloaded`.
+  void submit_request(PendingRequest pending);
+  void handle_commit(const CommitPoint& point);
+  void handle_confirmation(std::uint64_t round);
+  // Forms no further batch.
+  void stop_batches() { is_stopped_ = true; }
+
+  bool has_batches_in_flight() const { return !batches_.empty(); }
+  const CommitPoint& get_commit_point() const { return commit_point_; }
+  void describe_pipeline(proto::NodeStatus& status) const;
+
+ private:
+  struct HeldReply {
+    OriginId origin;
+    proto::CommitReply reply;
+  };
+  struct Batch {
+    Version last_version;
+    std::vector<HeldReply> replies;
+  };
+  struct Validation {
+    std::uint64_t round;
+    HeldReply held;
+  };
+
+  void schedule_batch();
+  void form_batches();
+  // Returns false if no request is waiting.
+  bool decide_next_request(std::vector<HeldReply>& replies);
+  void validate_reads(const PendingRequest& pending);
+  void count_outcome(const proto::CommitReply& reply);
+  void release_reply(HeldReply& held);
+
+  EventLoop& loop_;
+  Store& store_;
+  const LeaderOptions& options_;
+  Resolver& resolver_;
+  ReplySender send_reply_;
+  CommitPoint commit_point_;
+  Instant history_origin_;  // When history time would have been zero.
+  bool is_stopped_ = false;
+  bool has_admin_change_ = false;
+
+  std::deque<PendingRequest> queue_;
+  // Of the requests in the queue and in the loader.
+  std::size_t waiting_count_ = 0;
+  std::size_t waiting_bytes_ = 0;
+  ClientLoader loader_;
+  std::deque<Batch> batches_;
+  std::deque<Validation> validations_;
+  std::unique_ptr<Timer> batch_timer_;
+
+  HotKeys hot_keys_;
+  std::uint64_t request_count_ = 0;
+  std::uint64_t batch_count_ = 0;
+  std::uint64_t commit_count_ = 0;
+  std::map<ErrorCode, std::uint64_t> rejection_counts_;
+};
+
+}  // namespace tillerkv

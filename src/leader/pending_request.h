@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+
+#include "client.pb.h"
+
+namespace tillerkv {
+
+// Identifies the node that sent a request to the leader.
+using OriginId = std::uint64_t;
+
+struct PendingRequest {
+  OriginId origin = 0;
+  proto::CommitRequest request;
+
+  std::size_t count_bytes() const { return request.reads().size() + request.mutations().size(); }
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "store/lease/election.h"
+#include "store/lease/replica_progress.h"
+#include "store/log_control.h"
+#include "store/store_options.h"
+
+namespace tillerkv {
+
+// The winner of one epoch: aligns the replicas, appends `epoch_start` and later records, renews the lease, and
+// verifies restarted replicas. Handlers run from a timer, and may destroy the writer.
+class LogWriter : public LogControl {
+ public:
+  struct Handlers {
+    // The commit point or the confirmed round advanced, after `epoch_start` was committed.
+    std::function<void()> handle_progress;
+    // The writer can no longer hold the lease.
+    std::function<void(const std::string& reason)> handle_failure;
+  };
+
+  LogWriter(EventLoop& loop, LogDirectory& directory, proto::Holder holder, const StoreOptions& options,
+            const ElectionResult& election, Handlers handlers);
+
+  void handle_append_reply(const std::string& name, const proto::AppendReply& reply);
+  Result<void> handle_fetch_reply(proto::FetchReply& reply);
+  void handle_link_reset(const std::string& name);
+
+  void append_batch(std::string_view entries, Version last_version, std::uint64_t history_time_ms);
+  // Returns the number of a round that starts after this call.
+  std::uint64_t request_round();
+  void set_standbys(std::vector<std::string> addresses) { standbys_ = std::move(addresses); }
+
+  const RecordHeader& get_epoch_start() const { return epoch_start_; }
+  std::uint64_t get_confirmed_round() const { return confirmed_round_; }
+  // Returns a replica's error if too few can write for a quorum.
+  std::optional<Error> find_write_error() const;
+
+  const TopologyPtr& get_topology() const override { return topology_; }
+  bool can_change_topology() const override;
+  void append_topology(proto::Topology topology) override;
+  bool is_replica_current(std::string_view name) const override;
+  CommitPoint get_commit_point() const override { return commit_point_; }
+  std::uint64_t get_committed_bytes() const override { return committed_bytes_; }
+  void set_trim_index(std::uint64_t index) override { trim_index_ = std::max(trim_index_, index); }
+
+ private:
+  bool is_serving() const { return commit_index_ >= epoch_start_.index; }
+  std::uint64_t get_tail_start() const { return tail_.front()->get_header().index; }
+  // Returns the highest value that `get_value` reaches on a quorum of the log members.
+  template <typename Function>
+  std::uint64_t find_quorum_value(Function get_value) const;
+
+  void append_record(LogRecordPtr record);
+  void update_replica_set();
+  void schedule_flush();
+  void flush_messages();
+  proto::AppendRequest& start_request(const ReplicaProgress& progress, proto::Message& message) const;
+  void send_records(const std::string& name, ReplicaProgress& progress);
+  void request_fetch(const std::string& name, ReplicaProgress& progress);
+  void send_heartbeat(const std::string& name, ReplicaProgress& progress);
+  void start_round();
+  void update_commit();
+  void update_confirmation();
+  void handle_tick();
+  void report_failure(std::string reason);
+  void report_events();
+
+  EventLoop& loop_;
+  LogDirectory& directory_;
+  proto::Holder holder_;
+  const StoreOptions& options_;
+  Handlers handlers_;
+  std::vector<proto::EpochSpan> epochs_;
+  RecordHeader epoch_start_;
+  TopologyPtr topology_;
+  std::vector<std::string> standbys_;
+  std::map<std::string, ReplicaProgress, std::less<>> replicas_;  // The members and the learner.
+
+  std::deque<LogRecordPtr> tail_;  // Never empty. Holds every uncommitted record of this epoch.
+  std::size_t tail_bytes_ = 0;
+  std::uint64_t commit_index_ = 0;
+  CommitPoint commit_point_;
+  std::uint64_t committed_bytes_ = 0;
+  std::uint64_t trim_index_ = 0;
+  std::uint64_t last_fetch_id_;
+
+  std::uint64_t started_round_ = 0;
+  std::uint64_t requested_round_ = 0;
+  std::uint64_t answered_round_ = 0;  // Also counts voters whose verification is pending.
+  std::uint64_t confirmed_round_ = 0;
+  int silent_tick_count_ = 0;
+  Instant recovery_progress_time_;
+  std::string failure_reason_;
+
+  std::unique_ptr<Timer> flush_timer_;
+  std::unique_ptr<Timer> event_timer_;
+  std::unique_ptr<Timer> tick_timer_;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <span>
+
+#include "common/time.h"
+#include "log.pb.h"
+#include "protocol/log_record.h"
+
+namespace tillerkv {
+
+// What the lease holder knows of one log replica, on the present connection and therefore of one incarnation.
+struct ReplicaProgress {
+  struct SentRecord {
+    std::uint64_t index;
+    std::size_t bytes;
+  };
+
+  // Sets the sent position to the end of the prefix that the replica's log shares with the log of `epochs`.
+  void align_with(const proto::LogStatus& status, std::span<const proto::EpochSpan> epochs);
+  // Adds `record`, which follows the sent position, to `request`.
+  void add_record(const LogRecord& record, proto::AppendRequest& request);
+  void acknowledge_records(std::uint64_t index);
+  // The replica's log is known to match through this index.
+  std::uint64_t get_held_index() const { return std::max(aligned_index, durable_index); }
+
+  bool is_aligned = false;
+  std::uint64_t aligned_index = 0;
+  // The replica's log matches through this position once it has received what was sent.
+  std::uint64_t sent_index = 0;
+  std::uint64_t sent_epoch = 0;
+  std::uint64_t sent_commit_index = 0;
+  std::uint64_t durable_index = 0;
+  std::deque<SentRecord> unacknowledged;
+  std::size_t unacknowledged_bytes = 0;
+  std::uint64_t acknowledged_round = 0;
+  Instant reply_time;
+  std::optional<Error> disk_error;
+
+  bool is_verified = false;
+  bool is_verified_by_election = false;
+  // A quorum must confirm this round, which starts after the replica's restart, before verify_index is set.
+  std::uint64_t verify_round = 0;
+  std::uint64_t verify_index = 0;
+
+  // The read from another replica of the records that this one lacks; 0 if none is outstanding.
+  std::uint64_t fetch_id = 0;
+  std::uint64_t fetch_last_index = 0;
+  Instant fetch_time;
+};
+
+}  // namespace tillerkv

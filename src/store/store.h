@@ -1,0 +1,83 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client.pb.h"
+#include "node.pb.h"
+#include "protocol/log_record.h"
+#include "runtime/event_loop.h"
+
+namespace tillerkv {
+
+// What a node knows of the lease and of the other nodes. It may be stale, and is used only to decide when to act.
+struct LeaseView {
+  bool is_reachable = false;  // This node could win an election and append.
+  bool is_vacant = false;     // An election could succeed now.
+  std::vector<std::string> holder_addresses;  // Nodes that may hold the lease.
+  std::vector<std::string> standbys;          // In order of succession.
+
+  bool operator==(const LeaseView&) const = default;
+};
+
+// All that a node needs from the table service. Single-threaded. No method calls the listener from inside itself.
+class Store {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void handle_view_change() = 0;
+    // The lease exists: `epoch_start` is committed, and fixes the end of all earlier epochs.
+    virtual void handle_lease_acquired(const RecordHeader& epoch_start) = 0;
+    // The attempt failed, or the lease was lost. Batches that were not reported as committed may still commit.
+    virtual void handle_lease_end() = 0;
+    // Every batch through point.version is durable.
+    virtual void handle_commit(const CommitPoint& point) = 0;
+    // No newer lease existed when `round` started.
+    virtual void handle_confirmation(std::uint64_t round) = 0;
+    // The followed log continues after `base`, and not after the previous record.
+    virtual void handle_log_gap(const RecordHeader& base) = 0;
+    virtual void handle_log_records(std::span<const LogRecordPtr> records) = 0;
+  };
+  using ReadCallback = std::move_only_function<void(proto::ReadReply&)>;
+
+  virtual ~Store() = default;
+
+  virtual const LeaseView& get_lease_view() const = 0;
+  virtual std::vector<std::string> get_node_addresses() const = 0;
+  virtual CommitPoint get_commit_point() const = 0;
+  // Starts one attempt, unless one is running or the lease is held. The store renews an acquired lease.
+  virtual void acquire_lease() = 0;
+  // Ends the attempt or the lease without handle_lease_end. `successor` may be empty.
+  virtual void release_lease(const std::string& successor) = 0;
+
+  // These require the lease.
+  virtual void append_batch(std::string_view entries, Version last_version, std::uint64_t history_time_ms) = 0;
+  // Returns the number of a round that starts after this call.
+  virtual std::uint64_t confirm_lease() = 0;
+  virtual void set_standbys(std::vector<std::string> addresses) = 0;
+  // Empty unless new batches must wait.
+  virtual const std::string& get_throttle_reason() const = 0;
+  // Why no batch can become durable, if that is known.
+  virtual std::optional<Error> find_write_error() const = 0;
+  // The change is durable once a later batch is.
+  virtual Result<void> execute_admin(const proto::AdminRequest& request) = 0;
+
+  // Delivers committed records, starting about `tail_bytes` before the end, until stop_following.
+  virtual void follow_log(std::size_t tail_bytes) = 0;
+  virtual void stop_following() = 0;
+  // The recent round trip to the store, including this process's own delays. It is measured while the node follows
+  // the log or holds the lease, and is zero until then.
+  virtual Duration get_latency() const = 0;
+
+  // Calls `callback` once, within about request.timeout_ms.
+  virtual void read_rows(proto::ReadRequest request, ReadCallback callback) = 0;
+  virtual void pin_version(Version version) = 0;
+
+  // Sets the fields that describe the table service.
+  virtual void describe_store(proto::NodeStatus& status) const = 0;
+};
+
+}  // namespace tillerkv
