@@ -134,7 +134,9 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const Request& req
       check_generation(request, *record, reply);
       break;
   }
-  if (is_changed) {
+  // A generation from the future may mean that this leader is deposed. Rewriting the row makes the reply depend on a
+  // new batch, which a deposed leader cannot commit.
+  if (is_changed || request.generation() > record->get_generation()) {
     std::string row = record->encode_row();
     append_mutation(system_mutations_, {MutationType::set, key_buffer_.assign(kClientRecordPrefix) += client_id, row});
     add_client_row(client_id, {std::move(row), sealed_version_ + 1});

@@ -25,8 +25,7 @@ class NodeServer {
   NodeServer(Host& host, NodeOptions options);
   ~NodeServer();
 
-  // Hands over the lease if the node holds it, finishes the requests in flight for a bounded time, then calls
-  // `handle_done` on the node's loop. Thread-safe.
+  // Hands over the lease if the node holds it, then calls `handle_done` on the node's loop. Thread-safe.
   void shut_down(Task handle_done);
 
  private:

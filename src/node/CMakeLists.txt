@@ -1,0 +1,1 @@
+tillerkv_add_library(node tillerkv_leader)

@@ -1,0 +1,145 @@
+#include "node/client_service.h"
+
+#include "common/test_hooks.h"
+#include "protocol/validation.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kIdleTimeout = 30s;
+constexpr Duration kNodeListInterval = 200ms;
+constexpr Duration kReleaseInterval = 1ms;
+constexpr Duration kOverloadRetryDelay = 50ms;
+constexpr std::uint32_t kMaxReadTimeoutMs = 10'000;
+constexpr std::size_t kMaxDelayedCount = 65'536;
+constexpr std::size_t kMaxDelayedBytes = std::size_t{64} << 20;
+
+}  // namespace
+
+ClientService::ClientService(Host& host, EventLoop& loop, const Identity& identity, Store& store,
+                             CommitForwarder& forwarder, CommitPoint& known_point,
+                             std::function<void(proto::NodeStatus&)> describe_node)
+    : loop_(loop),
+      store_(store),
+      forwarder_(forwarder),
+      known_point_(known_point),
+      describe_node_(std::move(describe_node)),
+      channels_(host, loop, Service::client, identity, kIdleTimeout, Role::read_only,
+                {.handle_open = [this](ChannelId, Channel& channel) { channel.send_message(node_list_); },
+                 .handle_message = std::bind_front(&ClientService::handle_message, this)}),
+      release_timer_(loop.create_timer([this] { release_delayed_reads(); })),
+      node_list_timer_(loop.create_timer([this] { update_node_list(); })) {
+  node_list_.mutable_node_list();
+  node_list_timer_->start(kNodeListInterval);
+}
+
+Result<void> ClientService::handle_message(ChannelId id, Channel& channel, proto::Message& message) {
+  switch (message.body_case()) {
+    case proto::Message::kReadRequest:
+      handle_read(id, channel, *message.mutable_read_request());
+      return {};
+    case proto::Message::kCommitRequest:
+      handle_commit(id, channel, message);
+      return {};
+    case proto::Message::kPinRequest:
+      store_.pin_version(message.pin_request().version());
+      return {};
+    case proto::Message::kNodeStatusRequest: {
+      proto::Message reply;
+      proto::NodeStatus& status = *reply.mutable_node_status();
+      status.set_id(message.node_status_request().id());
+      describe_node_(status);
+      (*status.mutable_counters())["reads_total"] = read_count_;
+      (*status.mutable_counters())["read_errors_total"] = read_error_count_;
+      (*status.mutable_counters())["delayed_transactions"] = delayed_reads_.size();
+      if (channel.get_peer_role() < Role::admin) status.clear_hot_keys();
+      channel.send_message(reply);
+      return {};
+    }
+    default:
+      return reject_message(message);
+  }
+}
+
+void ClientService::handle_commit(ChannelId id, Channel& channel, proto::Message& message) {
+  const Result<void> validation = validate_commit_request(message.commit_request(), channel.get_peer_role());
+  if (validation) return forwarder_.submit_request(channels_, id, std::move(message));
+  proto::Message reply;
+  reply.mutable_commit_reply()->set_id(message.commit_request().id());
+  encode_error(validation.error(), *reply.mutable_commit_reply()->mutable_error());
+  channel.send_message(reply);
+}
+
+void ClientService::handle_read(ChannelId id, Channel& channel, proto::ReadRequest& request) {
+  ++read_count_;
+  if (const Result<void> validation = validate_read_request(request, channel.get_peer_role()); !validation) {
+    return refuse_read(id, request, validation.error());
+  }
+  if (request.timeout_ms() == 0 || request.timeout_ms() > kMaxReadTimeoutMs) request.set_timeout_ms(kMaxReadTimeoutMs);
+  if (!request.starts_transaction() || (delayed_reads_.empty() && forwarder_.count_free_slots() > 0)) {
+    return start_read(id, std::move(request));
+  }
+  if (delayed_reads_.size() >= kMaxDelayedCount || delayed_bytes_ >= kMaxDelayedBytes) {
+    return refuse_read(id, request,
+                       format_error(ErrorCode::overloaded, "{} transactions wait to start", delayed_reads_.size()));
+  }
+  count_probe("transaction_start_delayed");
+  const Instant deadline = loop_.get_time() + std::chrono::milliseconds(request.timeout_ms());
+  delayed_bytes_ += request.ByteSizeLong();
+  delayed_reads_.push_back({id, std::move(request), deadline});
+  if (!release_timer_->is_pending()) release_timer_->start(kReleaseInterval);
+}
+
+void ClientService::release_delayed_reads() {
+  const Instant now = loop_.get_time();
+  for (std::size_t free_count = forwarder_.count_free_slots(); !delayed_reads_.empty(); delayed_reads_.pop_front()) {
+    DelayedRead& read = delayed_reads_.front();
+    const bool is_expired = read.deadline <= now;
+    if (!is_expired && free_count == 0) return release_timer_->start(kReleaseInterval);
+    delayed_bytes_ -= read.request.ByteSizeLong();
+    if (is_expired) {
+      refuse_read(read.channel_id, read.request,
+                  format_error(ErrorCode::overloaded, "the commit backlog did not shrink before the deadline"));
+    } else if (channels_.find_channel(read.channel_id)) {
+      --free_count;
+      start_read(read.channel_id, std::move(read.request));
+    }
+  }
+}
+
+// A point from a client serves only that client's read: the node adopts points from servers alone.
+void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
+  known_point_.advance_to(store_.get_commit_point());
+  if (request.known_point().index() < known_point_.index) encode_point(known_point_, *request.mutable_known_point());
+  const std::uint64_t request_id = request.id();
+  store_.read_rows(std::move(request), [this, id, request_id](proto::ReadReply& reply) {
+    read_error_count_ += reply.has_error();
+    if (!reply.has_error()) known_point_.advance_to(decode_point(reply.known_point()));
+    encode_point(known_point_, *reply.mutable_known_point());
+    reply.set_id(request_id);
+    proto::Message message;
+    *message.mutable_read_reply() = std::move(reply);
+    channels_.send_message(id, message);
+  });
+}
+
+void ClientService::refuse_read(ChannelId id, const proto::ReadRequest& request, const Error& error) {
+  ++read_error_count_;
+  proto::Message message;
+  proto::ReadReply& reply = *message.mutable_read_reply();
+  reply.set_id(request.id());
+  encode_error(error, *reply.mutable_error());
+  if (error.code == ErrorCode::overloaded) reply.mutable_error()->set_retry_delay_ms(to_milliseconds(kOverloadRetryDelay));
+  channels_.send_message(id, message);
+}
+
+void ClientService::update_node_list() {
+  node_list_timer_->start(kNodeListInterval);
+  const std::vector<std::string> addresses = store_.get_node_addresses();
+  auto& listed = *node_list_.mutable_node_list()->mutable_addresses();
+  if (addresses.empty() || std::equal(addresses.begin(), addresses.end(), listed.begin(), listed.end())) return;
+  listed.Assign(addresses.begin(), addresses.end());
+  channels_.broadcast_message(node_list_);
+}
+
+}  // namespace tillerkv

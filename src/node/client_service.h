@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "node/commit_forwarder.h"
+#include "store/store.h"
+
+namespace tillerkv {
+
+// Serves clients: validates their requests, reads from the store and passes commits to the forwarder.
+class ClientService {
+ public:
+  ClientService(Host& host, EventLoop& loop, const Identity& identity, Store& store, CommitForwarder& forwarder,
+                CommitPoint& known_point, std::function<void(proto::NodeStatus&)> describe_node);
+
+ private:
+  struct DelayedRead {
+    ChannelId channel_id;
+    proto::ReadRequest request;
+    Instant deadline;
+  };
+
+  Result<void> handle_message(ChannelId id, Channel& channel, proto::Message& message);
+  void handle_commit(ChannelId id, Channel& channel, proto::Message& message);
+  void handle_read(ChannelId id, Channel& channel, proto::ReadRequest& request);
+  void start_read(ChannelId id, proto::ReadRequest request);
+  void release_delayed_reads();
+  void refuse_read(ChannelId id, const proto::ReadRequest& request, const Error& error);
+  void update_node_list();
+
+  EventLoop& loop_;
+  Store& store_;
+  CommitForwarder& forwarder_;
+  CommitPoint& known_point_;
+  std::function<void(proto::NodeStatus&)> describe_node_;
+  ChannelServer channels_;
+  proto::Message node_list_;
+  // Transactions that wait, before they take a snapshot, for the commit backlog to shrink.
+  std::deque<DelayedRead> delayed_reads_;
+  std::size_t delayed_bytes_ = 0;
+  std::uint64_t read_count_ = 0;
+  std::uint64_t read_error_count_ = 0;
+  std::unique_ptr<Timer> release_timer_;
+  std::unique_ptr<Timer> node_list_timer_;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,151 @@
+#include "node/commit_forwarder.h"
+
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kMaxHoldDuration = 10s;
+constexpr Duration kExpiryInterval = 50ms;
+constexpr Duration kOverloadRetryDelay = 50ms;
+constexpr std::size_t kMaxHeldCount = 65'536;
+constexpr std::size_t kMaxHeldBytes = std::size_t{256} << 20;
+// Transactions keep starting during an election until this many commits are held.
+constexpr std::size_t kElectionBacklogCount = 8192;
+
+}  // namespace
+
+CommitForwarder::CommitForwarder(EventLoop& loop, CommitPoint& known_point)
+    : loop_(loop),
+      known_point_(known_point),
+      send_timer_(loop.create_timer([this] { send_requests(); })),
+      expiry_timer_(loop.create_timer([this] { expire_requests(); })) {}
+
+void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id, proto::Message message) {
+  const proto::CommitRequest& request = message.commit_request();
+  const Duration timeout = request.timeout_ms() == 0 ? kMaxHoldDuration : std::chrono::milliseconds(request.timeout_ms());
+  const std::uint64_t original_id = request.id();
+  const std::size_t bytes = request.reads().size() + request.mutations().size();
+  const bool is_write = request.kind() != proto::CommitRequest::VALIDATE;
+  auto entry = std::make_unique<Entry>(&channels, id, original_id, std::move(message), bytes,
+                                       loop_.get_time() + std::min(timeout, kMaxHoldDuration));
+  ++submitted_count_;
+  if (write_error_ && is_write) return refuse_request(*entry, *write_error_);
+  if (held_count_ >= kMaxHeldCount || held_bytes_ >= kMaxHeldBytes) {
+    return refuse_request(
+        *entry, format_error(ErrorCode::overloaded, "the node holds {} commits of {} bytes", held_count_, held_bytes_));
+  }
+  entry->message.mutable_commit_request()->set_id(first_id_ + entries_.size());
+  entries_.push_back(std::move(entry));
+  ++held_count_;
+  held_bytes_ += bytes;
+  if (!send_timer_->is_pending()) send_timer_->start(Duration::zero());
+  if (!expiry_timer_->is_pending()) expiry_timer_->start(kExpiryInterval);
+}
+
+void CommitForwarder::send_requests() {
+  while (sender_ && next_unsent_id_ < first_id_ + entries_.size()) {
+    Entry* entry = entries_[next_unsent_id_ - first_id_].get();
+    // While nothing can commit, credits are never returned, and the only new requests are validations.
+    const bool has_credit = in_flight_count_ < credit_count_ && in_flight_bytes_ < credit_bytes_;
+    if (entry && !has_credit && !write_error_) return;
+    ++next_unsent_id_;
+    if (!entry) continue;
+    ++in_flight_count_;
+    in_flight_bytes_ += entry->bytes;
+    ++sent_count_;
+    if (std::exchange(entry->was_forwarded, true)) count_probe("commit_resent_by_node");
+    entry->message.mutable_commit_request()->set_needs_relay(is_relay_);
+    sender_(entry->message);
+  }
+}
+
+void CommitForwarder::set_route(Sender sender, bool is_relay) {
+  sender_ = std::move(sender);
+  is_relay_ = is_relay;
+  next_unsent_id_ = first_id_;
+  in_flight_count_ = in_flight_bytes_ = 0;
+  set_limits({});
+}
+
+void CommitForwarder::set_limits(const proto::Announcement& announcement) {
+  credit_count_ = announcement.credit_count();
+  credit_bytes_ = announcement.credit_bytes();
+  write_error_.reset();
+  if (announcement.has_write_error()) write_error_ = decode_error(announcement.write_error());
+  send_timer_->start(Duration::zero());
+}
+
+std::unique_ptr<CommitForwarder::Entry> CommitForwarder::take_entry(std::uint64_t id) {
+  if (id < first_id_ || id - first_id_ >= entries_.size() || !entries_[id - first_id_]) return nullptr;
+  std::unique_ptr<Entry> entry = std::move(entries_[id - first_id_]);
+  --held_count_;
+  held_bytes_ -= entry->bytes;
+  if (id < next_unsent_id_) {
+    --in_flight_count_;
+    in_flight_bytes_ -= entry->bytes;
+  }
+  for (; !entries_.empty() && !entries_.front(); ++first_id_) entries_.pop_front();
+  next_unsent_id_ = std::max(next_unsent_id_, first_id_);
+  if (held_count_ > in_flight_count_ && !send_timer_->is_pending()) send_timer_->start(Duration::zero());
+  return entry;
+}
+
+void CommitForwarder::handle_reply(proto::CommitReply& reply) {
+  known_point_.advance_to(decode_point(reply.known_point()));
+  const std::unique_ptr<Entry> entry = take_entry(reply.id());
+  if (!entry) return;
+  proto::Message message;
+  *message.mutable_commit_reply() = std::move(reply);
+  send_reply(*entry, message);
+}
+
+void CommitForwarder::expire_requests() {
+  const Instant now = loop_.get_time();
+  for (std::uint64_t id = first_id_; id < first_id_ + entries_.size(); id = std::max(id + 1, first_id_)) {
+    if (const Entry* held = entries_[id - first_id_].get(); !held || held->deadline > now) continue;
+    count_probe("held_commit_expired");
+    const std::unique_ptr<Entry> entry = take_entry(id);
+    if (!sender_) {
+      refuse_request(*entry, format_error(ErrorCode::no_leader, "the node reached no leader before the deadline"));
+    } else {
+      refuse_request(*entry, write_error_.value_or(format_error(ErrorCode::overloaded,
+                                                                "the leader did not decide before the deadline")));
+    }
+  }
+  if (!entries_.empty()) expiry_timer_->start(kExpiryInterval);
+}
+
+void CommitForwarder::refuse_request(const Entry& entry, const Error& error) {
+  ++refused_count_;
+  proto::Message message;
+  proto::Error& encoded = *message.mutable_commit_reply()->mutable_error();
+  encode_error(error, encoded);
+  encoded.set_retry_delay_ms(to_milliseconds(kOverloadRetryDelay));
+  send_reply(entry, message);
+}
+
+void CommitForwarder::send_reply(const Entry& entry, proto::Message& message) {
+  proto::CommitReply& reply = *message.mutable_commit_reply();
+  reply.set_id(entry.original_id);
+  reply.set_was_forwarded(entry.was_forwarded);
+  encode_point(known_point_, *reply.mutable_known_point());
+  entry.channels->send_message(entry.channel_id, message);
+}
+
+std::size_t CommitForwarder::count_free_slots() const {
+  const std::size_t limit = sender_ ? 2 * credit_count_ : kElectionBacklogCount;
+  if (write_error_) return kMaxHeldCount;
+  return held_bytes_ >= kMaxHeldBytes / 2 ? 0 : limit - std::min(limit, held_count_);
+}
+
+void CommitForwarder::describe_forwarder(proto::NodeStatus& status) const {
+  auto& counters = *status.mutable_counters();
+  counters["commit_requests_total"] = submitted_count_;
+  counters["commit_sends_total"] = sent_count_;
+  counters["commit_refusals_total"] = refused_count_;
+  counters["held_commits"] = held_count_;
+  counters["held_commit_bytes"] = held_bytes_;
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "protocol/channel_server.h"
+#include "protocol/conversions.h"
+
+namespace tillerkv {
+
+// Owns a node's requests to the leader: sends them within the leader's credits, holds them through an election, and
+// resends them, oldest first, when the route changes. There is no per-request retry timer.
+class CommitForwarder {
+ public:
+  // Delivers a Message with a commit_request, without calling back into the forwarder's other methods.
+  using Sender = std::function<void(const proto::Message&)>;
+
+  // `known_point` is the node's; replies advance and carry it.
+  CommitForwarder(EventLoop& loop, CommitPoint& known_point);
+
+  // Sends one reply to channel `id` of `channels`, within request.timeout_ms or 10 s. `message` is a valid request.
+  void submit_request(const ChannelServer& channels, ChannelId id, proto::Message message);
+  void handle_reply(proto::CommitReply& reply);
+
+  // Replaces the route, which is absent if `sender` is empty. All unanswered requests are sent again.
+  void set_route(Sender sender, bool is_relay);
+  void set_limits(const proto::Announcement& announcement);
+
+  // How many more transactions may start before their commits would only wait here while their snapshots age.
+  std::size_t count_free_slots() const;
+  void describe_forwarder(proto::NodeStatus& status) const;
+
+ private:
+  struct Entry {
+    const ChannelServer* channels;
+    ChannelId channel_id;
+    std::uint64_t original_id;
+    proto::Message message;
+    std::size_t bytes;
+    Instant deadline;
+    bool was_forwarded = false;
+  };
+
+  void send_requests();
+  void expire_requests();
+  void refuse_request(const Entry& entry, const Error& error);
+  void send_reply(const Entry& entry, proto::Message& message);
+  std::unique_ptr<Entry> take_entry(std::uint64_t id);
+
+  EventLoop& loop_;
+  CommitPoint& known_point_;
+  Sender sender_;
+  bool is_relay_ = false;
+  std::size_t credit_count_ = 0;
+  std::size_t credit_bytes_ = 0;
+  std::optional<Error> write_error_;
+
+  // By ID, from first_id_; null once answered. Those below next_unsent_id_ are in flight on the present route.
+  std::deque<std::unique_ptr<Entry>> entries_;
+  std::uint64_t first_id_ = 1;
+  std::uint64_t next_unsent_id_ = 1;
+  std::size_t held_count_ = 0;
+  std::size_t held_bytes_ = 0;
+  std::size_t in_flight_count_ = 0;
+  std::size_t in_flight_bytes_ = 0;
+  std::unique_ptr<Timer> send_timer_;
+  std::unique_ptr<Timer> expiry_timer_;
+
+  std::uint64_t submitted_count_ = 0;
+  std::uint64_t sent_count_ = 0;
+  std::uint64_t refused_count_ = 0;
+};
+
+}  // namespace tillerkv

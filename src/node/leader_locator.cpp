@@ -1,0 +1,158 @@
+#include "node/leader_locator.h"
+
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kIdleTimeout = 1s;
+constexpr Duration kTickInterval = 100ms;
+constexpr Duration kUnusedLinkLifetime = 1500ms;
+// After a failover, another node may hear from the new leader slightly earlier; that is no reason to relay.
+constexpr Duration kRelayDelay = 100ms;
+// Without a route for this long although the lease is not vacant, the node tries another peer as a relay.
+constexpr Duration kRelaySearchInterval = 400ms;
+
+}  // namespace
+
+LeaderLocator::LeaderLocator(EventLoop& loop, const Identity& identity, Store& store, CommitForwarder& forwarder,
+                             CommitPoint& known_point, std::function<void()> handle_change)
+    : loop_(loop),
+      identity_(identity),
+      store_(store),
+      forwarder_(forwarder),
+      known_point_(known_point),
+      handle_change_(std::move(handle_change)),
+      routed_time_(loop.get_time()),
+      tick_timer_(loop.create_timer([this] { handle_tick(); })) {
+  tick_timer_->start(kTickInterval);
+}
+
+void LeaderLocator::handle_view_change() {
+  const LeaseView& view = store_.get_lease_view();
+  for (const auto* addresses : {&view.holder_addresses, &view.standbys}) {
+    for (const std::string& address : *addresses) connect_peer(address);
+  }
+  for (const std::string& address : view.holder_addresses) {
+    if (const auto peer = peers_.find(address); peer != peers_.end()) peer->second.link->connect_now();
+  }
+}
+
+void LeaderLocator::connect_peer(const std::string& address) {
+  if (address.empty() || address == identity_.address) return;
+  Peer& peer = peers_[address];
+  peer.needed_time = loop_.get_time();
+  if (peer.link) return;
+  peer.link = std::make_unique<Link>(
+      loop_, identity_, address, Service::peer, kIdleTimeout,
+      Channel::Handlers{.handle_message = [this, &peer](proto::Message& message) { return handle_message(peer, message); },
+                        .handle_close =
+                            [this, &peer](const Error&) {
+                              peer.announcement.Clear();
+                              update_route();
+                            }});
+}
+
+Result<void> LeaderLocator::handle_message(Peer& peer, proto::Message& message) {
+  if (message.has_commit_reply()) {
+    forwarder_.handle_reply(*message.mutable_commit_reply());
+  } else if (message.has_announcement()) {
+    known_point_.advance_to(decode_point(message.announcement().known_point()));
+    if (message.announcement().is_broadcast()) return {};
+    peer.announcement = std::move(*message.mutable_announcement());
+    update_route();
+  } else {
+    return reject_message(message);
+  }
+  return {};
+}
+
+void LeaderLocator::set_local_leader(const proto::Announcement& announcement, CommitForwarder::Sender sender) {
+  local_announcement_ = announcement;
+  local_sender_ = std::move(sender);
+  update_route();
+}
+
+void LeaderLocator::send_report(const proto::PeerReport& report) {
+  const auto peer = peers_.find(route_.address);
+  if (peer == peers_.end() || route_.is_relay) return;
+  proto::Message message;
+  *message.mutable_peer_report() = report;
+  peer->second.link->send_message(message);
+}
+
+void LeaderLocator::handle_tick() {
+  tick_timer_->start(kTickInterval);
+  const Instant now = loop_.get_time();
+  const LeaseView& view = store_.get_lease_view();
+  for (const auto* addresses : {&view.holder_addresses, &view.standbys}) {
+    for (const std::string& address : *addresses) connect_peer(address);
+  }
+  connect_peer(route_.address);
+  if (!route_.address.empty() || view.is_vacant) routed_time_ = now;
+  if (now - routed_time_ >= kRelaySearchInterval) {
+    routed_time_ = now;
+    const std::vector<std::string> addresses = store_.get_node_addresses();
+    if (!addresses.empty()) connect_peer(addresses[loop_.draw_random() % addresses.size()]);
+  }
+  std::erase_if(peers_, [&](const auto& entry) { return now - entry.second.needed_time > kUnusedLinkLifetime; });
+  if (relay_needed_time_) update_route();
+}
+
+const proto::Announcement& LeaderLocator::get_announcement(const std::string& address) const {
+  if (address == identity_.address) return local_announcement_;
+  const auto peer = peers_.find(address);
+  return peer == peers_.end() ? proto::Announcement::default_instance() : peer->second.announcement;
+}
+
+LeaderLocator::Route LeaderLocator::select_route() {
+  Route direct;
+  Route relay{.is_relay = true};
+  if (local_announcement_.is_leader()) direct = {identity_.address, local_announcement_.epoch()};
+  for (const auto& [address, peer] : peers_) {
+    Route& best = peer.announcement.is_leader() ? direct : relay;
+    const std::uint64_t epoch = peer.announcement.epoch();
+    if (epoch > best.epoch || (epoch == best.epoch && epoch != 0 && address == route_.address)) {
+      best.address = address;
+      best.epoch = epoch;
+    }
+  }
+  if (relay.epoch <= direct.epoch) {
+    relay_needed_time_.reset();
+    return direct;
+  }
+  if (!relay_needed_time_) relay_needed_time_ = loop_.get_time();
+  return loop_.get_time() - *relay_needed_time_ >= kRelayDelay ? relay : direct;
+}
+
+void LeaderLocator::update_route() {
+  if (Route route = select_route(); route != route_) {
+    route_ = std::move(route);
+    if (route_.is_relay) count_probe("route_through_relay");
+    CommitForwarder::Sender sender;
+    if (route_.address == identity_.address) {
+      sender = local_sender_;
+    } else if (!route_.address.empty()) {
+      sender = std::bind_front(&Link::send_message, peers_.at(route_.address).link.get());
+    }
+    forwarder_.set_route(std::move(sender), route_.is_relay);
+  }
+  forwarder_.set_limits(get_announcement(route_.address));
+  handle_change_();
+}
+
+proto::Announcement LeaderLocator::get_direct_announcement() const {
+  if (route_.is_relay) return {};
+  proto::Announcement announcement = get_announcement(route_.address);
+  announcement.set_is_leader(route_.address == identity_.address);
+  announcement.clear_known_point();
+  return announcement;
+}
+
+void LeaderLocator::describe_route(proto::NodeStatus& status) const {
+  status.set_epoch(route_.epoch);
+  status.set_leader_address(get_announcement(route_.address).leader_address());
+  status.set_is_relayed(route_.is_relay);
+}
+
+}  // namespace tillerkv

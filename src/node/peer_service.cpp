@@ -1,0 +1,159 @@
+#include "node/peer_service.h"
+
+#include "protocol/validation.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kIdleTimeout = 1s;
+constexpr Duration kTickInterval = 100ms;
+constexpr OriginId kLocalOrigin = 0;
+
+}  // namespace
+
+PeerService::PeerService(Host& host, EventLoop& loop, const Identity& identity, const LeaderOptions& options,
+                         Store& store, Candidacy& candidacy, LeaderLocator& locator, CommitForwarder& forwarder,
+                         CommitPoint& known_point)
+    : loop_(loop),
+      address_(identity.address),
+      options_(options),
+      store_(store),
+      candidacy_(candidacy),
+      locator_(locator),
+      forwarder_(forwarder),
+      known_point_(known_point),
+      channels_(host, loop, Service::peer, identity, kIdleTimeout, Role::server,
+                {.handle_open = std::bind_front(&PeerService::handle_open, this),
+                 .handle_message = std::bind_front(&PeerService::handle_message, this),
+                 .handle_close = std::bind_front(&PeerService::handle_close, this)}),
+      tick_timer_(loop.create_timer([this] { handle_tick(); })),
+      broadcast_timer_(loop.create_timer([this] { broadcast_version(); })) {
+  tick_timer_->start(kTickInterval);
+}
+
+void PeerService::handle_open(ChannelId id, Channel& channel) {
+  peers_[id].address = channel.get_peer().address();
+  channel.send_message(create_announcement());
+}
+
+void PeerService::handle_close(ChannelId id) {
+  peers_.erase(id);
+  if (succession_) update_succession();
+}
+
+Result<void> PeerService::handle_message(ChannelId id, Channel& channel, proto::Message& message) {
+  if (message.has_peer_report()) {
+    peers_.at(id).report = message.peer_report();
+    return {};
+  }
+  if (!message.has_commit_request()) return reject_message(message);
+  RETURN_IF_ERROR(validate_commit_request(message.commit_request(), channel.get_peer_role()));
+  if (message.commit_request().needs_relay()) {
+    forwarder_.submit_request(channels_, id, std::move(message));
+  } else if (CommitPipeline* pipeline = candidacy_.get_pipeline()) {
+    pipeline->submit_request({id, std::move(*message.mutable_commit_request())});
+  }
+  // Otherwise the sender is about to receive the announcement that this node no longer leads, and will resend.
+  return {};
+}
+
+void PeerService::send_reply(OriginId origin, proto::CommitReply& reply) {
+  if (origin == kLocalOrigin) return forwarder_.handle_reply(reply);
+  const auto peer = peers_.find(origin);
+  if (peer == peers_.end()) return;
+  peer->second.sent_index = reply.known_point().index();
+  proto::Message message;
+  *message.mutable_commit_reply() = std::move(reply);
+  channels_.send_message(origin, message);
+}
+
+void PeerService::handle_leadership_change() {
+  succession_.reset();
+  if (const CommitPipeline* pipeline = candidacy_.get_pipeline()) {
+    known_point_.advance_to(pipeline->get_commit_point());
+    std::vector<std::string> standbys = store_.get_lease_view().standbys;
+    std::erase(standbys, address_);
+    succession_.emplace(std::move(standbys), loop_.get_time());
+    broadcast_timer_->start(options_.broadcast_interval);
+  }
+  update_local_leader();
+}
+
+void PeerService::update_local_leader() {
+  CommitPipeline* pipeline = candidacy_.get_pipeline();
+  if (!pipeline) return locator_.set_local_leader({}, nullptr);
+  proto::Announcement announcement;
+  announcement.set_epoch(pipeline->get_commit_point().epoch);
+  announcement.set_is_leader(true);
+  announcement.set_leader_address(address_);
+  const std::size_t node_count = std::max(peers_.size() + 1, store_.get_node_addresses().size());
+  announcement.set_credit_count(std::max<std::size_t>(1, options_.total_credit_count / node_count));
+  announcement.set_credit_bytes(std::max<std::size_t>(1, options_.total_credit_bytes / node_count));
+  if (const auto error = store_.find_write_error()) encode_error(*error, *announcement.mutable_write_error());
+  locator_.set_local_leader(announcement, [pipeline](const proto::Message& message) {
+    pipeline->submit_request({kLocalOrigin, message.commit_request()});
+  });
+}
+
+void PeerService::announce_route() {
+  proto::Announcement announcement = locator_.get_direct_announcement();
+  if (announcement.SerializeAsString() == announcement_.SerializeAsString()) return;
+  announcement_ = std::move(announcement);
+  channels_.broadcast_message(create_announcement());
+}
+
+proto::Message PeerService::create_announcement() const {
+  proto::Message message;
+  *message.mutable_announcement() = announcement_;
+  encode_point(known_point_, *message.mutable_announcement()->mutable_known_point());
+  return message;
+}
+
+// Replies carry the committed version too, so only the nodes that got none since the last broadcast need one.
+void PeerService::broadcast_version() {
+  if (!candidacy_.get_pipeline()) return;
+  broadcast_timer_->start(options_.broadcast_interval);
+  proto::Message message;
+  message.mutable_announcement()->set_is_broadcast(true);
+  encode_point(known_point_, *message.mutable_announcement()->mutable_known_point());
+  for (auto& [id, peer] : peers_) {
+    if (peer.sent_index > broadcast_index_ || peer.sent_index >= known_point_.index) continue;
+    peer.sent_index = known_point_.index;
+    channels_.send_message(id, message);
+  }
+  broadcast_index_ = known_point_.index;
+}
+
+proto::PeerReport PeerService::create_report() const {
+  proto::PeerReport report;
+  report.set_is_eligible(candidacy_.is_eligible());
+  report.set_peer_count(peers_.size());
+  report.set_store_latency_us(std::chrono::duration_cast<std::chrono::microseconds>(store_.get_latency()).count());
+  return report;
+}
+
+void PeerService::handle_tick() {
+  tick_timer_->start(kTickInterval);
+  if (!succession_) return locator_.send_report(create_report());
+  update_succession();
+  update_local_leader();
+}
+
+void PeerService::update_succession() {
+  Succession::Reports reports;
+  for (const auto& [id, peer] : peers_) reports[peer.address] = peer.report;
+  succession_->update_standbys(reports, loop_.get_time(), loop_.draw_random());
+  store_.set_standbys(succession_->get_standbys());
+  if (auto successor = succession_->find_better_leader(reports, create_report(), loop_.get_time())) {
+    candidacy_.hand_over(std::move(*successor));
+  }
+}
+
+void PeerService::shut_down() {
+  candidacy_.withdraw_candidacy();
+  if (!succession_) return locator_.send_report(create_report());
+  update_succession();
+  candidacy_.hand_over(succession_->get_standbys().empty() ? "" : succession_->get_standbys().front());
+}
+
+}  // namespace tillerkv

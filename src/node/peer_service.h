@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "node/candidacy.h"
+#include "node/commit_forwarder.h"
+#include "node/leader_locator.h"
+#include "node/succession.h"
+
+namespace tillerkv {
+
+// Serves the other nodes: as the leader it takes their requests, grants credits, broadcasts the committed version
+// and names the standbys; otherwise it announces whether it can relay.
+class PeerService {
+ public:
+  PeerService(Host& host, EventLoop& loop, const Identity& identity, const LeaderOptions& options, Store& store,
+              Candidacy& candidacy, LeaderLocator& locator, CommitForwarder& forwarder, CommitPoint& known_point);
+
+  void handle_leadership_change();
+  // Tells the peers if the node's route to the leader has changed.
+  void announce_route();
+  void send_reply(OriginId origin, proto::CommitReply& reply);
+  // Hands the lease to the first standby, or tells the leader not to rely on this node.
+  void shut_down();
+
+ private:
+  struct Peer {
+    std::string address;
+    std::optional<proto::PeerReport> report;
+    std::uint64_t sent_index = 0;  // Of the newest commit point that the peer was sent.
+  };
+
+  void handle_open(ChannelId id, Channel& channel);
+  Result<void> handle_message(ChannelId id, Channel& channel, proto::Message& message);
+  void handle_close(ChannelId id);
+  void handle_tick();
+  void update_succession();
+  void update_local_leader();
+  void broadcast_version();
+  proto::PeerReport create_report() const;
+  proto::Message create_announcement() const;
+
+  EventLoop& loop_;
+  std::string address_;
+  const LeaderOptions& options_;
+  Store& store_;
+  Candidacy& candidacy_;
+  LeaderLocator& locator_;
+  CommitForwarder& forwarder_;
+  CommitPoint& known_point_;
+  ChannelServer channels_;
+  std::map<ChannelId, Peer> peers_;
+  proto::Announcement announcement_;
+  std::uint64_t broadcast_index_ = 0;
+  std::optional<Succession> succession_;
+  std::unique_ptr<Timer> tick_timer_;
+  std::unique_ptr<Timer> broadcast_timer_;
+};
+
+}  // namespace tillerkv
