@@ -73,7 +73,8 @@ void ClientLoader::start_reads() {
 
 void ClientLoader::read_client_rows(std::vector<std::string> client_ids) {
   proto::ReadRequest request;
-  for (const std::string& id : client_ids) append_string(*request.mutable_keys(), std::string(kClientRecordPrefix) + id);
+  for (const std::string& id : client_ids)
+    append_string(*request.mutable_keys(), std::string(kClientRecordPrefix) + id);
   send_read(std::move(request), [this, client_ids = std::move(client_ids)](proto::ReadReply& reply) {
     ByteReader values(reply.values());
     for (const std::string& client_id : client_ids) {

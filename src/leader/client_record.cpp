@@ -49,10 +49,9 @@ Result<ClientRecord> ClientRecord::decode_row(std::string_view row) {
   if (row.empty()) return record;
   ByteReader reader(row);
   const std::uint64_t format_version = reader.read_varint();
-  for (std::uint64_t* field :
-       {&record.generation_, &record.session_token_, &record.first_sequence_, &record.watermark_,
-        &record.discarded_first_, &record.discarded_last_, &record.last_decided_sequence_,
-        &record.last_committed_sequence_, &record.last_overflow_sequence_}) {
+  for (std::uint64_t* field : {&record.generation_, &record.session_token_, &record.first_sequence_, &record.watermark_,
+                               &record.discarded_first_, &record.discarded_last_, &record.last_decided_sequence_,
+                               &record.last_committed_sequence_, &record.last_overflow_sequence_}) {
     *field = reader.read_varint();
   }
   while (!reader.is_at_end()) record.outcomes_.push_back(read_outcome(reader));

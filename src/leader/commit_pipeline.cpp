@@ -37,9 +37,9 @@ void CommitPipeline::submit_request(PendingRequest pending) {
     count_probe("leader_queue_full");
     HeldReply held{pending.origin};
     held.reply.set_id(pending.request.id());
-    encode_error(format_error(ErrorCode::overloaded, "the leader holds {} requests of {} bytes", waiting_count_,
-                              waiting_bytes_),
-                 *held.reply.mutable_error());
+    encode_error(
+        format_error(ErrorCode::overloaded, "the leader holds {} requests of {} bytes", waiting_count_, waiting_bytes_),
+        *held.reply.mutable_error());
     held.reply.mutable_error()->set_retry_delay_ms(to_milliseconds(kOverloadRetryDelay));
     return release_reply(held);
   }

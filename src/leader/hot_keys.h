@@ -26,8 +26,8 @@ class HotKeys {
       key.mutable_range()->set_end(range.second);
       key.set_conflict_count(count);
     }
-    std::stable_sort(keys.begin(), keys.end(),
-                     [](const auto& left, const auto& right) { return left.conflict_count() > right.conflict_count(); });
+    std::sort(keys.begin(), keys.end(),
+              [](const auto& left, const auto& right) { return left.conflict_count() > right.conflict_count(); });
     while (keys.size() > kMaxReportedCount) keys.RemoveLast();
   }
 

@@ -172,7 +172,8 @@ bool Resolver::decide_sequence(const Request& request, std::string_view overflow
     }
     outcome.version = reply.version();
     outcome.mutation_hash = hash_mutations(request);
-    record.discard_outcomes(request.client_id(), request.delivered_first(), request.delivered_last(), system_mutations_);
+    record.discard_outcomes(request.client_id(), request.delivered_first(), request.delivered_last(),
+                            system_mutations_);
   }
   record.add_outcome(request.client_id(), outcome, system_mutations_);
   return true;

@@ -129,7 +129,8 @@ void ClientService::refuse_read(ChannelId id, const proto::ReadRequest& request,
   proto::ReadReply& reply = *message.mutable_read_reply();
   reply.set_id(request.id());
   encode_error(error, *reply.mutable_error());
-  if (error.code == ErrorCode::overloaded) reply.mutable_error()->set_retry_delay_ms(to_milliseconds(kOverloadRetryDelay));
+  if (error.code == ErrorCode::overloaded)
+    reply.mutable_error()->set_retry_delay_ms(to_milliseconds(kOverloadRetryDelay));
   channels_.send_message(id, message);
 }
 

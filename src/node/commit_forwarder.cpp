@@ -23,7 +23,8 @@ CommitForwarder::CommitForwarder(EventLoop& loop, CommitPoint& known_point)
 
 void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id, proto::Message message) {
   const proto::CommitRequest& request = message.commit_request();
-  const Duration timeout = request.timeout_ms() == 0 ? kMaxHoldDuration : std::chrono::milliseconds(request.timeout_ms());
+  const Duration timeout =
+      request.timeout_ms() == 0 ? kMaxHoldDuration : std::chrono::milliseconds(request.timeout_ms());
   const std::uint64_t original_id = request.id();
   const std::size_t bytes = request.reads().size() + request.mutations().size();
   const bool is_write = request.kind() != proto::CommitRequest::VALIDATE;
@@ -109,8 +110,8 @@ void CommitForwarder::expire_requests() {
     if (!sender_) {
       refuse_request(*entry, format_error(ErrorCode::no_leader, "the node reached no leader before the deadline"));
     } else {
-      refuse_request(*entry, write_error_.value_or(format_error(ErrorCode::overloaded,
-                                                                "the leader did not decide before the deadline")));
+      refuse_request(*entry, write_error_.value_or(
+                                 format_error(ErrorCode::overloaded, "the leader did not decide before the deadline")));
     }
   }
   if (!entries_.empty()) expiry_timer_->start(kExpiryInterval);

@@ -45,12 +45,13 @@ void LeaderLocator::connect_peer(const std::string& address) {
   if (peer.link) return;
   peer.link = std::make_unique<Link>(
       loop_, identity_, address, Service::peer, kIdleTimeout,
-      Channel::Handlers{.handle_message = [this, &peer](proto::Message& message) { return handle_message(peer, message); },
-                        .handle_close =
-                            [this, &peer](const Error&) {
-                              peer.announcement.Clear();
-                              update_route();
-                            }});
+      Channel::Handlers{
+          .handle_message = [this, &peer](proto::Message& message) { return handle_message(peer, message); },
+          .handle_close =
+              [this, &peer](const Error&) {
+                peer.announcement.Clear();
+                update_route();
+              }});
 }
 
 Result<void> LeaderLocator::handle_message(Peer& peer, proto::Message& message) {

@@ -21,9 +21,10 @@ class NodeServer::Implementation : private Store::Listener {
         store_(create_quorum_store(loop_, identity_, options_.table_addresses, options_.store, *this)),
         forwarder_(loop_, known_point_),
         locator_(loop_, identity_, *store_, forwarder_, known_point_, [this] { peers_.announce_route(); }),
-        candidacy_(loop_, host.create_loop("cleanup"), options_.address, *store_, options_.leader,
-                   {.handle_leadership_change = [this] { peers_.handle_leadership_change(); },
-                    .send_reply = [this](OriginId origin, proto::CommitReply& reply) { peers_.send_reply(origin, reply); }}),
+        candidacy_(
+            loop_, host.create_loop("cleanup"), options_.address, *store_, options_.leader,
+            {.handle_leadership_change = [this] { peers_.handle_leadership_change(); },
+             .send_reply = [this](OriginId origin, proto::CommitReply& reply) { peers_.send_reply(origin, reply); }}),
         peers_(host, loop_, identity_, options_.leader, *store_, candidacy_, locator_, forwarder_, known_point_),
         clients_(host, loop_, identity_, *store_, forwarder_, known_point_,
                  [this](proto::NodeStatus& status) { describe_node(status); }),

@@ -6,10 +6,10 @@
 #include <string>
 #include <string_view>
 
-#include "log.pb.h"
 #include "common/bytes.h"
 #include "common/keys.h"
 #include "common/result.h"
+#include "log.pb.h"
 #include "protocol/conversions.h"
 
 namespace tillerkv {

@@ -14,8 +14,8 @@ namespace tillerkv {
 
 // What a node knows of the lease and of the other nodes. It may be stale, and is used only to decide when to act.
 struct LeaseView {
-  bool is_reachable = false;  // This node could win an election and append.
-  bool is_vacant = false;     // An election could succeed now.
+  bool is_reachable = false;                  // This node could win an election and append.
+  bool is_vacant = false;                     // An election could succeed now.
   std::vector<std::string> holder_addresses;  // Nodes that may hold the lease.
   std::vector<std::string> standbys;          // In order of succession.
 

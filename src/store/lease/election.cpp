@@ -44,9 +44,8 @@ Election::Election(EventLoop& loop, LogDirectory& directory, proto::Holder holde
 }
 
 Result<ElectionResult> Election::count_votes(const Statuses& statuses) {
-  const auto highest = std::ranges::max_element(statuses, {}, [](const auto& entry) {
-    return std::pair(entry.second.is_granted(), get_position(entry.second));
-  });
+  const auto highest = std::ranges::max_element(
+      statuses, {}, [](const auto& entry) { return std::pair(entry.second.is_granted(), get_position(entry.second)); });
   if (highest == statuses.end()) return make_error(ErrorCode::no_leader, "no log replica is reachable");
   const proto::Topology& topology = highest->second.topology();
   if (topology.log_members().empty()) {

@@ -99,24 +99,25 @@ void LogPublisher::load_records(std::uint64_t first_index, std::uint64_t last_in
     return callback(records);
   }
   count_probe("log_read_from_disk");
-  disk_.read_records(
-      first_index, kChunkBytes,
-      [this, first_index, last_index, callback = std::move(callback)](Result<std::vector<LogRecordPtr>> records) mutable {
-        if (!records) {
-          if (records.error().code == ErrorCode::corruption && first_index > unreadable_index_) {
-            LOG_ERROR("log record {} is unreadable; other replicas serve it: {}", first_index, records.error().message);
-            unreadable_index_ = first_index;
-          }
-          return callback({});
-        }
-        // The disk may still hold records that the log has replaced.
-        const auto end = std::ranges::find_if(*records, [&](const LogRecordPtr& record) {
-          const RecordHeader& header = record->get_header();
-          return header.index > last_index || header.index <= index_.get_base().index ||
-                 !index_.contains_position(header.epoch, header.index);
-        });
-        callback(std::span(records->begin(), end));
-      });
+  disk_.read_records(first_index, kChunkBytes,
+                     [this, first_index, last_index,
+                      callback = std::move(callback)](Result<std::vector<LogRecordPtr>> records) mutable {
+                       if (!records) {
+                         if (records.error().code == ErrorCode::corruption && first_index > unreadable_index_) {
+                           LOG_ERROR("log record {} is unreadable; other replicas serve it: {}", first_index,
+                                     records.error().message);
+                           unreadable_index_ = first_index;
+                         }
+                         return callback({});
+                       }
+                       // The disk may still hold records that the log has replaced.
+                       const auto end = std::ranges::find_if(*records, [&](const LogRecordPtr& record) {
+                         const RecordHeader& header = record->get_header();
+                         return header.index > last_index || header.index <= index_.get_base().index ||
+                                !index_.contains_position(header.epoch, header.index);
+                       });
+                       callback(std::span(records->begin(), end));
+                     });
 }
 
 }  // namespace tillerkv

@@ -40,8 +40,8 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
         lease_.is_vacant(now) ? schedule_notice(true) : lease_timer_->start(lease_.get_expiry() - now);
       })),
       notice_timer_(loop.create_timer([this] { send_notice(); })),
-      reply_timer_(
-          loop.create_timer([this] { channels_.send_message(lease_.get_channel_id(), create_append_reply(state_.promised_epoch())); })) {
+      reply_timer_(loop.create_timer(
+          [this] { channels_.send_message(lease_.get_channel_id(), create_append_reply(state_.promised_epoch())); })) {
   tick_timer_->start(kTickInterval);
 }
 

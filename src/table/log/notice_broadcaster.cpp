@@ -35,7 +35,8 @@ void NoticeBroadcaster::send_notice(const proto::LogNotice& notice, const Topolo
   };
   for (const bool is_successor_pass : {true, false}) {
     for (auto& [id, subscriber] : subscribers_) {
-      if (is_successor(subscriber) != is_successor_pass || (!is_urgent && subscriber.presence_generation != 0)) continue;
+      if (is_successor(subscriber) != is_successor_pass || (!is_urgent && subscriber.presence_generation != 0))
+        continue;
       proto::Message message;
       proto::LogNotice& copy = *message.mutable_log_notice() = notice;
       if (topology && std::exchange(subscriber.topology_index, topology->index()) != topology->index()) {

@@ -17,8 +17,8 @@ class RestartMarker {
     std::uint64_t write_count = 0;
   };
 
-  static Result<RestartMarker> open(FileSystem& file_system, const std::string& directory,
-                                    std::string_view cluster_id, std::string_view name);
+  static Result<RestartMarker> open(FileSystem& file_system, const std::string& directory, std::string_view cluster_id,
+                                    std::string_view name);
 
   Result<Content> read_content();
   Result<void> write_content(const Content& content);
