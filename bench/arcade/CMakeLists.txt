@@ -1,0 +1,2 @@
+tillerkv_add_library(arcade tillerkv_client tillerkv_runtime)
+target_include_directories(tillerkv_arcade PUBLIC ${PROJECT_SOURCE_DIR})

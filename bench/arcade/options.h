@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bench/arcade/schema.h"
+#include "common/time.h"
+
+namespace tillerkv::bench {
+
+// The options of `tillerkv bench`; docs/benchmarking.md describes them.
+struct BenchOptions {
+  std::vector<std::string> addresses = {"127.0.0.1:7100", "127.0.0.1:7101", "127.0.0.1:7102"};
+  std::string workload = "arcade";
+  std::uint32_t actor_count = 2'000'000;
+  std::uint32_t cold_bytes_per_actor = 0;
+  bool is_load_only = false;
+  bool is_verify_only = false;
+  bool skips_verification = false;
+
+  double rate = 2'000;
+  std::uint32_t concurrency = 0;  // 0: open loop.
+  double duration_seconds = 60;
+  std::uint32_t thread_count = 4;
+  std::optional<std::uint64_t> seed;
+  double zipf_exponent = 0.6;
+  std::uint32_t max_in_flight = 100'000;
+  double drain_timeout_seconds = 30;
+  bool uses_sessions = false;
+  std::uint32_t long_transaction_count = 0;
+  double snapshot_rate = 0;
+  std::uint32_t part_index = 0;
+  std::uint32_t part_count = 1;
+  std::optional<double> start_unix_seconds;
+
+  bool prints_json = false;
+  std::string timeline_path;
+  std::string fault_times_path;
+  std::vector<int> server_pids;
+
+  DataSet get_data_set() const {
+    return {actor_count, static_cast<std::uint32_t>((cold_bytes_per_actor + kArchiveRowBytes - 1) / kArchiveRowBytes)};
+  }
+
+  // Returns the address list of a client that prefers node `first_index`. Clients with different `variant` values try
+  // the other nodes in different orders.
+  std::string join_addresses(std::size_t first_index, std::size_t variant) const {
+    std::string list = addresses[first_index % addresses.size()];
+    const std::size_t other_count = addresses.size() - 1;
+    for (std::size_t index = 0; index < other_count; ++index) {
+      list += "," + addresses[(first_index + 1 + (index + variant) % other_count) % addresses.size()];
+    }
+    return list;
+  }
+};
+
+inline Duration convert_seconds(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
+inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+}  // namespace tillerkv::bench

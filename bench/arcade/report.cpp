@@ -1,0 +1,131 @@
+#include "bench/arcade/report.h"
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "common/result.h"
+
+namespace tillerkv::bench {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+double to_report_milliseconds(Duration duration) { return static_cast<double>(duration / 1us) / 1000; }
+
+// Rounds to `decimal_count` decimals; null if `denominator` is 0.
+Json divide(double numerator, double denominator, int decimal_count) {
+  if (denominator == 0) return nullptr;
+  const double scale = std::pow(10, decimal_count);
+  return std::round(numerator / denominator * scale) / scale;
+}
+
+Duration get_run_end(const BenchOptions& options, const Observations& observations) {
+  return std::max(convert_seconds(options.duration_seconds), observations.end_time);
+}
+
+}  // namespace
+
+Result<std::vector<Fault>> parse_faults(std::istream& input, const BenchOptions& options, double start_unix_seconds) {
+  std::vector<Fault> faults;
+  for (std::string line; std::getline(input >> std::ws, line);) {
+    std::istringstream words(line);
+    double unix_seconds = 0;
+    if (!(words >> unix_seconds)) {
+      return make_error(ErrorCode::invalid_argument, "--fault-times: line {} does not start with a Unix time",
+                        quote_key(line));
+    }
+    const double offset = unix_seconds - start_unix_seconds;
+    if (offset < 0 || offset >= options.duration_seconds) continue;
+    Fault& fault = faults.emplace_back(convert_seconds(offset));
+    for (std::string address; words >> address;) {
+      fault.failed_nodes.insert(std::ranges::find(options.addresses, address) - options.addresses.begin());
+    }
+  }
+  std::ranges::sort(faults, {}, &Fault::time);
+  return faults;
+}
+
+Json build_report(const BenchOptions& options, const TrafficResult& traffic) {
+  const Observations& observed = traffic.observations;
+  const auto commit_count = static_cast<double>(observed.commit_count);
+  const std::vector<Duration> quantiles = observed.latencies.compute_quantiles({0.5, 0.99, 0.999, 1});
+  Json report = {
+      {"commits_per_second", divide(commit_count, to_seconds(get_run_end(options, observed)), 1)},
+      {"p50_ms", to_report_milliseconds(quantiles[0])},
+      {"p99_ms", to_report_milliseconds(quantiles[1])},
+      {"p999_ms", to_report_milliseconds(quantiles[2])},
+      {"max_ms", to_report_milliseconds(quantiles[3])},
+      {"max_stall_ms", to_report_milliseconds(observed.commits.find_longest_stall({}, get_run_end(options, observed)))},
+      {"abort_ratio", divide(observed.abort_count, std::max<std::int64_t>(1, observed.attempt_count), 6)},
+      {"commit_count", observed.commit_count},
+      {"increment_count", observed.increment_count},
+      {"error_count", observed.error_count},
+      {"unknown_outcome_count", observed.unknown_outcome_count},
+      {"abandoned_count", observed.abandoned_count},
+      {"failed_count", observed.failed_count},
+      {"resend_count", observed.resend_count},
+      {"reconnect_count", observed.reconnect_count},
+      {"client_cpu_us_per_commit", divide(traffic.client_cpu_time / 1us, commit_count, 2)},
+      {"start_time", traffic.start_unix_seconds},
+  };
+  if (observed.error_count > 0) report["first_error"] = observed.first_error;
+  if (!options.server_pids.empty())
+    report["cpu_us_per_commit"] = divide(traffic.server_cpu_time / 1us, commit_count, 2);
+  if (options.uses_sessions) report["reopened_session_count"] = observed.reopened_session_count;
+  if (options.snapshot_rate > 0) {
+    report["snapshot_count"] = observed.snapshot_count;
+    report["snapshot_error_count"] = observed.snapshot_error_count;
+    report["snapshot_p99_ms"] = to_report_milliseconds(observed.snapshot_latencies.compute_p99({}, Duration::max()));
+  }
+  if (options.long_transaction_count > 0) {
+    report["long_transaction_count"] = traffic.long_transaction_count;
+    report["long_transaction_commit_count"] = traffic.long_transaction_commit_count;
+  }
+  return report;
+}
+
+Json build_fault_report(const BenchOptions& options, const TrafficResult& traffic, const std::vector<Fault>& faults) {
+  const Observations& observed = traffic.observations;
+  const std::vector<FaultResult> results =
+      analyze_faults(faults, observed.latencies, observed.commits, convert_seconds(options.duration_seconds),
+                     get_run_end(options, observed));
+  Json report = Json::array();
+  for (std::size_t index = 0; index < faults.size(); ++index) {
+    const Duration time = faults[index].time;
+    const FaultResult& result = results[index];
+    Json entry = {
+        {"time_ms", to_report_milliseconds(time)},
+        {"stall_ms", to_report_milliseconds(result.stall)},
+        {"stall_all_nodes_ms", to_report_milliseconds(result.stall_all_nodes)},
+        {"recovery_ms", result.recovery ? Json(to_report_milliseconds(*result.recovery)) : Json()},
+        {"p99_before_ms", to_report_milliseconds(result.p99_before)},
+    };
+    if (options.snapshot_rate > 0) {
+      const LatencyRecording& latencies = observed.snapshot_latencies;
+      entry["snapshot_p99_before_ms"] =
+          to_report_milliseconds(latencies.compute_p99(std::max(Duration(), time - 1s), time));
+      entry["snapshot_p99_after_ms"] = to_report_milliseconds(latencies.compute_p99(time, time + 1s));
+    }
+    report.push_back(std::move(entry));
+  }
+  return report;
+}
+
+void write_timeline(std::ostream& output, const TrafficResult& traffic) {
+  const Observations& observed = traffic.observations;
+  output << "time_ms,unix_time,arrivals,commits,p50_ms,p99_ms,max_ms,snapshot_p99_ms\n";
+  for (Duration time{}; time <= observed.end_time; time += kTimelineStep) {
+    const std::size_t step = time / kTimelineStep;
+    const std::vector<Duration> quantiles =
+        observed.latencies.compute_quantiles({0.5, 0.99, 1}, time, time + kTimelineStep);
+    output << fmt::format("{},{:.3f},{},{},{},{},{},{}\n", to_milliseconds(time),
+                          traffic.start_unix_seconds + to_seconds(time), observed.latencies.get_arrival_count(step),
+                          observed.commits.get_commit_count(step), to_report_milliseconds(quantiles[0]),
+                          to_report_milliseconds(quantiles[1]), to_report_milliseconds(quantiles[2]),
+                          to_report_milliseconds(observed.snapshot_latencies.compute_p99(time, time + kTimelineStep)));
+  }
+}
+
+}  // namespace tillerkv::bench

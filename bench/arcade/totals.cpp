@@ -1,0 +1,40 @@
+#include "bench/arcade/totals.h"
+
+#include <algorithm>
+#include <charconv>
+
+namespace tillerkv::bench {
+
+void Totals::add_row(std::string_view key, std::string_view value) {
+  const std::string_view suffix = key.substr(std::min(key.size(), std::string_view("actor/").size() + kIdDigitCount));
+  const std::int64_t number = decode_integer(value);
+  std::uint32_t item_id = 0;
+  if (suffix.starts_with("/state/") && number > 0) {
+    counter_sum_ += number;
+  } else if ((suffix == "/wallet" || suffix == "/bank") && value.size() == sizeof(number) && number >= 0) {
+    gold_sum_ += number;
+    if (suffix == "/wallet") ++wallet_count_;
+  } else if (suffix.starts_with("/item/") && value.size() == kItemBytes &&
+             std::from_chars(key.end() - kIdDigitCount, key.end(), item_id, 16).ptr == key.end() &&
+             item_id < is_item_seen_.size()) {
+    if (is_item_seen_[item_id].exchange(true)) ++duplicate_item_count_;
+  } else {
+    ++invalid_row_count_;
+  }
+}
+
+std::vector<std::string> Totals::find_violations(std::int64_t expected_counter_sum) const {
+  std::vector<std::string> violations;
+  const auto expect_equal = [&](std::string_view name, std::int64_t actual, std::int64_t expected) {
+    if (actual != expected) violations.push_back(fmt::format("{} is {}, expected {}", name, actual, expected));
+  };
+  expect_equal("the number of missing items", std::count(is_item_seen_.begin(), is_item_seen_.end(), false), 0);
+  expect_equal("the number of duplicate items", duplicate_item_count_, 0);
+  expect_equal("the number of invalid rows", invalid_row_count_, 0);
+  expect_equal("the number of wallets", wallet_count_, actor_count_);
+  expect_equal("the sum of gold", gold_sum_, actor_count_ * kInitialGold);
+  expect_equal("the sum of state counters", counter_sum_, expected_counter_sum);
+  return violations;
+}
+
+}  // namespace tillerkv::bench

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <atomic>
+#include <string>
+#include <vector>
+
+#include "bench/arcade/schema.h"
+
+namespace tillerkv::bench {
+
+// Sums the rows of one snapshot, and checks the workload's invariants.
+class Totals {
+ public:
+  explicit Totals(const DataSet& data_set)
+      : actor_count_(data_set.actor_count), is_item_seen_(actor_count_ * kItemsPerActor) {}
+
+  // Thread-safe. `key` is an item, state, wallet or bank key.
+  void add_row(std::string_view key, std::string_view value);
+  std::int64_t get_counter_sum() const { return counter_sum_; }
+  // Returns one message for each invariant that does not hold.
+  std::vector<std::string> find_violations(std::int64_t expected_counter_sum) const;
+
+ private:
+  std::int64_t actor_count_;
+  std::vector<std::atomic<bool>> is_item_seen_;
+  std::atomic<std::int64_t> duplicate_item_count_ = 0;
+  std::atomic<std::int64_t> invalid_row_count_ = 0;
+  std::atomic<std::int64_t> wallet_count_ = 0;
+  std::atomic<std::int64_t> gold_sum_ = 0;
+  std::atomic<std::int64_t> counter_sum_ = 0;
+};
+
+}  // namespace tillerkv::bench

@@ -1,0 +1,128 @@
+#include "bench/arcade/traffic.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "bench/arcade/cpu_meter.h"
+#include "bench/arcade/long_transactions.h"
+#include "bench/arcade/worker.h"
+#include "runtime/asio_host.h"
+
+namespace tillerkv::bench {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr int kPollsPerProgressLine = 50;
+
+// The workers and their threads.
+class WorkerGroup {
+ public:
+  WorkerGroup(std::unique_ptr<AsioHost> host, const BenchOptions& options, std::uint64_t seed)
+      : host_(std::move(host)),
+        probabilities_(compute_actor_probabilities(options.actor_count, options.zipf_exponent)),
+        all_actors_(probabilities_) {
+    for (std::uint32_t thread = 0; thread < options.thread_count; ++thread) {
+      loops_.push_back(&host_->create_loop("bench"));
+      workers_.emplace_back(*loops_.back(), options, thread * options.part_count + options.part_index, probabilities_,
+                            all_actors_, seed);
+    }
+    host_->start();
+  }
+
+  ~WorkerGroup() { host_->stop(); }
+
+  // Calls `start(Worker&)` on each worker's loop.
+  template <typename T, typename Function>
+  std::vector<Future<T>> start_on_all(Function start) {
+    std::vector<Future<T>> futures;
+    for (std::size_t index = 0; index < workers_.size(); ++index) {
+      const Promise<T> promise;
+      futures.push_back(promise.get_future());
+      loops_[index]->post([start, promise, &worker = workers_[index]] {
+        start(worker).then([promise](Result<T> result) { promise.set_result(std::move(result)); });
+      });
+    }
+    return futures;
+  }
+
+  std::int64_t get_commit_count() const {
+    std::int64_t count = 0;
+    for (const Worker& worker : workers_) count += worker.get_commit_count();
+    return count;
+  }
+
+ private:
+  std::unique_ptr<AsioHost> host_;
+  std::vector<double> probabilities_;
+  ActorDistribution all_actors_;
+  std::vector<EventLoop*> loops_;
+  std::deque<Worker> workers_;
+};
+
+Result<void> prepare_workers(WorkerGroup& workers) {
+  Result<void> result;
+  for (Future<void>& future : workers.start_on_all<void>([](Worker& worker) { return worker.prepare(); })) {
+    if (Result<void> prepared = future.wait(); !prepared) result = std::move(prepared);
+  }
+  return result;
+}
+
+// Returns the monotonic time of the start, shortly before it.
+Result<Instant> wait_for_start(const BenchOptions& options, TrafficResult& result) {
+  constexpr Duration kLeadTime = 10ms;
+  const Instant now = std::chrono::steady_clock::now();
+  const double now_unix_seconds = to_seconds(std::chrono::system_clock::now().time_since_epoch());
+  result.start_unix_seconds = options.start_unix_seconds.value_or(now_unix_seconds + to_seconds(kLeadTime));
+  const Duration delay = convert_seconds(result.start_unix_seconds - now_unix_seconds);
+  if (delay < Duration()) {
+    return make_error(ErrorCode::timeout, "--start-time passed {:.1f} s before the benchmark was ready",
+                      -to_seconds(delay));
+  }
+  std::this_thread::sleep_until(now + delay - kLeadTime);
+  return now + delay;
+}
+
+}  // namespace
+
+Result<TrafficResult> run_traffic(const BenchOptions& options, std::uint64_t seed, std::span<const Database> clients) {
+  auto host = AsioHost::create({});
+  if (!host) return std::unexpected(host.error());
+  WorkerGroup workers(std::move(*host), options, seed);
+  if (options.uses_sessions) fmt::print(stderr, "opening sessions\n");
+  RETURN_IF_ERROR(prepare_workers(workers));
+
+  TrafficResult result;
+  const Result<Instant> start_time = wait_for_start(options, result);
+  if (!start_time) return std::unexpected(start_time.error());
+  Result<CpuMeter> server_meter = CpuMeter::start(options.server_pids);
+  if (!server_meter) return std::unexpected(server_meter.error());
+  CpuMeter client_meter = CpuMeter::start({::getpid()}).value();
+  fmt::print(stderr, "running: seed {}, start time {:.3f}\n", seed, result.start_unix_seconds);
+
+  auto runs = workers.start_on_all<Observations>([&](Worker& worker) { return worker.run_traffic(*start_time); });
+  LongTransactionCounts long_counts;
+  std::vector<Future<void>> long_runs;
+  for (std::uint32_t index = options.part_index; index < options.long_transaction_count; index += options.part_count) {
+    long_runs.push_back(
+        run_long_transactions(clients[index % clients.size()], options, index, *start_time, long_counts));
+  }
+  std::int64_t printed_count = 0;
+  for (int poll_count = 1; !std::ranges::all_of(runs, &Future<Observations>::await_ready); ++poll_count) {
+    std::this_thread::sleep_until(*start_time + poll_count * kPollInterval);
+    result.server_cpu_time = server_meter->sample_cpu_time();
+    if (poll_count % kPollsPerProgressLine != 0) continue;
+    const std::int64_t count = workers.get_commit_count();
+    fmt::print(stderr, "{} s: {} commits/s\n", poll_count * kPollInterval / 1s,
+               (count - std::exchange(printed_count, count)) / (kPollsPerProgressLine * kPollInterval / 1s));
+  }
+  result.client_cpu_time = client_meter.sample_cpu_time();
+  for (Future<void>& run : long_runs) (void)run.wait();
+  result.long_transaction_count = long_counts.started_count;
+  result.long_transaction_commit_count = long_counts.committed_count;
+  for (Future<Observations>& run : runs) result.observations.merge(run.wait().value());
+  return result;
+}
+
+}  // namespace tillerkv::bench

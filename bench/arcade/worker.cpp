@@ -1,0 +1,205 @@
+#include "bench/arcade/worker.h"
+
+#include "client/client_factory.h"
+#include "common/result.h"
+
+namespace tillerkv::bench {
+namespace {
+
+// Arrivals within this interval share one wake-up. The delay counts as latency.
+constexpr Duration kMinArrivalInterval = 100us;
+constexpr Duration kPollInterval = 5ms;
+constexpr Duration kSnapshotTimeout = 5s;
+constexpr std::size_t kReopenTasksPerHome = 256;
+
+}  // namespace
+
+Worker::Worker(EventLoop& loop, const BenchOptions& options, std::uint32_t partition_index,
+               const std::vector<double>& actor_probabilities, const ActorDistribution& all_actors, std::uint64_t seed)
+    : loop_(loop),
+      options_(options),
+      data_set_(options.get_data_set()),
+      partition_index_(partition_index),
+      partition_count_(options.part_count * options.thread_count),
+      all_actors_(all_actors),
+      own_actors_(actor_probabilities, partition_index_, partition_count_),
+      arrival_random_(Random(seed).draw_bits() + partition_index),
+      action_random_(arrival_random_.draw_bits()),
+      sessions_(options.uses_sessions ? own_actors_.get_actor_count() : 0),
+      homes_(options.addresses.size()) {}
+
+Result<void> Worker::create_homes() {
+  for (ActorId actor = partition_index_; actor < data_set_.actor_count; actor += partition_count_) {
+    const std::size_t node = get_home_node(actor);
+    if (!homes_[node]) {
+      Result<Database> client = create_database(loop_, options_.join_addresses(node, partition_index_));
+      if (!client) return std::unexpected(client.error());
+      homes_[node] = Home{*client};
+      observations_.commits.extend_observation(node, convert_seconds(options_.duration_seconds));
+    }
+    if (options_.uses_sessions) homes_[node]->actors.push_back(actor);
+  }
+  return {};
+}
+
+Future<void> Worker::prepare() {
+  if (Result<void> result = create_homes(); !result) co_return result;
+  for (std::optional<Home>& home : homes_) {
+    if (!home) continue;
+    if (const auto snapshot = co_await home->client.snapshot(); !snapshot) co_return std::unexpected(snapshot.error());
+    home->connection_count = home->client.get_statistics().connection_count;
+    start_reopening(*home);
+  }
+  while (task_count_ > 0) (void)co_await sleep_until(loop_.get_time() + kPollInterval);
+  if (observations_.first_failure.empty()) co_return {};
+  co_return make_error(ErrorCode::unavailable, "{}", observations_.first_failure);
+}
+
+Future<Observations> Worker::run_traffic(Instant start_time) {
+  start_time_ = start_time;
+  arrival_end_ = start_time + convert_seconds(options_.duration_seconds);
+  drain_deadline_ = arrival_end_ + convert_seconds(options_.drain_timeout_seconds);
+  (void)co_await sleep_until(start_time);
+  for (std::optional<Home>& home : homes_) {
+    if (home) home->initial_statistics = home->client.get_statistics();
+  }
+  if (options_.concurrency == 0) track_task(generate_arrivals());
+  for (std::uint32_t index = partition_index_; index < options_.concurrency; index += partition_count_) {
+    track_task(run_closed_loop());
+  }
+  if (options_.snapshot_rate > 0) track_task(generate_snapshot_reads());
+  while (task_count_ > 0) {
+    (void)co_await sleep_until(loop_.get_time() + kPollInterval);
+    detect_reconnections();
+  }
+  for (const std::optional<Home>& home : homes_) {
+    if (!home) continue;
+    const ClientStatistics statistics = home->client.get_statistics();
+    observations_.attempt_count += statistics.commit_attempt_count - home->initial_statistics.commit_attempt_count;
+    observations_.abort_count += statistics.abort_count - home->initial_statistics.abort_count;
+    observations_.resend_count += statistics.resend_count - home->initial_statistics.resend_count;
+  }
+  // Only now, because an acknowledgement also discards the outcomes of lower sequences.
+  for (const auto& [client_id, sequence] : unknown_sequences_) {
+    if (!co_await get_home(partition_index_).client.acknowledge_outcomes(client_id, sequence)) break;
+  }
+  observations_.commit_count = get_commit_count();
+  co_return std::move(observations_);
+}
+
+Future<void> Worker::generate_arrivals() {
+  const double mean_interval = 1 / (options_.rate * own_actors_.get_traffic_share());
+  const auto draw_interval = [&] {
+    return convert_seconds(std::min(arrival_random_.draw_exponential(mean_interval), options_.duration_seconds));
+  };
+  Instant now = start_time_;
+  for (Instant arrival = start_time_ + draw_interval(); arrival < arrival_end_; arrival += draw_interval()) {
+    if (arrival > now) {
+      start_ready_actors();
+      (void)co_await sleep_until(std::max(arrival, now + kMinArrivalInterval));
+      now = loop_.get_time();
+    }
+    const ActorId actor = own_actors_.draw_actor(arrival_random_);
+    const auto [entry, was_idle] = busy_actors_.try_emplace(actor);
+    entry->second.push_back(arrival);
+    if (was_idle) ready_actors_.push_back(actor);
+  }
+  start_ready_actors();
+  co_return {};
+}
+
+void Worker::start_ready_actors() {
+  // After the drain deadline, actors complete inside this loop.
+  if (std::exchange(is_starting_actors_, true)) return;
+  const std::size_t max_running_count = std::max(1U, options_.max_in_flight / partition_count_);
+  while (!ready_actors_.empty() && running_actor_count_ < max_running_count) {
+    const ActorId actor = ready_actors_.front();
+    ready_actors_.pop_front();
+    ++running_actor_count_;
+    ++task_count_;
+    run_actor(actor).then([this](const Result<void>&) {
+      --running_actor_count_;
+      --task_count_;
+      start_ready_actors();
+    });
+  }
+  is_starting_actors_ = false;
+}
+
+Future<void> Worker::run_closed_loop() {
+  for (Instant now = loop_.get_time(); now < arrival_end_; now = loop_.get_time()) {
+    if (busy_actors_.size() == own_actors_.get_actor_count()) {
+      (void)co_await sleep_until(now + kPollInterval);
+    } else if (const ActorId actor = own_actors_.draw_actor(arrival_random_); !busy_actors_.contains(actor)) {
+      busy_actors_[actor].push_back(now);
+      (void)co_await run_actor(actor);
+    }
+  }
+  co_return {};
+}
+
+Future<void> Worker::generate_snapshot_reads() {
+  Random random(action_random_.draw_bits());
+  const double mean_interval = partition_count_ / options_.snapshot_rate;
+  for (double offset = random.draw_exponential(mean_interval); offset < options_.duration_seconds;
+       offset += random.draw_exponential(mean_interval)) {
+    const Instant arrival = start_time_ + convert_seconds(offset);
+    if (arrival > loop_.get_time()) (void)co_await sleep_until(arrival);
+    track_task(read_snapshot(own_actors_.draw_actor(random), arrival));
+  }
+  co_return {};
+}
+
+Future<void> Worker::read_snapshot(ActorId actor, Instant arrival) {
+  const auto snapshot = co_await get_home(actor).client.snapshot({.allow_stale = true, .timeout = kSnapshotTimeout});
+  bool is_successful = false;
+  if (snapshot) {
+    const auto wallet = co_await snapshot->get(make_wallet_key(actor));
+    is_successful = wallet && *wallet;
+  }
+  ++observations_.snapshot_count;
+  if (!is_successful) ++observations_.snapshot_error_count;
+  observations_.snapshot_latencies.add_latency(arrival - start_time_, loop_.get_time() - arrival);
+  co_return {};
+}
+
+void Worker::detect_reconnections() {
+  for (std::optional<Home>& home : homes_) {
+    if (!home) continue;
+    const std::uint64_t connection_count = home->client.get_statistics().connection_count;
+    if (std::exchange(home->connection_count, connection_count) == connection_count) continue;
+    ++observations_.reconnect_count;
+    start_reopening(*home);
+  }
+}
+
+void Worker::start_reopening(Home& home) {
+  home.next_reopen_index = 0;
+  while (home.reopen_task_count < kReopenTasksPerHome && home.next_reopen_index < home.actors.size()) {
+    ++home.reopen_task_count;
+    track_task(reopen_sessions(home));
+  }
+}
+
+// A busy actor reopens its session itself.
+Future<void> Worker::reopen_sessions(Home& home) {
+  while (home.next_reopen_index < home.actors.size()) {
+    const ActorId actor = home.actors[home.next_reopen_index++];
+    if (!observations_.first_failure.empty() || !needs_session(actor)) continue;
+    if (busy_actors_.try_emplace(actor).second) (void)co_await run_actor(actor);
+  }
+  --home.reopen_task_count;
+  co_return {};
+}
+
+void Worker::track_task(Future<void> task) {
+  ++task_count_;
+  task.then([this](const Result<void>&) { --task_count_; });
+}
+
+// Fails only after the client has been closed, which happens when no task is left.
+Future<void> Worker::sleep_until(Instant time) {
+  return get_home(partition_index_).client.sleep_for(std::max(Duration(), time - loop_.get_time()));
+}
+
+}  // namespace tillerkv::bench

@@ -1,0 +1,104 @@
+#include "bench/bench_command.h"
+
+#include <charconv>
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "bench/arcade/benchmark.h"
+
+namespace tillerkv {
+namespace {
+
+using bench::BenchOptions;
+
+void parse_part(const std::string& text, BenchOptions& options) {
+  const char* end = text.data() + text.size();
+  const auto index = std::from_chars(text.data(), end, options.part_index);
+  if (index.ec == std::errc() && *index.ptr == '/') {
+    const auto count = std::from_chars(index.ptr + 1, end, options.part_count);
+    if (count.ec == std::errc() && count.ptr == end && options.part_index < options.part_count) return;
+  }
+  throw CLI::ValidationError("--part", "expected I/N with 0 <= I < N, got " + text);
+}
+
+void add_data_options(CLI::App& command, BenchOptions& options) {
+  command.add_option("--addresses", options.addresses, "Nodes, as host:port,host:port,...")
+      ->delimiter(',')
+      ->envname("TILLERKV_ADDRESSES");
+  command.add_option("--workload", options.workload, "Workload")->check(CLI::IsMember({"arcade"}));
+  command.add_option("--actors", options.actor_count, "Number of actors")->check(CLI::Range(2, 1'000'000'000));
+  command.add_option("--cold-bytes-per-actor", options.cold_bytes_per_actor,
+                     "Size of each actor's archive, rounded up to rows of 4 KiB");
+  auto* load_only = command.add_flag("--load-only", options.is_load_only, "Load the data and exit");
+  auto* skip = command.add_flag("--skip-verification", options.skips_verification, "Do not verify after the run");
+  command.add_flag("--verify-only", options.is_verify_only, "Verify the data of all finished runs and exit")
+      ->excludes(load_only, skip);
+}
+
+void add_traffic_options(CLI::App& command, BenchOptions& options) {
+  auto* rate = command.add_option("--rate", options.rate, "Open loop: actions per second, over all parts")
+                   ->check(CLI::Range(0.001, 1e8));
+  command.add_option("--concurrency", options.concurrency, "Closed loop: actions in flight, over all parts")
+      ->check(CLI::Range(1, 1'000'000))
+      ->excludes(rate);
+  command.add_option("--duration", options.duration_seconds, "Seconds of traffic")->check(CLI::Range(0.01, 86'400.0));
+  command.add_option("--threads", options.thread_count, "Client threads")->check(CLI::Range(1, 256));
+  command.add_option("--seed", options.seed, "Seed of the traffic; default: a new one");
+  command.add_option("--zipf", options.zipf_exponent, "Zipf exponent; a higher one causes more conflicts")
+      ->check(CLI::Range(0.0, 1.5));
+  command.add_option("--max-in-flight", options.max_in_flight, "Open loop: further actions wait in the client")
+      ->check(CLI::Range(1, 10'000'000));
+  command.add_option("--drain-timeout", options.drain_timeout_seconds, "Seconds to wait for the backlog at the end")
+      ->check(CLI::Range(1.0, 3'600.0));
+  command.add_flag("--sessions", options.uses_sessions, "Give each actor its own client ID and session");
+  command.add_option("--long-transactions", options.long_transaction_count, "Transactions held open for 10 s each")
+      ->check(CLI::Range(0, 100'000));
+  command.add_option("--snapshot-rate", options.snapshot_rate, "Concurrent snapshot reads per second, over all parts")
+      ->check(CLI::Range(0.0, 1e7));
+  command.add_option_function<std::string>(
+      "--part", [&options](const std::string& text) { parse_part(text, options); },
+      "I/N: run only the actors with actor_id mod N = I; verify afterwards with --verify-only");
+  command.add_option("--start-time", options.start_unix_seconds, "Unix time at which the traffic starts")
+      ->check(CLI::Range(0.0, 4e9));
+}
+
+void add_report_options(CLI::App& command, BenchOptions& options) {
+  command.add_flag("--json", options.prints_json, "Print the result as one line of JSON");
+  command.add_option("--timeline", options.timeline_path,
+                     "Write throughput and latency in 10 ms steps to this CSV file");
+  command.add_option("--fault-times", options.fault_times_path,
+                     "File that is read after the run; each line is a fault: UNIX_TIME [FAILED_NODE_ADDRESS...]");
+  command.add_option("--server-pids", options.server_pids, "Processes whose CPU time per commit is reported")
+      ->delimiter(',');
+}
+
+void execute_command(const BenchOptions& options) {
+  const Result<nlohmann::ordered_json> report = bench::run_benchmark(options);
+  if (!report) {
+    fmt::print(stderr, "error: {}\n", report.error().message);
+    throw CLI::RuntimeError(1);
+  }
+  const auto format_json = [](const nlohmann::ordered_json& value) {
+    return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  };
+  if (options.prints_json) {
+    fmt::print("{}\n", format_json(*report));
+  } else {
+    for (const auto& field : report->items()) fmt::print("{:<32}{}\n", field.key(), format_json(field.value()));
+  }
+  if (!report->at("failures").empty()) throw CLI::RuntimeError(1);
+}
+
+}  // namespace
+
+void add_bench_command(CLI::App& app) {
+  const auto options = std::make_shared<BenchOptions>();
+  CLI::App& command = *app.add_subcommand("bench", "Run the arcade workload against a cluster, and verify the data");
+  command.option_defaults()->always_capture_default();
+  add_data_options(command, *options);
+  add_traffic_options(command, *options);
+  add_report_options(command, *options);
+  command.callback([options] { execute_command(*options); });
+}
+
+}  // namespace tillerkv
