@@ -1,0 +1,1 @@
+tillerkv_add_test(leader tillerkv_leader)

@@ -1,0 +1,148 @@
+#include "leader/resolver.h"
+
+#include <gtest/gtest.h>
+
+namespace tillerkv {
+namespace {
+
+using Request = proto::CommitRequest;
+
+constexpr RecordHeader kBase{.epoch = 2, .index = 10, .last_version = 100};
+
+// Reads `key` at `snapshot_version` and writes it.
+Request make_commit(const std::string& client_id, std::uint64_t sequence, Version snapshot_version,
+                    std::string_view key, std::string_view value = "value") {
+  Request request;
+  request.set_client_id(client_id);
+  request.set_sequence(sequence);
+  request.set_snapshot_version(snapshot_version);
+  append_read_range(*request.mutable_reads(), {key, ""});
+  append_mutation(*request.mutable_mutations(), {MutationType::set, key, value});
+  return request;
+}
+
+Request make_request(Request::Kind kind, const std::string& client_id, std::uint64_t sequence) {
+  Request request;
+  request.set_kind(kind);
+  request.set_client_id(client_id);
+  request.set_sequence(sequence);
+  return request;
+}
+
+// Treats a client that the cache misses as unused.
+proto::CommitReply decide_request(Resolver& resolver, const Request& request) {
+  proto::CommitReply reply;
+  if (resolver.decide_request(request, nullptr, reply)) {
+    resolver.add_client_row(request.client_id(), {});
+    EXPECT_FALSE(resolver.decide_request(request, nullptr, reply));
+  }
+  return reply;
+}
+
+ErrorCode get_code(const proto::CommitReply& reply) { return static_cast<ErrorCode>(reply.error().code()); }
+
+class ResolverTest : public testing::Test {
+ protected:
+  LogRecordPtr commit_batch(std::uint64_t history_time_ms = 0) {
+    const Resolver::Batch batch = resolver.seal_batch(history_time_ms);
+    resolver.set_committed_version(batch.last_version);
+    return LogRecord::create({kBase.epoch, ++last_index, batch.last_version, history_time_ms}, batch.entries, nullptr);
+  }
+
+  LeaderOptions options;
+  Resolver resolver{options, kBase};
+  std::uint64_t last_index = kBase.index;
+};
+
+TEST_F(ResolverTest, CacheMissIsNeverUndecided) {
+  proto::CommitReply reply;
+  EXPECT_TRUE(resolver.decide_request(make_commit("a", 1, 100, "key"), nullptr, reply));
+  EXPECT_EQ(resolver.get_batch_bytes(), 0);
+}
+
+TEST_F(ResolverTest, ConflictsWithWriteInSameBatch) {
+  EXPECT_EQ(decide_request(resolver, make_commit("a", 1, 100, "key")).version(), 101);
+  const auto reply = decide_request(resolver, make_commit("b", 1, 100, "key"));
+  EXPECT_EQ(get_code(reply), ErrorCode::conflict);
+  EXPECT_EQ(reply.version(), 101);
+  EXPECT_EQ(reply.conflict_range().begin(), "key");
+}
+
+TEST_F(ResolverTest, CopyInSameBatchReturnsOriginalOutcome) {
+  const Request request = make_commit("a", 1, 100, "key");
+  decide_request(resolver, request);
+  const std::size_t batch_bytes = resolver.get_batch_bytes();
+  const auto reply = decide_request(resolver, request);
+  EXPECT_FALSE(reply.has_error());
+  EXPECT_EQ(reply.version(), 101);
+  EXPECT_EQ(resolver.get_batch_bytes(), batch_bytes);
+}
+
+TEST_F(ResolverTest, OtherMutationsUnderSameSequenceAreRefused) {
+  decide_request(resolver, make_commit("a", 1, 100, "key"));
+  const auto reply = decide_request(resolver, make_commit("a", 1, 100, "key", "other"));
+  EXPECT_EQ(get_code(reply), ErrorCode::sequence_reused);
+  EXPECT_EQ(reply.version(), 101);
+}
+
+TEST_F(ResolverTest, LateCopyCannotLandAfterGetOutcome) {
+  EXPECT_EQ(get_code(decide_request(resolver, make_request(Request::GET_OUTCOME, "a", 1))), ErrorCode::aborted);
+  EXPECT_EQ(get_code(decide_request(resolver, make_commit("a", 1, 100, "key"))), ErrorCode::aborted);
+}
+
+TEST_F(ResolverTest, DeduplicationPrecedesAgeCheck) {
+  const Request request = make_commit("a", 1, 100, "key");
+  decide_request(resolver, request);
+  commit_batch();
+  commit_batch(to_milliseconds(options.conflict_retention) + 1);
+  EXPECT_EQ(decide_request(resolver, request).version(), 101);
+  EXPECT_EQ(get_code(decide_request(resolver, make_commit("b", 1, 100, "other"))), ErrorCode::transaction_too_old);
+}
+
+TEST_F(ResolverTest, StandbyHasSameHistoryAndOutcomes) {
+  const Request request = make_commit("a", 1, 100, "key");
+  decide_request(resolver, request);
+  Resolver standby(options, kBase);
+  standby.replay_record(*commit_batch());
+
+  proto::CommitReply reply;
+  ASSERT_FALSE(standby.decide_request(request, nullptr, reply));
+  EXPECT_EQ(reply.version(), 101);
+  EXPECT_EQ(get_code(decide_request(standby, make_commit("b", 1, 100, "key"))), ErrorCode::conflict);
+  EXPECT_FALSE(decide_request(standby, make_commit("c", 1, 100, "other")).has_error());
+}
+
+TEST_F(ResolverTest, DelayedOpenDoesNotFenceNewerSession) {
+  Request first = make_request(Request::OPEN_SESSION, "a", 0);
+  first.set_session_token(1);
+  Request second = first;
+  second.set_session_token(2);
+  second.set_generation(1);
+  EXPECT_EQ(decide_request(resolver, first).generation(), 1);
+  EXPECT_EQ(decide_request(resolver, second).generation(), 2);
+
+  const auto reply = decide_request(resolver, first);
+  EXPECT_EQ(get_code(reply), ErrorCode::conflict);
+  EXPECT_EQ(reply.generation(), 2);
+  Request stale = make_commit("a", 1, 100, "key");
+  stale.set_generation(1);
+  EXPECT_EQ(get_code(decide_request(resolver, stale)), ErrorCode::session_fenced);
+}
+
+TEST_F(ResolverTest, UnknownGenerationIsRefusedOnlyWithNewBatch) {
+  Request request = make_commit("a", 1, 100, "key");
+  request.set_generation(1);
+  EXPECT_EQ(get_code(decide_request(resolver, request)), ErrorCode::session_fenced);
+  EXPECT_GT(resolver.get_batch_bytes(), 0);
+}
+
+TEST(ClientCacheTest, KeepsUncommittedEntriesBeyondItsLimit) {
+  ClientCache cache(2);
+  for (int index = 0; index < 100; ++index) cache.put_entry(std::to_string(index), {"row", 6}, 5);
+  EXPECT_EQ(cache.count_entries(), 100);
+  for (int index = 100; index < 110; ++index) cache.put_entry(std::to_string(index), {"row", 6}, 6);
+  EXPECT_LE(cache.count_entries(), 2);
+}
+
+}  // namespace
+}  // namespace tillerkv

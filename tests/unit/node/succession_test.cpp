@@ -1,0 +1,49 @@
+#include "node/succession.h"
+
+#include <gmock/gmock.h>
+
+namespace tillerkv {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr Instant kStart;
+
+proto::PeerReport make_report(std::uint32_t peer_count, std::uint64_t store_latency_us) {
+  proto::PeerReport report;
+  report.set_is_eligible(true);
+  report.set_peer_count(peer_count);
+  report.set_store_latency_us(store_latency_us);
+  return report;
+}
+
+TEST(SuccessionTest, KeepsWarmStandbyAndReplacesAbsentOne) {
+  Succession succession({"dead", "warm"}, kStart);
+  const Succession::Reports reports{{"cold", make_report(0, 0)}, {"warm", std::nullopt}};
+  succession.update_standbys(reports, kStart + 1s, 0);
+  EXPECT_THAT(succession.get_standbys(), ElementsAre("warm", "cold"));
+}
+
+TEST(SuccessionTest, HandsOverOnlyAfterSustainedSlowness) {
+  Succession succession({"standby"}, kStart);
+  const Succession::Reports reports{{"standby", make_report(39, 300)}};
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 300), kStart + 10s), std::nullopt);
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 60'000), kStart + 11s), std::nullopt);
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 60'000), kStart + 13s), "standby");
+}
+
+TEST(SuccessionTest, KeepsLeaseWhenStandbyIsAsSlow) {
+  Succession succession({"standby"}, kStart);
+  const Succession::Reports reports{{"standby", make_report(39, 50'000)}};
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 60'000), kStart + 60s), std::nullopt);
+}
+
+TEST(SuccessionTest, HandsOverToStandbyThatReachesClearlyMoreNodes) {
+  Succession succession({"standby"}, kStart);
+  const Succession::Reports reports{{"standby", make_report(39, 300)}};
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(38, 300), kStart + 10s), std::nullopt);
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(10, 300), kStart + 20s), "standby");
+}
+
+}  // namespace
+}  // namespace tillerkv
