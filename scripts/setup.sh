@@ -1,0 +1,39 @@
+# shellcheck shell=bash
+# Functions that ./run and ./test share. The working directory is the repository root.
+
+# Installs the missing packages among those that standard input lists.
+install_packages() {
+  local packages missing_packages=() privileged=(env)
+  mapfile -t packages < <(grep -v -e '^#' -e '^$')
+  if ! command -v dpkg-query >/dev/null; then
+    echo "This script needs Debian 12. On another system, install the equivalents of packages.txt and use CMake." >&2
+    return 1
+  fi
+  for package in "${packages[@]}"; do
+    [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) == installed* ]] ||
+      missing_packages+=("$package")
+  done
+  ((${#missing_packages[@]} > 0)) || return 0
+  echo "Installing ${missing_packages[*]}" >&2
+  ((EUID == 0)) || privileged=(sudo env)
+  local apt_get=("${privileged[@]}" DEBIAN_FRONTEND=noninteractive apt-get -q -o DPkg::Lock::Timeout=300)
+  "${apt_get[@]}" update >&2
+  "${apt_get[@]}" install -y --no-install-recommends "${missing_packages[@]}" >&2
+}
+
+# Prints the number of parallel compiler processes: TILLERKV_JOBS, or one for each core that has 1.5 GiB of memory.
+get_job_count() {
+  local memory_bytes limit_bytes job_count
+  memory_bytes=$(($(awk '/^MemAvailable:/ { print $2 }' /proc/meminfo) * 1024))
+  limit_bytes=$(cat /sys/fs/cgroup/memory.max 2>/dev/null || true)
+  if [[ $limit_bytes =~ ^[0-9]+$ ]] && ((limit_bytes < memory_bytes)); then memory_bytes=$limit_bytes; fi
+  job_count=$((memory_bytes / (1536 << 20)))
+  job_count=$((job_count < $(nproc) ? job_count : $(nproc)))
+  echo "${TILLERKV_JOBS:-$((job_count > 0 ? job_count : 1))}"
+}
+
+# Usage: build_preset PRESET TARGET...
+build_preset() {
+  cmake --preset "$1" --log-level=WARNING >/dev/null
+  cmake --build "build/$1" --parallel "$(get_job_count)" --target "${@:2}" >&2
+}

@@ -1,0 +1,22 @@
+// Each function adds one subcommand to `app`, and is defined in the file of that name.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace tillerkv::cli {
+
+void add_cluster_command(CLI::App& app);
+void add_node_command(CLI::App& app);
+void add_table_command(CLI::App& app);
+void add_init_command(CLI::App& app);
+void add_status_command(CLI::App& app);
+void add_trust_command(CLI::App& app);
+void add_drain_command(CLI::App& app);
+void add_replace_log_command(CLI::App& app);
+void add_get_command(CLI::App& app);
+void add_set_command(CLI::App& app);
+void add_clear_command(CLI::App& app);
+void add_scan_command(CLI::App& app);
+void add_outcome_command(CLI::App& app);
+
+}  // namespace tillerkv::cli

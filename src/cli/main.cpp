@@ -1,0 +1,30 @@
+#include "bench/bench_command.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+
+int main(int argc, char** argv) {
+  using namespace tillerkv::cli;
+  CLI::App app("tillerkv: a transactional key-value store", "tillerkv");
+  app.set_version_flag("--version", TILLERKV_VERSION);
+  app.option_defaults()->always_capture_default()->take_last();
+  app.require_subcommand(0, 1);
+  for (const auto add_command :
+       {add_cluster_command, add_status_command, add_get_command, add_set_command, add_clear_command, add_scan_command,
+        add_outcome_command, add_node_command, add_table_command, add_init_command, add_trust_command,
+        add_drain_command, add_replace_log_command, tillerkv::add_bench_command}) {
+    add_command(app);
+  }
+  try {
+    app.parse(argc, argv);
+    if (!app.get_subcommands().empty()) return 0;
+    fmt::print(stderr, "{}", app.help());
+    return static_cast<int>(ExitCode::invalid_input);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : static_cast<int>(ExitCode::invalid_input);
+  } catch (const std::exception& error) {
+    print_diagnostic(error.what());
+    return static_cast<int>(ExitCode::failure);
+  }
+}

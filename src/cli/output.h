@@ -1,0 +1,31 @@
+// What a command prints, and how it exits.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace tillerkv::cli {
+
+using Json = nlohmann::ordered_json;
+
+enum class ExitCode {
+  success = 0,
+  not_found = 1,  // The key is absent, or the transaction is not committed.
+  invalid_input = 2,
+  failure = 3,
+  unavailable = 4,
+  unknown_outcome = 5,
+};
+
+// Returns one line. Invalid UTF-8 is replaced.
+std::string format_json(const Json& json);
+// Writes `json` if `is_json`, otherwise `text`, as a line of standard output, and flushes it.
+void print_result(bool is_json, const Json& json, std::string_view text);
+// Writes a line of standard error, with control characters escaped.
+void print_diagnostic(std::string_view message);
+// Prints `error` to standard error, and with `is_json` also to standard output.
+ExitCode report_error(const Error& error, bool is_json);
+
+}  // namespace tillerkv::cli

@@ -1,0 +1,27 @@
+// What the `node` and `table` commands share.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/options.h"
+#include "runtime/asio_host.h"
+
+namespace tillerkv::cli {
+
+struct ServerArguments {
+  std::string listen_address;
+  std::string advertised_address;  // Empty: listen_address.
+  std::string cluster_id;
+  std::vector<std::string> table_addresses;
+  bool is_verbose = false;
+};
+
+void add_server_options(CLI::App& command, ServerArguments& arguments, Duration& lease_duration);
+// Prepares the process and its logging, and returns the address at which other processes reach the server.
+Result<std::string> prepare_server(const ServerArguments& arguments);
+// Starts `host`, prints a line that says so, and blocks until SIGINT or SIGTERM. From then on, the process ends after
+// a timeout even if its shutdown does not: servers recover from that as from a crash.
+void serve_until_signal(AsioHost& host, std::string_view role, const std::string& address, bool is_json);
+
+}  // namespace tillerkv::cli
