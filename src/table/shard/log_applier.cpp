@@ -67,9 +67,7 @@ void LogApplier::open_store() {
   writer_ = std::move(*writer);
   timeline_ = VersionTimeline(options_.version_retention);
   flushed_bytes_ = 0;
-  // After a write error, only a flush shows whether the disk works again.
-  needs_prompt_flush_ = writer_->get_position().point.index == 0 || state_.store_error.get_value().has_value();
-  state_.store_error.set_value(std::nullopt);
+  needs_prompt_flush_ = writer_->get_position().point.index == 0 || has_reported_error_;
   follow_log();
   maintenance_timer_->start(kMaintenanceInterval);
 }
@@ -85,6 +83,7 @@ void LogApplier::record_error(const Error& error) {
   copier_.restart_copying(nullptr);
   maintenance_timer_->cancel();
   state_.store_error.set_value(error);
+  has_reported_error_ = true;
   if (error.code == ErrorCode::corruption) {
     should_erase_ = true;
     close_store();
@@ -94,6 +93,12 @@ void LogApplier::record_error(const Error& error) {
   LOG_ERROR("the row store failed with {}: {}; reopening it in {} ms", get_error_name(error.code), error.message,
             to_milliseconds(reopen_delay_));
   open_timer_->start(reopen_delay_);
+}
+
+void LogApplier::clear_error() {
+  if (!std::exchange(has_reported_error_, false)) return;
+  LOG_INFO("the row store works again");
+  state_.store_error.set_value(std::nullopt);
 }
 
 void LogApplier::follow_log() {
@@ -158,8 +163,12 @@ void LogApplier::run_maintenance() {
 
 void LogApplier::flush_if_due(const std::string& durable_metadata) {
   const ShardPosition& position = writer_->get_position();
-  if (is_flushing_ || position.point.index == 0 || durable_metadata == encode_position(position)) return;
   const Instant now = loop_.get_time();
+  if (is_flushing_) return;
+  if (position.point.index == 0 || durable_metadata == encode_position(position)) {
+    if (now - open_time_ >= kPromptFlushInterval) clear_error();
+    return;
+  }
   const Duration interval =
       needs_prompt_flush_ ? std::min(kPromptFlushInterval, options_.flush_interval) : options_.flush_interval;
   if (now - flush_time_ < interval && writer_->get_written_bytes() - flushed_bytes_ < options_.flush_bytes) return;
@@ -173,7 +182,8 @@ void LogApplier::flush_if_due(const std::string& durable_metadata) {
     const bool is_open = view->store && view->store_generation == store_generation;
     loop_.post([this, store_generation, result = is_open ? view->store->flush_writes() : Result<void>()] {
       is_flushing_ = false;
-      if (!result) handle_store_error(store_generation, result.error());
+      if (!result) return handle_store_error(store_generation, result.error());
+      if (follower_ && store_generation == store_generation_) clear_error();
     });
   });
 }

@@ -26,6 +26,7 @@ class LogApplier {
   void open_store();
   void close_store();
   void record_error(const Error& error);
+  void clear_error();
   void follow_log();
   void handle_gap(const proto::LogBase& base);
   void handle_records(std::span<const LogRecordPtr> records);
@@ -48,6 +49,8 @@ class LogApplier {
   VersionTimeline timeline_;
   Instant horizon_time_;
 
+  // An error stays in the status until the reopened store has flushed: opening it does not show that the disk works.
+  bool has_reported_error_ = false;
   bool should_erase_ = false;
   Duration reopen_delay_{};
   Instant open_time_;

@@ -1,0 +1,1 @@
+tillerkv_add_test(shard tillerkv_shard tillerkv_test_support)

@@ -1,0 +1,169 @@
+#include <gmock/gmock.h>
+
+#include "tests/unit/shard/shard_cluster.h"
+
+namespace tillerkv {
+namespace {
+
+using testing::Each;
+
+class ReadRouterTest : public testing::Test {
+ protected:
+  ReadRouterTest() {
+    cluster.commit_rows(30, "v");
+    cluster.scheduler.run_for(500ms);
+  }
+
+  // Starts a read of each new version, once a millisecond, and returns the highest simulated latency.
+  Duration run_reads(int read_count) {
+    Duration highest_latency{};
+    int reply_count = 0;
+    for (int index = 0; index < read_count; ++index) {
+      cluster.commit_rows(1, std::to_string(index));
+      cluster.start_read(request_keys({"k000"}),
+                         [&, start_time = cluster.scheduler.get_time()](proto::ReadReply& reply) {
+                           EXPECT_FALSE(reply.has_error()) << reply.error().message();
+                           highest_latency = std::max(highest_latency, cluster.scheduler.get_time() - start_time);
+                           ++reply_count;
+                         });
+      cluster.scheduler.run_for(1ms);
+    }
+    EXPECT_TRUE(cluster.scheduler.run_until([&] { return reply_count == read_count; }));
+    return highest_latency;
+  }
+
+  std::vector<int> take_read_counts() {
+    std::vector<int> counts;
+    for (const char name : {'a', 'b', 'c'}) counts.push_back(std::exchange(cluster.get_server(name).read_count, 0));
+    return counts;
+  }
+
+  void slow_down_reads(char name, Duration delay) {
+    cluster.get_server(name).inject_error = [delay](RowStoreOperation operation) {
+      if (operation == RowStoreOperation::read) block_running_loop(delay);
+      return Result<void>();
+    };
+  }
+
+  // The only node has rank 0, so it prefers "a".
+  ShardCluster cluster{{{"", "abc"}}};
+};
+
+TEST_F(ReadRouterTest, SpreadsPreferredReplicasAcrossNodes) {
+  TestNode second(cluster.network, "node:2");
+  TestNode third(cluster.network, "node:3");
+  cluster.scheduler.run_for(500ms);
+  for (int index = 0; index < 50; ++index) {
+    for (TestNode* node : {&cluster.node, &second, &third})
+      cluster.start_read(request_keys({"k001"}), [](auto&) {}, node);
+    cluster.scheduler.run_for(2ms);
+  }
+  EXPECT_THAT(take_read_counts(), Each(50));
+}
+
+TEST_F(ReadRouterTest, AvoidsPausedReplicaUntilItRecovers) {
+  cluster.get_server('a').host->set_paused(true);
+  EXPECT_LT(run_reads(500), 20ms);
+  cluster.get_server('a').host->set_paused(false);
+  EXPECT_LT(take_read_counts()[0], 15);
+
+  run_reads(1000);
+  take_read_counts();
+  run_reads(100);
+  EXPECT_THAT(take_read_counts(), testing::ElementsAre(100, 0, 0));
+}
+
+TEST_F(ReadRouterTest, HedgesAroundLaggingReplica) {
+  cluster.network.set_partitioned("a:1", ScriptedLog::kAddress, true);
+  EXPECT_LT(run_reads(2000), 20ms);
+  EXPECT_LT(take_read_counts()[0], 15);
+}
+
+TEST_F(ReadRouterTest, HedgesAroundReplicaWithSlowDisk) {
+  slow_down_reads('a', 50ms);
+  EXPECT_LT(run_reads(2000), 20ms);
+  EXPECT_LT(take_read_counts()[0], 100);
+}
+
+TEST_F(ReadRouterTest, SurvivesOneResetAndOneSilentCrash) {
+  cluster.scheduler.schedule_task(50ms, [&] { cluster.stop_server('a', CrashMode::silent); });
+  cluster.scheduler.schedule_task(100ms, [&] { cluster.stop_server('b'); });
+  EXPECT_LT(run_reads(300), 20ms);
+}
+
+TEST_F(ReadRouterTest, LimitsHedgesWhenAllReplicasAreOverloaded) {
+  for (const char name : {'a', 'b', 'c'}) slow_down_reads(name, 1ms);
+  constexpr int kReadCount = 40'000;
+  int started_count = 0;
+  int reply_count = 0;
+  const std::function<void()> start_next = [&] {
+    if (started_count++ >= kReadCount) return;
+    cluster.start_read(request_keys({"k001"}), [&](proto::ReadReply& reply) {
+      reply_count += reply.has_error() ? 0 : 1;
+      start_next();
+    });
+  };
+  for (int index = 0; index < 500; ++index) start_next();
+  ASSERT_TRUE(cluster.scheduler.run_until([&] { return reply_count == kReadCount; }));
+  const std::vector<int> counts = take_read_counts();
+  EXPECT_LT(counts[0] + counts[1] + counts[2], kReadCount * 1.2);
+  EXPECT_THAT(counts, Each(testing::Gt(kReadCount / 5)));
+}
+
+TEST_F(ReadRouterTest, ReturnsFutureVersionPromptlyWithOnePausedReplica) {
+  cluster.get_server('b').host->set_paused(true);
+  const Duration start_time = cluster.scheduler.get_time();
+  EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, 1000))), ErrorCode::future_version);
+  EXPECT_LT(cluster.scheduler.get_time() - start_time, 200ms);
+}
+
+TEST_F(ReadRouterTest, ReadsExactVersionThatTheRequestDoesNotProve) {
+  proto::ReadRequest request = request_keys({"k000"}, cluster.commit_rows(1, "new"));
+  request.mutable_known_point();
+  EXPECT_FALSE(cluster.read_routed(request).has_error());
+}
+
+TEST_F(ReadRouterTest, ReturnsTransactionTooOldBelowEveryHorizon) {
+  cluster.run_commits(3s);
+  EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, 2))), ErrorCode::transaction_too_old);
+  EXPECT_THAT(take_read_counts(), Each(1));
+}
+
+TEST_F(ReadRouterTest, TimesOutWithoutReplicasAndBoundsPendingReads) {
+  TestNode node(cluster.network, "node:2", {.max_pending_count = 2});
+  for (const char name : {'a', 'b', 'c'}) cluster.stop_server(name);
+  std::vector<ErrorCode> codes;
+  for (int index = 0; index < 3; ++index) {
+    cluster.start_read(request_keys({"k000"}), [&](auto& reply) { codes.push_back(get_error_code(reply)); }, &node);
+  }
+  cluster.scheduler.run_for(2100ms);
+  EXPECT_THAT(codes, testing::ElementsAre(ErrorCode::overloaded, ErrorCode::timeout, ErrorCode::timeout));
+}
+
+TEST_F(ReadRouterTest, ReadsFromIncomingServerWhenReplicasAreDown) {
+  cluster.change_shards({{"", "abc", "d"}});
+  ASSERT_TRUE(cluster.wait_until_durable('d'));
+  for (const char name : {'a', 'b', 'c'}) cluster.stop_server(name);
+  EXPECT_FALSE(cluster.read_routed(request_keys({"k001"})).has_error());
+}
+
+TEST(SplitReadTest, MergesKeysAndCutsRangesAtServerBoundaries) {
+  ShardCluster cluster({{"", "ab"}, {"k005", "ab"}, {"k010", "cd"}, {"k020", "e"}});
+  cluster.commit_rows(30, "v");
+  proto::ReadRequest request = request_keys({"k025", "k001", "absent", "k015"});
+  const proto::RangeRequest range = request_range("k003", "k022").ranges(0);
+  for (int index = 0; index < 3; ++index) *request.add_ranges() = range;
+  request.mutable_ranges(1)->set_is_reverse(true);
+  request.mutable_ranges(2)->set_limit(7);
+
+  const proto::ReadReply reply = cluster.read_routed(request);
+
+  EXPECT_EQ(reply.values(), std::string("\2v\2v\0\2v", 7));
+  ASSERT_EQ(reply.ranges_size(), 3);
+  EXPECT_EQ(reply.ranges(0).resume_key(), "k010");
+  EXPECT_EQ(reply.ranges(1).resume_key(), "k020");
+  EXPECT_FALSE(reply.ranges(2).has_resume_key());
+}
+
+}  // namespace
+}  // namespace tillerkv
