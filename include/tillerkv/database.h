@@ -19,10 +19,6 @@ struct SessionState;
 struct ConnectOptions {
   // Empty: the cluster of the first node that answers.
   std::string cluster_id = {};
-  // Mutual TLS: the paths of PEM files. Set all three or none.
-  std::string tls_ca_file = {};
-  std::string tls_certificate_file = {};
-  std::string tls_key_file = {};
   // The client leaves a node that has sent nothing for this long.
   Timeout idle_timeout = std::chrono::milliseconds(300);
 };

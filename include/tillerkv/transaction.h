@@ -43,8 +43,8 @@ class Transaction : public Reader {
   Result<void> set_versionstamped_key(std::string_view key, std::uint32_t offset, std::string_view value) const;
 
   // Waits for reads in progress, then yields the commit version; for a read-only transaction, a version at which all
-  // its reads hold. After unknown_outcome, another call resends the same commit. After a decided outcome, it repeats
-  // that outcome.
+  // its reads hold. After unknown_outcome, another call resends the same commit. While a commit is in progress or
+  // after it is decided, another call yields the same result.
   Future<Version> commit(CommitOptions options = {}) const;
 
   // 0 until a read has chosen the snapshot.

@@ -1,0 +1,1 @@
+tillerkv_add_library(client tillerkv_protocol tillerkv_runtime)

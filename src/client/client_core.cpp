@@ -1,0 +1,102 @@
+#include "client/client_core.h"
+
+#include <algorithm>
+
+#include "client/client_factory.h"
+
+namespace tillerkv {
+namespace client {
+namespace {
+
+// Keeps the arithmetic on deadlines from overflowing.
+constexpr Timeout kMaxTimeout = 24h * 365;
+constexpr Timeout kMinIdleTimeout = 10ms;
+constexpr Timeout kMaxIdleTimeout = 1h;
+
+class EmbeddedOwner : public ClientOwner {
+ public:
+  explicit EmbeddedOwner(std::shared_ptr<ClientCore> core) : core_(std::move(core)) {}
+  ~EmbeddedOwner() override { core_->close(); }
+
+  const std::shared_ptr<ClientCore>& get_core() override { return core_; }
+  void close() override { core_->close(); }
+
+ private:
+  std::shared_ptr<ClientCore> core_;
+};
+
+}  // namespace
+
+std::shared_ptr<ClientCore> ClientCore::create_core(EventLoop& loop, std::unique_ptr<ClientThread> thread,
+                                                    std::vector<std::string> addresses, const ConnectOptions& options) {
+  auto core = std::make_shared<ClientCore>(loop, std::move(thread));
+  core->delays_.emplace(loop, core);
+  core->dispatcher_.emplace(loop, core, *core->delays_, core->counters_, std::move(addresses), options);
+  core->client_ids_.emplace(loop);
+  core->hot_keys_.emplace(loop, *core->delays_);
+  return core;
+}
+
+Error ClientCore::get_closed_error() const {
+  if (!is_lost_by_fork()) return make_closed_error();
+  return format_error(ErrorCode::closed, "this object was created before fork: create a new one from the database");
+}
+
+Instant ClientCore::compute_deadline(Timeout timeout) const {
+  if (!thread_ && is_closed_) return {};
+  return (thread_ ? thread_->get_time() : loop_.get_time()) + std::clamp(timeout, Timeout::zero(), kMaxTimeout);
+}
+
+bool ClientCore::post_task(Task task) {
+  if (is_lost_by_fork()) return false;
+  const std::lock_guard lock(post_mutex_);
+  if (is_accepting_tasks_) loop_.post(std::move(task));
+  return is_accepting_tasks_;
+}
+
+void ClientCore::post_final_task(Task task) {
+  const std::lock_guard lock(post_mutex_);
+  is_accepting_tasks_ = false;
+  loop_.post(std::move(task));
+}
+
+void ClientCore::add_pin(Version version, bool is_urgent) {
+  const bool is_oldest = pinned_versions_.insert(version) == pinned_versions_.begin();
+  if (is_oldest) dispatcher_->set_pinned_version(version, is_urgent);
+}
+
+void ClientCore::remove_pin(Version version) {
+  pinned_versions_.erase(pinned_versions_.find(version));
+  dispatcher_->set_pinned_version(pinned_versions_.empty() ? 0 : *pinned_versions_.begin(), /*is_urgent=*/false);
+}
+
+void ClientCore::close() {
+  if (std::exchange(is_closed_, true)) return;
+  {
+    const std::lock_guard lock(post_mutex_);
+    is_accepting_tasks_ = false;
+  }
+  hot_keys_->close();
+  dispatcher_->close();
+  delays_->close();
+}
+
+Result<std::vector<std::string>> validate_connect_arguments(std::string_view addresses, const ConnectOptions& options) {
+  if (options.idle_timeout < kMinIdleTimeout || options.idle_timeout > kMaxIdleTimeout) {
+    return make_error(ErrorCode::invalid_argument, "idle_timeout {} ms is outside {} to {} ms",
+                      to_milliseconds(options.idle_timeout), to_milliseconds(kMinIdleTimeout),
+                      to_milliseconds(kMaxIdleTimeout));
+  }
+  return parse_addresses(addresses);
+}
+
+}  // namespace client
+
+Result<Database> create_database(EventLoop& loop, std::string_view addresses, const ConnectOptions& options) {
+  Result<std::vector<std::string>> parsed_addresses = client::validate_connect_arguments(addresses, options);
+  RETURN_IF_ERROR(parsed_addresses);
+  return Database(std::make_shared<client::EmbeddedOwner>(
+      client::ClientCore::create_core(loop, nullptr, std::move(*parsed_addresses), options)));
+}
+
+}  // namespace tillerkv

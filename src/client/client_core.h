@@ -1,0 +1,109 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "client/client_id_pool.h"
+#include "client/error_classes.h"
+#include "client/hot_key_queues.h"
+#include "client/request_dispatcher.h"
+
+namespace tillerkv::client {
+
+// The thread that runs a client's loop, for a client that other threads call.
+class ClientThread {
+ public:
+  virtual ~ClientThread() = default;
+  virtual bool is_current() const = 0;
+  // True in a process that was forked after the thread started, and therefore does not have it.
+  virtual bool is_lost_by_fork() const = 0;
+  // Reads the loop's clock from any thread.
+  virtual Instant get_time() const = 0;
+};
+
+// The state that a client's transactions share. A closed core no longer uses its loop, and may outlive it.
+class ClientCore {
+ public:
+  // Call on `loop`, or before it runs. `thread` is null if all calls are made on the loop.
+  static std::shared_ptr<ClientCore> create_core(EventLoop& loop, std::unique_ptr<ClientThread> thread,
+                                                 std::vector<std::string> addresses, const ConnectOptions& options);
+  ClientCore(EventLoop& loop, std::unique_ptr<ClientThread> thread) : loop_(loop), thread_(std::move(thread)) {}
+
+  // Callable from any thread.
+
+  bool is_on_loop() const { return !thread_ || thread_->is_current(); }
+  bool is_lost_by_fork() const { return thread_ && thread_->is_lost_by_fork(); }
+  // Returns the error for a call that cannot reach the loop.
+  Error get_closed_error() const;
+  Instant compute_deadline(Timeout timeout) const;
+  Counters& get_counters() { return counters_; }
+  // Returns false, and drops `task`, if the client is closing.
+  bool post_task(Task task);
+  // Makes post_task fail, and posts `task` after all the tasks that it has accepted.
+  void post_final_task(Task task);
+
+  // Runs `start(Promise<T>)` on the loop, at once if possible, and returns the future of that promise.
+  template <typename T, typename Start>
+  Future<T> start_operation(Start start) {
+    Promise<T> promise;
+    Future<T> future = promise.get_future();
+    if (is_on_loop() && !is_closed_) {
+      start(std::move(promise));
+    } else if (!post_task([this, promise, start = std::move(start)]() mutable {
+                 is_closed_ ? promise.set_result(std::unexpected(make_closed_error())) : start(std::move(promise));
+               })) {
+      promise.set_result(std::unexpected(get_closed_error()));
+    }
+    return future;
+  }
+
+  // Callable only on the loop.
+
+  bool is_closed() const { return is_closed_; }
+  EventLoop& get_loop() const { return loop_; }
+  RequestDispatcher& get_dispatcher() { return *dispatcher_; }
+  DelayQueue& get_delays() { return *delays_; }
+  ClientIdPool& get_client_ids() { return *client_ids_; }
+  HotKeyQueues& get_hot_keys() { return *hot_keys_; }
+  // `is_urgent`: the version may be about to expire.
+  void add_pin(Version version, bool is_urgent);
+  void remove_pin(Version version);
+  // Ends all operations. The caller must hold a reference to the core.
+  void close();
+
+ private:
+  EventLoop& loop_;
+  std::unique_ptr<ClientThread> thread_;
+  Counters counters_;
+  std::mutex post_mutex_;
+  bool is_accepting_tasks_ = true;  // Guarded by post_mutex_.
+  bool is_closed_ = false;
+  std::optional<DelayQueue> delays_;
+  std::optional<RequestDispatcher> dispatcher_;
+  std::optional<ClientIdPool> client_ids_;
+  std::optional<HotKeyQueues> hot_keys_;
+  std::multiset<Version> pinned_versions_;
+};
+
+// What the copies of a Database share. Its destruction closes the core.
+class ClientOwner {
+ public:
+  virtual ~ClientOwner() = default;
+  virtual const std::shared_ptr<ClientCore>& get_core() = 0;
+  virtual void close() = 0;
+};
+
+// Checks the arguments of `connect`, and returns the parsed addresses.
+Result<std::vector<std::string>> validate_connect_arguments(std::string_view addresses, const ConnectOptions& options);
+
+template <typename T>
+Future<T> make_failed_future(Error error) {
+  Promise<T> promise;
+  promise.set_result(std::unexpected(std::move(error)));
+  return promise.get_future();
+}
+
+}  // namespace tillerkv::client

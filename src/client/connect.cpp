@@ -1,0 +1,137 @@
+// Runs a client on its own thread, and on a new one after fork.
+#include <pthread.h>
+
+#include <system_error>
+#include <thread>
+
+#include "client/client_core.h"
+#include "common/logging.h"
+#include "runtime/asio_host.h"
+
+namespace tillerkv {
+namespace client {
+namespace {
+
+std::atomic<std::uint64_t> fork_count = 0;
+thread_local const ClientThread* current_thread = nullptr;
+
+class HostThread : public ClientThread {
+ public:
+  explicit HostThread(EventLoop& loop) {
+    [[maybe_unused]] static const bool is_registered = [] {
+      CHECK(::pthread_atfork(nullptr, nullptr, [] { ++fork_count; }) == 0);
+      return true;
+    }();
+    loop.post([this] { current_thread = this; });
+  }
+
+  bool is_current() const override { return current_thread == this && !is_lost_by_fork(); }
+  bool is_lost_by_fork() const override { return fork_count.load(std::memory_order_relaxed) != initial_fork_count_; }
+  Instant get_time() const override { return std::chrono::steady_clock::now(); }
+
+ private:
+  std::uint64_t initial_fork_count_ = fork_count;
+};
+
+// A core and the host that runs it.
+class HostedCore {
+ public:
+  // Throws std::system_error if the process cannot get a thread or a descriptor.
+  HostedCore(std::unique_ptr<AsioHost> host, const std::vector<std::string>& addresses, const ConnectOptions& options)
+      : host_(std::move(host)) {
+    EventLoop& loop = host_->create_loop("tillerkv-client");
+    core_ = ClientCore::create_core(loop, std::make_unique<HostThread>(loop), addresses, options);
+    try {
+      host_->start();
+    } catch (const std::system_error&) {
+      host_->stop();
+      core_->close();
+      throw;
+    }
+  }
+
+  // Not on the core's thread.
+  ~HostedCore() {
+    close();
+    host_->stop();
+  }
+
+  const std::shared_ptr<ClientCore>& get_core() const { return core_; }
+
+  void close() {
+    if (core_->is_on_loop()) return core_->close();
+    const auto is_closed = std::make_shared<std::atomic<bool>>(false);
+    core_->post_final_task([this, is_closed] {
+      core_->close();
+      *is_closed = true;
+      is_closed->notify_one();
+    });
+    is_closed->wait(false);
+  }
+
+ private:
+  std::unique_ptr<AsioHost> host_;
+  std::shared_ptr<ClientCore> core_;
+};
+
+Result<std::unique_ptr<HostedCore>> start_core(const std::vector<std::string>& addresses,
+                                               const ConnectOptions& options) {
+  try {
+    Result<std::unique_ptr<AsioHost>> host = AsioHost::create({});
+    RETURN_IF_ERROR(host);
+    return std::make_unique<HostedCore>(std::move(*host), addresses, options);
+  } catch (const std::system_error& error) {
+    return make_error(ErrorCode::io_error, "cannot start the client's thread: {}", error.what());
+  }
+}
+
+// A core that was inherited through fork is never destroyed: its threads are gone and its sockets are the parent's.
+class ThreadedOwner : public ClientOwner {
+ public:
+  ThreadedOwner(std::unique_ptr<HostedCore> core, std::vector<std::string> addresses, ConnectOptions options)
+      : current_(core.release()), addresses_(std::move(addresses)), options_(std::move(options)) {}
+
+  ~ThreadedOwner() override {
+    if (current_.load()->get_core()->is_lost_by_fork()) return;
+    std::unique_ptr<HostedCore> hosted(current_);
+    if (!hosted->get_core()->is_on_loop()) return;
+    hosted->close();
+    // A thread cannot join itself.
+    std::thread([hosted = std::move(hosted)] {}).detach();
+  }
+
+  const std::shared_ptr<ClientCore>& get_core() override {
+    HostedCore* hosted = current_.load(std::memory_order_acquire);
+    if (!hosted->get_core()->is_lost_by_fork() || is_closed_) return hosted->get_core();
+    // No mutex, which another thread could hold at the next fork. If this fails, calls fail on the inherited core.
+    Result<std::unique_ptr<HostedCore>> replacement = start_core(addresses_, options_);
+    if (replacement && current_.compare_exchange_strong(hosted, replacement->get())) hosted = replacement->release();
+    return hosted->get_core();
+  }
+
+  void close() override {
+    is_closed_ = true;
+    if (HostedCore* hosted = current_; !hosted->get_core()->is_lost_by_fork()) hosted->close();
+  }
+
+ private:
+  std::atomic<HostedCore*> current_;
+  std::atomic<bool> is_closed_ = false;
+  std::vector<std::string> addresses_;
+  ConnectOptions options_;
+};
+
+}  // namespace
+}  // namespace client
+
+bool detail::is_client_thread() { return client::current_thread != nullptr; }
+
+Result<Database> connect(std::string_view addresses, const ConnectOptions& options) {
+  Result<std::vector<std::string>> parsed_addresses = client::validate_connect_arguments(addresses, options);
+  RETURN_IF_ERROR(parsed_addresses);
+  Result<std::unique_ptr<client::HostedCore>> core = client::start_core(*parsed_addresses, options);
+  RETURN_IF_ERROR(core);
+  return Database(std::make_shared<client::ThreadedOwner>(std::move(*core), std::move(*parsed_addresses), options));
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,30 @@
+#include "client/delay_queue.h"
+
+#include "common/logging.h"
+
+namespace tillerkv::client {
+
+DelayQueue::DelayQueue(EventLoop& loop, std::weak_ptr<void> owner)
+    : loop_(loop), owner_(std::move(owner)), timer_(loop.create_timer([this] { run_due_tasks(); })) {}
+
+DelayQueue::Handle DelayQueue::schedule_task(Instant time, Task task) {
+  CHECK(timer_);
+  const auto entry = tasks_.emplace(Handle{time, ++task_count_}, std::move(task)).first;
+  if (entry == tasks_.begin()) timer_->start(std::max(Duration::zero(), time - loop_.get_time()));
+  return entry->first;
+}
+
+void DelayQueue::close() {
+  timer_.reset();
+  while (!tasks_.empty()) tasks_.extract(tasks_.begin()).mapped()();
+}
+
+void DelayQueue::run_due_tasks() {
+  const std::shared_ptr<void> owner = owner_.lock();
+  // A task that one of these schedules waits for the next expiry.
+  const Handle last_due{loop_.get_time(), task_count_};
+  while (!tasks_.empty() && tasks_.begin()->first <= last_due) tasks_.extract(tasks_.begin()).mapped()();
+  if (!tasks_.empty()) timer_->start(std::max(Duration::zero(), tasks_.begin()->first.first - loop_.get_time()));
+}
+
+}  // namespace tillerkv::client

@@ -1,0 +1,34 @@
+// What an error code says about a request.
+#pragma once
+
+#include "common/result.h"
+
+namespace tillerkv::client {
+
+// The transaction did not land and cannot land.
+inline bool is_decided_rejection(ErrorCode code) {
+  return code == ErrorCode::conflict || code == ErrorCode::transaction_too_old || code == ErrorCode::aborted ||
+         code == ErrorCode::future_version;
+}
+
+// Every further copy of the commit gets the same kind of answer, and running the transaction again is not safe.
+inline bool is_identity_error(ErrorCode code) {
+  return code == ErrorCode::outcome_discarded || code == ErrorCode::sequence_reused ||
+         code == ErrorCode::session_fenced;
+}
+
+// One copy of the request was not served, and a later one may be.
+inline bool is_refusal(ErrorCode code) {
+  return code == ErrorCode::no_leader || code == ErrorCode::overloaded || code == ErrorCode::out_of_space ||
+         code == ErrorCode::unavailable || code == ErrorCode::timeout;
+}
+
+// Sets is_retryable for the error of an operation that has written nothing and cannot write.
+inline Error classify_unapplied_error(Error error) {
+  error.is_retryable = is_decided_rejection(error.code) || is_refusal(error.code);
+  return error;
+}
+
+inline Error make_closed_error() { return format_error(ErrorCode::closed, "the database is closed"); }
+
+}  // namespace tillerkv::client

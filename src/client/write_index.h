@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "protocol/operations.h"
+
+namespace tillerkv::client {
+
+// The effect of a transaction's mutations on its own reads.
+class WriteIndex {
+ public:
+  struct Write {
+    std::string value;
+    // `value` is the operand of an `add` on the stored value.
+    bool is_delta = false;
+
+    std::string resolve_value(std::string_view stored_value) const {
+      return is_delta ? apply_add(stored_value, value) : value;
+    }
+  };
+  using Writes = std::map<std::string, Write, std::less<>>;
+  // Disjoint and non-adjacent ranges, from begin to end, whose stored rows need not be read: the transaction cleared
+  // them, or has already read that there are none. `Writes` take precedence.
+  using Masks = std::map<std::string, std::string, std::less<>>;
+
+  void apply_mutation(const Mutation& mutation);
+  void add_mask(std::string_view begin, std::string_view end);
+
+  const Writes& get_writes() const { return writes_; }
+  const Write* find_write(std::string_view key) const;
+  // Returns the mask that contains `key`, or null.
+  const Masks::value_type* find_mask(std::string_view key) const;
+  // Returns the mask that contains the keys immediately below `end`, or null.
+  const Masks::value_type* find_mask_below(std::string_view end) const;
+
+  // Calls `visit(begin, end)` for each part of [begin, end) where a read depends on stored rows.
+  template <typename Visitor>
+  void visit_stored_parts(std::string_view begin, std::string_view end, Visitor&& visit) const {
+    if (const Masks::value_type* mask = find_mask(begin)) begin = mask->second;
+    for (auto mask = masks_.lower_bound(begin); begin < end; ++mask) {
+      const bool is_last = mask == masks_.end() || mask->first >= end;
+      visit_unwritten_parts(std::string(begin), is_last ? end : mask->first, visit);
+      if (is_last) return;
+      begin = mask->second;
+    }
+  }
+
+ private:
+  template <typename Visitor>
+  void visit_unwritten_parts(std::string begin, std::string_view end, Visitor& visit) const {
+    for (auto write = writes_.lower_bound(begin); write != writes_.end() && write->first < end; ++write) {
+      if (write->second.is_delta) continue;
+      if (begin < write->first) visit(begin, write->first);
+      begin = write->first + '\0';
+    }
+    if (begin < end) visit(begin, end);
+  }
+
+  void clear_range(std::string_view begin, std::string_view end);
+
+  Writes writes_;
+  Masks masks_;
+};
+
+}  // namespace tillerkv::client
