@@ -1,6 +1,3 @@
-if(NOT (TARGET tillerkv_node AND TARGET tillerkv_table AND TARGET tillerkv_client AND TARGET tillerkv_bench))
-  return()
-endif()
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
 add_library(tillerkv_cli STATIC ${sources})

@@ -29,9 +29,7 @@ class StateCollector {
       if (reply) return handle_log_reply(table, *reply);
       table.state.log = std::unexpected(reply.error());
     });
-    Query query{address, Service::shard, {}, proto::Message::kShardStatus};
-    query.request.mutable_shard_status_request();
-    queries_.add_query(std::move(query), [&table](Result<QueryReply> reply) {
+    queries_.add_query(make_shard_status_query(address), [&table](Result<QueryReply> reply) {
       table.state.shard =
           reply ? Result<proto::ShardStatus>(reply->message.shard_status()) : std::unexpected(reply.error());
     });

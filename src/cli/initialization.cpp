@@ -13,21 +13,29 @@ std::string serialize_membership(proto::Topology topology) {
   return topology.SerializeAsString();
 }
 
-Result<std::vector<TableLog>> query_logs(const std::string& cluster_id, std::vector<Query> queries, Duration timeout) {
-  std::vector<Result<QueryReply>> replies(queries.size());
+// Sends `log_queries`, and asks the same servers for the state of their shard replicas.
+Result<std::vector<TableLog>> query_logs(const std::string& cluster_id, const std::vector<Query>& log_queries,
+                                         Duration timeout) {
+  std::vector<TableLog> tables(log_queries.size());
+  Result<void> result;
   QuerySet query_set(cluster_id, timeout);
-  for (std::size_t index = 0; index < queries.size(); ++index) {
-    query_set.add_query(queries[index], [&, index](Result<QueryReply> reply) { replies[index] = std::move(reply); });
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    const auto store_reply = [&result, &table = tables[index]](const Result<QueryReply>& reply) {
+      if (!reply) {
+        result = std::unexpected(reply.error());
+      } else if (reply->message.has_shard_status()) {
+        table.applied_index = reply->message.shard_status().applied_point().index();
+      } else {
+        table.server.set_name(reply->peer.name());
+        table.server.set_address(reply->peer.address());
+        table.status = reply->message.log_status();
+      }
+    };
+    query_set.add_query(log_queries[index], store_reply);
+    query_set.add_query(make_shard_status_query(log_queries[index].address), store_reply);
   }
   query_set.run_queries();
-  std::vector<TableLog> tables;
-  for (Result<QueryReply>& reply : replies) {
-    RETURN_IF_ERROR(reply);
-    TableLog& table = tables.emplace_back();
-    table.server.set_name(reply->peer.name());
-    table.server.set_address(reply->peer.address());
-    table.status = reply->message.log_status();
-  }
+  RETURN_IF_ERROR(result);
   return tables;
 }
 
@@ -43,10 +51,10 @@ Result<proto::Topology> choose_initial_topology(std::span<const TableLog> tables
   for (const TableLog& table : tables) servers.push_back(table.server);
   proto::Topology topology = create_initial_topology(servers, log_replica_count);
   RETURN_IF_ERROR(validate_topology(topology));
-  for (const auto& [server, status] : tables) {
-    if (status.last_index() > kGenesisPoint.index) {
-      return make_error(ErrorCode::invalid_argument, "the cluster already exists: {} holds the log through index {}",
-                        server.name(), status.last_index());
+  for (const auto& [server, status, applied_index] : tables) {
+    if (const std::uint64_t index = std::max(status.last_index(), applied_index); index > kGenesisPoint.index) {
+      return make_error(ErrorCode::invalid_argument, "the cluster already exists: {} holds data through log index {}",
+                        server.name(), index);
     }
     if (status.last_index() == 0) continue;
     if (serialize_membership(status.topology()) != serialize_membership(topology)) {
@@ -72,9 +80,9 @@ Result<proto::Topology> initialize_cluster(const std::string& cluster_id, std::s
     queries.push_back(make_log_status_query(table_addresses[index]));
     *queries.back().request.mutable_initialize_request()->mutable_topology() = *topology;
   }
-  const auto members = query_logs(cluster_id, std::move(queries), timeout);
+  const auto members = query_logs(cluster_id, queries, timeout);
   if (!members) return std::unexpected(members.error());
-  for (const auto& [server, status] : *members) {
+  for (const auto& [server, status, applied_index] : *members) {
     if (status.last_index() == 0 || status.has_disk_error()) {
       return make_error(ErrorCode::io_error, "{} did not write the first record: {}", server.name(),
                         status.has_disk_error() ? status.disk_error().message() : "its directory is not new");

@@ -13,6 +13,7 @@ namespace tillerkv::cli {
 struct TableLog {
   proto::Server server;
   proto::LogStatus status;
+  std::uint64_t applied_index = 0;  // Of its shard replica.
 };
 
 // Returns the topology of the first log record: that of an interrupted initialization of the same servers, or a new

@@ -42,6 +42,10 @@ void add_node_command(CLI::App& app) {
                       "Age of the oldest snapshot from which a transaction can commit");
   add_mebibytes_option(command, "--conflict-memory-mib", leader.conflict_memory_bytes,
                        "Memory limit of the conflict index on a leader or standby");
+  ManagementOptions& management = arguments->options.store.management;
+  add_duration_option(command, "--dead-server-timeout", management.dead_server_timeout, 1s,
+                      "Outage of a table server after which others take over its data");
+  add_mebibytes_option(command, "--max-shard-mib", management.max_shard_bytes, "Size above which a shard is split");
   set_action(command, [arguments](bool is_json) { return run_node(*arguments, is_json); });
 }
 

@@ -17,6 +17,12 @@ Query make_log_status_query(const std::string& address) {
   return query;
 }
 
+Query make_shard_status_query(const std::string& address) {
+  Query query{address, Service::shard, {}, proto::Message::kShardStatus};
+  query.request.mutable_shard_status_request();
+  return query;
+}
+
 QuerySet::QuerySet(std::string cluster_id, Duration timeout)
     : host_(create_host()),
       loop_(host_->create_loop("queries")),

@@ -24,6 +24,7 @@ struct QueryReply {
 };
 
 Query make_log_status_query(const std::string& address);
+Query make_shard_status_query(const std::string& address);
 
 // Sends requests to individual servers in parallel, each on its own connection and without retries.
 class QuerySet {

@@ -26,6 +26,12 @@ TEST(InitializationTest, RefusesIfAnyServerHoldsLaterRecords) {
   EXPECT_THAT(choose_initial_topology(tables, 3).error().message, HasSubstr("already exists"));
 }
 
+TEST(InitializationTest, RefusesIfOnlyRowsRemain) {
+  auto tables = make_empty_tables(4);
+  tables[3].applied_index = 2;
+  EXPECT_THAT(choose_initial_topology(tables, 3).error().message, HasSubstr("already exists"));
+}
+
 TEST(InitializationTest, RepeatsFirstRecordOfInterruptedAttemptOnlyForSameMembership) {
   auto tables = make_empty_tables(5);
   *tables[0].status.mutable_topology() = choose_initial_topology(tables, 3).value();
