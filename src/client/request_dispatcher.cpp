@@ -49,7 +49,7 @@ template <typename Predicate>
 std::vector<std::uint64_t> RequestDispatcher::select_requests(Predicate predicate) const {
   std::vector<std::uint64_t> ids;
   for (const auto& [id, request] : requests_) {
-    if (predicate(*request)) ids.push_back(id);
+    if (predicate(request)) ids.push_back(id);
   }
   std::ranges::sort(ids);
   return ids;
@@ -64,16 +64,15 @@ void RequestDispatcher::submit_request(proto::Message message, Instant deadline,
     }
     return callback(response);
   }
-  auto request = std::make_unique<Request>();
-  request->payload_bytes = message.has_read_request()
-                               ? message.read_request().keys().size()
-                               : message.commit_request().mutations().size() + message.commit_request().reads().size();
-  request->message = std::move(message);
-  request->callback = std::move(callback);
-  request->deadline = deadline;
-  request->node_deadline = deadline - std::clamp((deadline - loop_.get_time()) / 4, Duration::zero(), kMaxReplyMargin);
-  pending_bytes_ += request->payload_bytes;
-  requests_.emplace(++last_id_, std::move(request));
+  Request& request = requests_[++last_id_];
+  request.payload_bytes = message.has_read_request()
+                              ? message.read_request().keys().size()
+                              : message.commit_request().mutations().size() + message.commit_request().reads().size();
+  request.message = std::move(message);
+  request.callback = std::move(callback);
+  request.deadline = deadline;
+  request.node_deadline = deadline - std::clamp((deadline - loop_.get_time()) / 4, Duration::zero(), kMaxReplyMargin);
+  pending_bytes_ += request.payload_bytes;
   if (deadline < expiry_time_) schedule_expiry(deadline);
   enqueue_request(last_id_);
 }
@@ -107,7 +106,7 @@ void RequestDispatcher::send_queued_requests() {
     }
     const auto entry = requests_.find(unsent_ids_.front());
     unsent_ids_.pop_front();
-    if (entry != requests_.end()) send_request(entry->first, *entry->second);
+    if (entry != requests_.end()) send_request(entry->first, entry->second);
   }
 }
 
@@ -148,8 +147,8 @@ Result<void> RequestDispatcher::handle_reply(ConnectionId connection_id, proto::
 
   const std::uint64_t id = is_read ? read.id() : commit.id();
   const auto entry = requests_.find(id);
-  if (entry == requests_.end() || entry->second->connection_id != connection_id) return {};
-  Request& request = *entry->second;
+  if (entry == requests_.end() || entry->second.connection_id != connection_id) return {};
+  Request& request = entry->second;
   if (request.message.has_read_request() != is_read) return reject_message(message);
   if (is_read ? read.has_error() : commit.has_error()) {
     handle_error_reply(id, request, message, is_read ? read.error() : commit.error());
@@ -207,7 +206,7 @@ void RequestDispatcher::handle_loss(ConnectionId connection_id) {
       select_requests([&](const Request& request) { return request.connection_id == connection_id; });
   for (const std::uint64_t id : ids) {
     count_probe("client_resends_after_connection_loss");
-    Request& request = *requests_.at(id);
+    Request& request = requests_.at(id);
     request.connection_id = 0;
     request.may_have_landed = true;
   }
@@ -226,7 +225,7 @@ void RequestDispatcher::expire_requests() {
   expiry_time_ = Instant::max();
   for (const std::uint64_t id : select_requests([&](const Request& request) { return request.deadline <= now; })) {
     if (is_closed_) return;
-    const Request& request = *requests_.at(id);
+    const Request& request = requests_.at(id);
     Error error = format_error(ErrorCode::timeout, "the timeout expired before the node replied");
     if (request.last_refusal) {
       error = *request.last_refusal;
@@ -239,7 +238,7 @@ void RequestDispatcher::expire_requests() {
   if (is_closed_) return;
   std::erase_if(unsent_ids_, [this](std::uint64_t id) { return !requests_.contains(id); });
   Instant earliest_deadline = Instant::max();
-  for (const auto& entry : requests_) earliest_deadline = std::min(earliest_deadline, entry.second->deadline);
+  for (const auto& entry : requests_) earliest_deadline = std::min(earliest_deadline, entry.second.deadline);
   if (!requests_.empty()) schedule_expiry(std::max(earliest_deadline, now + kExpiryGranularity));
 }
 
@@ -252,14 +251,15 @@ void RequestDispatcher::fail_requests(const Error& error) {
 }
 
 void RequestDispatcher::finish_request(std::uint64_t id, proto::Message* reply, std::optional<Error> error) {
-  const std::unique_ptr<Request> request = std::move(requests_.extract(id).mapped());
-  pending_bytes_ -= request->payload_bytes;
-  connections_.finish_request(request->connection_id);
-  Response response{.request = request->message,
+  const auto node = requests_.extract(id);
+  Request& request = node.mapped();
+  pending_bytes_ -= request.payload_bytes;
+  connections_.finish_request(request.connection_id);
+  Response response{.request = request.message,
                     .reply = reply,
                     .error = std::move(error),
-                    .may_have_landed = request->may_have_landed || request->connection_id != 0};
-  request->callback(response);
+                    .may_have_landed = request.may_have_landed || request.connection_id != 0};
+  request.callback(response);
 }
 
 }  // namespace tillerkv::client

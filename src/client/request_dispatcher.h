@@ -1,10 +1,9 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <deque>
 #include <memory>
 #include <optional>
+#include <unordered_map>
 
 #include "client/counters.h"
 #include "client/delay_queue.h"
@@ -77,7 +76,8 @@ class RequestDispatcher {
   NodeConnections connections_;
   CommitPoint known_point_;
   Version pinned_version_ = 0;
-  absl::flat_hash_map<std::uint64_t, std::unique_ptr<Request>> requests_;
+  // Not Abseil's map: Debian's static build of it cannot be linked into a shared library, such as a binding.
+  std::unordered_map<std::uint64_t, Request> requests_;
   std::size_t pending_bytes_ = 0;
   std::uint64_t last_id_ = 0;
   std::deque<std::uint64_t> unsent_ids_;

@@ -1,0 +1,224 @@
+// tillerkv._native: the C++ client with an Operation in place of each Future. See tillerkv/_native.pyi.
+#include <pybind11/stl.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "common/result.h"
+#include "operation.h"
+#include "tillerkv/tillerkv.h"
+
+namespace tillerkv::python {
+namespace {
+
+namespace py = pybind11;
+
+constexpr double kMaxTimeoutSeconds = 1e9;
+
+// The view is valid until Python code runs again.
+std::string_view parse_bytes(py::handle object, std::string_view name) {
+  PyObject* pointer = object.ptr();
+  if (PyBytes_Check(pointer)) return {PyBytes_AS_STRING(pointer), static_cast<std::size_t>(PyBytes_GET_SIZE(pointer))};
+  throw py::type_error(fmt::format("{} must be bytes, not {}", name, Py_TYPE(pointer)->tp_name));
+}
+
+template <typename T>
+T parse_integer(py::handle object, std::string_view name) {
+  if (!PyIndex_Check(object.ptr())) {
+    throw py::type_error(fmt::format("{} must be int, not {}", name, Py_TYPE(object.ptr())->tp_name));
+  }
+  try {
+    return object.cast<T>();
+  } catch (const py::cast_error&) {
+    raise_error(format_error(ErrorCode::invalid_argument, "{} {} is outside {} to {}", name,
+                             std::string(py::str(object)), std::numeric_limits<T>::min(),
+                             std::numeric_limits<T>::max()));
+  }
+}
+
+Timeout parse_timeout(double seconds) {
+  if (!(seconds > 0)) {
+    raise_error(format_error(ErrorCode::invalid_argument, "timeout {} is not a positive number of seconds", seconds));
+  }
+  return std::chrono::duration_cast<Timeout>(std::chrono::duration<double>(std::min(seconds, kMaxTimeoutSeconds)));
+}
+
+void check_result(const Result<void>& result) {
+  if (!result) raise_error(result.error());
+}
+
+py::object convert_value(const std::optional<std::string>& value) {
+  return value ? py::object(py::bytes(*value)) : py::none();
+}
+
+py::list convert_values(const std::vector<std::optional<std::string>>& values) {
+  py::list list;
+  for (const std::optional<std::string>& value : values) list.append(convert_value(value));
+  return list;
+}
+
+py::list convert_rows(const std::vector<KeyValue>& rows) {
+  py::list list;
+  for (const KeyValue& row : rows) list.append(py::make_tuple(py::bytes(row.key), py::bytes(row.value)));
+  return list;
+}
+
+template <typename T>
+std::shared_ptr<Operation> wrap_future(Future<T> future) {
+  return Operation::create(std::move(future), [](const T& value) { return py::cast(value); });
+}
+
+ReadSet parse_reads(const py::iterable& keys, const py::iterable& ranges) {
+  ReadSet reads;
+  for (const py::handle key : keys) reads.add_key(parse_bytes(key, "key"));
+  for (const py::handle range : ranges) {
+    const auto [begin, end, limit, reverse] = range.cast<std::tuple<py::object, py::object, py::object, bool>>();
+    reads.add_range(parse_bytes(begin, "begin"), parse_bytes(end, "end"), parse_integer<std::uint32_t>(limit, "limit"),
+                    reverse);
+  }
+  return reads;
+}
+
+void define_readers(py::module_& module) {
+  py::class_<Reader>(module, "Reader")
+      .def("get", [](const Reader& reader,
+                     py::handle key) { return Operation::create(reader.get(parse_bytes(key, "key")), convert_value); })
+      .def("get_many",
+           [](const Reader& reader, const py::iterable& keys) {
+             return Operation::create(reader.read(parse_reads(keys, py::tuple())),
+                                      [](const ReadResult& result) { return convert_values(result.values); });
+           })
+      .def("get_range",
+           [](const Reader& reader, py::handle begin, py::handle end, py::handle limit, bool reverse) {
+             return Operation::create(reader.get_range(parse_bytes(begin, "begin"), parse_bytes(end, "end"),
+                                                       parse_integer<std::uint32_t>(limit, "limit"), reverse),
+                                      convert_rows);
+           })
+      .def("read", [](const Reader& reader, const py::iterable& keys, const py::iterable& ranges) {
+        return Operation::create(reader.read(parse_reads(keys, ranges)), [](const ReadResult& result) {
+          py::list lists;
+          for (const std::vector<KeyValue>& rows : result.ranges) lists.append(convert_rows(rows));
+          return py::make_tuple(convert_values(result.values), lists);
+        });
+      });
+  py::class_<Snapshot, Reader>(module, "Snapshot").def("get_version", &Snapshot::get_version);
+}
+
+void define_transaction(py::module_& module) {
+  py::class_<Transaction, Reader>(module, "Transaction")
+      .def("set",
+           [](const Transaction& transaction, py::handle key, py::handle value) {
+             check_result(transaction.set(parse_bytes(key, "key"), parse_bytes(value, "value")));
+           })
+      .def("clear", [](const Transaction& transaction,
+                       py::handle key) { check_result(transaction.clear(parse_bytes(key, "key"))); })
+      .def("clear_range",
+           [](const Transaction& transaction, py::handle begin, py::handle end) {
+             check_result(transaction.clear_range(parse_bytes(begin, "begin"), parse_bytes(end, "end")));
+           })
+      .def("add",
+           [](const Transaction& transaction, py::handle key, py::handle delta) {
+             check_result(transaction.add(parse_bytes(key, "key"), parse_integer<std::int64_t>(delta, "delta")));
+           })
+      .def("set_versionstamped_key",
+           [](const Transaction& transaction, py::handle key, py::handle offset, py::handle value) {
+             check_result(transaction.set_versionstamped_key(
+                 parse_bytes(key, "key"), parse_integer<std::uint32_t>(offset, "offset"), parse_bytes(value, "value")));
+           })
+      .def(
+          "commit",
+          [](const Transaction& transaction, py::handle client_id, py::handle sequence, std::optional<double> timeout) {
+            if (client_id.is_none() != sequence.is_none()) {
+              raise_error(format_error(ErrorCode::invalid_argument, "give both client_id and sequence, or neither"));
+            }
+            CommitOptions options;
+            if (!client_id.is_none()) {
+              options.client_id = parse_bytes(client_id, "client_id");
+              options.sequence = parse_integer<std::uint64_t>(sequence, "sequence");
+            }
+            if (timeout) options.timeout = parse_timeout(*timeout);
+            return wrap_future(transaction.commit(options));
+          })
+      .def("finish_attempt",
+           [](const Transaction& transaction, bool has_function_failed) {
+             return wrap_future(transaction.finish_attempt(has_function_failed));
+           })
+      .def("get_snapshot_version", &Transaction::get_snapshot_version)
+      .def("get_commit_id", [](const Transaction& transaction) -> py::object {
+        const std::optional<CommitId> id = transaction.get_commit_id();
+        return id ? py::object(py::make_tuple(py::bytes(id->client_id), id->sequence)) : py::none();
+      });
+}
+
+template <typename Source>
+py::class_<Source> define_transaction_source(py::module_& module, const char* name) {
+  return py::class_<Source>(module, name)
+      .def("begin", [](const Source& source, double timeout) { return source.begin(parse_timeout(timeout)); })
+      .def("begin_run", [](const Source& source, double timeout) { return source.begin_run(parse_timeout(timeout)); });
+}
+
+void define_database(py::module_& module) {
+  define_transaction_source<Session>(module, "Session")
+      .def("get_client_id", [](const Session& session) { return py::bytes(session.get_client_id()); })
+      .def("get_generation", &Session::get_generation)
+      .def("get_last_committed_sequence", &Session::get_last_committed_sequence);
+
+  define_transaction_source<Database>(module, "Database")
+      .def("snapshot",
+           [](const Database& database, py::handle version, bool allow_stale, double timeout) {
+             SnapshotOptions options{.allow_stale = allow_stale, .timeout = parse_timeout(timeout)};
+             if (!version.is_none()) options.version = parse_integer<Version>(version, "version");
+             return wrap_future(database.snapshot(options));
+           })
+      .def("get_outcome",
+           [](const Database& database, py::handle client_id, py::handle sequence, double timeout) {
+             return Operation::create(
+                 database.get_outcome(parse_bytes(client_id, "client_id"),
+                                      parse_integer<std::uint64_t>(sequence, "sequence"), parse_timeout(timeout)),
+                 [](const Outcome& outcome) {
+                   return outcome.is_committed ? py::object(py::int_(outcome.version)) : py::none();
+                 });
+           })
+      .def("acknowledge_outcomes",
+           [](const Database& database, py::handle client_id, py::handle sequence, double timeout) {
+             return Operation::create(database.acknowledge_outcomes(parse_bytes(client_id, "client_id"),
+                                                                    parse_integer<std::uint64_t>(sequence, "sequence"),
+                                                                    parse_timeout(timeout)),
+                                      [] { return py::none(); });
+           })
+      .def("open_session",
+           [](const Database& database, py::handle client_id, double timeout) {
+             return wrap_future(database.open_session(parse_bytes(client_id, "client_id"), parse_timeout(timeout)));
+           })
+      .def("get_statistics",
+           [](const Database& database) {
+             const ClientStatistics totals = database.get_statistics();
+             return py::make_tuple(totals.commit_attempt_count, totals.commit_count, totals.abort_count,
+                                   totals.unknown_outcome_count, totals.resend_count, totals.connection_count);
+           })
+      .def("close", &Database::close);
+
+  module.def("connect", [](const std::string& addresses, const std::string& cluster_id) {
+    Result<Database> database = connect(addresses, {.cluster_id = cluster_id});
+    if (!database) raise_error(database.error());
+    return std::move(*database);
+  });
+}
+
+void define_module(py::module_& module) {
+  py::class_<CompletionQueue, std::shared_ptr<CompletionQueue>>(module, "CompletionQueue")
+      .def(py::init<>())
+      .def("get_descriptor", &CompletionQueue::get_descriptor)
+      .def("take_tokens", &CompletionQueue::take_tokens);
+  py::class_<Operation, std::shared_ptr<Operation>>(module, "Operation")
+      .def("wait", &Operation::wait)
+      .def("subscribe", &Operation::subscribe);
+  define_readers(module);
+  define_transaction(module);
+  define_database(module);
+}
+
+}  // namespace
+}  // namespace tillerkv::python
+
+PYBIND11_MODULE(_native, module) { tillerkv::python::define_module(module); }

@@ -1,0 +1,72 @@
+// Passes results from the client's thread to Python. That thread never takes the GIL.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "tillerkv/future.h"
+
+namespace tillerkv::python {
+
+// Raises the tillerkv.Error subclass for `error`.
+[[noreturn]] void raise_error(const Error& error);
+
+// Collects the tokens of finished operations for an asyncio loop, which polls the descriptor.
+class CompletionQueue {
+ public:
+  CompletionQueue();
+  ~CompletionQueue();
+
+  int get_descriptor() const { return descriptor_; }
+  void push_token(std::uint64_t token);
+  std::vector<std::uint64_t> take_tokens();
+
+ private:
+  int descriptor_;
+  std::mutex mutex_;
+  std::vector<std::uint64_t> tokens_;
+};
+
+class Operation {
+ public:
+  // `convert(T&)` returns the Python value of a successful result; it runs with the GIL.
+  template <typename T, typename Convert>
+  static std::shared_ptr<Operation> create(Future<T> future, Convert convert) {
+    auto operation = std::make_shared<Operation>();
+    future.then([operation, convert](Result<T> result) {
+      operation->finish([result = std::move(result), convert]() mutable -> pybind11::object {
+        if (!result) raise_error(result.error());
+        if constexpr (std::is_void_v<T>) {
+          return convert();
+        } else {
+          return convert(*result);
+        }
+      });
+    });
+    return operation;
+  }
+
+  // Returns or raises the result. Until there is one, releases the GIL and runs signal handlers.
+  pybind11::object wait();
+  // Returns false if the result is already available. Otherwise `queue` will receive `token`.
+  bool subscribe(std::shared_ptr<CompletionQueue> queue, std::uint64_t token);
+
+ private:
+  using Converter = std::move_only_function<pybind11::object()>;
+
+  void finish(Converter converter);
+  bool wait_for_result(std::chrono::milliseconds timeout);
+
+  std::mutex mutex_;
+  std::condition_variable finished_;
+  std::atomic<bool> is_finished_ = false;
+  Converter converter_;
+  std::shared_ptr<CompletionQueue> queue_;
+  std::uint64_t token_ = 0;
+};
+
+}  // namespace tillerkv::python

@@ -1,0 +1,136 @@
+"""The blocking interface. Every call releases the GIL while it waits."""
+
+from collections.abc import Callable, Iterable
+from types import CoroutineType
+from typing import Self, TypeVar
+
+from . import _common, _native
+from ._common import DEFAULT_TIMEOUT, Outcome, Range, Rows
+
+_T = TypeVar("_T")
+
+
+class _Reader(_common.ReaderBase):
+    __slots__ = ()
+
+    def get(self, key: bytes) -> bytes | None:
+        """Returns None for an absent key."""
+        return self._get_reader().get(key).wait()
+
+    def get_many(self, keys: Iterable[bytes]) -> list[bytes | None]:
+        """Returns the values in the order of `keys`."""
+        return self._get_reader().get_many(keys).wait()
+
+    def get_range(self, begin: bytes, end: bytes, limit: int = 0, reverse: bool = False) -> Rows:
+        """Returns the first `limit` (0: all) (key, value) pairs of [begin, end), descending if `reverse`."""
+        return self._get_reader().get_range(begin, end, limit, reverse).wait()
+
+    def read(
+        self, keys: Iterable[bytes] = (), ranges: Iterable[Range | tuple[bytes, bytes]] = ()
+    ) -> tuple[list[bytes | None], list[Rows]]:
+        """Returns the values of `keys` and the rows of each range, in one round trip."""
+        return self._get_reader().read(keys, _common.normalize_ranges(ranges)).wait()
+
+
+class Snapshot(_Reader, _common.SnapshotBase):
+    """The state at one version, which stays readable until the snapshot is closed."""
+
+    __slots__ = ()
+
+
+class Transaction(_Reader, _common.TransactionBase):
+    """Reads see the transaction's earlier writes, and are provisional until the commit succeeds.
+
+    As a context manager, it commits when the block ends without an exception.
+    """
+
+    __slots__ = ()
+
+    def commit(self, client_id: bytes | None = None, sequence: int | None = None, timeout: float | None = None) -> int:
+        """Returns the commit version. After UnknownOutcomeError, another call resends the same commit.
+
+        The outcome of a caller-owned `client_id` and `sequence` is kept until `acknowledge_outcomes`.
+        """
+        return self._transaction.commit(client_id, sequence, timeout).wait()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
+        if exception_type is None:
+            self.commit()
+
+
+class _TransactionSource(_common.SourceBase):
+    __slots__ = ()
+
+    def begin(self, timeout: float = DEFAULT_TIMEOUT) -> Transaction:
+        """`timeout` bounds each call on the transaction, in seconds."""
+        return Transaction(self._database, self._source.begin(timeout))
+
+    def run(self, fn: Callable[[Transaction], _T], timeout: float = DEFAULT_TIMEOUT) -> _T:
+        """Calls `fn`, commits, and repeats both after a decided rejection. Returns the result of the last call.
+
+        The writes of at most one call are applied. If `fn` raises, nothing is written, and the exception propagates
+        once its reads are known to be current.
+        """
+        attempt: _native.Transaction | None = self._source.begin_run(timeout)
+        while attempt is not None:
+            try:
+                result = fn(Transaction(self._database, attempt))
+            except Exception:
+                attempt = attempt.finish_attempt(True).wait()
+                if attempt is None:
+                    raise
+                continue
+            if isinstance(result, CoroutineType):
+                result.close()
+                raise TypeError("fn is a coroutine function: use tillerkv.aio")
+            attempt = attempt.finish_attempt(False).wait()
+        return result
+
+
+class Session(_TransactionSource, _common.SessionBase):
+    """One generation of a client ID. Its commits raise SessionFencedError once a newer session has been opened."""
+
+    __slots__ = ()
+
+
+class Database(_TransactionSource, _common.DatabaseBase):
+    """A thread-safe client. In a forked child it reconnects under new client IDs."""
+
+    __slots__ = ()
+
+    def snapshot(
+        self, version: int | None = None, allow_stale: bool = False, timeout: float = DEFAULT_TIMEOUT
+    ) -> Snapshot:
+        """By default, includes every commit acknowledged before the call. The other two forms need no leader."""
+        return Snapshot(self._database, self._database.snapshot(version, allow_stale, timeout).wait())
+
+    def get_outcome(self, client_id: bytes, sequence: int, timeout: float = DEFAULT_TIMEOUT) -> Outcome:
+        """Returns the final outcome: an undecided sequence is aborted."""
+        version = self._database.get_outcome(client_id, sequence, timeout).wait()
+        return Outcome(version is not None, version)
+
+    def acknowledge_outcomes(self, client_id: bytes, sequence: int, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Discards the outcomes through `sequence`. Those sequences can never be committed again."""
+        self._database.acknowledge_outcomes(client_id, sequence, timeout).wait()
+
+    def open_session(self, client_id: bytes, timeout: float = DEFAULT_TIMEOUT) -> Session:
+        """Fences the older sessions of `client_id`."""
+        return Session(self._database, self._database.open_session(client_id, timeout).wait())
+
+    def close(self) -> None:
+        """Ends calls in progress with ClosedError, or UnknownOutcomeError for a commit that may land."""
+        self._database.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+
+def connect(addresses: str | Iterable[str], *, cluster_id: str | None = None) -> Database:
+    """Starts a client for "host:port,host:port,...", without waiting for a connection. One live node is enough."""
+    return Database(_common.connect_native(addresses, cluster_id))

@@ -1,0 +1,170 @@
+"""The value types, and the operations that never wait, which the blocking and asyncio interfaces share."""
+
+from collections.abc import Iterable
+from typing import NamedTuple, Self
+
+from . import _native
+from ._errors import ClosedError
+
+DEFAULT_TIMEOUT = 30.0
+
+Rows = list[tuple[bytes, bytes]]
+
+
+class Range(NamedTuple):
+    """The arguments of `get_range`, for `read`."""
+
+    begin: bytes
+    end: bytes
+    limit: int = 0
+    reverse: bool = False
+
+
+class CommitId(NamedTuple):
+    client_id: bytes
+    sequence: int
+
+
+class Outcome(NamedTuple):
+    """The final outcome of a sequence. `version` is None unless it was committed."""
+
+    is_committed: bool
+    version: int | None
+
+
+class Statistics(NamedTuple):
+    """Totals since `connect`. Resends and validations do not count as commit attempts."""
+
+    commit_attempt_count: int
+    commit_count: int
+    abort_count: int
+    unknown_outcome_count: int
+    resend_count: int
+    connection_count: int
+
+
+def connect_native(addresses: str | Iterable[str], cluster_id: str | None) -> _native.Database:
+    return _native.connect(addresses if isinstance(addresses, str) else ",".join(addresses), cluster_id or "")
+
+
+def normalize_ranges(ranges: Iterable[Range | tuple[bytes, bytes]]) -> list[Range]:
+    return [Range(*arguments) for arguments in ranges]
+
+
+class ReaderBase:
+    # Every object refers to its native database, which closes when the last reference is gone.
+    __slots__ = ("_database",)
+    _database: _native.Database
+
+    def _get_reader(self) -> _native.Reader:
+        raise NotImplementedError
+
+
+class SnapshotBase(ReaderBase):
+    __slots__ = ("_snapshot", "_version")
+
+    def __init__(self, database: _native.Database, snapshot: _native.Snapshot) -> None:
+        self._database = database
+        self._snapshot: _native.Snapshot | None = snapshot
+        self._version = snapshot.get_version()
+
+    @property
+    def version(self) -> int:
+        return self._version
+
+    def close(self) -> None:
+        """Stops keeping the version readable, as garbage collection of this object also does."""
+        self._snapshot = None
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def _get_reader(self) -> _native.Reader:
+        snapshot = self._snapshot
+        if snapshot is None:
+            raise ClosedError(f"the snapshot at version {self._version} is closed")
+        return snapshot
+
+
+class TransactionBase(ReaderBase):
+    __slots__ = ("_transaction",)
+
+    def __init__(self, database: _native.Database, transaction: _native.Transaction) -> None:
+        self._database = database
+        self._transaction = transaction
+
+    @property
+    def snapshot_version(self) -> int | None:
+        """None until a read has chosen the snapshot."""
+        return self._transaction.get_snapshot_version() or None
+
+    @property
+    def commit_id(self) -> CommitId | None:
+        """The identity of the commit; None before it, and for a read-only transaction."""
+        commit_id = self._transaction.get_commit_id()
+        return CommitId(*commit_id) if commit_id else None
+
+    def set(self, key: bytes, value: bytes) -> None:
+        self._transaction.set(key, value)
+
+    def clear(self, key: bytes) -> None:
+        self._transaction.clear(key)
+
+    def clear_range(self, begin: bytes, end: bytes) -> None:
+        """Clears the keys in [begin, end)."""
+        self._transaction.clear_range(begin, end)
+
+    def add(self, key: bytes, delta: int) -> None:
+        """Adds to a little-endian int64 without reading it. An absent key is 0, and overflow wraps."""
+        self._transaction.add(key, delta)
+
+    def set_versionstamped_key(self, key: bytes, offset: int, value: bytes) -> None:
+        """Sets `key` with its 8 bytes at `offset` replaced by the big-endian commit version.
+
+        This transaction's own reads do not see the row.
+        """
+        self._transaction.set_versionstamped_key(key, offset, value)
+
+    def _get_reader(self) -> _native.Reader:
+        return self._transaction
+
+
+class SourceBase:
+    __slots__ = ("_database", "_source")
+    _database: _native.Database
+    _source: _native.Database | _native.Session
+
+
+class SessionBase(SourceBase):
+    __slots__ = ()
+    _source: _native.Session
+
+    def __init__(self, database: _native.Database, session: _native.Session) -> None:
+        self._database = database
+        self._source = session
+
+    @property
+    def client_id(self) -> bytes:
+        return self._source.get_client_id()
+
+    @property
+    def generation(self) -> int:
+        return self._source.get_generation()
+
+    @property
+    def last_committed_sequence(self) -> int:
+        """The highest sequence committed before the session opened, or by this session since; 0 if none."""
+        return self._source.get_last_committed_sequence()
+
+
+class DatabaseBase(SourceBase):
+    __slots__ = ("__weakref__",)
+
+    def __init__(self, database: _native.Database) -> None:
+        self._database = self._source = database
+
+    def get_statistics(self) -> Statistics:
+        return Statistics(*self._database.get_statistics())

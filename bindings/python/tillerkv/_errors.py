@@ -1,0 +1,153 @@
+"""The exception classes."""
+
+
+class Error(Exception):
+    """The base of all tillerkv errors.
+
+    `is_retryable` is true only if the transaction has not landed and cannot land, so that running it again is safe.
+    """
+
+    code: str = "error"
+    is_retryable: bool = False
+    client_id: bytes = b""
+    sequence: int = 0
+    version: int | None = None
+    conflict_range: tuple[bytes, bytes] | None = None
+
+
+class ConflictError(Error):
+    """Another commit overwrote a read. `conflict_range` names the read, and `version` that commit."""
+
+    code = "conflict"
+
+
+class TransactionTooOldError(Error):
+    """The snapshot is older than the history that the cluster keeps."""
+
+    code = "transaction_too_old"
+
+
+class AbortedError(Error):
+    """`get_outcome` aborted the sequence before the commit arrived."""
+
+    code = "aborted"
+
+
+class FutureVersionError(Error):
+    """The version has not been committed."""
+
+    code = "future_version"
+
+
+class NoLeaderError(Error):
+    """No leader was elected within the timeout."""
+
+    code = "no_leader"
+
+
+class OverloadedError(Error):
+    """The cluster or the client refused the request under load."""
+
+    code = "overloaded"
+
+
+class OutOfSpaceError(Error):
+    """The table servers have no disk space for the commit."""
+
+    code = "out_of_space"
+
+
+class UnavailableError(Error):
+    """No node, or no replica of the data, was reachable within the timeout."""
+
+    code = "unavailable"
+
+
+class RequestTimeoutError(Error):
+    """The timeout expired before a reply."""
+
+    code = "timeout"
+
+
+class UnknownOutcomeError(Error):
+    """The commit may land. Commit again with `client_id` and `sequence`, or call `get_outcome`."""
+
+    code = "unknown_outcome"
+
+
+class OutcomeDiscardedError(Error):
+    """The sequence has been acknowledged, so its outcome is no longer stored."""
+
+    code = "outcome_discarded"
+
+
+class SequenceReusedError(Error):
+    """The sequence was decided with other writes. `version` is that commit's, or None if it was rejected."""
+
+    code = "sequence_reused"
+
+
+class SessionFencedError(Error):
+    """A newer session has been opened for the client ID."""
+
+    code = "session_fenced"
+
+
+class InvalidArgumentError(Error, ValueError):
+    """An argument is invalid, or the transaction has ended."""
+
+    code = "invalid_argument"
+
+
+class TooLargeError(Error, ValueError):
+    """A key, value, transaction or client ID exceeds its size limit."""
+
+    code = "too_large"
+
+
+class PermissionDeniedError(Error):
+    """The client's role does not permit the request."""
+
+    code = "permission_denied"
+
+
+class WrongClusterError(Error):
+    """The nodes belong to another cluster."""
+
+    code = "wrong_cluster"
+
+
+class ProtocolError(Error):
+    """The peer is not a tillerkv node of this protocol version."""
+
+    code = "protocol_error"
+
+
+class ClosedError(Error):
+    """The database or snapshot is closed, or the object was created before a fork."""
+
+    code = "closed"
+
+
+_CLASS_BY_CODE = {error_class.code: error_class for error_class in Error.__subclasses__()}
+
+
+def create_error(
+    code: str,
+    message: bytes,
+    is_retryable: bool,
+    client_id: bytes,
+    sequence: int,
+    version: int,
+    conflict_begin: bytes,
+    conflict_end: bytes,
+) -> Error:
+    """Converts the fields of a C++ error. Called by the extension module."""
+    error = _CLASS_BY_CODE.get(code, Error)(message.decode(errors="backslashreplace"))
+    error.code = code
+    error.is_retryable = is_retryable
+    error.client_id = client_id
+    error.sequence = sequence
+    error.version = version or None
+    error.conflict_range = (conflict_begin, conflict_end) if conflict_end else None
+    return error
