@@ -79,15 +79,16 @@ Result<std::optional<Manifest>> ManifestSlots::read_manifest(const std::vector<s
     auto copy = decode_manifest(content->get_bytes(), path);
     RETURN_IF_ERROR(copy);
     copies[index] = std::move(*copy);
+    if (copies[index]) {
+      // A copy whose sync failed or never ran is readable, but cannot be relied on while the other is overwritten.
+      const std::size_t block_count = count_blocks(encode_manifest(*copies[index]).size());
+      RETURN_IF_ERROR((*file)->write_at(0, content->get_blocks(0, std::min(block_count, content->get_block_count()))));
+      RETURN_IF_ERROR((*file)->sync_data());
+    }
     if (content->get_block_count() >= kSlotBlocks) files_[index] = std::move(*file);
   }
-  if (copies[0] && copies[1]) {
-    // A newer copy is from an incomplete write, and may be readable without being durable.
-    first_slot_ = copies[1]->generation > copies[0]->generation ? 1 : 0;
-    return std::move(copies[first_slot_]);
-  }
-  if (copies[0] || copies[1]) count_probe("log_manifest_slot_invalid");
-  first_slot_ = copies[0] ? 1 : 0;
+  if (copies[0].has_value() != copies[1].has_value()) count_probe("log_manifest_slot_invalid");
+  first_slot_ = copies[0] && (!copies[1] || copies[0]->generation > copies[1]->generation) ? 1 : 0;
   return std::move(copies[1 - first_slot_]);
 }
 

@@ -1,0 +1,1 @@
+tillerkv_add_test(log_storage tillerkv_log tillerkv_runtime tillerkv_test_support)

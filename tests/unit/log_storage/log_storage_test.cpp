@@ -1,0 +1,271 @@
+#include <xxhash.h>
+
+#include <algorithm>
+#include <atomic>
+#include <filesystem>
+#include <thread>
+
+#include "runtime/posix_file_system.h"
+#include "table/log/storage/frame_format.h"
+#include "tests/support/simulated_file_system.h"
+#include "tests/unit/log_storage/test_log.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr std::uint64_t kBlockBits = kBlockBytes * 8;
+
+// Segments have four blocks, and append_range writes one block for each record.
+class LogStorageTest : public testing::Test {
+ protected:
+  LogStorageTest() { reopen_log(); }
+
+  void reopen_log() {
+    log_ = {};
+    disk_.lose_power(PowerLossMode::drop_all);
+    log_ = open_log(disk_, options_).value();
+  }
+
+  Result<void> append_record(const LogRecordPtr& record) { return log_.storage->append_records({&record, 1}); }
+
+  void append_range(std::uint64_t first_index, std::uint64_t last_index) {
+    for (std::uint64_t index = first_index; index <= last_index; ++index) {
+      ASSERT_TRUE(log_.storage->prepare_segment());
+      ASSERT_TRUE(append_record(create_record(index)));
+    }
+  }
+
+  void edit_image(const std::function<void(SimulatedFileSystem::Image&)>& edit) {
+    log_ = {};
+    auto image = disk_.copy_image();
+    edit(image);
+    disk_.restore_image(image);
+  }
+
+  std::ptrdiff_t count_files(std::string_view prefix) {
+    return std::ranges::count_if(disk_.list_directory("/log").value(),
+                                 [&](auto& name) { return name.starts_with(prefix); });
+  }
+
+  static std::string get_segment_path(int number) { return fmt::format("/log/segment-{:08}", number); }
+
+  SimulatedScheduler scheduler_;
+  SimulatedFileSystem disk_{scheduler_};
+  LogStorageOptions options_{.directory = "/log", .segment_bytes = 4 * kBlockBytes};
+  OpenedLog log_;
+};
+
+TEST_F(LogStorageTest, NewDirectoryIsEmptyAndUndamaged) {
+  reopen_log();
+  EXPECT_FALSE(log_.recovery.is_damaged);
+  EXPECT_EQ(log_.recovery.state, "");
+  EXPECT_EQ(log_.storage->get_write_count(), 0);
+  EXPECT_EQ(log_.storage->read_records(1, 1).error().code, ErrorCode::unavailable);
+}
+
+TEST_F(LogStorageTest, StoresRecordAndStateThatExceedThePreallocation) {
+  const LogRecordPtr record = create_record(2, 32 << 20);
+  const std::string state(2 << 20, 's');
+  append_range(1, 1);
+  ASSERT_TRUE(append_record(record));
+  ASSERT_TRUE(log_.storage->save_state(state));
+  append_range(3, 3);
+  reopen_log();
+  EXPECT_EQ(log_.records.size(), 3);
+  EXPECT_TRUE(log_.recovery.state == state);
+  EXPECT_TRUE(log_.storage->read_records(2, 1).value().at(0)->get_bytes() == record->get_bytes());
+}
+
+TEST_F(LogStorageTest, DiscardsTornLastFrame) {
+  append_range(1, 1);
+  ASSERT_TRUE(append_record(create_record(2, 2 * kBlockBytes)));
+  edit_image([](auto& image) { image.at(get_segment_path(1)).replace(kBlockBytes, 512, 512, '\0'); });
+  reopen_log();
+  EXPECT_FALSE(log_.recovery.is_damaged);
+  EXPECT_EQ(log_.get_last_index(), 1);
+
+  // The remaining blocks of the torn frame are not evidence of a later append.
+  append_range(2, 2);
+  reopen_log();
+  EXPECT_FALSE(log_.recovery.is_damaged);
+  EXPECT_EQ(log_.get_last_index(), 2);
+}
+
+TEST_F(LogStorageTest, ReportsBitFlipInEveryFrameBeforeTheLast) {
+  append_range(1, 11);
+  const auto image = disk_.copy_image();
+  for (int block = 0; block < 10; ++block) {
+    log_ = {};
+    disk_.restore_image(image);
+    disk_.flip_bit(get_segment_path(1 + block / 4),
+                   block % 4 * kBlockBits + scheduler_.get_random().draw_index(kBlockBits));
+    reopen_log();
+    EXPECT_TRUE(log_.recovery.is_damaged) << "block=" << block;
+    EXPECT_EQ(log_.get_last_index(), block);
+    EXPECT_EQ(count_files("damaged-"), 2 - block / 4);
+  }
+}
+
+TEST_F(LogStorageTest, ReportsBitFlipInLastFrameBeforeStateSave) {
+  append_range(1, 2);
+  ASSERT_TRUE(log_.storage->save_state("state"));
+  disk_.flip_bit(get_segment_path(1), kBlockBits);
+  reopen_log();
+  EXPECT_TRUE(log_.recovery.is_damaged);
+  EXPECT_EQ(log_.recovery.state, "state");
+}
+
+TEST_F(LogStorageTest, ReportsMissingAndTruncatedSegments) {
+  append_range(1, 11);
+  const auto original = disk_.copy_image();
+  for (int number = 1; number <= 3; ++number) {
+    edit_image([&](auto& image) { (image = original).erase(get_segment_path(number)); });
+    reopen_log();
+    EXPECT_TRUE(log_.recovery.is_damaged) << "number=" << number;
+    EXPECT_EQ(log_.get_last_index(), 4 * (number - 1));
+
+    edit_image([&](auto& image) { (image = original).at(get_segment_path(number)).resize(kBlockBytes + 10); });
+    reopen_log();
+    EXPECT_TRUE(log_.recovery.is_damaged) << "number=" << number;
+    EXPECT_EQ(log_.get_last_index(), 4 * (number - 1) + 1);
+  }
+}
+
+TEST_F(LogStorageTest, ReportsDamageUntilStateIsSavedDespitePowerCutsDuringRecovery) {
+  append_range(1, 11);
+  disk_.flip_bit(get_segment_path(1), kBlockBits);
+  const auto image = disk_.copy_image();
+  for (int operation_count = 0; operation_count < 25; ++operation_count) {
+    log_ = {};
+    disk_.restore_image(image);
+    disk_.get_faults().operations_until_power_cut = operation_count;
+    std::ignore = open_log(disk_, options_);
+    disk_.lose_power();
+    reopen_log();
+    ASSERT_TRUE(log_.recovery.is_damaged) << "operation_count=" << operation_count;
+    ASSERT_EQ(log_.get_last_index(), 1);
+  }
+  append_range(2, 3);
+  reopen_log();
+  EXPECT_TRUE(log_.recovery.is_damaged);
+  ASSERT_TRUE(log_.storage->save_state("repaired"));
+  reopen_log();
+  EXPECT_FALSE(log_.recovery.is_damaged);
+  EXPECT_EQ(log_.get_last_index(), 3);
+}
+
+TEST_F(LogStorageTest, RepairsEitherManifestCopyWithoutLosingTheNewestState) {
+  append_range(1, 2);
+  ASSERT_TRUE(log_.storage->save_state("old"));
+  ASSERT_TRUE(log_.storage->save_state("new"));
+  for (const char* path : {"/log/manifest-0", "/log/manifest-1", "/log/manifest-0"}) {
+    disk_.flip_bit(path, 100);
+    reopen_log();
+    EXPECT_FALSE(log_.recovery.is_damaged);
+    EXPECT_EQ(log_.recovery.state, "new");
+  }
+}
+
+TEST_F(LogStorageTest, QuarantinesBoundedNumberOfSegmentsWhenBothManifestsAreLost) {
+  append_range(1, 60);
+  edit_image([](auto& image) { std::erase_if(image, [](auto& file) { return file.first.contains("manifest"); }); });
+  reopen_log();
+  EXPECT_TRUE(log_.recovery.is_damaged);
+  EXPECT_TRUE(log_.records.empty());
+  EXPECT_EQ(count_files("damaged-"), 8);
+  EXPECT_EQ(count_files("segment-"), 0);
+}
+
+TEST_F(LogStorageTest, RefusesUnknownFormatVersion) {
+  edit_image([](auto& image) {
+    const std::string body = "\x02";
+    std::string bytes;
+    append_fixed64(bytes, XXH3_64bits(body.data(), body.size()));
+    append_string(bytes, body);
+    image.at("/log/manifest-0").replace(0, bytes.size(), bytes);
+  });
+  EXPECT_EQ(open_log(disk_, options_).error().message, "/log/manifest-0 has log format version 2, expected 1");
+}
+
+TEST_F(LogStorageTest, RecyclesSegmentsWithoutRecoveringTheirOldRecords) {
+  for (std::uint64_t index = 1; index <= 101; ++index) {
+    append_range(index, index);
+    ASSERT_TRUE(log_.storage->trim_records(index - 1));
+  }
+  EXPECT_EQ(count_files("segment-"), 2);
+  EXPECT_EQ(log_.storage->read_records(100, 1).error().code, ErrorCode::unavailable);
+  reopen_log();
+  EXPECT_FALSE(log_.recovery.is_damaged);
+  EXPECT_TRUE(log_.records == RecordMap({{101, create_record(101)->get_bytes()}}));
+}
+
+TEST_F(LogStorageTest, RemovesSurplusSegments) {
+  append_range(1, 100);
+  ASSERT_TRUE(log_.storage->trim_records(100));
+  ASSERT_TRUE(log_.storage->prepare_segment());
+  EXPECT_EQ(count_files("segment-"), 1 + 8);
+}
+
+TEST_F(LogStorageTest, NeverWritesToSegmentAfterFailedSync) {
+  append_range(1, 1);
+  disk_.get_faults().sync_error_count = 1;
+  ASSERT_EQ(append_record(create_record(2, 100, /*epoch=*/9)).error().code, ErrorCode::io_error);
+  const std::string content = disk_.copy_image().at(get_segment_path(1));
+  reopen_log();
+  append_range(2, 3);
+  reopen_log();
+  EXPECT_FALSE(log_.recovery.is_damaged);
+  EXPECT_TRUE(log_.records.at(2) == create_record(2)->get_bytes());
+  EXPECT_TRUE(disk_.copy_image().at(get_segment_path(1)) == content);
+}
+
+TEST_F(LogStorageTest, OpensSavesAndTrimsOnFullDisk) {
+  append_range(1, 8);
+  disk_.get_faults().is_full = true;
+  std::uint64_t index = 9;
+  while (append_record(create_record(index))) ++index;
+  EXPECT_EQ(append_record(create_record(index)).error().code, ErrorCode::out_of_space);
+  reopen_log();
+  EXPECT_EQ(log_.get_last_index(), index - 1);
+  EXPECT_TRUE(log_.storage->save_state(std::string(1 << 20, 's')));
+  ASSERT_TRUE(log_.storage->trim_records(4));
+  EXPECT_TRUE(append_record(create_record(index)));
+}
+
+TEST_F(LogStorageTest, ReadReportsCorruptRecord) {
+  append_range(1, 2);
+  disk_.flip_bit(get_segment_path(1), 8 * (sizeof(BlockHeader) + 50));
+  EXPECT_EQ(log_.storage->read_records(1, 1).error().code, ErrorCode::corruption);
+  EXPECT_TRUE(log_.storage->read_records(2, 1));
+}
+
+TEST(LogStorageOnDiskTest, ReadsDuringRecyclingReturnTheRecordOrUnavailable) {
+  PosixFileSystem file_system;
+  std::string directory = testing::TempDir() + "log_storage_XXXXXX";
+  ASSERT_NE(mkdtemp(directory.data()), nullptr);
+  const LogStorageOptions options{.directory = directory, .segment_bytes = 4 * kBlockBytes, .is_direct = false};
+  constexpr std::uint64_t kRecordCount = 200;
+  {
+    const OpenedLog log = open_log(file_system, options).value();
+    std::atomic<std::uint64_t> trim_index = 0;
+    const std::jthread reader([&](const std::stop_token& token) {
+      while (!token.stop_requested()) {
+        EXPECT_TRUE(log.storage->prepare_segment());
+        const std::uint64_t index = trim_index;
+        const auto records = log.storage->read_records(index, 1);
+        EXPECT_TRUE(records ? records->at(0)->get_bytes() == create_record(index)->get_bytes()
+                            : records.error().code == ErrorCode::unavailable);
+      }
+    });
+    for (std::uint64_t index = 1; index <= kRecordCount; ++index) {
+      const LogRecordPtr record = create_record(index);
+      EXPECT_TRUE(log.storage->append_records({&record, 1}));
+      EXPECT_TRUE(log.storage->trim_records(trim_index = index - 1));
+    }
+  }
+  EXPECT_EQ(open_log(file_system, options).value().get_last_index(), kRecordCount);
+  std::filesystem::remove_all(directory);
+}
+
+}  // namespace
+}  // namespace tillerkv
