@@ -39,7 +39,7 @@ std::vector<ShardUsage> ClusterView::compute_shard_usage() const {
     std::uint64_t highest_load = 0;
     for (const std::string& name : topology->shards(index).replicas()) {
       const proto::ShardReport* report = find_report(name, index);
-      if (!report || report->readable_from() == 0) continue;
+      if (!report || !report->is_measured() || report->readable_from() == 0) continue;
       ++report_count;
       usage.size_bytes += report->size_bytes();
       usage.load += report->operations_per_second();

@@ -29,7 +29,7 @@ struct ServerView {
 };
 
 struct ShardUsage {
-  bool is_known = false;  // Some replica has reported the whole shard.
+  bool is_known = false;  // Some replica holds the whole shard and has measured it.
   std::uint64_t size_bytes = 0;
   std::uint64_t load = 0;  // Operations per second, averaged over the replicas.
   std::string size_split_key;

@@ -56,6 +56,7 @@ void StoreMonitor::measure_shards(RowStore& store, const proto::Topology& topolo
     const KeyRange range{topology.shards(index).begin(), std::string(get_shard_end(topology, index))};
     proto::ShardReport& report = shards_[range.begin];
     report.set_end(range.end);
+    report.set_is_measured(true);
     report.set_size_bytes(store.estimate_size(range));
     const auto old = previous.find(range.begin);
     const bool is_reusable =

@@ -1,0 +1,1 @@
+tillerkv_add_test(management tillerkv_store tillerkv_test_support)

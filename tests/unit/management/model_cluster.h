@@ -1,0 +1,172 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "store/management/membership.h"
+#include "store/management/topology_planner.h"
+
+namespace tillerkv {
+
+inline constexpr std::uint64_t kMebibyte = 1 << 20;
+
+// Table servers "t0", "t1"... that report synthetic data: kKeyCount keys with a size and a load each.
+class ModelCluster {
+ public:
+  static constexpr int kKeyCount = 4096;
+
+  struct Server {
+    Duration outage_duration{};  // Connected if 0.
+    std::uint64_t flushed_index = 100;
+    bool is_log_current = true;  // While it is a connected member or learner.
+    // The progress of all its incoming shards.
+    bool has_durable_copies = true;
+    bool has_full_history = true;
+  };
+
+  explicit ModelCluster(int server_count, int log_member_count = 3) {
+    std::vector<proto::Server> members(server_count);
+    for (int index = 0; index < server_count; ++index) {
+      members[index].set_name("t" + std::to_string(index));
+      members[index].set_address(members[index].name() + ":1");
+      servers[members[index].name()];
+    }
+    topology = create_initial_topology(members, log_member_count);
+  }
+
+  static std::string format_key(int key_index) { return key_index == 0 ? "" : fmt::format("{:04}", key_index); }
+
+  void set_total_bytes(std::uint64_t bytes) { key_bytes.assign(kKeyCount, bytes / kKeyCount); }
+
+  ClusterView create_view() const {
+    ClusterView view{.options = options, .topology = std::make_shared<proto::Topology>(topology)};
+    view.shard_ages.assign(topology.shards_size(), shard_age);
+    for (const auto& [name, server] : servers) {
+      ServerView& state = view.servers[name];
+      state = {.outage_duration = server.outage_duration, .flushed_index = server.flushed_index};
+      if (server.outage_duration > 0s) continue;
+      state.is_connected = state.is_healthy = true;
+      state.is_log_current =
+          server.is_log_current && (contains_name(topology.log_members(), name) || topology.log_learner() == name);
+      state.address = name + ":1";
+      state.status = create_status(name, server);
+      proto::Server& present = view.present_servers.emplace_back();
+      present.set_name(name);
+      present.set_address(state.address);
+    }
+    return view;
+  }
+
+  // Returns true if the topology changed.
+  bool run_planner() { return adopt_topology(plan_topology(create_view())); }
+
+  void run_until_stable() {
+    for (int round = 0; round < 1000; ++round) {
+      if (!run_planner()) return;
+    }
+    ADD_FAILURE() << "the topology keeps changing";
+  }
+
+  Result<void> drain_server(const std::string& name) {
+    proto::AdminRequest request;
+    request.set_drain_server(name);
+    return execute_admin(request);
+  }
+
+  Result<void> replace_log(const std::string& old_name, const std::string& new_name) {
+    proto::AdminRequest request;
+    request.mutable_replace_log()->set_old_name(old_name);
+    request.mutable_replace_log()->set_new_name(new_name);
+    return execute_admin(request);
+  }
+
+  // Returns the sum of `key_values` over the replicas of each server in the topology.
+  std::map<std::string, std::uint64_t> sum_by_server(const std::vector<std::uint64_t>& key_values) const {
+    std::map<std::string, std::uint64_t> sums;
+    for (const proto::Server& server : topology.servers()) sums[server.name()];
+    for (int index = 0; index < topology.shards_size(); ++index) {
+      for (const auto& name : topology.shards(index).replicas()) sums[name] += measure_shard(index, key_values).first;
+    }
+    return sums;
+  }
+
+  ManagementOptions options;
+  proto::Topology topology;
+  std::map<std::string, Server> servers;
+  std::vector<std::uint64_t> key_bytes = std::vector<std::uint64_t>(kKeyCount);
+  std::vector<std::uint64_t> key_loads = std::vector<std::uint64_t>(kKeyCount);
+  Duration shard_age = 1h;
+
+ private:
+  Result<void> execute_admin(const proto::AdminRequest& request) {
+    proto::Topology next = topology;
+    RETURN_IF_ERROR(plan_admin_request(create_view(), request, next));
+    adopt_topology(std::move(next));
+    return {};
+  }
+
+  // Checks the invariants of every change.
+  bool adopt_topology(proto::Topology next) {
+    if (next.SerializeAsString() == topology.SerializeAsString()) return false;
+    EXPECT_TRUE(validate_topology(next));
+    const auto common_count = std::ranges::count_if(
+        next.log_members(), [&](const std::string& name) { return contains_name(topology.log_members(), name); });
+    EXPECT_LE(next.log_members_size() + topology.log_members_size() - 2 * common_count, 1);
+    for (const proto::Shard& shard : next.shards()) {
+      const proto::Shard& previous = topology.shards(find_shard_index(topology, shard.begin()));
+      EXPECT_GE(shard.replicas_size(), previous.replicas_size());
+      EXPECT_LE(shard.replicas_size() + shard.incoming_size() - shard.outgoing_size(), kShardReplicaCount);
+      EXPECT_LE(shard.outgoing_size(), shard.incoming_size());
+      for (const std::string& name : shard.replicas()) {
+        EXPECT_TRUE(contains_name(previous.replicas(), name) ||
+                    (contains_name(previous.incoming(), name) && servers.at(name).has_durable_copies));
+      }
+    }
+    next.set_index(topology.index() + 1);
+    topology = std::move(next);
+    return true;
+  }
+
+  // Returns the sum of `key_values` in the shard, and the key that halves it.
+  std::pair<std::uint64_t, std::string> measure_shard(int index, const std::vector<std::uint64_t>& key_values) const {
+    const auto get_first_key = [&](int shard_index) {
+      return shard_index == topology.shards_size() ? kKeyCount : std::stoi("0" + topology.shards(shard_index).begin());
+    };
+    const int first_key = get_first_key(index);
+    const int end_key = get_first_key(index + 1);
+    std::uint64_t sum = 0;
+    for (int key = first_key; key < end_key; ++key) sum += key_values[key];
+    int split_key = first_key;
+    for (std::uint64_t lower_sum = 0; lower_sum < sum / 2; ++split_key) lower_sum += key_values[split_key];
+    return {sum, format_key(split_key)};
+  }
+
+  std::shared_ptr<proto::ShardStatus> create_status(const std::string& name, const Server& server) const {
+    auto status = std::make_shared<proto::ShardStatus>();
+    status->set_topology_index(topology.index());
+    status->set_flushed_index(server.flushed_index);
+    for (int index = 0; index < topology.shards_size(); ++index) {
+      const bool is_replica = contains_name(topology.shards(index).replicas(), name);
+      if (!is_replica && !contains_name(topology.shards(index).incoming(), name)) continue;
+      proto::ShardReport& report = *status->add_shards();
+      report.set_begin(topology.shards(index).begin());
+      report.set_end(std::string(get_shard_end(topology, index)));
+      report.set_is_durable(is_replica || server.has_durable_copies);
+      report.set_has_full_history(is_replica || server.has_full_history);
+      report.set_readable_from(report.is_durable() ? 1 : 0);
+      report.set_is_measured(true);
+      const auto [size_bytes, size_split_key] = measure_shard(index, key_bytes);
+      const auto [load, load_split_key] = measure_shard(index, key_loads);
+      report.set_size_bytes(size_bytes);
+      report.set_size_split_key(size_split_key);
+      report.set_operations_per_second(load);
+      report.set_load_split_key(load_split_key);
+    }
+    return status;
+  }
+};
+
+}  // namespace tillerkv

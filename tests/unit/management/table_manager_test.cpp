@@ -1,0 +1,166 @@
+#include "store/management/table_manager.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "protocol/channel_server.h"
+#include "tests/support/simulated_host.h"
+
+namespace tillerkv {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::uint64_t kRecordBytes = 1000;
+
+class FakeLog : public LogControl {
+ public:
+  const TopologyPtr& get_topology() const override { return topology; }
+  bool can_change_topology() const override { return true; }
+  void append_topology(proto::Topology next) override {
+    next.set_index(++commit_index);
+    topology = std::make_shared<proto::Topology>(std::move(next));
+  }
+  bool is_replica_current(std::string_view /*name*/) const override { return true; }
+  CommitPoint get_commit_point() const override { return {.index = commit_index}; }
+  std::uint64_t get_committed_bytes() const override { return (commit_index - first_index) * kRecordBytes; }
+  void set_trim_index(std::uint64_t index) override { trim_index = index; }
+
+  TopologyPtr topology;
+  std::uint64_t first_index = 10'000;  // Of the lease.
+  std::uint64_t commit_index = first_index;
+  std::uint64_t trim_index = 0;
+};
+
+// Applies and flushes up to `records_per_step` records in each step, and reports one shard.
+class FakeShardServer {
+ public:
+  FakeShardServer(SimulatedNetwork& network, const std::string& name)
+      : host(network, name + ":1"),
+        server_(host, host.create_loop("status"), Service::shard, {"cluster", name}, 2s, Role::server,
+                {.handle_message = [](ChannelId, Channel&, proto::Message&) { return Result<void>(); }}) {}
+
+  void run_step(const FakeLog& log) {
+    host.get_loops()[0]->post([this, &log] {
+      applied_index = std::min(log.commit_index, applied_index + records_per_step);
+      proto::Message message;
+      proto::ShardStatus& status = *message.mutable_shard_status();
+      status.mutable_applied_point()->set_index(applied_index);
+      status.set_flushed_index(applied_index);
+      status.set_topology_index(log.topology->index());
+      status.set_has_shards(true);
+      status.add_shards()->set_end(std::string(kKeySpaceEnd));
+      status.mutable_shards(0)->set_is_durable(true);
+      if (error) encode_error(*error, *status.mutable_error());
+      server_.broadcast_message(message);
+    });
+  }
+
+  SimulatedHost host;
+  std::uint64_t applied_index = 10'000;
+  std::uint64_t records_per_step = 1000;
+  std::optional<Error> error;
+
+ private:
+  ChannelServer server_;
+};
+
+class TableManagerTest : public testing::Test {
+ protected:
+  TableManagerTest() {
+    std::vector<proto::Server> members(3);
+    for (proto::Server& member : members) {
+      member.set_name("t" + std::to_string(servers_.size()));
+      member.set_address(member.name() + ":1");
+      servers_.emplace_back(network_, member.name());
+    }
+    log_.topology = std::make_shared<proto::Topology>(create_initial_topology(members, 3));
+  }
+
+  // Offers 10 records in each step of 10 ms. Returns the number that were committed.
+  std::uint64_t run_steps(int step_count) {
+    const std::uint64_t first_index = log_.commit_index;
+    for (int step = 0; step < step_count; ++step) {
+      for (int count = 0; count < 10 && manager_.get_throttle_reason().empty(); ++count) ++log_.commit_index;
+      for (FakeShardServer& server : servers_) {
+        if (server.host.is_running()) server.run_step(log_);
+      }
+      scheduler_.run_for(10ms);
+    }
+    return log_.commit_index - first_index;
+  }
+
+  SimulatedScheduler scheduler_;
+  SimulatedNetwork network_{scheduler_};
+  FakeLog log_;
+  std::deque<FakeShardServer> servers_;
+  SimulatedHost host_{network_, "node:1"};
+  EventLoop& loop_ = host_.create_loop("leader");
+  LogDirectory directory_{loop_, {"cluster", "node"}, /*is_node=*/true, {}, {}};
+  TableManager manager_{loop_,
+                        directory_,
+                        log_,
+                        {.max_apply_lag_bytes = 100 * kRecordBytes, .max_retained_log_bytes = 2000 * kRecordBytes}};
+};
+
+TEST_F(TableManagerTest, NeitherThrottlesNorTrimsBeforeFirstReport) {
+  network_.set_isolated("node:1", true);
+  EXPECT_EQ(run_steps(500), 5000);
+  EXPECT_EQ(log_.trim_index, 0);
+}
+
+TEST_F(TableManagerTest, DoesNotCountBacklogOfEarlierLease) {
+  for (FakeShardServer& server : servers_) server.applied_index = server.records_per_step = 0;
+  EXPECT_EQ(run_steps(10), 100);
+}
+
+TEST_F(TableManagerTest, IgnoresSlowestReplicaAndBoundsItsLog) {
+  servers_[2].records_per_step = 0;
+  EXPECT_EQ(run_steps(150), 1500);
+  EXPECT_EQ(log_.trim_index, log_.first_index);
+  EXPECT_EQ(run_steps(350), 3500);
+  EXPECT_THAT(log_.commit_index - log_.trim_index, testing::AllOf(testing::Ge(2000), testing::Le(2300)));
+}
+
+TEST_F(TableManagerTest, FollowsRateOfSecondBestReplica) {
+  servers_[1].records_per_step = 4;
+  servers_[2].records_per_step = 1;
+  run_steps(100);
+  for (int step = 0; step < 20; ++step) EXPECT_NEAR(run_steps(5), 20, 4);
+  EXPECT_LE(log_.commit_index - servers_[1].applied_index, 110);
+}
+
+TEST_F(TableManagerTest, ThrottlesOnFailingStoresAndNamesTheError) {
+  for (const int index : {1, 2}) {
+    servers_[index].records_per_step = 0;
+    servers_[index].error = Error{ErrorCode::out_of_space, "no space left"};
+  }
+  EXPECT_LE(run_steps(100), 110);
+  EXPECT_THAT(manager_.get_throttle_reason(), HasSubstr("no space left"));
+  servers_[1].records_per_step = 1000;
+  EXPECT_GE(run_steps(100), 980);
+}
+
+TEST_F(TableManagerTest, KeepsCommittingWhileSecondBestReplicaCatchesUp) {
+  servers_[2].records_per_step = 0;
+  run_steps(500);
+  servers_[1].host.crash();
+  servers_[2].records_per_step = 12;
+  run_steps(50);
+  EXPECT_NEAR(run_steps(100), 600, 20);
+}
+
+TEST_F(TableManagerTest, StopsTrimmingWithOneConnectedReplica) {
+  run_steps(100);
+  servers_[1].host.crash();
+  servers_[2].host.crash();
+  run_steps(1);
+  const std::uint64_t trim_index = log_.trim_index;
+  EXPECT_GT(trim_index, log_.first_index);
+  EXPECT_EQ(run_steps(500), 5000);
+  EXPECT_EQ(log_.trim_index, trim_index);
+}
+
+}  // namespace
+}  // namespace tillerkv
