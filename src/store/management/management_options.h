@@ -32,7 +32,7 @@ struct ManagementOptions {
   Duration load_split_delay = 5s;
   Duration merge_delay = 300s;
 
-  // Shards move while two servers' weights differ by more than this fraction of the mean.
+  // Shards move while two servers' sizes or loads differ by more than this fraction of the mean.
   double balance_tolerance = 0.2;
   // Concurrent copies to one server. The replicas of a shard serve about as many each.
   int max_copies_per_server = 4;

@@ -13,6 +13,19 @@ namespace {
 // A shard below this fraction of the mean weight is not worth a move for balance.
 constexpr double kMinRelativeWeight = 0.1;
 
+// Shares of the total size and of the total load. They are balanced separately, so that a server cannot make up for
+// a high load with little data.
+struct Weight {
+  double size = 0;
+  double load = 0;
+
+  Weight operator+(Weight other) const { return {size + other.size, load + other.load}; }
+  Weight operator-(Weight other) const { return {size - other.size, load - other.load}; }
+  double get_sum() const { return size + load; }
+};
+
+double compute_dot_product(Weight left, Weight right) { return left.size * right.size + left.load * right.load; }
+
 // Returns the outgoing replicas that are least (`min`) and most (`max`) useful to keep. Requires an outgoing replica.
 auto rank_outgoing(const ClusterView& view, const proto::Shard& shard, int index) {
   return std::ranges::minmax(shard.outgoing(), std::less<>(), [&](const std::string& name) {
@@ -61,7 +74,7 @@ class MovePlanner {
       const proto::Shard& shard = next.shards(index);
       for (const std::string& name : shard.replicas()) {
         if (contains_name(shard.outgoing(), name)) continue;
-        servers_[name].weight += weights_[index];
+        servers_[name].weight = servers_[name].weight + weights_[index];
         servers_[name].shard_indexes.push_back(index);
       }
       for (const std::string& name : shard.incoming()) add_incoming(index, name);
@@ -97,14 +110,21 @@ class MovePlanner {
   struct Server {
     bool is_eligible = false;
     bool is_leaving = false;
-    double weight = 0;
+    Weight weight;
     int inbound_copy_count = 0;
     int shared_copy_count = 0;       // Copies that this server or another replica of the shard serves.
     std::vector<int> shard_indexes;  // Of its replicas that were not outgoing.
   };
 
-  // A weight is the shard's share of the size plus its share of the load. The lower bounds of the totals keep the
-  // noise of a nearly empty or idle cluster from causing moves.
+  using NamedServer = std::pair<const std::string, Server>;
+
+  struct Move {
+    double gain = 0;
+    int shard_index = 0;
+    const std::string* target = nullptr;
+  };
+
+  // The lower bounds of the totals keep the noise of a nearly empty or idle cluster from causing moves.
   void compute_weights() {
     double total_bytes = 0;
     double total_load = 0;
@@ -115,14 +135,14 @@ class MovePlanner {
     total_bytes = std::max({total_bytes, static_cast<double>(view_.options.min_split_bytes), 1.0});
     total_load = std::max({total_load, static_cast<double>(view_.options.min_split_load * next_.servers_size()), 1.0});
     for (const ShardUsage& shard : usage_) {
-      weights_.push_back(static_cast<double>(shard.size_bytes) / total_bytes +
-                         static_cast<double>(shard.load) / total_load);
-      mean_shard_weight_ += weights_.back() / static_cast<double>(usage_.size());
+      weights_.push_back(
+          {static_cast<double>(shard.size_bytes) / total_bytes, static_cast<double>(shard.load) / total_load});
+      mean_shard_weight_ += weights_.back().get_sum() / static_cast<double>(usage_.size());
     }
   }
 
   void add_incoming(int index, const std::string& name) {
-    servers_[name].weight += weights_[index];
+    servers_[name].weight = servers_[name].weight + weights_[index];
     // A complete copy that only waits for its history to fill causes no copy traffic.
     if (view_.has_durable_copy(name, index) || view_.is_down(name)) return;
     ++servers_[name].inbound_copy_count;
@@ -153,62 +173,60 @@ class MovePlanner {
     add_incoming(index, target);
     if (source.empty()) return;
     shard.add_outgoing(source);
-    servers_[source].weight -= weights_[index];
-  }
-
-  // Returns the eligible servers by ascending weight.
-  std::vector<std::string> rank_servers() const {
-    std::vector<std::string> names;
-    for (const auto& [name, server] : servers_) {
-      if (server.is_eligible) names.push_back(name);
-    }
-    std::ranges::sort(names, std::less<>(),
-                      [&](const std::string& name) { return std::tie(servers_.at(name).weight, name); });
-    return names;
+    servers_[source].weight = servers_[source].weight - weights_[index];
   }
 
   void start_repair(int index, const std::string& source) {
     if (!can_serve_copy(index)) return;
-    const std::pair<const std::string, Server>* target = nullptr;
-    for (const auto& candidate : servers_) {
+    const NamedServer* target = nullptr;
+    for (const NamedServer& candidate : servers_) {
       if (!can_receive_copy(candidate.second) || is_assigned(index, candidate.first)) continue;
-      if (!target || candidate.second.weight < target->second.weight) target = &candidate;
+      if (!target || candidate.second.weight.get_sum() < target->second.weight.get_sum()) target = &candidate;
     }
     if (target) start_move(index, source, target->first);
   }
 
-  // Returns the heaviest shard that can move without making `target` heavier than `source`, or -1. Each such move
-  // lowers the sum of the squared weights, so balancing ends, and no shard moves back.
-  int choose_shard(const std::string& source, const std::string& target) const {
-    const double max_weight = (servers_.at(source).weight - servers_.at(target).weight) / 2;
-    double best_weight = kMinRelativeWeight * mean_shard_weight_;
-    int best_index = -1;
-    for (const int index : servers_.at(source).shard_indexes) {
-      if (weights_[index] <= best_weight || weights_[index] > max_weight) continue;
-      if (contains_name(next_.shards(index).outgoing(), source) || is_assigned(index, target)) continue;
-      if (!can_serve_copy(index)) continue;
-      best_weight = weights_[index];
-      best_index = index;
+  // Improves `best` with the moves from `source` to `target`. A move must not reverse their difference in the
+  // direction of the shard's weight. It then lowers the sum of the squared weights by its gain, so balancing ends.
+  void find_best_move(const NamedServer& source, const NamedServer& target, Weight mean, double tolerance,
+                      Move& best) const {
+    const Weight difference = source.second.weight - target.second.weight;
+    if (std::max(difference.size, difference.load) <= tolerance || !can_receive_copy(target.second)) return;
+    for (const int index : source.second.shard_indexes) {
+      const Weight weight = weights_[index];
+      const double projection = compute_dot_product(weight, difference);
+      const double gain = projection - compute_dot_product(weight, weight);
+      if (gain <= best.gain || gain < projection / 2 || projection <= tolerance * weight.get_sum()) continue;
+      // Waiting for a server below the mean avoids moving the shard twice.
+      if (weight.get_sum() < kMinRelativeWeight * mean_shard_weight_ ||
+          compute_dot_product(weight, target.second.weight - mean) > 0)
+        continue;
+      if (contains_name(next_.shards(index).outgoing(), source.first) || is_assigned(index, target.first)) continue;
+      if (can_serve_copy(index)) best = {gain, index, &target.first};
     }
-    return best_index;
   }
 
   bool start_balancing_move() {
-    const std::vector<std::string> names = rank_servers();
-    double total_weight = 0;
-    for (const std::string& name : names) total_weight += servers_[name].weight;
-    for (auto source = names.rbegin(); source != names.rend(); ++source) {
-      const double tolerance = view_.options.balance_tolerance * total_weight / static_cast<double>(names.size());
-      for (const std::string& target : names) {
-        if (servers_[*source].weight - servers_[target].weight <= tolerance) break;
-        // Waiting for the lightest servers avoids moving a shard twice.
-        if (servers_[target].weight > total_weight / static_cast<double>(names.size())) break;
-        if (!can_receive_copy(servers_[target])) continue;
-        if (const int index = choose_shard(*source, target); index >= 0) {
-          start_move(index, *source, target);
-          return true;
-        }
-      }
+    std::vector<const NamedServer*> sources;
+    Weight total;
+    for (const NamedServer& server : servers_) {
+      if (!server.second.is_eligible) continue;
+      sources.push_back(&server);
+      total = total + server.second.weight;
+    }
+    if (sources.empty()) return false;
+    std::ranges::sort(sources, std::greater<>(), [](const NamedServer* server) {
+      return std::pair(server->second.weight.get_sum(), std::string_view(server->first));
+    });
+    const auto server_count = static_cast<double>(sources.size());
+    const Weight mean{total.size / server_count, total.load / server_count};
+    const double tolerance = view_.options.balance_tolerance * kShardReplicaCount / server_count;
+    for (const NamedServer* source : sources) {
+      Move best;
+      for (const NamedServer* target : sources) find_best_move(*source, *target, mean, tolerance, best);
+      if (!best.target) continue;
+      start_move(best.shard_index, source->first, *best.target);
+      return true;
     }
     return false;
   }
@@ -216,7 +234,7 @@ class MovePlanner {
   const ClusterView& view_;
   std::span<const ShardUsage> usage_;
   proto::Topology& next_;
-  std::vector<double> weights_;
+  std::vector<Weight> weights_;
   double mean_shard_weight_ = 0;
   std::map<std::string, Server> servers_;
 };
