@@ -1,0 +1,22 @@
+# The model does not depend on the build flags.
+if(TILLERKV_SANITIZERS OR TILLERKV_TEST_HOOKS)
+  return()
+endif()
+
+function(add_model_test name expected_result candidate_count fault_count batch_count)
+  add_test(NAME model_${name}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh ${expected_result} -DCANDIDATE_COUNT=${candidate_count}
+                   -DMAX_FAULT_COUNT=${fault_count} -DBATCH_COUNT=${batch_count} ${ARGN})
+endfunction()
+
+add_model_test(two_candidates_two_faults holds 2 2 1)
+add_model_test(three_candidates_one_fault holds 3 1 0)
+add_model_test(three_candidates_three_batches holds 3 0 3)
+
+# Each size is within one of the sizes above, so the removed rule is the cause of the violation.
+foreach(rule FENCE SINGLE_GRANT RECHECK ADOPTION ALIGNMENT TRUNCATION_LIMIT VERIFIED_ACKNOWLEDGEMENTS MARKER_COMPARISON
+             MARKER_EPOCH EPOCH_CONFIRMATION IN_FLIGHT_RECORDS UNANIMITY LOG_AFTER_VOTE)
+  add_model_test(WITHOUT_${rule} fails 2 1 1 -DWITHOUT_${rule})
+endforeach()
+add_model_test(WITHOUT_HOLDER_RECHECK fails 2 2 0 -DWITHOUT_HOLDER_RECHECK)
+add_model_test(WITHOUT_FIGURE_8_RULE fails 3 0 0 -DWITHOUT_FIGURE_8_RULE)

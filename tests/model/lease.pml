@@ -1,0 +1,424 @@
+/*
+ * Election, fencing and restarted log replicas. journal/protocol-model.md explains the abstractions.
+ *
+ * Each candidate is one attempt to take the lease. It may start at any time and never learns that it was deposed, which
+ * covers every timeout, pause and message delay. Candidate c creates two records: epoch_start (bit 2c) and one batch
+ * (bit 2c + 1). A log is the set of its records. Candidates are sorted by epoch, so the log with the higher position
+ * is the higher number, and a prefix is a subset.
+ *
+ * Defining a WITHOUT_ macro removes one rule.
+ */
+#ifndef CANDIDATE_COUNT
+#define CANDIDATE_COUNT 3
+#endif
+#ifndef MAX_FAULT_COUNT
+#define MAX_FAULT_COUNT 1
+#endif
+/* The first BATCH_COUNT candidates append a batch. */
+#ifndef BATCH_COUNT
+#define BATCH_COUNT 1
+#endif
+
+#define REPLICA_COUNT 3
+#define ALL_REPLICAS 7
+#define NO_REPLICA 3
+#define BIT(index) (1 << (index))
+#define IS_QUORUM(replicas) (((replicas) & ((replicas) - 1)) != 0)
+#define IS_PREFIX(prefix, log) (((prefix) & ~(log)) == 0)
+#define LOWEST_BIT(records) ((records) & -(records))
+#define MAX(left, right) ((left) > (right) -> (left) : (right))
+#define EPOCH_START(c) BIT(2 * (c))
+#define BATCH(c) BIT(2 * (c) + 1)
+
+mtype = { voting, rechecking, leading, failed };
+
+typedef Replica {
+  byte promised_epoch;
+  byte log;
+  bool is_verified = true;
+  bool has_marker = true;
+  byte marker_epoch;
+  byte marker_log;
+  bool has_lost_state /* Bounds the faults; the protocol does not read it. */
+}
+
+typedef Candidate {
+  mtype phase = voting;
+  byte epoch;
+  byte log;
+  byte voters;
+  byte verified_voters;
+  byte running_voters;   /* Voters that are still the incarnation that voted, and name this holder. */
+  byte pending_rechecks;
+  byte acknowledged[REPLICA_COUNT] /* Without the records that are committed already. */
+}
+
+/* Rule 2 needs the two other replicas to be verified, so one catch-up at a time covers all that can succeed. */
+typedef CatchUp {
+  byte replica = NO_REPLICA;
+  byte leader;
+  byte confirmations; /* Verified replicas that confirmed the leader's epoch after `replica` restarted. */
+  byte log            /* What `replica` must hold, once the epoch is confirmed. */
+}
+
+CatchUp catch_up;
+Replica replicas[REPLICA_COUNT];
+Candidate candidates[CANDIDATE_COUNT];
+byte committed_log;
+byte fault_count;
+hidden byte other, member, records, eligible_voters;
+
+#define REPLICA replicas[r]
+#define CANDIDATE candidates[c]
+#define QUORUM_LOG(c) (candidates[c].log & committed_log | \
+                       candidates[c].acknowledged[0] & candidates[c].acknowledged[1] | \
+                       candidates[c].acknowledged[0] & candidates[c].acknowledged[2] | \
+                       candidates[c].acknowledged[1] & candidates[c].acknowledged[2])
+
+/* Properties */
+
+#define PAIR_KEEPS_COMMITS(first, second) (!replicas[first].is_verified || !replicas[second].is_verified || \
+                                           IS_PREFIX(committed_log, MAX(replicas[first].log, replicas[second].log)))
+
+/* P1: any quorum that could elect the next leader would give it every committed record. */
+inline check_durability() {
+  assert(PAIR_KEEPS_COMMITS(0, 1) && PAIR_KEEPS_COMMITS(0, 2) && PAIR_KEEPS_COMMITS(1, 2));
+  assert(IS_PREFIX(committed_log, MAX(replicas[0].log, MAX(replicas[1].log, replicas[2].log))))
+}
+
+/* P3: there is one committed log, so a deposed leader adds nothing after a newer epoch_start. */
+inline commit_records(log) {
+  assert(IS_PREFIX(committed_log, log) || IS_PREFIX(log, committed_log));
+  committed_log = committed_log | log;
+  for (other : 0 .. CANDIDATE_COUNT - 1) {
+    for (member : 0 .. REPLICA_COUNT - 1) {
+      candidates[other].acknowledged[member] = candidates[other].acknowledged[member] & ~committed_log
+    }
+  }
+}
+
+/* I2: an epoch has one leader. */
+inline check_unique_leader() {
+  for (other : 0 .. CANDIDATE_COUNT - 1) {
+    assert(candidates[other].phase != leading || candidates[other].epoch != CANDIDATE.epoch)
+  }
+}
+
+/* Election */
+
+#ifdef WITHOUT_SINGLE_GRANT
+#define CAN_GRANT (REPLICA.promised_epoch <= CANDIDATE.epoch)
+#else
+#define CAN_GRANT (REPLICA.promised_epoch < CANDIDATE.epoch)
+#endif
+
+#ifdef WITHOUT_UNANIMITY
+#define IS_UNANIMOUS IS_QUORUM(CANDIDATE.voters)
+#else
+#define IS_UNANIMOUS (CANDIDATE.voters == ALL_REPLICAS)
+#endif
+
+#ifdef WITHOUT_RECHECK
+#define PASSES_RECHECK(c, r) true
+#else
+#define PASSES_RECHECK(c, r) ((candidates[c].running_voters & BIT(r)) && \
+                              replicas[r].promised_epoch == candidates[c].epoch)
+#endif
+
+/* Reduces the state count only: forgets the votes of each candidate that can no longer win. */
+inline prune_candidates() {
+  for (other : 0 .. CANDIDATE_COUNT - 1) {
+    eligible_voters = 0;
+    for (member : 0 .. REPLICA_COUNT - 1) {
+      if
+      :: (candidates[other].voters | candidates[other].pending_rechecks) & BIT(member) ->
+         eligible_voters = eligible_voters | (PASSES_RECHECK(other, member) -> BIT(member) : 0)
+      :: else ->
+         eligible_voters = eligible_voters | (replicas[member].promised_epoch <= candidates[other].epoch ||
+                                              fault_count < MAX_FAULT_COUNT -> BIT(member) : 0)
+      fi
+    }
+    if
+    :: candidates[other].phase == voting && !IS_QUORUM(eligible_voters) ||
+       candidates[other].phase == rechecking && (candidates[other].pending_rechecks & ~eligible_voters) ->
+       candidates[other].phase = failed;
+       candidates[other].log = 0;
+       candidates[other].voters = 0;
+       candidates[other].verified_voters = 0;
+       candidates[other].running_voters = 0;
+       candidates[other].pending_rechecks = 0
+    :: else
+    fi
+  }
+  skip /* A loop must not end a d_step. */
+}
+
+inline update_marker() {
+  if
+  :: REPLICA.is_verified ->
+     REPLICA.has_marker = true;
+     REPLICA.marker_epoch = REPLICA.promised_epoch;
+     REPLICA.marker_log = REPLICA.log;
+     REPLICA.has_lost_state = false
+  :: else
+  fi
+}
+
+inline grant_epoch() {
+  printf("replica %d grants epoch %d to candidate %d\n", r, CANDIDATE.epoch, c);
+  REPLICA.promised_epoch = CANDIDATE.epoch;
+  update_marker();
+  CANDIDATE.voters = CANDIDATE.voters | BIT(r);
+  CANDIDATE.running_voters = CANDIDATE.running_voters | BIT(r);
+  CANDIDATE.verified_voters = CANDIDATE.verified_voters | (REPLICA.is_verified -> BIT(r) : 0);
+#ifdef WITHOUT_ADOPTION
+  CANDIDATE.log = REPLICA.log
+#else
+  CANDIDATE.log = MAX(CANDIDATE.log, REPLICA.log)
+#endif
+}
+
+/* Afterwards, `voters` holds the unverified voters that rule 3 may verify. */
+inline start_recheck() {
+  CANDIDATE.phase = rechecking;
+  CANDIDATE.pending_rechecks = (IS_UNANIMOUS -> CANDIDATE.voters : CANDIDATE.verified_voters);
+  CANDIDATE.voters = (IS_UNANIMOUS -> CANDIDATE.voters & ~CANDIDATE.verified_voters : 0);
+  CANDIDATE.verified_voters = 0
+}
+
+inline finish_recheck() {
+  printf("candidate %d rechecks replica %d\n", c, r);
+  CANDIDATE.pending_rechecks = CANDIDATE.pending_rechecks & ~BIT(r);
+  if
+  :: CANDIDATE.pending_rechecks == 0 ->
+     check_unique_leader();
+     CANDIDATE.phase = leading;
+     CANDIDATE.log = CANDIDATE.log | EPOCH_START(c);
+     CANDIDATE.running_voters = CANDIDATE.running_voters & CANDIDATE.voters;
+     CANDIDATE.voters = 0
+  :: else
+  fi
+}
+
+/* Replication */
+
+#ifdef WITHOUT_FENCE
+#define ACCEPTS_LEADER (CANDIDATE.phase == leading)
+#else
+#define ACCEPTS_LEADER (CANDIDATE.phase == leading && REPLICA.promised_epoch <= CANDIDATE.epoch)
+#endif
+
+#ifdef WITHOUT_FIGURE_8_RULE
+#define MAY_COMMIT(log) true
+#else
+#define MAY_COMMIT(log) ((log) & EPOCH_START(c))
+#endif
+
+/* Rule 3. */
+#ifdef WITHOUT_LOG_AFTER_VOTE
+#define IS_VERIFIED_BY_ELECTION (CANDIDATE.running_voters & BIT(r))
+#else
+#define IS_VERIFIED_BY_ELECTION ((CANDIDATE.running_voters & BIT(r)) && (REPLICA.log & EPOCH_START(c)))
+#endif
+
+/* Rule 2. */
+#define IS_VERIFIED_BY_CATCH_UP (catch_up.replica == r && catch_up.leader == c && \
+                                 IS_QUORUM(catch_up.confirmations) && IS_PREFIX(catch_up.log, REPLICA.log))
+
+inline cancel_catch_up() {
+  if
+  :: catch_up.replica == r ->
+     catch_up.replica = NO_REPLICA;
+     catch_up.leader = 0;
+     catch_up.confirmations = 0;
+     catch_up.log = 0
+  :: else
+  fi
+}
+
+/* Delivers the first record that the replica lacks, or a heartbeat, and the reply. */
+inline append_records(has_record) {
+  printf("candidate %d appends to replica %d\n", c, r);
+  REPLICA.promised_epoch = MAX(REPLICA.promised_epoch, CANDIDATE.epoch);
+#ifndef WITHOUT_HOLDER_RECHECK
+  /* The leader replaces a candidate of the same epoch as the holder of the grant. */
+  for (other : 0 .. CANDIDATE_COUNT - 1) {
+    if
+    :: other != c && candidates[other].epoch == CANDIDATE.epoch ->
+       candidates[other].running_voters = candidates[other].running_voters & ~BIT(r)
+    :: else
+    fi
+  }
+#endif
+  records = CANDIDATE.log & ~REPLICA.log;
+  if
+#ifdef WITHOUT_TRUNCATION_LIMIT
+  :: !has_record && !IS_PREFIX(REPLICA.log, CANDIDATE.log) -> REPLICA.log = 0
+#endif
+#ifdef WITHOUT_ALIGNMENT
+  :: has_record && records && IS_PREFIX(REPLICA.log, CANDIDATE.log) -> REPLICA.log = REPLICA.log | LOWEST_BIT(records)
+#else
+  :: has_record && records -> REPLICA.log = REPLICA.log & CANDIDATE.log | LOWEST_BIT(records)
+#endif
+  :: else
+  fi;
+  if
+  :: !REPLICA.is_verified && (IS_VERIFIED_BY_ELECTION || IS_VERIFIED_BY_CATCH_UP) ->
+     REPLICA.is_verified = true;
+     CANDIDATE.running_voters = CANDIDATE.running_voters & ~BIT(r);
+     cancel_catch_up()
+  :: else
+  fi;
+  update_marker();
+  records = REPLICA.log & CANDIDATE.log;
+#ifdef WITHOUT_ALIGNMENT
+  /* A mismatching record counts as the leader's record of the same index. */
+  records = records | (REPLICA.log != records -> LOWEST_BIT(CANDIDATE.log & ~records) : 0);
+#endif
+  if
+#ifdef WITHOUT_VERIFIED_ACKNOWLEDGEMENTS
+  :: MAY_COMMIT(records) ->
+#else
+  :: REPLICA.is_verified && MAY_COMMIT(records) ->
+#endif
+     CANDIDATE.acknowledged[r] = CANDIDATE.acknowledged[r] | records;
+     records = QUORUM_LOG(c);
+     commit_records(records)
+  :: else
+  fi;
+  check_durability();
+  prune_candidates()
+}
+
+inline confirm_epoch(confirming_replicas) {
+  printf("replica %d confirms candidate %d for the catch-up of replica %d\n", r, c, catch_up.replica);
+  catch_up.confirmations = catch_up.confirmations | confirming_replicas;
+  if
+#ifdef WITHOUT_IN_FLIGHT_RECORDS
+  :: IS_QUORUM(catch_up.confirmations) -> catch_up.log = QUORUM_LOG(c)
+#else
+  :: IS_QUORUM(catch_up.confirmations) -> catch_up.log = CANDIDATE.log
+#endif
+  :: else
+  fi
+}
+
+/* Faults */
+
+/* Rule 1. */
+#ifdef WITHOUT_MARKER_COMPARISON
+#define IS_VERIFIED_BY_MARKER REPLICA.has_marker
+#elif defined(WITHOUT_MARKER_EPOCH)
+#define IS_VERIFIED_BY_MARKER (REPLICA.has_marker && REPLICA.log >= REPLICA.marker_log)
+#else
+#define IS_VERIFIED_BY_MARKER (REPLICA.has_marker && REPLICA.promised_epoch >= REPLICA.marker_epoch && \
+                               REPLICA.log >= REPLICA.marker_log)
+#endif
+
+inline restart_replica(is_reboot) {
+  if
+  :: is_reboot -> REPLICA.has_marker = false; REPLICA.marker_epoch = 0; REPLICA.marker_log = 0
+  :: else
+  fi;
+  REPLICA.is_verified = IS_VERIFIED_BY_MARKER;
+  printf("replica %d restarts: promised_epoch=%d log=%d is_verified=%d\n", r, REPLICA.promised_epoch, REPLICA.log,
+         REPLICA.is_verified);
+  update_marker();
+  cancel_catch_up();
+  for (other : 0 .. CANDIDATE_COUNT - 1) {
+    candidates[other].running_voters = candidates[other].running_voters & ~BIT(r)
+  }
+  check_durability();
+  prune_candidates()
+}
+
+/* Chooses a lower or equal promise, and any prefix of the log of a leader that this promise allows. */
+inline restore_old_disk() {
+  do
+  :: REPLICA.promised_epoch > 0 -> REPLICA.promised_epoch--
+  :: break
+  od;
+  REPLICA.log = 0;
+  if
+  :: CANDIDATE.phase == leading && CANDIDATE.epoch <= REPLICA.promised_epoch ->
+     do
+     :: REPLICA.log != CANDIDATE.log -> REPLICA.log = REPLICA.log | LOWEST_BIT(CANDIDATE.log & ~REPLICA.log)
+     :: break
+     od
+  :: true
+  fi;
+  REPLICA.has_lost_state = true
+}
+
+/* One replica at a time may lack state: that is the tolerated set. */
+#define MAY_LOSE_STATE (!replicas[(r + 1) % REPLICA_COUNT].has_lost_state && \
+                        !replicas[(r + 2) % REPLICA_COUNT].has_lost_state)
+
+/* All exchanges between candidate c and replica r. */
+proctype exchange_messages(byte c; byte r) {
+end:
+  do
+  :: d_step { CANDIDATE.phase == voting && !(CANDIDATE.voters & BIT(r)) && CAN_GRANT ->
+              grant_epoch();
+              prune_candidates() }
+  :: d_step { CANDIDATE.phase == failed && REPLICA.promised_epoch < CANDIDATE.epoch ->
+              REPLICA.promised_epoch = CANDIDATE.epoch;
+              update_marker();
+              prune_candidates() }
+  :: d_step { CANDIDATE.phase == voting && (IS_QUORUM(CANDIDATE.verified_voters) || IS_UNANIMOUS) && r == 0 ->
+              start_recheck();
+              prune_candidates() }
+  :: d_step { CANDIDATE.phase == rechecking && (CANDIDATE.pending_rechecks & BIT(r)) && PASSES_RECHECK(c, r) ->
+              finish_recheck() }
+  :: d_step { CANDIDATE.phase == leading && c < BATCH_COUNT && r == 0 -> CANDIDATE.log = CANDIDATE.log | BATCH(c) }
+  :: d_step { ACCEPTS_LEADER -> append_records(true) }
+  :: d_step { ACCEPTS_LEADER -> append_records(false) }
+  :: d_step { CANDIDATE.phase == leading && !REPLICA.is_verified && catch_up.replica == NO_REPLICA ->
+              catch_up.replica = r;
+              catch_up.leader = c;
+#ifdef WITHOUT_EPOCH_CONFIRMATION
+              confirm_epoch(ALL_REPLICAS)
+#endif
+            }
+  :: d_step { ACCEPTS_LEADER && REPLICA.is_verified && REPLICA.promised_epoch >= CANDIDATE.epoch &&
+              catch_up.replica != NO_REPLICA && catch_up.leader == c && !IS_QUORUM(catch_up.confirmations) ->
+              confirm_epoch(BIT(r)) }
+  /* By symmetry, the nth fault needs only the first n replicas. */
+  :: atomic { fault_count < MAX_FAULT_COUNT && r <= fault_count ->
+              fault_count++;
+              if
+              :: MAY_LOSE_STATE -> restore_old_disk()
+              :: true
+              fi;
+              if
+              :: d_step { restart_replica(true) }
+              :: d_step { restart_replica(false) }
+              fi }
+  od
+}
+
+proctype cut_power() {
+  byte r;
+end:
+  do
+  :: d_step { fault_count < MAX_FAULT_COUNT ->
+              fault_count++;
+              for (r : 0 .. REPLICA_COUNT - 1) { restart_replica(true) }
+              r = 0 }
+  od
+}
+
+init {
+  byte c, r;
+  atomic {
+    for (c : 0 .. CANDIDATE_COUNT - 1) {
+      if
+      :: c == 0 -> CANDIDATE.epoch = 1
+      :: c > 0 -> CANDIDATE.epoch = candidates[c - 1].epoch + 1
+      :: c > 0 -> CANDIDATE.epoch = candidates[c - 1].epoch
+      fi;
+      for (r : 0 .. REPLICA_COUNT - 1) { run exchange_messages(c, r) }
+    }
+    run cut_power()
+  }
+}
