@@ -78,6 +78,15 @@ Result<void> ChildProcesses::start_child(ChildProcess child) {
   return {};
 }
 
+Result<void> ChildProcesses::restart_child(std::size_t index, const std::vector<std::string>& added_arguments) {
+  ChildProcess child = children_.at(index);
+  std::ranges::copy(added_arguments, std::back_inserter(child.arguments));
+  RETURN_IF_ERROR(start_child(std::move(child)));
+  std::swap(children_[index], children_.back());
+  children_.pop_back();
+  return {};
+}
+
 std::vector<std::string> ChildProcesses::reap_children() {
   std::vector<std::string> descriptions;
   for (ChildProcess& child : children_) {

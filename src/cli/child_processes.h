@@ -30,6 +30,8 @@ class ChildProcesses {
   ~ChildProcesses();
 
   Result<void> start_child(ChildProcess child);
+  // Starts the child at `index` again, with `added_arguments` from now on. Requires that it has been reaped.
+  Result<void> restart_child(std::size_t index, const std::vector<std::string>& added_arguments = {});
   // Returns a description of each child that has exited since the last call.
   std::vector<std::string> reap_children();
   int count_running(std::string_view role) const;
