@@ -1,0 +1,137 @@
+"""Measures failover stall and recovery under `arcade` load on one machine.
+
+Run it as `unshare --map-root-user --net python3 -m bench.failover`: partitions need a private network namespace.
+"""
+
+import argparse
+import json
+import random
+import signal
+import socket
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from bench.local_cluster import DEFAULT_BINARY, Json, LocalCluster, Server, read_report, start_cluster
+
+FAULT_SECONDS = 1.5
+WARM_UP_SECONDS = 6.0
+
+
+class FaultInjector:
+    """Causes one fault in a healthy cluster. Each method returns after the fault has been removed."""
+
+    def __init__(self, cluster: LocalCluster, times_path: Path) -> None:
+        self.cluster = cluster
+        self.times_path = times_path
+        status = cluster.wait_until_healthy()
+        self.leader = cluster.find_nodes(status, "leader")[0]
+        self.standbys = [node for address in status["standbys"] for node in cluster.nodes if node.address == address]
+        self.table = random.choice(cluster.tables)
+
+    def record_fault(self, *servers: Server) -> None:
+        with self.times_path.open("a") as output:
+            print(time.time(), *(server.address for server in servers if server.role == "node"), file=output)
+
+    def stop_servers(self, number: signal.Signals, *servers: Server, interval: float = 0) -> None:
+        self.record_fault(*servers)
+        for server in servers:
+            server.send_signal(number)
+            time.sleep(interval)
+        time.sleep(FAULT_SECONDS)
+        for server in servers:
+            server.start_if_stopped()
+
+    def pause_server(self, server: Server, pause_seconds: float, run_seconds: float) -> None:
+        self.record_fault(server)
+        deadline = time.monotonic() + FAULT_SECONDS
+        while time.monotonic() < deadline:
+            server.send_signal(signal.SIGSTOP)
+            time.sleep(pause_seconds)
+            server.send_signal(signal.SIGCONT)
+            time.sleep(run_seconds)
+
+    def drop_leader_packets(self, *port_fields: str) -> None:
+        if [name for _, name in socket.if_nameindex()] != ["lo"]:
+            raise RuntimeError("a partition needs a private network namespace; see --help")
+        sockets = subprocess.check_output(["ss", "-Htanp"], text=True).splitlines()
+        ports = ",".join({line.split()[3].split(":")[-1] for line in sockets if f"pid={self.leader.pid}," in line})
+        rules = "".join(f"tcp {field} {{ {ports} }} drop; " for field in port_fields)
+        table = f"table ip fault {{ chain input {{ type filter hook input priority 0; {rules}}}; }}"
+        self.record_fault(self.leader)
+        subprocess.run(["nft", table], check=True)
+        time.sleep(FAULT_SECONDS)
+        subprocess.run(["nft", "delete table ip fault"], check=True)
+
+
+FAULTS: dict[str, Callable[[FaultInjector], None]] = {
+    "leader_sigterm": lambda fault: fault.stop_servers(signal.SIGTERM, fault.leader),
+    "leader_sigkill": lambda fault: fault.stop_servers(signal.SIGKILL, fault.leader),
+    "leader_paused": lambda fault: fault.pause_server(fault.leader, FAULT_SECONDS, 0),
+    "leader_cut_off": lambda fault: fault.drop_leader_packets("sport", "dport"),
+    "leader_one_way": lambda fault: fault.drop_leader_packets("dport"),
+    "leader_and_standbys_killed": lambda fault: fault.stop_servers(signal.SIGKILL, *fault.standbys, fault.leader),
+    "successor_killed": lambda fault: fault.stop_servers(
+        signal.SIGKILL, fault.leader, fault.standbys[0], interval=random.uniform(0.002, 0.02)
+    ),
+    "table_killed": lambda fault: fault.stop_servers(signal.SIGKILL, fault.table),
+    "table_paused": lambda fault: fault.pause_server(fault.table, FAULT_SECONDS, 0),
+    "table_slow": lambda fault: fault.pause_server(fault.table, 0.045, 0.005),
+}
+
+
+def summarize_values(values: list[float | None]) -> Json:
+    """A value of None is a recovery that did not finish before the next fault."""
+    ordered = sorted(float("inf") if value is None else round(value, 1) for value in values)
+    return {"median": statistics.median_high(ordered), "worst": ordered[-1]}
+
+
+def measure_fault(cluster: LocalCluster, name: str, options: argparse.Namespace, bench_arguments: list[str]) -> Json:
+    times_path = cluster.directory / f"{name}.times"
+    times_path.touch()
+    start_time = time.time() + 2
+    duration = WARM_UP_SECONDS + options.count * options.interval
+    arguments = ["--start-time", start_time, "--duration", duration, "--fault-times", times_path, *bench_arguments]
+    with cluster.start_bench("--actors", options.actors, "--rate", options.rate, *arguments) as bench:
+        for index in range(options.count):
+            fault_time = start_time + WARM_UP_SECONDS + index * options.interval
+            time.sleep(max(0, fault_time - 0.5 - time.time()))
+            injector = FaultInjector(cluster, times_path)
+            time.sleep(max(0.2, fault_time - time.time()) + random.uniform(0, 0.1))
+            if time.time() + FAULT_SECONDS < start_time + duration:
+                FAULTS[name](injector)
+        report = read_report(bench)
+    faults = report["faults"]
+    summary = {"fault": name, "count": len(faults)}
+    for field in ("stall_ms", "recovery_ms", "p99_before_ms", "snapshot_p99_before_ms", "snapshot_p99_after_ms"):
+        if field in faults[0]:
+            summary[field] = summarize_values([fault[field] for fault in faults])
+    return summary | {field: value for field, value in report.items() if "error" in field or field == "verified"}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Other options are passed to `tillerkv bench`.")
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
+    parser.add_argument("--count", type=int, default=20, help="faults of each kind")
+    parser.add_argument("--interval", type=float, default=4.0, help="seconds from one fault to the next")
+    parser.add_argument("--nodes", type=int, default=40)
+    parser.add_argument("--actors", type=int, default=2_000_000)
+    parser.add_argument("--rate", type=int, default=60_000)
+    parser.add_argument("--base-port", type=int, default=7100)
+    options, bench_arguments = parser.parse_known_args()
+    if [name for _, name in socket.if_nameindex()] == ["lo"]:
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    cluster_arguments = ["--nodes", options.nodes, "--base-port", options.base_port]
+    with tempfile.TemporaryDirectory() as directory:
+        with start_cluster(options.binary, Path(directory), cluster_arguments) as cluster:
+            cluster.run_bench("--actors", options.actors, "--load-only")
+            for name in options.faults:
+                print(json.dumps(measure_fault(cluster, name, options, bench_arguments)), flush=True)
+
+
+if __name__ == "__main__":
+    main()

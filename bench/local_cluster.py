@@ -1,0 +1,137 @@
+"""A `tillerkv cluster` on this machine, whose processes a benchmark or a test can signal and restart."""
+
+import contextlib
+import dataclasses
+import json
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+Value = TypeVar("Value")
+Json = dict[str, Any]
+
+DEFAULT_BINARY = Path(__file__).resolve().parent.parent / "build/release/tillerkv"
+
+
+def wait_until(get_value: Callable[[], Value | None], description: str, timeout: float = 60) -> Value:
+    """Returns the first true result of `get_value`."""
+    deadline = time.monotonic() + timeout
+    while not (value := get_value()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{description} did not happen within {timeout} s")
+        time.sleep(0.02)
+    return value
+
+
+@dataclasses.dataclass
+class Server:
+    role: str
+    address: str
+    pid: int
+    data_dir: str | None
+    argv: list[str]
+    log_path: Path
+    # Set once this process has restarted the server.
+    child: subprocess.Popen[bytes] | None = None
+
+    def send_signal(self, number: signal.Signals) -> None:
+        os.kill(self.pid, number)
+
+    def is_running(self) -> bool:
+        if self.child:
+            return self.child.poll() is None
+        return Path(f"/proc/{self.pid}").exists()
+
+    def stop_process(self, number: signal.Signals = signal.SIGKILL) -> None:
+        self.send_signal(number)
+        wait_until(lambda: not self.is_running(), f"exit of {self.address}")
+
+    def start_if_stopped(self) -> None:
+        if self.is_running():
+            return
+        with self.log_path.open("ab") as log:
+            self.child = subprocess.Popen(self.argv, stdout=log, stderr=log)
+        self.pid = self.child.pid
+
+
+class LocalCluster:
+    def __init__(self, binary: Path, directory: Path) -> None:
+        self.binary = binary
+        self.directory = directory
+        entries = json.loads((directory / "processes.json").read_text())
+        self.servers = [
+            Server(
+                **{name: entry[name] for name in ("role", "address", "pid", "data_dir", "argv")},
+                log_path=directory / f"restarted-{index}.log",
+            )
+            for index, entry in enumerate(entries)
+        ]
+        self.nodes = [server for server in self.servers if server.role == "node"]
+        self.tables = [server for server in self.servers if server.role == "table"]
+        self.addresses = ",".join(node.address for node in self.nodes)
+
+    def build_command(self, subcommand: str, *arguments: object) -> list[str]:
+        return [str(self.binary), subcommand, "--addresses", self.addresses, "--json", *map(str, arguments)]
+
+    def get_status(self) -> Json:
+        status: Json = json.loads(subprocess.run(self.build_command("status"), capture_output=True).stdout)
+        return status
+
+    def find_nodes(self, status: Json, role: str) -> list[Server]:
+        addresses = {node["address"] for node in status["nodes"] if node.get("role") == role}
+        return [node for node in self.nodes if node.address in addresses]
+
+    def wait_until_healthy(self) -> Json:
+        """Returns the status once there is a leader with its standbys, and no problem."""
+
+        def find_healthy_status() -> Json | None:
+            status = self.get_status()
+            has_standbys = len(self.find_nodes(status, "standby")) == min(2, len(self.nodes) - 1)
+            return status if status["leader"] and has_standbys and not status["problems"] else None
+
+        return wait_until(find_healthy_status, "a healthy cluster")
+
+    @contextlib.contextmanager
+    def start_bench(self, *arguments: object) -> Iterator[subprocess.Popen[str]]:
+        """Runs `tillerkv bench` during the block; `read_report` waits for its result."""
+        with subprocess.Popen(self.build_command("bench", *arguments), stdout=subprocess.PIPE, text=True) as process:
+            try:
+                yield process
+            finally:
+                process.kill()
+
+    def run_bench(self, *arguments: object) -> Json:
+        with self.start_bench(*arguments) as process:
+            return read_report(process)
+
+
+def read_report(bench: subprocess.Popen[str]) -> Json:
+    output = bench.communicate()[0]
+    if bench.returncode != 0:
+        raise RuntimeError(f"bench exited with status {bench.returncode}: {output}")
+    report: Json = json.loads(output.splitlines()[-1])
+    return report
+
+
+@contextlib.contextmanager
+def start_cluster(binary: Path, directory: Path, arguments: Sequence[object]) -> Iterator[LocalCluster]:
+    """Runs `tillerkv cluster` with `arguments` during the block."""
+    command = [str(binary), "cluster", "--data-dir", str(directory), *map(str, arguments)]
+    servers: list[Server] = []
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as launcher:
+        try:
+            if not (launcher.stdout and launcher.stdout.readline().startswith("ready")):
+                raise RuntimeError(f"{' '.join(command)} did not become ready")
+            cluster = LocalCluster(binary, directory)
+            servers = cluster.servers
+            yield cluster
+        finally:
+            for server in servers:
+                if server.child:
+                    server.child.kill()
+                    server.child.wait()
+            launcher.terminate()
