@@ -71,6 +71,7 @@ Json describe_cluster(const ClusterState& state, bool shows_hot_keys) {
   const FailureTolerance tolerance = get_failure_tolerance(state);
   Json json{{"cluster_id", state.cluster_id},
             {"leader", nullptr},
+            {"standbys", Json::array()},
             {"committed_version", 0},
             {"shard_count", state.topology.shards_size()},
             {"tolerated_failures",
@@ -94,6 +95,7 @@ Json describe_cluster(const ClusterState& state, bool shows_hot_keys) {
   if (const std::optional<std::string> address = find_leader(state)) {
     const proto::NodeStatus& leader = *state.nodes.at(*address);
     json["leader"] = {{"address", *address}, {"epoch", leader.epoch()}};
+    for (const std::string& standby : leader.standbys()) json["standbys"].push_back(standby);
     if (!shows_hot_keys) return json;
     for (const proto::HotKey& key : leader.hot_keys()) {
       json["hot_keys"].push_back({{"begin", encode_text(key.range().begin())},
