@@ -1,0 +1,109 @@
+#include "tests/simulation/harness/cluster_options.h"
+
+#include <algorithm>
+
+namespace tillerkv::simulation {
+namespace {
+
+// Replaces `value` in three runs of four, and keeps the default in the fourth.
+template <typename T>
+void vary_value(SimulatedRandom& random, T& value, std::int64_t minimum, std::int64_t maximum) {
+  if (random.draw_bool(0.75)) value = static_cast<T>(random.draw_logarithmic(minimum, maximum));
+}
+
+void vary_value(SimulatedRandom& random, Duration& value, Duration minimum, Duration maximum) {
+  vary_value(random, value, minimum.count(), maximum.count());
+}
+
+void vary_table_options(SimulatedRandom& random, TableOptions& table) {
+  table.log.storage.segment_bytes = kBlockBytes * random.draw_logarithmic(2, 32);
+  vary_value(random, table.log.cache_bytes, 1, 64 * kBlockBytes);
+  table.shard.read_thread_count = static_cast<int>(random.draw_integer(1, 2));
+  vary_value(random, table.shard.version_retention, 100ms, 2s);
+  vary_value(random, table.shard.pin_duration, 500ms, 5s);
+  table.shard.flush_interval = random.draw_logarithmic(Duration(20ms), Duration(500ms));
+  vary_value(random, table.shard.flush_bytes, 500, 100'000);
+  vary_value(random, table.shard.copy_bytes_per_second, 20'000, 1'000'000);
+  vary_value(random, table.shard.parallel_copy_count, 1, 4);
+}
+
+void vary_management_options(SimulatedRandom& random, ManagementOptions& management) {
+  vary_value(random, management.planning_interval, 20ms, 250ms);
+  vary_value(random, management.connection_timeout, 200ms, 2s);
+  vary_value(random, management.dead_server_timeout, 200ms, 5s);
+  vary_value(random, management.max_apply_lag_bytes, 2'000, 1'000'000);
+  vary_value(random, management.max_retained_log_bytes, 1'000, 1'000'000);
+  vary_value(random, management.max_retained_log_records, 4, 500);
+  vary_value(random, management.max_shard_bytes, 800, 50'000);
+  vary_value(random, management.shards_per_server, 1, 4);
+  vary_value(random, management.min_split_bytes, 100, 2'000);
+  vary_value(random, management.min_split_load, 10, 500);
+  vary_value(random, management.load_split_delay, 100ms, 2s);
+  vary_value(random, management.merge_delay, 200ms, 5s);
+  vary_value(random, management.max_copies_per_server, 1, 4);
+}
+
+void vary_node_options(SimulatedRandom& random, NodeOptions& node) {
+  vary_management_options(random, node.store.management);
+  vary_value(random, node.store.retained_log_bytes, 1, 10'000);
+  vary_value(random, node.store.replica_window_bytes, 100, 10'000);
+  LeaderOptions& leader = node.leader;
+  vary_value(random, leader.conflict_retention, 50ms, 2s);
+  vary_value(random, leader.conflict_memory_bytes, 2'000, 1'000'000);
+  vary_value(random, leader.max_cached_clients, 1, 32);
+  vary_value(random, leader.max_batches_in_flight, 1, 8);
+  vary_value(random, leader.max_batch_bytes, 50, 5'000);
+  vary_value(random, leader.total_credit_count, 4, 200);
+  vary_value(random, leader.total_credit_bytes, 1'000, 100'000);
+  vary_value(random, leader.replay_tail_bytes, 1, 64 * kBlockBytes);
+  leader.broadcast_interval = random.draw_logarithmic(Duration(10ms), Duration(200ms));
+}
+
+void vary_workload_options(SimulatedRandom& random, checker::WorkloadOptions& workload) {
+  workload.player_count = random.draw_logarithmic(2, 12);
+  workload.actions_per_second = static_cast<double>(random.draw_logarithmic(20, 200));
+  workload.max_concurrency = random.draw_logarithmic(4, 32);
+  // Padding makes frames of several blocks.
+  workload.max_value_padding_bytes = random.draw_bool(0.15) ? 6'000 : 16;
+  workload.timeout = random.draw_logarithmic(Duration(200ms), Duration(15s));
+  workload.max_short_timeout = random.draw_logarithmic(Duration(1ms), Duration(50ms));
+  workload.max_open_duration = random.draw_logarithmic(Duration(10ms), Duration(500ms));
+}
+
+}  // namespace
+
+ClusterOptions get_default_options() {
+  ClusterOptions options;
+  options.table.log.storage.segment_bytes = 64 * kBlockBytes;
+  options.table.shard.read_thread_count = 2;
+  options.table.shard.flush_interval = 500ms;
+  options.workload.player_count = 8;
+  options.workload.actions_per_second = 50;
+  options.workload.leaderless_snapshots_per_second = 10;
+  return options;
+}
+
+ClusterOptions draw_cluster_options(SimulatedRandom& random) {
+  ClusterOptions options = get_default_options();
+  options.log_member_count = random.draw_bool(0.8) ? 3 : 5;
+  options.table_count =
+      std::max<int>(options.log_member_count, random.draw_bool(0.5) ? 3 : random.draw_logarithmic(3, 7));
+  options.spare_table_count = options.table_count < 7 ? 1 : 0;
+  options.node_count = static_cast<int>(random.draw_bool(0.6) ? random.draw_integer(2, 3) : random.draw_integer(2, 6));
+  vary_table_options(random, options.table);
+  vary_node_options(random, options.node);
+  vary_workload_options(random, options.workload);
+  vary_value(random, options.table.log.lease_duration, 80ms, 300ms);
+  options.node.store.lease_duration = options.table.log.lease_duration;
+  vary_value(random, options.rows.reply_bytes, 100, 5'000);
+  vary_value(random, options.rows.max_scanned_keys, 4, 100);
+  options.row_flush_probability = random.draw_bool(0.5) ? 0.1 : 0;
+  options.network_latency.maximum = random.draw_logarithmic(Duration(100us), Duration(4ms));
+  options.sync_latency.maximum = random.draw_logarithmic(Duration(200us), Duration(8ms));
+  options.loop_delay.maximum = random.draw_logarithmic(Duration(10us), Duration(500us));
+  options.loop_delay.spike_probability = random.draw_bool(0.3) ? 0.002 : 0;
+  options.loop_delay.maximum_spike = 20ms;
+  return options;
+}
+
+}  // namespace tillerkv::simulation

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string_view>
+
+#include "checker/workload/workload.h"
+#include "node/node_server.h"
+#include "table/table_server.h"
+#include "tests/support/memory_row_store.h"
+#include "tests/support/simulated_scheduler.h"
+
+namespace tillerkv::simulation {
+
+inline constexpr std::string_view kClusterId = "simulation";
+inline constexpr std::string_view kClientAddress = "client:1";
+
+// Everything that a run can vary, apart from its faults. The servers' identities and paths are filled in later.
+struct ClusterOptions {
+  int table_count = 3;
+  int log_member_count = 3;
+  int spare_table_count = 0;
+  int node_count = 3;
+  TableOptions table;
+  NodeOptions node;
+  MemoryRowStoreOptions rows;
+  double row_flush_probability = 0;  // For each write.
+  checker::WorkloadOptions workload;
+  DelayDistribution network_latency{.minimum = 50us, .maximum = 250us};
+  DelayDistribution sync_latency{.minimum = 100us, .maximum = 600us};
+  DelayDistribution loop_delay{.minimum = 1us, .maximum = 30us};
+};
+
+// The production defaults, with small segments and a light workload.
+ClusterOptions get_default_options();
+// Mostly tiny limits, so that a run of a few seconds trims, evicts, copies, splits and moves.
+ClusterOptions draw_cluster_options(SimulatedRandom& random);
+
+}  // namespace tillerkv::simulation

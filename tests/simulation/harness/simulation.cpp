@@ -1,0 +1,153 @@
+#include "tests/simulation/harness/simulation.h"
+
+#include "client/client_factory.h"
+#include "protocol/topology.h"
+#include "tests/simulation/harness/fault_injector.h"
+
+namespace tillerkv::simulation {
+namespace {
+
+// The limit of promise P5.
+constexpr Duration kCommitTimeout = 10s;
+constexpr Duration kRecoveryTimeout = 60s;
+constexpr Duration kPollInterval = 5ms;
+
+const SimulatedScheduler* current_scheduler = nullptr;
+
+}  // namespace
+
+void enable_logging(int verbosity) {
+  set_log_level(verbosity == 0 ? LogLevel::off : verbosity == 1 ? LogLevel::info : LogLevel::debug);
+  set_log_sink([](LogLevel, std::string_view message) {
+    const SimulatedLoop* loop = SimulatedLoop::get_running_loop();
+    const std::chrono::duration<double> time = current_scheduler ? current_scheduler->get_time() : Duration::zero();
+    fmt::print(stderr, "{:10.6f} {:<22} {}\n", time.count(),
+               loop ? fmt::format("{}/{}", loop->get_host().get_address(), loop->get_name()) : "-",
+               escape_bytes(message));
+  });
+}
+
+Simulation::Simulation(std::uint64_t seed, std::optional<ClusterOptions> options)
+    : scheduler_(seed),
+      network_(scheduler_),
+      cluster_(network_, options ? std::move(*options) : draw_cluster_options(scheduler_.get_random())),
+      monitor_(network_, cluster_, history_),
+      client_host_(network_, std::string(kClientAddress)),
+      client_loop_(client_host_.create_loop("client")) {
+  current_scheduler = &scheduler_;
+  network_.get_options().latency = cluster_.get_options().network_latency;
+  network_.set_filter([this](const SimulatedFrame& frame) {
+    if (is_log_enabled(LogLevel::debug) && !frame.payload.empty()) {
+      LOG_DEBUG("{} > {} {:.400}", frame.source_address, frame.target_address,
+                frame.decode_message().ShortDebugString());
+    }
+    const FrameAction action = filter_ ? filter_(frame) : FrameAction::deliver;
+    if (action == FrameAction::deliver) monitor_.observe_frame(frame);
+    return action;
+  });
+}
+
+Simulation::~Simulation() {
+  for (const Database& database : databases_) database.close();
+  current_scheduler = nullptr;
+}
+
+void Simulation::set_filter(SimulatedNetwork::Filter filter) {
+  filter_ = std::move(filter);
+  network_.retry_held_frames();
+}
+
+Database Simulation::connect_client(const Machine& node) {
+  std::string addresses = node.address;
+  for (const Machine& other : cluster_.get_nodes()) {
+    if (&other != &node) addresses += "," + other.address;
+  }
+  return databases_.emplace_back(create_database(client_loop_, addresses).value());
+}
+
+Result<void> Simulation::start_cluster() {
+  const ClusterOptions& options = cluster_.get_options();
+  LOG_INFO("table_count={} log_member_count={} node_count={} lease_duration={} ms", options.table_count,
+           options.log_member_count, options.node_count, to_milliseconds(options.table.log.lease_duration));
+  for (int index = 0; index < options.table_count; ++index) cluster_.start_process(cluster_.get_tables()[index]);
+  for (Machine& node : cluster_.get_nodes()) cluster_.start_process(node);
+  monitor_.initialize_cluster();
+  return wait_for_progress("cluster creation", [&] { return monitor_.is_initialized(); }, kRecoveryTimeout);
+}
+
+void Simulation::start_workload() {
+  std::vector<Database> databases;
+  for (const Machine& node : cluster_.get_nodes()) databases.push_back(connect_client(node));
+  workload_ = std::make_unique<checker::Workload>(client_loop_, std::move(databases), cluster_.get_options().workload,
+                                                  history_);
+  client_loop_.post([this] { workload_->start_actions(); });
+}
+
+Result<void> Simulation::wait_for_progress(std::string_view description, absl::FunctionRef<bool()> condition,
+                                           Duration timeout) {
+  for (const Duration deadline = scheduler_.get_time() + timeout; !condition(); scheduler_.run_for(kPollInterval)) {
+    if (scheduler_.get_time() < deadline) continue;
+    return make_error(kNoProgress, "no progress: waited {} ms for {}\n{}", to_milliseconds(timeout), description,
+                      monitor_.describe_tables());
+  }
+  return {};
+}
+
+Result<void> Simulation::wait_for_commit() {
+  return wait_for_progress(
+      "a commit", [&, count = get_commit_count()] { return get_commit_count() > count; }, kCommitTimeout);
+}
+
+Result<void> Simulation::wait_for_replicas() {
+  const std::uint64_t index = monitor_.get_commit_index();
+  const auto has_caught_up = [&](const Machine& table) {
+    return monitor_.has_log_caught_up(table, index) && monitor_.have_rows_caught_up(table, index);
+  };
+  return wait_for_progress(
+      "all replicas to catch up", [&] { return std::ranges::all_of(cluster_.get_tables(), has_caught_up); },
+      kRecoveryTimeout);
+}
+
+Result<void> Simulation::finish_run() {
+  Result<void> result = wait_for_commit();
+  if (result) {
+    Future<void> audit = workload_->finish_actions(kRecoveryTimeout);
+    result = wait_for_progress("the final read", [&] { return audit.await_ready(); }, 3 * kRecoveryTimeout);
+    if (result) result = audit.await_resume();
+    if (!result && result.error().code == ErrorCode::timeout) {
+      result = make_error(kNoProgress, "no progress: {}\n{}", result.error().message, monitor_.describe_tables());
+    }
+  }
+  const bool is_complete = result || result.error().code != kNoProgress;
+  if (result) result = wait_for_replicas();
+  for (const Database& database : databases_) database.close();
+  RETURN_IF_ERROR(check_history(is_complete));
+  return result;
+}
+
+Result<void> Simulation::check_history(bool is_complete) {
+  const checker::Report report = checker::check_history(history_);
+  // Without progress, outcomes stay unknown, and only the comparison of the logs is conclusive.
+  if (is_complete ? !report.has_violation() : report.get_verdict(checker::Promise::fencing).violation_count == 0)
+    return {};
+  return make_error(ErrorCode::corruption, "the history violates a promise\n{}", checker::format_verdicts(report));
+}
+
+SeedResult run_seed(std::uint64_t seed) {
+  Simulation simulation(seed);
+  SimulatedScheduler& scheduler = simulation.get_scheduler();
+  SimulatedRandom& random = scheduler.get_random();
+  if (Result<void> started = simulation.start_cluster(); !started) return {started};
+  simulation.start_workload();
+  FaultInjector injector(simulation.get_network(), simulation.get_cluster(), simulation.get_monitor());
+  simulation.set_filter([&](const SimulatedFrame& frame) { return injector.filter_frame(frame); });
+  scheduler.run_for(random.draw_duration(0ms, 300ms));
+  injector.start_faults();
+  scheduler.run_for(random.draw_bool(0.97) ? random.draw_duration(500ms, 2500ms) : random.draw_duration(2s, 15s));
+  injector.remove_faults();
+  Result<void> result = simulation.finish_run();
+  return {std::move(result), scheduler.get_trace_hash(), scheduler.get_event_count(), simulation.get_commit_count(),
+          scheduler.get_time()};
+}
+
+}  // namespace tillerkv::simulation

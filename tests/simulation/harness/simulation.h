@@ -1,0 +1,74 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "checker/history/checker.h"
+#include "common/logging.h"
+#include "tests/simulation/harness/cluster_monitor.h"
+
+namespace tillerkv::simulation {
+
+// The code of a failure to make progress. Every other error of a run is a safety violation.
+inline constexpr ErrorCode kNoProgress = ErrorCode::unavailable;
+
+// Prints to standard error, with the simulated time, the host and the loop. `verbosity` 0 prints only failed
+// assertions, 1 also faults and log messages, and 2 also every frame.
+void enable_logging(int verbosity);
+
+// One cluster, its clients and its history. One exists at a time.
+class Simulation {
+ public:
+  // Without `options`, draws them from the seed.
+  explicit Simulation(std::uint64_t seed, std::optional<ClusterOptions> options = std::nullopt);
+  ~Simulation();
+
+  // Starts the servers other than the spares, and creates the cluster.
+  Result<void> start_cluster();
+  void start_workload();
+  // Requires a new commit of the workload within 10 s.
+  Result<void> wait_for_commit();
+  // Requires that every log member becomes verified and that every replica catches up.
+  Result<void> wait_for_replicas();
+  // Call it after all faults have ended. Does both of the above, reads every row and checks the history.
+  Result<void> finish_run();
+
+  // Returns a client of the workload's machine that prefers `node`. The simulation closes it.
+  Database connect_client(const Machine& node);
+  void set_filter(SimulatedNetwork::Filter filter);
+
+  SimulatedScheduler& get_scheduler() { return scheduler_; }
+  SimulatedNetwork& get_network() { return network_; }
+  SimulatedCluster& get_cluster() { return cluster_; }
+  ClusterMonitor& get_monitor() { return monitor_; }
+  std::uint64_t get_commit_count() const { return workload_->get_commit_count(); }
+
+ private:
+  Result<void> wait_for_progress(std::string_view description, absl::FunctionRef<bool()> condition, Duration timeout);
+  Result<void> check_history(bool is_complete);
+
+  SimulatedScheduler scheduler_;
+  SimulatedNetwork network_;
+  SimulatedNetwork::Filter filter_;
+  checker::History history_;
+  SimulatedCluster cluster_;
+  ClusterMonitor monitor_;
+  SimulatedHost client_host_;
+  EventLoop& client_loop_;
+  std::vector<Database> databases_;
+  std::unique_ptr<checker::Workload> workload_;
+};
+
+struct SeedResult {
+  Result<void> result;
+  std::uint64_t trace_hash = 0;
+  std::uint64_t event_count = 0;
+  std::uint64_t commit_count = 0;
+  Duration simulated_time{};
+};
+
+// Runs the workload under random options and faults.
+SeedResult run_seed(std::uint64_t seed);
+
+}  // namespace tillerkv::simulation

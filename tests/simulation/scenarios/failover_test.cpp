@@ -1,0 +1,179 @@
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace tillerkv::simulation {
+namespace {
+
+using proto::Message;
+
+class FailoverTest : public Scenario {
+ protected:
+  void expect_stable_leader(const Machine& client_node) {
+    run_for(10s);
+    const std::uint64_t epoch = get_monitor().get_leader_epoch();
+    const Database database = connect_client(client_node);
+    for (int count = 0; count < 10; ++count, run_for(500ms)) require_value(wait_for(set_value(database, "item", "")));
+    EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
+  }
+};
+
+TEST_F(FailoverTest, ResumedLeaderNeitherCommitsNorConfirmsThroughUnfencedReplica) {
+  start_cluster();
+  Machine& old_leader = get_leader();
+  const Machine& unfenced = get_table(2);
+  const Database database = connect_client(get_follower());
+  intercept_frames(FrameAction::hold, [&](const SimulatedFrame& frame) {
+    if (frame.source_address == old_leader.address) return has_records(frame);
+    return frame.target_address == unfenced.address && frame.source_address.starts_with("node");
+  });
+  const Database old_database = connect_client(old_leader);
+  const Transaction in_flight = old_database.begin();
+  require_value(in_flight.add("counter", 1));
+  Future<Version> commit = in_flight.commit();
+  run_for(20ms);
+  Message request;
+  request.mutable_commit_request()->set_kind(proto::CommitRequest::VALIDATE);
+  intercept_frames(FrameAction::hold, [](const SimulatedFrame& frame) {
+    return frame.source_address.starts_with("operator") && frame.get_type() == Message::kCommitRequest;
+  });
+  Future<Message> validation = send_request(old_leader, request);
+  run_for(5ms);
+  old_leader.host->set_paused(true);
+  const Version new_version = require_value(wait_for(set_value(database, "item", "new")));
+  ASSERT_NE(&get_leader(), &old_leader);
+
+  // The old leader hears only from the replica that was never fenced.
+  release_frames();
+  for (const Machine* machine : get_cluster().get_machines()) {
+    if (machine == &unfenced) continue;
+    get_network().set_blocked(machine->address, machine == &old_leader ? "" : old_leader.address, true);
+    if (!machine->is_table && machine != &old_leader)
+      get_network().set_blocked(machine->address, unfenced.address, true);
+  }
+  run_for(5ms);
+  old_leader.host->set_paused(false);
+  run_for(1s);
+  get_network().heal_partitions();
+
+  const proto::CommitReply reply = require_value(wait_for(std::move(validation))).commit_reply();
+  EXPECT_TRUE(reply.has_error() || reply.version() >= new_version) << reply.ShortDebugString();
+  EXPECT_TRUE(is_success(wait_for(std::move(commit))));
+  EXPECT_EQ(get_counter(database, "counter"), 1);
+}
+
+TEST_F(FailoverTest, PartitionBetweenTwoReplicasKeepsLeader) {
+  start_cluster();
+  get_network().set_partitioned(get_table(0).address, get_table(1).address, true);
+  expect_stable_leader(get_follower());
+}
+
+TEST_F(FailoverTest, NodeWithoutRouteToLeaderCommitsThroughRelay) {
+  start_cluster();
+  const Machine& node = get_follower();
+  get_network().set_partitioned(get_leader().address, node.address, true);
+  expect_stable_leader(node);
+}
+
+TEST_F(FailoverTest, LeadershipSettlesUnderEachOneWayPartition) {
+  start_cluster();
+  for (const bool is_outgoing : {true, false}) {
+    const auto block_link = [&](const Machine& peer) {
+      const std::string& leader_address = get_leader().address;
+      get_network().set_blocked(is_outgoing ? leader_address : peer.address,
+                                is_outgoing ? peer.address : leader_address, true);
+    };
+    const Machine& node = get_follower();
+    block_link(node);
+    expect_stable_leader(node);
+    get_network().heal_partitions();
+    const Machine& leader = get_leader();
+    std::ranges::for_each(get_cluster().get_tables(), block_link);
+    expect_stable_leader(leader);
+    get_network().heal_partitions();
+    run_for(2s);
+  }
+}
+
+TEST_F(FailoverTest, BacklogOfFortyNodesDrainsAfterOneElection) {
+  constexpr int kCommitsPerNode = 2000;
+  ClusterOptions options = get_default_options();
+  options.node_count = 40;
+  start_cluster(options, /*has_workload=*/false);
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+  std::vector<Database> databases;
+  for (const Machine& node : get_cluster().get_nodes()) databases.push_back(connect_client(node));
+  run_for(100ms);
+  Machine& old_leader = get_leader();
+  old_leader.host->set_paused(true);
+  const auto counts = std::make_shared<std::map<std::string_view, std::size_t>>();
+  for (const Database& database : databases) {
+    for (int count = 0; count < kCommitsPerNode; ++count) {
+      const Transaction transaction = database.begin(10s);
+      require_value(transaction.add("counter", 1));
+      transaction.commit().then([counts](const Result<Version>& result) { ++(*counts)[get_result_name(result)]; });
+    }
+  }
+  run_for(100ms);
+  get_cluster().kill_process(old_leader);
+
+  const std::size_t commit_count = databases.size() * kCommitsPerNode;
+  for (const Duration deadline = get_time() + 10s; (*counts)["success"] < commit_count; run_for(1ms)) {
+    ASSERT_LT(get_time(), deadline) << testing::PrintToString(*counts);
+    if (&get_leader() == &old_leader) continue;
+    proto::NodeStatus status = get_node_status(get_leader());
+    EXPECT_LE((*status.mutable_counters())["leader_waiting_requests"], options.node.leader.total_credit_count);
+  }
+  EXPECT_EQ(get_counter(databases.front(), "counter"), commit_count);
+  EXPECT_LE(get_monitor().get_leader_epoch(), epoch + 2);
+}
+
+TEST_F(FailoverTest, CommitsResumeAfterEachMachineDisappearsSilently) {
+  start_cluster();
+  for (int round = 0; round < 3; ++round) {
+    const std::array machines{&get_leader(), &get_table(0), &get_follower()};
+    const Database database = connect_client(get_follower());
+    require_value(wait_for(set_value(database, "item", "before")));
+    get_cluster().cut_power(*machines.at(round));
+    const Duration start_time = get_time();
+
+    EXPECT_TRUE(is_success(wait_for(set_value(database, "item", "after"))));
+    EXPECT_EQ(get_value(database, "item"), "after");
+    EXPECT_LT(get_time() - start_time, 10s);
+    get_cluster().start_process(*machines.at(round));
+    run_for(1s);
+  }
+}
+
+TEST_F(FailoverTest, CallEndsAtDeadlineWhenAllNodesDisappearSilently) {
+  start_cluster();
+  const Database database = connect_client(get_follower());
+  require_value(wait_for(set_value(database, "item", "before")));
+  for (Machine& node : get_cluster().get_nodes()) get_cluster().cut_power(node);
+  const Duration start_time = get_time();
+  EXPECT_EQ(get_result_name(wait_for(set_value(database, "item", "after"))), "unknown_outcome");
+  EXPECT_LT(get_time() - start_time, 10s + 100ms);
+}
+
+// Protocol logic has no wall clock, so a step of it has no effect. This steps the monotonic clock instead, and each
+// restarted process has an unrelated clock, which may be far behind.
+TEST_F(FailoverTest, ClockJumpsKeepVersionsIncreasingAndOutcomesStored) {
+  start_cluster();
+  const Database database = connect_client(get_follower());
+  const Transaction transaction = database.begin();
+  require_value(transaction.set("item", "value"));
+  const Version first_version = require_value(wait_for(transaction.commit({"actor", 1})));
+  Version version = first_version;
+  for (int round = 0; round < 3; ++round) {
+    std::array{&get_leader(), &get_follower(), &get_table(0)}.at(round)->host->advance_clock(1h);
+    EXPECT_LT(version, expect_commit());
+    Machine& leader = get_leader();
+    get_cluster().kill_process(leader);
+    const Version next_version = expect_commit();
+    EXPECT_LT(std::exchange(version, next_version), next_version);
+    get_cluster().start_process(leader);
+    run_for(1s);
+  }
+  EXPECT_EQ(require_value(wait_for(database.get_outcome("actor", 1))).version, first_version);
+}
+
+}  // namespace
+}  // namespace tillerkv::simulation
