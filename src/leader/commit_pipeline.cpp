@@ -13,6 +13,7 @@ constexpr std::size_t kQueueLimitPerCredit = 4;
 constexpr std::size_t kMinQueueCount = 1024;
 constexpr std::size_t kMinQueueBytes = std::size_t{256} << 20;
 constexpr Duration kOverloadRetryDelay = 20ms;
+constexpr Duration kHistoryTimeInterval = 500ms;
 
 }  // namespace
 
@@ -26,7 +27,18 @@ CommitPipeline::CommitPipeline(EventLoop& loop, Store& store, const LeaderOption
       commit_point_(resolver.get_last_replayed().get_point()),
       history_origin_(loop.get_time() - std::chrono::milliseconds(resolver.get_last_replayed().history_time_ms)),
       loader_(loop, store, commit_point_, [this] { schedule_batch(); }),
-      batch_timer_(loop.create_timer([this] { form_batches(); })) {}
+      batch_timer_(loop.create_timer([this] { form_batches(); })),
+      history_timer_(loop.create_timer([this] { advance_history_time(); })) {
+  history_timer_->start(kHistoryTimeInterval);
+}
+
+void CommitPipeline::advance_history_time() {
+  if (is_stopped_) return;
+  history_timer_->start(kHistoryTimeInterval);
+  if (!store_.needs_history_time()) return;
+  needs_batch_ = true;
+  schedule_batch();
+}
 
 void CommitPipeline::submit_request(PendingRequest pending) {
   ++request_count_;
@@ -74,7 +86,7 @@ void CommitPipeline::form_batches() {
     std::vector<HeldReply> replies;
     while (has_more && resolver_.get_batch_bytes() < options_.max_batch_bytes) has_more = decide_next_request(replies);
 
-    if (resolver_.get_batch_bytes() > 0 || std::exchange(has_admin_change_, false)) {
+    if (resolver_.get_batch_bytes() > 0 || std::exchange(needs_batch_, false)) {
       const std::uint64_t history_time_ms = to_milliseconds(loop_.get_time() - history_origin_);
       const Resolver::Batch batch = resolver_.seal_batch(history_time_ms);
       store_.append_batch(batch.entries, batch.last_version, history_time_ms);
@@ -107,7 +119,7 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
   if (request.kind() == Request::ADMIN) {
     const Result<void> result = store_.execute_admin(request.admin());
     if (!result) encode_error(result.error(), *held.reply.mutable_error());
-    has_admin_change_ |= result.has_value();
+    needs_batch_ |= result.has_value();
   } else if (loader_.try_hold_request(pending)) {
     return true;
   } else if (auto missing = resolver_.decide_request(request, overflow_row ? &*overflow_row : nullptr, held.reply)) {

@@ -49,6 +49,7 @@ class CommitPipeline {
 
   void schedule_batch();
   void form_batches();
+  void advance_history_time();
   // Returns false if no request is waiting.
   bool decide_next_request(std::vector<HeldReply>& replies);
   void validate_reads(const PendingRequest& pending);
@@ -63,7 +64,7 @@ class CommitPipeline {
   CommitPoint commit_point_;
   Instant history_origin_;  // When history time would have been zero.
   bool is_stopped_ = false;
-  bool has_admin_change_ = false;
+  bool needs_batch_ = false;
 
   std::deque<PendingRequest> queue_;
   // Of the requests in the queue and in the loader.
@@ -73,6 +74,7 @@ class CommitPipeline {
   std::deque<Batch> batches_;
   std::deque<Validation> validations_;
   std::unique_ptr<Timer> batch_timer_;
+  std::unique_ptr<Timer> history_timer_;
 
   HotKeys hot_keys_;
   std::uint64_t request_count_ = 0;

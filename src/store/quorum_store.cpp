@@ -92,6 +92,7 @@ class QuorumStore : public Store {
   std::uint64_t confirm_lease() override { return writer_->request_round(); }
   void set_standbys(std::vector<std::string> addresses) override { writer_->set_standbys(std::move(addresses)); }
   const std::string& get_throttle_reason() const override { return manager_->get_throttle_reason(); }
+  bool needs_history_time() const override { return manager_ && manager_->has_pending_moves(); }
   std::optional<Error> find_write_error() const override { return writer_->find_write_error(); }
   Result<void> execute_admin(const proto::AdminRequest& request) override { return manager_->execute_admin(request); }
 

@@ -60,6 +60,8 @@ class Store {
   virtual void set_standbys(std::vector<std::string> addresses) = 0;
   // Empty unless new batches must wait.
   virtual const std::string& get_throttle_reason() const = 0;
+  // True while the store needs a batch now and then, even an empty one, to advance the history time.
+  virtual bool needs_history_time() const { return false; }
   // Why no batch can become durable, if that is known.
   virtual std::optional<Error> find_write_error() const = 0;
   // The change is durable once a later batch is.

@@ -39,6 +39,10 @@ class TableManager::Implementation {
     return get_committed_offset() > limit_offset_ ? limit_reason_ : empty_reason_;
   }
 
+  bool has_pending_moves() const {
+    return std::ranges::any_of(log_.get_topology()->shards(), &proto::Shard::incoming_size);
+  }
+
   Result<void> execute_admin(const proto::AdminRequest& request) {
     if (!log_.can_change_topology()) return make_error(ErrorCode::overloaded, "a topology change is being committed");
     adopt_topology();
@@ -181,6 +185,8 @@ TableManager::TableManager(EventLoop& loop, const LogDirectory& directory, LogCo
 TableManager::~TableManager() = default;
 
 const std::string& TableManager::get_throttle_reason() const { return implementation_->get_throttle_reason(); }
+
+bool TableManager::has_pending_moves() const { return implementation_->has_pending_moves(); }
 
 Result<void> TableManager::execute_admin(const proto::AdminRequest& request) {
   return implementation_->execute_admin(request);

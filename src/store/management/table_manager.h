@@ -19,6 +19,8 @@ class TableManager {
 
   // Empty unless new batches must wait for the shard replicas. Cheap: the leader calls it for each batch.
   const std::string& get_throttle_reason() const;
+  // A move ends only when the new replica has a whole retention period of history, which passes only with batches.
+  bool has_pending_moves() const;
   // Starts the operation by appending a topology, or refuses it. Idempotent. `overloaded` means: ask again shortly.
   Result<void> execute_admin(const proto::AdminRequest& request);
 
