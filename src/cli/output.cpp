@@ -23,16 +23,21 @@ ExitCode get_exit_code(ErrorCode code) {
   }
 }
 
+// Unlike fmt::print, does not throw: a closed pipe must not stop a server.
+void write_line(std::FILE* stream, std::string_view text) {
+  std::fputs(fmt::format("{}\n", text).c_str(), stream);
+  std::fflush(stream);
+}
+
 }  // namespace
 
 std::string format_json(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
 void print_result(bool is_json, const Json& json, std::string_view text) {
-  fmt::print("{}\n", is_json ? format_json(json) : text);
-  std::fflush(stdout);
+  write_line(stdout, is_json ? format_json(json) : text);
 }
 
-void print_diagnostic(std::string_view message) { fmt::print(stderr, "tillerkv: {}\n", escape_bytes(message)); }
+void print_diagnostic(std::string_view message) { write_line(stderr, "tillerkv: " + escape_bytes(message)); }
 
 ExitCode report_error(const Error& error, bool is_json) {
   print_diagnostic(fmt::format("{}: {}", get_error_name(error.code), error.message));
