@@ -18,7 +18,7 @@ install_packages() {
   ((EUID == 0)) || privileged=(sudo env)
   local apt_get=("${privileged[@]}" DEBIAN_FRONTEND=noninteractive apt-get -q -o DPkg::Lock::Timeout=300)
   "${apt_get[@]}" update >&2
-  "${apt_get[@]}" install -y --no-install-recommends "${missing_packages[@]}" >&2
+  "${apt_get[@]}" install -y --no-remove --no-install-recommends "${missing_packages[@]}" >&2
 }
 
 # Prints the number of parallel compiler processes: TILLERKV_JOBS, or one for each core that has 1.5 GiB of memory.
