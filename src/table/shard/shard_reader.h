@@ -11,6 +11,7 @@
 namespace tillerkv {
 
 // Serves the connections of one reader loop. Reads run inline; one that is ahead of the applied version waits.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): wake_version_ has its own cache line.
 class ShardReader {
  public:
   struct Handlers {

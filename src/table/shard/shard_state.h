@@ -70,6 +70,7 @@ using ShardViewPtr = std::shared_ptr<const ShardView>;
 // Reports by `begin`, with `end` and the size and load fields.
 using ShardMeasurements = std::map<std::string, proto::ShardReport>;
 
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): fields are grouped in cache lines by rate of change.
 struct ShardState {
   static constexpr std::size_t kCacheLineBytes = 64;
 
