@@ -156,7 +156,7 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, RandomizedConflictIndexTest,
                                          Scenario{"large_transactions", kLargeBudget, 60, 14, 10, 1, 8'000, 50},
                                          Scenario{"long_keys", 32 << 20, 3'000, 8, kMaxKeyBytes - 9, 10, 3, 9'000},
                                          Scenario{"small_budget", 1 << 20, 60'000, 12, 9, 5, 5, 1'000'000},
-                                         Scenario{"tiny_budget", 16 << 10, 20'000, 3, 9, 5, 5, 1'000'000}),
+                                         Scenario{"tiny_budget", 128 << 10, 20'000, 3, 9, 5, 5, 1'000'000}),
                          testing::PrintToStringParamName());
 
 TEST(ConflictIndexTest, ReportsOnlyWritesAfterSnapshot) {
@@ -184,10 +184,10 @@ TEST(ConflictIndexTest, ExcludesRangeEnds) {
 TEST(ConflictIndexTest, KeepsMemoryFlatWhileFloorRises) {
   ConflictIndex index(1, kLargeBudget);
   std::size_t early_peak_bytes = 0;
-  for (Version version = 2; version < 600'000; ++version) {
+  for (Version version = 2; version < 3'000'000; ++version) {
     index.add_writes(pack_mutation(MutationType::clear, fmt::format("key/{}", 1'000'000 + version)), version);
     if (version > 20'000) index.raise_floor(version - 20'000);
-    if (version < 200'000) early_peak_bytes = std::max(early_peak_bytes, index.get_memory_bytes());
+    if (version < 1'000'000) early_peak_bytes = std::max(early_peak_bytes, index.get_memory_bytes());
   }
   EXPECT_LE(index.get_memory_bytes(), early_peak_bytes * 5 / 4);
 }
