@@ -71,7 +71,7 @@ void RequestDispatcher::submit_request(proto::Message message, Instant deadline,
   request.message = std::move(message);
   request.callback = std::move(callback);
   request.deadline = deadline;
-  request.node_deadline = deadline - std::clamp((deadline - loop_.get_time()) / 4, Duration::zero(), kMaxReplyMargin);
+  request.node_deadline = deadline - std::clamp((deadline - loop_.get_time()) / 2, Duration::zero(), kMaxReplyMargin);
   pending_bytes_ += request.payload_bytes;
   if (deadline < expiry_time_) schedule_expiry(deadline);
   enqueue_request(last_id_);

@@ -1,0 +1,101 @@
+"""Real clusters for the tests of the Python package."""
+
+import contextlib
+import json
+import os
+import pathlib
+import random
+import signal
+import socket
+import subprocess
+import sys
+
+import pytest
+
+BUILD_DIRECTORY = pathlib.Path(__file__).resolve().parents[2] / "build" / "release"
+sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
+
+import tillerkv  # noqa: E402
+
+PORT_COUNT = 20
+NODE_COUNT = 3
+
+
+def find_base_port():
+    for base_port in random.sample(range(15000, 16000, PORT_COUNT), k=1000 // PORT_COUNT):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as sockets:
+            for port in range(base_port, base_port + PORT_COUNT):
+                sockets.enter_context(socket.create_server(("127.0.0.1", port)))
+            return base_port
+    raise RuntimeError(f"no range of {PORT_COUNT} ports is free")
+
+
+class LocalCluster:
+    def __init__(self, data_directory, base_port):
+        self.node_addresses = [f"127.0.0.1:{base_port + index}" for index in range(NODE_COUNT)]
+        self.addresses = ",".join(self.node_addresses)
+        self.processes = json.loads((data_directory / "processes.json").read_text())
+
+    def get_leader_address(self):
+        command = [BUILD_DIRECTORY / "tillerkv", "status", "--addresses", self.addresses, "--json"]
+        return json.loads(subprocess.run(command, capture_output=True).stdout)["leader"]["address"]
+
+    def send_signal(self, addresses, signal_number):
+        for process in self.processes:
+            if process["address"] in addresses:
+                os.kill(process["pid"], signal_number)
+
+    @contextlib.contextmanager
+    def pause_servers(self, addresses):
+        self.send_signal(addresses, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.send_signal(addresses, signal.SIGCONT)
+
+    def get_table_addresses(self):
+        return [process["address"] for process in self.processes if process["role"] == "table"]
+
+
+def run_cluster(data_directory):
+    base_port = find_base_port()
+    command = [BUILD_DIRECTORY / "tillerkv", "cluster", "--nodes", str(NODE_COUNT), "--tables", "3"]
+    command += ["--data-dir", data_directory, "--base-port", str(base_port)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert any(line.startswith("ready") for line in process.stdout)
+            yield LocalCluster(data_directory, base_port)
+        finally:
+            process.terminate()
+            process.communicate()
+
+
+@pytest.fixture(scope="session")
+def shared_cluster(tmp_path_factory):
+    yield from run_cluster(tmp_path_factory.mktemp("cluster"))
+
+
+@pytest.fixture
+def disposable_cluster(tmp_path):
+    yield from run_cluster(tmp_path)
+
+
+@pytest.fixture
+def db(shared_cluster):
+    """A client of the shared cluster, which holds no user key."""
+    with tillerkv.connect(shared_cluster.addresses) as database:
+        database.run(lambda tx: tx.clear_range(b"", b"\xff"))
+        yield database
+
+
+@pytest.fixture
+def client_id():
+    return os.urandom(8).hex().encode()
+
+
+@pytest.fixture
+def unused_address():
+    """An address that refuses connections: its socket is bound and does not listen."""
+    with socket.socket() as bound_socket:
+        bound_socket.bind(("127.0.0.1", find_base_port()))
+        yield f"127.0.0.1:{bound_socket.getsockname()[1]}"

@@ -1,0 +1,88 @@
+import concurrent.futures
+import pickle
+
+import pytest
+
+import tillerkv
+
+
+def begin_increment(source, delta=1):
+    tx = source.begin()
+    tx.add(b"count", delta)
+    return tx
+
+
+def read_count(db):
+    return int.from_bytes(db.snapshot().get(b"count") or b"", "little")
+
+
+def test_caller_owned_sequence_is_applied_once(db, client_id):
+    version = begin_increment(db).commit(client_id=client_id, sequence=42)
+    assert begin_increment(db).commit(client_id=client_id, sequence=42) == version
+    assert db.get_outcome(client_id, 42) == tillerkv.Outcome(is_committed=True, version=version)
+    with pytest.raises(tillerkv.SequenceReusedError) as raised:
+        begin_increment(db, delta=2).commit(client_id=client_id, sequence=42)
+    error = pickle.loads(pickle.dumps(raised.value))
+    assert (error.is_retryable, error.client_id, error.sequence, error.version) == (False, client_id, 42, version)
+    assert read_count(db) == 1
+
+
+def test_empty_commit_with_caller_owned_id_has_an_outcome(db, client_id):
+    version = db.begin().commit(client_id=client_id, sequence=1)
+    assert db.get_outcome(client_id, 1).version == version
+
+
+def test_get_outcome_aborts_an_undecided_sequence(db, client_id):
+    assert db.get_outcome(client_id, 1) == tillerkv.Outcome(is_committed=False, version=None)
+    with pytest.raises(tillerkv.AbortedError) as raised:
+        begin_increment(db).commit(client_id=client_id, sequence=1)
+    assert raised.value.is_retryable
+    assert read_count(db) == 0
+
+
+def test_acknowledged_sequence_is_never_executed(db, client_id):
+    begin_increment(db).commit(client_id=client_id, sequence=1)
+    db.acknowledge_outcomes(client_id, 2)
+    with pytest.raises(tillerkv.OutcomeDiscardedError):
+        db.get_outcome(client_id, 1)
+    with pytest.raises(tillerkv.OutcomeDiscardedError) as raised:
+        begin_increment(db).commit(client_id=client_id, sequence=2)
+    assert not raised.value.is_retryable
+    assert read_count(db) == 1
+
+
+def test_new_session_fences_the_old_one(db, client_id):
+    old_session = db.open_session(client_id)
+    assert (old_session.client_id, old_session.last_committed_sequence) == (client_id, 0)
+    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda _: old_session.run(lambda tx: tx.add(b"count", 1)), range(40)))
+    open_transaction = begin_increment(old_session)
+
+    session = db.open_session(client_id)
+    assert session.generation > old_session.generation
+    assert session.last_committed_sequence == old_session.last_committed_sequence > 0
+    with pytest.raises(tillerkv.SessionFencedError) as raised:
+        open_transaction.commit()
+    assert not raised.value.is_retryable
+    with pytest.raises(tillerkv.SessionFencedError):
+        old_session.run(lambda tx: tx.get(b"count"))
+    begin_increment(session).commit()
+    assert read_count(db) == 41
+
+
+@pytest.mark.parametrize("has_session", [False, True])
+def test_unknown_outcome_survives_later_commits(db, shared_cluster, client_id, has_session):
+    source = db.open_session(client_id) if has_session else db
+    tx = begin_increment(source)
+    with shared_cluster.pause_servers(shared_cluster.node_addresses):
+        with pytest.raises(tillerkv.Error) as raised:
+            tx.commit(timeout=0.5)
+    if raised.value.is_retryable:
+        pytest.skip("the client noticed the pause before it sent the commit")
+    assert isinstance(raised.value, tillerkv.UnknownOutcomeError)
+    assert (raised.value.client_id, raised.value.sequence) == tx.commit_id
+    for _ in range(10):
+        source.run(lambda later: later.set(b"other", b""))
+    version = tx.commit()
+    assert db.get_outcome(*tx.commit_id) == (True, version)
+    assert read_count(db) == 1
