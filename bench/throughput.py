@@ -1,0 +1,68 @@
+"""Measures `arcade` throughput, latency and CPU time per commit on one machine, with a new cluster."""
+
+import argparse
+import collections
+import json
+import re
+import shlex
+import tempfile
+import time
+from pathlib import Path
+
+from bench.local_cluster import DEFAULT_BINARY, Json, LocalCluster, read_report, start_cluster
+
+REPORTED_FIELDS = ("commits_per_second", "p50_ms", "p99_ms", "p999_ms", "max_stall_ms", "abort_ratio", "verified")
+
+
+def read_thread_seconds(cluster: LocalCluster, leader_address: str) -> collections.Counter[str]:
+    """Returns the CPU time of the servers by thread name, with the leader apart."""
+    seconds: dict[str, float] = collections.defaultdict(float)
+    for server in cluster.servers:
+        for task in Path(f"/proc/{server.pid}/task").iterdir():
+            name = re.sub(r"[-\d]+$", "", (task / "comm").read_text().strip())
+            seconds["leader" if server.address == leader_address else name] += (
+                int((task / "schedstat").read_text().split()[0]) / 1e9
+            )
+    return collections.Counter(seconds)
+
+
+def run_step(cluster: LocalCluster, step: str, bench_arguments: list[str]) -> Json:
+    kind, level, duration = step.split(":")
+    leader = cluster.wait_until_healthy()["leader"]
+    start_time = time.time() + 2
+    with cluster.start_bench(
+        f"--{kind}", level, "--duration", duration, "--start-time", start_time, *bench_arguments
+    ) as bench:
+        time.sleep(start_time - time.time())
+        before = read_thread_seconds(cluster, leader["address"])
+        time.sleep(max(0, start_time + float(duration) - time.time()))
+        seconds = read_thread_seconds(cluster, leader["address"]) - before
+        report = read_report(bench)
+    scale = 1e6 / report["commit_count"]
+    return {
+        "step": step,
+        **{field: report[field] for field in REPORTED_FIELDS},
+        "elections": cluster.wait_until_healthy()["leader"]["epoch"] - leader["epoch"],
+        "cpu_us": round(seconds.total() * scale, 1),
+        "client_cpu_us": report["client_cpu_us_per_commit"],
+        "thread_cpu_us": {name: round(value * scale, 1) for name, value in seconds.most_common(8)},
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, epilog="Other options are passed to `tillerkv bench`.")
+    parser.add_argument("steps", nargs="+", help="rate:ACTIONS_PER_SECOND:SECONDS or concurrency:COUNT:SECONDS")
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    parser.add_argument("--cluster", default="--nodes 40", help="options of `tillerkv cluster`")
+    parser.add_argument("--actors", default="2000000")
+    options, bench_arguments = parser.parse_known_args()
+    with tempfile.TemporaryDirectory() as directory:
+        with start_cluster(options.binary, Path(directory), shlex.split(options.cluster)) as cluster:
+            cluster.run_bench("--actors", options.actors, "--load-only")
+            for step in options.steps:
+                result = run_step(cluster, step, ["--actors", options.actors, *bench_arguments])
+                print(json.dumps(result, separators=(",", ":")), flush=True)
+
+
+if __name__ == "__main__":
+    main()
