@@ -76,6 +76,14 @@ const LogDirectory::Replica* LogDirectory::find_replica(std::string_view name) c
   return nullptr;
 }
 
+// A removed replica never receives the record that removes it, so its own claim counts only if it is the newer one.
+// That happens after a restart of all replicas, when little is known to be committed.
+bool LogDirectory::is_log_member(const Replica& replica) const {
+  if (!topology_) return replica.notice.is_member();
+  return contains_name(topology_->log_members(), replica.name) ||
+         (replica.notice.is_member() && replica.notice.newest_topology_index() > topology_->index());
+}
+
 void LogDirectory::send_message(std::string_view name, const proto::Message& message) const {
   if (const Replica* replica = find_replica(name)) replica->link->send_message(message);
 }

@@ -50,6 +50,8 @@ class LogDirectory {
   const std::map<std::string, Replica>& get_replicas() const { return replicas_; }
   // Returns null unless the link to `name` is open.
   const Replica* find_replica(std::string_view name) const;
+  // Whether `replica` still receives the log, as far as this process knows.
+  bool is_log_member(const Replica& replica) const;
   // Drops `message` unless the link to `name` is open.
   void send_message(std::string_view name, const proto::Message& message) const;
   // Opens links to the log members and the learner of `topology`, which need not be committed.

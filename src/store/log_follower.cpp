@@ -77,7 +77,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     } else if (source_name_ != options_.preferred_replica && now - source_time_ >= kPreferredRetryInterval) {
       const Replica* preferred = directory_.find_replica(options_.preferred_replica);
       // The preferred replica must have passed the point that was committed one interval ago.
-      const bool is_current = preferred && preferred->notice.is_member() && !has_trimmed(*preferred) &&
+      const bool is_current = preferred && directory_.is_log_member(*preferred) && !has_trimmed(*preferred) &&
                               preferred->notice.commit_point().index() >= commit_index_at_source_time_;
       if (is_current) connect_source(*preferred);
       source_time_ = now;
@@ -93,8 +93,11 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   int score_source(const Replica& replica, bool allows_gap) const {
     if (!replica.has_notice || replica.notice.last_index() == 0) return 0;
     if (has_trimmed(replica)) return allows_gap && replica.notice.base_index() >= next_index_ ? 2 : 0;
-    if (replica.notice.last_index() >= next_index_ && next_index_ != 0) return 3;
-    return replica.notice.is_member() ? 1 : 0;
+    // A removed replica never learns that the rest of its log is committed.
+    const bool is_member = directory_.is_log_member(replica);
+    const std::uint64_t end_index = is_member ? replica.notice.last_index() : replica.notice.commit_point().index();
+    if (end_index >= next_index_ && next_index_ != 0) return 3;
+    return is_member ? 1 : 0;
   }
 
   const Replica* select_source() {

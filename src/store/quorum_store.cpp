@@ -15,19 +15,12 @@ LeaseView compute_lease_view(const LogDirectory& directory) {
   LeaseView view;
   const TopologyPtr& topology = directory.get_topology();
   if (!topology) return view;
-  std::uint64_t highest_epoch = 0;
-  for (const auto& [address, replica] : directory.get_replicas()) {
-    highest_epoch = std::max(highest_epoch, replica.notice.promised_epoch());
-  }
   int reachable_count = 0;
   int vacant_count = 0;
   std::tuple<std::uint64_t, bool, std::uint64_t> newest_standbys_rank;
   for (const auto& [address, replica] : directory.get_replicas()) {
     const proto::LogNotice& notice = replica.notice;
-    // After a restart of all replicas, the topology that is known to be committed may be older than the membership.
-    const bool is_member = contains_name(topology->log_members(), replica.name) ||
-                           (notice.is_member() && notice.promised_epoch() == highest_epoch);
-    if (!replica.has_notice || !is_member) continue;
+    if (!replica.has_notice || !directory.is_log_member(replica)) continue;
     ++reachable_count;
     vacant_count += notice.is_vacant();
     if (!notice.is_vacant() && !contains_name(view.holder_addresses, notice.holder_address())) {

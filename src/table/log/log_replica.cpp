@@ -377,6 +377,7 @@ void LogReplica::send_notice() {
   notice.set_unreadable_index(publisher_.get_unreadable_index());
   notice.set_last_index(index_.get_last().index);
   const TopologyPtr newest_topology = index_.find_topology(index_.get_last().index);
+  if (newest_topology) notice.set_newest_topology_index(newest_topology->index());
   notice.set_is_member(newest_topology && contains_name(newest_topology->log_members(), identity_.name));
   broadcaster_.send_notice(notice, index_.find_topology(commit_index_), std::exchange(is_notice_urgent_, false));
 }

@@ -225,7 +225,7 @@ Future<void> Recorder::read_snapshot(Source source, const char* label, SnapshotO
                                      std::function<Future<void>(RecordedReader&)> body) {
   const bool is_strict = !options.version && !options.allow_stale;
   Event event = start_event(is_strict ? EventKind::strict_snapshot : EventKind::leaderless_snapshot, label);
-  options.timeout = options_.timeout;
+  if (options.timeout == kDefaultTimeout) options.timeout = options_.timeout;
   const Result<Snapshot> snapshot = co_await databases_[source.database_index].snapshot(options);
   Result<void> result;
   if (snapshot) {

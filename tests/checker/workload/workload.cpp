@@ -81,7 +81,8 @@ class Workload::Implementation {
     Result<void> result = make_error(ErrorCode::timeout, "{} actions did not end within timeout_ms={}",
                                      get_active_count(), to_milliseconds(timeout));
     while (!recorder_.is_expired()) {
-      result = co_await recorder_.read_snapshot(recorder_.draw_source(), "final_read", {},
+      result = co_await recorder_.read_snapshot(recorder_.draw_source(), "final_read",
+                                                {.timeout = std::max(options_.timeout, timeout / 4)},
                                                 std::bind_front(&Game::audit_players, &game_));
       if (result || result.error().code == ErrorCode::application_error) break;
       co_await recorder_.sleep_up_to(kMaxPollDelay);

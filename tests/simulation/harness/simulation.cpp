@@ -49,6 +49,7 @@ Simulation::Simulation(std::uint64_t seed, std::optional<ClusterOptions> options
 
 Simulation::~Simulation() {
   for (const Database& database : databases_) database.close();
+  for (Machine* machine : cluster_.get_machines()) cluster_.kill_process(*machine);
   current_scheduler = nullptr;
 }
 
