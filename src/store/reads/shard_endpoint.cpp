@@ -12,7 +12,7 @@ constexpr std::uint64_t kProbeId = 0;
 constexpr Duration kIdleTimeout = 3s;
 constexpr std::size_t kMaxLaneCount = 4;
 // A connection is busy with this many reads in flight, or after this long without a reply to any of them.
-constexpr std::size_t kBusyReadCount = 32;
+constexpr std::int64_t kBusyReadCount = 32;
 constexpr Duration kBusyDuration = 3ms;
 constexpr Duration kServiceTime = 15us;
 constexpr int kLatencySampleCount = 16;
@@ -54,7 +54,7 @@ void ShardEndpoint::report_losses(Lane& lane) {
     if (id != kProbeId) ids.push_back(id);
   }
   std::ranges::sort(ids);
-  in_flight_count_ -= ids.size();
+  in_flight_count_ -= std::ssize(ids);
   for (const std::uint64_t id : ids) handlers_.handle_loss(*this, id);
 }
 
@@ -62,9 +62,9 @@ ShardEndpoint::Lane& ShardEndpoint::select_lane(Instant now) {
   Lane* least_loaded = &lanes_.front();
   for (Lane& lane : lanes_) {
     if (!lane.link->is_open()) continue;
-    const std::size_t read_count = lane.send_times.size();
+    const std::int64_t read_count = std::ssize(lane.send_times);
     if (read_count == 0 || (read_count < kBusyReadCount && now - lane.progress_time < kBusyDuration)) return lane;
-    if (read_count < least_loaded->send_times.size()) least_loaded = &lane;
+    if (read_count < std::ssize(least_loaded->send_times)) least_loaded = &lane;
   }
   if (lanes_.size() < kMaxLaneCount && lanes_.back().link->is_open()) add_lane();
   return *least_loaded;
@@ -120,7 +120,7 @@ void ShardEndpoint::send_probe(const CommitPoint& point, Duration timely_latency
 }
 
 Duration ShardEndpoint::estimate_delay() const {
-  return latency_ + kServiceTime * static_cast<std::int64_t>(in_flight_count_);
+  return latency_ + (kServiceTime + latency_ / kBusyReadCount) * in_flight_count_;
 }
 
 }  // namespace tillerkv

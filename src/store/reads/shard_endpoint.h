@@ -39,7 +39,8 @@ class ShardEndpoint {
   // Sends an empty read at `point` if the replica is suspect or its latency estimate is old.
   void send_probe(const CommitPoint& point, Duration timely_latency, Instant now);
   Duration get_latency() const { return latency_; }
-  // The smoothed latency, plus the service time of the reads in flight.
+  // The smoothed latency, plus a cost for each read in flight that grows with the latency. The latency alone changes
+  // too late: all reads would move together to the replica that was fastest a moment ago.
   Duration estimate_delay() const;
 
  private:
@@ -60,7 +61,7 @@ class ShardEndpoint {
   const Handlers& handlers_;
   std::string address_;
   std::list<Lane> lanes_;
-  std::size_t in_flight_count_ = 0;
+  std::int64_t in_flight_count_ = 0;
   Duration latency_{};
   Duration timely_latency_{};
   Instant reply_time_;

@@ -103,8 +103,11 @@ TEST_F(ReadRouterTest, LimitsHedgesWhenAllReplicasAreOverloaded) {
       start_next();
     });
   };
+  const Duration start_time = cluster.scheduler.get_time();
   for (int index = 0; index < 500; ++index) start_next();
   ASSERT_TRUE(cluster.scheduler.run_until([&] { return reply_count == kReadCount; }));
+  // Six reader threads serve at most 6,000 reads per simulated second.
+  EXPECT_LT(cluster.scheduler.get_time() - start_time, kReadCount * 1ms / 4);
   const std::vector<int> counts = take_read_counts();
   EXPECT_LT(counts[0] + counts[1] + counts[2], kReadCount * 1.2);
   EXPECT_THAT(counts, Each(testing::Gt(kReadCount / 5)));
