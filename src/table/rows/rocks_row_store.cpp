@@ -1,159 +1,83 @@
-// Keeps every version in RocksDB, as a user-defined timestamp.
+// Recent versions in write buffers, over a RowDatabase. A background thread flushes buffers and deletes old history.
 #include "table/rows/rocks_row_store.h"
 
-#include <rocksdb/cache.h>
-#include <rocksdb/db.h>
-#include <rocksdb/filter_policy.h>
-#include <rocksdb/table.h>
+#include <absl/container/inlined_vector.h>
 
-#include <atomic>
-#include <filesystem>
-#include <mutex>
+#include <condition_variable>
+#include <deque>
+#include <thread>
 
+#include "common/time.h"
 #include "protocol/operations.h"
 #include "protocol/rows.h"
+#include "table/rows/layered_scan.h"
+#include "table/rows/row_database.h"
 
 namespace tillerkv {
 namespace {
 
-using rocksdb::Slice;
+constexpr std::size_t kMaxSealedBufferCount = 2;
+constexpr std::int64_t kMaxScannedKeys = 100'000;
+// Keys whose cache misses overlap.
+constexpr std::size_t kPrefetchBatchSize = 32;
+// A flushed buffer stays readable for this long, so that short transactions do not need the history.
+constexpr Duration kBufferRetention = 200ms;
+constexpr Duration kPollInterval = 1s;
 
-constexpr std::string_view kStateKey = "\xff\xff/state";
-constexpr std::uint64_t kFormatVersion = 1;
-
-Result<void> convert_status(const rocksdb::Status& status) {
-  if (status.ok()) return {};
-  return make_error(status.IsCorruption() ? ErrorCode::corruption : ErrorCode::io_error, "RocksDB: {}",
-                    status.ToString());
-}
-
-Slice to_timestamp(const Version& version) { return {reinterpret_cast<const char*>(&version), sizeof(version)}; }
-
-class VersionComparator final : public rocksdb::Comparator {
- public:
-  VersionComparator() : Comparator(sizeof(Version)) {}
-  const char* Name() const override { return "tillerkv.version"; }
-  void FindShortSuccessor(std::string*) const override {}
-  void FindShortestSeparator(std::string*, const Slice&) const override {}
-  int Compare(const Slice& left, const Slice& right) const override {
-    if (const int order = CompareWithoutTimestamp(left, true, right, true)) return order;
-    return CompareTimestamp({right.data() + right.size() - 8, 8}, {left.data() + left.size() - 8, 8});
-  }
-  int CompareWithoutTimestamp(const Slice& left, bool has_left, const Slice& right, bool has_right) const override {
-    return Slice(left.data(), left.size() - (has_left ? 8 : 0))
-        .compare({right.data(), right.size() - (has_right ? 8 : 0)});
-  }
-  int CompareTimestamp(const Slice& left, const Slice& right) const override {
-    const Version first = ByteReader(left.ToStringView()).read_fixed64();
-    const Version second = ByteReader(right.ToStringView()).read_fixed64();
-    return first < second ? -1 : first > second;
-  }
+// The layers of a read. Immutable, except that the first buffer receives writes.
+struct ReadView {
+  // Newest first.
+  absl::InlinedVector<std::shared_ptr<const WriteBuffer>, kMaxSealedBufferCount + 1> buffers;
+  std::shared_ptr<const FlushedState> flushed;
 };
 
 class RocksRowStore final : public RowStore {
  public:
-  Result<void> open(const RocksRowStoreOptions& options) {
-    rocksdb::BlockBasedTableOptions table;
-    table.block_cache = rocksdb::NewLRUCache(options.cache_bytes);
-    table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-    table.checksum = rocksdb::kXXH3;
-    rocksdb::Options settings;
-    settings.create_if_missing = true;
-    settings.comparator = &comparator_;
-    settings.compression = rocksdb::kNoCompression;
-    settings.write_buffer_size = options.write_buffer_bytes;
-    settings.max_write_buffer_number = 3;
-    settings.max_background_jobs = 4;
-    settings.memtable_whole_key_filtering = true;
-    settings.memtable_prefix_bloom_size_ratio = 0.02;
-    settings.compaction_style = rocksdb::kCompactionStyleUniversal;
-    settings.avoid_flush_during_shutdown = true;
-    settings.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
-    rocksdb::DB* database = nullptr;
-    RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(settings, options.directory, &database)));
-    database_.reset(database);
-    std::string state;
-    const auto is_found = read_value(kStateKey, ~Version{0}, state);
-    RETURN_IF_ERROR(is_found);
-    if (!*is_found) return {};
-    ByteReader reader(state);
-    if (reader.read_varint() != kFormatVersion) return make_error(ErrorCode::io_error, "row format is unsupported");
-    state_version_ = reader.read_varint();
-    horizon_ = written_horizon_ = reader.read_varint();
-    durable_metadata_ = metadata_ = reader.get_remaining();
+  explicit RocksRowStore(const RocksRowStoreOptions& options)
+      : write_buffer_bytes_(options.write_buffer_bytes), database_(options) {}
+
+  ~RocksRowStore() override {
+    {
+      const std::lock_guard lock(mutex_);
+      is_closing_ = true;
+    }
+    state_changed_.notify_all();
+    if (background_thread_.joinable()) background_thread_.join();
+  }
+
+  Result<void> open_store() {
+    auto state = database_.recover_state();
+    RETURN_IF_ERROR(state);
+    horizon_ = state->history.get_oldest_version().value_or(state->version);
+    durable_metadata_ = state->metadata;
+    active_buffer_ = std::make_shared<WriteBuffer>(write_buffer_bytes_);
+    view_ = std::make_shared<ReadView>(ReadView{{active_buffer_}, std::make_shared<FlushedState>(std::move(*state))});
+    background_thread_ = std::thread([this] { run_background_thread(); });
     return {};
   }
 
   Result<void> write_mutations(std::span<const VersionedMutations> entries, std::string_view metadata) override {
-    // Flushes are atomic per batch only, so `add` must see the batch's earlier mutations without writing them.
-    rocksdb::WriteBatch batch;
-    auto* family = database_->DefaultColumnFamily();
-    std::vector<Mutation> earlier;
-    std::unordered_map<std::string_view, std::pair<std::size_t, std::string>> sums;
-    Result<void> result;
-    for (const auto& entry : entries) {
-      state_version_ = std::max(state_version_, entry.version);
-      const Slice timestamp = to_timestamp(entry.version);
-      visit_mutations(entry.mutations, [&](const Mutation& mutation) {
-        if (mutation.type == MutationType::set) {
-          batch.Put(family, mutation.key, timestamp, mutation.operand);
-        } else if (mutation.type == MutationType::clear) {
-          batch.Delete(family, mutation.key, timestamp);
-        } else if (mutation.type == MutationType::clear_range) {
-          if (mutation.key < mutation.operand) batch.DeleteRange(family, mutation.key, mutation.operand, timestamp);
-        } else {
-          auto [sum, is_new] = sums.try_emplace(mutation.key);
-          auto& [index, value] = sum->second;
-          if (is_new) {
-            if (auto is_found = read_value(mutation.key, ~Version{0}, value); !is_found) {
-              result = std::unexpected(is_found.error());
-            }
-          }
-          for (; index < earlier.size(); ++index) {
-            const Mutation& other = earlier[index];
-            if (other.type == MutationType::clear_range) {
-              if (other.key <= mutation.key && mutation.key < other.operand) value.clear();
-            } else if (other.key == mutation.key) {
-              value = other.operand;
-            }
-          }
-          value = apply_add(value, mutation.operand);
-          batch.Put(family, mutation.key, timestamp, value);
-          return;
-        }
-        earlier.push_back(mutation);
-      });
+    const std::lock_guard write_lock(write_mutex_);
+    if (has_failed_ || active_buffer_->get_charged_bytes() >= write_buffer_bytes_) RETURN_IF_ERROR(seal_buffer());
+    if (auto result = apply_entries(entries); !result) {
+      // The buffer holds a part of the call, so it must never be flushed.
+      record_failure(result.error());
+      return result;
     }
-    RETURN_IF_ERROR(result);
-    const Version horizon = horizon_;
-    state_version_ = std::max(state_version_, horizon);
-    std::string state;
-    for (const std::uint64_t field : {kFormatVersion, state_version_, horizon}) append_varint(state, field);
-    state += metadata;
-    batch.Put(family, kStateKey, to_timestamp(state_version_), state);
-    rocksdb::WriteOptions options;
-    options.disableWAL = true;
-    RETURN_IF_ERROR(convert_status(database_->Write(options, &batch)));
-    const std::lock_guard lock(mutex_);
-    metadata_ = metadata;
-    written_horizon_ = horizon;
+    active_metadata_ = metadata;
+    has_unsealed_writes_ = true;
     return {};
   }
 
   Result<void> flush_writes() override {
-    const std::lock_guard flush_lock(flush_mutex_);
-    const auto [metadata, horizon] = [&] {
-      const std::lock_guard lock(mutex_);
-      return std::pair(metadata_, written_horizon_);
-    }();
-    RETURN_IF_ERROR(convert_status(database_->Flush({})));
-    if (horizon > 0) {
-      RETURN_IF_ERROR(convert_status(
-          database_->IncreaseFullHistoryTsLow(database_->DefaultColumnFamily(), to_timestamp(horizon).ToString())));
+    {
+      const std::lock_guard write_lock(write_mutex_);
+      if (has_unsealed_writes_) RETURN_IF_ERROR(seal_buffer());
     }
-    const std::lock_guard lock(mutex_);
-    durable_metadata_ = metadata;
-    return {};
+    std::unique_lock lock(mutex_);
+    const std::uint64_t sealed_count = sealed_count_;
+    state_changed_.wait(lock, [&] { return durable_count_ >= sealed_count || !result_; });
+    return result_;
   }
 
   std::string get_durable_metadata() const override {
@@ -162,112 +86,283 @@ class RocksRowStore final : public RowStore {
   }
 
   Result<void> raise_horizon(Version horizon) override {
-    horizon_ = std::max(horizon_.load(), horizon);
-    return {};
+    if (horizon <= horizon_) return {};
+    horizon_ = horizon;
+    if (horizon < collection_horizon_) return {};
+    const std::lock_guard lock(mutex_);
+    state_changed_.notify_all();
+    return result_;
   }
 
   Version get_horizon() const override { return horizon_; }
 
   Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) override {
-    RETURN_IF_ERROR(check_horizon(version));
-    auto result = fill_reply(request, version, reply);
-    RETURN_IF_ERROR(check_horizon(version));
-    return result;
-  }
-
-  std::uint64_t estimate_size(const KeyRange& range) override {
-    if (range.begin >= range.end) return 0;
-    const rocksdb::Range bounds(range.begin, range.end);
-    std::uint64_t size = 0;
-    database_->GetApproximateSizes(&bounds, 1, &size);
-    return size;
-  }
-
-  std::string find_split_key(const KeyRange& /*range*/) override { return {}; }
-
-  RowStoreStatistics get_statistics() override {
-    RowStoreStatistics statistics;
-    database_->GetIntProperty("rocksdb.total-sst-files-size", &statistics.disk_bytes);
-    return statistics;
-  }
-
- private:
-  Result<void> check_horizon(Version version) const {
-    if (version >= horizon_) return {};
-    return make_error(ErrorCode::transaction_too_old, "version {} is below horizon {}", version, horizon_.load());
-  }
-
-  Result<bool> read_value(std::string_view key, Version version, std::string& value) {
-    const Slice timestamp = to_timestamp(version);
-    rocksdb::ReadOptions options;
-    options.timestamp = &timestamp;
-    const auto status = database_->Get(options, key, &value);
-    if (status.IsNotFound()) return false;
-    RETURN_IF_ERROR(convert_status(status));
-    return true;
-  }
-
-  Result<void> fill_reply(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) {
-    std::string& values = *reply.mutable_values();
-    values.clear();
-    reply.clear_ranges();
-    std::string value;
-    for (ByteReader keys(request.keys()); !keys.is_at_end() && values.size() <= kReadReplyBytes;) {
-      const auto is_found = read_value(keys.read_string(), version, value);
-      RETURN_IF_ERROR(is_found);
-      append_optional_value(values, *is_found ? std::optional<std::string_view>(value) : std::nullopt);
+    // The view holds every version at or above any horizon that is read after it.
+    const std::shared_ptr<const ReadView> view = get_view();
+    if (const Version horizon = horizon_; version < horizon) {
+      return make_error(ErrorCode::transaction_too_old, "version {} is below horizon {}", version, horizon);
     }
-    std::size_t reply_bytes = values.size();
-    const Slice timestamp = to_timestamp(version);
-    for (const auto& range : request.ranges()) {
-      auto& output = *reply.add_ranges();
-      if (range.begin() >= range.end()) continue;
-      const Slice begin = range.begin();
-      const Slice end = range.end();
-      rocksdb::ReadOptions options;
-      options.timestamp = &timestamp;
-      options.iterate_lower_bound = &begin;
-      options.iterate_upper_bound = &end;
-      const std::unique_ptr<rocksdb::Iterator> rows(database_->NewIterator(options));
-      range.is_reverse() ? rows->SeekForPrev(end) : rows->Seek(begin);
-      for (; rows->Valid(); range.is_reverse() ? rows->Prev() : rows->Next()) {
-        const std::string_view key = rows->key().ToStringView();
-        if (key >= range.end()) continue;
-        if (reply_bytes + output.rows().size() > kReadReplyBytes) {
-          output.set_resume_key(range.is_reverse() ? get_successor_key(key) : std::string(key));
-          break;
-        }
-        append_row(*output.mutable_rows(), key, rows->value().ToStringView());
-        output.set_row_count(output.row_count() + 1);
-        if (output.row_count() == range.limit()) break;
-      }
-      RETURN_IF_ERROR(convert_status(rows->status()));
-      reply_bytes += output.rows().size();
+    reply.clear_values();
+    reply.clear_ranges();
+    RETURN_IF_ERROR(read_keys(*view, request.keys(), version, *reply.mutable_values()));
+    if (request.ranges().empty()) return {};
+
+    std::vector<const RowLayer*> layers;
+    layers.reserve(view->buffers.size() + 1);
+    for (const auto& buffer : view->buffers) layers.push_back(buffer.get());
+    RETURN_IF_ERROR(database_.append_layers(*view->flushed, version, layers));
+    ReadBudget budget{static_cast<std::int64_t>(kReadReplyBytes) - std::ssize(reply.values()), kMaxScannedKeys};
+    for (const proto::RangeRequest& range : request.ranges()) {
+      const Scan scan{range.begin(), std::min<std::string_view>(range.end(), kRowKeyLimit), range.is_reverse(),
+                      version};
+      proto::RangeReply& range_reply = *reply.add_ranges();
+      if (scan.begin < scan.end) RETURN_IF_ERROR(scan_layers(layers, scan, range.limit(), budget, range_reply));
     }
     return {};
   }
 
-  VersionComparator comparator_;
-  std::unique_ptr<rocksdb::DB> database_;
-  Version state_version_ = 0;
+  std::uint64_t estimate_size(const KeyRange& range) override {
+    return database_.estimate_size(range.begin, range.end);
+  }
+
+  std::string find_split_key(const KeyRange& range) override { return database_.find_split_key(range); }
+
+  RowStoreStatistics get_statistics() override {
+    return {.disk_bytes = disk_bytes_,
+            .written_bytes = database_.get_written_bytes(),
+            .is_write_stalled = is_write_stalled_};
+  }
+
+ private:
+  struct SealedBuffer {
+    std::shared_ptr<const WriteBuffer> buffer;
+    std::string metadata;
+  };
+
+  struct PendingMutation {
+    MutationType type;
+    HashedKey key;
+    std::string_view operand;
+    Version version;
+  };
+
+  std::shared_ptr<const ReadView> get_view() const {
+    const std::lock_guard lock(view_mutex_);
+    return view_;
+  }
+
+  template <typename Modifier>
+  void modify_view(Modifier&& modify) {
+    auto view = std::make_shared<ReadView>();
+    const std::lock_guard lock(view_mutex_);
+    *view = *view_;
+    modify(*view);
+    view_ = std::move(view);
+  }
+
+  void record_failure(const Error& error) {
+    const std::lock_guard lock(mutex_);
+    if (result_) result_ = std::unexpected(error);
+    has_failed_ = true;
+    state_changed_.notify_all();
+  }
+
+  Result<void> append_value(const ReadView& view, const HashedKey& key, Version version, std::string& values) {
+    for (const auto& buffer : view.buffers) {
+      if (const auto row = buffer->find_row(key, version)) {
+        append_optional_value(values, row->value);
+        return {};
+      }
+    }
+    if (key.bytes < kRowKeyLimit) return database_.append_value(*view.flushed, key, version, values);
+    append_optional_value(values, std::nullopt);
+    return {};
+  }
+
+  Result<void> read_keys(const ReadView& view, std::string_view packed_keys, Version version, std::string& values) {
+    absl::InlinedVector<HashedKey, kPrefetchBatchSize> keys;
+    for (ByteReader reader(packed_keys); !reader.is_at_end(); keys.clear()) {
+      while (!reader.is_at_end() && keys.size() < kPrefetchBatchSize) {
+        const HashedKey& key = keys.emplace_back(reader.read_string());
+        for (const auto& buffer : view.buffers) buffer->prefetch_bucket(key);
+        database_.get_cache().prefetch_bucket(key);
+      }
+      for (const HashedKey& key : keys) {
+        for (const auto& buffer : view.buffers) buffer->prefetch_node(key);
+        database_.get_cache().prefetch_entry(key);
+      }
+      for (const HashedKey& key : keys) {
+        if (values.size() > kReadReplyBytes) return {};
+        RETURN_IF_ERROR(append_value(view, key, version, values));
+      }
+    }
+    return {};
+  }
+
+  Result<void> apply_entries(std::span<const VersionedMutations> entries) {
+    absl::InlinedVector<PendingMutation, kPrefetchBatchSize> batch;
+    Result<void> result;
+    const auto apply_batch = [&] {
+      for (const PendingMutation& mutation : batch) active_buffer_->prefetch_node(mutation.key);
+      for (const PendingMutation& mutation : batch) {
+        if (result) result = apply_mutation(mutation);
+      }
+      batch.clear();
+    };
+    for (const VersionedMutations& entry : entries) {
+      const bool is_well_formed = visit_mutations(entry.mutations, [&](const Mutation& mutation) {
+        batch.push_back({mutation.type, HashedKey(mutation.key), mutation.operand, entry.version});
+        active_buffer_->prefetch_bucket(batch.back().key);
+        if (batch.size() == kPrefetchBatchSize) apply_batch();
+      });
+      if (!is_well_formed) {
+        return make_error(ErrorCode::invalid_argument, "mutations of version {} are malformed", entry.version);
+      }
+    }
+    apply_batch();
+    return result;
+  }
+
+  Result<void> apply_mutation(const PendingMutation& mutation) {
+    const auto& [type, key, operand, version] = mutation;
+    if (type == MutationType::clear_range) {
+      active_buffer_->clear_range(key.bytes, std::min(operand, kRowKeyLimit), version);
+    } else if (key.bytes >= kRowKeyLimit || type == MutationType::set_versionstamped_key) {
+      return make_error(ErrorCode::invalid_argument, "mutation type {} is invalid for key {} at version {}",
+                        static_cast<int>(type), quote_key(key.bytes), version);
+    } else if (type == MutationType::add) {
+      std::string old_value;
+      RETURN_IF_ERROR(append_value(*get_view(), key, kNewestVersion, old_value));
+      ByteReader reader(old_value);
+      active_buffer_->write_row(key, {version, apply_add(read_optional_value(reader).value_or(""), operand)});
+    } else {
+      active_buffer_->write_row(key, {version, type == MutationType::set ? std::optional(operand) : std::nullopt});
+    }
+    return {};
+  }
+
+  // Queues the active buffer for a flush. Requires: write_mutex_ is held.
+  Result<void> seal_buffer() {
+    auto next_buffer = std::make_shared<WriteBuffer>(write_buffer_bytes_);
+    std::unique_lock lock(mutex_);
+    is_write_stalled_ = sealed_buffers_.size() >= kMaxSealedBufferCount;
+    state_changed_.wait(lock, [&] { return sealed_buffers_.size() < kMaxSealedBufferCount || !result_; });
+    is_write_stalled_ = false;
+    RETURN_IF_ERROR(result_);
+    modify_view([&](ReadView& view) { view.buffers.insert(view.buffers.begin(), next_buffer); });
+    sealed_buffers_.push_back({std::exchange(active_buffer_, next_buffer), active_metadata_});
+    ++sealed_count_;
+    has_unsealed_writes_ = false;
+    state_changed_.notify_all();
+    return {};
+  }
+
+  void run_background_thread() {
+    pthread_setname_np(pthread_self(), "row-flush");
+    while (!is_closing_ && !has_failed_) {
+      if (const auto result = run_background_step(); !result) record_failure(result.error());
+    }
+  }
+
+  Result<void> run_background_step() {
+    RETURN_IF_ERROR(delete_obsolete_history());
+    database_.reclaim_space();
+    disk_bytes_ = database_.measure_disk_bytes();
+    RETURN_IF_ERROR(database_.check_compactions());
+    const auto sealed = wait_for_sealed_buffer();
+    if (!sealed) return {};
+    while (database_.is_compaction_behind()) {
+      if (is_closing_) return {};
+      RETURN_IF_ERROR(database_.check_compactions());
+      std::this_thread::sleep_for(10ms);
+    }
+    const auto retention_deadline = std::chrono::steady_clock::now() + kBufferRetention;
+    auto state = database_.flush_buffer(*get_view()->flushed, *sealed->buffer, sealed->metadata, horizon_);
+    RETURN_IF_ERROR(state);
+    {
+      std::unique_lock lock(mutex_);
+      durable_metadata_ = sealed->metadata;
+      ++durable_count_;
+      state_changed_.notify_all();
+      state_changed_.wait_until(lock, retention_deadline, [&] { return is_closing_ || sealed_buffers_.size() > 1; });
+    }
+    publish_state(std::move(*state), /*has_flushed_buffer=*/true);
+    const std::lock_guard lock(mutex_);
+    sealed_buffers_.pop_front();
+    state_changed_.notify_all();
+    return {};
+  }
+
+  // Returns nullopt when other work may be due.
+  std::optional<SealedBuffer> wait_for_sealed_buffer() {
+    std::unique_lock lock(mutex_);
+    state_changed_.wait_for(lock, kPollInterval,
+                            [&] { return is_closing_ || !sealed_buffers_.empty() || horizon_ >= collection_horizon_; });
+    if (is_closing_ || sealed_buffers_.empty()) return std::nullopt;
+    return sealed_buffers_.front();
+  }
+
+  Result<void> delete_obsolete_history() {
+    FlushedState state = *get_view()->flushed;
+    const RowHistory::Files files = state.history.extract_obsolete_files(horizon_, state.version);
+    collection_horizon_ = state.history.get_next_collection_horizon(state.version);
+    if (files.empty()) return {};
+    publish_state(std::move(state), /*has_flushed_buffer=*/false);
+    return RowHistory::delete_files(files);
+  }
+
+  // Returns after the last read of the previous state, so that its files and its snapshot are unused, and so that no
+  // read pays for freeing them.
+  void publish_state(FlushedState state, bool has_flushed_buffer) {
+    std::shared_ptr<const FlushedState> replaced = std::make_shared<FlushedState>(std::move(state));
+    modify_view([&](ReadView& view) {
+      view.flushed.swap(replaced);
+      if (has_flushed_buffer) view.buffers.pop_back();
+    });
+    while (replaced.use_count() > 1) std::this_thread::sleep_for(200us);
+  }
+
+  const std::size_t write_buffer_bytes_;
+  RowDatabase database_;
+  std::atomic<bool> is_closing_ = false;
+  std::atomic<bool> has_failed_ = false;
+  std::atomic<bool> is_write_stalled_ = false;
+  std::atomic<std::uint64_t> disk_bytes_ = 0;
   std::atomic<Version> horizon_ = 0;
-  std::mutex flush_mutex_;
+  // The horizon at which the background thread can delete history.
+  std::atomic<Version> collection_horizon_ = kNewestVersion;
+
+  // The mutexes are declared in locking order.
+  alignas(64) std::mutex write_mutex_;
+  std::shared_ptr<WriteBuffer> active_buffer_;
+  std::string active_metadata_;
+  bool has_unsealed_writes_ = false;
+
   mutable std::mutex mutex_;
-  Version written_horizon_ = 0;
-  std::string metadata_;
+  std::condition_variable state_changed_;
+  // Oldest first. A buffer stays until it has left the view.
+  std::deque<SealedBuffer> sealed_buffers_;
+  std::uint64_t sealed_count_ = 0;
+  std::uint64_t durable_count_ = 0;
   std::string durable_metadata_;
+  Result<void> result_;
+
+  alignas(64) mutable AdaptiveMutex view_mutex_;
+  std::shared_ptr<const ReadView> view_;
+
+  std::thread background_thread_;
 };
 
 }  // namespace
 
 RowStoreFactory make_rocks_row_store_factory(RocksRowStoreOptions options) {
   return [options = std::move(options)](bool should_erase) -> Result<std::unique_ptr<RowStore>> {
-    std::error_code error;
-    if (should_erase) std::filesystem::remove_all(options.directory, error);
-    if (!error) std::filesystem::create_directories(options.directory, error);
-    if (error) return make_error(ErrorCode::io_error, "directory {}: {}", options.directory, error.message());
-    auto store = std::make_unique<RocksRowStore>();
-    RETURN_IF_ERROR(store->open(options));
+    if (options.directory.empty() || options.write_buffer_bytes == 0) {
+      return make_error(ErrorCode::invalid_argument, "row store directory is empty or write_buffer_bytes is 0");
+    }
+    if (should_erase) RETURN_IF_ERROR(RowDatabase::erase_directory(options.directory));
+    auto store = std::make_unique<RocksRowStore>(options);
+    RETURN_IF_ERROR(store->open_store());
     return store;
   };
 }

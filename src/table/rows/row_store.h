@@ -12,6 +12,9 @@
 
 namespace tillerkv {
 
+// Keys in a store are below this one. Those from kKeySpaceEnd on are for rows that are local to the server.
+inline constexpr std::string_view kRowKeyLimit = "\xff\xff\xff";
+
 struct VersionedMutations {
   Version version;
   std::string_view mutations;  // Packed; without set_versionstamped_key.
@@ -51,7 +54,7 @@ class RowStore {
   // Returns transaction_too_old if `version` is below the horizon.
   virtual Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) = 0;
 
-  // Cheap approximations. The split key is strictly inside `range`, or empty.
+  // Cheap approximations, which may omit unflushed writes. The split key is strictly inside `range`, or empty.
   virtual std::uint64_t estimate_size(const KeyRange& range) = 0;
   virtual std::string find_split_key(const KeyRange& range) = 0;
   virtual RowStoreStatistics get_statistics() = 0;

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/keys.h"
+#include "tillerkv/error.h"
+
+namespace tillerkv {
+
+// For each key, the version of the first clear_range that covered it. Not thread-safe.
+class ClearedRanges {
+ public:
+  // Returns nullopt if `bytes` is not a result of encode_ranges.
+  static std::optional<ClearedRanges> decode_ranges(std::string_view bytes);
+  std::string encode_ranges() const;
+
+  // Returns the number of earlier fragments that the range overlaps.
+  std::size_t add_range(std::string_view begin, std::string_view end, Version version);
+  // Returns the fragment that contains `key`, if it was cleared at or below `version`.
+  std::optional<KeyRange> find_range(std::string_view key, Version version) const;
+  // Returns the union of all ranges, in ascending order.
+  std::vector<KeyRange> list_ranges() const;
+
+ private:
+  struct Fragment {
+    std::string end;
+    Version version;
+  };
+
+  // Disjoint, by their first key.
+  std::map<std::string, Fragment, std::less<>> fragments_;
+};
+
+}  // namespace tillerkv

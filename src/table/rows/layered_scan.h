@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+
+#include "client.pb.h"
+#include "table/rows/row_layer.h"
+
+namespace tillerkv {
+
+// What remains of the bounds on one read request.
+struct ReadBudget {
+  bool is_exhausted() const { return reply_bytes < 0 || key_count < 0; }
+
+  std::int64_t reply_bytes;
+  // Keys to examine, absent ones included.
+  std::int64_t key_count;
+};
+
+// Adds to `reply` the rows of `scan` in `layers`, which are newest first. A `limit` of 0 is no limit.
+// Makes progress unless `budget` is exhausted.
+Result<void> scan_layers(std::span<const RowLayer* const> layers, const Scan& scan, std::uint32_t limit,
+                         ReadBudget& budget, proto::RangeReply& reply);
+
+// Appends the optional value of `key` at `version` in `layers` to `values`.
+Result<void> append_layered_value(std::span<const RowLayer* const> layers, std::string_view key, Version version,
+                                  std::string& values);
+
+}  // namespace tillerkv

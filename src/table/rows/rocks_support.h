@@ -1,0 +1,46 @@
+// RocksDB's settings and errors, and the encoding of single-version rows; see docs/row-format.md.
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <filesystem>
+#include <functional>
+
+#include "table/rows/row_layer.h"
+#include "table/rows/row_store.h"
+
+namespace tillerkv {
+
+// Above all rows. In a rows file it holds the state record, and in a versions file the cleared ranges.
+inline constexpr std::string_view kReservedKey = kRowKeyLimit;
+
+Result<void> convert_status(const rocksdb::Status& status);
+Result<void> convert_file_error(const std::error_code& error, const std::filesystem::path& path);
+Result<void> sync_directory(const std::filesystem::path& directory);
+
+// For the database, its checkpoints and rows files.
+rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t write_buffer_bytes);
+
+// Opens the database in `directory`. A read-only database modifies no file.
+Result<std::unique_ptr<rocksdb::DB>> open_database(const rocksdb::Options& options,
+                                                   const std::filesystem::path& directory, bool is_read_only);
+
+// Replaces `output`. Requires: `row` has a value.
+void encode_row(const RowVersion& row, std::string& output);
+RowVersion decode_row(std::string_view bytes);
+
+// Single-version rows: a database snapshot, a checkpoint or a rows file.
+class RocksLayer final : public RowLayer {
+ public:
+  // Returns an iterator that the caller owns.
+  using IteratorFactory = std::function<rocksdb::Iterator*(rocksdb::ReadOptions&)>;
+
+  explicit RocksLayer(IteratorFactory create_iterator) : create_iterator_(std::move(create_iterator)) {}
+
+  std::unique_ptr<LayerCursor> create_cursor(const Scan& scan) const override;
+
+ private:
+  IteratorFactory create_iterator_;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,356 @@
+#include "table/rows/row_database.h"
+
+#include <rocksdb/listener.h>
+#include <rocksdb/utilities/checkpoint.h>
+#include <sys/stat.h>
+
+#include "protocol/rows.h"
+#include "table/rows/layered_scan.h"
+
+namespace tillerkv {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint64_t kFormatVersion = 2;
+constexpr std::string_view kDatabaseName = "newest";
+constexpr std::string_view kHistoryName = "history";
+// The block cache gets this fraction of cache_bytes, and the row cache the rest.
+constexpr std::size_t kBlockCacheDivisor = 4;
+// A full compaction starts when this fraction of the database is deleted rows.
+constexpr std::uint64_t kDeletedBytesDivisor = 4;
+// Beyond this many cleared rows, one pass over the cache replaces the lookup of each.
+constexpr std::size_t kMaxEnumeratedRows = 500'000;
+constexpr std::uint64_t kMaxEnumeratedBytes = std::uint64_t{256} << 20;
+constexpr std::size_t kMaxSplitKeyBytes = 256;
+constexpr std::size_t kDeletionSampleCount = 1024;
+
+}  // namespace
+
+class RowDatabase::Listener final : public rocksdb::EventListener {
+ public:
+  void OnCompactionCompleted(rocksdb::DB* /*database*/, const rocksdb::CompactionJobInfo& job) override {
+    written_bytes += job.stats.total_output_bytes;
+  }
+
+  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
+    const std::lock_guard lock(mutex_);
+    if (result_) result_ = convert_status(*status);
+  }
+
+  Result<void> get_result() const {
+    const std::lock_guard lock(mutex_);
+    return result_;
+  }
+
+  std::atomic<std::uint64_t> written_bytes = 0;
+
+ private:
+  mutable std::mutex mutex_;
+  Result<void> result_;
+};
+
+RowDatabase::RowDatabase(const RocksRowStoreOptions& options)
+    : directory_(options.directory),
+      history_directory_(directory_ / kHistoryName),
+      row_cache_bytes_(options.cache_bytes - options.cache_bytes / kBlockCacheDivisor),
+      listener_(std::make_shared<Listener>()),
+      rows_options_(make_rows_options(options.cache_bytes / kBlockCacheDivisor, options.write_buffer_bytes)) {}
+
+RowDatabase::~RowDatabase() {
+  if (!full_compaction_.valid()) return;
+  database_->DisableManualCompaction();
+  full_compaction_.wait();
+}
+
+// One rename discards the database atomically. Recovery then deletes it with the history, which leads to no state.
+Result<void> RowDatabase::erase_directory(const fs::path& directory) {
+  std::error_code error;
+  if (fs::exists(directory / kDatabaseName, error)) {
+    const fs::path erased_path = directory / kHistoryName / "erased";
+    fs::remove_all(erased_path, error);
+    if (!error) fs::create_directories(directory / kHistoryName, error);
+    if (!error) fs::rename(directory / kDatabaseName, erased_path, error);
+  }
+  return convert_file_error(error, directory);
+}
+
+Result<FlushedState> RowDatabase::recover_state() {
+  std::error_code error;
+  fs::create_directories(history_directory_, error);
+  RETURN_IF_ERROR(convert_file_error(error, history_directory_));
+  rocksdb::Options options = rows_options_;
+  options.listeners.push_back(listener_);
+  auto database = open_database(options, directory_ / kDatabaseName, /*is_read_only=*/false);
+  RETURN_IF_ERROR(database);
+  database_ = std::move(*database);
+  RETURN_IF_ERROR(sync_directory(directory_));
+  RETURN_IF_ERROR(sync_directory(directory_ / ".."));
+
+  FlushedState state;
+  std::string record;
+  if (const auto status = database_->Get({}, kReservedKey, &record); !status.IsNotFound()) {
+    RETURN_IF_ERROR(convert_status(status));
+    ByteReader reader(record);
+    if (const std::uint64_t format_version = reader.read_varint(); format_version != kFormatVersion) {
+      return make_error(ErrorCode::invalid_argument, "directory {} has row format version {}; the supported one is {}",
+                        directory_.string(), format_version, kFormatVersion);
+    }
+    state.generation = reader.read_varint();
+    state.version = reader.read_varint();
+    deleted_bytes_ = reader.read_varint();
+    state.metadata = reader.get_remaining();
+  }
+  auto history = RowHistory::recover_files(history_directory_, state.generation);
+  RETURN_IF_ERROR(history);
+  state.history = std::move(*history);
+  take_snapshot(state);
+  cache_ = std::make_unique<RowCache>(row_cache_bytes_, state.generation);
+  return state;
+}
+
+Result<FlushedState> RowDatabase::flush_buffer(const FlushedState& state, const WriteBuffer& buffer,
+                                               std::string_view metadata, Version horizon) {
+  FlushedState next = state;
+  next.metadata = metadata;
+  if (!buffer.is_empty()) {
+    if (next.history.needs_checkpoint(horizon)) RETURN_IF_ERROR(add_checkpoint(next));
+    ++next.generation;
+    next.version = std::max(next.version, buffer.get_max_version());
+  }
+  const auto make_file = [&](HistoryFile::Type type) {
+    return std::make_shared<HistoryFile>(history_directory_, type, next.generation, buffer.get_min_version());
+  };
+  const auto rows_file = make_file(HistoryFile::Type::rows);
+  const auto versions_file = make_file(HistoryFile::Type::versions);
+  const std::vector<const WriteBuffer::KeyNode*> nodes = buffer.list_keys();
+
+  cache_->start_generation(next.generation);
+  const auto cleared_bytes = evict_cleared_rows(state, buffer.get_cleared_ranges());
+  RETURN_IF_ERROR(cleared_bytes);
+  auto versions_task = std::async(std::launch::async, [&]() -> Result<std::uint64_t> {
+    if (buffer.is_empty()) return 0;
+    update_cache(nodes);
+    return write_versions_file(rows_options_, versions_file->path, nodes, buffer.get_cleared_ranges());
+  });
+  const auto tombstone_bytes = estimate_deleted_bytes(nodes);
+  RETURN_IF_ERROR(tombstone_bytes);
+  const std::uint64_t deleted_bytes = deleted_bytes_ += *cleared_bytes + *tombstone_bytes;
+
+  std::string record;
+  for (const auto field : {kFormatVersion, next.generation, next.version, deleted_bytes}) append_varint(record, field);
+  record += metadata;
+  const fs::path ingested_path = history_directory_ / "ingested.tmp";
+  const auto rows_bytes =
+      write_rows_file(rows_options_, ingested_path, nodes, buffer.get_cleared_ranges().list_ranges(), record);
+  const auto versions_bytes = versions_task.get();
+  RETURN_IF_ERROR(rows_bytes);
+  RETURN_IF_ERROR(versions_bytes);
+  listener_->written_bytes += *rows_bytes + *versions_bytes;
+
+  if (!buffer.is_empty()) {
+    std::error_code error;
+    fs::create_hard_link(ingested_path, rows_file->path, error);
+    RETURN_IF_ERROR(convert_file_error(error, rows_file->path));
+    RETURN_IF_ERROR(sync_directory(history_directory_));
+    next.history.add_file(versions_file);
+    next.history.add_file(rows_file);
+  }
+  // The commit point of the flush.
+  RETURN_IF_ERROR(ingest_file(ingested_path));
+  take_snapshot(next);
+  return next;
+}
+
+void RowDatabase::reclaim_space() {
+  if (full_compaction_.valid() && full_compaction_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+    return;
+  }
+  const std::uint64_t deleted_bytes = deleted_bytes_;
+  if (deleted_bytes * kDeletedBytesDivisor <= get_property(rocksdb::DB::Properties::kLiveSstFilesSize)) return;
+  full_compaction_ = std::async(std::launch::async, [this, deleted_bytes] {
+    rocksdb::CompactRangeOptions options;
+    options.exclusive_manual_compaction = false;
+    // The listener records a failure.
+    if (database_->CompactRange(options, nullptr, nullptr).ok()) deleted_bytes_ -= deleted_bytes;
+  });
+}
+
+bool RowDatabase::is_compaction_behind() const { return get_property(rocksdb::DB::Properties::kIsWriteStopped) != 0; }
+
+Result<void> RowDatabase::check_compactions() const { return listener_->get_result(); }
+
+Result<void> RowDatabase::append_value(const FlushedState& state, const HashedKey& key, Version version,
+                                       std::string& values) {
+  if (cache_->append_value(key, version, values)) return {};
+  rocksdb::ReadOptions options;
+  options.snapshot = state.snapshot.get();
+  rocksdb::PinnableSlice encoded_row;
+  RowVersion row{state.version, std::nullopt};
+  if (const auto status = database_->Get(options, database_->DefaultColumnFamily(), key.bytes, &encoded_row);
+      !status.IsNotFound()) {
+    RETURN_IF_ERROR(convert_status(status));
+    row = decode_row(encoded_row.ToStringView());
+  }
+  if (row.version <= version) {
+    cache_->fill_row(key, row, state.generation);
+    append_optional_value(values, row.value);
+    return {};
+  }
+  std::vector<const RowLayer*> layers;
+  RETURN_IF_ERROR(append_layers(state, version, layers));
+  return append_layered_value(layers, key.bytes, version, values);
+}
+
+Result<void> RowDatabase::append_layers(const FlushedState& state, Version version,
+                                        std::vector<const RowLayer*>& layers) const {
+  if (version < state.version) return state.history.append_layers(rows_options_, version, layers);
+  layers.push_back(state.newest_rows.get());
+  return {};
+}
+
+std::uint64_t RowDatabase::estimate_size(std::string_view begin, std::string_view end) const {
+  if (begin >= end) return 0;
+  const rocksdb::Range range(begin, end);
+  std::uint64_t size = 0;
+  return database_->GetApproximateSizes(&range, 1, &size).ok() ? size : 0;
+}
+
+// Extends the key by one byte at a time, each the highest that leaves at most half of the size below the key.
+std::string RowDatabase::find_split_key(const KeyRange& range) const {
+  const std::uint64_t total_size = estimate_size(range.begin, range.end);
+  std::string key;
+  std::uint64_t size_below = 0;
+  while (total_size > 0 && size_below * 100 < total_size * 45 && key.size() < kMaxSplitKeyBytes) {
+    key += '\0';
+    for (int bit = 0x80; bit != 0; bit >>= 1) {
+      key.back() = static_cast<char>(key.back() | bit);
+      const std::uint64_t size = key < range.end ? estimate_size(range.begin, key) : total_size;
+      if (size <= total_size / 2) {
+        size_below = size;
+      } else {
+        key.back() = static_cast<char>(key.back() & ~bit);
+      }
+    }
+  }
+  return size_below > 0 && key > range.begin && key < range.end ? key : std::string();
+}
+
+std::uint64_t RowDatabase::get_written_bytes() const { return listener_->written_bytes; }
+
+std::uint64_t RowDatabase::measure_disk_bytes() const {
+  // Each hard link accounts for an equal share of its file. Entries may vanish during the walk.
+  std::uint64_t disk_bytes = 0;
+  std::vector<fs::path> directories = {directory_};
+  while (!directories.empty()) {
+    std::error_code error;
+    fs::directory_iterator entry(directories.back(), error);
+    for (directories.pop_back(); !error && entry != fs::directory_iterator(); entry.increment(error)) {
+      struct stat file{};
+      if (lstat(entry->path().c_str(), &file) != 0 || file.st_nlink == 0) continue;
+      if (S_ISDIR(file.st_mode)) {
+        directories.push_back(entry->path());
+      } else {
+        disk_bytes += file.st_size / file.st_nlink;
+      }
+    }
+  }
+  return disk_bytes;
+}
+
+void RowDatabase::take_snapshot(FlushedState& state) const {
+  rocksdb::DB* const database = database_.get();
+  state.snapshot.reset(database->GetSnapshot(), [database](auto* snapshot) { database->ReleaseSnapshot(snapshot); });
+  state.newest_rows =
+      std::make_shared<RocksLayer>([database, snapshot = state.snapshot](rocksdb::ReadOptions& options) {
+        options.snapshot = snapshot.get();
+        return database->NewIterator(options);
+      });
+}
+
+Result<void> RowDatabase::add_checkpoint(FlushedState& state) const {
+  auto file =
+      std::make_shared<HistoryFile>(history_directory_, HistoryFile::Type::checkpoint, state.generation, state.version);
+  rocksdb::Checkpoint* created = nullptr;
+  RETURN_IF_ERROR(convert_status(rocksdb::Checkpoint::Create(database_.get(), &created)));
+  RETURN_IF_ERROR(convert_status(std::unique_ptr<rocksdb::Checkpoint>(created)->CreateCheckpoint(file->path)));
+  state.history.add_file(std::move(file));
+  return {};
+}
+
+Result<void> RowDatabase::ingest_file(const fs::path& path) const {
+  rocksdb::IngestExternalFileOptions options;
+  options.move_files = true;
+  // The history shares the file.
+  options.write_global_seqno = false;
+  RETURN_IF_ERROR(convert_status(database_->IngestExternalFile({path}, options)));
+  // RocksDB only logs a failure to unlink `path`. The next flush would then truncate a live file.
+  std::error_code error;
+  fs::remove(path, error);
+  return convert_file_error(error, path);
+}
+
+// Returns the size of the rows that `cleared_ranges` removes from `state`.
+Result<std::uint64_t> RowDatabase::evict_cleared_rows(const FlushedState& state, const ClearedRanges& cleared_ranges) {
+  std::size_t row_count = 0;
+  std::uint64_t cleared_bytes = 0;
+  bool is_enumeration_complete = true;
+  for (const KeyRange& range : cleared_ranges.list_ranges()) {
+    const auto cursor = state.newest_rows->create_cursor({range.begin, range.end, false, kNewestVersion});
+    RETURN_IF_ERROR(cursor->seek_key(range.begin));
+    for (const LayerCursor::Position& position = cursor->get_position(); !position.is_at_end;) {
+      row_count += 1 + position.skipped_count;
+      if (position.is_suspended || row_count > kMaxEnumeratedRows || cleared_bytes > kMaxEnumeratedBytes) {
+        is_enumeration_complete = false;
+        cleared_bytes += estimate_size(position.key, range.end);
+        break;
+      }
+      cache_->erase_row(HashedKey(position.key));
+      cleared_bytes += position.key.size() + position.row->value->size();
+      RETURN_IF_ERROR(cursor->advance_key());
+    }
+  }
+  if (!is_enumeration_complete) {
+    cache_->erase_rows_if(
+        [&](std::string_view key) { return cleared_ranges.find_range(key, kNewestVersion).has_value(); });
+  }
+  return cleared_bytes;
+}
+
+// Extrapolates from a sample the size of the tombstones in `nodes` and of the rows that they delete.
+Result<std::uint64_t> RowDatabase::estimate_deleted_bytes(KeyNodes nodes) const {
+  const std::size_t stride = nodes.size() / kDeletionSampleCount + 1;
+  std::uint64_t sampled_bytes = 0;
+  for (std::size_t index = stride / 2; index < nodes.size(); index += stride) {
+    if (!nodes[index]->get_newest()->is_tombstone) continue;
+    rocksdb::PinnableSlice row;
+    const auto status = database_->Get({}, database_->DefaultColumnFamily(), nodes[index]->get_key(), &row);
+    if (!status.IsNotFound()) RETURN_IF_ERROR(convert_status(status));
+    sampled_bytes += 2 * nodes[index]->key_size + row.size();
+  }
+  return sampled_bytes * stride;
+}
+
+void RowDatabase::update_cache(KeyNodes nodes) {
+  // The batch overlaps the cache misses of its rows.
+  constexpr std::size_t kBatchSize = 32;
+  std::vector<std::pair<HashedKey, RowVersion>> batch;
+  const auto write_batch = [&] {
+    for (const auto& [key, row] : batch) cache_->prefetch_entry(key);
+    for (const auto& [key, row] : batch) cache_->write_row(key, row);
+    batch.clear();
+  };
+  visit_key_nodes(nodes, [&](const WriteBuffer::KeyNode& node) {
+    cache_->prefetch_bucket(batch.emplace_back(HashedKey(node.get_key()), node.get_newest()->get_row()).first);
+    if (batch.size() == kBatchSize) write_batch();
+  });
+  write_batch();
+}
+
+std::uint64_t RowDatabase::get_property(const std::string& name) const {
+  std::uint64_t value = 0;
+  database_->GetIntProperty(name, &value);
+  return value;
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <atomic>
+#include <future>
+
+#include "table/rows/flush_files.h"
+#include "table/rows/rocks_row_store.h"
+#include "table/rows/row_cache.h"
+#include "table/rows/row_history.h"
+
+namespace tillerkv {
+
+// The durable rows after one flush. Immutable. It must not outlive its RowDatabase.
+struct FlushedState {
+  std::uint64_t generation = 0;
+  // The highest version of any flushed write. Reads at lower versions may need `history`.
+  Version version = 0;
+  std::string metadata;
+  RowHistory history;
+  std::shared_ptr<const rocksdb::Snapshot> snapshot;
+  std::shared_ptr<const RowLayer> newest_rows;
+};
+
+// Everything below the write buffers: the newest version of each row in RocksDB, its cache, and the history.
+// One thread calls flush_buffer and reclaim_space. The other methods are thread-safe.
+class RowDatabase {
+ public:
+  explicit RowDatabase(const RocksRowStoreOptions& options);
+  ~RowDatabase();
+
+  // Requires: no RowDatabase uses `directory`.
+  static Result<void> erase_directory(const std::filesystem::path& directory);
+  // Call once, before any other method.
+  Result<FlushedState> recover_state();
+
+  // Makes `buffer` and `metadata` durable atomically, and updates the cache. `state` is the newest.
+  Result<FlushedState> flush_buffer(const FlushedState& state, const WriteBuffer& buffer, std::string_view metadata,
+                                    Version horizon);
+  // Starts a full compaction if much of the database is deleted rows. Requires: only the newest state exists.
+  void reclaim_space();
+  // True while compaction is too far behind for another flush.
+  bool is_compaction_behind() const;
+  // Returns the first error of any compaction.
+  Result<void> check_compactions() const;
+
+  RowCache& get_cache() { return *cache_; }
+  // Appends the optional value of `key` at `version` in `state` to `values`.
+  Result<void> append_value(const FlushedState& state, const HashedKey& key, Version version, std::string& values);
+  // Appends the layers of `state` for a scan at `version`, newest first.
+  Result<void> append_layers(const FlushedState& state, Version version, std::vector<const RowLayer*>& layers) const;
+
+  std::uint64_t estimate_size(std::string_view begin, std::string_view end) const;
+  std::string find_split_key(const KeyRange& range) const;
+  std::uint64_t get_written_bytes() const;
+  std::uint64_t measure_disk_bytes() const;
+
+ private:
+  class Listener;
+
+  void take_snapshot(FlushedState& state) const;
+  Result<void> add_checkpoint(FlushedState& state) const;
+  Result<void> ingest_file(const std::filesystem::path& path) const;
+  Result<std::uint64_t> evict_cleared_rows(const FlushedState& state, const ClearedRanges& cleared_ranges);
+  Result<std::uint64_t> estimate_deleted_bytes(KeyNodes nodes) const;
+  void update_cache(KeyNodes nodes);
+  std::uint64_t get_property(const std::string& name) const;
+
+  const std::filesystem::path directory_;
+  const std::filesystem::path history_directory_;
+  const std::size_t row_cache_bytes_;
+  const std::shared_ptr<Listener> listener_;
+  const rocksdb::Options rows_options_;
+  std::unique_ptr<rocksdb::DB> database_;
+  std::unique_ptr<RowCache> cache_;
+  // The estimated size of the deleted rows that are still in the database.
+  std::atomic<std::uint64_t> deleted_bytes_ = 0;
+  std::future<void> full_compaction_;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,78 @@
+// A read merges layers of rows, newest first. The first layer that knows a key's state at the read version decides.
+#pragma once
+
+#include <xxhash.h>
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "common/keys.h"
+#include "common/result.h"
+
+namespace tillerkv {
+
+inline constexpr Version kNewestVersion = ~Version{0};
+
+struct HashedKey {
+  HashedKey() = default;
+  explicit HashedKey(std::string_view key) : bytes(key), hash(XXH3_64bits(key.data(), key.size())) {}
+
+  std::string_view bytes;
+  std::uint64_t hash = 0;
+};
+
+// The state of a key from `version` on. No value: the key is absent.
+struct RowVersion {
+  Version version = 0;
+  std::optional<std::string_view> value;
+};
+
+// Requires: begin < end.
+struct Scan {
+  std::string_view begin;
+  std::string_view end;
+  bool is_reverse = false;
+  Version version = 0;
+};
+
+// Visits the keys that one layer holds in the range of a Scan, in scan order.
+class LayerCursor {
+ public:
+  // The views are valid until the cursor moves.
+  struct Position {
+    bool is_at_end = true;
+    // The cursor gave up after many tombstones. The state of `key` is undetermined, and the cursor cannot advance.
+    bool is_suspended = false;
+    std::string_view key;
+    // The layer's newest write to `key` at or below the scan's version.
+    std::optional<RowVersion> row;
+    // Tombstones that the last move passed.
+    std::size_t skipped_count = 0;
+  };
+
+  virtual ~LayerCursor() = default;
+
+  // Moves to the first key at or above `bound`, or in a reverse scan to the last key below it.
+  virtual Result<void> seek_key(std::string_view bound) = 0;
+  virtual Result<void> advance_key() = 0;
+  const Position& get_position() const { return position_; }
+
+ protected:
+  Position position_;
+};
+
+// Thread-safe.
+class RowLayer {
+ public:
+  virtual ~RowLayer() = default;
+
+  // The cursor is unpositioned. The layer and the bounds of `scan` must outlive it.
+  virtual std::unique_ptr<LayerCursor> create_cursor(const Scan& scan) const = 0;
+  // Returns a range around `key` in which this layer hides all older layers at `version`.
+  virtual std::optional<KeyRange> find_cleared_range(std::string_view /*key*/, Version /*version*/) const {
+    return std::nullopt;
+  }
+};
+
+}  // namespace tillerkv

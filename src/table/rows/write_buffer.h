@@ -1,0 +1,137 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <array>
+#include <atomic>
+#include <vector>
+
+#include "table/rows/adaptive_mutex.h"
+#include "table/rows/arena.h"
+#include "table/rows/cleared_ranges.h"
+#include "table/rows/row_layer.h"
+
+namespace tillerkv {
+
+// Every version of the keys written since the last flush. One thread writes while others read; point reads take no
+// lock. A hash table finds a key, and only the first write to a key touches the ordered index.
+class WriteBuffer final : public RowLayer {
+ public:
+  // Followed in memory by the value.
+  struct VersionNode {
+    RowVersion get_row() const {
+      if (is_tombstone) return {version, std::nullopt};
+      return {version, std::string_view(reinterpret_cast<const char*>(this + 1), value_size)};
+    }
+
+    const VersionNode* older;
+    // An older node, at most kSkipInterval away, which shortens the search in a long chain.
+    const VersionNode* skip_target;
+    Version version;
+    std::uint32_t value_size;
+    bool is_tombstone;
+  };
+
+  // Followed in memory by the key.
+  struct KeyNode {
+    std::string_view get_key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
+    const VersionNode* get_newest() const { return newest.load(std::memory_order_acquire); }
+
+    KeyNode* next_in_bucket;
+    std::atomic<const VersionNode*> newest;
+    const VersionNode* skip_target;
+    std::uint32_t version_count;
+    std::uint32_t key_size;
+  };
+
+  // `expected_bytes` sizes the hash table; the buffer accepts any amount.
+  explicit WriteBuffer(std::size_t expected_bytes);
+
+  // For the writing thread, and for any thread after the last write.
+  void write_row(const HashedKey& key, const RowVersion& row);
+  void clear_range(std::string_view begin, std::string_view end, Version version);
+  // Memory in use, plus a charge for the work of clear_range, which grows with the size of the buffer.
+  std::size_t get_charged_bytes() const { return arena_.get_allocated_bytes() + extra_bytes_; }
+  bool is_empty() const { return min_version_ > max_version_; }
+  Version get_min_version() const { return min_version_; }
+  Version get_max_version() const { return max_version_; }
+  std::vector<const KeyNode*> list_keys() const;
+  const ClearedRanges& get_cleared_ranges() const { return cleared_ranges_; }
+
+  // Thread-safe.
+  void prefetch_bucket(const HashedKey& key) const { __builtin_prefetch(&get_bucket(key)); }
+  void prefetch_node(const HashedKey& key) const;
+  // Returns the state of `key` at `version`, unless older layers determine it.
+  std::optional<RowVersion> find_row(const HashedKey& key, Version version) const;
+  std::unique_ptr<LayerCursor> create_cursor(const Scan& scan) const override;
+  std::optional<KeyRange> find_cleared_range(std::string_view key, Version version) const override;
+
+ private:
+  class Cursor;
+
+  // The first bytes of a key as big-endian words, so that most comparisons do not load the node.
+  using KeyPrefix = std::array<std::uint64_t, 3>;
+  struct IndexEntry {
+    std::string_view get_key() const { return node->get_key(); }
+
+    KeyPrefix prefix;
+    KeyNode* node;
+  };
+  struct IndexBound {
+    explicit IndexBound(std::string_view bound);
+    std::string_view get_key() const { return key; }
+
+    KeyPrefix prefix{};
+    std::string_view key;
+  };
+  struct IndexOrder {
+    using is_transparent = void;
+
+    bool operator()(const auto& left, const auto& right) const {
+      for (std::size_t index = 0; index < left.prefix.size(); ++index) {
+        if (left.prefix[index] != right.prefix[index]) return left.prefix[index] < right.prefix[index];
+      }
+      return left.get_key() < right.get_key();
+    }
+  };
+
+  std::atomic<std::uint64_t>& get_bucket(const HashedKey& key) const {
+    return buckets_[key.hash & (buckets_.size() - 1)];
+  }
+  KeyNode* find_node(const HashedKey& key) const;
+  void add_version(KeyNode& node, const RowVersion& row);
+  void record_version(Version version);
+
+  Arena bucket_arena_;
+  // The low 48 bits point to the first node. The high 16 bits are a Bloom filter of the bucket's keys.
+  const std::span<std::atomic<std::uint64_t>> buckets_;
+  std::atomic<bool> has_cleared_ranges_ = false;
+
+  // The members below change with every write, so they do not share a cache line with those above.
+  alignas(64) Arena arena_;
+  std::size_t extra_bytes_ = 0;
+  Version min_version_ = kNewestVersion;
+  Version max_version_ = 0;
+
+  // The writing thread reads index_ and cleared_ranges_ without the mutex.
+  alignas(64) mutable AdaptiveMutex index_mutex_;
+  absl::btree_set<IndexEntry, IndexOrder> index_;
+  ClearedRanges cleared_ranges_;
+};
+
+// Calls `visit(const WriteBuffer::KeyNode&)` for each of `nodes`, and prefetches the following ones.
+template <typename Visitor>
+void visit_key_nodes(std::span<const WriteBuffer::KeyNode* const> nodes, Visitor&& visit) {
+  constexpr std::size_t kDistance = 8;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (index + 2 * kDistance < nodes.size()) {
+      __builtin_prefetch(nodes[index + 2 * kDistance]);
+      __builtin_prefetch(nodes[index + 2 * kDistance] + 2);
+      const char* newest = reinterpret_cast<const char*>(nodes[index + kDistance]->get_newest());
+      for (int offset = 0; offset < 256; offset += 64) __builtin_prefetch(newest + offset);
+    }
+    visit(*nodes[index]);
+  }
+}
+
+}  // namespace tillerkv

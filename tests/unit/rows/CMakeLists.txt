@@ -1,0 +1,1 @@
+tillerkv_add_test(rows tillerkv_rows tillerkv_test_support)

@@ -1,0 +1,156 @@
+// Compares the RocksDB store with the in-memory store on random operations.
+#include <deque>
+#include <random>
+
+#include "tests/support/memory_row_store.h"
+#include "tests/unit/rows/row_store_fixture.h"
+
+namespace tillerkv {
+namespace {
+
+// The two halves of the key space advance through versions independently, as during the copy of a range.
+const std::array<KeyRange, 2> kPartitions = {KeyRange{"", "b"}, KeyRange{"b", std::string(kKeySpaceEnd)}};
+
+class DifferentialTest : public RowStoreTest, public testing::WithParamInterface<int> {
+ protected:
+  struct Write {
+    std::vector<std::pair<Version, std::string>> entries;
+    std::array<Version, 2> versions;
+  };
+
+  std::uint64_t draw_below(std::uint64_t limit) { return random_() % limit; }
+
+  std::string draw_key(const KeyRange& range) {
+    constexpr std::string_view kAlphabet("\0ab\xff", 4);
+    for (;;) {
+      std::string key;
+      for (auto size = draw_below(5); size > 0; --size) key += kAlphabet[draw_below(kAlphabet.size())];
+      // Longer than the prefix that the buffer's index compares first.
+      if (key.size() == 4) key.insert(1, 30, '\0');
+      if (key >= range.begin && key < range.end) return key;
+    }
+  }
+
+  KeyRange draw_range(const KeyRange& bounds) {
+    KeyRange range{draw_key(bounds), draw_below(8) == 0 ? bounds.end : draw_key(bounds)};
+    if (range.begin > range.end) std::swap(range.begin, range.end);
+    return range;
+  }
+
+  std::string draw_mutations(const KeyRange& partition) {
+    std::string mutations;
+    for (auto count = draw_below(8); count > 0; --count) {
+      const std::string key = draw_key(partition);
+      if (const auto choice = draw_below(100); choice < 60) {
+        const std::size_t size = draw_below(2000) == 0 ? 1 << 20 : draw_below(10) == 0 ? 3000 : draw_below(60);
+        append_mutation(mutations, {MutationType::set, key, std::string(size, static_cast<char>(random_()))});
+      } else if (choice < 80) {
+        append_mutation(mutations, {MutationType::add, key, encode_number(random_())});
+      } else if (choice < 97) {
+        append_mutation(mutations, {MutationType::clear, key, ""});
+      } else {
+        const KeyRange range = draw_range(partition);
+        append_mutation(mutations, {MutationType::clear_range, range.begin, range.end});
+      }
+    }
+    return mutations;
+  }
+
+  static void apply_write(RowStore& store, const Write& write, std::size_t write_count) {
+    std::vector<VersionedMutations> entries;
+    entries.reserve(write.entries.size());
+    for (const auto& [version, mutations] : write.entries) entries.push_back({version, mutations});
+    require_success(store.write_mutations(entries, std::to_string(write_count)));
+  }
+
+  void write_random_entries() {
+    Write write{.versions = get_versions()};
+    for (auto count = draw_below(6); count > 0; --count) {
+      const std::size_t index = draw_below(2);
+      write.versions[index] = std::max(store_->get_horizon(), write.versions[index] + draw_below(3));
+      write.entries.emplace_back(write.versions[index], draw_mutations(kPartitions[index]));
+    }
+    writes_.push_back(std::move(write));
+    apply_write(*store_, writes_.back(), writes_.size());
+    apply_write(*reference_, writes_.back(), writes_.size());
+  }
+
+  std::array<Version, 2> get_versions() const {
+    return writes_.empty() ? std::array<Version, 2>{1, 1} : writes_.back().versions;
+  }
+
+  // The reference keeps every version.
+  void rebuild_reference() {
+    reference_ = std::move(*make_memory_row_store_factory(reference_state_)(true));
+    for (const Write& write : writes_) apply_write(*reference_, write, 0);
+  }
+
+  std::size_t get_durable_write_count() const { return std::stoul("0" + store_->get_durable_metadata()); }
+
+  void crash_store() {
+    const std::size_t durable_count = get_durable_write_count();
+    const Version horizon = store_->get_horizon();
+    reopen_store();
+    ASSERT_GE(get_durable_write_count(), durable_count);
+    ASSERT_LE(get_durable_write_count(), writes_.size());
+    ASSERT_LE(store_->get_horizon(), horizon);
+    writes_.resize(get_durable_write_count());
+    rebuild_reference();
+  }
+
+  void compare_reads() {
+    const Version horizon = store_->get_horizon();
+    const Version newest = std::max(horizon, std::ranges::max(get_versions()));
+    const Version version = draw_below(3) == 0 ? newest : horizon + draw_below(newest - horizon + 1);
+    const KeyRange all_keys{"", std::string(kKeySpaceEnd)};
+    std::vector<std::string> keys(1 + draw_below(40));
+    for (std::string& key : keys) key = draw_key(all_keys);
+    ASSERT_TRUE(read_values(*store_, keys, version) == read_values(*reference_, keys, version)) << version;
+
+    const KeyRange range = draw_range(all_keys);
+    const bool is_reverse = draw_below(2) == 0;
+    const std::uint32_t limit = draw_below(2) * draw_below(10);
+    ASSERT_TRUE(scan_range(*store_, range, version, is_reverse, limit).rows ==
+                scan_range(*reference_, range, version, is_reverse, limit).rows)
+        << quote_key(range.begin) << " to " << quote_key(range.end) << " at " << version;
+  }
+
+  std::mt19937_64 random_{static_cast<std::uint64_t>(GetParam())};
+  std::deque<Write> writes_;
+  MemoryRowState reference_state_;
+  std::unique_ptr<RowStore> reference_;
+};
+
+TEST_P(DifferentialTest, MatchesReferenceAcrossFlushesCompactionsAndCrashes) {
+  options_.write_buffer_bytes = std::size_t{8} << (10 + GetParam() % 4);
+  options_.cache_bytes = GetParam() % 3 == 0 ? 8'000 : 4'000'000;
+  // A long retention accumulates more checkpoints than the history keeps.
+  const Version retention = GetParam() % 4 == 0 ? 1'000'000 : 600;
+  reopen_store();
+  rebuild_reference();
+  for (int step = 0; step < 1500 && !HasFailure(); ++step) {
+    if (const auto choice = draw_below(1000); choice < 500) {
+      write_random_entries();
+    } else if (choice < 970) {
+      compare_reads();
+    } else if (choice < 987) {
+      const Version version = std::ranges::min(get_versions());
+      require_success(store_->raise_horizon(version - std::min(version, draw_below(retention) + retention / 100)));
+    } else if (choice < 996) {
+      require_success(store_->flush_writes());
+      ASSERT_EQ(get_durable_write_count(), writes_.size());
+    } else {
+      crash_store();
+    }
+  }
+}
+
+int get_seed_count() {
+  const char* text = std::getenv("TILLERKV_ROW_SEEDS");
+  return text == nullptr ? 4 : std::stoi(text);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DifferentialTest, testing::Range(0, get_seed_count()));
+
+}  // namespace
+}  // namespace tillerkv

@@ -1,0 +1,118 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <filesystem>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "common/logging.h"
+#include "common/time.h"
+#include "protocol/operations.h"
+#include "protocol/rows.h"
+#include "table/rows/rocks_row_store.h"
+
+namespace tillerkv {
+
+using Rows = std::vector<std::pair<std::string, std::string>>;
+
+inline void require_success(const auto& result) {
+  if (!result) fail_check(__FILE__, __LINE__, result.error().message);
+}
+
+inline std::string pack_mutations(std::initializer_list<Mutation> mutations) {
+  std::string packed;
+  for (const Mutation& mutation : mutations) append_mutation(packed, mutation);
+  return packed;
+}
+
+inline std::string encode_number(std::uint64_t number) {
+  std::string bytes;
+  append_fixed64(bytes, number);
+  return bytes;
+}
+
+// Repeats the request until all keys are answered.
+inline std::vector<std::optional<std::string>> read_values(RowStore& store, std::span<const std::string> keys,
+                                                           Version version) {
+  std::vector<std::optional<std::string>> values;
+  while (values.size() < keys.size()) {
+    proto::ReadRequest request;
+    for (const std::string& key : keys.subspan(values.size())) append_string(*request.mutable_keys(), key);
+    proto::ReadReply reply;
+    require_success(store.read_rows(request, version, reply));
+    CHECK(!reply.values().empty());
+    for (ByteReader reader(reply.values()); !reader.is_at_end();) values.emplace_back(read_optional_value(reader));
+  }
+  return values;
+}
+
+inline std::optional<std::string> read_value(RowStore& store, const std::string& key, Version version) {
+  return read_values(store, {&key, 1}, version).front();
+}
+
+struct ScanResult {
+  Rows rows;
+  int request_count = 0;
+};
+
+// Follows resume keys to the limit or the end of the range, and checks that each request makes progress.
+inline ScanResult scan_range(RowStore& store, const KeyRange& range, Version version, bool is_reverse = false,
+                             std::uint32_t limit = 0) {
+  proto::ReadRequest request;
+  proto::RangeRequest& remaining = *request.add_ranges();
+  remaining.set_begin(range.begin);
+  remaining.set_end(range.end);
+  remaining.set_is_reverse(is_reverse);
+  for (ScanResult result;;) {
+    remaining.set_limit(limit == 0 ? 0 : limit - result.rows.size());
+    proto::ReadReply reply;
+    require_success(store.read_rows(request, version, reply));
+    ++result.request_count;
+    const proto::RangeReply& part = reply.ranges(0);
+    const std::size_t expected_row_count = result.rows.size() + part.row_count();
+    for (ByteReader reader(part.rows()); !reader.is_at_end();) {
+      const std::string_view key = reader.read_string();
+      result.rows.emplace_back(key, reader.read_string());
+    }
+    CHECK_EQ(result.rows.size(), expected_row_count);
+    if (!part.has_resume_key()) return result;
+    CHECK(limit == 0 || result.rows.size() < limit);
+    CHECK(is_reverse ? part.resume_key() < remaining.end() : part.resume_key() > remaining.begin());
+    is_reverse ? remaining.set_end(part.resume_key()) : remaining.set_begin(part.resume_key());
+  }
+}
+
+class RowStoreTest : public testing::Test {
+ protected:
+  RowStoreTest() {
+    CHECK(mkdtemp(directory_.data()) != nullptr);
+    options_.directory = directory_ + "/rows";
+  }
+
+  ~RowStoreTest() override {
+    store_.reset();
+    std::filesystem::remove_all(directory_);
+  }
+
+  // Destroying a store loses its unflushed writes, as a crash does.
+  void reopen_store(bool should_erase = false) {
+    store_.reset();
+    auto store = make_rocks_row_store_factory(options_)(should_erase);
+    require_success(store);
+    store_ = std::move(*store);
+  }
+
+  void write_version(Version version, std::string_view mutations) {
+    const VersionedMutations entry{version, mutations};
+    require_success(store_->write_mutations({&entry, 1}, std::to_string(version)));
+  }
+
+  std::string directory_ = std::filesystem::temp_directory_path() / "tillerkv-rows-XXXXXX";
+  RocksRowStoreOptions options_{.cache_bytes = std::size_t{8} << 20, .write_buffer_bytes = std::size_t{64} << 20};
+  std::unique_ptr<RowStore> store_;
+};
+
+}  // namespace tillerkv
