@@ -41,7 +41,7 @@ class Snapshot(_Reader, _common.SnapshotBase):
 class Transaction(_Reader, _common.TransactionBase):
     """Reads see the transaction's earlier writes, and are provisional until the commit succeeds.
 
-    As a context manager, it commits when the block ends without an exception.
+    As a context manager, it commits when the block ends without an exception and without a call of `commit`.
     """
 
     __slots__ = ()
@@ -51,13 +51,13 @@ class Transaction(_Reader, _common.TransactionBase):
 
         The outcome of a caller-owned `client_id` and `sequence` is kept until `acknowledge_outcomes`.
         """
-        return self._transaction.commit(client_id, sequence, timeout).wait()
+        return self._start_commit(client_id, sequence, timeout).wait()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
-        if exception_type is None:
+        if exception_type is None and not self._was_commit_called:
             self.commit()
 
 

@@ -90,11 +90,12 @@ class SnapshotBase(ReaderBase):
 
 
 class TransactionBase(ReaderBase):
-    __slots__ = ("_transaction",)
+    __slots__ = ("_transaction", "_was_commit_called")
 
     def __init__(self, database: _native.Database, transaction: _native.Transaction) -> None:
         self._database = database
         self._transaction = transaction
+        self._was_commit_called = False
 
     @property
     def snapshot_version(self) -> int | None:
@@ -127,6 +128,12 @@ class TransactionBase(ReaderBase):
         This transaction's own reads do not see the row.
         """
         self._transaction.set_versionstamped_key(key, offset, value)
+
+    def _start_commit(
+        self, client_id: bytes | None, sequence: int | None, timeout: float | None
+    ) -> "_native.Operation[int]":
+        self._was_commit_called = True
+        return self._transaction.commit(client_id, sequence, timeout)
 
     def _get_reader(self) -> _native.Reader:
         return self._transaction

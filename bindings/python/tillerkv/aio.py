@@ -87,13 +87,13 @@ class Transaction(_Reader, _common.TransactionBase):
     async def commit(
         self, client_id: bytes | None = None, sequence: int | None = None, timeout: float | None = None
     ) -> int:
-        return await _wait_for(self._transaction.commit(client_id, sequence, timeout))
+        return await _wait_for(self._start_commit(client_id, sequence, timeout))
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
-        if exception_type is None:
+        if exception_type is None and not self._was_commit_called:
             await self.commit()
 
 

@@ -1,0 +1,1 @@
+tillerkv_add_test(client tillerkv_client tillerkv_test_support)

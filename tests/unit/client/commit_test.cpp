@@ -1,0 +1,148 @@
+#include "tests/unit/client/client_fixture.h"
+
+namespace tillerkv {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::Property;
+using Request = proto::CommitRequest;
+
+class CommitTest : public ClientFixture {
+ protected:
+  Session open_session() {
+    proto::CommitReply reply;
+    reply.set_generation(3);
+    reply.set_first_sequence(10);
+    first.script.emplace_back(reply);
+    return *wait_for(database.open_session("actor"));
+  }
+
+  std::vector<std::uint64_t> get_last_numbers() const {
+    const Request& request = first.commits.back();
+    return {request.sequence(), request.delivered_first(), request.delivered_last()};
+  }
+};
+
+Future<int> modify_key(Transaction& transaction) {
+  const auto value = co_await transaction.get("key");
+  if (!value) co_return std::unexpected(value.error());
+  transaction.set("key", "value");
+  co_return 7;
+}
+
+TEST_F(CommitTest, RefusalIsRetryableIfNoCopyWasForwarded) {
+  first.add_error(ErrorCode::no_leader, /*was_forwarded=*/false, 1000);
+  EXPECT_THAT(commit_write(database, {.timeout = 2s}), HasError(ErrorCode::no_leader, true));
+  EXPECT_GT(first.commits.size(), 1);
+  EXPECT_THAT(first.commits, Each(Property(&Request::sequence, 1)));
+}
+
+TEST_F(CommitTest, RefusalIsUnknownAfterOneForwardedCopy) {
+  first.add_error(ErrorCode::overloaded, /*was_forwarded=*/true);
+  first.add_error(ErrorCode::out_of_space, /*was_forwarded=*/false, 1000);
+  const Result<Version> result = commit_write(database, {.timeout = 2s});
+  ASSERT_THAT(result, HasError(ErrorCode::unknown_outcome, false));
+  EXPECT_EQ(result.error().client_id, first.commits.front().client_id());
+}
+
+TEST_F(CommitTest, RefusalIsUnknownAfterLostConnection) {
+  first.script.emplace_back();
+  first.add_error(ErrorCode::no_leader, /*was_forwarded=*/false, 1000);
+  scheduler.schedule_task(100ms, [&] { network.reset_connections("client:1"); });
+  EXPECT_THAT(commit_write(database, {.timeout = 2s}), HasError(ErrorCode::unknown_outcome, false));
+}
+
+TEST_F(CommitTest, RefusalIsUnknownWithCallerOwnedId) {
+  first.add_error(ErrorCode::out_of_space, /*was_forwarded=*/false, 2);
+  EXPECT_THAT(commit_write(database), HasError(ErrorCode::out_of_space, true));
+  EXPECT_THAT(commit_write(database, {.client_id = "id", .sequence = 5}), HasError(ErrorCode::unknown_outcome, false));
+  EXPECT_THAT(get_last_numbers(), ElementsAre(5, 0, 0));
+}
+
+TEST_F(CommitTest, SecondCommitResendsUnknownOneAndStaysUnknownIfRefused) {
+  const Transaction transaction = database.begin(1s);
+  ASSERT_TRUE(transaction.add("key", 1));
+  first.script.emplace_back();
+  first.add_error(ErrorCode::permission_denied, /*was_forwarded=*/false);
+  EXPECT_THAT(wait_for(transaction.commit()), HasError(ErrorCode::unknown_outcome, false));
+  EXPECT_THAT(wait_for(transaction.commit()), HasError(ErrorCode::unknown_outcome, false));
+  EXPECT_TRUE(wait_for(transaction.commit()));
+  ASSERT_EQ(first.commits.size(), 3);
+  EXPECT_THAT(first.commits, Each(Property(&Request::client_id, transaction.get_commit_id()->client_id)));
+  EXPECT_THAT(first.commits, Each(Property(&Request::mutations, first.commits[0].mutations())));
+}
+
+TEST_F(CommitTest, GeneratedIdIsReusedUntilItsOutcomeIsUnknown) {
+  ASSERT_TRUE(commit_write(database));
+  first.script.emplace_back();
+  ASSERT_FALSE(commit_write(database, {.timeout = 1s}));
+  EXPECT_THAT(get_last_numbers(), ElementsAre(2, 1, 1));
+  ASSERT_TRUE(commit_write(database));
+  EXPECT_THAT(get_last_numbers(), ElementsAre(1, 0, 0));
+  EXPECT_EQ(first.commits[0].client_id(), first.commits[1].client_id());
+  EXPECT_NE(first.commits[1].client_id(), first.commits[2].client_id());
+}
+
+TEST_F(CommitTest, SessionAcknowledgesOnlyDeliveredSequences) {
+  const Session session = open_session();
+  ASSERT_TRUE(commit_write(session));
+  EXPECT_THAT(get_last_numbers(), ElementsAre(10, 0, 0));
+  first.script.emplace_back();
+  const Transaction unanswered = session.begin(1s);
+  ASSERT_TRUE(unanswered.clear("key"));
+  Future<Version> unanswered_commit = unanswered.commit();
+  ASSERT_TRUE(commit_write(session));
+  ASSERT_TRUE(commit_write(session));
+  EXPECT_THAT(get_last_numbers(), ElementsAre(13, 10, 10));
+  ASSERT_FALSE(wait_for(std::move(unanswered_commit)));
+  ASSERT_TRUE(commit_write(session));
+  EXPECT_THAT(get_last_numbers(), ElementsAre(14, 12, 13));
+  EXPECT_EQ(first.commits.back().generation(), 3);
+}
+
+TEST_F(CommitTest, RunTakesNewSequenceOnlyAfterDecidedRejection) {
+  first.add_error(ErrorCode::overloaded, /*was_forwarded=*/true);
+  first.add_error(ErrorCode::conflict, /*was_forwarded=*/true);
+  EXPECT_EQ(wait_for(database.run(modify_key)), 7);
+  EXPECT_THAT(first.commits, ElementsAre(Property(&Request::sequence, 1), Property(&Request::sequence, 1),
+                                         Property(&Request::sequence, 2)));
+  EXPECT_EQ(first.reads.size(), 2);
+  EXPECT_EQ(database.get_statistics().commit_attempt_count, 2);
+  EXPECT_EQ(database.get_statistics().abort_count, 1);
+}
+
+TEST_F(CommitTest, RunRepeatsFailedFunctionAtConfirmedVersionWithoutValidation) {
+  first.add_error(ErrorCode::conflict, /*was_forwarded=*/true);
+  const auto throw_after_read = [](Transaction& transaction) -> Future<void> {
+    static_cast<void>(co_await modify_key(transaction));
+    throw std::runtime_error("not enough gold");
+  };
+  EXPECT_THAT(wait_for(database.run(throw_after_read)), HasError(ErrorCode::application_error, false));
+  EXPECT_THAT(first.commits, ElementsAre(Property(&Request::kind, Request::VALIDATE)));
+  EXPECT_EQ(first.commits[0].mutations(), "");
+  EXPECT_EQ(first.reads.back().version(), first.version);
+}
+
+TEST_F(CommitTest, CloseEndsQueuedRunsAndReportsSentCommitAsUnknown) {
+  first.add_error(ErrorCode::conflict, /*was_forwarded=*/true, 6);
+  for (auto& reply : first.script) reply->mutable_conflict_range()->set_begin("key");
+  first.script.emplace_back();
+  std::vector<ErrorCode> codes;
+  for (int index = 0; index < 3; ++index) {
+    database.run(modify_key).then([&](const Result<int>& result) { codes.push_back(result.error().code); });
+  }
+  scheduler.run_for(100ms);
+  EXPECT_EQ(first.commits.size(), 7);
+  database.close();
+  EXPECT_THAT(codes, ElementsAre(ErrorCode::unknown_outcome, ErrorCode::closed, ErrorCode::closed));
+  EXPECT_THAT(commit_write(database), HasError(ErrorCode::closed, false));
+}
+
+TEST_F(CommitTest, FailedGetOutcomeIsNotRetryable) {
+  first.add_error(ErrorCode::no_leader, /*was_forwarded=*/false, 1000);
+  EXPECT_THAT(wait_for(database.get_outcome("id", 1, 1s)), HasError(ErrorCode::no_leader, false));
+}
+
+}  // namespace
+}  // namespace tillerkv

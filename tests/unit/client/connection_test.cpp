@@ -1,0 +1,68 @@
+#include "tests/unit/client/client_fixture.h"
+
+namespace tillerkv {
+namespace {
+
+using ConnectionTest = ClientFixture;
+
+TEST_F(ConnectionTest, MovesCommitToDiscoveredNodeAndReturnsToFirstAddress) {
+  first.peers = {"first:1", "second:1"};
+  ASSERT_TRUE(commit_write(database));
+  first.host.set_paused(true);
+  const Duration start_time = scheduler.get_time();
+  ASSERT_TRUE(commit_write(database));
+  EXPECT_LT(scheduler.get_time() - start_time, 400ms);
+  ASSERT_EQ(second.commits.size(), 1);
+  EXPECT_EQ(second.commits[0].sequence(), 2);
+
+  first.host.set_paused(false);
+  scheduler.run_for(10s);
+  ASSERT_TRUE(commit_write(database));
+  EXPECT_EQ(first.commits.back().sequence(), 3);
+}
+
+TEST_F(ConnectionTest, LeavesNodeThatHasNoLeader) {
+  first.peers = {"second:1"};
+  first.add_error(ErrorCode::no_leader, /*was_forwarded=*/false, 1000);
+  EXPECT_TRUE(commit_write(database));
+  EXPECT_EQ(second.commits.size(), 1);
+}
+
+TEST_F(ConnectionTest, PinsClusterOfFirstNode) {
+  const ScriptedNode foreign(network, "foreign:1", "other-cluster");
+  database = *create_database(loop, "first:1,foreign:1");
+  ASSERT_TRUE(commit_write(database));
+  first.host.crash();
+  scheduler.run_for(1s);
+  const Result<Version> result = commit_write(database, {.timeout = 2s});
+  ASSERT_THAT(result, HasError(ErrorCode::unavailable, true));
+  EXPECT_THAT(result.error().message, testing::HasSubstr("other-cluster"));
+  EXPECT_THAT(foreign.commits, testing::IsEmpty());
+}
+
+TEST_F(ConnectionTest, ConnectsWhenRoundTripExceedsIdleTimeout) {
+  network.get_options().latency = {.minimum = 200ms, .maximum = 200ms};
+  database = *create_database(loop, "first:1,second:1");
+  EXPECT_TRUE(commit_write(database));
+}
+
+TEST_F(ConnectionTest, PinsOnlyOldestLiveSnapshot) {
+  std::optional<Snapshot> older = *wait_for(database.snapshot());
+  std::optional<Snapshot> newer = *wait_for(database.snapshot());
+  const std::vector<Version> expected{older->get_version(), newer->get_version()};
+  scheduler.run_for(11s);
+  older.reset();
+  scheduler.run_for(10s);
+  newer.reset();
+  scheduler.run_for(30s);
+  EXPECT_EQ(first.pins, expected);
+}
+
+TEST_F(ConnectionTest, CallbackMayDestroyLastHandle) {
+  auto owned = std::make_unique<Database>(*create_database(loop, "second:1"));
+  owned->get_outcome("id", 1).then([&](const Result<Outcome>&) { owned.reset(); });
+  EXPECT_THAT(wait_for(owned->sleep_for(1h)), HasError(ErrorCode::closed, false));
+}
+
+}  // namespace
+}  // namespace tillerkv

@@ -1,0 +1,54 @@
+// The client on its own thread. No node is needed: nothing here waits for a reply.
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "runtime/asio_host.h"
+#include "tillerkv/tillerkv.h"
+
+namespace tillerkv {
+namespace {
+
+class ThreadTest : public testing::Test {
+ protected:
+  // Never started, so it holds a port and answers nothing.
+  std::unique_ptr<AsioHost> silent_host = *AsioHost::create({.listen_address = "127.0.0.1:0"});
+  std::optional<Database> database = *connect(fmt::format("127.0.0.1:{}", silent_host->get_listen_port()));
+};
+
+TEST_F(ThreadTest, WaitOnClientThreadFailsInsteadOfDeadlocking) {
+  const Promise<void> promise;
+  database->post([&, promise] { promise.set_result(database->sleep_for(1h).wait()); });
+  EXPECT_EQ(promise.get_future().wait().error().code, ErrorCode::invalid_argument);
+}
+
+TEST_F(ThreadTest, LastHandleMayBeDestroyedOnClientThread) {
+  Future<void> sleep = database->sleep_for(1h);
+  const auto is_last_handle = std::make_shared<std::atomic<bool>>(false);
+  database->post([copy = *database, is_last_handle] { is_last_handle->wait(false); });
+  database.reset();
+  *is_last_handle = true;
+  is_last_handle->notify_one();
+  EXPECT_EQ(sleep.wait().error().code, ErrorCode::closed);
+}
+
+TEST_F(ThreadTest, CloseEndsCallsOfAllThreads) {
+  std::vector<std::jthread> threads(4);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      Result<void> result;
+      while (result) result = database->sleep_for(0s).wait();
+      EXPECT_EQ(result.error().code, ErrorCode::closed);
+    });
+  }
+  EXPECT_TRUE(database->sleep_for(10ms).wait());
+  database->close();
+}
+
+TEST_F(ThreadTest, BlockingRunRethrowsException) {
+  EXPECT_THROW(static_cast<void>(database->run([](Transaction&) -> Result<int> { throw std::range_error("failed"); })),
+               std::range_error);
+}
+
+}  // namespace
+}  // namespace tillerkv
