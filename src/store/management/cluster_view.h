@@ -34,6 +34,8 @@ struct ShardUsage {
   std::uint64_t load = 0;  // Operations per second, averaged over the replicas.
   std::string size_split_key;
   std::string load_split_key;
+  // Set by mark_oversized_shards. The shard is about to be split, and its parts should be placed separately.
+  bool is_oversized = false;
 };
 
 struct ClusterView {

@@ -23,7 +23,10 @@ Thresholds compute_thresholds(const ClusterView& view, std::span<const ShardUsag
   const ManagementOptions& options = view.options;
   const auto server_count = std::ranges::count_if(
       view.topology->servers(), [&](const proto::Server& server) { return !view.is_leaving(server.name()); });
-  if (server_count <= kShardReplicaCount) return {.size_bytes = options.max_shard_bytes};
+  // The totals of a partial view are too low, and so would be the thresholds.
+  if (server_count <= kShardReplicaCount || !std::ranges::all_of(usage, &ShardUsage::is_known)) {
+    return {.size_bytes = options.max_shard_bytes};
+  }
   std::uint64_t total_bytes = 0;
   std::uint64_t total_load = 0;
   for (const ShardUsage& shard : usage) {
@@ -39,17 +42,18 @@ Thresholds compute_thresholds(const ClusterView& view, std::span<const ShardUsag
           .max_shard_count_for_load = 4 * std::max(target_count, total_bytes / size_bytes)};
 }
 
+bool is_inside_shard(const ClusterView& view, int index, std::string_view key) {
+  return key > view.topology->shards(index).begin() && key < get_shard_end(*view.topology, index);
+}
+
 // Returns an empty key if the shard stays whole.
 std::string_view choose_split_key(const ClusterView& view, const Thresholds& thresholds, int index,
                                   const ShardUsage& usage) {
-  const auto is_inside = [&](std::string_view key) {
-    return key > view.topology->shards(index).begin() && key < get_shard_end(*view.topology, index);
-  };
-  if (usage.size_bytes > thresholds.size_bytes && is_inside(usage.size_split_key)) {
+  if (usage.is_oversized) {
     count_probe("shard_split_by_size");
     return usage.size_split_key;
   }
-  if (usage.load > thresholds.load && is_inside(usage.load_split_key) &&
+  if (usage.load > thresholds.load && is_inside_shard(view, index, usage.load_split_key) &&
       view.shard_ages[index] >= view.options.load_split_delay &&
       static_cast<std::uint64_t>(view.topology->shards_size()) < thresholds.max_shard_count_for_load) {
     count_probe("shard_split_by_load");
@@ -75,11 +79,17 @@ bool can_merge_with_next(const ClusterView& view, const Thresholds& thresholds, 
 
 }  // namespace
 
+void mark_oversized_shards(const ClusterView& view, std::span<ShardUsage> usage) {
+  const std::uint64_t max_bytes = compute_thresholds(view, usage).size_bytes;
+  for (int index = 0; index < view.topology->shards_size(); ++index) {
+    usage[index].is_oversized =
+        usage[index].size_bytes > max_bytes && is_inside_shard(view, index, usage[index].size_split_key);
+  }
+}
+
 void plan_shard_boundaries(const ClusterView& view, std::span<const ShardUsage> usage, proto::Topology& next) {
-  // The totals of a partial view are too low, and so would be the thresholds.
+  const Thresholds thresholds = compute_thresholds(view, usage);
   const bool is_complete = std::ranges::all_of(usage, &ShardUsage::is_known);
-  const Thresholds thresholds =
-      is_complete ? compute_thresholds(view, usage) : Thresholds{.size_bytes = view.options.max_shard_bytes};
   google::protobuf::RepeatedPtrField<proto::Shard> shards;
   for (int index = 0; index < next.shards_size(); ++index) {
     const proto::Shard& shard = next.shards(index);

@@ -1,5 +1,7 @@
 #include "store/management/shard_placement.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -25,6 +27,13 @@ struct Weight {
 };
 
 double compute_dot_product(Weight left, Weight right) { return left.size * right.size + left.load * right.load; }
+
+// Returns a deterministic pseudo-random factor in [1, 1.5). Equally loaded servers would otherwise make equal choices
+// and form fixed groups of three, and a lost server would be rebuilt from only two peers.
+double compute_scatter_factor(int shard_index, std::string_view source, std::string_view target) {
+  const std::uint64_t seed = XXH3_64bits_withSeed(source.data(), source.size(), shard_index);
+  return 1 + static_cast<double>(XXH3_64bits_withSeed(target.data(), target.size(), seed) % 1024) / 2048;
+}
 
 // Returns the outgoing replicas that are least (`min`) and most (`max`) useful to keep. Requires an outgoing replica.
 auto rank_outgoing(const ClusterView& view, const proto::Shard& shard, int index) {
@@ -119,7 +128,7 @@ class MovePlanner {
   using NamedServer = std::pair<const std::string, Server>;
 
   struct Move {
-    double gain = 0;
+    double score = 0;
     int shard_index = 0;
     const std::string* target = nullptr;
   };
@@ -196,13 +205,15 @@ class MovePlanner {
       const Weight weight = weights_[index];
       const double projection = compute_dot_product(weight, difference);
       const double gain = projection - compute_dot_product(weight, weight);
-      if (gain <= best.gain || gain < projection / 2 || projection <= tolerance * weight.get_sum()) continue;
+      if (gain < projection / 2 || projection <= tolerance * weight.get_sum() || usage_[index].is_oversized) continue;
+      const double score = gain * compute_scatter_factor(index, source.first, target.first);
+      if (score <= best.score) continue;
       // Waiting for a server below the mean avoids moving the shard twice.
       if (weight.get_sum() < kMinRelativeWeight * mean_shard_weight_ ||
           compute_dot_product(weight, target.second.weight - mean) > 0)
         continue;
       if (contains_name(next_.shards(index).outgoing(), source.first) || is_assigned(index, target.first)) continue;
-      if (can_serve_copy(index)) best = {gain, index, &target.first};
+      if (can_serve_copy(index)) best = {score, index, &target.first};
     }
   }
 

@@ -8,7 +8,8 @@ namespace tillerkv {
 
 proto::Topology plan_topology(const ClusterView& view) {
   proto::Topology next = *view.topology;
-  const std::vector<ShardUsage> usage = view.compute_shard_usage();
+  std::vector<ShardUsage> usage = view.compute_shard_usage();
+  mark_oversized_shards(view, usage);
   plan_log_members(view, next);
   plan_shard_placement(view, usage, next);
   // After placement, because it changes the shard indexes.

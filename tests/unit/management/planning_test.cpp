@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "store/management/log_trimming.h"
 #include "tests/support/simulated_scheduler.h"
 #include "tests/unit/management/model_cluster.h"
@@ -79,6 +81,17 @@ TEST(ShardPlacementTest, SpreadsSmallAndLargeDataSets) {
     cluster.run_until_stable();
     EXPECT_LT(compute_imbalance(cluster.sum_by_server(cluster.key_bytes)), 1.25) << "server_count=" << server_count;
   }
+}
+
+TEST(ShardPlacementTest, SharesShardsOfEachServerWithManyPeers) {
+  ModelCluster cluster(9);
+  cluster.set_total_bytes(100 * kMebibyte);
+  cluster.run_until_stable();
+  std::map<std::string, std::set<std::string>> peers;
+  for (const proto::Shard& shard : cluster.topology.shards()) {
+    for (const auto& name : shard.replicas()) peers[name].insert(shard.replicas().begin(), shard.replicas().end());
+  }
+  for (const auto& [name, names] : peers) EXPECT_GE(names.size() - 1, 4) << name;
 }
 
 TEST(ShardPlacementTest, SpreadsHotRange) {
