@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kMaintenanceInterval = 100ms;
 constexpr int kHorizonStepsPerRetention = 60;
 constexpr Duration kPromptFlushInterval = 1s;
+constexpr std::uint64_t kFirstFlushBytes = std::uint64_t{16} << 20;
 constexpr Duration kMinReopenDelay = 250ms;
 constexpr Duration kMaxReopenDelay = 8s;
 // A store must work for this long to reset the delay.
@@ -171,7 +172,9 @@ void LogApplier::flush_if_due(const std::string& durable_metadata) {
   }
   const Duration interval =
       needs_prompt_flush_ ? std::min(kPromptFlushInterval, options_.flush_interval) : options_.flush_interval;
-  if (now - flush_time_ < interval && writer_->get_written_bytes() - flushed_bytes_ < options_.flush_bytes) return;
+  // Shard sizes count only flushed rows, so a young store is flushed each time it has doubled.
+  const std::uint64_t max_bytes = std::min(options_.flush_bytes, std::max(flushed_bytes_, kFirstFlushBytes));
+  if (now - flush_time_ < interval && writer_->get_written_bytes() - flushed_bytes_ < max_bytes) return;
   is_flushing_ = true;
   needs_prompt_flush_ = false;
   flush_time_ = now;
