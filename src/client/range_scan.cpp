@@ -54,7 +54,7 @@ std::string RangeScan::get_bound_after(std::string_view key) const {
 
 template <typename WriteIterator>
 std::optional<std::string_view> RangeScan::merge_rows(std::string_view packed_rows, WriteIterator write,
-                                                      WriteIterator last_write, const WriteIndex& index) {
+                                                      const WriteIterator& last_write, const WriteIndex& index) {
   std::optional<std::string_view> first_stored_key;
   const auto append_write = [&](std::string_view stored_value) {
     rows_.push_back({write->first, write->second.resolve_value(stored_value)});

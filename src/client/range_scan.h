@@ -39,7 +39,7 @@ class RangeScan {
   // Returns the first stored key that is not masked.
   template <typename WriteIterator>
   std::optional<std::string_view> merge_rows(std::string_view packed_rows, WriteIterator write,
-                                             WriteIterator last_write, const WriteIndex& index);
+                                             const WriteIterator& last_write, const WriteIndex& index);
 
   // The part that has not been scanned.
   std::string begin_;
