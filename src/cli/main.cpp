@@ -22,7 +22,9 @@ int main(int argc, char** argv) {
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? 0 : static_cast<int>(ExitCode::invalid_input);
+    if (error.get_exit_code() == 0) return app.exit(error);
+    print_diagnostic(fmt::format("{}; see --help", error.what()));
+    return static_cast<int>(ExitCode::invalid_input);
   } catch (const std::exception& error) {
     print_diagnostic(error.what());
     return static_cast<int>(ExitCode::failure);
