@@ -7,18 +7,40 @@
 #include "common/logging.h"
 
 namespace tillerkv {
+namespace {
 
-Arena::~Arena() {
-  for (const std::span<char> mapping : mappings_) munmap(mapping.data(), mapping.size());
+constexpr std::size_t kMappingBytes = std::size_t{32} << 20;
+
+}  // namespace
+
+MappingPool::~MappingPool() {
+  for (const std::span<char> mapping : spare_mappings_) munmap(mapping.data(), mapping.size());
 }
 
-void Arena::add_mapping(std::size_t min_size) {
-  constexpr std::size_t kMappingBytes = std::size_t{64} << 20;
+std::span<char> MappingPool::acquire_mapping(std::size_t min_size) {
   const std::size_t size = std::max(min_size, kMappingBytes);
+  if (const std::lock_guard lock(mutex_); size == kMappingBytes && !spare_mappings_.empty()) {
+    const std::span<char> mapping = spare_mappings_.back();
+    spare_mappings_.pop_back();
+    return mapping;
+  }
   void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   CHECK(memory != MAP_FAILED);
   madvise(memory, size, MADV_HUGEPAGE);
-  unused_ = mappings_.emplace_back(static_cast<char*>(memory), size);
+  return {static_cast<char*>(memory), size};
+}
+
+void MappingPool::release_mapping(std::span<char> mapping) {
+  if (const std::lock_guard lock(mutex_);
+      mapping.size() == kMappingBytes && spare_mappings_.size() * kMappingBytes < max_spare_bytes_) {
+    spare_mappings_.push_back(mapping);
+    return;
+  }
+  munmap(mapping.data(), mapping.size());
+}
+
+Arena::~Arena() {
+  for (const std::span<char> mapping : mappings_) pool_.release_mapping(mapping);
 }
 
 }  // namespace tillerkv

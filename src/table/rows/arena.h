@@ -1,15 +1,32 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
+#include <mutex>
 #include <span>
 #include <vector>
 
 namespace tillerkv {
 
-// Allocates zeroed memory in huge pages and frees it all at once. Not thread-safe.
+// Maps memory in huge pages, and keeps up to `max_spare_bytes` for reuse, which avoids page faults. Thread-safe.
+class MappingPool {
+ public:
+  explicit MappingPool(std::size_t max_spare_bytes) : max_spare_bytes_(max_spare_bytes) {}
+  ~MappingPool();
+
+  std::span<char> acquire_mapping(std::size_t min_size);
+  void release_mapping(std::span<char> mapping);
+
+ private:
+  const std::size_t max_spare_bytes_;
+  std::mutex mutex_;
+  std::vector<std::span<char>> spare_mappings_;
+};
+
+// Allocates from a pool, which must outlive it, and frees everything at once. Not thread-safe.
 class Arena {
  public:
-  Arena() = default;
+  explicit Arena(MappingPool& pool) : pool_(pool) {}
   Arena(const Arena&) = delete;
   Arena& operator=(const Arena&) = delete;
   ~Arena();
@@ -17,7 +34,7 @@ class Arena {
   // The result is aligned to 8 bytes; the first one is aligned to a page.
   void* allocate_bytes(std::size_t size) {
     size = (size + 7) & ~std::size_t{7};
-    if (size > unused_.size()) add_mapping(size);
+    if (size > unused_.size()) unused_ = mappings_.emplace_back(pool_.acquire_mapping(size));
     void* memory = unused_.data();
     unused_ = unused_.subspan(size);
     allocated_bytes_ += size;
@@ -26,17 +43,34 @@ class Arena {
 
   template <typename T>
   std::span<T> allocate_array(std::size_t count) {
-    return {static_cast<T*>(allocate_bytes(count * sizeof(T))), count};
+    const std::span<T> array(static_cast<T*>(allocate_bytes(count * sizeof(T))), count);
+    std::ranges::uninitialized_value_construct(array);
+    return array;
   }
 
   std::size_t get_allocated_bytes() const { return allocated_bytes_; }
 
  private:
-  void add_mapping(std::size_t min_size);
-
+  MappingPool& pool_;
   std::vector<std::span<char>> mappings_;
   std::span<char> unused_;
   std::size_t allocated_bytes_ = 0;
+};
+
+// A standard allocator for containers that only grow.
+template <typename T>
+struct ArenaAllocator {
+  using value_type = T;
+
+  explicit ArenaAllocator(Arena& arena) : arena(&arena) {}
+  template <typename Other>
+  ArenaAllocator(const ArenaAllocator<Other>& other) : arena(other.arena) {}
+
+  T* allocate(std::size_t count) { return static_cast<T*>(arena->allocate_bytes(count * sizeof(T))); }
+  void deallocate(T* /*memory*/, std::size_t /*count*/) {}
+  bool operator==(const ArenaAllocator&) const = default;
+
+  Arena* arena;
 };
 
 }  // namespace tillerkv

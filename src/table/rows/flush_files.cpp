@@ -49,6 +49,15 @@ rocksdb::Options make_versions_options(rocksdb::Options options) {
   return options;
 }
 
+// The file stays in level 0, where its index and filter are pinned, so partitions would only add a search.
+rocksdb::Options make_ingested_options(rocksdb::Options options) {
+  auto table = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
+  table.index_type = rocksdb::BlockBasedTableOptions::kBinarySearch;
+  table.partition_filters = false;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  return options;
+}
+
 // Ignores all entries after the first error.
 class TableWriter {
  public:
@@ -146,7 +155,7 @@ class VersionsLayer final : public RowLayer {
 Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
                                       KeyNodes nodes, std::span<const KeyRange> cleared_ranges,
                                       std::string_view state_record) {
-  TableWriter writer(rows_options, path);
+  TableWriter writer(make_ingested_options(rows_options), path);
   std::string encoded_row;
   visit_key_nodes(nodes, [&](const WriteBuffer::KeyNode& node) {
     if (const RowVersion row = node.get_newest()->get_row(); row.value) {

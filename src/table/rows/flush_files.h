@@ -8,8 +8,6 @@
 
 namespace tillerkv {
 
-using KeyNodes = std::span<const WriteBuffer::KeyNode* const>;
-
 // Writes and syncs the newest version of each key, for RocksDB to ingest. Returns the size of the file.
 Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
                                       KeyNodes nodes, std::span<const KeyRange> cleared_ranges,

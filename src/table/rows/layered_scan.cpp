@@ -100,9 +100,7 @@ class LayerMerger {
 
 Result<void> scan_layers(std::span<const RowLayer* const> layers, const Scan& scan, std::uint32_t limit,
                          ReadBudget& budget, proto::RangeReply& reply) {
-  if (!budget.is_exhausted()) return LayerMerger(layers, scan, budget).scan_rows(limit, reply);
-  reply.set_resume_key(std::string(scan.is_reverse ? scan.end : scan.begin));
-  return {};
+  return LayerMerger(layers, scan, budget).scan_rows(limit, reply);
 }
 
 Result<void> append_layered_value(std::span<const RowLayer* const> layers, std::string_view key, Version version,

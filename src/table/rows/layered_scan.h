@@ -17,7 +17,7 @@ struct ReadBudget {
 };
 
 // Adds to `reply` the rows of `scan` in `layers`, which are newest first. A `limit` of 0 is no limit.
-// Makes progress unless `budget` is exhausted.
+// Makes progress even if `budget` is exhausted.
 Result<void> scan_layers(std::span<const RowLayer* const> layers, const Scan& scan, std::uint32_t limit,
                          ReadBudget& budget, proto::RangeReply& reply);
 

@@ -24,17 +24,12 @@ constexpr std::size_t kPrefetchBatchSize = 32;
 constexpr Duration kBufferRetention = 200ms;
 constexpr Duration kPollInterval = 1s;
 
-// The layers of a read. Immutable, except that the first buffer receives writes.
-struct ReadView {
-  // Newest first.
-  absl::InlinedVector<std::shared_ptr<const WriteBuffer>, kMaxSealedBufferCount + 1> buffers;
-  std::shared_ptr<const FlushedState> flushed;
-};
-
 class RocksRowStore final : public RowStore {
  public:
   explicit RocksRowStore(const RocksRowStoreOptions& options)
-      : write_buffer_bytes_(options.write_buffer_bytes), database_(options) {}
+      : write_buffer_bytes_(options.write_buffer_bytes),
+        mapping_pool_(write_buffer_bytes_ + write_buffer_bytes_ / 4),
+        database_(options) {}
 
   ~RocksRowStore() override {
     {
@@ -49,8 +44,8 @@ class RocksRowStore final : public RowStore {
     auto state = database_.recover_state();
     RETURN_IF_ERROR(state);
     horizon_ = state->history.get_oldest_version().value_or(state->version);
-    durable_metadata_ = state->metadata;
-    active_buffer_ = std::make_shared<WriteBuffer>(write_buffer_bytes_);
+    durable_metadata_ = active_metadata_ = state->metadata;
+    active_buffer_ = std::make_shared<WriteBuffer>(mapping_pool_, write_buffer_bytes_);
     view_ = std::make_shared<ReadView>(ReadView{{active_buffer_}, std::make_shared<FlushedState>(std::move(*state))});
     background_thread_ = std::thread([this] { run_background_thread(); });
     return {};
@@ -105,18 +100,19 @@ class RocksRowStore final : public RowStore {
     reply.clear_values();
     reply.clear_ranges();
     RETURN_IF_ERROR(read_keys(*view, request.keys(), version, *reply.mutable_values()));
-    if (request.ranges().empty()) return {};
 
-    std::vector<const RowLayer*> layers;
-    layers.reserve(view->buffers.size() + 1);
-    for (const auto& buffer : view->buffers) layers.push_back(buffer.get());
-    RETURN_IF_ERROR(database_.append_layers(*view->flushed, version, layers));
     ReadBudget budget{static_cast<std::int64_t>(kReadReplyBytes) - std::ssize(reply.values()), kMaxScannedKeys};
     for (const proto::RangeRequest& range : request.ranges()) {
       const Scan scan{range.begin(), std::min<std::string_view>(range.end(), kRowKeyLimit), range.is_reverse(),
                       version};
       proto::RangeReply& range_reply = *reply.add_ranges();
-      if (scan.begin < scan.end) RETURN_IF_ERROR(scan_layers(layers, scan, range.limit(), budget, range_reply));
+      if (scan.begin >= scan.end) continue;
+      if (budget.is_exhausted()) {
+        range_reply.set_resume_key(std::string(scan.is_reverse ? scan.end : scan.begin));
+        continue;
+      }
+
+      RETURN_IF_ERROR(database_.scan_rows(*view, scan, range.limit(), budget, range_reply));
     }
     return {};
   }
@@ -174,7 +170,7 @@ class RocksRowStore final : public RowStore {
         return {};
       }
     }
-    if (key.bytes < kRowKeyLimit) return database_.append_value(*view.flushed, key, version, values);
+    if (key.bytes < kRowKeyLimit) return database_.append_value(view, key, version, values);
     append_optional_value(values, std::nullopt);
     return {};
   }
@@ -243,7 +239,7 @@ class RocksRowStore final : public RowStore {
 
   // Queues the active buffer for a flush. Requires: write_mutex_ is held.
   Result<void> seal_buffer() {
-    auto next_buffer = std::make_shared<WriteBuffer>(write_buffer_bytes_);
+    auto next_buffer = std::make_shared<WriteBuffer>(mapping_pool_, write_buffer_bytes_);
     std::unique_lock lock(mutex_);
     is_write_stalled_ = sealed_buffers_.size() >= kMaxSealedBufferCount;
     state_changed_.wait(lock, [&] { return sealed_buffers_.size() < kMaxSealedBufferCount || !result_; });
@@ -323,6 +319,7 @@ class RocksRowStore final : public RowStore {
   }
 
   const std::size_t write_buffer_bytes_;
+  MappingPool mapping_pool_;
   RowDatabase database_;
   std::atomic<bool> is_closing_ = false;
   std::atomic<bool> has_failed_ = false;

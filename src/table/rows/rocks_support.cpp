@@ -110,6 +110,8 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
   rocksdb::Options options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.create_if_missing = true;
+  // No memtable is used, but RocksDB pins the index and filter of a level 0 file only up to 1.5 times this size.
+  options.write_buffer_size = write_buffer_bytes;
   options.compression = rocksdb::kNoCompression;
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
   options.level0_file_num_compaction_trigger = 8;

@@ -12,9 +12,7 @@ namespace {
 constexpr std::size_t kMinBytesPerShard = std::size_t{1} << 20;
 constexpr std::size_t kMaxShardCount = 256;
 constexpr std::size_t kCapacityBytesPerBucket = 768;
-// Larger rows would evict many small ones, and cost little more to read from the block cache than to copy.
-constexpr std::size_t kMaxFilledValueBytes = 2048;
-constexpr std::size_t kMaxWrittenValueBytes = 1024;
+
 // Entries are allocated in multiples of this size, so that most updates happen in place.
 constexpr std::size_t kEntryGranularity = 32;
 
@@ -37,12 +35,11 @@ struct RowCache::Entry {
   bool is_present;
 };
 
-RowCache::RowCache(std::size_t capacity_bytes, std::uint64_t generation)
+RowCache::RowCache(std::size_t capacity_bytes)
     : shards_(std::bit_floor(std::clamp<std::size_t>(capacity_bytes / kMinBytesPerShard, 1, kMaxShardCount))),
       buckets_per_shard_(capacity_bytes / shards_.size() / kCapacityBytesPerBucket + 1),
       bytes_per_shard_(capacity_bytes / shards_.size() - (buckets_per_shard_ - 1) * sizeof(Bucket)),
-      buckets_(arena_.allocate_array<Bucket>(buckets_per_shard_ * shards_.size())),
-      generation_(generation) {}
+      buckets_(arena_.allocate_array<Bucket>(buckets_per_shard_ * shards_.size())) {}
 
 RowCache::~RowCache() {
   erase_rows_if([](std::string_view) { return true; });
@@ -72,14 +69,14 @@ bool RowCache::append_value(const HashedKey& key, Version version, std::string& 
   return true;
 }
 
-void RowCache::fill_row(const HashedKey& key, const RowVersion& row, std::uint64_t generation) {
+void RowCache::fill_row(const HashedKey& key, const RowVersion& row, std::uint64_t last_flush) {
   const std::lock_guard lock(shards_[get_shard_index(key)].mutex);
-  if (generation == generation_) store_row(key, row, kMaxFilledValueBytes);
+  if (started_flush_ <= last_flush) store_row(key, row);
 }
 
 void RowCache::write_row(const HashedKey& key, const RowVersion& row) {
   const std::lock_guard lock(shards_[get_shard_index(key)].mutex);
-  store_row(key, row, kMaxWrittenValueBytes);
+  store_row(key, row);
 }
 
 void RowCache::erase_row(const HashedKey& key) {
@@ -113,11 +110,11 @@ RowCache::Slot* RowCache::find_slot(const HashedKey& key) const {
   return nullptr;
 }
 
-void RowCache::store_row(const HashedKey& key, const RowVersion& row, std::size_t max_value_bytes) {
+void RowCache::store_row(const HashedKey& key, const RowVersion& row) {
   Shard& shard = shards_[get_shard_index(key)];
   Slot* slot = find_slot(key);
   const std::string_view value = row.value.value_or("");
-  if (value.size() > max_value_bytes || key.bytes.size() > max_value_bytes) {
+  if (value.size() > kMaxValueBytes || key.bytes.size() > kMaxValueBytes) {
     if (slot != nullptr) clear_slot(shard, *slot);
     return;
   }

@@ -17,18 +17,21 @@ namespace tillerkv {
 // buffer.
 class RowCache {
  public:
-  RowCache(std::size_t capacity_bytes, std::uint64_t generation);
+  // A larger key or value is not cached: it would evict many small rows, and costs little more to read from a block.
+  static constexpr std::size_t kMaxValueBytes = 2048;
+
+  explicit RowCache(std::size_t capacity_bytes);
   ~RowCache();
 
   void prefetch_bucket(const HashedKey& key) const { __builtin_prefetch(&get_bucket(key)); }
   void prefetch_entry(const HashedKey& key) const;
   // Appends the optional value of `key` to `values` and returns true, if it is cached and not newer than `version`.
   bool append_value(const HashedKey& key, Version version, std::string& values);
-  // Stores a row that was read from the flushed state of `generation`, unless a later flush has started.
-  void fill_row(const HashedKey& key, const RowVersion& row, std::uint64_t generation);
+  // Stores a row that is known to be current through flush number `last_flush`, unless a later flush has started.
+  void fill_row(const HashedKey& key, const RowVersion& row, std::uint64_t last_flush);
 
-  // A flush calls start_generation first, then the other three.
-  void start_generation(std::uint64_t generation) { generation_ = generation; }
+  // A flush calls start_flush first, then the other three.
+  void start_flush(std::uint64_t flush_number) { started_flush_ = flush_number; }
   void write_row(const HashedKey& key, const RowVersion& row);
   void erase_row(const HashedKey& key);
   // Visits every entry.
@@ -56,16 +59,17 @@ class RowCache {
   }
   static Entry* get_entry(const Slot& slot);
   Slot* find_slot(const HashedKey& key) const;
-  void store_row(const HashedKey& key, const RowVersion& row, std::size_t max_value_bytes);
+  void store_row(const HashedKey& key, const RowVersion& row);
   static void clear_slot(Shard& shard, Slot& slot);
   void evict_rows(std::size_t shard_index);
 
   std::vector<Shard> shards_;
   const std::size_t buckets_per_shard_;
   const std::size_t bytes_per_shard_;
-  Arena arena_;
+  MappingPool pool_{0};
+  Arena arena_{pool_};
   const std::span<Bucket> buckets_;
-  std::atomic<std::uint64_t> generation_;
+  std::atomic<std::uint64_t> started_flush_ = 0;
 };
 
 }  // namespace tillerkv

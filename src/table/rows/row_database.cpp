@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 
 #include "protocol/rows.h"
-#include "table/rows/layered_scan.h"
 
 namespace tillerkv {
 namespace {
@@ -53,9 +52,10 @@ class RowDatabase::Listener final : public rocksdb::EventListener {
 RowDatabase::RowDatabase(const RocksRowStoreOptions& options)
     : directory_(options.directory),
       history_directory_(directory_ / kHistoryName),
-      row_cache_bytes_(options.cache_bytes - options.cache_bytes / kBlockCacheDivisor),
+
       listener_(std::make_shared<Listener>()),
-      rows_options_(make_rows_options(options.cache_bytes / kBlockCacheDivisor, options.write_buffer_bytes)) {}
+      rows_options_(make_rows_options(options.cache_bytes / kBlockCacheDivisor, options.write_buffer_bytes)),
+      cache_(options.cache_bytes - options.cache_bytes / kBlockCacheDivisor) {}
 
 RowDatabase::~RowDatabase() {
   if (!full_compaction_.valid()) return;
@@ -105,7 +105,7 @@ Result<FlushedState> RowDatabase::recover_state() {
   RETURN_IF_ERROR(history);
   state.history = std::move(*history);
   take_snapshot(state);
-  cache_ = std::make_unique<RowCache>(row_cache_bytes_, state.generation);
+
   return state;
 }
 
@@ -125,12 +125,13 @@ Result<FlushedState> RowDatabase::flush_buffer(const FlushedState& state, const 
   const auto versions_file = make_file(HistoryFile::Type::versions);
   const std::vector<const WriteBuffer::KeyNode*> nodes = buffer.list_keys();
 
-  cache_->start_generation(next.generation);
+  cache_.start_flush(++next.flush_count);
   const auto cleared_bytes = evict_cleared_rows(state, buffer.get_cleared_ranges());
   RETURN_IF_ERROR(cleared_bytes);
   auto versions_task = std::async(std::launch::async, [&]() -> Result<std::uint64_t> {
     if (buffer.is_empty()) return 0;
     update_cache(nodes);
+    prefix_cache_.update_entries(nodes, next.version);
     return write_versions_file(rows_options_, versions_file->path, nodes, buffer.get_cleared_ranges());
   });
   const auto tombstone_bytes = estimate_deleted_bytes(nodes);
@@ -180,9 +181,10 @@ bool RowDatabase::is_compaction_behind() const { return get_property(rocksdb::DB
 
 Result<void> RowDatabase::check_compactions() const { return listener_->get_result(); }
 
-Result<void> RowDatabase::append_value(const FlushedState& state, const HashedKey& key, Version version,
+Result<void> RowDatabase::append_value(const ReadView& view, const HashedKey& key, Version version,
                                        std::string& values) {
-  if (cache_->append_value(key, version, values)) return {};
+  if (cache_.append_value(key, version, values)) return {};
+  const FlushedState& state = *view.flushed;
   rocksdb::ReadOptions options;
   options.snapshot = state.snapshot.get();
   rocksdb::PinnableSlice encoded_row;
@@ -193,20 +195,30 @@ Result<void> RowDatabase::append_value(const FlushedState& state, const HashedKe
     row = decode_row(encoded_row.ToStringView());
   }
   if (row.version <= version) {
-    cache_->fill_row(key, row, state.generation);
+    const std::uint64_t last_flush = view.find_last_valid_flush(
+        [&](const WriteBuffer& buffer) { return buffer.find_row(key, kNewestVersion).has_value(); });
+    cache_.fill_row(key, row, last_flush);
     append_optional_value(values, row.value);
     return {};
   }
-  std::vector<const RowLayer*> layers;
-  RETURN_IF_ERROR(append_layers(state, version, layers));
+  RowLayers layers;
+  RETURN_IF_ERROR(state.history.append_layers(rows_options_, version, layers));
   return append_layered_value(layers, key.bytes, version, values);
 }
 
-Result<void> RowDatabase::append_layers(const FlushedState& state, Version version,
-                                        std::vector<const RowLayer*>& layers) const {
-  if (version < state.version) return state.history.append_layers(rows_options_, version, layers);
-  layers.push_back(state.newest_rows.get());
-  return {};
+Result<void> RowDatabase::scan_rows(const ReadView& view, const Scan& scan, std::uint32_t limit, ReadBudget& budget,
+                                    proto::RangeReply& reply) {
+  const FlushedState& state = *view.flushed;
+  RowLayers layers;
+  for (const auto& buffer : view.buffers) layers.push_back(buffer.get());
+  if (scan.version < state.version) {
+    RETURN_IF_ERROR(state.history.append_layers(rows_options_, scan.version, layers));
+    return scan_layers(layers, scan, limit, budget, reply);
+  }
+  const auto cached_rows = prefix_cache_.load_layer(view, scan);
+  RETURN_IF_ERROR(cached_rows);
+  layers.push_back(*cached_rows ? cached_rows->get() : state.newest_rows.get());
+  return scan_layers(layers, scan, limit, budget, reply);
 }
 
 std::uint64_t RowDatabase::estimate_size(std::string_view begin, std::string_view end) const {
@@ -305,14 +317,16 @@ Result<std::uint64_t> RowDatabase::evict_cleared_rows(const FlushedState& state,
         cleared_bytes += estimate_size(position.key, range.end);
         break;
       }
-      cache_->erase_row(HashedKey(position.key));
+      cache_.erase_row(HashedKey(position.key));
+      prefix_cache_.erase_entries(position.key);
       cleared_bytes += position.key.size() + position.row->value->size();
       RETURN_IF_ERROR(cursor->advance_key());
     }
   }
   if (!is_enumeration_complete) {
-    cache_->erase_rows_if(
-        [&](std::string_view key) { return cleared_ranges.find_range(key, kNewestVersion).has_value(); });
+    cache_.erase_rows_if([&](std::string_view key) {
+      return PrefixCache::is_entry_key(key) || cleared_ranges.find_range(key, kNewestVersion);
+    });
   }
   return cleared_bytes;
 }
@@ -336,12 +350,12 @@ void RowDatabase::update_cache(KeyNodes nodes) {
   constexpr std::size_t kBatchSize = 32;
   std::vector<std::pair<HashedKey, RowVersion>> batch;
   const auto write_batch = [&] {
-    for (const auto& [key, row] : batch) cache_->prefetch_entry(key);
-    for (const auto& [key, row] : batch) cache_->write_row(key, row);
+    for (const auto& [key, row] : batch) cache_.prefetch_entry(key);
+    for (const auto& [key, row] : batch) cache_.write_row(key, row);
     batch.clear();
   };
   visit_key_nodes(nodes, [&](const WriteBuffer::KeyNode& node) {
-    cache_->prefetch_bucket(batch.emplace_back(HashedKey(node.get_key()), node.get_newest()->get_row()).first);
+    cache_.prefetch_bucket(batch.emplace_back(HashedKey(node.get_key()), node.get_newest()->get_row()).first);
     if (batch.size() == kBatchSize) write_batch();
   });
   write_batch();

@@ -4,22 +4,11 @@
 #include <future>
 
 #include "table/rows/flush_files.h"
+#include "table/rows/layered_scan.h"
+#include "table/rows/prefix_cache.h"
 #include "table/rows/rocks_row_store.h"
-#include "table/rows/row_cache.h"
-#include "table/rows/row_history.h"
 
 namespace tillerkv {
-
-// The durable rows after one flush. Immutable. It must not outlive its RowDatabase.
-struct FlushedState {
-  std::uint64_t generation = 0;
-  // The highest version of any flushed write. Reads at lower versions may need `history`.
-  Version version = 0;
-  std::string metadata;
-  RowHistory history;
-  std::shared_ptr<const rocksdb::Snapshot> snapshot;
-  std::shared_ptr<const RowLayer> newest_rows;
-};
 
 // Everything below the write buffers: the newest version of each row in RocksDB, its cache, and the history.
 // One thread calls flush_buffer and reclaim_space. The other methods are thread-safe.
@@ -43,11 +32,12 @@ class RowDatabase {
   // Returns the first error of any compaction.
   Result<void> check_compactions() const;
 
-  RowCache& get_cache() { return *cache_; }
-  // Appends the optional value of `key` at `version` in `state` to `values`.
-  Result<void> append_value(const FlushedState& state, const HashedKey& key, Version version, std::string& values);
-  // Appends the layers of `state` for a scan at `version`, newest first.
-  Result<void> append_layers(const FlushedState& state, Version version, std::vector<const RowLayer*>& layers) const;
+  RowCache& get_cache() { return cache_; }
+  // Appends the optional value of `key` at `version` in the flushed state of `view` to `values`.
+  Result<void> append_value(const ReadView& view, const HashedKey& key, Version version, std::string& values);
+  // Calls scan_layers with all layers of `view`.
+  Result<void> scan_rows(const ReadView& view, const Scan& scan, std::uint32_t limit, ReadBudget& budget,
+                         proto::RangeReply& reply);
 
   std::uint64_t estimate_size(std::string_view begin, std::string_view end) const;
   std::string find_split_key(const KeyRange& range) const;
@@ -67,11 +57,12 @@ class RowDatabase {
 
   const std::filesystem::path directory_;
   const std::filesystem::path history_directory_;
-  const std::size_t row_cache_bytes_;
+
   const std::shared_ptr<Listener> listener_;
   const rocksdb::Options rows_options_;
   std::unique_ptr<rocksdb::DB> database_;
-  std::unique_ptr<RowCache> cache_;
+  RowCache cache_;
+  PrefixCache prefix_cache_{cache_};
   // The estimated size of the deleted rows that are still in the database.
   std::atomic<std::uint64_t> deleted_bytes_ = 0;
   std::future<void> full_compaction_;

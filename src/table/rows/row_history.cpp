@@ -112,8 +112,7 @@ Result<void> RowHistory::delete_files(const Files& files) {
   return {};
 }
 
-Result<void> RowHistory::append_layers(const rocksdb::Options& rows_options, Version version,
-                                       std::vector<const RowLayer*>& layers) const {
+Result<void> RowHistory::append_layers(const rocksdb::Options& rows_options, Version version, RowLayers& layers) const {
   for (auto file = files_.rbegin(); file != files_.rend(); ++file) {
     if ((*file)->version > version) continue;
     const auto layer = (*file)->open_layer(rows_options);

@@ -39,8 +39,7 @@ class RowHistory {
   static Result<void> delete_files(const Files& files);
 
   // Appends the layers for a read at `version`, newest first. Requires: `version` is at least get_oldest_version().
-  Result<void> append_layers(const rocksdb::Options& rows_options, Version version,
-                             std::vector<const RowLayer*>& layers) const;
+  Result<void> append_layers(const rocksdb::Options& rows_options, Version version, RowLayers& layers) const;
   // The version of the oldest checkpoint, or nullopt for an empty history.
   std::optional<Version> get_oldest_version() const;
 

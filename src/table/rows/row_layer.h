@@ -1,6 +1,7 @@
 // A read merges layers of rows, newest first. The first layer that knows a key's state at the read version decides.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <xxhash.h>
 
 #include <memory>
@@ -74,5 +75,7 @@ class RowLayer {
     return std::nullopt;
   }
 };
+
+using RowLayers = absl::InlinedVector<const RowLayer*, 4>;
 
 }  // namespace tillerkv

@@ -13,8 +13,7 @@ using VersionNode = WriteBuffer::VersionNode;
 
 constexpr std::uint32_t kSkipInterval = 256;
 constexpr std::size_t kExpectedBytesPerBucket = 256;
-// An index entry in a partly filled B-tree node, and the key's pointer in list_keys.
-constexpr std::size_t kIndexBytesPerKey = 56;
+
 constexpr std::size_t kBytesPerClearedRange = 256;
 constexpr std::size_t kChargePerClearStep = 64;
 constexpr std::uint64_t kPointerMask = (std::uint64_t{1} << 48) - 1;
@@ -97,9 +96,12 @@ WriteBuffer::IndexBound::IndexBound(std::string_view bound) : key(bound) {
   for (std::uint64_t& word : prefix) word = std::byteswap(word);
 }
 
-WriteBuffer::WriteBuffer(std::size_t expected_bytes)
-    : buckets_(bucket_arena_.allocate_array<std::atomic<std::uint64_t>>(
-          std::bit_ceil(expected_bytes / kExpectedBytesPerBucket))) {}
+WriteBuffer::WriteBuffer(MappingPool& pool, std::size_t expected_bytes)
+    : arena_(pool),
+      buckets_(
+          arena_.allocate_array<std::atomic<std::uint64_t>>(std::bit_ceil(expected_bytes / kExpectedBytesPerBucket))),
+      index_arena_(pool),
+      index_(ArenaAllocator<IndexEntry>(index_arena_)) {}
 
 void WriteBuffer::write_row(const HashedKey& key, const RowVersion& row) {
   record_version(row.version);
@@ -115,7 +117,7 @@ void WriteBuffer::write_row(const HashedKey& key, const RowVersion& row) {
   add_version(*node, row);
   bucket.store((old_bucket & ~kPointerMask) | get_filter_bit(key) | std::bit_cast<std::uint64_t>(node),
                std::memory_order_release);
-  extra_bytes_ += kIndexBytesPerKey;
+
   const IndexEntry entry{IndexBound(key.bytes).prefix, node};
   // The search needs no mutex, because no other thread modifies the index.
   const auto successor = index_.lower_bound(entry);
@@ -142,6 +144,11 @@ std::vector<const KeyNode*> WriteBuffer::list_keys() const {
   nodes.reserve(index_.size());
   for (const IndexEntry& entry : index_) nodes.push_back(entry.node);
   return nodes;
+}
+
+bool WriteBuffer::may_affect_range(std::string_view begin, std::string_view end) const {
+  const auto entry = index_.lower_bound(IndexBound(begin));
+  return has_cleared_ranges_ || (entry != index_.end() && IndexOrder()(*entry, IndexBound(end)));
 }
 
 void WriteBuffer::prefetch_node(const HashedKey& key) const {

@@ -45,18 +45,23 @@ class WriteBuffer final : public RowLayer {
   };
 
   // `expected_bytes` sizes the hash table; the buffer accepts any amount.
-  explicit WriteBuffer(std::size_t expected_bytes);
+  WriteBuffer(MappingPool& pool, std::size_t expected_bytes);
 
   // For the writing thread, and for any thread after the last write.
   void write_row(const HashedKey& key, const RowVersion& row);
   void clear_range(std::string_view begin, std::string_view end, Version version);
   // Memory in use, plus a charge for the work of clear_range, which grows with the size of the buffer.
-  std::size_t get_charged_bytes() const { return arena_.get_allocated_bytes() + extra_bytes_; }
+  std::size_t get_charged_bytes() const {
+    return arena_.get_allocated_bytes() + index_arena_.get_allocated_bytes() + extra_bytes_;
+  }
   bool is_empty() const { return min_version_ > max_version_; }
   Version get_min_version() const { return min_version_; }
   Version get_max_version() const { return max_version_; }
   std::vector<const KeyNode*> list_keys() const;
   const ClearedRanges& get_cleared_ranges() const { return cleared_ranges_; }
+
+  // Returns false only if no write affects a key in [begin, end).
+  bool may_affect_range(std::string_view begin, std::string_view end) const;
 
   // Thread-safe.
   void prefetch_bucket(const HashedKey& key) const { __builtin_prefetch(&get_bucket(key)); }
@@ -102,26 +107,30 @@ class WriteBuffer final : public RowLayer {
   void add_version(KeyNode& node, const RowVersion& row);
   void record_version(Version version);
 
-  Arena bucket_arena_;
-  // The low 48 bits point to the first node. The high 16 bits are a Bloom filter of the bucket's keys.
-  const std::span<std::atomic<std::uint64_t>> buckets_;
-  std::atomic<bool> has_cleared_ranges_ = false;
-
-  // The members below change with every write, so they do not share a cache line with those above.
-  alignas(64) Arena arena_;
+  Arena arena_;
   std::size_t extra_bytes_ = 0;
   Version min_version_ = kNewestVersion;
   Version max_version_ = 0;
 
+  // Readers load these two without a lock, so they share no cache line with members that each write changes.
+  // The low 48 bits point to the first node. The high 16 bits are a Bloom filter of the bucket's keys.
+  alignas(64) const std::span<std::atomic<std::uint64_t>> buckets_;
+  std::atomic<bool> has_cleared_ranges_ = false;
+
   // The writing thread reads index_ and cleared_ranges_ without the mutex.
   alignas(64) mutable AdaptiveMutex index_mutex_;
-  absl::btree_set<IndexEntry, IndexOrder> index_;
+  // Its own arena keeps the nodes in few huge pages.
+  Arena index_arena_;
+  absl::btree_set<IndexEntry, IndexOrder, ArenaAllocator<IndexEntry>> index_;
   ClearedRanges cleared_ranges_;
 };
 
+// In ascending key order.
+using KeyNodes = std::span<const WriteBuffer::KeyNode* const>;
+
 // Calls `visit(const WriteBuffer::KeyNode&)` for each of `nodes`, and prefetches the following ones.
 template <typename Visitor>
-void visit_key_nodes(std::span<const WriteBuffer::KeyNode* const> nodes, Visitor&& visit) {
+void visit_key_nodes(KeyNodes nodes, Visitor&& visit) {
   constexpr std::size_t kDistance = 8;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     if (index + 2 * kDistance < nodes.size()) {

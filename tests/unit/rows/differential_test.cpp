@@ -33,6 +33,8 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
 
   KeyRange draw_range(const KeyRange& bounds) {
     KeyRange range{draw_key(bounds), draw_below(8) == 0 ? bounds.end : draw_key(bounds)};
+    // Bounds with a common prefix use the prefix cache.
+    if (draw_below(2) == 0 && range.begin + 'b' < bounds.end) range.end = range.begin + 'b';
     if (range.begin > range.end) std::swap(range.begin, range.end);
     return range;
   }
@@ -42,7 +44,7 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
     for (auto count = draw_below(8); count > 0; --count) {
       const std::string key = draw_key(partition);
       if (const auto choice = draw_below(100); choice < 60) {
-        const std::size_t size = draw_below(2000) == 0 ? 1 << 20 : draw_below(10) == 0 ? 3000 : draw_below(60);
+        const std::size_t size = draw_below(2000) == 0 ? 1 << 20 : draw_below(40) == 0 ? 3000 : draw_below(60);
         append_mutation(mutations, {MutationType::set, key, std::string(size, static_cast<char>(random_()))});
       } else if (choice < 80) {
         append_mutation(mutations, {MutationType::add, key, encode_number(random_())});

@@ -226,7 +226,8 @@ class WindowWorkloadTest : public RowStoreTest {
       if (written % kClearInterval == 0) break;
     }
     proto::ReadRequest request;
-    request.add_ranges()->set_end("z");
+    request.add_ranges()->set_begin("key/");
+    request.mutable_ranges(0)->set_end("key0");
     std::string expected_values;
     std::string expected_rows;
     for (int index = 0; index < kWindowSize; ++index) {
@@ -250,7 +251,7 @@ class WindowWorkloadTest : public RowStoreTest {
 
 TEST_F(WindowWorkloadTest, ServesExactReadsDuringWritesAndFlushes) {
   options_.write_buffer_bytes = 16'000;
-  options_.cache_bytes = 4000;
+  options_.cache_bytes = 7000;
   reopen_store();
   std::atomic<Version> written_version = 0;
   std::vector<std::jthread> threads;

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "table/rows/row_history.h"
+#include "table/rows/write_buffer.h"
+
+namespace tillerkv {
+
+// The durable rows after one flush. Immutable. It must not outlive its RowDatabase.
+struct FlushedState {
+  // Flushes since the store was opened.
+  std::uint64_t flush_count = 0;
+  // Flushes of non-empty buffers since the store was created.
+  std::uint64_t generation = 0;
+  // The highest version of any flushed write. Reads at lower versions may need `history`.
+  Version version = 0;
+  std::string metadata;
+  RowHistory history;
+  std::shared_ptr<const rocksdb::Snapshot> snapshot;
+  std::shared_ptr<const RowLayer> newest_rows;
+};
+
+// The layers of a read. Immutable, except that the first buffer receives writes.
+struct ReadView {
+  // Returns the number of the last flush after which rows read from `flushed` are known to be current.
+  // `may_affect_rows(const WriteBuffer&)` tells whether a sealed buffer may change them.
+  std::uint64_t find_last_valid_flush(const auto& may_affect_rows) const {
+    return flushed->flush_count + (buffers.size() > 1 && !may_affect_rows(*buffers.back()) ? 1 : 0);
+  }
+
+  // Newest first. All but the first are sealed, and the last is the next to be flushed.
+  absl::InlinedVector<std::shared_ptr<const WriteBuffer>, 3> buffers;
+  std::shared_ptr<const FlushedState> flushed;
+};
+
+}  // namespace tillerkv
