@@ -19,6 +19,9 @@ constexpr int kTicksPerAddressRefresh = 10;
 constexpr Duration kMaxRetryDelay = 100ms;
 // How long a definite refusal by some replicas waits for the reply of a silent one.
 constexpr Duration kRefusalDelay = 100ms;
+// The same for transaction_too_old, which a replica that has just copied the shard returns for versions that the others
+// hold. It exceeds the time for which a replica that is behind delays its reply.
+constexpr Duration kTooOldDelay = 1s;
 
 // Limits hedges to a share of the reads. The capacity covers the reads that are in flight when a replica pauses.
 class HedgeBudget {
@@ -105,6 +108,7 @@ class ReadRouter::Implementation {
     Duration retry_delay = kCheckInterval;
     std::unique_ptr<Error> refusal;  // The most definite one so far.
     Instant refusal_time;
+    Instant catch_up_deadline;  // Until then, a replica that reported being behind may still serve the read.
   };
 
   void start_read(proto::ReadRequest&& request, Callback&& callback, Instant deadline, Instant now) {
@@ -243,6 +247,7 @@ class ReadRouter::Implementation {
     if (error.code != ErrorCode::transaction_too_old && error.code != ErrorCode::future_version) {
       source.mark_suspect(now);
     }
+    if (error.code == ErrorCode::future_version) read->catch_up_deadline = now + kTooOldDelay;
     if (!read->refusal || rank_refusal(*read, error) > rank_refusal(*read, *read->refusal)) {
       read->refusal = std::make_unique<Error>(error);
       read->refusal_time = now;
@@ -270,7 +275,9 @@ class ReadRouter::Implementation {
   // Called when no endpoint is left to try.
   void end_round(Read& read, Instant now) {
     if (!read.refusal || rank_refusal(read, *read.refusal) == 0) return schedule_retry(read, now);
-    const Instant failure_time = read.refusal_time + kRefusalDelay;
+    const bool is_too_old = read.refusal->code == ErrorCode::transaction_too_old;
+    if (is_too_old && now < read.catch_up_deadline) return schedule_retry(read, now);
+    const Instant failure_time = read.refusal_time + (is_too_old ? kTooOldDelay : kRefusalDelay);
     if (read.awaited.empty() || now >= failure_time) return fail_read(read, *read.refusal);
     schedule_check(read, failure_time);
   }

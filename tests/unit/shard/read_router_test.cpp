@@ -132,6 +132,22 @@ TEST_F(ReadRouterTest, ReturnsTransactionTooOldBelowEveryHorizon) {
   EXPECT_THAT(take_read_counts(), Each(1));
 }
 
+TEST_F(ReadRouterTest, WaitsForSlowReplicaWhenAnotherLacksTheHistory) {
+  const Version version = cluster.commit_rows(1, "new");
+  cluster.change_shards({{"", "abc", "d"}});
+  cluster.commit_rows(1, "newer");
+  ASSERT_TRUE(cluster.wait_until_durable('d'));
+  cluster.change_shards({{"", "abd"}});
+  cluster.scheduler.run_for(200ms);
+  ASSERT_EQ(get_error_code(cluster.read_direct('d', request_keys({"k000"}, version - 1))),
+            ErrorCode::transaction_too_old);
+  for (const char name : {'a', 'b'}) slow_down_reads(name, 250ms);
+
+  const proto::ReadReply reply = cluster.read_routed(request_keys({"k000"}, version - 1));
+
+  EXPECT_FALSE(reply.has_error()) << reply.error().message();
+}
+
 TEST_F(ReadRouterTest, TimesOutWithoutReplicasAndBoundsPendingReads) {
   TestNode node(cluster.network, "node:2", {.max_pending_count = 2});
   for (const char name : {'a', 'b', 'c'}) cluster.stop_server(name);
