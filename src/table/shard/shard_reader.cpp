@@ -8,7 +8,7 @@ namespace tillerkv {
 namespace {
 
 constexpr Duration kIdleTimeout = 10s;
-constexpr Duration kExpiryInterval = 5ms;
+constexpr Duration kMinExpiryInterval = 5ms;
 constexpr Duration kCommittedWait = 500ms;
 // The wait for a version that no commit point proves: time for a record that is on its way.
 constexpr Duration kUnprovenWait = 20ms;
@@ -72,9 +72,9 @@ void ShardReader::handle_read(ChannelId id, Channel& channel, proto::ReadRequest
   const Version version = get_required_version(request);
   const std::size_t request_bytes = request.ByteSizeLong();
   waiting_bytes_ += request_bytes;
-  const auto entry =
-      waiting_reads_.emplace(version, WaitingRead{id, loop_.get_time() + wait, request_bytes, std::move(request)});
-  if (!expiry_timer_->is_pending()) expiry_timer_->start(kExpiryInterval);
+  const Instant now = loop_.get_time();
+  const auto entry = waiting_reads_.emplace(version, WaitingRead{id, now + wait, request_bytes, std::move(request)});
+  schedule_expiry(now + wait, now);
   if (entry == waiting_reads_.begin()) resume_reads();
 }
 
@@ -191,12 +191,21 @@ void ShardReader::resume_reads() {
   wake_version_ = kNoVersion;
 }
 
+void ShardReader::schedule_expiry(Instant deadline, Instant now) {
+  deadline = std::max(deadline, now + kMinExpiryInterval);
+  if (deadline >= expiry_time_) return;
+  expiry_time_ = deadline;
+  expiry_timer_->start(deadline - now);
+}
+
 void ShardReader::expire_reads() {
+  expiry_time_ = Instant::max();
   resume_reads();
   const Instant now = loop_.get_time();
   for (auto entry = waiting_reads_.begin(); entry != waiting_reads_.end();) {
     const WaitingRead& read = entry->second;
     if (read.deadline > now) {
+      schedule_expiry(read.deadline, now);
       ++entry;
       continue;
     }
@@ -209,7 +218,6 @@ void ShardReader::expire_reads() {
     }
     entry = remove_waiting(entry);
   }
-  if (!waiting_reads_.empty()) expiry_timer_->start(kExpiryInterval);
 }
 
 }  // namespace tillerkv

@@ -46,6 +46,7 @@ class ShardReader {
   void sample_load(const proto::ReadRequest& request);
   bool is_committed(const proto::ReadRequest& request) const;
   void resume_reads();
+  void schedule_expiry(Instant deadline, Instant now);
   void expire_reads();
   WaitingReads::iterator remove_waiting(WaitingReads::iterator entry);
 
@@ -63,6 +64,7 @@ class ShardReader {
   proto::Message reply_message_;  // Reused, to keep its buffers.
   WaitingReads waiting_reads_;    // By the version that they wait for.
   std::size_t waiting_bytes_ = 0;
+  Instant expiry_time_ = Instant::max();  // Of expiry_timer_.
   std::unique_ptr<Timer> expiry_timer_;
 
   // The lowest version that a read waits for. The apply loop resets it when it posts resume_reads.
