@@ -3,6 +3,45 @@ if(NOT TILLERKV_TEST_HOOKS)
 endif()
 
 add_subdirectory(harness)
+add_subdirectory(scenarios)
+
 add_executable(simulator simulator.cpp)
 target_link_libraries(simulator PRIVATE tillerkv_simulation)
-add_subdirectory(scenarios)
+if(TILLERKV_SANITIZERS)
+  set(seed_count 60)
+else()
+  set(seed_count 1000)
+  target_link_libraries(simulator PRIVATE jemalloc)
+endif()
+
+add_test(NAME simulation_seeds COMMAND simulator --count ${seed_count})
+# Two processes have different addresses and hash seeds, and they run different seeds before the compared ones.
+add_test(NAME simulation_replay COMMAND bash -c "
+  set -euo pipefail
+  first=$(\"$0\" --hashes --seed 1 --count 12 --jobs 1 | grep hash | tail -n 10 | sort)
+  second=$(\"$0\" --hashes --seed 3 --count 10 --jobs 2 | grep hash | sort)
+  diff <(echo \"$first\") <(echo \"$second\")" $<TARGET_FILE:simulator>)
+
+# Each test passes only if a check fails without the safeguard.
+foreach(safeguard check_readable_from conflict_floor copy_after_gap durable_abort fence gap_conflicts
+                  replay_after_chunk same_batch_deduplication skip_unavailable_mutations wait_for_read_version)
+  add_test(NAME safeguard_${safeguard} COMMAND simulator --count 2000 --jobs 2 --disable-safeguard ${safeguard})
+endforeach()
+
+# `scenario` passes with the safeguard, as a part of the test `scenarios`. A missed deadline is not a detection.
+function(add_scripted_safeguard_test safeguard scenario)
+  add_test(NAME safeguard_${safeguard} COMMAND scenarios_test --gtest_filter=*.${scenario})
+  set_tests_properties(safeguard_${safeguard} PROPERTIES
+    ENVIRONMENT TILLERKV_DISABLED_SAFEGUARD=${safeguard}
+    PASS_REGULAR_EXPRESSION "VIOLATED;Expected equality;Expected: \\(reply.version")
+endfunction()
+
+add_scripted_safeguard_test(figure_8 QuorumOfCopiesDoesNotCommitRecordOfEarlierEpoch)
+add_scripted_safeguard_test(read_only_confirmation ResumedLeaderNeitherCommitsNorConfirmsThroughUnfencedReplica)
+add_scripted_safeguard_test(sync AcknowledgedCommitSurvivesImmediatePowerLoss)
+add_scripted_safeguard_test(verify_all_replicas UnverifiedQuorumElectsNoLeader)
+add_scripted_safeguard_test(verify_confirmation DeposedLeaderCannotVerifyOldDisk)
+add_scripted_safeguard_test(verify_epoch_start VoteAfterPowerLossVerifiesOnlyWithEpochStart)
+add_scripted_safeguard_test(verify_marker MarkerRevealsOldDisk)
+add_scripted_safeguard_test(verify_whole_log CatchUpVerifiesOnlyWithWholeLog)
+add_scripted_safeguard_test(voter_recheck CandidateDoesNotCountVoterThatForgotItsGrant)

@@ -90,7 +90,7 @@ TEST_F(DiskFaultTest, FullQuorumRefusesCommitsAndServesReads) {
   EXPECT_TRUE(get_monitor().get_log_status(get_table(0)).has_disk_error());
 
   for (Machine& table : get_cluster().get_tables()) table.disk.get_faults().is_full = true;
-  for (int count = 0; count < 20 && wait_for(set_value(database, "filler", large_value));) ++count;
+  for (int count = 0; wait_for(set_value(database, "filler", large_value)); ++count) ASSERT_LT(count, 20);
   const Result<Version> refused = wait_for(set_value(database, "refused", ""));
   ASSERT_EQ(get_result_name(refused), "out_of_space");
   EXPECT_EQ(get_value(database, "item"), large_value);

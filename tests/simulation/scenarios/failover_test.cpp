@@ -30,32 +30,29 @@ TEST_F(FailoverTest, ResumedLeaderNeitherCommitsNorConfirmsThroughUnfencedReplic
   require_value(in_flight.add("counter", 1));
   Future<Version> commit = in_flight.commit();
   run_for(20ms);
-  Message request;
-  request.mutable_commit_request()->set_kind(proto::CommitRequest::VALIDATE);
   intercept_frames(FrameAction::hold, [](const SimulatedFrame& frame) {
     return frame.source_address.starts_with("operator") && frame.get_type() == Message::kCommitRequest;
   });
-  Future<Message> validation = send_request(old_leader, request);
+  Future<Message> validation = request_confirmation(old_leader);
   run_for(5ms);
   old_leader.host->set_paused(true);
+  for (const Machine* machine : get_cluster().get_machines()) {
+    if (machine != &unfenced) get_network().set_blocked(machine->address, old_leader.address, true);
+  }
   const Version new_version = require_value(wait_for(set_value(database, "item", "new")));
   ASSERT_NE(&get_leader(), &old_leader);
 
   // The old leader hears only from the replica that was never fenced.
   release_frames();
-  for (const Machine* machine : get_cluster().get_machines()) {
-    if (machine == &unfenced) continue;
-    get_network().set_blocked(machine->address, machine == &old_leader ? "" : old_leader.address, true);
-    if (!machine->is_table && machine != &old_leader)
-      get_network().set_blocked(machine->address, unfenced.address, true);
+  for (const Machine& node : get_cluster().get_nodes()) {
+    get_network().set_blocked(node.address, unfenced.address, &node != &old_leader);
   }
   run_for(5ms);
   old_leader.host->set_paused(false);
   run_for(1s);
   get_network().heal_partitions();
 
-  const proto::CommitReply reply = require_value(wait_for(std::move(validation))).commit_reply();
-  EXPECT_TRUE(reply.has_error() || reply.version() >= new_version) << reply.ShortDebugString();
+  expect_no_older_confirmation(std::move(validation), new_version);
   EXPECT_TRUE(is_success(wait_for(std::move(commit))));
   EXPECT_EQ(get_counter(database, "counter"), 1);
 }

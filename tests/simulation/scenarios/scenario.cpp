@@ -76,6 +76,17 @@ Future<proto::Message> Scenario::send_request(const Machine& node, proto::Messag
   return promise.get_future();
 }
 
+Future<proto::Message> Scenario::request_confirmation(const Machine& node) {
+  proto::Message request;
+  request.mutable_commit_request()->set_kind(proto::CommitRequest::VALIDATE);
+  return send_request(node, std::move(request));
+}
+
+void Scenario::expect_no_older_confirmation(Future<proto::Message> confirmation, Version acknowledged_version) {
+  const proto::CommitReply reply = require_value(wait_for(std::move(confirmation))).commit_reply();
+  if (!reply.has_error()) EXPECT_GE(reply.version(), acknowledged_version);
+}
+
 proto::NodeStatus Scenario::get_node_status(const Machine& node) {
   proto::Message request;
   request.mutable_node_status_request();

@@ -62,6 +62,9 @@ class Scenario : public testing::Test {
   void release_frames();
   // Sends one message to `node`, without the client library's retries.
   Future<proto::Message> send_request(const Machine& node, proto::Message request);
+  // Asks `node` for the newest version, as a strict snapshot does.
+  Future<proto::Message> request_confirmation(const Machine& node);
+  void expect_no_older_confirmation(Future<proto::Message> confirmation, Version acknowledged_version);
   proto::NodeStatus get_node_status(const Machine& node);
 
   Future<Version> set_value(const Database& database, std::string_view key, std::string_view value);

@@ -1,0 +1,196 @@
+// Schedules that need one rule of the election or of verification each; random faults rarely produce them.
+#include "protocol/log_record.h"
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace tillerkv::simulation {
+namespace {
+
+using proto::Message;
+
+// The log replicas are tables 0, 1 and 2.
+class ElectionSafetyTest : public Scenario {
+ protected:
+  void SetUp() override { start_cluster(get_default_options(), /*has_workload=*/false); }
+
+  std::uint64_t get_last_index(int table_index) { return get_monitor().get_log_status(get_table(table_index)).last_index(); }
+
+  void partition_from_nodes(const Machine& table) {
+    for (const Machine& node : get_cluster().get_nodes()) get_network().set_partitioned(table.address, node.address, true);
+  }
+
+  // Also ends all partitions and frame rules, once nothing of the old processes is in flight.
+  void kill_nodes() {
+    for (Machine& node : get_cluster().get_nodes()) get_cluster().kill_process(node);
+    intercept_frames(FrameAction::drop, has_records);
+    get_network().heal_partitions();
+    run_for(10ms);
+    release_frames();
+  }
+
+  void start_nodes() {
+    for (Machine& node : get_cluster().get_nodes()) get_cluster().start_process(node);
+  }
+
+  void restore_disk(Machine& table, const DiskCopy& copy) {
+    get_cluster().replace_disk(table, copy);
+    get_cluster().start_process(table);
+  }
+
+  // Commits a value that replica 2 does not receive, and returns replica 1's disk from before it.
+  DiskCopy commit_without_third_replica() {
+    DiskCopy copy = SimulatedCluster::copy_disk(get_table(1));
+    intercept_frames(FrameAction::drop, [this](const SimulatedFrame& frame) {
+      return frame.target_address == get_table(2).address && has_records(frame);
+    });
+    require_value(wait_for(set_value(connect_client(get_leader()), "item", "confirmed")));
+    kill_nodes();
+    return copy;
+  }
+
+  // Lets a leader talk to all replicas without giving them a record. Then replicas 1 and 2 alone must not elect one.
+  void expect_no_verification_without_records() {
+    intercept_frames(FrameAction::drop, has_records);
+    start_nodes();
+    run_for(1s);
+    kill_nodes();
+    expect_no_leader_without_first_replica();
+  }
+
+  void expect_no_leader_without_first_replica() {
+    get_cluster().kill_process(get_table(0));
+    start_nodes();
+    const Database database = connect_client(get_leader());
+    if (const Result<Snapshot> snapshot = wait_for(database.snapshot({.timeout = 3s}))) {
+      EXPECT_EQ(require_value(wait_for(snapshot->get("item"))), "confirmed");
+    }
+    get_cluster().start_process(get_table(0));
+    EXPECT_EQ(get_value(database, "item"), "confirmed");
+  }
+};
+
+TEST_F(ElectionSafetyTest, AcknowledgedCommitSurvivesImmediatePowerLoss) {
+  for (Machine& table : get_cluster().get_tables()) table.disk.get_faults().sync_latency = {20ms, 20ms};
+  const Database database = connect_client(get_leader());
+  require_value(wait_for(set_value(database, "item", "confirmed")));
+  for (Machine* machine : get_cluster().get_machines()) get_cluster().cut_power(*machine, PowerLossMode::drop_all);
+  for (Machine* machine : get_cluster().get_machines()) get_cluster().start_process(*machine);
+  EXPECT_EQ(get_value(database, "item"), "confirmed");
+}
+
+TEST_F(ElectionSafetyTest, MarkerRevealsOldDisk) {
+  restore_disk(get_table(1), commit_without_third_replica());
+  expect_no_leader_without_first_replica();
+}
+
+TEST_F(ElectionSafetyTest, UnverifiedQuorumElectsNoLeader) {
+  const DiskCopy copy = commit_without_third_replica();
+  get_cluster().cut_power(get_table(1));
+  restore_disk(get_table(1), copy);
+  expect_no_leader_without_first_replica();
+}
+
+TEST_F(ElectionSafetyTest, CatchUpVerifiesOnlyWithWholeLog) {
+  restore_disk(get_table(1), commit_without_third_replica());
+  expect_no_verification_without_records();
+}
+
+TEST_F(ElectionSafetyTest, VoteAfterPowerLossVerifiesOnlyWithEpochStart) {
+  const DiskCopy copy = commit_without_third_replica();
+  for (Machine& table : get_cluster().get_tables()) get_cluster().cut_power(table);
+  restore_disk(get_table(1), copy);
+  for (Machine& table : get_cluster().get_tables()) get_cluster().start_process(table);
+  expect_no_verification_without_records();
+}
+
+TEST_F(ElectionSafetyTest, DeposedLeaderCannotVerifyOldDisk) {
+  Machine& old_leader = get_leader();
+  const DiskCopy copy = SimulatedCluster::copy_disk(get_table(1));
+  old_leader.host->set_paused(true);
+  partition_from_nodes(get_table(2));
+  const Version version = expect_commit();
+
+  // Replicas 1 and 2 now both know only the old epoch, and the old leader reaches only them.
+  partition_from_nodes(get_table(1));
+  restore_disk(get_table(1), copy);
+  run_for(50ms);
+  for (const Machine* machine : get_cluster().get_machines()) {
+    const bool is_reachable = machine == &get_table(1) || machine == &get_table(2) || machine == &old_leader;
+    get_network().set_partitioned(old_leader.address, machine->address, !is_reachable);
+  }
+  old_leader.host->set_paused(false);
+
+  expect_no_older_confirmation(request_confirmation(old_leader), version);
+}
+
+TEST_F(ElectionSafetyTest, CandidateDoesNotCountVoterThatForgotItsGrant) {
+  Machine& leader = get_leader();
+  const Machine& candidate = get_follower(0);
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+  const Database database = connect_client(leader);
+  const DiskCopy copy = SimulatedCluster::copy_disk(get_table(1));
+  get_cluster().kill_process(get_follower(1));
+  get_network().set_partitioned(candidate.address, get_table(0).address, true);
+  intercept_frames(FrameAction::hold, [this](const SimulatedFrame& frame) {
+    return frame.target_address == get_table(2).address &&
+           (has_records(frame) || frame.decode_message().vote_request().phase() == proto::VoteRequest::GRANT);
+  });
+  leader.host->set_paused(true);
+  wait_until([&] { return get_monitor().get_log_status(get_table(1)).promised_epoch() > epoch; });
+  run_for(10ms);
+
+  // Replica 1 forgets its grant, and the old leader verifies it and commits with it.
+  get_network().set_partitioned(candidate.address, get_table(1).address, true);
+  restore_disk(get_table(1), copy);
+  run_for(50ms);
+  leader.host->set_paused(false);
+  run_for(100ms);
+  require_value(wait_for(set_value(database, "item", "confirmed")));
+
+  get_cluster().kill_process(leader);
+  get_network().reset_connections(get_table(2).address, leader.address);
+  release_frames();
+  get_network().set_partitioned(candidate.address, get_table(1).address, false);
+  EXPECT_EQ(get_value(database, "item"), "confirmed");
+}
+
+// Figure 8 of the Raft paper. The history checker compares what the replicas reported as committed.
+TEST_F(ElectionSafetyTest, QuorumOfCopiesDoesNotCommitRecordOfEarlierEpoch) {
+  const std::uint64_t first_epoch = get_monitor().get_leader_epoch();
+  const std::uint64_t index = get_last_index(0) + 1;
+  const auto deliver_records_only_to = [this](const Machine& table) {
+    intercept_frames(FrameAction::drop, [&table](const SimulatedFrame& frame) {
+      return frame.target_address != table.address && has_records(frame);
+    });
+  };
+  deliver_records_only_to(get_table(0));
+  const Database database = connect_client(get_leader());
+  Future<Version> commit = set_value(database, "item", "replaced");
+  wait_until([&] { return get_last_index(0) == index; });
+  database.close();
+  kill_nodes();
+
+  // A second epoch puts its epoch_start at the same index, on replica 2 only.
+  partition_from_nodes(get_table(0));
+  deliver_records_only_to(get_table(2));
+  start_nodes();
+  wait_until([&] { return get_last_index(2) == index; });
+  kill_nodes();
+
+  // A third epoch copies the first record to replica 1, and none of its own.
+  partition_from_nodes(get_table(2));
+  intercept_frames(FrameAction::drop, [first_epoch](const SimulatedFrame& frame) {
+    return has_records(frame) &&
+           require_value(LogRecord::parse(frame.decode_message().append_request().records(0)))->get_header().epoch > first_epoch;
+  });
+  start_nodes();
+  wait_until([&] { return get_last_index(1) == index; });
+  run_for(200ms);
+  kill_nodes();
+
+  partition_from_nodes(get_table(0));
+  start_nodes();
+  EXPECT_EQ(get_value(connect_client(get_leader()), "item"), std::nullopt);
+}
+
+}  // namespace
+}  // namespace tillerkv::simulation
