@@ -51,7 +51,7 @@ def run_step(cluster: LocalCluster, step: str, bench_arguments: list[str]) -> Js
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options are passed to `tillerkv bench`.")
-    parser.add_argument("steps", nargs="+", help="rate:ACTIONS_PER_SECOND:SECONDS or concurrency:COUNT:SECONDS")
+    parser.add_argument("--steps", nargs="+", required=True, help="rate:PER_SECOND:SECONDS, concurrency:COUNT:SECONDS")
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--cluster", default="--nodes 40", help="options of `tillerkv cluster`")
     parser.add_argument("--actors", default="2000000")
