@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -30,6 +31,13 @@ def find_base_port():
     raise RuntimeError(f"no range of {PORT_COUNT} ports is free")
 
 
+def wait_until_stopped(pid):
+    """SIGSTOP is asynchronous: a thread can still serve a request after `kill` has returned."""
+    tasks = pathlib.Path(f"/proc/{pid}/task")
+    while any("(stopped)" not in (task / "status").read_text() for task in tasks.iterdir()):
+        time.sleep(0.001)
+
+
 class LocalCluster:
     def __init__(self, data_directory, base_port):
         self.node_addresses = [f"127.0.0.1:{base_port + index}" for index in range(NODE_COUNT)]
@@ -44,6 +52,8 @@ class LocalCluster:
         for process in self.processes:
             if process["address"] in addresses:
                 os.kill(process["pid"], signal_number)
+                if signal_number == signal.SIGSTOP:
+                    wait_until_stopped(process["pid"])
 
     @contextlib.contextmanager
     def pause_servers(self, addresses):
