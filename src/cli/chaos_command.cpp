@@ -52,7 +52,7 @@ void add_load_options(CLI::App& command, LoadArguments& arguments) {
               .actions_per_second = 5000,
               .leaderless_snapshots_per_second = 500,
               .max_value_padding_bytes = 64};
-  command.add_option("--rate", workload.actions_per_second, "Actions per second")->check(CLI::Range(1, 1'000'000));
+  command.add_option("--rate", workload.actions_per_second, "Actions per second")->check(CLI::Range(100, 1'000'000));
   command.add_option("--players", workload.player_count, "Size of the key space; fewer players cause more conflicts")
       ->check(CLI::Range(1, 1 << 24));
   command.add_option("--threads", arguments.thread_count, "Client threads; by default one per 10,000 actions/s")
@@ -153,7 +153,10 @@ Result<ExitCode> run_chaos(RunArguments arguments, bool is_json) {
   if (::mkdtemp(directory.data()) == nullptr) {
     return make_error(ErrorCode::io_error, "cannot create {}: {}", directory, describe_errno());
   }
-  arguments.cluster.table_arguments.insert(arguments.cluster.table_arguments.begin(), {"--marker-dir", directory});
+  // A shard moves only after its copy holds the whole retention period, so the default period would make a drain take
+  // minutes. The short one also makes garbage collection run.
+  std::vector<std::string>& table_arguments = arguments.cluster.table_arguments;
+  table_arguments.insert(table_arguments.begin(), {"--marker-dir", directory, "--version-retention", "6"});
   print_diagnostic(fmt::format("--seed {}; data and logs are in {}", arguments.seed, directory));
 
   checker::History history;

@@ -1,4 +1,4 @@
-// Checks a history against the promises P1 to P5 of docs/guarantees.md.
+// Checks a history against the promises P1 to P5; see docs/chaos.md.
 #pragma once
 
 #include <array>

@@ -3,7 +3,7 @@
 namespace tillerkv::checker {
 namespace {
 
-constexpr std::size_t kRecentVersionCount = 64;
+constexpr std::size_t kRecentVersionCount = 16;
 constexpr Duration kMaxResolutionDelay = 20ms;
 
 // A commit error other than these says that the commit has not landed and cannot land.

@@ -1,0 +1,67 @@
+"""Runs `tillerkv chaos` as a user does."""
+
+import json
+import subprocess
+
+import pytest
+from test_command_line import BINARY, TIMEOUT_SECONDS, Cluster, find_base_port, run_binary
+
+LOAD_ARGUMENTS = ["--rate", "500", "--players", "20"]
+
+
+def run_chaos(directory, *arguments):
+    process = run_binary(
+        "chaos", "--json", "--nodes", 3, "--data-dir", directory, "--base-port", find_base_port(), *arguments
+    )
+    assert process.returncode == 0, process.stdout + process.stderr
+    report = json.loads(process.stdout)
+    assert {promise["verdict"] for promise in report["promises"].values()} == {"held"}
+    assert list(directory.iterdir()) == []
+    return report
+
+
+def test_promises_hold_across_leader_failovers(tmp_path):
+    report = run_chaos(tmp_path, "--seed", 1, "--failovers", 15, *LOAD_ARGUMENTS)
+    assert report["failovers"] >= 15
+    assert report["epochs"] > 15
+
+
+@pytest.mark.parametrize("kinds", ["wipe-table,restore-table,kill-leader", "restart-all,pause-table"])
+def test_promises_hold_across_table_faults(tmp_path, kinds):
+    report = run_chaos(tmp_path, "--seed", 2, "--duration", 4, "--faults", kinds, *LOAD_ARGUMENTS)
+    assert report["faults"]
+    assert set(report["faults"]) <= set(kinds.split(","))
+
+
+def test_merged_recordings_pass_and_a_partial_history_fails(tmp_path):
+    cluster = Cluster(tmp_path / "cluster")
+    cluster.start_servers()
+    paths = [tmp_path / "first", tmp_path / "second"]
+    try:
+        command = [BINARY, "chaos", "record", "--addresses", cluster.children[-1]["address"], "--run", "test"]
+        recorders = [
+            subprocess.Popen([*command, "--duration", "2", "--output", path, *LOAD_ARGUMENTS]) for path in paths
+        ]
+        assert [recorder.wait(TIMEOUT_SECONDS) for recorder in recorders] == [0, 0]
+    finally:
+        cluster.stop_servers()
+
+    merged = run_binary("chaos", "check", "--clock-uncertainty-ms", 50, *paths)
+    assert merged.returncode == 0, merged.stdout
+    partial = [run_binary("chaos", "check", path) for path in paths]
+    assert any(process.returncode == 3 and b"VIOLATED" in process.stdout for process in partial)
+
+
+@pytest.mark.parametrize(
+    "arguments, message",
+    [
+        (["--faults", "unknown"], b"kill-leader"),
+        (["--faults", "drain-table"], b"--tables"),
+        (["--faults", "kill-table", "--failovers", 1], b"leader fault"),
+        (["check", __file__], b"tillerkv-history"),
+    ],
+)
+def test_invalid_input_is_explained(arguments, message):
+    process = run_binary("chaos", *arguments)
+    assert process.returncode == 2
+    assert message in process.stderr
