@@ -47,7 +47,7 @@ class SimulatedRandom {
     return Duration(draw_logarithmic(minimum.count(), maximum.count()));
   }
   template <typename Container>
-  decltype(auto) draw_element(Container& container) {
+  decltype(auto) draw_element(Container&& container) {
     return *std::next(container.begin(), draw_index(container.size()));
   }
 

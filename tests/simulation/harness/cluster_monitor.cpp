@@ -11,7 +11,7 @@
 namespace tillerkv::simulation {
 namespace {
 
-constexpr Duration kPollInterval = 100ms;
+constexpr Duration kPollInterval = 50ms;
 constexpr Duration kIdleTimeout = 3s;
 
 Identity get_operator_identity() { return {.cluster_id = std::string(kClusterId)}; }

@@ -93,7 +93,7 @@ ClusterOptions draw_cluster_options(SimulatedRandom& random) {
   vary_table_options(random, options.table);
   vary_node_options(random, options.node);
   vary_workload_options(random, options.workload);
-  vary_value(random, options.table.log.lease_duration, 80ms, 300ms);
+  vary_value(random, options.table.log.lease_duration, 60ms, 300ms);
   options.node.store.lease_duration = options.table.log.lease_duration;
   vary_value(random, options.rows.reply_bytes, 100, 5'000);
   vary_value(random, options.rows.max_scanned_keys, 4, 100);

@@ -69,15 +69,17 @@ FaultInjector::FaultInjector(SimulatedNetwork& network, SimulatedCluster& cluste
       random_(scheduler_.get_random()),
       cluster_(cluster),
       monitor_(monitor),
-      mean_gap_(random_.draw_logarithmic(Duration(20ms), Duration(400ms))),
+      targets_elections_(random_.draw_bool(0.5)),
+      mean_gap_(random_.draw_logarithmic(Duration(20ms), Duration(targets_elections_ ? 120ms : 400ms))),
       maximum_duration_(mean_gap_ * random_.draw_integer(1, 8)),
       trigger_probability_(random_.draw_fraction()),
-      election_trigger_probability_(random_.draw_fraction() * 0.8) {
+      election_trigger_probability_(random_.draw_fraction() * 0.8),
+      burst_probability_(random_.draw_fraction() * 0.6) {
   // A small subset reaches states that the mixture of all faults makes unlikely.
-  const double enable_probability = 0.1 + 0.7 * random_.draw_fraction();
+  const double enable_probability = (targets_elections_ ? 0.3 : 0.1) + 0.7 * random_.draw_fraction();
   while (enabled_kinds_.empty()) {
     for (const FaultKind& kind : list_fault_kinds()) {
-      if (random_.draw_bool(enable_probability)) {
+      if ((kind.affects_elections || !targets_elections_) && random_.draw_bool(enable_probability)) {
         enabled_kinds_.insert(enabled_kinds_.end(), random_.draw_logarithmic(1, 8), &kind);
       }
     }
@@ -129,7 +131,8 @@ FrameAction FaultInjector::filter_frame(const SimulatedFrame& frame) {
     const std::string& address = rule.is_outgoing ? frame.source_address : frame.target_address;
     const std::string& peer_address = rule.is_outgoing ? frame.target_address : frame.source_address;
     if (frame.get_type() == rule.type && address == rule.machine->address &&
-        (!rule.peer || peer_address == rule.peer->address)) {
+        (!rule.peer || peer_address == rule.peer->address) &&
+        (!rule.needs_records || !frame.decode_message().append_request().records().empty())) {
       return rule.action;
     }
   }
@@ -155,6 +158,11 @@ void FaultInjector::inject_fault(Machine* preferred_machine) {
       entry.mapped()();
     }
   });
+  if (random_.draw_bool(burst_probability_)) {
+    scheduler_.schedule_task(random_.draw_logarithmic(Duration(50us), Duration(50ms)), [this] {
+      if (is_active_) inject_fault(nullptr);
+    });
+  }
   if (random_.draw_bool(election_trigger_probability_)) arm_trigger(/*is_election_only=*/true);
 }
 

@@ -31,6 +31,7 @@ class FaultInjector {
     std::string_view probe_name;
     Target target;
     InjectFunction inject;
+    bool affects_elections = false;
   };
 
   // Applies `action` to the frames of one type from or to one machine.
@@ -40,6 +41,7 @@ class FaultInjector {
     bool is_outgoing;
     proto::Message::BodyCase type;
     FrameAction action;
+    bool needs_records = false;
   };
 
   // The commit index at which each table lost state.
@@ -53,6 +55,7 @@ class FaultInjector {
   // Returns false if the cluster need not tolerate that `table` loses this state now.
   bool reserve_loss(Machine& table, bool loses_log, bool loses_rows);
   Task make_restart_task(Machine& machine);
+  Task add_frame_rule(const FrameRule& rule);
 
   Task kill_process(Machine& machine);
   Task cut_power(Machine& machine);
@@ -66,6 +69,8 @@ class FaultInjector {
   Task isolate_machine(Machine& machine);
   Task block_links(Machine& machine);
   Task split_network(Machine& machine);
+  Task move_quorum(Machine& node);
+  Task delay_records(Machine& table);
   Task reset_connections(Machine& machine);
   Task intercept_messages(Machine& machine);
   Task degrade_network(Machine& machine);
@@ -79,6 +84,7 @@ class FaultInjector {
   Task flip_log_bits(Machine& table);
   Task erase_disk(Machine& table);
   Task restore_old_disk(Machine& table);
+  Task roll_back_disk(Machine& table);
   Task replace_table_disk(Machine& table, DiskCopy copy);
 
   Task add_server(Machine& machine);
@@ -94,10 +100,13 @@ class FaultInjector {
 
   // Drawn once per seed. A kind appears once for each unit of its weight.
   std::vector<const FaultKind*> enabled_kinds_;
+  // Frequent short faults of the kinds that affect elections, instead of a subset of all kinds.
+  bool targets_elections_;
   Duration mean_gap_;
   Duration maximum_duration_;
   double trigger_probability_;
   double election_trigger_probability_;
+  double burst_probability_;
 
   bool is_active_ = false;
   std::uint64_t fault_count_ = 0;

@@ -38,33 +38,36 @@ Task set_flag(bool& flag) {
 
 const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
   static const std::vector<FaultKind> kinds{
-      {"fault_kill_node", Target::node, &FaultInjector::kill_process},
+      {"fault_kill_node", Target::node, &FaultInjector::kill_process, true},
       {"fault_kill_table", Target::table, &FaultInjector::kill_process},
-      {"fault_cut_power", Target::any, &FaultInjector::cut_power},
-      {"fault_cut_cluster_power", Target::table, &FaultInjector::cut_cluster_power},
+      {"fault_cut_power", Target::any, &FaultInjector::cut_power, true},
+      {"fault_cut_cluster_power", Target::table, &FaultInjector::cut_cluster_power, true},
       {"fault_terminate_node", Target::node, &FaultInjector::terminate_node},
-      {"fault_pause_process", Target::any, &FaultInjector::pause_process},
+      {"fault_pause_process", Target::any, &FaultInjector::pause_process, true},
       {"fault_stall_loop", Target::any, &FaultInjector::stall_loop},
       {"fault_skew_clock", Target::any, &FaultInjector::skew_clock},
       {"fault_advance_clock", Target::any, &FaultInjector::advance_clock},
       {"fault_isolate_machine", Target::any, &FaultInjector::isolate_machine},
       {"fault_block_links", Target::any, &FaultInjector::block_links},
       {"fault_split_network", Target::node, &FaultInjector::split_network},
-      {"fault_reset_connections", Target::any, &FaultInjector::reset_connections},
-      {"fault_intercept_messages", Target::any, &FaultInjector::intercept_messages},
+      {"fault_move_quorum", Target::node, &FaultInjector::move_quorum, true},
+      {"fault_delay_records", Target::table, &FaultInjector::delay_records, true},
+      {"fault_reset_connections", Target::any, &FaultInjector::reset_connections, true},
+      {"fault_intercept_messages", Target::any, &FaultInjector::intercept_messages, true},
       {"fault_degrade_network", Target::any, &FaultInjector::degrade_network},
       {"fault_stall_disk", Target::table, &FaultInjector::stall_disk},
-      {"fault_slow_disk", Target::table, &FaultInjector::slow_disk},
+      {"fault_slow_disk", Target::table, &FaultInjector::slow_disk, true},
       {"fault_fill_disk", Target::table, &FaultInjector::fill_disk},
       {"fault_fail_disk_calls", Target::table, &FaultInjector::fail_disk_calls},
       {"fault_stall_row_writes", Target::table, &FaultInjector::stall_row_writes},
       {"fault_corrupt_rows", Target::table, &FaultInjector::corrupt_rows},
       {"fault_flip_log_bits", Target::table, &FaultInjector::flip_log_bits},
-      {"fault_erase_disk", Target::table, &FaultInjector::erase_disk},
+      {"fault_erase_disk", Target::table, &FaultInjector::erase_disk, true},
       {"fault_restore_old_disk", Target::table, &FaultInjector::restore_old_disk},
+      {"fault_roll_back_disk", Target::table, &FaultInjector::roll_back_disk, true},
       {"fault_add_server", Target::table, &FaultInjector::add_server},
       {"fault_drain_server", Target::table, &FaultInjector::drain_server},
-      {"fault_replace_log_member", Target::table, &FaultInjector::replace_log_member},
+      {"fault_replace_log_member", Target::table, &FaultInjector::replace_log_member, true},
   };
   return kinds;
 }
@@ -177,6 +180,44 @@ Task FaultInjector::split_network(Machine& machine) {
   return [set_partitioned] { set_partitioned(false); };
 }
 
+// Gives another node a random quorum of the log members, and leaves the remaining members to the remaining nodes.
+// The quorum may see the old connections close, and then elects at once while the old leader still serves.
+Task FaultInjector::move_quorum(Machine& /*node*/) {
+  const Machine& candidate = random_.draw_element(cluster_.get_nodes());
+  const auto& members = monitor_.get_topology().log_members();
+  std::vector<std::string> quorum(members.begin(), members.end());
+  while (std::ssize(quorum) > get_quorum_size(monitor_.get_topology())) {
+    quorum.erase(quorum.begin() + static_cast<std::ptrdiff_t>(random_.draw_index(quorum.size())));
+  }
+  const bool resets_connections = random_.draw_bool(0.7);
+  const bool separates_nodes = random_.draw_bool(0.5);
+  std::vector<std::pair<std::string, std::string>> links;
+  for (const Machine& node : cluster_.get_nodes()) {
+    if (separates_nodes && &node != &candidate) links.emplace_back(candidate.address, node.address);
+    for (const std::string& name : members) {
+      const std::string& address = cluster_.find_machine(name)->address;
+      const bool is_partitioned = contains_name(quorum, name) != (&node == &candidate);
+      network_.set_partitioned(node.address, address, is_partitioned);
+      if (!is_partitioned) continue;
+      links.emplace_back(node.address, address);
+      if (resets_connections) network_.reset_connections(address, node.address, 1, /*is_half_open=*/true);
+    }
+  }
+  for (const auto& [first, second] : links) network_.set_partitioned(first, second, true);
+  return [this, links] {
+    for (const auto& [first, second] : links) network_.set_partitioned(first, second, false);
+  };
+}
+
+// The replica keeps voting and answering heartbeats while its log falls behind.
+Task FaultInjector::delay_records(Machine& table) {
+  return add_frame_rule(
+      {.machine = &table,
+       .type = Message::kAppendRequest,
+       .action = random_.draw_element(std::array{FrameAction::hold, FrameAction::reset, FrameAction::drop}),
+       .needs_records = true});
+}
+
 Task FaultInjector::reset_connections(Machine& machine) {
   network_.reset_connections(machine.address, "", random_.draw_fraction(), /*is_half_open=*/random_.draw_bool(0.4));
   return do_nothing;
@@ -194,6 +235,10 @@ Task FaultInjector::intercept_messages(Machine& machine) {
                  .action = random_.draw_bool(0.7) ? FrameAction::hold : FrameAction::reset};
   // Nodes do not keep the order of commits either.
   if (rule.type == Message::kCommitRequest && random_.draw_bool(0.7)) rule.action = FrameAction::postpone;
+  return add_frame_rule(rule);
+}
+
+Task FaultInjector::add_frame_rule(const FrameRule& rule) {
   frame_rules_[fault_count_] = rule;
   return [this, id = fault_count_] {
     frame_rules_.erase(id);
@@ -265,6 +310,13 @@ Task FaultInjector::erase_disk(Machine& table) { return replace_table_disk(table
 Task FaultInjector::restore_old_disk(Machine& table) {
   const std::vector<DiskCopy>& copies = disk_copies_[table.name];
   return copies.empty() ? nullptr : replace_table_disk(table, random_.draw_element(copies));
+}
+
+// At its end, restores the disk of its start and restarts at once: the replica forgets its most recent promises.
+Task FaultInjector::roll_back_disk(Machine& table) {
+  return [this, &table, copy = SimulatedCluster::copy_disk(table)]() mutable {
+    if (Task restart = replace_table_disk(table, std::move(copy))) restart();
+  };
 }
 
 // The log and the rows may be on different disks. With a power loss, the restart marker is gone too.
