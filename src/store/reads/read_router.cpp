@@ -248,6 +248,10 @@ class ReadRouter::Implementation {
       source.mark_suspect(now);
     }
     if (error.code == ErrorCode::future_version) read->catch_up_deadline = now + kTooOldDelay;
+    // A replica that is behind a committed version replies `unavailable`. So does a failed one, which gets one delay.
+    if (error.code == ErrorCode::unavailable && read->catch_up_deadline == Instant()) {
+      read->catch_up_deadline = now + kTooOldDelay;
+    }
     if (!read->refusal || rank_refusal(*read, error) > rank_refusal(*read, *read->refusal)) {
       read->refusal = std::make_unique<Error>(error);
       read->refusal_time = now;

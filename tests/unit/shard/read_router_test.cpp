@@ -148,6 +148,21 @@ TEST_F(ReadRouterTest, WaitsForSlowReplicaWhenAnotherLacksTheHistory) {
   EXPECT_FALSE(reply.has_error()) << reply.error().message();
 }
 
+TEST_F(ReadRouterTest, WaitsForLaggingReplicaWhenAnotherLacksTheHistory) {
+  cluster.network.set_partitioned("a:1", ScriptedLog::kAddress, true);
+  const Version version = cluster.commit_rows(1, "new");
+  cluster.commit_rows(1, "newer");
+  cluster.change_shards({{"", "abc", "d"}});
+  ASSERT_TRUE(cluster.wait_until_durable('d'));
+  cluster.change_shards({{"", "ad"}});
+  cluster.scheduler.run_for(100ms);
+  cluster.scheduler.schedule_task(800ms, [&] { cluster.network.heal_partitions(); });
+
+  const proto::ReadReply reply = cluster.read_routed(request_keys({"k000"}, version));
+
+  EXPECT_FALSE(reply.has_error()) << reply.error().message();
+}
+
 TEST_F(ReadRouterTest, TimesOutWithoutReplicasAndBoundsPendingReads) {
   TestNode node(cluster.network, "node:2", {.max_pending_count = 2});
   for (const char name : {'a', 'b', 'c'}) cluster.stop_server(name);
