@@ -2,9 +2,8 @@
 #include <benchmark/benchmark.h>
 
 #include <algorithm>
-#include <chrono>
+#include <ctime>
 #include <map>
-#include <memory>
 #include <random>
 
 #include "bench/arcade/action.h"
@@ -12,8 +11,6 @@
 
 namespace tillerkv::bench {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 constexpr DataSet kDataSet{.actor_count = 2'000'000};
 constexpr std::size_t kMemoryBudget = std::size_t{8} << 30;
@@ -25,8 +22,11 @@ struct PackedTransaction {
   std::string mutations;
 };
 
-double get_seconds_since(Clock::time_point start) {
-  return std::chrono::duration<double>(Clock::now() - start).count();
+// CPU time, so that the longest batch shows a pause of the index and not of the scheduler.
+double get_thread_seconds() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
 }
 
 // An index that holds `retained_count` transactions, and prunes the older ones.
@@ -39,13 +39,13 @@ class History {
   // Checks and records one batch, and returns the seconds that this took.
   double run_batch(Version snapshot_age, std::uint32_t clear_range_percent) {
     for (PackedTransaction& transaction : batch_) pack_transaction(transaction, clear_range_percent);
-    const auto start = Clock::now();
+    const double start = get_thread_seconds();
     for (const PackedTransaction& transaction : batch_) {
       benchmark::DoNotOptimize(index_.find_conflict(transaction.reads, version_ - snapshot_age));
       index_.add_writes(transaction.mutations, ++version_);
     }
     if (version_ > retained_count_) index_.raise_floor(version_ - retained_count_);
-    return get_seconds_since(start);
+    return get_thread_seconds() - start;
   }
 
   bool has_conflict(std::string_view reads, Version snapshot_age) const {

@@ -22,6 +22,8 @@ class ConflictIndex::Implementation {
     std::optional<Conflict> conflict;
     if (snapshot_version >= last_version_) return conflict;
     const RecentWrites::Sequence first_sequence = recent_writes_->find_first_sequence(snapshot_version);
+    // Also serves add_writes, because most written keys were read.
+    visit_read_ranges(reads, [&](const ReadRange& range) { recent_writes_->prefetch_slots(range.begin); });
     visit_read_ranges(reads, [&](const ReadRange& range) {
       if (conflict || (!range.end.empty() && range.begin >= range.end)) return;
       if (const Version version = find_write(range, snapshot_version, first_sequence)) conflict = {range, version};
@@ -69,7 +71,10 @@ class ConflictIndex::Implementation {
   }
 
   void add_key(std::string_view key, Version version) {
-    if (!recent_writes_) recent_writes_.emplace(RecentWrites::kMinCapacity, last_version_);
+    if (!recent_writes_) {
+      next_ring_buffer_.emplace(RecentWrites::kMinCapacity * RecentWrites::kBytesPerEntry);
+      grow_ring();
+    }
     if (!recent_writes_->has_space(key.size(), version)) seal_segment();
     recent_writes_->add_write(key, version);
     last_version_ = version;
@@ -81,15 +86,23 @@ class ConflictIndex::Implementation {
     runs_.prune(floor_);
     runs_.prune(floor_);
     runs_.add_run(recent_writes_->get_segment_writes());
-    // The ring grows with use, so that a small index is cheap. The runs hold all of the previous ring's writes.
-    const std::size_t capacity = 2 * recent_writes_->get_capacity();
-    if (recent_writes_->is_in_last_segment() && capacity <= RecentWrites::kMaxCapacity &&
-        capacity * RecentWrites::kBytesPerEntry <= max_memory_bytes_ / kBudgetFractionDivisor) {
-      recent_writes_.emplace(capacity, last_version_);
+    if (recent_writes_->is_in_last_segment() && next_ring_buffer_) {
+      grow_ring();
     } else {
       recent_writes_->start_segment();
     }
     enforce_budget();
+  }
+
+  // The ring grows with use, so that a small index is cheap. The runs hold all of the previous ring's writes.
+  void grow_ring() {
+    recent_writes_.emplace(std::move(*next_ring_buffer_), last_version_);
+    next_ring_buffer_.reset();
+    const std::size_t next_capacity = 2 * recent_writes_->get_capacity();
+    const std::size_t next_bytes = next_capacity * RecentWrites::kBytesPerEntry;
+    if (next_capacity <= RecentWrites::kMaxCapacity && next_bytes <= max_memory_bytes_ / kBudgetFractionDivisor) {
+      next_ring_buffer_.emplace(next_bytes);
+    }
   }
 
   void prune_cleared_ranges() {
@@ -122,6 +135,7 @@ class ConflictIndex::Implementation {
   Version last_version_ = 0;
   // Created by the first write.
   std::optional<RecentWrites> recent_writes_;
+  std::optional<conflict::Buffer> next_ring_buffer_;
   conflict::RunHistory runs_;
   conflict::ClearedRanges cleared_ranges_;
 };

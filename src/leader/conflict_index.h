@@ -19,7 +19,7 @@ class ConflictIndex {
   };
 
   // The index will hold every write after `floor`. It raises its floor to stay within `max_memory_bytes`.
-  // It needs 72 KiB for its newest writes with any budget.
+  // It may use 136 KiB with any budget.
   ConflictIndex(Version floor, std::size_t max_memory_bytes);
   ~ConflictIndex();
 

@@ -2,9 +2,12 @@
 
 #include <span>
 
+#include "leader/conflict/key_hash.h"
+
 namespace tillerkv::conflict {
 namespace {
 
+constexpr std::size_t kFilterSize = 8192;
 constexpr int kMaxReplacedIntervals = 256;
 // A list node, a map node and the allocator's overhead.
 constexpr std::size_t kIntervalOverheadBytes = 192;
@@ -19,6 +22,9 @@ void ClearedRanges::add_range(std::string_view begin, std::string_view end, Vers
     entry = erase_interval(layer, entry);
   }
   insert_interval(layer, intervals_.end(), {std::string(begin), std::string(end), version});
+  filter_.resize(kFilterSize);
+  const std::optional<std::uint64_t> hash = hash_shared_prefix({begin, end});
+  (hash ? filter_[*hash % kFilterSize] : last_wide_version_) = version;
   last_version_ = version;
 }
 
@@ -34,6 +40,13 @@ void ClearedRanges::remove_oldest_interval() {
     erase_interval(layer, entry);
     return;
   }
+}
+
+Version ClearedRanges::search_filter(std::string_view key, Version snapshot_version) const {
+  Version upper_bound = last_wide_version_;
+  hash_key(key,
+           [&](std::size_t, std::uint64_t hash) { upper_bound = std::max(upper_bound, filter_[hash % kFilterSize]); });
+  return upper_bound > snapshot_version ? search_layers(key, snapshot_version) : 0;
 }
 
 Version ClearedRanges::search_layers(std::string_view key, Version snapshot_version) const {

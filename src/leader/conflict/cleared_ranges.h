@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "tillerkv/error.h"
 
@@ -20,13 +21,13 @@ class ClearedRanges {
 
   // Returns a version above `snapshot_version` of a range that covers `key`, or 0.
   Version find_write(std::string_view key, Version snapshot_version) const {
-    return last_version_ > snapshot_version ? search_layers(key, snapshot_version) : 0;
+    return last_version_ > snapshot_version ? search_filter(key, snapshot_version) : 0;
   }
 
   std::optional<Version> get_oldest_version() const;
   // Removes one interval of the oldest version. Requires that there is one.
   void remove_oldest_interval();
-  std::size_t get_memory_bytes() const { return memory_bytes_; }
+  std::size_t get_memory_bytes() const { return memory_bytes_ + filter_.size() * sizeof(Version); }
 
  private:
   struct Interval {
@@ -38,6 +39,7 @@ class ClearedRanges {
   // Disjoint intervals, by a view of their `begin`.
   using Layer = std::map<std::string_view, IntervalList::iterator>;
 
+  Version search_filter(std::string_view key, Version snapshot_version) const;
   Version search_layers(std::string_view key, Version snapshot_version) const;
   Layer& select_layer(std::string_view begin, std::string_view end);
   void split_interval(Layer& layer, std::string_view key);
@@ -49,6 +51,10 @@ class ClearedRanges {
   IntervalList intervals_;
   // A range that would replace many intervals of one layer goes into the next, which bounds the work of one call.
   std::array<Layer, 4> layers_;
+  // Spares most reads the search of the layers: by the hash of the prefix that its keys share, the last version of a
+  // range. Ranges without such a prefix set `last_wide_version_`.
+  std::vector<Version> filter_;
+  Version last_wide_version_ = 0;
   Version last_version_ = 0;
   std::size_t memory_bytes_ = 0;
 };

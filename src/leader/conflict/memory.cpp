@@ -11,23 +11,32 @@ namespace {
 
 constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
 constexpr std::size_t kCacheLineBytes = 64;
-constexpr std::size_t kMaxPagesPerBuffer = (std::size_t{64} << 20) / kPageBytes;
+constexpr std::size_t kMaxBufferBytes = std::size_t{8} << 20;
 
 }  // namespace
 
-Buffer::Buffer(std::size_t size) {
+Buffer::Buffer(std::size_t size) : size_(size) {
   const std::size_t alignment = size >= kHugePageBytes ? kHugePageBytes : kCacheLineBytes;
   size = (size + alignment - 1) / alignment * alignment;
   data_.reset(static_cast<char*>(std::aligned_alloc(alignment, size)));
   CHECK(data_ != nullptr);
-  // Fails on a kernel without transparent huge pages, which costs only speed.
-  if (alignment == kHugePageBytes) ::madvise(data_.get(), size, MADV_HUGEPAGE);
+  if (alignment != kHugePageBytes) return;
+  // A kernel may refuse either advice, and the default launch policy may start no thread. That costs only speed.
+  ::madvise(data_.get(), size, MADV_HUGEPAGE);
+  population_ = std::async([data = data_.get(), size] {
+    // Each call blocks the process's mmap calls.
+    for (std::size_t offset = 0; offset < size; offset += kHugePageBytes) {
+      ::madvise(data + offset, kHugePageBytes, MADV_POPULATE_WRITE);
+    }
+  });
 }
 
 char* PagePool::acquire_page() {
   if (free_pages_.empty()) {
-    const std::size_t added_count = std::clamp<std::size_t>(page_count_, 1, kMaxPagesPerBuffer);
-    char* data = buffers_.emplace_back(added_count * kPageBytes).get_data();
+    if (buffers_.empty()) buffers_.emplace_back(kPageBytes);
+    const std::size_t added_count = buffers_.back().get_size() / kPageBytes;
+    char* data = buffers_.back().get_data();
+    buffers_.emplace_back(std::min(2 * added_count * kPageBytes, kMaxBufferBytes));
     for (std::size_t index = added_count; index-- > 0;) free_pages_.push_back(data + index * kPageBytes);
     page_count_ += added_count;
   }

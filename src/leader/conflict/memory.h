@@ -4,23 +4,31 @@
 
 #include <cstddef>
 #include <cstdlib>
+#include <future>
 #include <memory>
 #include <vector>
 
 namespace tillerkv::conflict {
 
-// Uninitialized memory, in huge pages if it is large enough.
+// Uninitialized memory, in huge pages if it is large enough. The first write to a huge page can take 10 ms on a virtual
+// machine, so a short-lived thread maps them: create a buffer some time before its use. That changes no content.
 class Buffer {
  public:
   explicit Buffer(std::size_t size);
+  Buffer(Buffer&&) = default;
+
   char* get_data() const { return data_.get(); }
+  std::size_t get_size() const { return size_; }
 
  private:
   struct Deleter {
     void operator()(char* data) const { std::free(data); }
   };
 
+  std::size_t size_;
   std::unique_ptr<char, Deleter> data_;
+  // Its destructor waits for the thread.
+  std::future<void> population_;
 };
 
 inline constexpr std::size_t kPageBytes = std::size_t{32} << 10;
@@ -33,6 +41,7 @@ class PagePool {
   std::size_t get_used_bytes() const { return (page_count_ - free_pages_.size()) * kPageBytes; }
 
  private:
+  // The last one is not in use yet.
   std::vector<Buffer> buffers_;
   std::vector<char*> free_pages_;
   std::size_t page_count_ = 0;

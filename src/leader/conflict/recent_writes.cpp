@@ -9,9 +9,9 @@ namespace tillerkv::conflict {
 namespace {
 
 // Sorting a segment is the longest step of the index.
-constexpr std::size_t kMaxSegmentSize = 4096;
+constexpr std::size_t kMaxSegmentSize = 2048;
 constexpr std::size_t kKeyBytesPerEntry = 32;
-constexpr std::size_t kWordBytes = 8;
+constexpr std::size_t kPrefetchEntryCount = 16;
 // A frequently written key or prefix makes a long chain, also for the keys that share its slot.
 constexpr int kMaxChainLength = 128;
 static_assert(RecentWrites::kMinCapacity / 2 * kKeyBytesPerEntry >= kMaxIndexedKeyBytes + kKeyPaddingBytes);
@@ -30,67 +30,35 @@ SortPrefix make_sort_prefix(std::string_view key) {
   return load_sort_prefix(bytes.data());
 }
 
-// Hashes one word at a time, so that the hashes of a key's prefixes are intermediate results of its own.
-constexpr std::uint64_t kInitialHash = 0x243f6a8885a308d3;
-
-std::uint64_t extend_hash(std::uint64_t hash, std::uint64_t word) {
-  const auto product = static_cast<unsigned __int128>(hash ^ word) * 0x9e3779b97f4a7c15;
-  return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
-}
-
-// Calls `visit_prefix(word_count, hash)` after each whole word, and returns the hash of the key.
-template <typename Visitor>
-std::uint64_t hash_key(std::string_view key, Visitor visit_prefix) {
-  std::uint64_t hash = kInitialHash;
-  std::uint64_t last_word = 0;
-  if (key.size() >= kWordBytes) {
-    for (std::size_t index = 0; index < key.size() / kWordBytes; ++index) {
-      hash = extend_hash(hash, load_integer<std::uint64_t>(key.data() + index * kWordBytes));
-      visit_prefix(index + 1, hash);
-    }
-    last_word = load_integer<std::uint64_t>(key.end() - kWordBytes);
-  } else {
-    for (const char byte : key) last_word = (last_word << 8) | static_cast<unsigned char>(byte);
-  }
-  return extend_hash(hash + key.size(), last_word);
-}
-
-// Returns the hash of the first words, at most `max_word_count`, that all keys of `range` share, if there are any.
-std::optional<std::uint64_t> hash_shared_prefix(const ReadRange& range, std::size_t max_word_count) {
-  const std::size_t word_count = std::min(max_word_count, std::min(range.begin.size(), range.end.size()) / kWordBytes);
-  std::optional<std::uint64_t> hash;
-  for (std::size_t offset = 0; offset < word_count * kWordBytes; offset += kWordBytes) {
-    const auto word = load_integer<std::uint64_t>(range.begin.data() + offset);
-    if (word != load_integer<std::uint64_t>(range.end.data() + offset)) break;
-    hash = extend_hash(hash.value_or(kInitialHash), word);
-  }
-  return hash;
-}
-
 bool contains_key(const ReadRange& range, std::string_view key) {
   return range.end.empty() ? key == range.begin : range.begin <= key && key < range.end;
 }
 
 }  // namespace
 
-RecentWrites::RecentWrites(std::size_t capacity, Version last_version)
-    : capacity_(capacity),
-      segment_size_(std::min(kMaxSegmentSize, capacity / 2)),
-      buffer_(capacity * kBytesPerEntry),
+RecentWrites::RecentWrites(Buffer buffer, Version last_version)
+    : capacity_(buffer.get_size() / kBytesPerEntry),
+      segment_size_(std::min(kMaxSegmentSize, capacity_ / 2)),
+      buffer_(std::move(buffer)),
       entries_(reinterpret_cast<Entry*>(buffer_.get_data())),
-      slots_(reinterpret_cast<Link*>(entries_ + capacity), capacity),
-      version_slots_(slots_.data() + slots_.size(), capacity),
+      slots_(reinterpret_cast<Link*>(entries_ + capacity_), capacity_),
+      version_slots_(slots_.data() + slots_.size(), capacity_),
       keys_(reinterpret_cast<char*>(version_slots_.data() + version_slots_.size())),
       // Starting above 0 makes a zero slot older than every entry.
-      oldest_sequence_(capacity),
-      segment_sequence_(capacity),
-      next_sequence_(capacity),
+      oldest_sequence_(capacity_),
+      segment_sequence_(capacity_),
+      next_sequence_(capacity_),
       key_offset_limit_(segment_size_ * kKeyBytesPerEntry - kKeyPaddingBytes),
       floor_(last_version),
       last_version_(last_version),
-      segment_versions_(capacity / segment_size_) {
+      segment_versions_(capacity_ / segment_size_) {
   static_assert(kBytesPerEntry == sizeof(Entry) + 2 * sizeof(std::uint32_t) + kKeyBytesPerEntry);
   std::ranges::fill(slots_, 0);
+}
+
+void RecentWrites::prefetch_slots(std::string_view key) const {
+  const auto prefetch_slot = [this](std::size_t, std::uint64_t hash) { __builtin_prefetch(&get_slot(hash)); };
+  prefetch_slot(0, hash_key(key, prefetch_slot));
 }
 
 void RecentWrites::add_write(std::string_view key, Version version) {
@@ -106,15 +74,15 @@ void RecentWrites::add_write(std::string_view key, Version version) {
   Entry& entry = entries_[next_sequence_++ & (capacity_ - 1)];
   entry = {version, static_cast<std::uint32_t>(next_key_offset_), static_cast<std::uint32_t>(key.size())};
   std::memset(keys_ + next_key_offset_, 0, sizeof(SortPrefix));
-  std::ranges::copy(key, keys_ + next_key_offset_);
+  key.copy(keys_ + next_key_offset_, key.size());
+  __builtin_prefetch(&get_entry(next_sequence_ + kPrefetchEntryCount), /*rw=*/1);
+  __builtin_prefetch(keys_ + next_key_offset_ + kPrefetchEntryCount * kKeyBytesPerEntry, /*rw=*/1);
   next_key_offset_ += std::max(key.size(), sizeof(SortPrefix));
 
   const auto link_entry = [&](std::size_t link_index, std::uint64_t hash) {
     entry.links[link_index] = std::exchange(get_slot(hash), sequence * kLinkCount + link_index);
   };
-  link_entry(0, hash_key(key, [&](std::size_t word_count, std::uint64_t hash) {
-               if (word_count < kLinkCount) link_entry(word_count, hash);
-             }));
+  link_entry(0, hash_key(key, link_entry));
 }
 
 std::vector<RunEntry> RecentWrites::get_segment_writes() const {
@@ -148,8 +116,8 @@ RecentWrites::Sequence RecentWrites::find_first_sequence(Version snapshot_versio
 
 std::optional<Version> RecentWrites::search_chain(const ReadRange& range, Version snapshot_version,
                                                   Sequence first_sequence) const {
-  const std::optional<std::uint64_t> hash = range.end.empty() ? hash_key(range.begin, [](std::size_t, std::uint64_t) {})
-                                                              : hash_shared_prefix(range, kLinkCount - 1);
+  const std::optional<std::uint64_t> hash =
+      range.end.empty() ? hash_key(range.begin, [](std::size_t, std::uint64_t) {}) : hash_shared_prefix(range);
   if (!hash) return std::nullopt;
   // A link whose bits have wrapped around leads to an unrelated write. That costs only time: it ends the true chain.
   const auto first_link = static_cast<Link>(first_sequence * kLinkCount);

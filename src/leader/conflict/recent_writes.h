@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "leader/conflict/key_hash.h"
 #include "leader/conflict/sorted_run.h"
 
 namespace tillerkv::conflict {
@@ -21,14 +22,17 @@ class RecentWrites {
   static constexpr std::size_t kMaxCapacity = std::size_t{1} << 18;
   static constexpr std::size_t kBytesPerEntry = 72;
 
-  // `capacity` is a power of two within the limits above. The ring will get every write after `last_version`.
-  RecentWrites(std::size_t capacity, Version last_version);
+  // The size of `buffer` is kBytesPerEntry times a power of two within the limits above.
+  // The ring will get every write after `last_version`.
+  RecentWrites(Buffer buffer, Version last_version);
 
   bool has_space(std::size_t key_size, Version version) const {
     return next_sequence_ == segment_sequence_ ||
            (next_sequence_ - segment_sequence_ < segment_size_ && next_key_offset_ + key_size <= key_offset_limit_ &&
             version - get_entry(segment_sequence_).version <= kMaxRunSpan);
   }
+  // Lets the cache misses of several calls to add_write or search_chain overlap.
+  void prefetch_slots(std::string_view key) const;
   // Requires has_space.
   void add_write(std::string_view key, Version version);
 
@@ -53,7 +57,8 @@ class RecentWrites {
  private:
   // The low bits of sequence * kLinkCount + i. It refers to a write, and to its link i, which continues the chain.
   using Link = std::uint32_t;
-  static constexpr std::size_t kLinkCount = 4;
+  static constexpr std::size_t kLinkCount = kMaxPrefixWords + 1;
+  static_assert(std::has_single_bit(kLinkCount));
 
   struct Entry {
     Version version;

@@ -38,10 +38,10 @@ class RunHistory {
  private:
   using Merger = RunMerger<SortedRun::Cursor>;
 
-  // A step takes about 20 microseconds for each level.
+  // About 370 writes of short keys.
   static constexpr std::int64_t kMergeStepWork = 32 << 10;
   // The number of runs that one merge of each level reads. The level after the last is not merged.
-  static constexpr auto kFanIns = std::to_array<std::size_t>({32, 32});
+  static constexpr auto kFanIns = std::to_array<std::size_t>({32, 8, 8});
 
   struct Level {
     // Oldest first.

@@ -85,7 +85,7 @@ class RunMerger {
     return {entry.suffix.begin() + (shared_size - entry.shared_size), entry.suffix.end()};
   }
 
-  Code read_code(std::size_t source) {
+  [[gnu::always_inline]] Code read_code(std::size_t source) {
     RunEntry& entry = entries_[source];
     if (!sources_[source].read_entry(entry)) return kExhaustedCode | make_keyless_code(source);
     return make_code(source, entry.shared_size, entry.suffix);

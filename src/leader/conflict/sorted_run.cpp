@@ -50,11 +50,16 @@ SortedRun::~SortedRun() {
 
 Version SortedRun::find_write(const ReadRange& range, Version snapshot_version) const {
   const SearchResult first = search_key(range.begin);
-  if (first.version > snapshot_version) return first.version;
-  if (range.end.empty()) return 0;
+  if (first.entry) {
+    const auto [shared_size, suffix, version] = *first.entry;
+    if (range.end.empty()) return version > snapshot_version && range.begin.substr(shared_size) == suffix ? version : 0;
+    // Most narrow ranges hold no key of the run, and need no second search.
+    if (range.end.starts_with(range.begin.substr(0, shared_size)) && suffix >= range.end.substr(shared_size)) return 0;
+  } else if (range.end.empty()) {
+    return 0;
+  }
   const Position begin = first.position;
   const Position end = search_key(range.end).position;
-  if (begin == end) return 0;
   for (std::size_t index = begin.page_index; index <= end.page_index; ++index) {
     if (min_version_ + pages_[index].max_version_offset <= snapshot_version) continue;
     const Version version =
@@ -78,10 +83,6 @@ SortedRun::SearchResult SortedRun::search_key(std::string_view key) const {
     return std::string_view(summary.first_key_prefix.data(), summary.first_key_size) <= key;
   });
   const Page& page = *pages_[page_index].page;
-  // The page is rarely cached. Loading all first keys at once replaces a chain of misses with one.
-  for (std::size_t index = 0; index < page.get_block_count(); ++index) {
-    __builtin_prefetch(page.data.data() + page.block_offsets[index] + kShortHeaderBytes);
-  }
   const std::size_t block_index =
       find_last_index(page.get_block_count(), [&](std::size_t index) { return get_first_key(page, index) <= key; });
 
@@ -97,12 +98,11 @@ SortedRun::SearchResult SortedRun::search_key(std::string_view key) const {
   while (true) {
     if (entry.shared_size <= matched_size) {
       const std::string_view rest = key.substr(entry.shared_size);
-      const int order = entry.suffix.compare(rest);
-      if (order >= 0) return {position, order == 0 ? entry.version : 0};
+      if (entry.suffix >= rest) return {position, entry};
       const std::size_t common_size = std::ranges::mismatch(rest, entry.suffix).in1 - rest.begin();
       matched_size = entry.shared_size + common_size / kColumnBytes * kColumnBytes;
     }
-    if (++position.entry_index == page.entry_count) return {position, 0};
+    if (++position.entry_index == page.entry_count) return {position, std::nullopt};
     cursor.read_entry(entry);
   }
 }

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <array>
-#include <compare>
 #include <limits>
+#include <optional>
 #include <vector>
 
 #include "leader/conflict/key_words.h"
@@ -106,15 +106,13 @@ class SortedRun {
   struct Position {
     std::size_t page_index;
     std::size_t entry_index;
-
-    auto operator<=>(const Position&) const = default;
   };
 
   struct SearchResult {
     // Of the first key that is not less than the searched one; it may be one past the last entry of a page.
     Position position;
-    // Of the searched key, or 0 if it is absent.
-    Version version;
+    // That key is the first `entry.shared_size` bytes of the searched key, then `entry.suffix`. Unset at a page's end.
+    std::optional<RunEntry> entry;
   };
 
   // Returns the address of the next entry.

@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <deque>
 #include <random>
+#include <span>
 #include <string>
 
 #include "common/keys.h"
@@ -156,7 +158,7 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, RandomizedConflictIndexTest,
                                          Scenario{"large_transactions", kLargeBudget, 60, 14, 10, 1, 8'000, 50},
                                          Scenario{"long_keys", 32 << 20, 3'000, 8, kMaxKeyBytes - 9, 10, 3, 9'000},
                                          Scenario{"small_budget", 1 << 20, 60'000, 12, 9, 5, 5, 1'000'000},
-                                         Scenario{"tiny_budget", 128 << 10, 20'000, 3, 9, 5, 5, 1'000'000}),
+                                         Scenario{"tiny_budget", 192 << 10, 20'000, 3, 9, 5, 5, 1'000'000}),
                          testing::PrintToStringParamName());
 
 TEST(ConflictIndexTest, ReportsOnlyWritesAfterSnapshot) {
@@ -179,6 +181,49 @@ TEST(ConflictIndexTest, ExcludesRangeEnds) {
   EXPECT_FALSE(index.find_conflict(pack_read("a", "b") + pack_read("d") + pack_read("d", "e"), 1));
   EXPECT_TRUE(index.find_conflict(pack_read("b"), 1));
   EXPECT_TRUE(index.find_conflict(pack_read("c", "cc"), 1));
+}
+
+// Long enough for the ring to wrap at its full size, and for a merge on every level.
+TEST(ConflictIndexTest, FindsLastWritesInLongHistory) {
+  constexpr std::uint32_t kKeyCount = 4'000'000;
+  constexpr Version kLastVersion = 7'000'000;
+  const auto make_key = [](std::uint32_t number) {
+    return fmt::format("actor/{:07x}/state/{:x}", number / 16, number % 16);
+  };
+  std::mt19937_64 random(testing::UnitTest::GetInstance()->random_seed());
+  SCOPED_TRACE(testing::Message() << "--gtest_random_seed=" << testing::UnitTest::GetInstance()->random_seed());
+  ConflictIndex index(0, kLargeBudget);
+  std::vector<Version> last_versions(kKeyCount);
+  for (Version version = 1; version <= kLastVersion; ++version) {
+    const std::uint32_t number = random() % kKeyCount;
+    index.add_writes(pack_mutation(MutationType::clear, make_key(number)), version);
+    last_versions[number] = version;
+    if (version % 500 != 0) continue;
+
+    const std::uint32_t count = 1 + random() % (1 << (random() % 14));
+    const std::uint32_t begin = random() % (kKeyCount - count);
+    const std::string reads = pack_read(make_key(begin), count == 1 ? "" : make_key(begin + count));
+    const Version last_version = std::ranges::max(std::span(last_versions).subspan(begin, count));
+    ASSERT_FALSE(index.find_conflict(reads, last_version)) << version;
+    if (last_version == 0) continue;
+    const auto conflict = index.find_conflict(reads, last_version - 1);
+    ASSERT_TRUE(conflict) << version;
+    ASSERT_EQ(conflict->version, last_version);
+  }
+}
+
+TEST(ConflictIndexTest, FindsClearedRangeThatCoversManyOthers) {
+  ConflictIndex index(0, kLargeBudget);
+  Version version = 0;
+  for (int number = 1000; number < 3000; ++number) {
+    const std::string prefix = fmt::format("inventory/{}", number);
+    index.add_writes(pack_mutation(MutationType::clear_range, prefix + "/", prefix + "0"), ++version);
+  }
+  index.add_writes(pack_mutation(MutationType::clear_range, "inventory/1", "inventory/25"), ++version);
+
+  EXPECT_TRUE(index.find_conflict(pack_read("inventory/2000/item"), version - 1));
+  EXPECT_FALSE(index.find_conflict(pack_read("inventory/2999/item"), version - 1));
+  EXPECT_TRUE(index.find_conflict(pack_read("inventory/2999/item"), version - 2));
 }
 
 TEST(ConflictIndexTest, KeepsMemoryFlatWhileFloorRises) {
