@@ -89,7 +89,7 @@ Duration CommitRecording::find_longest_stall(Duration begin, Duration end,
     const std::vector<bool>& has_commit = has_commit_[node];
     if (excluded_nodes.contains(node)) continue;
     Duration previous = begin;
-    const std::int64_t end_tick = std::min<std::int64_t>(end / kTick, std::ssize(has_commit));
+    const std::int64_t end_tick = std::min<std::int64_t>(end / kTick, std::ssize(has_commit) - 1);
     for (std::int64_t tick = begin / kTick + 1; tick < end_tick; ++tick) {
       if (!has_commit[tick]) continue;
       longest = std::max(longest, tick * kTick - previous);
