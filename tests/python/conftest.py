@@ -107,5 +107,7 @@ def client_id():
 def unused_address():
     """An address that refuses connections: its socket is bound and does not listen."""
     with socket.socket() as bound_socket:
+        # As in find_base_port, an earlier connection in TIME_WAIT must not block the port.
+        bound_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         bound_socket.bind(("127.0.0.1", find_base_port()))
         yield f"127.0.0.1:{bound_socket.getsockname()[1]}"
