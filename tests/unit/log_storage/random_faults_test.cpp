@@ -1,4 +1,6 @@
 // Runs random operations under crashes, power losses and I/O errors, and compares each recovery with a model.
+#include <gtest/gtest.h>
+
 #include <algorithm>
 
 #include "tests/support/simulated_host.h"
