@@ -43,6 +43,20 @@ void vary_management_options(SimulatedRandom& random, ManagementOptions& managem
   vary_value(random, management.max_copies_per_server, 1, 4);
 }
 
+// Lets splits, moves and rebuilds complete while the faults last.
+void accelerate_sharding(SimulatedRandom& random, ClusterOptions& options) {
+  options.table_count = std::max<int>(options.table_count, random.draw_integer(4, 6));
+  options.table.shard.version_retention = random.draw_logarithmic(Duration(100ms), Duration(400ms));
+  options.table.shard.pin_duration = options.table.shard.version_retention;
+  options.table.shard.flush_interval = 50ms;
+  ManagementOptions& management = options.node.store.management;
+  management.planning_interval = random.draw_logarithmic(Duration(20ms), Duration(80ms));
+  management.connection_timeout = 200ms;
+  management.dead_server_timeout = random.draw_logarithmic(Duration(200ms), Duration(800ms));
+  management.min_split_bytes = random.draw_logarithmic(100, 1'000);
+  options.fault_duration *= 2;
+}
+
 void vary_node_options(SimulatedRandom& random, NodeOptions& node) {
   vary_management_options(random, node.store.management);
   vary_value(random, node.store.retained_log_bytes, 1, 10'000);
@@ -88,7 +102,6 @@ ClusterOptions draw_cluster_options(SimulatedRandom& random) {
   options.log_member_count = random.draw_bool(0.8) ? 3 : 5;
   options.table_count =
       std::max<int>(options.log_member_count, random.draw_bool(0.5) ? 3 : random.draw_logarithmic(3, 7));
-  options.spare_table_count = options.table_count < 7 ? 1 : 0;
   options.node_count = static_cast<int>(random.draw_bool(0.6) ? random.draw_integer(2, 3) : random.draw_integer(2, 6));
   vary_table_options(random, options.table);
   vary_node_options(random, options.node);
@@ -103,6 +116,9 @@ ClusterOptions draw_cluster_options(SimulatedRandom& random) {
   options.loop_delay.maximum = random.draw_logarithmic(Duration(10us), Duration(500us));
   options.loop_delay.spike_probability = random.draw_bool(0.3) ? 0.002 : 0;
   options.loop_delay.maximum_spike = 20ms;
+  options.fault_duration = random.draw_bool(0.98) ? random.draw_duration(400ms, 2s) : random.draw_duration(2s, 12s);
+  if (random.draw_bool(0.15)) accelerate_sharding(random, options);
+  options.spare_table_count = options.table_count < 7 ? 1 : 0;
   return options;
 }
 

@@ -24,6 +24,7 @@ struct ClusterOptions {
   MemoryRowStoreOptions rows;
   double row_flush_probability = 0;  // For each write.
   checker::WorkloadOptions workload;
+  Duration fault_duration = 1s;  // Of the phase in which run_seed injects faults.
   DelayDistribution network_latency{.minimum = 50us, .maximum = 250us};
   DelayDistribution sync_latency{.minimum = 100us, .maximum = 600us};
   DelayDistribution loop_delay{.minimum = 1us, .maximum = 30us};

@@ -69,7 +69,7 @@ FaultInjector::FaultInjector(SimulatedNetwork& network, SimulatedCluster& cluste
       random_(scheduler_.get_random()),
       cluster_(cluster),
       monitor_(monitor),
-      targets_elections_(random_.draw_bool(0.5)),
+      targets_elections_(random_.draw_bool(cluster.get_options().table_count == 3 ? 0.6 : 0.25)),
       mean_gap_(random_.draw_logarithmic(Duration(20ms), Duration(targets_elections_ ? 120ms : 400ms))),
       maximum_duration_(mean_gap_ * random_.draw_integer(1, 8)),
       trigger_probability_(random_.draw_fraction()),

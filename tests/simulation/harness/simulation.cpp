@@ -144,7 +144,7 @@ SeedResult run_seed(std::uint64_t seed) {
   simulation.set_filter([&](const SimulatedFrame& frame) { return injector.filter_frame(frame); });
   scheduler.run_for(random.draw_duration(0ms, 300ms));
   injector.start_faults();
-  scheduler.run_for(random.draw_bool(0.97) ? random.draw_duration(500ms, 2500ms) : random.draw_duration(2s, 15s));
+  scheduler.run_for(simulation.get_cluster().get_options().fault_duration);
   injector.remove_faults();
   Result<void> result = simulation.finish_run();
   return {std::move(result), scheduler.get_trace_hash(), scheduler.get_event_count(), simulation.get_commit_count(),

@@ -1,0 +1,120 @@
+#include "common/test_hooks.h"
+#include "protocol/log_record.h"
+#include "protocol/topology.h"
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace tillerkv::simulation {
+namespace {
+
+enum class Victim { leader_before_step, leader_after_step, copy_source, copy_target };
+
+// Each step of a split, move or rebuild is a topology record or a copied chunk. The victim crashes at the first
+// attempt of every topology record, or at the first chunk after it.
+class ShardingTest : public Scenario, public testing::WithParamInterface<Victim> {
+ protected:
+  void SetUp() override {
+    ClusterOptions options = get_default_options();
+    options.table_count = 4;
+    options.spare_table_count = 1;
+    options.table.shard.version_retention = 500ms;
+    options.table.shard.pin_duration = 1s;
+    options.rows.reply_bytes = 300;
+    options.node.store.management.min_split_bytes = 500;
+    options.node.store.management.shards_per_server = 2;
+    options.node.store.management.dead_server_timeout = 2s;
+    options.node.store.management.connection_timeout = 500ms;
+    start_cluster(options);
+    intercept_frames(FrameAction::drop, [this](const SimulatedFrame& frame) { return select_victim(frame); });
+  }
+
+  // Returns true if the frame is lost.
+  bool select_victim(const SimulatedFrame& frame) {
+    const std::uint64_t committed_step = get_monitor().get_topology().index();
+    if (GetParam() == Victim::copy_source || GetParam() == Victim::copy_target) {
+      if (frame.get_type() == proto::Message::kReadReply && frame.target_address.starts_with("table") &&
+          !frame.decode_message().read_reply().ranges().empty() && crashed_steps_.insert(committed_step).second) {
+        victim_ =
+            get_cluster().find_machine(GetParam() == Victim::copy_source ? frame.source_address : frame.target_address);
+      }
+      return false;
+    }
+    if (!has_records(frame)) return false;
+    const proto::Message message = frame.decode_message();
+    for (const std::string& bytes : message.append_request().records()) {
+      if (require_value(LogRecord::parse(bytes))->get_topology() && crashed_steps_.insert(committed_step).second) {
+        victim_ = get_cluster().find_machine(frame.source_address);
+        return GetParam() == Victim::leader_before_step;
+      }
+    }
+    return false;
+  }
+
+  void run_with_crashes_until(absl::FunctionRef<bool()> condition) {
+    for (const Duration deadline = get_time() + 120s; !condition();) {
+      wait_until([&] { return victim_ || condition(); }, deadline - get_time());
+      if (Machine* victim = std::exchange(victim_, nullptr)) {
+        cuts_power_ ? get_cluster().cut_power(*victim) : get_cluster().kill_process(*victim);
+        run_for(20ms);
+        get_cluster().start_process(*victim);
+      }
+    }
+  }
+
+  int count_replicas(const Machine& table) {
+    return static_cast<int>(
+        std::ranges::count_if(get_monitor().get_topology().shards(),
+                              [&](const proto::Shard& shard) { return contains_name(shard.replicas(), table.name); }));
+  }
+
+  bool has_role(const Machine& table) {
+    return count_replicas(table) > 0 || contains_name(get_monitor().get_topology().log_members(), table.name);
+  }
+
+  void TearDown() override {
+    EXPECT_FALSE(crashed_steps_.empty());
+    Scenario::TearDown();
+  }
+
+  bool cuts_power_ = true;
+
+ private:
+  std::set<std::uint64_t> crashed_steps_;
+  Machine* victim_ = nullptr;
+};
+
+TEST_P(ShardingTest, AddedServerReceivesSplitShards) {
+  get_cluster().start_process(get_table(4));
+  run_with_crashes_until([&] { return count_replicas(get_table(4)) > 0; });
+  EXPECT_GT(get_monitor().get_topology().shards_size(), 1);
+}
+
+TEST_P(ShardingTest, DrainedServerLosesEveryRole) {
+  proto::AdminRequest request;
+  request.set_drain_server(get_table(0).name);
+  for (bool is_accepted = false; !is_accepted;) {
+    ASSERT_LT(get_time(), 60s);
+    const auto result = std::make_shared<std::optional<bool>>();
+    get_monitor().send_admin_request(get_follower(), request,
+                                     [result](const Result<void>& reply) { *result = reply.has_value(); });
+    run_with_crashes_until([&] { return result->has_value(); });
+    is_accepted = **result;
+  }
+  run_with_crashes_until([&] { return !has_role(get_table(0)); });
+}
+
+TEST_P(ShardingTest, ReplicasOfDestroyedServerAreRebuilt) {
+  // A second log member without its restart marker would make the cluster wait for an operator.
+  cuts_power_ = false;
+  get_cluster().replace_disk(get_table(0), {});
+  run_with_crashes_until([&] { return !has_role(get_table(0)); });
+  for (const proto::Shard& shard : get_monitor().get_topology().shards())
+    EXPECT_EQ(shard.replicas_size(), kShardReplicaCount);
+  EXPECT_GT(probe_counts["shard_replica_rebuilt"], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Victims, ShardingTest,
+                         testing::Values(Victim::leader_before_step, Victim::leader_after_step, Victim::copy_source,
+                                         Victim::copy_target));
+
+}  // namespace
+}  // namespace tillerkv::simulation
