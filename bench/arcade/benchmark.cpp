@@ -3,6 +3,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <random>
+#include <tuple>
 
 #include "bench/arcade/cpu_meter.h"
 #include "bench/arcade/loader.h"
@@ -118,7 +119,8 @@ class Benchmark {
     RETURN_IF_ERROR(record_run_start(clients_.front(), run_id));
     const Result<TrafficResult> traffic = run_traffic(options_, seed, clients_);
     if (!traffic) {
-      (void)record_run_end(clients_.front(), run_id, 0);  // No action ran. The first error is the one to report.
+      std::ignore =
+          record_run_end(clients_.front(), run_id, 0);  // No action ran. The first error is the one to report.
       return std::unexpected(traffic.error());
     }
     const Observations& observed = traffic->observations;

@@ -36,7 +36,7 @@ Future<void> run_long_transactions(Database client, const BenchOptions& options,
     const Transaction transaction = client.begin();
     if (!co_await transaction.read(build_read_set(options.actor_count, random))) continue;
     (void)co_await sleep_until(client, start_time + offset + kLongTransactionDuration);
-    (void)transaction.add(make_key("arcade/long/", index), 1);
+    if (!transaction.add(make_key("arcade/long/", index), 1)) continue;
     if (co_await transaction.commit()) ++counts.committed_count;
   }
   co_return {};

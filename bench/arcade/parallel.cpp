@@ -36,6 +36,7 @@ Result<void> run_in_parallel(std::span<const Database> clients, std::size_t task
                              const IndexedTask& task) {
   Progress progress{task_count};
   std::vector<Future<void>> runners;
+  runners.reserve(clients.size() * kTasksPerClient);
   for (std::size_t index = 0; index < clients.size() * kTasksPerClient; ++index) {
     runners.push_back(run_tasks(clients[index % clients.size()], index % clients.size(), task, progress));
   }

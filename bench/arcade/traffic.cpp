@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <thread>
+#include <tuple>
 
 #include "bench/arcade/cpu_meter.h"
 #include "bench/arcade/long_transactions.h"
@@ -118,7 +119,7 @@ Result<TrafficResult> run_traffic(const BenchOptions& options, std::uint64_t see
                (count - std::exchange(printed_count, count)) / (kPollsPerProgressLine * kPollInterval / 1s));
   }
   result.client_cpu_time = client_meter.sample_cpu_time();
-  for (Future<void>& run : long_runs) (void)run.wait();
+  for (Future<void>& run : long_runs) std::ignore = run.wait();
   result.long_transaction_count = long_counts.started_count;
   result.long_transaction_commit_count = long_counts.committed_count;
   for (Future<Observations>& run : runs) result.observations.merge(run.wait().value());

@@ -12,6 +12,11 @@ constexpr Duration kPollInterval = 5ms;
 constexpr Duration kSnapshotTimeout = 5s;
 constexpr std::size_t kReopenTasksPerHome = 256;
 
+// The limit prevents an overflow at a tiny rate.
+Duration draw_arrival_interval(Random& random, double mean_seconds, const BenchOptions& options) {
+  return convert_seconds(std::min(random.draw_exponential(mean_seconds), options.duration_seconds));
+}
+
 }  // namespace
 
 Worker::Worker(EventLoop& loop, const BenchOptions& options, std::uint32_t partition_index,
@@ -89,9 +94,7 @@ Future<Observations> Worker::run_traffic(Instant start_time) {
 
 Future<void> Worker::generate_arrivals() {
   const double mean_interval = 1 / (options_.rate * own_actors_.get_traffic_share());
-  const auto draw_interval = [&] {
-    return convert_seconds(std::min(arrival_random_.draw_exponential(mean_interval), options_.duration_seconds));
-  };
+  const auto draw_interval = [&] { return draw_arrival_interval(arrival_random_, mean_interval, options_); };
   Instant now = start_time_;
   for (Instant arrival = start_time_ + draw_interval(); arrival < arrival_end_; arrival += draw_interval()) {
     if (arrival > now) {
@@ -141,9 +144,8 @@ Future<void> Worker::run_closed_loop() {
 Future<void> Worker::generate_snapshot_reads() {
   Random random(action_random_.draw_bits());
   const double mean_interval = partition_count_ / options_.snapshot_rate;
-  for (double offset = random.draw_exponential(mean_interval); offset < options_.duration_seconds;
-       offset += random.draw_exponential(mean_interval)) {
-    const Instant arrival = start_time_ + convert_seconds(offset);
+  const auto draw_interval = [&] { return draw_arrival_interval(random, mean_interval, options_); };
+  for (Instant arrival = start_time_ + draw_interval(); arrival < arrival_end_; arrival += draw_interval()) {
     if (arrival > loop_.get_time()) (void)co_await sleep_until(arrival);
     track_task(read_snapshot(own_actors_.draw_actor(random), arrival));
   }

@@ -72,7 +72,7 @@ class RunMerger {
 
   static Code make_code(std::size_t source, std::size_t shared_size, std::string_view suffix) {
     const std::size_t byte_count = std::min(suffix.size(), kColumnBytes);
-    const Code value = std::byteswap(load_integer<std::uint32_t>(suffix.data())) & (~Code{0} << (32 - 8 * byte_count));
+    const Code value = std::byteswap(load_integer<std::uint32_t>(suffix.begin())) & (~Code{0} << (32 - 8 * byte_count));
     return ((kMaxColumnIndex - shared_size / kColumnBytes) << kIndexShift) | (value << kValueShift) |
            (byte_count << kSourceBits) | source;
   }
