@@ -35,9 +35,10 @@ double read_background_us() { return read_clock_us(CLOCK_PROCESS_CPUTIME_ID) - r
 // A store in a temporary directory, with a batch of pending commits.
 class MeasuredStore {
  public:
-  explicit MeasuredStore(std::size_t cache_bytes = RocksRowStoreOptions().cache_bytes) {
+  explicit MeasuredStore(RocksRowStoreOptions options = {}) {
     CHECK(mkdtemp(directory_.data()) != nullptr);
-    open_store_ = make_rocks_row_store_factory({.directory = directory_, .cache_bytes = cache_bytes});
+    options.directory = directory_;
+    open_store_ = make_rocks_row_store_factory(std::move(options));
     store_ = open_store_(false).value();
   }
 
@@ -295,9 +296,10 @@ void clear_small_ranges(benchmark::State& state) {
   store.report_writes(state);
 }
 
-// Writes rows of range(0) bytes in random order with a small cache, then reads them after a restart.
+// Writes rows of range(0) bytes in random order and reads them after a restart.
+// The store has 1/32 of the default memory, so it compacts like one with 32 times the data.
 void read_cold_rows(benchmark::State& state) {
-  MeasuredStore store(std::size_t{64} << 20);
+  MeasuredStore store({.cache_bytes = std::size_t{64} << 20, .write_buffer_bytes = std::size_t{8} << 20});
   const std::string value(state.range(0), 'v');
   const auto make_row_key = [](std::uint32_t index) { return make_key("row/", index * 2'654'435'761U); };
   std::uint32_t row_count = 0;
@@ -344,7 +346,7 @@ BENCHMARK_CAPTURE(write_hot_key, set, MutationType::set)->Iterations(5'000'000);
 BENCHMARK_CAPTURE(write_hot_key, add, MutationType::add)->Iterations(5'000'000);
 BENCHMARK(clear_small_ranges)->Iterations(2'000'000);
 BENCHMARK(read_cold_rows)->Arg(64)->Iterations(5'000'000);
-BENCHMARK(read_cold_rows)->Arg(4096)->Iterations(600'000);
+BENCHMARK(read_cold_rows)->Arg(4096)->Iterations(300'000);
 
 }  // namespace
 }  // namespace tillerkv::bench

@@ -168,7 +168,7 @@ class MemoryRowStore final : public RowStore {
   }
 
   template <typename Iterator>
-  void scan_rows(Iterator row, Iterator last, const proto::RangeRequest& range, Version version,
+  void scan_rows(Iterator row, const Iterator& last, const proto::RangeRequest& range, Version version,
                  std::size_t reply_bytes, proto::RangeReply& output) const {
     for (std::size_t key_count = 0; row != last; ++row, ++key_count) {
       if (reply_bytes + output.rows().size() > options_.reply_bytes || key_count == options_.max_scanned_keys) {

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kPrefixSizeLimit = 64;
 constexpr int kMaxPrefixSizeCount = 8;
+constexpr std::size_t kMaxSkippedTombstones = 20'000;
 constexpr std::size_t kPrefetchBatchSize = 32;
 
 std::string make_cache_key(std::string_view prefix) { return std::string(kRowKeyLimit).append(prefix); }
@@ -63,14 +64,17 @@ class PackedRowsLayer final : public RowLayer {
   const std::string packed_rows_;
 };
 
-// Returns nullopt if the rows are too large for the cache.
+// Returns nullopt if the rows are too large for the cache, or lie between too many tombstones.
 Result<std::optional<std::string>> read_prefix_rows(const RowLayer& layer, std::string_view prefix,
                                                     std::string_view end) {
   const auto cursor = layer.create_cursor({.begin = prefix, .end = end, .version = kNewestVersion});
   RETURN_IF_ERROR(cursor->seek_key(prefix));
   std::string packed_rows;
+  std::size_t skipped_count = 0;
   for (const LayerCursor::Position& position = cursor->get_position(); !position.is_at_end;) {
-    if (position.is_suspended || position.row->value->size() > RowCache::kMaxValueBytes) return std::nullopt;
+    skipped_count += position.skipped_count;
+    if (position.is_suspended || skipped_count > kMaxSkippedTombstones) return std::nullopt;
+    if (position.row->value->size() > RowCache::kMaxValueBytes) return std::nullopt;
     append_row(packed_rows, position.key, *position.row->value);
     if (packed_rows.size() > RowCache::kMaxValueBytes) return std::nullopt;
     RETURN_IF_ERROR(cursor->advance_key());

@@ -66,7 +66,9 @@ class WriteBuffer::Cursor final : public LayerCursor {
     auto entry = index.lower_bound(bound);
     while (batch_.size() < batch_size) {
       if (scan_.is_reverse) {
-        if (entry == index.begin() || IndexOrder()(*--entry, limit)) break;
+        if (entry == index.begin()) break;
+        --entry;
+        if (IndexOrder()(*entry, limit)) break;
         batch_.push_back(entry->node);
       } else {
         if (entry == index.end() || !IndexOrder()(*entry, limit)) break;

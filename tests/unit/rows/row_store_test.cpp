@@ -326,3 +326,9 @@ TEST(MemoryRowStoreTest, DiscardsVersionsBelowHorizonAndLosesUnflushedWrites) {
 
 }  // namespace
 }  // namespace tillerkv
+
+// Debian's RocksDB is not instrumented, so ThreadSanitizer sees its calls to memcmp but not its reference counts.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" [[gnu::visibility("default")]] const char* __tsan_default_suppressions() {
+  return "race:BytewiseComparatorImpl\n";
+}
