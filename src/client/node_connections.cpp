@@ -15,7 +15,6 @@ constexpr std::size_t kMaxBackoffDoublings = 6;
 constexpr std::size_t kMaxIdleTimeoutDoublings = 3;
 // A connection must last this long to reset the backoff, or to be replaced as unhealthy.
 constexpr Duration kStableDuration = 1s;
-constexpr Duration kIdleTimeoutResetDuration = 10s;
 // How long the client stays away from the first address after it failed to answer, and after it was unhealthy.
 constexpr Duration kReturnInterval = 2s;
 constexpr Duration kUnhealthyReturnInterval = 60s;
@@ -118,11 +117,18 @@ void NodeConnections::open_candidate() {
   entries_[id] = {.channel = std::make_unique<Channel>(loop_, loop_.connect(address, Service::client), identity_,
                                                        idle_timeout, Role::server, std::move(handlers)),
                   .address = address,
-                  .start_time = loop_.get_time()};
+                  .start_time = loop_.get_time(),
+                  .idle_timeout = idle_timeout};
+}
+
+// Timeouts that a working connection separates are failures of single nodes, and must not add up to a longer timeout.
+void NodeConnections::reset_timeouts_if_stable(const Entry& entry) {
+  if (loop_.get_time() - entry.start_time >= kStableDuration + entry.idle_timeout) timeout_count_ = 0;
 }
 
 void NodeConnections::handle_open(ConnectionId id) {
   const std::shared_ptr<void> owner = owner_.lock();
+  if (active_) reset_timeouts_if_stable(*active_);
   if (active_ && active_->request_count == 0) entries_.erase(active_id_);
   active_id_ = id;
   active_ = &entries_.at(id);
@@ -153,7 +159,7 @@ void NodeConnections::handle_close(ConnectionId id, const Error& error) {
     active_ = nullptr;
     const Duration lifetime = loop_.get_time() - entry.start_time;
     if (lifetime >= kStableDuration) failure_count_ = 0;
-    if (lifetime >= kIdleTimeoutResetDuration) timeout_count_ = 0;
+    reset_timeouts_if_stable(entry);
     if (entry.address == addresses_[next_address_index_ % addresses_.size()]) ++next_address_index_;
   }
 

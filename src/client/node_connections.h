@@ -53,6 +53,7 @@ class NodeConnections {
     std::unique_ptr<Channel> channel;
     std::string address;
     Instant start_time;
+    Duration idle_timeout{};
     std::size_t request_count = 0;
   };
 
@@ -62,6 +63,7 @@ class NodeConnections {
   void handle_close(ConnectionId id, const Error& error);
   void update_addresses(const proto::NodeList& nodes);
   void schedule_return();
+  void reset_timeouts_if_stable(const Entry& entry);
   bool is_refused_everywhere() const;
 
   EventLoop& loop_;

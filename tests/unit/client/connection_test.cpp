@@ -21,6 +21,20 @@ TEST_F(ConnectionTest, MovesCommitToDiscoveredNodeAndReturnsToFirstAddress) {
   EXPECT_EQ(first.commits.back().sequence(), 3);
 }
 
+TEST_F(ConnectionTest, KeepsIdleTimeoutWhenNodesPauseOneAtATime) {
+  database = *create_database(loop, "first:1,second:1");
+  ASSERT_TRUE(commit_write(database));
+  for (int round = 0; round < 8; ++round) {
+    scheduler.run_for(1500ms);
+    ScriptedNode& node = round % 2 == 0 ? first : second;
+    node.host.set_paused(true);
+    const Duration start_time = scheduler.get_time();
+    ASSERT_TRUE(commit_write(database));
+    EXPECT_LT(scheduler.get_time() - start_time, 400ms) << "round=" << round;
+    node.host.set_paused(false);
+  }
+}
+
 TEST_F(ConnectionTest, LeavesNodeThatHasNoLeader) {
   first.peers = {"second:1"};
   first.add_error(ErrorCode::no_leader, /*was_forwarded=*/false, 1000);
