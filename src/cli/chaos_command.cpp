@@ -136,6 +136,7 @@ Result<void> record_local_run(const RunArguments& arguments, checker::History& h
   note_error(cluster.sleep_for(0s));
   result.faults = injector.get_faults();
   result.details["failovers"] = injector.get_failover_count();
+  result.details["completed_drains"] = injector.get_completed_drain_count();
   result.details["shards"] = cluster.collect_state().topology.shards_size();
   return {};
 }
@@ -153,10 +154,9 @@ Result<ExitCode> run_chaos(RunArguments arguments, bool is_json) {
   if (::mkdtemp(directory.data()) == nullptr) {
     return make_error(ErrorCode::io_error, "cannot create {}: {}", directory, describe_errno());
   }
-  // A shard moves only after its copy holds the whole retention period, so the default period would make a drain take
-  // minutes. The short one also makes garbage collection run.
+  // The short retention makes garbage collection run within a short run.
   std::vector<std::string>& table_arguments = arguments.cluster.table_arguments;
-  table_arguments.insert(table_arguments.begin(), {"--marker-dir", directory, "--version-retention", "6"});
+  table_arguments.insert(table_arguments.begin(), {"--marker-dir", directory, "--version-retention", "20"});
   print_diagnostic(fmt::format("--seed {}; data and logs are in {}", arguments.seed, directory));
 
   checker::History history;

@@ -33,7 +33,7 @@ std::span<const FaultInjector::Kind> FaultInjector::get_kinds() {
       {"wipe-table", Target::table, 1, &FaultInjector::wipe_table, SIGKILL},
       {"restore-table", Target::table, 1, &FaultInjector::restore_table, SIGKILL},
       {"restart-all", Target::table, 1, &FaultInjector::restart_everything, SIGKILL},
-      {"drain-table", Target::table, 1, &FaultInjector::drain_table, SIGTERM},
+      {"drain-table", Target::table, 1, &FaultInjector::drain_table, 0},
   });
   return kKinds;
 }
@@ -66,7 +66,10 @@ const FaultInjector::Kind& FaultInjector::draw_kind(std::span<const Kind* const>
 Result<void> FaultInjector::inject_fault() {
   RETURN_IF_ERROR(
       cluster_.sleep_for(draw_duration(options_.prefers_failovers ? kMaxFailoverInterval : kMaxFaultInterval)));
-  return selected_kinds_.empty() ? Result<void>() : apply_kind(draw_kind(selected_kinds_));
+  RETURN_IF_ERROR(replace_drained_table());
+  if (selected_kinds_.empty()) return {};
+  const Kind& kind = draw_kind(selected_kinds_);
+  return kind.inject == &FaultInjector::drain_table && draining_table_ ? Result<void>() : apply_kind(kind);
 }
 
 Result<void> FaultInjector::apply_kind(const Kind& kind) {
@@ -167,24 +170,29 @@ Result<void> FaultInjector::restart_everything(int signal) {
   return {};
 }
 
-Result<void> FaultInjector::drain_table(int signal) {
-  const std::size_t table = draw_element(cluster_.list_servers("table"));
-  std::string& name = table_names_[table];
+// A drain takes a minute or more, so it continues during the following faults.
+Result<void> FaultInjector::drain_table(int /*signal*/) {
   RETURN_IF_ERROR(cluster_.wait_until("all table servers to join", [&] {
     return cluster_.collect_state().topology.servers_size() == std::ssize(table_names_);
   }));
+  draining_table_ = draw_element(cluster_.list_servers("table"));
   proto::AdminRequest request;
-  request.set_drain_server(name);
+  request.set_drain_server(table_names_[*draining_table_]);
   RETURN_IF_ERROR(
       change_topology({.node_addresses = cluster_.get_node_addresses(), .skips_waiting = true}, request, {}));
-  RETURN_IF_ERROR(continue_under_load());
-  RETURN_IF_ERROR(cluster_.wait_until(
-      "the drain of " + name, [&] { return contains_name(cluster_.collect_state().topology.retired_names(), name); }));
+  return {};
+}
 
-  // An empty server with a new name takes over the address, so that shards move back to it.
-  RETURN_IF_ERROR(cluster_.suspend_servers({table}, signal));
+// An empty server with a new name takes over the address, so that shards move back to it.
+Result<void> FaultInjector::replace_drained_table() {
+  if (!draining_table_) return {};
+  const std::size_t table = *draining_table_;
+  std::string& name = table_names_[table];
+  if (!contains_name(cluster_.collect_state().topology.retired_names(), name)) return {};
+  draining_table_.reset();
+  RETURN_IF_ERROR(cluster_.suspend_servers({table}, SIGTERM));
   fs::remove_all(cluster_.get_server(table).data_directory);
-  name = fmt::format("{}.{}", cluster_.get_server(table).name, faults_.size());
+  name = fmt::format("{}.{}", cluster_.get_server(table).name, ++drain_count_);
   return cluster_.resume_server(table, {"--name", name});
 }
 

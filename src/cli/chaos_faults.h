@@ -36,6 +36,7 @@ class FaultInjector {
   const std::vector<InjectedFault>& get_faults() const { return faults_; }
   // The number of times that a fault was followed by a commit under a new leader.
   std::uint64_t get_failover_count() const { return failover_count_; }
+  std::uint64_t get_completed_drain_count() const { return drain_count_; }
 
  private:
   enum class Target { leader, node, table };
@@ -63,6 +64,7 @@ class FaultInjector {
   Result<void> restart_everything(int signal);
   Result<void> drain_table(int signal);
 
+  Result<void> replace_drained_table();
   Result<void> replace_leader(const std::vector<std::size_t>& nodes, int signal);
   // Lets time pass, sometimes with a leader fault.
   Result<void> continue_under_load();
@@ -79,6 +81,8 @@ class FaultInjector {
   std::map<std::size_t, std::string> table_names_;
   std::vector<InjectedFault> faults_;
   std::uint64_t failover_count_ = 0;
+  std::optional<std::size_t> draining_table_;
+  std::uint64_t drain_count_ = 0;
   std::uint64_t reboot_count_ = 0;
 };
 
