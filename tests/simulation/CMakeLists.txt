@@ -30,13 +30,16 @@ endforeach()
 
 # `scenario` passes with the safeguard, as a part of the test `scenarios`. A missed deadline is not a detection.
 function(add_scripted_safeguard_test safeguard scenario)
-  add_test(NAME safeguard_${safeguard} COMMAND scenarios_test --gtest_filter=*.${scenario})
+  # Through a shell, because CTest fails a process that aborts, whatever it has printed.
+  add_test(NAME safeguard_${safeguard}
+           COMMAND bash -c "\"$0\" --gtest_filter='*.${scenario}' || true" $<TARGET_FILE:scenarios_test>)
   set_tests_properties(safeguard_${safeguard} PROPERTIES
     ENVIRONMENT TILLERKV_DISABLED_SAFEGUARD=${safeguard}
     PASS_REGULAR_EXPRESSION "VIOLATED;Expected equality;Expected: \\(reply.version")
 endfunction()
 
 add_scripted_safeguard_test(figure_8 QuorumOfCopiesDoesNotCommitRecordOfEarlierEpoch)
+add_scripted_safeguard_test(known_commit_point OldDisksOfEarlierMembershipElectNoLeader)
 add_scripted_safeguard_test(read_only_confirmation ResumedLeaderNeitherCommitsNorConfirmsThroughUnfencedReplica)
 add_scripted_safeguard_test(sync AcknowledgedCommitSurvivesImmediatePowerLoss)
 add_scripted_safeguard_test(verify_all_replicas UnverifiedQuorumElectsNoLeader)

@@ -22,7 +22,7 @@ void overwrite_bytes(std::string& content, std::uint64_t offset, std::string_vie
   content.replace(offset, bytes.size(), bytes);
 }
 
-bool consume_error(int& error_count) { return error_count > 0 && error_count-- > 0; }
+bool consume_error(int& error_count) { return std::exchange(error_count, std::max(error_count - 1, 0)) > 0; }
 
 }  // namespace
 

@@ -43,7 +43,7 @@ Election::Election(EventLoop& loop, LogDirectory& directory, proto::Holder holde
   timer_->start(lease_duration_ / kRenewalsPerLease);
 }
 
-Result<ElectionResult> Election::count_votes(const Statuses& statuses) {
+Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
   const auto highest = std::ranges::max_element(
       statuses, {}, [](const auto& entry) { return std::pair(entry.second.is_granted(), get_position(entry.second)); });
   if (highest == statuses.end()) return make_error(ErrorCode::no_leader, "no log replica is reachable");
@@ -73,7 +73,14 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) {
   if (verified_count >= quorum_size) return result;
   // Any committed record is on a quorum, so with every member heard, one that holds it is among the intact ones.
   result.verifies_voters = true;
-  if (granted_count == topology.log_members_size() && intact_count >= quorum_size) return result;
+  if (granted_count == topology.log_members_size() && intact_count >= quorum_size) {
+    // Replaced members and old disks can make up all of an earlier membership, which looks like a power loss.
+    const std::uint64_t commit_index = directory_.get_commit_point().index;
+    if (highest->second.last_index() >= commit_index || !is_safeguard_enabled("known_commit_point")) return result;
+    count_probe("election_refused_old_logs");
+    return make_error(ErrorCode::no_leader, "the unverified logs of {} end at index {}, before the committed index {}",
+                      fmt::join(topology.log_members(), ", "), highest->second.last_index(), commit_index);
+  }
   if (granted_count >= quorum_size && !is_safeguard_enabled("verify_all_replicas")) return result;
   return make_error(ErrorCode::no_leader,
                     "an election needs {0} verified log replicas, or all {1} with at least {0} intact disks: {2}",

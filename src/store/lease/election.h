@@ -36,7 +36,7 @@ class Election {
   using Statuses = std::map<std::string, proto::LogStatus>;
 
   // Returns the result that the granting replicas among `statuses` support, or what is missing.
-  static Result<ElectionResult> count_votes(const Statuses& statuses);
+  Result<ElectionResult> count_votes(const Statuses& statuses) const;
 
   void handle_pre_vote(const std::string& name);
   void handle_grant(const std::string& name);

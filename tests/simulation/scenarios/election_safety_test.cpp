@@ -1,5 +1,6 @@
 // Schedules that need one rule of the election or of verification each; random faults rarely produce them.
 #include "protocol/log_record.h"
+#include "protocol/topology.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace tillerkv::simulation {
@@ -12,10 +13,13 @@ class ElectionSafetyTest : public Scenario {
  protected:
   void SetUp() override { start_cluster(get_default_options(), /*has_workload=*/false); }
 
-  std::uint64_t get_last_index(int table_index) { return get_monitor().get_log_status(get_table(table_index)).last_index(); }
+  std::uint64_t get_last_index(int table_index) {
+    return get_monitor().get_log_status(get_table(table_index)).last_index();
+  }
 
   void partition_from_nodes(const Machine& table) {
-    for (const Machine& node : get_cluster().get_nodes()) get_network().set_partitioned(table.address, node.address, true);
+    for (const Machine& node : get_cluster().get_nodes())
+      get_network().set_partitioned(table.address, node.address, true);
   }
 
   // Also ends all partitions and frame rules, once nothing of the old processes is in flight.
@@ -180,7 +184,8 @@ TEST_F(ElectionSafetyTest, QuorumOfCopiesDoesNotCommitRecordOfEarlierEpoch) {
   partition_from_nodes(get_table(2));
   intercept_frames(FrameAction::drop, [first_epoch](const SimulatedFrame& frame) {
     return has_records(frame) &&
-           require_value(LogRecord::parse(frame.decode_message().append_request().records(0)))->get_header().epoch > first_epoch;
+           require_value(LogRecord::parse(frame.decode_message().append_request().records(0)))->get_header().epoch >
+               first_epoch;
   });
   start_nodes();
   wait_until([&] { return get_last_index(1) == index; });
@@ -190,6 +195,44 @@ TEST_F(ElectionSafetyTest, QuorumOfCopiesDoesNotCommitRecordOfEarlierEpoch) {
   partition_from_nodes(get_table(0));
   start_nodes();
   EXPECT_EQ(get_value(connect_client(get_leader()), "item"), std::nullopt);
+}
+
+using MembershipSafetyTest = Scenario;
+
+TEST_F(MembershipSafetyTest, OldDisksOfEarlierMembershipElectNoLeader) {
+  ClusterOptions options = get_default_options();
+  options.table_count = 5;
+  start_cluster(options, /*has_workload=*/false);
+  std::vector<DiskCopy> copies;
+  for (const Machine& table : get_cluster().get_tables()) copies.push_back(SimulatedCluster::copy_disk(table));
+  for (const int index : {0, 1}) {
+    proto::AdminRequest request;
+    request.mutable_replace_log()->set_old_name(get_table(index).name);
+    request.mutable_replace_log()->set_new_name(get_table(index + 3).name);
+    get_monitor().send_admin_request(get_leader(), request,
+                                     [](const auto& result) { EXPECT_TRUE(is_success(result)); });
+    wait_until([&] { return !contains_name(get_monitor().get_topology().log_members(), get_table(index).name); });
+    run_for(500ms);
+  }
+  const Database database = connect_client(get_follower());
+  require_value(wait_for(set_value(database, "item", "confirmed")));
+  run_for(200ms);
+
+  // Only table 2 is still a log member. The other two members stay reachable, but their votes are delayed.
+  intercept_frames(FrameAction::postpone, [this](const SimulatedFrame& frame) {
+    return frame.get_type() == Message::kVoteRequest && frame.source_address.starts_with("node") &&
+           (frame.target_address == get_table(3).address || frame.target_address == get_table(4).address);
+  });
+  get_cluster().kill_process(get_leader());
+  for (const int index : {0, 1, 2}) {
+    get_cluster().cut_power(get_table(index));
+    get_table(index).disk.restore_image(copies[index].files);
+    get_cluster().start_process(get_table(index));
+  }
+  run_for(2s);
+  release_frames();
+
+  EXPECT_EQ(get_value(database, "item"), "confirmed");
 }
 
 }  // namespace
