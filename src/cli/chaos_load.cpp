@@ -80,21 +80,25 @@ std::uint64_t RecordedLoad::get_commit_count() {
 }
 
 Result<void> RecordedLoad::finish_load(checker::History& history) {
-  std::vector<std::future<Result<void>>> completions;
-  for (Worker& worker : workers_) {
+  const auto start_step = [](Worker& worker, auto step) {
     std::promise<Result<void>> completion;
-    completions.push_back(completion.get_future());
-    worker.loop->post([&worker, completion = std::move(completion)]() mutable {
-      worker.workload->finish_actions(kFinishTimeout)
+    std::future<Result<void>> future = completion.get_future();
+    worker.loop->post([&worker, step, completion = std::move(completion)]() mutable {
+      std::invoke(step, *worker.workload, kFinishTimeout)
           .then([completion = std::move(completion)](Result<void> result) mutable {
             completion.set_value(std::move(result));
           });
     });
-  }
+    return future;
+  };
+  std::vector<std::future<Result<void>>> stops;
+  stops.reserve(workers_.size());
+  for (Worker& worker : workers_) stops.push_back(start_step(worker, &checker::Workload::stop_actions));
   Result<void> first_failure;
-  for (auto& completion : completions) {
-    if (Result<void> result = completion.get(); first_failure) first_failure = std::move(result);
+  for (auto& stop : stops) {
+    if (Result<void> result = stop.get(); first_failure) first_failure = std::move(result);
   }
+  if (first_failure) first_failure = start_step(workers_.front(), &checker::Workload::finish_actions).get();
   stop_workers();
   for (Worker& worker : workers_) {
     for (auto& events = worker.history.events; !events.empty(); events.pop_front()) {

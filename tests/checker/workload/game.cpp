@@ -24,8 +24,9 @@ Operation make_prefix_scan(const std::string& prefix, std::uint32_t limit, bool 
 }  // namespace
 
 std::string Game::draw_player() {
-  const std::uint64_t count =
-      recorder_.draw_one_in(64) ? std::min(kHotPlayerCount, options_.player_count) : options_.player_count;
+  // The hot players' transactions are serial, so their share shrinks in a key space that is sized for a high rate.
+  const bool is_hot = recorder_.draw_one_in(std::max<std::uint64_t>(64, options_.player_count / 16));
+  const std::uint64_t count = is_hot ? std::min(kHotPlayerCount, options_.player_count) : options_.player_count;
   return fmt::format("{}{:06x}/", options_.key_prefix, recorder_.draw_below(count));
 }
 

@@ -73,22 +73,27 @@ class Workload::Implementation {
     snapshot_arrivals_.start_arrivals();
   }
 
-  Future<void> finish_actions(Duration timeout) {
+  Future<void> stop_actions(Duration timeout) {
     action_arrivals_.stop_arrivals();
     snapshot_arrivals_.stop_arrivals();
     recorder_.set_deadline(loop_.get_time() + timeout);
     while (get_active_count() > 0 && !recorder_.is_expired()) co_await recorder_.sleep_up_to(kMaxPollDelay);
-    Result<void> result = make_error(ErrorCode::timeout, "{} actions did not end within timeout_ms={}",
-                                     get_active_count(), to_milliseconds(timeout));
+    if (const std::optional<Error>& error = recorder_.get_unexpected_error()) co_return std::unexpected(*error);
+    if (!recorder_.is_expired()) co_return {};
+    co_return make_error(ErrorCode::timeout, "{} actions did not end within timeout_ms={}", get_active_count(),
+                         to_milliseconds(timeout));
+  }
+
+  Future<void> finish_actions(Duration timeout) {
+    const Result<void> stop_result = co_await stop_actions(timeout);
+    Result<void> read_result;
     while (!recorder_.is_expired()) {
-      result = co_await recorder_.read_snapshot(recorder_.draw_source(), "final_read",
-                                                {.timeout = std::max(options_.timeout, timeout / 4)},
-                                                std::bind_front(&Game::audit_players, &game_));
-      if (result || result.error().code == ErrorCode::application_error) break;
+      read_result = co_await recorder_.read_snapshot(recorder_.draw_source(), "final_read", {},
+                                                     std::bind_front(&Game::audit_players, &game_));
+      if (read_result || read_result.error().code == ErrorCode::application_error) break;
       co_await recorder_.sleep_up_to(kMaxPollDelay);
     }
-    if (const std::optional<Error>& error = recorder_.get_unexpected_error()) co_return std::unexpected(*error);
-    co_return result;
+    co_return stop_result ? read_result : stop_result;
   }
 
   std::uint64_t get_commit_count() const { return recorder_.get_commit_count(); }
@@ -115,6 +120,8 @@ Workload::~Workload() = default;
 void Workload::start_actions() { implementation_->start_actions(); }
 
 Future<void> Workload::finish_actions(Duration timeout) { return implementation_->finish_actions(timeout); }
+
+Future<void> Workload::stop_actions(Duration timeout) { return implementation_->stop_actions(timeout); }
 
 std::uint64_t Workload::get_commit_count() const { return implementation_->get_commit_count(); }
 

@@ -51,6 +51,8 @@ class Workload {
   // returned an error that no fault explains. On success, the history is complete; after a
   // timeout, closing the databases completes it.
   Future<void> finish_actions(Duration timeout);
+  // The same without the read, for workloads that share their rows with one that finishes later.
+  Future<void> stop_actions(Duration timeout);
 
   // The number of write commits that were acknowledged so far.
   std::uint64_t get_commit_count() const;
