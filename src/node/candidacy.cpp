@@ -160,6 +160,8 @@ void Candidacy::describe_candidacy(proto::NodeStatus& status) const {
   const LeaseView& view = store_.get_lease_view();
   const char* idle_role = contains_name(view.standbys, address_) ? "standby" : "follower";
   status.set_role(pipeline_ ? "leader" : state_ == State::recovering ? "recovering" : idle_role);
+  // A deposed leader may already route to its successor, and must not claim the successor's epoch.
+  if (pipeline_) status.set_epoch(epoch_start_.epoch);
   for (const std::string& address : view.standbys) status.add_standbys(address);
   auto& counters = *status.mutable_counters();
   counters["election_attempts_total"] = attempt_count_;
