@@ -20,7 +20,7 @@ def read_thread_seconds(cluster: LocalCluster, leader_address: str) -> collectio
     for server in cluster.servers:
         for task in Path(f"/proc/{server.pid}/task").iterdir():
             name = re.sub(r"[-\d]+$", "", (task / "comm").read_text().strip())
-            seconds["leader" if server.address == leader_address else name] += (
+            seconds["leader" if (server.address, name) == (leader_address, "lease") else name] += (
                 int((task / "schedstat").read_text().split()[0]) / 1e9
             )
     return collections.Counter(seconds)

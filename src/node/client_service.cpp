@@ -17,13 +17,12 @@ constexpr std::size_t kMaxDelayedBytes = std::size_t{64} << 20;
 }  // namespace
 
 ClientService::ClientService(Host& host, EventLoop& loop, const Identity& identity, Store& store,
-                             CommitForwarder& forwarder, CommitPoint& known_point,
-                             std::function<void(proto::NodeStatus&)> describe_node)
+                             CommitForwarder& forwarder, CommitPoint& known_point, StatusCollector collect_status)
     : loop_(loop),
       store_(store),
       forwarder_(forwarder),
       known_point_(known_point),
-      describe_node_(std::move(describe_node)),
+      collect_status_(std::move(collect_status)),
       channels_(host, loop, Service::client, identity, kIdleTimeout, Role::read_only,
                 {.handle_open = [this](ChannelId, Channel& channel) { channel.send_message(node_list_); },
                  .handle_message = std::bind_front(&ClientService::handle_message, this)}),
@@ -44,21 +43,25 @@ Result<void> ClientService::handle_message(ChannelId id, Channel& channel, proto
     case proto::Message::kPinRequest:
       store_.pin_version(message.pin_request().version());
       return {};
-    case proto::Message::kNodeStatusRequest: {
-      proto::Message reply;
-      proto::NodeStatus& status = *reply.mutable_node_status();
-      status.set_id(message.node_status_request().id());
-      describe_node_(status);
-      (*status.mutable_counters())["reads_total"] = read_count_;
-      (*status.mutable_counters())["read_errors_total"] = read_error_count_;
-      (*status.mutable_counters())["delayed_transactions"] = delayed_reads_.size();
-      if (channel.get_peer_role() < Role::admin) status.clear_hot_keys();
-      channel.send_message(reply);
+    case proto::Message::kNodeStatusRequest:
+      collect_status_([this, id, request_id = message.node_status_request().id(),
+                       role = channel.get_peer_role()](proto::NodeStatus status) {
+        status.set_id(request_id);
+        if (role < Role::admin) status.clear_hot_keys();
+        proto::Message reply;
+        *reply.mutable_node_status() = std::move(status);
+        channels_.send_message(id, reply);
+      });
       return {};
-    }
     default:
       return reject_message(message);
   }
+}
+
+void ClientService::describe_service(proto::NodeStatus& status) const {
+  (*status.mutable_counters())["reads_total"] = read_count_;
+  (*status.mutable_counters())["read_errors_total"] = read_error_count_;
+  (*status.mutable_counters())["delayed_transactions"] = delayed_reads_.size();
 }
 
 void ClientService::handle_commit(ChannelId id, Channel& channel, proto::Message& message) {

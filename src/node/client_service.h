@@ -12,8 +12,14 @@ namespace tillerkv {
 // Serves clients: validates their requests, reads from the store and passes commits to the forwarder.
 class ClientService {
  public:
+  using StatusCallback = std::function<void(proto::NodeStatus)>;
+  // Calls its argument on this service's loop.
+  using StatusCollector = std::function<void(StatusCallback)>;
+
   ClientService(Host& host, EventLoop& loop, const Identity& identity, Store& store, CommitForwarder& forwarder,
-                CommitPoint& known_point, std::function<void(proto::NodeStatus&)> describe_node);
+                CommitPoint& known_point, StatusCollector collect_status);
+
+  void describe_service(proto::NodeStatus& status) const;
 
  private:
   struct DelayedRead {
@@ -34,7 +40,7 @@ class ClientService {
   Store& store_;
   CommitForwarder& forwarder_;
   CommitPoint& known_point_;
-  std::function<void(proto::NodeStatus&)> describe_node_;
+  StatusCollector collect_status_;
   ChannelServer channels_;
   proto::Message node_list_;
   // Transactions that wait, before they take a snapshot, for the commit backlog to shrink.

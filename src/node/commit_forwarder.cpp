@@ -56,14 +56,12 @@ void CommitForwarder::send_requests() {
     in_flight_bytes_ += entry->bytes;
     ++sent_count_;
     if (std::exchange(entry->was_forwarded, true)) count_probe("commit_resent_by_node");
-    entry->message.mutable_commit_request()->set_needs_relay(is_relay_);
     sender_(entry->message);
   }
 }
 
-void CommitForwarder::set_route(Sender sender, bool is_relay) {
+void CommitForwarder::set_route(Sender sender) {
   sender_ = std::move(sender);
-  is_relay_ = is_relay;
   next_unsent_id_ = first_id_;
   in_flight_count_ = in_flight_bytes_ = 0;
   set_limits({});

@@ -25,7 +25,7 @@ class CommitForwarder {
   void handle_reply(proto::CommitReply& reply);
 
   // Replaces the route, which is absent if `sender` is empty. All unanswered requests are sent again.
-  void set_route(Sender sender, bool is_relay);
+  void set_route(Sender sender);
   void set_limits(const proto::Announcement& announcement);
 
   // How many more transactions may start before their commits would only wait here while their snapshots age.
@@ -52,7 +52,6 @@ class CommitForwarder {
   EventLoop& loop_;
   CommitPoint& known_point_;
   Sender sender_;
-  bool is_relay_ = false;
   std::size_t credit_count_ = 0;
   std::size_t credit_bytes_ = 0;
   std::optional<Error> write_error_;

@@ -16,7 +16,7 @@ constexpr Duration kRelaySearchInterval = 400ms;
 }  // namespace
 
 LeaderLocator::LeaderLocator(EventLoop& loop, const Identity& identity, Store& store, CommitForwarder& forwarder,
-                             CommitPoint& known_point, std::function<void()> handle_change)
+                             CommitPoint& known_point, std::function<void(const proto::Announcement&)> handle_change)
     : loop_(loop),
       identity_(identity),
       store_(store),
@@ -39,7 +39,7 @@ void LeaderLocator::handle_view_change() {
 }
 
 void LeaderLocator::connect_peer(const std::string& address) {
-  if (address.empty() || address == identity_.address) return;
+  if (address.empty()) return;
   Peer& peer = peers_[address];
   peer.needed_time = loop_.get_time();
   if (peer.link) return;
@@ -61,17 +61,12 @@ Result<void> LeaderLocator::handle_message(Peer& peer, proto::Message& message) 
     known_point_.advance_to(decode_point(message.announcement().known_point()));
     if (message.announcement().is_broadcast()) return {};
     peer.announcement = std::move(*message.mutable_announcement());
+    peer.announcement.clear_known_point();
     update_route();
   } else {
     return reject_message(message);
   }
   return {};
-}
-
-void LeaderLocator::set_local_leader(const proto::Announcement& announcement, CommitForwarder::Sender sender) {
-  local_announcement_ = announcement;
-  local_sender_ = std::move(sender);
-  update_route();
 }
 
 void LeaderLocator::send_report(const proto::PeerReport& report) {
@@ -101,7 +96,6 @@ void LeaderLocator::handle_tick() {
 }
 
 const proto::Announcement& LeaderLocator::get_announcement(const std::string& address) const {
-  if (address == identity_.address) return local_announcement_;
   const auto peer = peers_.find(address);
   return peer == peers_.end() ? proto::Announcement::default_instance() : peer->second.announcement;
 }
@@ -109,8 +103,8 @@ const proto::Announcement& LeaderLocator::get_announcement(const std::string& ad
 LeaderLocator::Route LeaderLocator::select_route() {
   Route direct;
   Route relay{.is_relay = true};
-  if (local_announcement_.is_leader()) direct = {identity_.address, local_announcement_.epoch()};
   for (const auto& [address, peer] : peers_) {
+    if (address == identity_.address && !peer.announcement.is_leader()) continue;
     Route& best = peer.announcement.is_leader() ? direct : relay;
     const std::uint64_t epoch = peer.announcement.epoch();
     if (epoch > best.epoch || (epoch == best.epoch && epoch != 0 && address == route_.address)) {
@@ -126,32 +120,38 @@ LeaderLocator::Route LeaderLocator::select_route() {
   return loop_.get_time() - *relay_needed_time_ >= kRelayDelay ? relay : direct;
 }
 
+void LeaderLocator::connect_relay() {
+  count_probe("route_through_relay");
+  relay_link_ =
+      std::make_unique<Link>(loop_, identity_, route_.address, Service::client, kIdleTimeout,
+                             Channel::Handlers{.handle_open = [this] { set_sender(relay_link_.get()); },
+                                               .handle_message = [this](proto::Message& message) -> Result<void> {
+                                                 if (message.has_commit_reply())
+                                                   forwarder_.handle_reply(*message.mutable_commit_reply());
+                                                 return {};
+                                               },
+                                               .handle_close = [this](const Error&) { set_sender(nullptr); }});
+}
+
+void LeaderLocator::set_sender(Link* link) {
+  forwarder_.set_route(link ? CommitForwarder::Sender(std::bind_front(&Link::send_message, link)) : nullptr);
+  forwarder_.set_limits(get_announcement(route_.address));
+}
+
 void LeaderLocator::update_route() {
   if (Route route = select_route(); route != route_) {
     route_ = std::move(route);
-    if (route_.is_relay) count_probe("route_through_relay");
-    CommitForwarder::Sender sender;
-    if (route_.address == identity_.address) {
-      sender = local_sender_;
-    } else if (!route_.address.empty()) {
-      sender = std::bind_front(&Link::send_message, peers_.at(route_.address).link.get());
-    }
-    forwarder_.set_route(std::move(sender), route_.is_relay);
+    relay_link_.reset();
+    if (route_.is_relay) connect_relay();
+    set_sender(route_.is_relay || route_.address.empty() ? nullptr : peers_.at(route_.address).link.get());
   }
   forwarder_.set_limits(get_announcement(route_.address));
-  handle_change_();
-}
-
-proto::Announcement LeaderLocator::get_direct_announcement() const {
-  if (route_.is_relay) return {};
-  proto::Announcement announcement = get_announcement(route_.address);
-  announcement.set_is_leader(route_.address == identity_.address);
-  announcement.clear_known_point();
-  return announcement;
+  handle_change_(get_announcement(route_.is_relay ? "" : route_.address));
 }
 
 void LeaderLocator::describe_route(proto::NodeStatus& status) const {
-  status.set_epoch(route_.epoch);
+  // A new leader's own announcement may not have arrived yet.
+  status.set_epoch(status.role() == "leader" ? status.known_point().epoch() : route_.epoch);
   status.set_leader_address(get_announcement(route_.address).leader_address());
   status.set_is_relayed(route_.is_relay);
 }

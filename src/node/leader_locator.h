@@ -11,20 +11,15 @@
 namespace tillerkv {
 
 // Keeps links to the lease holder and the standbys, and gives the forwarder the best route to the leader:
-// this node itself, a direct link, or another node as a relay.
+// a direct link, even to this node itself, or a client connection to another node as a relay.
 class LeaderLocator {
  public:
-  // `handle_change` reports that get_direct_announcement may have changed.
+  // `handle_change` receives the announcement of the leader that the node reaches without a relay, or an empty one.
   LeaderLocator(EventLoop& loop, const Identity& identity, Store& store, CommitForwarder& forwarder,
-                CommitPoint& known_point, std::function<void()> handle_change);
+                CommitPoint& known_point, std::function<void(const proto::Announcement&)> handle_change);
 
   void handle_view_change();
-  // `announcement.is_leader` says whether this node serves; if so, `sender` submits to its pipeline.
-  void set_local_leader(const proto::Announcement& announcement, CommitForwarder::Sender sender);
   void send_report(const proto::PeerReport& report);
-
-  // That of the leader which this node is, or reaches without a relay; otherwise empty.
-  proto::Announcement get_direct_announcement() const;
   void describe_route(proto::NodeStatus& status) const;
 
  private:
@@ -46,6 +41,8 @@ class LeaderLocator {
   void handle_tick();
   const proto::Announcement& get_announcement(const std::string& address) const;
   Route select_route();
+  void connect_relay();
+  void set_sender(Link* link);
   void update_route();
 
   EventLoop& loop_;
@@ -53,10 +50,9 @@ class LeaderLocator {
   Store& store_;
   CommitForwarder& forwarder_;
   CommitPoint& known_point_;
-  std::function<void()> handle_change_;
+  std::function<void(const proto::Announcement&)> handle_change_;
   std::map<std::string, Peer> peers_;
-  proto::Announcement local_announcement_;
-  CommitForwarder::Sender local_sender_;
+  std::unique_ptr<Link> relay_link_;
   Route route_;
   std::optional<Instant> relay_needed_time_;
   Instant routed_time_;

@@ -7,21 +7,17 @@ namespace {
 
 constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kTickInterval = 100ms;
-constexpr OriginId kLocalOrigin = 0;
 
 }  // namespace
 
 PeerService::PeerService(Host& host, EventLoop& loop, const Identity& identity, const LeaderOptions& options,
-                         Store& store, Candidacy& candidacy, LeaderLocator& locator, CommitForwarder& forwarder,
-                         CommitPoint& known_point)
+                         Store& store, Candidacy& candidacy, ReportSender send_report)
     : loop_(loop),
       address_(identity.address),
       options_(options),
       store_(store),
       candidacy_(candidacy),
-      locator_(locator),
-      forwarder_(forwarder),
-      known_point_(known_point),
+      send_report_(std::move(send_report)),
       channels_(host, loop, Service::peer, identity, kIdleTimeout, Role::server,
                 {.handle_open = std::bind_front(&PeerService::handle_open, this),
                  .handle_message = std::bind_front(&PeerService::handle_message, this),
@@ -48,9 +44,7 @@ Result<void> PeerService::handle_message(ChannelId id, Channel& channel, proto::
   }
   if (!message.has_commit_request()) return reject_message(message);
   RETURN_IF_ERROR(validate_commit_request(message.commit_request(), channel.get_peer_role()));
-  if (message.commit_request().needs_relay()) {
-    forwarder_.submit_request(channels_, id, std::move(message));
-  } else if (CommitPipeline* pipeline = candidacy_.get_pipeline()) {
+  if (CommitPipeline* pipeline = candidacy_.get_pipeline()) {
     pipeline->submit_request({id, std::move(*message.mutable_commit_request())});
   }
   // Otherwise the sender is about to receive the announcement that this node no longer leads, and will resend.
@@ -58,7 +52,6 @@ Result<void> PeerService::handle_message(ChannelId id, Channel& channel, proto::
 }
 
 void PeerService::send_reply(OriginId origin, proto::CommitReply& reply) {
-  if (origin == kLocalOrigin) return forwarder_.handle_reply(reply);
   const auto peer = peers_.find(origin);
   if (peer == peers_.end()) return;
   peer->second.sent_index = reply.known_point().index();
@@ -69,34 +62,37 @@ void PeerService::send_reply(OriginId origin, proto::CommitReply& reply) {
 
 void PeerService::handle_leadership_change() {
   succession_.reset();
-  if (const CommitPipeline* pipeline = candidacy_.get_pipeline()) {
-    known_point_.advance_to(pipeline->get_commit_point());
+  if (candidacy_.get_pipeline()) {
     std::vector<std::string> standbys = store_.get_lease_view().standbys;
     std::erase(standbys, address_);
     succession_.emplace(std::move(standbys), loop_.get_time());
     broadcast_timer_->start(options_.broadcast_interval);
   }
-  update_local_leader();
+  update_announcement();
 }
 
-void PeerService::update_local_leader() {
-  CommitPipeline* pipeline = candidacy_.get_pipeline();
-  if (!pipeline) return locator_.set_local_leader({}, nullptr);
+void PeerService::set_relay_announcement(proto::Announcement announcement) {
+  // This node's own announcement returns here after a delay, possibly after the lease has ended.
+  relay_announcement_ = announcement.leader_address() == address_ ? proto::Announcement() : std::move(announcement);
+  relay_announcement_.set_is_leader(false);
+  update_announcement();
+}
+
+proto::Announcement PeerService::describe_leadership(const CommitPipeline& pipeline) const {
   proto::Announcement announcement;
-  announcement.set_epoch(pipeline->get_commit_point().epoch);
+  announcement.set_epoch(pipeline.get_commit_point().epoch);
   announcement.set_is_leader(true);
   announcement.set_leader_address(address_);
-  const std::size_t node_count = std::max(peers_.size() + 1, store_.get_node_addresses().size());
+  const std::size_t node_count = std::max({std::size_t{1}, peers_.size(), store_.get_node_addresses().size()});
   announcement.set_credit_count(std::max<std::size_t>(1, options_.total_credit_count / node_count));
   announcement.set_credit_bytes(std::max<std::size_t>(1, options_.total_credit_bytes / node_count));
   if (const auto error = store_.find_write_error()) encode_error(*error, *announcement.mutable_write_error());
-  locator_.set_local_leader(announcement, [pipeline](const proto::Message& message) {
-    pipeline->submit_request({kLocalOrigin, message.commit_request()});
-  });
+  return announcement;
 }
 
-void PeerService::announce_route() {
-  proto::Announcement announcement = locator_.get_direct_announcement();
+void PeerService::update_announcement() {
+  const CommitPipeline* pipeline = candidacy_.get_pipeline();
+  proto::Announcement announcement = pipeline ? describe_leadership(*pipeline) : relay_announcement_;
   if (announcement.SerializeAsString() == announcement_.SerializeAsString()) return;
   announcement_ = std::move(announcement);
   channels_.broadcast_message(create_announcement());
@@ -105,7 +101,9 @@ void PeerService::announce_route() {
 proto::Message PeerService::create_announcement() const {
   proto::Message message;
   *message.mutable_announcement() = announcement_;
-  encode_point(known_point_, *message.mutable_announcement()->mutable_known_point());
+  if (const CommitPipeline* pipeline = candidacy_.get_pipeline()) {
+    encode_point(pipeline->get_commit_point(), *message.mutable_announcement()->mutable_known_point());
+  }
   return message;
 }
 
@@ -113,15 +111,16 @@ proto::Message PeerService::create_announcement() const {
 void PeerService::broadcast_version() {
   if (!candidacy_.get_pipeline()) return;
   broadcast_timer_->start(options_.broadcast_interval);
+  const CommitPoint& point = candidacy_.get_pipeline()->get_commit_point();
   proto::Message message;
   message.mutable_announcement()->set_is_broadcast(true);
-  encode_point(known_point_, *message.mutable_announcement()->mutable_known_point());
+  encode_point(point, *message.mutable_announcement()->mutable_known_point());
   for (auto& [id, peer] : peers_) {
-    if (peer.sent_index > broadcast_index_ || peer.sent_index >= known_point_.index) continue;
-    peer.sent_index = known_point_.index;
+    if (peer.sent_index > broadcast_index_ || peer.sent_index >= point.index) continue;
+    peer.sent_index = point.index;
     channels_.send_message(id, message);
   }
-  broadcast_index_ = known_point_.index;
+  broadcast_index_ = point.index;
 }
 
 proto::PeerReport PeerService::create_report() const {
@@ -134,14 +133,15 @@ proto::PeerReport PeerService::create_report() const {
 
 void PeerService::handle_tick() {
   tick_timer_->start(kTickInterval);
-  if (!succession_) return locator_.send_report(create_report());
+  if (!succession_) return send_report_(create_report());
   update_succession();
-  update_local_leader();
+  update_announcement();
 }
 
 void PeerService::update_succession() {
   Succession::Reports reports;
   for (const auto& [id, peer] : peers_) reports[peer.address] = peer.report;
+  reports.erase(address_);
   succession_->update_standbys(reports, loop_.get_time(), loop_.draw_random());
   store_.set_standbys(succession_->get_standbys());
   if (auto successor = succession_->find_better_leader(reports, create_report(), loop_.get_time())) {
@@ -151,7 +151,7 @@ void PeerService::update_succession() {
 
 void PeerService::shut_down() {
   candidacy_.withdraw_candidacy();
-  if (!succession_) return locator_.send_report(create_report());
+  if (!succession_) return send_report_(create_report());
   update_succession();
   candidacy_.hand_over(succession_->get_standbys().empty() ? "" : succession_->get_standbys().front());
 }

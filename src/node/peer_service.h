@@ -5,22 +5,24 @@
 #include <optional>
 
 #include "node/candidacy.h"
-#include "node/commit_forwarder.h"
-#include "node/leader_locator.h"
 #include "node/succession.h"
+#include "protocol/channel_server.h"
 
 namespace tillerkv {
 
-// Serves the other nodes: as the leader it takes their requests, grants credits, broadcasts the committed version
-// and names the standbys; otherwise it announces whether it can relay.
+// Serves the nodes, this one included: as the leader it takes their requests, grants credits, broadcasts the committed
+// version and names the standbys; otherwise it announces whether it can relay.
 class PeerService {
  public:
+  // Delivers this node's report to the leader.
+  using ReportSender = std::function<void(const proto::PeerReport&)>;
+
   PeerService(Host& host, EventLoop& loop, const Identity& identity, const LeaderOptions& options, Store& store,
-              Candidacy& candidacy, LeaderLocator& locator, CommitForwarder& forwarder, CommitPoint& known_point);
+              Candidacy& candidacy, ReportSender send_report);
 
   void handle_leadership_change();
-  // Tells the peers if the node's route to the leader has changed.
-  void announce_route();
+  // Sets what the node announces while it does not lead: the leader that it reaches directly.
+  void set_relay_announcement(proto::Announcement announcement);
   void send_reply(OriginId origin, proto::CommitReply& reply);
   // Hands the lease to the first standby, or tells the leader not to rely on this node.
   void shut_down();
@@ -37,7 +39,8 @@ class PeerService {
   void handle_close(ChannelId id);
   void handle_tick();
   void update_succession();
-  void update_local_leader();
+  proto::Announcement describe_leadership(const CommitPipeline& pipeline) const;
+  void update_announcement();
   void broadcast_version();
   proto::PeerReport create_report() const;
   proto::Message create_announcement() const;
@@ -47,11 +50,10 @@ class PeerService {
   const LeaderOptions& options_;
   Store& store_;
   Candidacy& candidacy_;
-  LeaderLocator& locator_;
-  CommitForwarder& forwarder_;
-  CommitPoint& known_point_;
+  ReportSender send_report_;
   ChannelServer channels_;
   std::map<ChannelId, Peer> peers_;
+  proto::Announcement relay_announcement_;
   proto::Announcement announcement_;
   std::uint64_t broadcast_index_ = 0;
   std::optional<Succession> succession_;

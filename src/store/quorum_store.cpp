@@ -48,8 +48,7 @@ class QuorumStore : public Store {
         directory_(loop, identity, /*is_node=*/true, seed_addresses,
                    {.handle_change = [this] { update_view(); },
                     .handle_link_reset = std::bind_front(&QuorumStore::handle_link_reset, this),
-                    .handle_message = std::bind_front(&QuorumStore::handle_message, this)}),
-        router_(loop, directory_) {
+                    .handle_message = std::bind_front(&QuorumStore::handle_message, this)}) {
     holder_.set_incarnation(identity.incarnation);
     holder_.set_address(identity.address);
   }
@@ -90,6 +89,7 @@ class QuorumStore : public Store {
   Result<void> execute_admin(const proto::AdminRequest& request) override { return manager_->execute_admin(request); }
 
   void follow_log(std::size_t tail_bytes) override {
+    get_router();
     follower_ = std::make_unique<LogFollower>(
         loop_, directory_, LogFollower::Options{.tail_bytes = tail_bytes},
         LogFollower::Handlers{
@@ -107,9 +107,9 @@ class QuorumStore : public Store {
   Duration get_latency() const override { return probe_ ? probe_->get_latency() : Duration::zero(); }
 
   void read_rows(proto::ReadRequest request, ReadCallback callback) override {
-    router_.read_rows(std::move(request), std::move(callback));
+    get_router().read_rows(std::move(request), std::move(callback));
   }
-  void pin_version(Version version) override { router_.pin_version(version); }
+  void pin_version(Version version) override { get_router().pin_version(version); }
 
   void describe_store(proto::NodeStatus& status) const override {
     status.set_election_obstacle(election_obstacle_);
@@ -127,6 +127,9 @@ class QuorumStore : public Store {
   }
 
  private:
+  // Created on demand: a node that never follows the log needs no second set of connections to the shard replicas.
+  ReadRouter& get_router() { return router_ ? *router_ : router_.emplace(loop_, directory_); }
+
   void update_view() {
     LeaseView view = compute_lease_view(directory_);
     if (view == view_) return;
@@ -207,7 +210,7 @@ class QuorumStore : public Store {
   Listener& listener_;
   proto::Holder holder_;
   LogDirectory directory_;
-  ReadRouter router_;
+  std::optional<ReadRouter> router_;
   LeaseView view_;
   std::string election_obstacle_;
   std::unique_ptr<Election> election_;

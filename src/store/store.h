@@ -29,17 +29,20 @@ class Store {
    public:
     virtual ~Listener() = default;
     virtual void handle_view_change() = 0;
+
+    // The remaining events follow only from acquire_lease and follow_log.
+
     // The lease exists: `epoch_start` is committed, and fixes the end of all earlier epochs.
-    virtual void handle_lease_acquired(const RecordHeader& epoch_start) = 0;
+    virtual void handle_lease_acquired(const RecordHeader& /*epoch_start*/) {}
     // The attempt failed, or the lease was lost. Batches that were not reported as committed may still commit.
-    virtual void handle_lease_end() = 0;
+    virtual void handle_lease_end() {}
     // Every batch through point.version is durable.
-    virtual void handle_commit(const CommitPoint& point) = 0;
+    virtual void handle_commit(const CommitPoint& /*point*/) {}
     // No newer lease existed when `round` started.
-    virtual void handle_confirmation(std::uint64_t round) = 0;
+    virtual void handle_confirmation(std::uint64_t /*round*/) {}
     // The followed log continues after `base`, and not after the previous record.
-    virtual void handle_log_gap(const RecordHeader& base) = 0;
-    virtual void handle_log_records(std::span<const LogRecordPtr> records) = 0;
+    virtual void handle_log_gap(const RecordHeader& /*base*/) {}
+    virtual void handle_log_records(std::span<const LogRecordPtr> /*records*/) {}
   };
   using ReadCallback = std::move_only_function<void(proto::ReadReply&)>;
 

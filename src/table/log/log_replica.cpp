@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kIdleTimeout = 3s;
 constexpr Duration kTickInterval = 100ms;
+// The standbys hear of a change first: waking every other node would delay the election that they run.
+constexpr Duration kNoticeDelay = 10ms;
 // One lease holder's window is far smaller; this bounds what successive holders queue on a stalled disk.
 constexpr std::size_t kMaxPendingBytes = std::size_t{128} << 20;
 
@@ -37,9 +39,10 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
       lease_timer_(loop.create_timer([this] {
         const Instant now = loop_.get_time();
-        lease_.is_vacant(now) ? schedule_notice(true) : lease_timer_->start(lease_.get_expiry() - now);
+        lease_.is_vacant(now) ? schedule_notice() : lease_timer_->start(lease_.get_expiry() - now);
       })),
-      notice_timer_(loop.create_timer([this] { send_notice(); })),
+      standby_notice_timer_(loop.create_timer([this] { send_notice(false); })),
+      notice_timer_(loop.create_timer([this] { send_notice(true); })),
       reply_timer_(loop.create_timer(
           [this] { channels_.send_message(lease_.get_channel_id(), create_append_reply(state_.promised_epoch())); })) {
   tick_timer_->start(kTickInterval);
@@ -69,7 +72,7 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
     case proto::Message::kReleaseRequest:
       if (is_granted_to(message.release_request().epoch(), message.release_request().holder())) {
         lease_.release_lease(message.release_request().successor());
-        schedule_notice(true);
+        schedule_notice();
       }
       return {};
     case proto::Message::kFetchRequest:
@@ -79,7 +82,7 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
       return publisher_.add_follower(id, message.follow_request());
     case proto::Message::kNoticeRequest:
       broadcaster_.add_subscriber(id, channel.get_peer(), message.notice_request().is_node());
-      schedule_notice(false);
+      standby_notice_timer_->start(Duration::zero());
       return {};
     case proto::Message::kPing:
       channel.send_message(message);
@@ -99,7 +102,7 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
 void LogReplica::handle_close(ChannelId id) {
   publisher_.remove_follower(id);
   broadcaster_.remove_subscriber(id);
-  if (id == lease_.get_channel_id()) schedule_notice(true);
+  if (id == lease_.get_channel_id()) schedule_notice();
   lease_.handle_channel_close(id);
 }
 
@@ -108,7 +111,7 @@ void LogReplica::handle_tick() {
   trim_log();
   broadcaster_.update_presence();
   publisher_.schedule_publication();
-  schedule_notice(true);
+  send_notice(true);
 }
 
 bool LogReplica::is_granted_to(std::uint64_t epoch, const proto::Holder& holder) const {
@@ -151,14 +154,14 @@ void LogReplica::promise_epoch(std::uint64_t epoch, const proto::Holder& holder)
   save_state();
   alignment_ = {};
   lease_.start_epoch();
-  schedule_notice(true);
+  schedule_notice();
 }
 
 void LogReplica::renew_lease(ChannelId id) {
   const Instant now = loop_.get_time();
   const bool was_vacant = lease_.is_vacant(now);
   lease_.renew_lease(id, now);
-  if (was_vacant != lease_.is_vacant(now)) schedule_notice(true);
+  if (was_vacant != lease_.is_vacant(now)) schedule_notice();
   if (!lease_timer_->is_pending()) lease_timer_->start(lease_.get_expiry() - now);
 }
 
@@ -177,7 +180,7 @@ Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& reque
     promise_epoch(epoch, request.holder());
   }
   renew_lease(id);
-  if (request.has_holder() && lease_.set_standbys(request.standbys())) schedule_notice(true);
+  if (request.has_holder() && lease_.set_standbys(request.standbys())) schedule_notice();
 
   bool is_refused = false;
   if (!request.needs_status()) {
@@ -265,7 +268,7 @@ void LogReplica::record_match(std::uint64_t index) {
 
 void LogReplica::advance_commit(std::uint64_t index) {
   if (index <= commit_index_) return;
-  if (index_.find_topology(index) != index_.find_topology(commit_index_)) schedule_notice(true);
+  if (index_.find_topology(index) != index_.find_topology(commit_index_)) schedule_notice();
   commit_index_ = index;
   publisher_.schedule_publication();
 }
@@ -361,12 +364,12 @@ void LogReplica::send_status(ChannelId id, std::uint64_t request_id, bool is_gra
   channels_.send_message(id, message);
 }
 
-void LogReplica::schedule_notice(bool is_urgent) {
-  is_notice_urgent_ |= is_urgent;
-  if (!notice_timer_->is_pending()) notice_timer_->start(Duration::zero());
+void LogReplica::schedule_notice() {
+  if (!standby_notice_timer_->is_pending()) standby_notice_timer_->start(Duration::zero());
+  if (!notice_timer_->is_pending()) notice_timer_->start(kNoticeDelay);
 }
 
-void LogReplica::send_notice() {
+void LogReplica::send_notice(bool is_for_all) {
   proto::LogNotice notice;
   notice.set_promised_epoch(state_.promised_epoch());
   notice.set_holder_address(state_.holder().address());
@@ -379,7 +382,7 @@ void LogReplica::send_notice() {
   const TopologyPtr newest_topology = index_.find_topology(index_.get_last().index);
   if (newest_topology) notice.set_newest_topology_index(newest_topology->index());
   notice.set_is_member(newest_topology && contains_name(newest_topology->log_members(), identity_.name));
-  broadcaster_.send_notice(notice, index_.find_topology(commit_index_), std::exchange(is_notice_urgent_, false));
+  broadcaster_.send_notice(notice, index_.find_topology(commit_index_), is_for_all);
 }
 
 }  // namespace tillerkv

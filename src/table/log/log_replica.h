@@ -50,8 +50,8 @@ class LogReplica {
 
   void describe_replica(proto::LogStatus& status) const;
   void send_status(ChannelId id, std::uint64_t request_id, bool is_granted, bool needs_shards);
-  void schedule_notice(bool is_urgent);
-  void send_notice();
+  void schedule_notice();
+  void send_notice(bool is_for_all);
   void save_state() { disk_.save_state(state_.SerializeAsString()); }
 
   EventLoop& loop_;
@@ -65,7 +65,6 @@ class LogReplica {
   bool is_verifying_ = false;
   Alignment alignment_;
   LeaseState lease_;
-  bool is_notice_urgent_ = false;
 
   LogDisk disk_;
   ChannelServer channels_;
@@ -73,6 +72,7 @@ class LogReplica {
   NoticeBroadcaster broadcaster_;
   std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Timer> lease_timer_;
+  std::unique_ptr<Timer> standby_notice_timer_;
   std::unique_ptr<Timer> notice_timer_;
   std::unique_ptr<Timer> reply_timer_;
 };

@@ -14,8 +14,8 @@ class NoticeBroadcaster {
 
   void add_subscriber(ChannelId id, const proto::Hello& peer, bool is_node);
   void remove_subscriber(ChannelId id);
-  // `topology` may be null. Without `is_urgent`, only subscribers that have had no notice yet receive it.
-  void send_notice(const proto::LogNotice& notice, const TopologyPtr& topology, bool is_urgent);
+  // `topology` may be null. Without `is_for_all`, it goes only to the standbys and to new subscribers.
+  void send_notice(const proto::LogNotice& notice, const TopologyPtr& topology, bool is_for_all);
   // Lets the next notice carry the present subscribers. Calling it periodically limits the cost of mass reconnects.
   void update_presence();
 

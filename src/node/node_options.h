@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "leader/leader_options.h"
+#include "store/store_options.h"
+
+namespace tillerkv {
+
+struct NodeOptions {
+  std::string cluster_id;
+  std::string address;  // At which other processes reach this one.
+  std::vector<std::string> table_addresses;
+  StoreOptions store;
+  LeaderOptions leader;
+};
+
+}  // namespace tillerkv
