@@ -20,6 +20,7 @@ include(cmake/targets.cmake)
 add_subdirectory(proto)
 # In dependency order: a directory uses only those before it.
 foreach(directory src/common src/runtime src/protocol src/store src/leader src/node src/table src/client
+                  src/backup src/monitoring
                   tests/checker bench src/cli bindings tests/support tests/unit tests/model tests/simulation tests/fuzz)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})

@@ -35,6 +35,7 @@ class Server:
     data_dir: str | None
     argv: list[str]
     log_path: Path
+    metrics_address: str | None
     # Set once this process has restarted the server.
     child: subprocess.Popen[bytes] | None = None
 
@@ -67,6 +68,7 @@ class LocalCluster:
             Server(
                 **{name: entry[name] for name in ("role", "address", "pid", "data_dir", "argv")},
                 log_path=directory / f"restarted-{index}.log",
+                metrics_address=entry.get("metrics_address"),
             )
             for index, entry in enumerate(entries)
         ]

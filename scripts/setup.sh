@@ -21,6 +21,22 @@ install_packages() {
   "${apt_get[@]}" install -y --no-remove --no-install-recommends "${missing_packages[@]}" >&2
 }
 
+# Usage: extract_package PACKAGE
+# Unpacks a Debian package into build/PACKAGE. Installing it instead would start its system service.
+extract_package() {
+  [[ ! -d build/$1 ]] || return 0
+  local download_directory=build/$1.download privileged=(env)
+  ((EUID == 0)) || privileged=(sudo env)
+  mkdir -p "$download_directory"
+  (
+    cd "$download_directory" || exit
+    apt-get -q download "$1" || { "${privileged[@]}" apt-get -q update && apt-get -q download "$1"; }
+  ) >&2
+  dpkg-deb --extract "$download_directory/$1"_*.deb "$download_directory/files"
+  mv "$download_directory/files" "build/$1"
+  rm -r "$download_directory"
+}
+
 # Prints the number of parallel compiler processes: TILLERKV_JOBS, or one for each core that has 1.5 GiB of memory.
 get_job_count() {
   local memory_bytes limit_bytes job_count

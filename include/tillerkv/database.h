@@ -13,6 +13,7 @@ namespace tillerkv {
 
 namespace client {
 class ClientOwner;
+class RawClient;
 struct SessionState;
 }  // namespace client
 
@@ -96,6 +97,7 @@ class Database : public TransactionSource<Database> {
 
  private:
   friend TransactionSource;
+  friend client::RawClient;
   Transaction create_transaction(Timeout timeout, bool is_run) const;
 
   std::shared_ptr<client::ClientOwner> owner_;

@@ -13,8 +13,9 @@ struct ChildProcess {
   std::string role;  // "node" or "table".
   std::string name;
   std::string address;
-  std::string data_directory;  // Empty for a node.
-  std::string log_path;        // Receives standard output and standard error.
+  std::string metrics_address;  // Empty if there is none.
+  std::string data_directory;   // Empty for a node.
+  std::string log_path;         // Receives standard output and standard error.
   std::vector<std::string> arguments;
   pid_t pid = 0;
   bool is_running = false;

@@ -24,8 +24,8 @@ Result<ExitCode> run_cluster(ClusterArguments arguments, bool is_json) {
     }
     record->table_count = arguments.table_count;
   }
-  if (const int last_port = arguments.base_port + arguments.node_count + record->table_count - 1;
-      last_port > UINT16_MAX) {
+  const int port_count = (arguments.node_count + record->table_count) * (arguments.has_metrics ? 2 : 1);
+  if (const int last_port = arguments.base_port + port_count - 1; last_port > UINT16_MAX) {
     return make_error(ErrorCode::invalid_argument, "--base-port {} needs ports through {}", arguments.base_port,
                       last_port);
   }
@@ -56,6 +56,8 @@ void add_cluster_command(CLI::App& app) {
   command.add_option("--data-dir", arguments->directory, "Directory for data and logs; existing data is reused");
   command.add_option("--base-port", arguments->base_port, "Node i listens on this port + i; the table servers follow")
       ->check(CLI::Range(1, UINT16_MAX));
+  command.add_flag("--metrics", arguments->has_metrics,
+                   "Serve metrics and health checks on the ports after the table servers'");
   add_duration_option(command, "--lease-ms", arguments->lease_duration, 1ms, "Lease duration");
   command.add_option("--node-arg", arguments->node_arguments, "An argument for every node, as --node-arg=--verbose")
       ->default_str("")

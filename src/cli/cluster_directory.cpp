@@ -64,6 +64,7 @@ Result<void> save_process_list(const std::string& directory, const std::vector<C
     list.push_back({{"role", child.role},
                     {"name", child.name},
                     {"address", child.address},
+                    {"metrics_address", child.metrics_address.empty() ? Json() : Json(child.metrics_address)},
                     {"pid", child.pid},
                     {"data_dir", child.data_directory.empty() ? Json() : Json(child.data_directory)},
                     {"log_file", child.log_path},

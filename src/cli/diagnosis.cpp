@@ -6,6 +6,7 @@
 
 #include "cli/text.h"
 #include "protocol/conversions.h"
+#include "protocol/restore_state.h"
 #include "protocol/topology.h"
 
 namespace tillerkv::cli {
@@ -119,6 +120,9 @@ std::vector<std::string> list_problems(const ClusterState& state) {
     for (const std::string& obstacle : obstacles) problems.push_back("election: " + obstacle);
   } else if (const std::string& reason = state.nodes.at(*leader)->throttle_reason(); !reason.empty()) {
     problems.push_back("commits are throttled: " + reason);
+  }
+  if (is_restore_incomplete(state.topology.restore())) {
+    problems.push_back(make_restore_refusal(state.topology.restore()).message);
   }
   if (state.topology.index() != 0) {
     if (tolerance.log_replica_count < 0)

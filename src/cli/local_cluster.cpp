@@ -51,10 +51,12 @@ LocalCluster::LocalCluster(const ClusterArguments& arguments, ClusterRecord reco
     node_addresses_.push_back(fmt::format("127.0.0.1:{}", port++));
   while (std::ssize(table_addresses_) < record_.table_count)
     table_addresses_.push_back(fmt::format("127.0.0.1:{}", port++));
+  while (arguments.has_metrics && std::ssize(metrics_addresses_) < arguments.node_count + record_.table_count)
+    metrics_addresses_.push_back(fmt::format("127.0.0.1:{}", port++));
 }
 
 Result<void> LocalCluster::start_cluster(Instant deadline) {
-  for (const auto& addresses : {node_addresses_, table_addresses_}) {
+  for (const auto& addresses : {node_addresses_, table_addresses_, metrics_addresses_}) {
     for (const std::string& address : addresses) {
       if (const auto host = create_listening_host(address); !host) {
         return make_error(host.error().code, "{}; choose another --base-port", host.error().message);
@@ -87,6 +89,10 @@ Result<void> LocalCluster::start_server(const std::string& role, int index) {
           fmt::format("{}", fmt::join(table_addresses_, ",")),
           "--lease-ms",
           std::to_string(to_milliseconds(arguments_.lease_duration))};
+  if (arguments_.has_metrics) {
+    child.metrics_address = metrics_addresses_[(is_table ? arguments_.node_count : 0) + index];
+    argv.insert(argv.end(), {"--metrics-listen", child.metrics_address});
+  }
   if (is_table) {
     child.data_directory = arguments_.directory + "/" + child.name;
     argv.insert(argv.end(), {"--name", child.name, "--data-dir", child.data_directory});

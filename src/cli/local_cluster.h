@@ -11,6 +11,7 @@ struct ClusterArguments {
   int table_count = 0;  // 0: as in the last run.
   int log_replica_count = 0;
   int base_port = 7100;
+  bool has_metrics = false;
   std::string directory = "data";
   Duration lease_duration = StoreOptions().lease_duration;
   std::vector<std::string> node_arguments;
@@ -41,6 +42,7 @@ class LocalCluster {
   ClusterRecord record_;
   std::vector<std::string> node_addresses_;
   std::vector<std::string> table_addresses_;
+  std::vector<std::string> metrics_addresses_;  // Of the nodes, then of the table servers; or empty.
   ChildProcesses children_;
   bool is_terminating_ = false;
 };

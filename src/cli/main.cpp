@@ -11,7 +11,8 @@ int main(int argc, char** argv) {
   for (const auto add_command :
        {add_cluster_command, add_status_command, add_get_command, add_set_command, add_clear_command, add_scan_command,
         add_outcome_command, add_node_command, add_table_command, add_init_command, add_trust_command,
-        add_drain_command, add_replace_log_command, add_chaos_command, tillerkv::add_bench_command}) {
+        add_drain_command, add_replace_log_command, add_backup_command, add_restore_command, add_chaos_command,
+        tillerkv::add_bench_command}) {
     add_command(app);
   }
   try {

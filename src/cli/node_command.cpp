@@ -1,6 +1,7 @@
 #include <future>
 
 #include "cli/commands.h"
+#include "cli/metrics_endpoint.h"
 #include "cli/process.h"
 #include "cli/server.h"
 #include "node/node_server.h"
@@ -22,6 +23,8 @@ Result<ExitCode> run_node(NodeArguments arguments, bool is_json) {
   arguments.options.address = *address;
   arguments.options.table_addresses = arguments.server.table_addresses;
   NodeServer server(**host, arguments.options);
+  MetricsEndpoint metrics;
+  RETURN_IF_ERROR(metrics.serve_node(arguments.server.metrics_address, server));
 
   serve_until_signal(**host, "node", *address, is_json);
   std::promise<void> completion;

@@ -17,13 +17,6 @@ struct ScanArguments {
   bool is_reverse = false;
 };
 
-KeyRange get_prefix_range(const std::string& prefix) {
-  std::string end = prefix.substr(0, prefix.find_last_not_of('\xff') + 1);
-  if (end.empty()) return {prefix, std::string(kSystemKeyBegin)};
-  end.back() = static_cast<char>(static_cast<unsigned char>(end.back()) + 1);
-  return {prefix, end};
-}
-
 Result<ExitCode> print_rows(const ScanArguments& arguments, bool is_json, const Snapshot& snapshot) {
   KeyRange range = arguments.prefix.empty() ? arguments.range : get_prefix_range(arguments.prefix);
   for (std::uint64_t remaining_count = arguments.limit == 0 ? UINT64_MAX : arguments.limit; remaining_count > 0;) {

@@ -1,5 +1,6 @@
 #include "cli/server.h"
 
+#include "cli/metrics_endpoint.h"
 #include "cli/process.h"
 #include "common/logging.h"
 #include "runtime/address.h"
@@ -15,6 +16,7 @@ void add_server_options(CLI::App& command, ServerArguments& arguments, Duration&
   command.add_option("--listen", arguments.listen_address, "Address to listen on")->type_name("HOST:PORT");
   command.add_option("--advertise", arguments.advertised_address, "Address for other processes; by default --listen")
       ->type_name("HOST:PORT");
+  MetricsEndpoint::add_option(command, arguments.metrics_address);
   add_identifier_option(command, "--cluster-id", arguments.cluster_id, "The same on every server")->required();
   add_addresses_option(command, "--tables", arguments.table_addresses, "Table servers; list all that hold the log")
       ->required();

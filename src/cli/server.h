@@ -12,6 +12,7 @@ namespace tillerkv::cli {
 struct ServerArguments {
   std::string listen_address;
   std::string advertised_address;  // Empty: listen_address.
+  std::string metrics_address;     // Empty: no HTTP endpoint.
   std::string cluster_id;
   std::vector<std::string> table_addresses;
   bool is_verbose = false;

@@ -1,6 +1,7 @@
 #include <filesystem>
 
 #include "cli/commands.h"
+#include "cli/metrics_endpoint.h"
 #include "cli/process.h"
 #include "cli/server.h"
 #include "table/rows/rocks_row_store.h"
@@ -58,6 +59,8 @@ Result<ExitCode> run_table(TableArguments arguments, bool is_json) {
   RETURN_IF_ERROR(host);
   auto server = TableServer::open(**host, options, make_rocks_row_store_factory(arguments.rows));
   RETURN_IF_ERROR(server);
+  MetricsEndpoint metrics;
+  RETURN_IF_ERROR(metrics.serve_table(arguments.server.metrics_address, **server, options.name));
 
   serve_until_signal(**host, "table", *address, is_json);
   (*host)->stop();

@@ -11,6 +11,8 @@ namespace tillerkv {
 // User keys are below kSystemKeyBegin. System rows are in [kSystemKeyBegin, kKeySpaceEnd).
 inline constexpr std::string_view kSystemKeyBegin = "\xff";
 inline constexpr std::string_view kKeySpaceEnd = "\xff\xff";
+// Every system row that the leader writes has this prefix.
+inline constexpr std::string_view kSystemRowPrefix = "\xff/";
 
 // The keys in [begin, end).
 struct KeyRange {
@@ -22,6 +24,14 @@ struct KeyRange {
 
 // Returns the lowest key that is greater than `key`.
 inline std::string get_successor_key(std::string_view key) { return std::string(key) + '\0'; }
+
+// Returns the user keys that start with `prefix`.
+inline KeyRange get_prefix_range(const std::string& prefix) {
+  std::string end = prefix.substr(0, prefix.find_last_not_of('\xff') + 1);
+  if (end.empty()) return {prefix, std::string(kSystemKeyBegin)};
+  end.back() = static_cast<char>(static_cast<unsigned char>(end.back()) + 1);
+  return {prefix, end};
+}
 
 // Returns printable ASCII: every other byte becomes \xNN.
 inline std::string escape_bytes(std::string_view bytes) {

@@ -30,6 +30,7 @@ class ClientLoader {
   bool try_hold_request(PendingRequest& pending);
   void load_client(PendingRequest pending, Resolver::MissingRows missing);
   std::optional<LoadedClient> take_loaded_client();
+  bool is_loading() const { return !clients_.empty(); }
   // Call when the commit point has advanced.
   void schedule_reads();
 

@@ -1,6 +1,8 @@
 #include "leader/commit_pipeline.h"
 
 #include "common/test_hooks.h"
+#include "leader/restore.h"
+#include "protocol/restore_state.h"
 
 namespace tillerkv {
 namespace {
@@ -55,6 +57,7 @@ void CommitPipeline::submit_request(PendingRequest pending) {
     held.reply.mutable_error()->set_retry_delay_ms(to_milliseconds(kOverloadRetryDelay));
     return release_reply(held);
   }
+  if (is_latency_sample(request_count_)) pending.arrival_time = loop_.get_time();
   ++waiting_count_;
   waiting_bytes_ += pending.count_bytes();
   queue_.push_back(std::move(pending));
@@ -65,7 +68,11 @@ void CommitPipeline::validate_reads(const PendingRequest& pending) {
   Validation& validation = validations_.emplace_back(store_.confirm_lease(), HeldReply{pending.origin});
   proto::CommitReply& reply = validation.held.reply;
   reply.set_id(pending.request.id());
-  if (resolver_.check_reads(pending.request, reply)) reply.set_version(commit_point_.version);
+  if (const proto::RestoreState& restore = store_.get_restore_state(); is_restore_incomplete(restore)) {
+    encode_error(make_restore_refusal(restore), *reply.mutable_error());
+  } else if (resolver_.check_reads(pending.request, reply)) {
+    reply.set_version(commit_point_.version);
+  }
   if (!is_safeguard_enabled("read_only_confirmation")) {
     validation.round = 0;
     schedule_batch();
@@ -81,16 +88,18 @@ void CommitPipeline::form_batches() {
   for (bool has_more = true; has_more && !is_stopped_ && batches_.size() < options_.max_batches_in_flight;) {
     if (!store_.get_throttle_reason().empty()) {
       count_probe("commits_throttled");
+      ++throttle_count_;
       return batch_timer_->start(kThrottlePollInterval);
     }
     std::vector<HeldReply> replies;
     while (has_more && resolver_.get_batch_bytes() < options_.max_batch_bytes) has_more = decide_next_request(replies);
 
     if (resolver_.get_batch_bytes() > 0 || std::exchange(needs_batch_, false)) {
-      const std::uint64_t history_time_ms = to_milliseconds(loop_.get_time() - history_origin_);
+      const Instant now = loop_.get_time();
+      const std::uint64_t history_time_ms = to_milliseconds(now - history_origin_);
       const Resolver::Batch batch = resolver_.seal_batch(history_time_ms);
       store_.append_batch(batch.entries, batch.last_version, history_time_ms);
-      batches_.push_back({batch.last_version, std::move(replies)});
+      batches_.push_back({batch.last_version, std::move(replies), now});
       ++batch_count_;
     } else if (!batches_.empty()) {
       // These replies changed nothing, but may repeat outcomes that are still in flight.
@@ -117,9 +126,13 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
   HeldReply held{pending.origin};
   held.reply.set_id(request.id());
   if (request.kind() == Request::ADMIN) {
-    const Result<void> result = store_.execute_admin(request.admin());
+    const Result<void> result = request.admin().has_restore()
+                                    ? execute_restore_step(request, loader_.is_loading(), resolver_, store_)
+                                    : store_.execute_admin(request.admin());
     if (!result) encode_error(result.error(), *held.reply.mutable_error());
     needs_batch_ |= result.has_value();
+  } else if (const proto::RestoreState& restore = store_.get_restore_state(); is_restore_incomplete(restore)) {
+    encode_error(make_restore_refusal(restore), *held.reply.mutable_error());
   } else if (loader_.try_hold_request(pending)) {
     return true;
   } else if (auto missing = resolver_.decide_request(request, overflow_row ? &*overflow_row : nullptr, held.reply)) {
@@ -127,6 +140,7 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
     return true;
   }
 
+  if (pending.arrival_time != Instant()) queue_latency_.add_duration(loop_.get_time() - pending.arrival_time);
   --waiting_count_;
   waiting_bytes_ -= pending.count_bytes();
   if (request.kind() == Request::COMMIT) count_outcome(held.reply);
@@ -147,6 +161,7 @@ void CommitPipeline::handle_commit(const CommitPoint& point) {
   commit_point_.advance_to(point);
   resolver_.set_committed_version(commit_point_.version);
   while (!batches_.empty() && batches_.front().last_version <= commit_point_.version) {
+    replication_latency_.add_duration(loop_.get_time() - batches_.front().append_time);
     for (HeldReply& held : batches_.front().replies) release_reply(held);
     batches_.pop_front();
   }
@@ -168,10 +183,13 @@ void CommitPipeline::release_reply(HeldReply& held) {
 
 void CommitPipeline::describe_pipeline(proto::NodeStatus& status) const {
   hot_keys_.describe_keys(status);
+  queue_latency_.encode_histogram((*status.mutable_latencies())["leader_queue"]);
+  replication_latency_.encode_histogram((*status.mutable_latencies())["log_replication"]);
   auto& counters = *status.mutable_counters();
   counters["leader_requests_total"] = request_count_;
   counters["leader_batches_total"] = batch_count_;
   counters["leader_commits_total"] = commit_count_;
+  counters["leader_throttle_waits_total"] = throttle_count_;
   counters["leader_waiting_requests"] = waiting_count_;
   counters["leader_batches_in_flight"] = batches_.size();
   for (const auto& [code, count] : rejection_counts_) {

@@ -7,6 +7,7 @@
 #include "leader/client_loader.h"
 #include "leader/hot_keys.h"
 #include "leader/resolver.h"
+#include "protocol/latency_histogram.h"
 #include "store/store.h"
 
 namespace tillerkv {
@@ -41,6 +42,7 @@ class CommitPipeline {
   struct Batch {
     Version last_version;
     std::vector<HeldReply> replies;
+    Instant append_time;
   };
   struct Validation {
     std::uint64_t round;
@@ -77,9 +79,12 @@ class CommitPipeline {
   std::unique_ptr<Timer> history_timer_;
 
   HotKeys hot_keys_;
+  LatencyHistogram queue_latency_;
+  LatencyHistogram replication_latency_;
   std::uint64_t request_count_ = 0;
   std::uint64_t batch_count_ = 0;
   std::uint64_t commit_count_ = 0;
+  std::uint64_t throttle_count_ = 0;
   std::map<ErrorCode, std::uint64_t> rejection_counts_;
 };
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "client.pb.h"
+#include "common/time.h"
 
 namespace tillerkv {
 
@@ -12,6 +13,7 @@ using OriginId = std::uint64_t;
 struct PendingRequest {
   OriginId origin = 0;
   proto::CommitRequest request;
+  Instant arrival_time{};  // Set only on the requests that are timed.
 
   std::size_t count_bytes() const { return request.reads().size() + request.mutations().size(); }
 };

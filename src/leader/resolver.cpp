@@ -10,8 +10,6 @@ namespace {
 
 using Request = proto::CommitRequest;
 
-constexpr std::string_view kSystemRowPrefix = "\xff/";
-
 // An entry holds either user mutations or system mutations.
 bool is_system_entry(std::string_view mutations) {
   ByteReader reader(mutations);
@@ -74,7 +72,8 @@ Resolver::Resolver(const LeaderOptions& options, const RecordHeader& base)
       last_replayed_(base),
       committed_version_(base.last_version),
       sealed_version_(base.last_version),
-      assigned_version_(base.last_version) {}
+      assigned_version_(base.last_version),
+      last_write_version_(base.last_version) {}
 
 void Resolver::replay_record(const LogRecord& record) {
   const RecordHeader& header = record.get_header();
@@ -82,13 +81,27 @@ void Resolver::replay_record(const LogRecord& record) {
   last_replayed_ = header;
   committed_version_ = sealed_version_ = assigned_version_ = header.last_version;
   record.visit_entries([&](Version version, std::string_view mutations) {
+    last_write_version_ = version;
     if (!is_system_entry(mutations)) return conflict_index_.add_writes(mutations, version);
-    visit_mutations(mutations, [&](const Mutation& mutation) {
-      if (!mutation.key.starts_with(kClientRecordPrefix)) return;
-      add_client_row(mutation.key.substr(kClientRecordPrefix.size()), {std::string(mutation.operand), version});
-    });
+    cache_client_rows(mutations, version);
   });
   advance_history(header.last_version, header.history_time_ms);
+}
+
+void Resolver::cache_client_rows(std::string_view mutations, Version write_version) {
+  visit_mutations(mutations, [&](const Mutation& mutation) {
+    if (!mutation.key.starts_with(kClientRecordPrefix)) return;
+    add_client_row(mutation.key.substr(kClientRecordPrefix.size()), {std::string(mutation.operand), write_version});
+  });
+}
+
+void Resolver::restore_rows(std::string_view mutations) {
+  if (is_system_entry(mutations)) {
+    system_mutations_ += mutations;
+    cache_client_rows(mutations, sealed_version_ + 1);
+  } else {
+    commit_mutations(mutations);
+  }
 }
 
 void Resolver::advance_history(Version version, std::uint64_t history_time_ms) {
@@ -246,6 +259,7 @@ Resolver::Batch Resolver::seal_batch(std::uint64_t history_time_ms) {
   sealed_version_ = assigned_version_ = std::max(assigned_version_, sealed_version_ + 1);
   if (!system_mutations_.empty()) append_entry(entries_, sealed_version_, system_mutations_);
   system_mutations_.clear();
+  if (!entries_.empty()) last_write_version_ = sealed_version_;
   advance_history(sealed_version_, history_time_ms);
   return {std::exchange(entries_, {}), sealed_version_};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 
@@ -44,6 +45,13 @@ class Resolver {
   bool check_reads(const proto::CommitRequest& request, proto::CommitReply& reply) const;
   void add_client_row(std::string_view client_id, ClientCache::Entry entry);
 
+  // True unless it is certain that no row is written after `version`, by the open batch included.
+  bool has_writes_after(Version version) const { return last_write_version_ > version || get_batch_bytes() > 0; }
+  // Every later commit and batch gets a version above `version`.
+  void advance_version(Version version) { assigned_version_ = std::max(assigned_version_, version + 1); }
+  // Adds `mutations`, which set either user rows or system rows, to the open batch.
+  void restore_rows(std::string_view mutations);
+
   std::size_t get_batch_bytes() const { return entries_.size() + system_mutations_.size(); }
   // Returns the open batch, which always has a new version, and opens the next.
   Batch seal_batch(std::uint64_t history_time_ms);
@@ -60,6 +68,7 @@ class Resolver {
   bool open_session(const proto::CommitRequest& request, ClientRecord& record, proto::CommitReply& reply);
 
   Version commit_mutations(std::string_view mutations);
+  void cache_client_rows(std::string_view mutations, Version write_version);
   void advance_history(Version version, std::uint64_t history_time_ms);
 
   ConflictIndex conflict_index_;
@@ -69,6 +78,7 @@ class Resolver {
   Version committed_version_;
   Version sealed_version_;
   Version assigned_version_;
+  Version last_write_version_;  // No sealed batch above it has an entry.
   std::string entries_;
   std::string system_mutations_;
   std::string key_buffer_;

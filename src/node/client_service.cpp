@@ -1,6 +1,7 @@
 #include "node/client_service.h"
 
 #include "common/test_hooks.h"
+#include "protocol/restore_state.h"
 #include "protocol/validation.h"
 
 namespace tillerkv {
@@ -62,10 +63,16 @@ void ClientService::describe_service(proto::NodeStatus& status) const {
   (*status.mutable_counters())["reads_total"] = read_count_;
   (*status.mutable_counters())["read_errors_total"] = read_error_count_;
   (*status.mutable_counters())["delayed_transactions"] = delayed_reads_.size();
+  read_latency_.encode_histogram((*status.mutable_latencies())["read"]);
 }
 
 void ClientService::handle_commit(ChannelId id, Channel& channel, proto::Message& message) {
-  const Result<void> validation = validate_commit_request(message.commit_request(), channel.get_peer_role());
+  Result<void> validation = validate_commit_request(message.commit_request(), channel.get_peer_role());
+  // The leader would refuse it too, but the client would then not know that the commit cannot land.
+  if (const proto::RestoreState& restore = store_.get_restore_state();
+      is_restore_incomplete(restore) && message.commit_request().kind() != proto::CommitRequest::ADMIN) {
+    validation = std::unexpected(make_restore_refusal(restore));
+  }
   if (validation) return forwarder_.submit_request(channels_, id, std::move(message));
   proto::Message reply;
   reply.mutable_commit_reply()->set_id(message.commit_request().id());
@@ -77,6 +84,9 @@ void ClientService::handle_read(ChannelId id, Channel& channel, proto::ReadReque
   ++read_count_;
   if (const Result<void> validation = validate_read_request(request, channel.get_peer_role()); !validation) {
     return refuse_read(id, request, validation.error());
+  }
+  if (const proto::RestoreState& restore = store_.get_restore_state(); is_restore_incomplete(restore)) {
+    return refuse_read(id, request, make_restore_refusal(restore));
   }
   if (request.timeout_ms() == 0 || request.timeout_ms() > kMaxReadTimeoutMs) request.set_timeout_ms(kMaxReadTimeoutMs);
   if (!request.starts_transaction() || (delayed_reads_.empty() && forwarder_.count_free_slots() > 0)) {
@@ -115,7 +125,7 @@ void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
   known_point_.advance_to(store_.get_commit_point());
   if (request.known_point().index() < known_point_.index) encode_point(known_point_, *request.mutable_known_point());
   const std::uint64_t request_id = request.id();
-  store_.read_rows(std::move(request), [this, id, request_id](proto::ReadReply& reply) {
+  const auto send_reply = [this, id, request_id](proto::ReadReply& reply) {
     read_error_count_ += reply.has_error();
     if (!reply.has_error()) known_point_.advance_to(decode_point(reply.known_point()));
     encode_point(known_point_, *reply.mutable_known_point());
@@ -123,6 +133,11 @@ void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
     proto::Message message;
     *message.mutable_read_reply() = std::move(reply);
     channels_.send_message(id, message);
+  };
+  if (!is_latency_sample(++started_read_count_)) return store_.read_rows(std::move(request), send_reply);
+  store_.read_rows(std::move(request), [this, send_reply, start_time = loop_.get_time()](proto::ReadReply& reply) {
+    read_latency_.add_duration(loop_.get_time() - start_time);
+    send_reply(reply);
   });
 }
 

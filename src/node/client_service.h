@@ -46,6 +46,8 @@ class ClientService {
   // Transactions that wait, before they take a snapshot, for the commit backlog to shrink.
   std::deque<DelayedRead> delayed_reads_;
   std::size_t delayed_bytes_ = 0;
+  LatencyHistogram read_latency_;
+  std::uint64_t started_read_count_ = 0;
   std::uint64_t read_count_ = 0;
   std::uint64_t read_error_count_ = 0;
   std::unique_ptr<Timer> release_timer_;

@@ -28,8 +28,9 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
   const std::uint64_t original_id = request.id();
   const std::size_t bytes = request.reads().size() + request.mutations().size();
   const bool is_write = request.kind() != proto::CommitRequest::VALIDATE;
-  auto entry = std::make_unique<Entry>(&channels, id, original_id, std::move(message), bytes,
-                                       loop_.get_time() + std::min(timeout, kMaxHoldDuration));
+  const Instant now = loop_.get_time();
+  auto entry = std::make_unique<Entry>(&channels, id, original_id, std::move(message), bytes, now,
+                                       now + std::min(timeout, kMaxHoldDuration));
   ++submitted_count_;
   if (write_error_ && is_write) return refuse_request(*entry, *write_error_);
   if (held_count_ >= kMaxHeldCount || held_bytes_ >= kMaxHeldBytes) {
@@ -55,6 +56,7 @@ void CommitForwarder::send_requests() {
     ++in_flight_count_;
     in_flight_bytes_ += entry->bytes;
     ++sent_count_;
+    if (is_latency_sample(sent_count_)) hold_latency_.add_duration(loop_.get_time() - entry->arrival_time);
     if (std::exchange(entry->was_forwarded, true)) count_probe("commit_resent_by_node");
     sender_(entry->message);
   }
@@ -94,6 +96,7 @@ void CommitForwarder::handle_reply(proto::CommitReply& reply) {
   known_point_.advance_to(decode_point(reply.known_point()));
   const std::unique_ptr<Entry> entry = take_entry(reply.id());
   if (!entry) return;
+  if (is_latency_sample(reply.id())) commit_latency_.add_duration(loop_.get_time() - entry->arrival_time);
   proto::Message message;
   *message.mutable_commit_reply() = std::move(reply);
   send_reply(*entry, message);
@@ -139,6 +142,8 @@ std::size_t CommitForwarder::count_free_slots() const {
 }
 
 void CommitForwarder::describe_forwarder(proto::NodeStatus& status) const {
+  hold_latency_.encode_histogram((*status.mutable_latencies())["node_hold"]);
+  commit_latency_.encode_histogram((*status.mutable_latencies())["commit"]);
   auto& counters = *status.mutable_counters();
   counters["commit_requests_total"] = submitted_count_;
   counters["commit_sends_total"] = sent_count_;

@@ -7,6 +7,7 @@
 
 #include "protocol/channel_server.h"
 #include "protocol/conversions.h"
+#include "protocol/latency_histogram.h"
 
 namespace tillerkv {
 
@@ -39,6 +40,7 @@ class CommitForwarder {
     std::uint64_t original_id;
     proto::Message message;
     std::size_t bytes;
+    Instant arrival_time;
     Instant deadline;
     bool was_forwarded = false;
   };
@@ -67,6 +69,8 @@ class CommitForwarder {
   std::unique_ptr<Timer> send_timer_;
   std::unique_ptr<Timer> expiry_timer_;
 
+  LatencyHistogram hold_latency_;
+  LatencyHistogram commit_latency_;
   std::uint64_t submitted_count_ = 0;
   std::uint64_t sent_count_ = 0;
   std::uint64_t refused_count_ = 0;

@@ -79,4 +79,8 @@ NodeServer::~NodeServer() = default;
 
 void NodeServer::shut_down(Task handle_done) { implementation_->shut_down(std::move(handle_done)); }
 
+void NodeServer::collect_status(std::function<void(proto::NodeStatus)> handle_status) {
+  implementation_->collect_status(std::move(handle_status));
+}
+
 }  // namespace tillerkv

@@ -16,6 +16,8 @@ class NodeServer {
 
   // Hands over the lease if the node holds it, then calls `handle_done` on one of the node's loops. Thread-safe.
   void shut_down(Task handle_done);
+  // Calls `handle_status` on one of the node's loops, after each has run. Thread-safe.
+  void collect_status(std::function<void(proto::NodeStatus)> handle_status);
 
  private:
   class Implementation;

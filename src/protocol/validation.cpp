@@ -72,7 +72,35 @@ Result<void> validate_sequence(const proto::CommitRequest& request) {
   return {};
 }
 
+Result<void> validate_restore(const proto::CommitRequest& request) {
+  const proto::AdminRequest::Restore& restore = request.admin().restore();
+  if (!proto::AdminRequest::Restore::Step_IsValid(restore.step()) || restore.backup_id() == 0 ||
+      restore.backup_version() > kMaxRestoredVersion) {
+    return make_error(ErrorCode::invalid_argument, "restore step {}, backup_id {} or backup_version {} is invalid",
+                      static_cast<int>(restore.step()), restore.backup_id(), restore.backup_version());
+  }
+  Result<void> result = validate_transaction_size(request.mutations().size());
+  std::size_t row_count = 0;
+  std::size_t system_row_count = 0;
+  bool has_only_sets = true;
+  const bool is_well_formed = visit_mutations(request.mutations(), [&](const Mutation& mutation) {
+    ++row_count;
+    system_row_count += mutation.key >= kSystemKeyBegin;
+    has_only_sets &= mutation.type == MutationType::set;
+    if (result) result = validate_restored_row(mutation.key, mutation.operand);
+  });
+  if (!is_well_formed || !has_only_sets || (system_row_count != 0 && system_row_count != row_count)) {
+    return make_error(ErrorCode::protocol_error, "a restore request must set either user rows or system rows");
+  }
+  return result;
+}
+
 }  // namespace
+
+Result<void> validate_restored_row(std::string_view key, std::string_view value) {
+  RETURN_IF_ERROR(validate_key_below(key, key.starts_with(kSystemRowPrefix) ? kKeySpaceEnd : kSystemKeyBegin));
+  return validate_size("value", value.size(), kMaxValueBytes);
+}
 
 Result<void> validate_key(std::string_view key) { return validate_key_below(key, kSystemKeyBegin); }
 
@@ -136,7 +164,7 @@ Result<void> validate_commit_request(const proto::CommitRequest& request, Role r
   }
   if (request.kind() == Request::ADMIN) {
     if (role < Role::admin) return make_error(ErrorCode::permission_denied, "the request needs the admin role");
-    return {};
+    return request.admin().has_restore() ? validate_restore(request) : Result<void>();
   }
   if (request.kind() != Request::VALIDATE) {
     if (role < Role::read_write)

@@ -14,6 +14,8 @@ namespace tillerkv {
 inline constexpr std::uint64_t kMaxSequence = (std::uint64_t{1} << 63) - 1;
 // The distance between the sequences of consecutive sessions of one client ID, so that no sequence is used by two.
 inline constexpr std::uint64_t kSessionSequenceGap = 1'000'000;
+// Leaves a restored cluster 2^62 versions that fit in a signed 64-bit integer.
+inline constexpr Version kMaxRestoredVersion = Version{1} << 62;
 
 Result<void> validate_key(std::string_view key);
 // An empty range is valid. `end` may be kSystemKeyBegin, and a bound may be one byte longer than a key.
@@ -21,6 +23,8 @@ Result<void> validate_range(std::string_view begin, std::string_view end);
 Result<void> validate_mutation(const Mutation& mutation);
 Result<void> validate_client_id(std::string_view client_id);
 Result<void> validate_transaction_size(std::size_t transaction_bytes);
+// Accepts user rows and system rows.
+Result<void> validate_restored_row(std::string_view key, std::string_view value);
 
 // System rows are readable with Role::admin.
 Result<void> validate_read_request(const proto::ReadRequest& request, Role role);

@@ -73,6 +73,12 @@ Result<std::unique_ptr<File>> PosixFileSystem::open_file(const std::string& path
   return std::make_unique<PosixFile>(std::move(descriptor), path, is_direct);
 }
 
+Result<std::unique_ptr<File>> PosixFileSystem::open_for_reading(const std::string& path) {
+  Descriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!descriptor.is_open()) return make_file_error("open", path);
+  return std::make_unique<PosixFile>(std::move(descriptor), path, /*is_direct=*/false);
+}
+
 Result<void> PosixFileSystem::create_directories(const std::string& path) {
   std::filesystem::path prefix;
   for (const std::filesystem::path& component : std::filesystem::path(path)) {

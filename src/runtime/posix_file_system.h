@@ -8,6 +8,8 @@ namespace tillerkv {
 class PosixFileSystem final : public FileSystem {
  public:
   Result<std::unique_ptr<File>> open_file(const std::string& path, bool is_direct) override;
+  // Fails if the file is absent. Needs no write permission.
+  static Result<std::unique_ptr<File>> open_for_reading(const std::string& path);
   Result<void> create_directories(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Result<void> rename_file(const std::string& source_path, const std::string& target_path) override;

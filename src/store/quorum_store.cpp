@@ -88,6 +88,11 @@ class QuorumStore : public Store {
   std::optional<Error> find_write_error() const override { return writer_->find_write_error(); }
   Result<void> execute_admin(const proto::AdminRequest& request) override { return manager_->execute_admin(request); }
 
+  const proto::RestoreState& get_restore_state() const override {
+    const TopologyPtr& topology = writer_ ? writer_->get_topology() : directory_.get_topology();
+    return topology ? topology->restore() : proto::RestoreState::default_instance();
+  }
+
   void follow_log(std::size_t tail_bytes) override {
     get_router();
     follower_ = std::make_unique<LogFollower>(

@@ -70,6 +70,9 @@ class Store {
   // The change is durable once a later batch is.
   virtual Result<void> execute_admin(const proto::AdminRequest& request) = 0;
 
+  // With the lease, the newest state in the log. Otherwise a committed one, which may be stale.
+  virtual const proto::RestoreState& get_restore_state() const = 0;
+
   // Delivers committed records, starting about `tail_bytes` before the end, until stop_following.
   virtual void follow_log(std::size_t tail_bytes) = 0;
   virtual void stop_following() = 0;

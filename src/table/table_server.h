@@ -31,6 +31,9 @@ class TableServer {
   static Result<std::unique_ptr<TableServer>> open(Host& host, const TableOptions& options, RowStoreFactory open_rows);
   ~TableServer();
 
+  LogReplica& get_log_replica() { return *log_replica_; }
+  ShardReplica& get_shard_replica() { return *shard_replica_; }
+
  private:
   TableServer();
 

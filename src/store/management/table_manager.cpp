@@ -47,7 +47,14 @@ class TableManager::Implementation {
     if (!log_.can_change_topology()) return make_error(ErrorCode::overloaded, "a topology change is being committed");
     adopt_topology();
     proto::Topology next = *topology_;
-    RETURN_IF_ERROR(plan_admin_request(create_view(), request, next));
+    if (request.has_restore()) {
+      proto::RestoreState& state = *next.mutable_restore();
+      state.set_backup_id(request.restore().backup_id());
+      state.set_backup_version(request.restore().backup_version());
+      state.set_is_complete(request.restore().step() == proto::AdminRequest::Restore::FINISH);
+    } else {
+      RETURN_IF_ERROR(plan_admin_request(create_view(), request, next));
+    }
     append_if_changed(std::move(next));
     return {};
   }

@@ -68,6 +68,7 @@ void LogDisk::handle_progress(std::size_t completed_count, std::optional<Error> 
   if (error && !error_) LOG_ERROR("log write failed and will be repeated: {}", error->message);
   if (!error && error_) LOG_INFO("log writes have resumed");
   error_ = std::move(error);
+  if (completed_count > 0) sync_latency_.add_duration(get_pending_duration());
   for (; completed_count > 0; --completed_count) {
     PendingOperation operation = std::move(pending_.front());
     pending_.pop_front();

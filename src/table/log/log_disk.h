@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/latency_histogram.h"
 #include "runtime/host.h"
 #include "table/log/log_storage.h"
 #include "table/log/restart_marker.h"
@@ -37,6 +38,8 @@ class LogDisk {
   const std::optional<Error>& get_error() const { return error_; }
   std::size_t get_pending_bytes() const { return pending_bytes_; }
   Duration get_pending_duration() const;
+  // For each sync, how long its oldest write was pending.
+  const LatencyHistogram& get_sync_latency() const { return sync_latency_; }
 
  private:
   struct SaveState {
@@ -71,6 +74,7 @@ class LogDisk {
   std::deque<PendingOperation> pending_;
   std::size_t pending_bytes_ = 0;
   std::optional<Error> error_;
+  LatencyHistogram sync_latency_;
 
   // Owned by the writer's loop.
   RestartMarker marker_;

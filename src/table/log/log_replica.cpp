@@ -354,6 +354,15 @@ void LogReplica::describe_replica(proto::LogStatus& status) const {
   if (disk_.get_error()) encode_error(*disk_.get_error(), *status.mutable_disk_error());
 }
 
+void LogReplica::collect_status(std::function<void(proto::LogStatus)> handle_status) {
+  loop_.post([this, handle_status = std::move(handle_status)] {
+    proto::LogStatus status;
+    describe_replica(status);
+    disk_.get_sync_latency().encode_histogram(*status.mutable_sync_latency());
+    handle_status(std::move(status));
+  });
+}
+
 void LogReplica::send_status(ChannelId id, std::uint64_t request_id, bool is_granted, bool needs_shards) {
   proto::Message message;
   proto::LogStatus& status = *message.mutable_log_status();

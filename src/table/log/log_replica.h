@@ -17,6 +17,9 @@ class LogReplica {
  public:
   LogReplica(Host& host, EventLoop& loop, const Identity& identity, const LogOptions& options, RecoveredLog log);
 
+  // Calls `handle_status` on the replica's loop. Thread-safe.
+  void collect_status(std::function<void(proto::LogStatus)> handle_status);
+
  private:
   // What the replica knows of the log of its promised epoch's holder.
   struct Alignment {

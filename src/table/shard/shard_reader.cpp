@@ -162,6 +162,10 @@ bool ShardReader::is_committed(const proto::ReadRequest& request) const {
          request.version() <= state_.announced_point.load_point().version;
 }
 
+void ShardReader::collect_status(std::function<void(std::optional<proto::ShardStatus>)> handle_status) {
+  loop_.post([this, handle_status = std::move(handle_status)] { handle_status(status_publisher_.create_status()); });
+}
+
 void ShardReader::notify_change() {
   const std::uint64_t revocation_count = state_.revocation_count;
   const bool is_revoked = std::exchange(notified_revocation_count_, revocation_count) != revocation_count;

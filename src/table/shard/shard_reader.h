@@ -25,6 +25,8 @@ class ShardReader {
 
   // Called on the apply loop after it publishes a point or a view. Posts a task only if this reader needs one.
   void notify_change();
+  // Calls `handle_status` on the reader's loop. Thread-safe.
+  void collect_status(std::function<void(std::optional<proto::ShardStatus>)> handle_status);
 
  private:
   struct WaitingRead {

@@ -29,6 +29,8 @@ class ShardReplica::Implementation {
     }
   }
 
+  ShardReader& get_first_reader() { return *readers_.front(); }
+
  private:
   void post_commit_hint(const CommitPoint& point) {
     hint_.set_value(point);
@@ -67,5 +69,9 @@ ShardReplica::ShardReplica(Host& host, Identity identity, std::vector<std::strin
 }
 
 ShardReplica::~ShardReplica() = default;
+
+void ShardReplica::collect_status(std::function<void(std::optional<proto::ShardStatus>)> handle_status) {
+  implementation_->get_first_reader().collect_status(std::move(handle_status));
+}
 
 }  // namespace tillerkv

@@ -20,6 +20,9 @@ class ShardReplica {
                RowStoreFactory open_store);
   ~ShardReplica();
 
+  // Calls `handle_status` on a read loop, without a status while a range is being removed. Thread-safe.
+  void collect_status(std::function<void(std::optional<proto::ShardStatus>)> handle_status);
+
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;

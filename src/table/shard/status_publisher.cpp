@@ -30,22 +30,32 @@ void StatusPublisher::send_statuses() {
   std::erase_if(subscribers_, [this](const auto& entry) { return !server_.find_channel(entry.first); });
   for (auto& [id, subscriber] : subscribers_) {
     Channel& channel = *server_.find_channel(id);
-    if (channel.get_queued_bytes() <= kMaxQueuedBytes) send_status(channel, subscriber);
+    if (channel.get_queued_bytes() > kMaxQueuedBytes) continue;
+    if (std::optional<proto::ShardStatus> status = create_status(subscriber)) {
+      proto::Message message;
+      *message.mutable_shard_status() = std::move(*status);
+      channel.send_message(message);
+    }
   }
   if (!subscribers_.empty()) timer_->start(kStatusInterval);
 }
 
-void StatusPublisher::send_status(Channel& channel, Subscriber& subscriber) {
+std::optional<proto::ShardStatus> StatusPublisher::create_status() const {
+  Subscriber subscriber;
+  return create_status(subscriber);
+}
+
+std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& subscriber) const {
   const Instant now = loop_.get_time();
   const ShardViewPtr view = state_.view.get_value();
   std::string durable_metadata = view->store ? view->store->get_durable_metadata() : "";
   const ShardPosition durable_position = decode_position(durable_metadata).value_or(ShardPosition{});
   const RowStoreStatistics statistics = state_.statistics.get_value();
-  proto::Message message;
-  proto::ShardStatus& status = *message.mutable_shard_status();
+  proto::ShardStatus status;
+  encode_point(state_.announced_point.load_point(), *status.mutable_announced_point());
   encode_point(state_.applied_point.load_point(), *status.mutable_applied_point());
   // The positions may be past the removal of a range that `view` still has.
-  if (state_.revocation_count > view->revocation_count) return;
+  if (state_.revocation_count > view->revocation_count) return std::nullopt;
   status.set_flushed_index(durable_position.point.index);
   status.set_horizon(state_.horizon);
   status.set_topology_index(view->layout.topology ? view->layout.topology->index() : 0);
@@ -61,7 +71,7 @@ void StatusPublisher::send_status(Channel& channel, Subscriber& subscriber) {
     status.set_has_shards(true);
     if (view->layout.topology) add_shard_reports(view->layout, durable_position, status);
   }
-  channel.send_message(message);
+  return status;
 }
 
 void StatusPublisher::add_shard_reports(const ShardLayout& layout, const ShardPosition& durable_position,

@@ -16,6 +16,8 @@ class StatusPublisher {
 
   // The subscription ends with the channel.
   void add_subscriber(ChannelId id);
+  // Returns the status with its shards, or nothing while a range is being removed.
+  std::optional<proto::ShardStatus> create_status() const;
 
  private:
   // What the last list of shards to a subscriber was based on.
@@ -27,7 +29,7 @@ class StatusPublisher {
   };
 
   void send_statuses();
-  void send_status(Channel& channel, Subscriber& subscriber);
+  std::optional<proto::ShardStatus> create_status(Subscriber& subscriber) const;
   void add_shard_reports(const ShardLayout& layout, const ShardPosition& durable_position,
                          proto::ShardStatus& status) const;
 

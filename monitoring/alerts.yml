@@ -1,0 +1,177 @@
+# Prometheus rules. One job scrapes all servers of one cluster, and its name starts with "tillerkv".
+# Each alert has a section in docs/operations.md.
+groups:
+  - name: tillerkv
+    rules:
+      - record: tillerkv:log_tolerated_failures
+        expr: |-
+          (sum by (job) (tillerkv_log_counts_in_quorum) or 0 * max by (job) (tillerkv_cluster_log_quorum_size))
+          - max by (job) (tillerkv_cluster_log_quorum_size)
+
+      - record: tillerkv:node_version_lag
+        expr: |-
+          max by (job) (tillerkv_node_committed_version) - on (job) group_right tillerkv_node_committed_version
+
+      - alert: TillerkvServerDown
+        expr: up{job=~"tillerkv.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes"
+          runbook: docs/operations.md#tillerkvserverdown
+
+      - alert: TillerkvNoLeader
+        expr: |-
+          max by (job) (tillerkv_node_reaches_leader) == 0
+          or count by (job) (up{job=~"tillerkv.*"}) unless count by (job) (tillerkv_node_reaches_leader)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node reaches a leader, so commits are refused"
+          runbook: docs/operations.md#tillerkvnoleader
+
+      - alert: TillerkvNoStandby
+        expr: sum by (job) (tillerkv_node_role{role="standby"}) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No standby follows the log"
+          runbook: docs/operations.md#tillerkvnostandby
+
+      - alert: TillerkvLogQuorumLost
+        expr: tillerkv:log_tolerated_failures < 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Too few log replicas are verified and writable to commit"
+          runbook: docs/operations.md#tillerkvlogquorumlost
+
+      - alert: TillerkvLogRedundancyLost
+        expr: tillerkv:log_tolerated_failures == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "One more failed log replica stops commits"
+          runbook: docs/operations.md#tillerkvlogredundancylost
+
+      - alert: TillerkvLogUnverified
+        expr: tillerkv_log_member == 1 and tillerkv_log_verified == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The log replica on {{ $labels.instance }} is unverified"
+          runbook: docs/operations.md#tillerkvlogunverified
+
+      - alert: TillerkvDiskError
+        expr: tillerkv_log_disk_error == 1 or tillerkv_shard_store_error == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its log or its rows"
+          runbook: docs/operations.md#tillerkvdiskerror
+
+      - alert: TillerkvSlowLogSync
+        expr: |-
+          histogram_quantile(0.99, rate(tillerkv_log_sync_seconds_bucket[5m])) > 0.05
+          or tillerkv_log_sync_pending_seconds > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Log syncs on {{ $labels.instance }} take more than 50 ms"
+          runbook: docs/operations.md#tillerkvslowlogsync
+
+      - alert: TillerkvFrequentElections
+        expr: sum by (job) (increase(tillerkv_node_elections_won_total[10m])) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 5 elections in 10 minutes"
+          runbook: docs/operations.md#tillerkvfrequentelections
+
+      - alert: TillerkvCommitsThrottled
+        expr: rate(tillerkv_node_leader_throttle_waits_total[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The leader waits for shard replicas that are behind the log"
+          runbook: docs/operations.md#tillerkvcommitsthrottled
+
+      - alert: TillerkvApplyLag
+        expr: tillerkv_shard_apply_lag_records > 10000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The shard replica on {{ $labels.instance }} is behind the log"
+          runbook: docs/operations.md#tillerkvapplylag
+
+      - alert: TillerkvWriteStall
+        expr: avg_over_time(tillerkv_shard_write_stalled[5m]) > 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Row writes on {{ $labels.instance }} are stalled more than 20% of the time"
+          runbook: docs/operations.md#tillerkvwritestall
+
+      - alert: TillerkvCopyStalled
+        expr: tillerkv_shard_missing > 0 and rate(tillerkv_shard_copied_bytes_total[5m]) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks shards and copies nothing"
+          runbook: docs/operations.md#tillerkvcopystalled
+
+      - alert: TillerkvNodeVersionLag
+        expr: |-
+          tillerkv_node_committed_version
+          < on (job) group_left max by (job) (tillerkv_node_committed_version offset 1m)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is more than a minute behind the other nodes"
+          runbook: docs/operations.md#tillerkvnodeversionlag
+
+      - alert: TillerkvHighCommitLatency
+        expr: |-
+          histogram_quantile(0.99,
+            sum by (job, le) (rate(tillerkv_node_latency_seconds_bucket{stage="commit"}[5m]))) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The 99th percentile of commit latency is above 100 ms"
+          runbook: docs/operations.md#tillerkvhighcommitlatency
+
+      - alert: TillerkvHighAbortRatio
+        expr: |-
+          sum by (job) (rate(tillerkv_node_leader_aborts_total[5m]))
+          > 0.1 * sum by (job) (rate(tillerkv_node_leader_commits_total[5m])) + 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than one commit is rejected for 10 that succeed"
+          runbook: docs/operations.md#tillerkvhighabortratio
+
+      - alert: TillerkvCommitsRefused
+        expr: rate(tillerkv_node_commit_refusals_total[1m]) > 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses commits"
+          runbook: docs/operations.md#tillerkvcommitsrefused
+
+      - alert: TillerkvLoopStalled
+        expr: tillerkv_loop_stall_seconds > 5
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "The {{ $labels.loop }} loop of {{ $labels.instance }} does not run"
+          runbook: docs/operations.md#tillerkvloopstalled
+
+      - alert: TillerkvRestoreIncomplete
+        expr: |-
+          max by (job) (tillerkv_cluster_restore_incomplete) == 1
+          unless sum by (job) (rate(tillerkv_node_leader_batches_total[1m])) > 5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A restore has stopped, and the cluster refuses clients"
+          runbook: docs/operations.md#tillerkvrestoreincomplete

@@ -1,0 +1,370 @@
+# Run with `promtool test rules`. In each test, the job "tillerkv-healthy" must not alert, and the job "tillerkv" must.
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+tests:
+  - interval: 10s
+    input_series:
+      - series: 'up{job="tillerkv-healthy",instance="a"}'
+        values: 1x120
+      - series: 'up{job="tillerkv",instance="a"}'
+        values: 0x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvServerDown
+        exp_alerts:
+          - exp_labels: {job: tillerkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: a does not answer scrapes
+              runbook: docs/operations.md#tillerkvserverdown
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_node_reaches_leader{job="tillerkv-healthy",instance="a"}'
+        values: 1x120
+      - series: 'tillerkv_node_reaches_leader{job="tillerkv",instance="a"}'
+        values: 0x120
+      - series: 'tillerkv_node_reaches_leader{job="tillerkv-healthy",instance="b"}'
+        values: 0x120
+      - series: 'tillerkv_node_reaches_leader{job="tillerkv",instance="b"}'
+        values: 0x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvNoLeader
+        exp_alerts:
+          - exp_labels: {job: tillerkv, severity: critical}
+            exp_annotations:
+              summary: No node reaches a leader, so commits are refused
+              runbook: docs/operations.md#tillerkvnoleader
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_node_role{job="tillerkv-healthy",instance="a",role="standby"}'
+        values: 1x120
+      - series: 'tillerkv_node_role{job="tillerkv",instance="a",role="standby"}'
+        values: 0x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvNoStandby
+        exp_alerts:
+          - exp_labels: {job: tillerkv, severity: warning}
+            exp_annotations:
+              summary: No standby follows the log
+              runbook: docs/operations.md#tillerkvnostandby
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv-healthy",instance="a"}'
+        values: 1x120
+      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv",instance="a"}'
+        values: 1x120
+      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv-healthy",instance="b"}'
+        values: 1x120
+      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv",instance="b"}'
+        values: 0x120
+      - series: 'tillerkv_cluster_log_quorum_size{job="tillerkv-healthy",instance="n"}'
+        values: 2x120
+      - series: 'tillerkv_cluster_log_quorum_size{job="tillerkv",instance="n"}'
+        values: 2x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvLogQuorumLost
+        exp_alerts:
+          - exp_labels: {job: tillerkv, severity: critical}
+            exp_annotations:
+              summary: Too few log replicas are verified and writable to commit
+              runbook: docs/operations.md#tillerkvlogquorumlost
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv-healthy",instance="a"}'
+        values: 1x120
+      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv",instance="a"}'
+        values: 1x120
+      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv-healthy",instance="b"}'
+        values: 1x120
+      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv",instance="b"}'
+        values: 1x120
+      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv-healthy",instance="c"}'
+        values: 1x120
+      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv",instance="c"}'
+        values: 0x120
+      - series: 'tillerkv_cluster_log_quorum_size{job="tillerkv-healthy",instance="n"}'
+        values: 2x120
+      - series: 'tillerkv_cluster_log_quorum_size{job="tillerkv",instance="n"}'
+        values: 2x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvLogRedundancyLost
+        exp_alerts:
+          - exp_labels: {job: tillerkv, severity: warning}
+            exp_annotations:
+              summary: One more failed log replica stops commits
+              runbook: docs/operations.md#tillerkvlogredundancylost
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_log_member{job="tillerkv-healthy",instance="a"}'
+        values: 0x120
+      - series: 'tillerkv_log_member{job="tillerkv",instance="a"}'
+        values: 1x120
+      - series: 'tillerkv_log_verified{job="tillerkv-healthy",instance="a"}'
+        values: 0x120
+      - series: 'tillerkv_log_verified{job="tillerkv",instance="a"}'
+        values: 0x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvLogUnverified
+        exp_alerts:
+          - exp_labels: {job: tillerkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: The log replica on a is unverified
+              runbook: docs/operations.md#tillerkvlogunverified
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_log_disk_error{job="tillerkv-healthy",instance="a"}'
+        values: 0x120
+      - series: 'tillerkv_log_disk_error{job="tillerkv",instance="a"}'
+        values: 0x120
+      - series: 'tillerkv_shard_store_error{job="tillerkv-healthy",instance="a"}'
+        values: 0x120
+      - series: 'tillerkv_shard_store_error{job="tillerkv",instance="a"}'
+        values: 1x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvDiskError
+        exp_alerts:
+          - exp_labels: {job: tillerkv, instance: a, severity: critical}
+            exp_annotations:
+              summary: a cannot write its log or its rows
+              runbook: docs/operations.md#tillerkvdiskerror
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_log_sync_seconds_bucket{job="tillerkv-healthy",instance="a",le="0.032"}'
+        values: 0+10x120
+      - series: 'tillerkv_log_sync_seconds_bucket{job="tillerkv",instance="a",le="0.032"}'
+        values: 0x120
+      - series: 'tillerkv_log_sync_seconds_bucket{job="tillerkv-healthy",instance="a",le="0.128"}'
+        values: 0+10x120
+      - series: 'tillerkv_log_sync_seconds_bucket{job="tillerkv",instance="a",le="0.128"}'
+        values: 0+10x120
+      - series: 'tillerkv_log_sync_seconds_bucket{job="tillerkv-healthy",instance="a",le="+Inf"}'
+        values: 0+10x120
+      - series: 'tillerkv_log_sync_seconds_bucket{job="tillerkv",instance="a",le="+Inf"}'
+        values: 0+10x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvSlowLogSync
+        exp_alerts:
+          - exp_labels: {job: tillerkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: Log syncs on a take more than 50 ms
+              runbook: docs/operations.md#tillerkvslowlogsync
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_node_elections_won_total{job="tillerkv-healthy",instance="a"}'
+        values: 1x60 2x60
+      - series: 'tillerkv_node_elections_won_total{job="tillerkv",instance="a"}'
+        values: 0+1x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvFrequentElections
+        exp_alerts:
+          - exp_labels: {job: tillerkv, severity: warning}
+            exp_annotations:
+              summary: More than 5 elections in 10 minutes
+              runbook: docs/operations.md#tillerkvfrequentelections
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_node_leader_throttle_waits_total{job="tillerkv-healthy",instance="a"}'
+        values: 7x120
+      - series: 'tillerkv_node_leader_throttle_waits_total{job="tillerkv",instance="a"}'
+        values: 0+100x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvCommitsThrottled
+        exp_alerts:
+          - exp_labels: {job: tillerkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: The leader waits for shard replicas that are behind the log
+              runbook: docs/operations.md#tillerkvcommitsthrottled
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_shard_apply_lag_records{job="tillerkv-healthy",instance="a"}'
+        values: 20x120
+      - series: 'tillerkv_shard_apply_lag_records{job="tillerkv",instance="a"}'
+        values: 50000x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvApplyLag
+        exp_alerts:
+          - exp_labels: {job: tillerkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: The shard replica on a is behind the log
+              runbook: docs/operations.md#tillerkvapplylag
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_shard_write_stalled{job="tillerkv-healthy",instance="a"}'
+        values: 0x120
+      - series: 'tillerkv_shard_write_stalled{job="tillerkv",instance="a"}'
+        values: 1x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvWriteStall
+        exp_alerts:
+          - exp_labels: {job: tillerkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: Row writes on a are stalled more than 20% of the time
+              runbook: docs/operations.md#tillerkvwritestall
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_shard_missing{job="tillerkv-healthy",instance="a"}'
+        values: 3x120
+      - series: 'tillerkv_shard_missing{job="tillerkv",instance="a"}'
+        values: 3x120
+      - series: 'tillerkv_shard_copied_bytes_total{job="tillerkv-healthy",instance="a"}'
+        values: 0+1000x120
+      - series: 'tillerkv_shard_copied_bytes_total{job="tillerkv",instance="a"}'
+        values: 1000x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvCopyStalled
+        exp_alerts:
+          - exp_labels: {job: tillerkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: a lacks shards and copies nothing
+              runbook: docs/operations.md#tillerkvcopystalled
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_node_committed_version{job="tillerkv-healthy",instance="a"}'
+        values: 0+100x120
+      - series: 'tillerkv_node_committed_version{job="tillerkv",instance="a"}'
+        values: 100x120
+      - series: 'tillerkv_node_committed_version{job="tillerkv-healthy",instance="b"}'
+        values: 50+100x120
+      - series: 'tillerkv_node_committed_version{job="tillerkv",instance="b"}'
+        values: 50+100x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvNodeVersionLag
+        exp_alerts:
+          - exp_labels: {job: tillerkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: a is more than a minute behind the other nodes
+              runbook: docs/operations.md#tillerkvnodeversionlag
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_node_latency_seconds_bucket{job="tillerkv-healthy",instance="a",stage="commit",le="0.064"}'
+        values: 0+10x120
+      - series: 'tillerkv_node_latency_seconds_bucket{job="tillerkv",instance="a",stage="commit",le="0.064"}'
+        values: 0x120
+      - series: 'tillerkv_node_latency_seconds_bucket{job="tillerkv-healthy",instance="a",stage="commit",le="0.256"}'
+        values: 0+10x120
+      - series: 'tillerkv_node_latency_seconds_bucket{job="tillerkv",instance="a",stage="commit",le="0.256"}'
+        values: 0+10x120
+      - series: 'tillerkv_node_latency_seconds_bucket{job="tillerkv-healthy",instance="a",stage="commit",le="+Inf"}'
+        values: 0+10x120
+      - series: 'tillerkv_node_latency_seconds_bucket{job="tillerkv",instance="a",stage="commit",le="+Inf"}'
+        values: 0+10x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvHighCommitLatency
+        exp_alerts:
+          - exp_labels: {job: tillerkv, severity: warning}
+            exp_annotations:
+              summary: The 99th percentile of commit latency is above 100 ms
+              runbook: docs/operations.md#tillerkvhighcommitlatency
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_node_leader_aborts_total{job="tillerkv-healthy",instance="a",cause="conflict"}'
+        values: 0+100x120
+      - series: 'tillerkv_node_leader_aborts_total{job="tillerkv",instance="a",cause="conflict"}'
+        values: 0+3000x120
+      - series: 'tillerkv_node_leader_commits_total{job="tillerkv-healthy",instance="a"}'
+        values: 0+10000x120
+      - series: 'tillerkv_node_leader_commits_total{job="tillerkv",instance="a"}'
+        values: 0+10000x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvHighAbortRatio
+        exp_alerts:
+          - exp_labels: {job: tillerkv, severity: warning}
+            exp_annotations:
+              summary: More than one commit is rejected for 10 that succeed
+              runbook: docs/operations.md#tillerkvhighabortratio
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_node_commit_refusals_total{job="tillerkv-healthy",instance="a"}'
+        values: 5x120
+      - series: 'tillerkv_node_commit_refusals_total{job="tillerkv",instance="a"}'
+        values: 0+100x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvCommitsRefused
+        exp_alerts:
+          - exp_labels: {job: tillerkv, instance: a, severity: critical}
+            exp_annotations:
+              summary: a refuses commits
+              runbook: docs/operations.md#tillerkvcommitsrefused
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_loop_stall_seconds{job="tillerkv-healthy",instance="a",loop="log"}'
+        values: 0x120
+      - series: 'tillerkv_loop_stall_seconds{job="tillerkv",instance="a",loop="log"}'
+        values: 0+10x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvLoopStalled
+        exp_alerts:
+          - exp_labels: {job: tillerkv, instance: a, loop: log, severity: critical}
+            exp_annotations:
+              summary: The log loop of a does not run
+              runbook: docs/operations.md#tillerkvloopstalled
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_cluster_restore_incomplete{job="tillerkv-healthy",instance="a"}'
+        values: 1x120
+      - series: 'tillerkv_cluster_restore_incomplete{job="tillerkv",instance="a"}'
+        values: 1x120
+      - series: 'tillerkv_node_leader_batches_total{job="tillerkv-healthy",instance="a"}'
+        values: 0+1000x120
+      - series: 'tillerkv_node_leader_batches_total{job="tillerkv",instance="a"}'
+        values: 9x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvRestoreIncomplete
+        exp_alerts:
+          - exp_labels: {job: tillerkv, severity: warning}
+            exp_annotations:
+              summary: A restore has stopped, and the cluster refuses clients
+              runbook: docs/operations.md#tillerkvrestoreincomplete
+
+  # Servers that are down have no series, which must not silence the alerts about the whole cluster.
+  - interval: 10s
+    input_series:
+      - series: 'up{job="tillerkv",instance="a"}'
+        values: 0x120
+      - series: 'tillerkv_cluster_log_quorum_size{job="tillerkv-without-tables",instance="n"}'
+        values: 2x120
+    promql_expr_test:
+      - expr: ALERTS{alertname=~"TillerkvNoLeader|TillerkvLogQuorumLost"}
+        eval_time: 1m
+        exp_samples:
+          - labels: 'ALERTS{alertname="TillerkvNoLeader",alertstate="firing",job="tillerkv",severity="critical"}'
+            value: 1
+          - labels: >-
+              ALERTS{alertname="TillerkvLogQuorumLost",alertstate="firing",job="tillerkv-without-tables",
+              severity="critical"}
+            value: 1

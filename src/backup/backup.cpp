@@ -1,0 +1,100 @@
+#include "backup/backup.h"
+
+#include <atomic>
+#include <random>
+#include <set>
+
+#include "client/raw_client.h"
+#include "common/keys.h"
+
+namespace tillerkv {
+namespace {
+
+// Returns one range for each shard, with the system rows apart from the user rows.
+std::vector<KeyRange> split_key_space(const proto::Topology& topology) {
+  std::set<std::string> boundaries{"", std::string(kSystemKeyBegin), std::string(kKeySpaceEnd)};
+  for (const proto::Shard& shard : topology.shards()) boundaries.insert(shard.begin());
+  std::vector<KeyRange> ranges;
+  for (auto end = std::next(boundaries.begin()); end != boundaries.end(); ++end) {
+    ranges.push_back({*std::prev(end), *end});
+  }
+  return ranges;
+}
+
+class BackupWriter {
+ public:
+  BackupWriter(const client::RawClient& client, Version version, const BackupDirectory& directory, Transfer& transfer)
+      : client_(client), version_(version), directory_(directory), transfer_(transfer) {}
+
+  // Appends the files that cover `range` to `files`. Thread-safe.
+  Result<void> copy_range(const KeyRange& range, std::vector<proto::BackupFile>& files) {
+    std::string rows;
+    proto::BackupFile file;
+    file.set_begin(range.begin);
+    Future<proto::RangeReply> next_page = client_.read_page(version_, range);
+    while (file.begin() != range.end) {
+      Result<proto::RangeReply> page = next_page.wait();
+      RETURN_IF_ERROR(page);
+      const std::string& page_end = page->has_resume_key() ? page->resume_key() : range.end;
+      if (page_end != range.end) next_page = client_.read_page(version_, {page_end, range.end});
+      rows += page->rows();
+      file.set_row_count(file.row_count() + page->row_count());
+      RETURN_IF_ERROR(transfer_.add_progress({page->row_count(), page->rows().size()}));
+      if (page_end != range.end && rows.size() < BackupDirectory::kTargetFileBytes) continue;
+      file.set_number(++file_count_);
+      file.set_end(page_end);
+      RETURN_IF_ERROR(directory_.write_rows(rows, file));
+      files.push_back(std::exchange(file, {}));
+      file.set_begin(page_end);
+      rows.clear();
+    }
+    return {};
+  }
+
+ private:
+  const client::RawClient& client_;
+  Version version_;
+  const BackupDirectory& directory_;
+  Transfer& transfer_;
+  std::atomic<std::uint64_t> file_count_ = 0;
+};
+
+}  // namespace
+
+Result<proto::BackupManifest> write_backup(const Database& database, const std::string& cluster_id,
+                                           const proto::Topology& topology, const BackupDirectory& directory,
+                                           const TransferOptions& options) {
+  RETURN_IF_ERROR(directory.create_directory());
+  const client::RawClient client(database, options.request_timeout);
+  Result<Version> version = client.confirm_version().wait();
+  RETURN_IF_ERROR(version);
+  RETURN_IF_ERROR(client.pin_version(*version).wait());
+
+  proto::BackupManifest manifest;
+  std::random_device random;
+  manifest.set_backup_id(std::uniform_int_distribution<std::uint64_t>(1)(random));
+  manifest.set_cluster_id(cluster_id);
+  manifest.set_version(*version);
+  manifest.set_start_time_seconds(std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()));
+
+  const std::vector<KeyRange> ranges = split_key_space(topology);
+  std::vector<std::vector<proto::BackupFile>> files_by_range(ranges.size());
+  Transfer transfer(options, "copied", /*expected_bytes=*/0);
+  BackupWriter writer(client, *version, directory, transfer);
+  RETURN_IF_ERROR(transfer.run_tasks(
+      ranges.size(), [&](std::size_t index) { return writer.copy_range(ranges[index], files_by_range[index]); }));
+  for (const auto& files : files_by_range) manifest.mutable_files()->Add(files.begin(), files.end());
+  RETURN_IF_ERROR(directory.write_manifest(manifest));
+  return manifest;
+}
+
+TransferTotals get_manifest_totals(const proto::BackupManifest& manifest) {
+  TransferTotals totals;
+  for (const proto::BackupFile& file : manifest.files()) {
+    totals.row_count += file.row_count();
+    totals.byte_count += file.payload_bytes();
+  }
+  return totals;
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,186 @@
+#include "backup/restore.h"
+
+#include <thread>
+
+#include "backup/backup.h"
+#include "client/raw_client.h"
+#include "common/keys.h"
+#include "protocol/operations.h"
+#include "tillerkv/limits.h"
+
+namespace tillerkv {
+namespace {
+
+using Restore = proto::AdminRequest::Restore;
+
+constexpr std::size_t kRequestBytes = std::size_t{256} << 10;
+constexpr Duration kBeginRetryDelay = 50ms;
+// Leaves space for the bounds of the cleared range.
+constexpr std::size_t kMaxPrefixRowBytes = kMaxTransactionBytes - 2 * (kMaxKeyBytes + 1);
+
+class ClusterLoader {
+ public:
+  ClusterLoader(const Database& database, const proto::BackupManifest& manifest, Duration timeout)
+      : client_(database, timeout), manifest_(manifest), timeout_(timeout) {}
+
+  Result<void> begin_restore() const {
+    const Instant deadline = std::chrono::steady_clock::now() + timeout_;
+    proto::CommitRequest request = create_request(Restore::BEGIN);
+    while (true) {
+      Result<proto::CommitReply> reply = client_.send_commit(request).wait();
+      if (reply) return {};
+      if (reply.error().code != ErrorCode::conflict || std::chrono::steady_clock::now() >= deadline) {
+        return std::unexpected(std::move(reply.error()));
+      }
+      if (request.admin().restore().empty_version() != 0) std::this_thread::sleep_for(kBeginRetryDelay);
+      Result<Version> version = find_empty_version();
+      RETURN_IF_ERROR(version);
+      request.mutable_admin()->mutable_restore()->set_empty_version(*version);
+    }
+  }
+
+  // Thread-safe.
+  Result<void> load_file(const BackupDirectory& directory, const proto::BackupFile& file, Transfer& transfer) const {
+    std::string mutations;
+    std::uint64_t row_count = 0;
+    const auto send_rows = [&]() -> Result<void> {
+      // A mutation is a row and one byte for its type.
+      const TransferTotals totals{row_count, mutations.size() - row_count};
+      row_count = 0;
+      proto::CommitRequest request = create_request(Restore::WRITE);
+      request.set_mutations(std::exchange(mutations, {}));
+      RETURN_IF_ERROR(client_.send_commit(std::move(request)).wait());
+      return transfer.add_progress(totals);
+    };
+    RETURN_IF_ERROR(directory.read_rows(file, [&](std::string_view key, std::string_view value) {
+      append_mutation(mutations, {MutationType::set, key, value});
+      ++row_count;
+      return mutations.size() >= kRequestBytes ? send_rows() : Result<void>();
+    }));
+    return mutations.empty() ? Result<void>() : send_rows();
+  }
+
+  Result<Version> finish_restore() const {
+    Result<proto::CommitReply> reply = client_.send_commit(create_request(Restore::FINISH)).wait();
+    RETURN_IF_ERROR(reply);
+    return reply->known_point().version();
+  }
+
+ private:
+  proto::CommitRequest create_request(Restore::Step step) const {
+    proto::CommitRequest request;
+    request.set_kind(proto::CommitRequest::ADMIN);
+    Restore& restore = *request.mutable_admin()->mutable_restore();
+    restore.set_step(step);
+    restore.set_backup_id(manifest_.backup_id());
+    restore.set_backup_version(manifest_.version());
+    return request;
+  }
+
+  // Returns a current version, if the cluster has no row at it.
+  Result<Version> find_empty_version() const {
+    Result<Version> version = client_.confirm_version().wait();
+    RETURN_IF_ERROR(version);
+    for (std::string begin;;) {
+      Result<proto::RangeReply> page = client_.read_page(*version, {begin, std::string(kKeySpaceEnd)}, 1).wait();
+      RETURN_IF_ERROR(page);
+      if (page->row_count() > 0) {
+        const std::string_view key = ByteReader(page->rows()).read_string();
+        return make_error(ErrorCode::invalid_argument,
+                          "the cluster is not empty: it holds {}; restore into a new cluster",
+                          key < kSystemKeyBegin ? "the key " + quote_key(key) : "outcomes or sessions of clients");
+      }
+      if (!page->has_resume_key()) return version;
+      begin = page->resume_key();
+    }
+  }
+
+  client::RawClient client_;
+  const proto::BackupManifest& manifest_;
+  Duration timeout_;
+};
+
+Result<void> replace_range(const Database& database, const KeyRange& range, const std::vector<KeyValue>& rows,
+                           Duration timeout, RestoreResult& result) {
+  // The transaction reads nothing, so it cannot conflict.
+  const Transaction transaction = database.begin(timeout);
+  RETURN_IF_ERROR(transaction.clear_range(range.begin, range.end));
+  for (const KeyValue& row : rows) RETURN_IF_ERROR(transaction.set(row.key, row.value));
+  Result<Version> version = transaction.commit().wait();
+  if (!version && result.transaction_count > 0) {
+    version.error().message += fmt::format("; the keys below {} are restored", quote_key(range.begin));
+  }
+  RETURN_IF_ERROR(version);
+  result.version = *version;
+  ++result.transaction_count;
+  return {};
+}
+
+}  // namespace
+
+Result<void> verify_backup(const BackupDirectory& directory, const proto::BackupManifest& manifest,
+                           const TransferOptions& options) {
+  // The rate limit protects the cluster, which this phase does not use.
+  TransferOptions unlimited_options = options;
+  unlimited_options.max_bytes_per_second = 0;
+  Transfer transfer(unlimited_options, "verified", get_manifest_totals(manifest).byte_count);
+  return transfer.run_tasks(manifest.files_size(), [&](std::size_t index) -> Result<void> {
+    const proto::BackupFile& file = manifest.files(static_cast<int>(index));
+    RETURN_IF_ERROR(directory.read_rows(file, [](std::string_view, std::string_view) { return Result<void>(); }));
+    return transfer.add_progress({file.row_count(), file.payload_bytes()});
+  });
+}
+
+Result<RestoreResult> restore_cluster(const Database& database, const BackupDirectory& directory,
+                                      const proto::BackupManifest& manifest, const TransferOptions& options) {
+  RETURN_IF_ERROR(verify_backup(directory, manifest, options));
+  const ClusterLoader loader(database, manifest, options.request_timeout);
+  RETURN_IF_ERROR(loader.begin_restore());
+  Transfer transfer(options, "restored", get_manifest_totals(manifest).byte_count);
+  const Result<void> loaded = transfer.run_tasks(manifest.files_size(), [&](std::size_t index) {
+    return loader.load_file(directory, manifest.files(static_cast<int>(index)), transfer);
+  });
+  const Result<Version> version = loaded ? loader.finish_restore() : std::unexpected(loaded.error());
+  if (version) return RestoreResult{transfer.get_totals(), *version};
+  return make_error(version.error().code, "{}; the restore may be incomplete: repeat this command",
+                    version.error().message);
+}
+
+Result<RestoreResult> restore_prefix(const Database& database, const std::string& prefix,
+                                     const BackupDirectory& directory, const proto::BackupManifest& manifest,
+                                     const TransferOptions& options) {
+  if (prefix.empty() || prefix >= kSystemKeyBegin || prefix.size() > kMaxKeyBytes) {
+    return make_error(ErrorCode::invalid_argument, "prefix {} must have 1 to {} bytes and not start with byte 0xff",
+                      quote_key(prefix), kMaxKeyBytes);
+  }
+  KeyRange remaining = get_prefix_range(prefix);
+  proto::BackupManifest needed;
+  for (const proto::BackupFile& file : manifest.files()) {
+    if (file.begin() < remaining.end && remaining.begin < file.end()) *needed.add_files() = file;
+  }
+  RETURN_IF_ERROR(verify_backup(directory, needed, options));
+
+  RestoreResult result;
+  Transfer transfer(options, "restored", /*expected_bytes=*/0);
+  std::vector<KeyValue> rows;
+  std::size_t row_bytes = 0;
+  const auto commit_rows = [&](std::string end) -> Result<void> {
+    RETURN_IF_ERROR(replace_range(database, {remaining.begin, end}, rows, options.request_timeout, result));
+    remaining.begin = std::move(end);
+    return transfer.add_progress({std::exchange(rows, {}).size(), std::exchange(row_bytes, 0)});
+  };
+  for (const proto::BackupFile& file : needed.files()) {
+    RETURN_IF_ERROR(directory.read_rows(file, [&](std::string_view key, std::string_view value) -> Result<void> {
+      if (!key.starts_with(prefix)) return {};
+      if (row_bytes + key.size() + value.size() > kMaxPrefixRowBytes) RETURN_IF_ERROR(commit_rows(std::string(key)));
+      rows.push_back({std::string(key), std::string(value)});
+      row_bytes += key.size() + value.size();
+      return {};
+    }));
+  }
+  RETURN_IF_ERROR(commit_rows(remaining.end));
+  result.totals = transfer.get_totals();
+  return result;
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,30 @@
+// Each function checks all the files that it needs before it writes anything.
+#pragma once
+
+#include "backup/backup_directory.h"
+#include "backup/transfer.h"
+#include "tillerkv/database.h"
+
+namespace tillerkv {
+
+struct RestoreResult {
+  TransferTotals totals;
+  Version version = 0;                  // The cluster holds the restored rows from this version on.
+  std::uint64_t transaction_count = 0;  // Of a prefix restore.
+};
+
+Result<void> verify_backup(const BackupDirectory& directory, const proto::BackupManifest& manifest,
+                           const TransferOptions& options);
+
+// Loads the backup into a cluster that is empty, or holds an incomplete restore of the same backup. The cluster refuses
+// reads and commits from before the first row until after the last. Needs the admin role.
+Result<RestoreResult> restore_cluster(const Database& database, const BackupDirectory& directory,
+                                      const proto::BackupManifest& manifest, const TransferOptions& options);
+
+// Replaces the user keys that start with `prefix` by those of the backup: in one transaction if they fit, otherwise in
+// one for each consecutive part of the range.
+Result<RestoreResult> restore_prefix(const Database& database, const std::string& prefix,
+                                     const BackupDirectory& directory, const proto::BackupManifest& manifest,
+                                     const TransferOptions& options);
+
+}  // namespace tillerkv

@@ -1,0 +1,1 @@
+tillerkv_add_library(monitoring tillerkv_protocol tillerkv_runtime)

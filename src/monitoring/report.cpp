@@ -1,0 +1,141 @@
+#include "monitoring/report.h"
+
+#include <map>
+
+#include "monitoring/metric_writer.h"
+#include "protocol/restore_state.h"
+#include "protocol/topology.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr std::uint64_t kStalledSyncMs = 1000;
+// A replica that keeps up is behind by a few batches, and one that catches up by far more.
+constexpr std::uint64_t kMaxReadyLagRecords = 10'000;
+
+std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahend) {
+  return minuend - std::min(minuend, subtrahend);
+}
+
+void add_node_counters(const proto::NodeStatus& status, MetricWriter& writer) {
+  constexpr std::string_view kRejectionPrefix = "leader_rejections_";
+  constexpr std::string_view kCounterSuffix = "_total";
+  // The common causes start at 0, so that rate() sees their first increase.
+  std::map<std::string, std::uint64_t> abort_counts{{"conflict", 0}, {"transaction_too_old", 0}, {"session_fenced", 0}};
+  for (const auto& [name, value] : std::map(status.counters().begin(), status.counters().end())) {
+    if (name.starts_with(kRejectionPrefix)) {
+      abort_counts[name.substr(kRejectionPrefix.size(),
+                               name.size() - kRejectionPrefix.size() - kCounterSuffix.size())] = value;
+    } else {
+      writer.add_value("node_" + name, fmt::format("The node's {}; see docs/monitoring.md.", name), value);
+    }
+  }
+  if (status.role() != "leader") return;
+  for (const auto& [cause, count] : abort_counts) {
+    writer.add_value("node_leader_aborts_total", "Commits that this leader rejected.", count,
+                     fmt::format("cause=\"{}\"", cause));
+  }
+}
+
+void add_topology_metrics(const proto::Topology& topology, MetricWriter& writer) {
+  writer.add_value("cluster_table_servers", "Table servers in the topology.", topology.servers_size());
+  writer.add_value("cluster_log_quorum_size", "Log replicas that a commit needs.", get_quorum_size(topology));
+  writer.add_value("cluster_log_members", "Log replicas in the topology.", topology.log_members_size());
+  writer.add_value("cluster_shards", "Shards in the topology.", topology.shards_size());
+  writer.add_value("cluster_moving_shards", "Shards that are being copied to a new replica.",
+                   std::ranges::count_if(topology.shards(), &proto::Shard::incoming_size));
+  writer.add_value("cluster_restore_incomplete", "1 while a restore is running or interrupted.",
+                   is_restore_incomplete(topology.restore()));
+}
+
+}  // namespace
+
+Report create_node_report(const proto::NodeStatus& status) {
+  MetricWriter writer;
+  for (const std::string_view role : {"leader", "recovering", "standby", "follower"}) {
+    writer.add_value("node_role", "1 for the node's role.", status.role() == role, fmt::format("role=\"{}\"", role));
+  }
+  writer.add_value("node_reaches_leader", "1 if the node reaches a serving leader.", !status.leader_address().empty());
+  writer.add_value("node_relayed", "1 if the node reaches the leader through another node.", status.is_relayed());
+  writer.add_value("node_epoch", "The epoch of the newest commit that the node knows.", status.known_point().epoch());
+  writer.add_value("node_committed_version", "The newest version that the node knows.", status.known_point().version());
+  writer.add_value("node_throttled", "1 while this leader waits for shard replicas.",
+                   !status.throttle_reason().empty());
+  for (const auto& [stage, histogram] : std::map(status.latencies().begin(), status.latencies().end())) {
+    writer.add_histogram("node_latency_seconds", "Latency of a sample of requests, by stage.", histogram,
+                         fmt::format("stage=\"{}\"", stage));
+  }
+  add_node_counters(status, writer);
+  if (status.has_topology()) add_topology_metrics(status.topology(), writer);
+
+  Report report{writer.get_text()};
+  if (is_restore_incomplete(status.topology().restore())) {
+    report.unready_reason = make_restore_refusal(status.topology().restore()).message;
+  } else if (status.leader_address().empty()) {
+    report.unready_reason = "the node reaches no leader";
+    if (!status.election_obstacle().empty()) report.unready_reason += ": " + status.election_obstacle();
+  }
+  return report;
+}
+
+Report create_log_report(const proto::LogStatus& status, const std::string& server_name) {
+  const bool is_member = contains_name(status.topology().log_members(), server_name);
+  std::string problem;
+  if (status.has_disk_error()) {
+    problem = "the log cannot be written: " + status.disk_error().message();
+  } else if (status.sync_pending_ms() >= kStalledSyncMs) {
+    problem = fmt::format("a log sync has been pending for {} ms", status.sync_pending_ms());
+  } else if (is_member && !status.is_verified()) {
+    problem = "the log replica is unverified";
+  }
+  MetricWriter writer;
+  writer.add_value("log_member", "1 if the replica's log names it as a member.", is_member);
+  writer.add_value("log_verified", "1 if the log is known to hold all that it acknowledged.", status.is_verified());
+  writer.add_value("log_lost_state", "1 if the disk is known to be empty, old or damaged.", status.has_lost_state());
+  writer.add_value("log_counts_in_quorum", "1 for a verified member whose disk works.", is_member && problem.empty());
+  writer.add_value("log_disk_error", "1 while a log write fails.", status.has_disk_error());
+  writer.add_value("log_promised_epoch", "The highest epoch that the replica granted.", status.promised_epoch());
+  writer.add_value("log_base_index", "The last trimmed record.", status.base_index());
+  writer.add_value("log_commit_index", "The last record known to be committed.", status.commit_index());
+  writer.add_value("log_last_index", "The last record.", status.last_index());
+  writer.add_value("log_sync_pending_seconds", "Age of the oldest write that is not durable.",
+                   static_cast<double>(status.sync_pending_ms()) / 1000);
+  writer.add_histogram("log_sync_seconds", "For each sync, the time from its oldest write until it is durable.",
+                       status.sync_latency());
+  return {writer.get_text(), problem};
+}
+
+Report create_shard_report(const proto::ShardStatus& status) {
+  const proto::CommitPoint& applied = status.applied_point();
+  const std::uint64_t lag_records = subtract_saturating(status.announced_point().index(), applied.index());
+  const auto missing_count = std::ranges::count(status.shards(), 0, &proto::ShardReport::readable_from);
+  MetricWriter writer;
+  writer.add_value("shard_applied_version", "The newest readable version.", applied.version());
+  writer.add_value("shard_horizon_version", "The oldest readable version.", status.horizon());
+  writer.add_value("shard_apply_lag_versions", "Committed versions that are not applied.",
+                   subtract_saturating(status.announced_point().version(), applied.version()));
+  writer.add_value("shard_apply_lag_records", "Committed log records that are not applied.", lag_records);
+  writer.add_value("shard_unflushed_records", "Applied log records that a restart would replay.",
+                   subtract_saturating(applied.index(), status.flushed_index()));
+  writer.add_value("shard_write_stalled", "1 while row writes wait for a flush or compaction.",
+                   status.is_write_stalled());
+  writer.add_value("shard_store_error", "1 while the row store fails.", status.has_error());
+  writer.add_value("shard_assigned", "Shards that are assigned to the server.", status.shards_size());
+  writer.add_value("shard_missing", "Assigned shards that are not yet completely copied.", missing_count);
+  writer.add_value("shard_copied_bytes_total", "Bytes copied from other replicas.", status.copied_bytes());
+  writer.add_value("shard_disk_bytes", "Size of the row store.", status.disk_bytes());
+
+  Report report{writer.get_text()};
+  if (status.has_error()) {
+    report.unready_reason = "records cannot be applied: " + status.error().message();
+  } else if (status.topology_index() == 0 || status.announced_point().index() == 0) {
+    report.unready_reason = "the shard replica does not follow the log yet";
+  } else if (missing_count > 0) {
+    report.unready_reason = fmt::format("{} of {} shards are being copied", missing_count, status.shards_size());
+  } else if (lag_records > kMaxReadyLagRecords) {
+    report.unready_reason = fmt::format("the shard replica is {} records behind the log", lag_records);
+  }
+  return report;
+}
+
+}  // namespace tillerkv

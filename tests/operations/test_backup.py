@@ -1,0 +1,262 @@
+"""`tillerkv backup` and `tillerkv restore` against real clusters."""
+
+import concurrent.futures
+import contextlib
+import dataclasses
+import json
+import pathlib
+import random
+import shutil
+import struct
+import subprocess
+import threading
+
+import pytest
+from local_cluster import LocalCluster, wait_until
+
+import tillerkv
+
+ACCOUNT_COUNT = 50
+SEQUENCE_COUNT = 12  # More than a client row holds, so that outcomes overflow into rows of their own.
+LARGE_ROWS = [(b"large/%03d" % index, random.Random(index).randbytes(200_000)) for index in range(100)]
+
+
+def run_command(cluster, *arguments):
+    """Returns the exit code and the JSON result."""
+    result = subprocess.run(cluster.build_command(*arguments), capture_output=True, timeout=300)
+    return result.returncode, json.loads(result.stdout)
+
+
+def require_success(cluster, *arguments):
+    exit_code, result = run_command(cluster, *arguments)
+    assert exit_code == 0, result
+    return result
+
+
+def require_failure(cluster, *arguments):
+    """Returns the error message."""
+    exit_code, result = run_command(cluster, *arguments)
+    assert exit_code != 0, result
+    return result["error"]["message"]
+
+
+@contextlib.contextmanager
+def start_transfer(cluster, *arguments):
+    """Yields a slow backup or restore once it has reported progress on the cluster's rows."""
+    command = cluster.build_command(*arguments, "--max-mib-per-second", 4, "--threads", 1)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            assert any(" copied " in line or " restored " in line for line in process.stderr)
+            yield process
+        finally:
+            process.kill()
+
+
+def read_rows(cluster, begin=b"", end=b"\xff"):
+    with tillerkv.connect(cluster.addresses) as db:
+        return db.snapshot().get_range(begin, end)
+
+
+def write_rows(db, rows):
+    for key, value in rows:
+        transaction = db.begin()
+        transaction.set(key, value)
+        transaction.commit()
+
+
+def kill_leader(cluster):
+    (leader,) = cluster.find_nodes(cluster.wait_until_healthy(), "leader")
+    leader.stop_process()
+    return leader
+
+
+def commit_increment(db, client_id, sequence):
+    transaction = db.begin()
+    transaction.add(b"count/" + client_id, 1)
+    return transaction.commit(client_id=client_id, sequence=sequence)
+
+
+@dataclasses.dataclass
+class Backup:
+    source: LocalCluster
+    directory: pathlib.Path
+    version: int
+    rows: list
+    commit_versions: list
+    session_generation: int
+    last_session_sequence: int
+
+
+@pytest.fixture(scope="module")
+def backup(start_shared_cluster, tmp_path_factory):
+    source = start_shared_cluster()
+    directory = tmp_path_factory.mktemp("backup")
+    with tillerkv.connect(source.addresses) as db:
+        write_rows(db, [(b"", b""), (b"\xfe\xff", b"\x00"), *LARGE_ROWS])
+        write_rows(db, [(b"player/%d/%d" % (player, item), b"old") for player in (1, 2, 10) for item in range(3)])
+        commit_versions = [commit_increment(db, b"billing", sequence + 1) for sequence in range(SEQUENCE_COUNT)]
+        db.acknowledge_outcomes(b"billing", 2)
+        assert not db.get_outcome(b"billing", 100).is_committed
+        db.open_session(b"actor")
+        session = db.open_session(b"actor")
+        session.run(lambda transaction: transaction.set(b"actor", b"state"))
+        version = require_success(source, "backup", directory)["backup_version"]
+        generation, last_sequence = session.generation, session.last_committed_sequence
+    return Backup(source, directory, version, read_rows(source), commit_versions, generation, last_sequence)
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_restore_preserves_rows_outcomes_and_sessions(backup, start_cluster, has_failover):
+    target = start_cluster()
+    target.wait_until_healthy()
+    with tillerkv.connect(target.addresses) as db:
+        require_success(target, "restore", backup.directory)
+        if has_failover:
+            kill_leader(target)
+        assert db.snapshot().version > backup.version
+        assert read_rows(target) == backup.rows
+
+        for sequence, version in list(enumerate(backup.commit_versions, 1))[2:]:
+            assert db.get_outcome(b"billing", sequence).version == version
+            assert commit_increment(db, b"billing", sequence) == version
+        assert db.snapshot().get(b"count/billing") == struct.pack("<q", SEQUENCE_COUNT)
+        with pytest.raises(tillerkv.OutcomeDiscardedError):
+            commit_increment(db, b"billing", 2)
+        with pytest.raises(tillerkv.AbortedError):
+            commit_increment(db, b"billing", 100)
+        assert commit_increment(db, b"billing", SEQUENCE_COUNT + 1) > backup.version
+
+        with pytest.raises(tillerkv.SessionFencedError):
+            commit_increment(db, b"actor", backup.last_session_sequence + 1)
+        session = db.open_session(b"actor")
+        assert session.generation == backup.session_generation + 1
+        assert session.last_committed_sequence == backup.last_session_sequence
+    assert "not empty" in require_failure(target, "restore", backup.directory)
+
+
+def test_backup_under_load_outlasts_retention_and_failover(start_cluster, tmp_path):
+    source = start_cluster("--table-arg=--version-retention=1", "--node-arg=--max-shard-mib=4")
+    is_stopped = threading.Event()
+
+    def transfer_gold(db, client_id):
+        """Moves gold between keys on both sides of the large rows, and counts its commits."""
+        sequence = 0
+        while not is_stopped.is_set():
+            sequence += 1
+            transaction = db.begin()
+            transaction.add(b"account/%d" % random.randrange(ACCOUNT_COUNT), -1)
+            transaction.add(b"vault/%d" % random.randrange(ACCOUNT_COUNT), 1)
+            transaction.add(b"count/" + client_id, 1)
+            transaction.commit(client_id=client_id, sequence=sequence)
+
+    client_ids = [b"client-%d" % index for index in range(4)]
+    with tillerkv.connect(source.addresses) as db, concurrent.futures.ThreadPoolExecutor() as executor:
+        write_rows(db, LARGE_ROWS)
+        writers = [executor.submit(transfer_gold, db, client_id) for client_id in client_ids]
+        try:
+            wait_until(lambda: all(db.snapshot().get_many([b"count/" + name for name in client_ids])), "the load")
+            with start_transfer(source, "backup", tmp_path / "backup") as process:
+                kill_leader(source)
+                assert process.wait() == 0, process.stderr.read()
+        finally:
+            is_stopped.set()
+        for writer in writers:
+            writer.result()
+
+    target = start_cluster()
+    require_success(target, "restore", tmp_path / "backup")
+    assert read_rows(target, b"large/", b"large0") == LARGE_ROWS
+
+    def sum_values(prefix):
+        return sum(struct.unpack("<q", value)[0] for _, value in read_rows(target, prefix, prefix + b"\xff"))
+
+    assert sum_values(b"vault/") == -sum_values(b"account/") == sum_values(b"count/")
+    with tillerkv.connect(target.addresses) as db:
+        for client_id in client_ids:
+            commit_count = sum_values(b"count/" + client_id)
+            assert db.get_outcome(client_id, commit_count).is_committed
+            assert not db.get_outcome(client_id, commit_count + 1).is_committed
+
+
+def test_interrupted_restore_refuses_clients_until_repeated(backup, start_cluster, tmp_path):
+    require_success(backup.source, "backup", tmp_path / "other")
+    target = start_cluster()
+    with start_transfer(target, "restore", backup.directory) as process:
+        process.kill()
+    for node in target.nodes:
+        node.stop_process()
+    for node in target.nodes:
+        node.start_if_stopped()
+    wait_until(lambda: target.get_status()["leader"], "an election")
+
+    assert any("is incomplete" in problem for problem in target.get_status()["problems"])
+    for arguments in (("get", ""), ("get", "", "--allow-stale"), ("set", "key", "value"), ("outcome", "billing", 5)):
+        assert "is incomplete" in require_failure(target, *arguments, "--timeout", 1)
+    assert "holds a part of backup" in require_failure(target, "restore", tmp_path / "other")
+
+    with start_transfer(target, "restore", backup.directory) as process:
+        (leader,) = target.find_nodes(
+            wait_until(lambda: (s := target.get_status())["leader"] and s, "a leader"), "leader"
+        )
+        leader.stop_process()
+        assert process.wait() == 0, process.stderr.read()
+    assert read_rows(target) == backup.rows
+
+
+def test_restore_refuses_damaged_backup_and_used_cluster(backup, start_cluster, tmp_path):
+    target = start_cluster()
+
+    def flip_bit(path, offset):
+        content = bytearray(path.read_bytes())
+        content[offset] ^= 1
+        path.write_bytes(content)
+
+    damages = [
+        (lambda paths: flip_bit(paths[1], -1), "is damaged"),
+        (lambda paths: flip_bit(paths[-1], -1), "is damaged"),
+        (lambda paths: flip_bit(paths[-1], 8), "format version"),
+        (lambda paths: paths[1].write_bytes(paths[1].read_bytes()[:-1]), "is damaged"),
+        (lambda paths: paths[1].write_bytes(b""), "invalid size"),
+        (lambda paths: shutil.copy(paths[0], paths[1]), "not the file that the manifest lists"),
+        (lambda paths: paths[1].unlink(), "No such file"),
+        (lambda paths: paths[-1].unlink(), "has no manifest"),
+    ]
+    for damage_files, expected_message in damages:
+        directory = shutil.copytree(backup.directory, tmp_path / "damaged")
+        damage_files(sorted(directory.iterdir()))  # The manifest is last.
+        assert expected_message in require_failure(target, "restore", directory)
+        assert expected_message in require_failure(target, "restore", directory, "--verify-only")
+        shutil.rmtree(directory)
+    assert read_rows(target) == []
+
+    require_success(target, "set", "key", "value")
+    assert 'holds the key "key"' in require_failure(target, "restore", backup.directory)
+    require_success(target, "clear", "key")
+    assert "outcomes or sessions" in require_failure(target, "restore", backup.directory)
+    assert read_rows(target) == []
+
+
+def test_backup_refuses_directory_with_files(backup):
+    assert "is not empty" in require_failure(backup.source, "backup", backup.directory)
+    assert require_success(backup.source, "restore", backup.directory, "--verify-only")["rows"] > len(backup.rows)
+
+
+def test_prefix_restore_replaces_only_its_keys(backup, start_cluster, tmp_path):
+    target = start_cluster()
+    neighbors = [(b"player/1", b"new"), (b"player/10/0", b"new")]
+    with tillerkv.connect(target.addresses) as db:
+        write_rows(db, [*neighbors, (b"player/1/0", b"new"), (b"player/1/9", b"new"), (b"large/050x", b"new")])
+
+    # Only one file holds the player.
+    directory = shutil.copytree(backup.directory, tmp_path / "partial")
+    for path in directory.glob("*.rows"):
+        if b"player/1/0" not in path.read_bytes():
+            path.unlink()
+    assert require_success(target, "restore", directory, "--prefix", "player/1/")["transactions"] == 1
+    expected_rows = sorted([*neighbors, *((b"player/1/%d" % item, b"old") for item in range(3))])
+    assert read_rows(target, b"player/") == expected_rows
+
+    assert require_success(target, "restore", backup.directory, "--prefix", "large/")["transactions"] == 2
+    assert read_rows(target) == LARGE_ROWS + expected_rows
+    for prefix in ("", r"\xff"):
+        assert "must have 1 to" in require_failure(target, "restore", backup.directory, "--prefix", prefix)

@@ -1,0 +1,160 @@
+"""Metrics, health checks, alert rules and diagnosis against real clusters. `./test pytest` provides Prometheus."""
+
+import contextlib
+import http.client
+import json
+import pathlib
+import re
+import socket
+import subprocess
+import urllib.parse
+
+import pytest
+from local_cluster import wait_until
+
+import tillerkv
+
+ROOT = pathlib.Path(__file__).resolve().parents[2]
+PROMETHEUS_DIRECTORY = ROOT / "build/prometheus/usr/bin"
+RULES_PATH = ROOT / "monitoring/alerts.yml"
+
+
+def send_request(address, path, method="GET"):
+    """Returns the status code and the body."""
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=60)) as connection:
+        connection.request(method, path)
+        response = connection.getresponse()
+        return response.status, response.read().decode()
+
+
+def get_metrics(server):
+    lines = send_request(server.metrics_address, "/metrics")[1].splitlines()
+    return {name: float(value) for name, value in (line.split() for line in lines if not line.startswith("#"))}
+
+
+def wait_for_readiness(server, expected_status):
+    def find_body():
+        status, body = send_request(server.metrics_address, "/health/ready")
+        return status == expected_status and body
+
+    return wait_until(find_body, f"readiness status {expected_status} of {server.address}")
+
+
+def run_promtool(*arguments, **options):
+    result = subprocess.run([PROMETHEUS_DIRECTORY / "promtool", *arguments], capture_output=True, text=True, **options)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+def cause_conflict(db):
+    """Returns the error of the loser and the version of the winner."""
+    loser, winner = db.begin(), db.begin()
+    loser.get_range(b"guild/", b"guild0")
+    loser.set(b"other", b"")
+    winner.set(b"guild/7", b"")
+    version = winner.commit()
+    with pytest.raises(tillerkv.ConflictError) as caught:
+        loser.commit()
+    return caught.value, version
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    cluster = start_shared_cluster("--metrics")
+    with tillerkv.connect(cluster.addresses) as db:
+        for _ in range(40):
+            cause_conflict(db)
+    for server in cluster.servers:
+        wait_for_readiness(server, 200)
+    return cluster
+
+
+def test_alert_rules_pass_their_tests_and_have_runbook_entries():
+    run_promtool("test", "rules", ROOT / "monitoring/alerts_test.yml")
+    run_promtool("check", "config", ROOT / "monitoring/prometheus.yml")
+    for name in re.findall(r"- alert: (\w+)", RULES_PATH.read_text()):
+        assert f"### {name}\n" in (ROOT / "docs/operations.md").read_text()
+        assert f"alertname: {name}\n" in (ROOT / "monitoring/alerts_test.yml").read_text()
+
+
+def test_servers_export_every_metric_that_rules_use(cluster):
+    names = set()
+    for server in cluster.servers:
+        run_promtool("check", "metrics", input=send_request(server.metrics_address, "/metrics")[1])
+        names |= {name.partition("{")[0] for name in get_metrics(server)}
+    assert set(re.findall(r"tillerkv_\w+", RULES_PATH.read_text())) <= names
+
+
+def test_metrics_count_aborts_and_latency_by_stage(cluster):
+    expected_names = [
+        *(
+            f'tillerkv_node_latency_seconds_count{{stage="{stage}"}}'
+            for stage in ("read", "node_hold", "commit", "leader_queue", "log_replication")
+        ),
+        'tillerkv_node_leader_aborts_total{cause="conflict"}',
+        "tillerkv_log_sync_seconds_count",
+    ]
+
+    def has_all_counts():
+        with tillerkv.connect(cluster.addresses) as db:
+            cause_conflict(db)
+        metrics = [get_metrics(server) for server in cluster.servers]
+        return all(any(values.get(name) for values in metrics) for name in expected_names)
+
+    wait_until(has_all_counts, "a count in every histogram")
+
+
+def test_conflict_names_range_and_version_and_becomes_hot_key(cluster):
+    with tillerkv.connect(cluster.addresses) as db:
+        error, version = cause_conflict(db)
+    assert f'range ["guild/", "guild0") was written at version {version}' in str(error)
+    status = json.loads(subprocess.run(cluster.build_command("status", "--hot-keys"), capture_output=True).stdout)
+    assert (status["hot_keys"][0]["begin"], status["hot_keys"][0]["end"]) == ("guild/", "guild0")
+
+
+def test_endpoint_survives_invalid_and_idle_connections(cluster):
+    address = cluster.nodes[0].metrics_address
+    host, port = address.split(":")
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(socket.create_connection((host, port))) for _ in range(100)]
+        for connection, data in zip(
+            reversed(connections), (b"\x00\xff\r\n\r\n", b"GET /" + b"x" * 20_000, b"GET /met")
+        ):
+            connection.sendall(data)
+        assert send_request(address, "/health/live?verbose") == (200, "ok\n")
+    assert send_request(address, "/health/live", "HEAD") == (200, "")
+    assert send_request(address, "/other")[0] == 404
+    assert send_request(address, "/metrics", "DELETE")[0] == 405
+
+
+def test_prometheus_and_health_checks_report_lost_quorum(start_cluster, get_free_port, tmp_path):
+    cluster = start_cluster("--metrics")
+    targets = [server.metrics_address for server in cluster.servers]
+    configuration = {
+        "global": {"scrape_interval": "500ms", "evaluation_interval": "500ms"},
+        "rule_files": [str(RULES_PATH)],
+        "scrape_configs": [{"job_name": "tillerkv", "static_configs": [{"targets": targets}]}],
+    }
+    (tmp_path / "prometheus.yml").write_text(json.dumps(configuration))
+    address = f"127.0.0.1:{get_free_port()}"
+
+    def query_values(expression):
+        with contextlib.suppress(ConnectionError):
+            status, body = send_request(address, "/api/v1/query?" + urllib.parse.urlencode({"query": expression}))
+            return status == 200 and [float(series["value"][1]) for series in json.loads(body)["data"]["result"]]
+
+    command = [PROMETHEUS_DIRECTORY / "prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data"]
+    with subprocess.Popen([*command, f"--web.listen-address={address}"], cwd=tmp_path) as prometheus:
+        try:
+            wait_until(lambda: query_values("tillerkv:log_tolerated_failures") == [1], "a scrape of every table server")
+            for table in cluster.tables[1:]:
+                table.stop_process()
+            for name in ("TillerkvLogQuorumLost", "TillerkvNoLeader", "TillerkvServerDown"):
+                wait_until(lambda: query_values(f'ALERTS{{alertname="{name}"}}'), f"alert {name}")
+        finally:
+            prometheus.kill()
+
+    assert "reaches no leader" in wait_for_readiness(cluster.nodes[0], 503)
+    assert send_request(cluster.nodes[0].metrics_address, "/health/live")[0] == 200
+    assert cluster.get_status()["tolerated_failures"]["log_replicas"] == -1
+    cluster.tables[1].start_if_stopped()
+    wait_for_readiness(cluster.nodes[0], 200)
