@@ -126,9 +126,11 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
   HeldReply held{pending.origin};
   held.reply.set_id(request.id());
   if (request.kind() == Request::ADMIN) {
+    const auto execute_in_store = [&] { return store_.execute_admin(request.admin()); };
     const Result<void> result = request.admin().has_restore()
-                                    ? execute_restore_step(request, loader_.is_loading(), resolver_, store_)
-                                    : store_.execute_admin(request.admin());
+                                    ? execute_restore_step(request, store_.get_restore_state(), loader_.is_loading(),
+                                                           resolver_, execute_in_store)
+                                    : execute_in_store();
     if (!result) encode_error(result.error(), *held.reply.mutable_error());
     needs_batch_ |= result.has_value();
   } else if (const proto::RestoreState& restore = store_.get_restore_state(); is_restore_incomplete(restore)) {

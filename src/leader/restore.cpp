@@ -2,11 +2,11 @@
 
 namespace tillerkv {
 
-Result<void> execute_restore_step(const proto::CommitRequest& request, bool is_loading_clients, Resolver& resolver,
-                                  Store& store) {
+Result<void> execute_restore_step(const proto::CommitRequest& request, const proto::RestoreState& state,
+                                  bool is_loading_clients, Resolver& resolver,
+                                  const std::function<Result<void>()>& append_state) {
   using Restore = proto::AdminRequest::Restore;
   const Restore& restore = request.admin().restore();
-  const proto::RestoreState state = store.get_restore_state();
   const bool is_same_backup =
       state.backup_id() == restore.backup_id() && state.backup_version() == restore.backup_version();
   if (state.is_complete()) {
@@ -25,7 +25,7 @@ Result<void> execute_restore_step(const proto::CommitRequest& request, bool is_l
       return make_error(ErrorCode::conflict, "the cluster has been used after version {}", restore.empty_version());
     }
   }
-  if (!is_same_backup || restore.step() == Restore::FINISH) RETURN_IF_ERROR(store.execute_admin(request.admin()));
+  if (!is_same_backup || restore.step() == Restore::FINISH) RETURN_IF_ERROR(append_state());
   resolver.advance_version(restore.backup_version());
   if (restore.step() == Restore::WRITE) resolver.restore_rows(request.mutations());
   return {};

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <functional>
+
 #include "leader/resolver.h"
-#include "store/store.h"
 
 namespace tillerkv {
 
@@ -9,7 +10,9 @@ namespace tillerkv {
 // The restore state is in the topology, so every leader knows it without a read. Copies of a request are harmless:
 // until the restore is complete nothing else writes, and afterwards no step changes anything. `is_loading_clients`: a
 // client row that is being read could later replace a restored one in the cache.
-Result<void> execute_restore_step(const proto::CommitRequest& request, bool is_loading_clients, Resolver& resolver,
-                                  Store& store);
+// `append_state` logs the state that the request leads to, and may invalidate `state`.
+Result<void> execute_restore_step(const proto::CommitRequest& request, const proto::RestoreState& state,
+                                  bool is_loading_clients, Resolver& resolver,
+                                  const std::function<Result<void>()>& append_state);
 
 }  // namespace tillerkv

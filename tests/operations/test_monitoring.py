@@ -5,6 +5,7 @@ import http.client
 import json
 import pathlib
 import re
+import shutil
 import socket
 import subprocess
 import urllib.parse
@@ -34,8 +35,9 @@ def get_metrics(server):
 
 def wait_for_readiness(server, expected_status):
     def find_body():
-        status, body = send_request(server.metrics_address, "/health/ready")
-        return status == expected_status and body
+        with contextlib.suppress(ConnectionError):
+            status, body = send_request(server.metrics_address, "/health/ready")
+            return status == expected_status and body
 
     return wait_until(find_body, f"readiness status {expected_status} of {server.address}")
 
@@ -158,3 +160,36 @@ def test_prometheus_and_health_checks_report_lost_quorum(start_cluster, get_free
     assert cluster.get_status()["tolerated_failures"]["log_replicas"] == -1
     cluster.tables[1].start_if_stopped()
     wait_for_readiness(cluster.nodes[0], 200)
+
+
+def test_status_and_metrics_explain_throttling(start_cluster):
+    cluster = start_cluster("--metrics")
+    # A file instead of the rows' directory makes the row store fail while the log still works.
+    row_paths = [pathlib.Path(table.data_dir) / "rows" for table in cluster.tables[1:]]
+    for table, path in zip(cluster.tables[1:], row_paths):
+        table.stop_process()
+        shutil.rmtree(path)
+        path.touch()
+        table.start_if_stopped()
+    for table in cluster.tables[1:]:
+        wait_until(lambda: "cannot be applied" in wait_for_readiness(table, 503), "the error of the row store")
+        assert get_metrics(table)["tillerkv_shard_store_error"] == 1
+
+    def write_and_find_reason():
+        transaction = db.begin()
+        for index in range(4):
+            transaction.set(b"%d" % index, bytes(1 << 20))
+        with contextlib.suppress(tillerkv.UnknownOutcomeError, tillerkv.NoLeaderError, tillerkv.OverloadedError):
+            transaction.commit(timeout=1)
+        return next((text for text in cluster.get_status()["problems"] if "throttled" in text), None)
+
+    with tillerkv.connect(cluster.addresses) as db:
+        reason = wait_until(write_and_find_reason, "throttling")
+        assert re.match(r"commits are throttled: table server table-[12] is more than \d+ bytes behind.*rows", reason)
+        wait_until(lambda: any(get_metrics(node)["tillerkv_node_throttled"] for node in cluster.nodes), "the metric")
+        assert cluster.get_status()["tolerated_failures"]["shard_replicas"] == 0
+        for path in row_paths:
+            path.unlink()
+        db.run(lambda transaction: transaction.set(b"key", b"value"), timeout=60)
+    for table in cluster.tables:
+        wait_for_readiness(table, 200)

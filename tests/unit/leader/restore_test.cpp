@@ -1,0 +1,118 @@
+#include "leader/restore.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/validation.h"
+
+namespace tillerkv {
+namespace {
+
+using Restore = proto::AdminRequest::Restore;
+
+constexpr RecordHeader kBase{.epoch = 2, .index = 10, .last_version = 100};
+// Beyond the span of versions that one run of the conflict index can hold.
+constexpr Version kBackupVersion = Version{1} << 40;
+constexpr std::string_view kClientKey = "\xff/c/actor";
+
+proto::CommitRequest make_step(Restore::Step step, std::initializer_list<std::string_view> keys = {}) {
+  proto::CommitRequest request;
+  request.set_kind(proto::CommitRequest::ADMIN);
+  Restore& restore = *request.mutable_admin()->mutable_restore();
+  restore.set_step(step);
+  restore.set_backup_id(7);
+  restore.set_backup_version(kBackupVersion);
+  restore.set_empty_version(kBase.last_version);
+  for (const std::string_view key : keys)
+    append_mutation(*request.mutable_mutations(), {MutationType::set, key, "row"});
+  return request;
+}
+
+std::string_view get_result_name(const Result<void>& result) {
+  return result ? "success" : get_error_name(result.error().code);
+}
+
+class RestoreTest : public testing::Test {
+ protected:
+  std::string_view execute_step(const proto::CommitRequest& request, bool is_loading_clients = false) {
+    return get_result_name(execute_restore_step(request, state, is_loading_clients, leader, [&] {
+      state.set_backup_id(request.admin().restore().backup_id());
+      state.set_backup_version(kBackupVersion);
+      state.set_is_complete(request.admin().restore().step() == Restore::FINISH);
+      return Result<void>();
+    }));
+  }
+
+  Version commit_batch() {
+    const Resolver::Batch batch = leader.seal_batch(0);
+    leader.set_committed_version(batch.last_version);
+    standby.replay_record(*LogRecord::create({kBase.epoch, ++last_index, batch.last_version}, batch.entries, nullptr));
+    return batch.last_version;
+  }
+
+  LeaderOptions options;
+  Resolver leader{options, kBase};
+  Resolver standby{options, kBase};
+  proto::RestoreState state;
+  std::uint64_t last_index = kBase.index;
+};
+
+TEST_F(RestoreTest, BeginFailsAfterWriteThatEmptinessCheckMissed) {
+  EXPECT_EQ(execute_step(make_step(Restore::BEGIN), /*is_loading_clients=*/true), "conflict");
+  leader.restore_rows(make_step(Restore::WRITE, {kClientKey}).mutations());
+  EXPECT_EQ(execute_step(make_step(Restore::BEGIN)), "conflict");
+  commit_batch();
+  EXPECT_EQ(execute_step(make_step(Restore::BEGIN)), "conflict");
+  EXPECT_TRUE(standby.has_writes_after(kBase.last_version));
+  EXPECT_EQ(state.backup_id(), 0);
+}
+
+TEST_F(RestoreTest, WriteAndFinishNeedBegin) {
+  EXPECT_EQ(execute_step(make_step(Restore::WRITE, {"key"})), "invalid_argument");
+  EXPECT_EQ(execute_step(make_step(Restore::FINISH)), "invalid_argument");
+  EXPECT_EQ(commit_batch(), kBase.last_version + 1);
+}
+
+TEST_F(RestoreTest, LeaderAndStandbySeeRestoredRowsAboveBackupVersion) {
+  leader.add_client_row("actor", {});
+  ASSERT_EQ(execute_step(make_step(Restore::BEGIN)), "success");
+  const Version begin_version = commit_batch();
+  EXPECT_GT(begin_version, kBackupVersion);
+  ASSERT_EQ(execute_step(make_step(Restore::WRITE, {kClientKey})), "success");
+  ASSERT_EQ(execute_step(make_step(Restore::WRITE, {"key"})), "success");
+  const Version write_version = commit_batch();
+
+  std::string reads;
+  append_read_range(reads, {"key", ""});
+  for (const Resolver* resolver : {&leader, &standby}) {
+    EXPECT_EQ(resolver->get_client_cache().find_entry("actor")->row, "row");
+    EXPECT_TRUE(resolver->get_conflict_index().find_conflict(reads, kBase.last_version));
+    EXPECT_TRUE(resolver->get_conflict_index().find_conflict(reads, begin_version));
+    EXPECT_FALSE(resolver->get_conflict_index().find_conflict(reads, write_version));
+  }
+}
+
+TEST_F(RestoreTest, DelayedCopiesChangeNothingAfterFinish) {
+  const auto write = make_step(Restore::WRITE, {"key"});
+  for (const auto& request : {make_step(Restore::BEGIN), write, make_step(Restore::BEGIN), write,
+                              make_step(Restore::FINISH), make_step(Restore::FINISH)}) {
+    ASSERT_EQ(execute_step(request), "success");
+    commit_batch();
+  }
+  EXPECT_EQ(execute_step(make_step(Restore::BEGIN)), "invalid_argument");
+  EXPECT_EQ(execute_step(write), "invalid_argument");
+  EXPECT_EQ(leader.get_batch_bytes(), 0);
+  EXPECT_TRUE(state.is_complete());
+}
+
+TEST(RestoreValidationTest, NeedsAdminRoleAndOneKindOfRow) {
+  const auto validate_keys = [](std::initializer_list<std::string_view> keys, Role role) {
+    return get_result_name(validate_commit_request(make_step(Restore::WRITE, keys), role));
+  };
+  EXPECT_EQ(validate_keys({kClientKey}, Role::admin), "success");
+  EXPECT_EQ(validate_keys({kClientKey}, Role::read_write), "permission_denied");
+  EXPECT_EQ(validate_keys({"key", kClientKey}, Role::admin), "protocol_error");
+  EXPECT_EQ(validate_keys({"\xff\xff/position"}, Role::admin), "invalid_argument");
+}
+
+}  // namespace
+}  // namespace tillerkv
