@@ -25,6 +25,7 @@ struct SimulatedNetwork::Machine {
   std::vector<SocketPtr> open_sockets;
 
   bool can_reach(const Machine& target) const {
+    if (&target == this) return !is_powered_off;
     return !is_isolated && !target.is_isolated && !target.is_powered_off &&
            std::ranges::find(blocked_targets, &target) == blocked_targets.end();
   }

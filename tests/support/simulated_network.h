@@ -63,7 +63,7 @@ class SimulatedNetwork {
   void set_partitioned(const std::string& first_address, const std::string& second_address, bool is_partitioned);
   // Blocks or unblocks all traffic of `address`, independently of the above.
   void set_isolated(const std::string& address, bool is_isolated);
-  // Undoes the three calls above.
+  // Undoes the three calls above. None of them affects the connections of a host to itself.
   void heal_partitions();
   // Resets each connection between the two addresses with `probability`; an empty `second_address` matches all.
   // With `is_half_open`, only the first address is told, and the other learns of it when it next sends.

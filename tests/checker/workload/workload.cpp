@@ -88,7 +88,8 @@ class Workload::Implementation {
     const Result<void> stop_result = co_await stop_actions(timeout);
     Result<void> read_result;
     while (!recorder_.is_expired()) {
-      read_result = co_await recorder_.read_snapshot(recorder_.draw_source(), "final_read", {},
+      read_result = co_await recorder_.read_snapshot(recorder_.draw_source(), "final_read",
+                                                     {.timeout = std::max(options_.timeout, timeout / 4)},
                                                      std::bind_front(&Game::audit_players, &game_));
       if (read_result || read_result.error().code == ErrorCode::application_error) break;
       co_await recorder_.sleep_up_to(kMaxPollDelay);
