@@ -75,9 +75,12 @@ class LocalCluster:
         self.nodes = [server for server in self.servers if server.role == "node"]
         self.tables = [server for server in self.servers if server.role == "table"]
         self.addresses = ",".join(node.address for node in self.nodes)
+        self.client_options = ["--addresses", self.addresses]
+        if "--tls-dir" in self.nodes[0].argv:
+            self.client_options += ["--tls-dir", str(directory / "tls/admin")]
 
     def build_command(self, subcommand: str, *arguments: object) -> list[str]:
-        return [str(self.binary), subcommand, "--addresses", self.addresses, "--json", *map(str, arguments)]
+        return [str(self.binary), subcommand, *self.client_options, "--json", *map(str, arguments)]
 
     def get_status(self) -> Json:
         status: Json = json.loads(subprocess.run(self.build_command("status"), capture_output=True).stdout)

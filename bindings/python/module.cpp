@@ -198,11 +198,12 @@ void define_database(py::module_& module) {
            })
       .def("close", &Database::close);
 
-  module.def("connect", [](const std::string& addresses, const std::string& cluster_id) {
-    Result<Database> database = connect(addresses, {.cluster_id = cluster_id});
-    if (!database) raise_error(database.error());
-    return std::move(*database);
-  });
+  module.def(
+      "connect", [](const std::string& addresses, const std::string& cluster_id, const std::string& tls_directory) {
+        Result<Database> database = connect(addresses, {.cluster_id = cluster_id, .tls_directory = tls_directory});
+        if (!database) raise_error(database.error());
+        return std::move(*database);
+      });
 }
 
 void define_module(py::module_& module) {

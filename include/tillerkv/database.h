@@ -22,6 +22,8 @@ struct ConnectOptions {
   std::string cluster_id = {};
   // The client leaves a node that has sent nothing for this long.
   Timeout idle_timeout = std::chrono::milliseconds(300);
+  // A directory with ca.crt, tls.crt and tls.key. Empty: the one that TILLERKV_TLS_DIR names, or else plaintext.
+  std::string tls_directory = {};
 };
 
 struct SnapshotOptions {

@@ -281,6 +281,7 @@ void add_chaos_command(CLI::App& app) {
   command.add_option("--data-dir", arguments->parent_directory,
                      "Where to create the directory of the run; by default the temporary directory");
   add_duration_option(command, "--lease-ms", cluster.lease_duration, 1ms, "Lease duration");
+  command.add_flag("--tls", cluster.uses_tls, "Use TLS, with new certificates");
   command.add_option("--node-arg", cluster.node_arguments, "An argument for every node")->default_str("")->take_all();
   command.add_option("--table-arg", cluster.table_arguments, "An argument for every table server")
       ->default_str("")

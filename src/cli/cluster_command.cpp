@@ -36,9 +36,10 @@ Result<ExitCode> run_cluster(ClusterArguments arguments, bool is_json) {
   if (cluster.is_terminating()) return ExitCode::success;
 
   const std::string addresses = fmt::format("{}", fmt::join(cluster.get_node_addresses(), ","));
-  print_result(
-      is_json, {{"state", "ready"}, {"addresses", addresses}, {"data_dir", arguments.directory}},
-      fmt::format("ready: --addresses {} ({} table servers, data in {})", addresses, table_count, arguments.directory));
+  const std::string tls_option = arguments.uses_tls ? " --tls-dir " + get_default_tls_directory() : "";
+  print_result(is_json, {{"state", "ready"}, {"addresses", addresses}, {"data_dir", arguments.directory}},
+               fmt::format("ready: --addresses {}{} ({} table servers, data in {})", addresses, tls_option, table_count,
+                           arguments.directory));
   while (!cluster.is_terminating()) cluster.wait_for_next_poll();
   return ExitCode::success;
 }
@@ -59,6 +60,7 @@ void add_cluster_command(CLI::App& app) {
   command.add_flag("--metrics", arguments->has_metrics,
                    "Serve metrics and health checks on the ports after the table servers'");
   add_duration_option(command, "--lease-ms", arguments->lease_duration, 1ms, "Lease duration");
+  command.add_flag("--tls", arguments->uses_tls, "Use TLS, with certificates in the subdirectory tls of --data-dir");
   command.add_option("--node-arg", arguments->node_arguments, "An argument for every node, as --node-arg=--verbose")
       ->default_str("")
       ->take_all();

@@ -9,6 +9,8 @@ void add_cluster_command(CLI::App& app);
 void add_node_command(CLI::App& app);
 void add_table_command(CLI::App& app);
 void add_init_command(CLI::App& app);
+void add_certificates_command(CLI::App& app);
+void add_wait_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_trust_command(CLI::App& app);
 void add_drain_command(CLI::App& app);

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "cli/certificate_authority.h"
 #include "cli/client_options.h"
 #include "cli/diagnosis.h"
 #include "cli/initialization.h"
@@ -56,14 +57,19 @@ LocalCluster::LocalCluster(const ClusterArguments& arguments, ClusterRecord reco
 }
 
 Result<void> LocalCluster::start_cluster(Instant deadline) {
+  ::unsetenv(kTlsDirectoryVariable);
   for (const auto& addresses : {node_addresses_, table_addresses_, metrics_addresses_}) {
     for (const std::string& address : addresses) {
-      if (const auto host = create_listening_host(address); !host) {
+      if (const auto host = create_listening_host({.listen_address = address}); !host) {
         return make_error(host.error().code, "{}; choose another --base-port", host.error().message);
       }
     }
   }
   RETURN_IF_ERROR(save_cluster_record(arguments_.directory, record_));
+  if (arguments_.uses_tls) {
+    RETURN_IF_ERROR(create_default_credentials(arguments_.get_tls_directory(), kDefaultValidityDays));
+    ::setenv(kTlsDirectoryVariable, (arguments_.get_tls_directory() + "/admin").c_str(), 1);
+  }
   for (int index = 0; index < record_.table_count; ++index) RETURN_IF_ERROR(start_server("table", index));
   if (!record_.is_initialized) RETURN_IF_ERROR(initialize_tables());
   if (is_terminating_) return {};
@@ -89,6 +95,7 @@ Result<void> LocalCluster::start_server(const std::string& role, int index) {
           fmt::format("{}", fmt::join(table_addresses_, ",")),
           "--lease-ms",
           std::to_string(to_milliseconds(arguments_.lease_duration))};
+  if (arguments_.uses_tls) argv.insert(argv.end(), {"--tls-dir", arguments_.get_tls_directory() + "/server"});
   if (arguments_.has_metrics) {
     child.metrics_address = metrics_addresses_[(is_table ? arguments_.node_count : 0) + index];
     argv.insert(argv.end(), {"--metrics-listen", child.metrics_address});

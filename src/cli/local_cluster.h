@@ -14,8 +14,11 @@ struct ClusterArguments {
   bool has_metrics = false;
   std::string directory = "data";
   Duration lease_duration = StoreOptions().lease_duration;
+  bool uses_tls = false;  // With the credentials in get_tls_directory, which are created if they are missing.
   std::vector<std::string> node_arguments;
   std::vector<std::string> table_arguments;
+
+  std::string get_tls_directory() const { return directory + "/tls"; }
 };
 
 // Destruction stops the servers. Requires prepare_process.
@@ -24,6 +27,7 @@ class LocalCluster {
   LocalCluster(const ClusterArguments& arguments, ClusterRecord record);
 
   // Returns when the cluster is ready, when it cannot start by `deadline`, or after SIGINT or SIGTERM.
+  // Sets the default credentials of this process to those of the cluster's admin, or to none.
   Result<void> start_cluster(Instant deadline);
   // Waits briefly for SIGINT or SIGTERM, and reports the servers that have exited.
   void wait_for_next_poll();

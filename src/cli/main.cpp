@@ -1,6 +1,6 @@
 #include "bench/bench_command.h"
 #include "cli/commands.h"
-#include "cli/output.h"
+#include "cli/options.h"
 
 int main(int argc, char** argv) {
   using namespace tillerkv::cli;
@@ -10,11 +10,12 @@ int main(int argc, char** argv) {
   app.require_subcommand(0, 1);
   for (const auto add_command :
        {add_cluster_command, add_status_command, add_get_command, add_set_command, add_clear_command, add_scan_command,
-        add_outcome_command, add_node_command, add_table_command, add_init_command, add_trust_command,
-        add_drain_command, add_replace_log_command, add_backup_command, add_restore_command, add_chaos_command,
-        tillerkv::add_bench_command}) {
+        add_outcome_command, add_node_command, add_table_command, add_init_command, add_certificates_command,
+        add_wait_command, add_trust_command, add_drain_command, add_replace_log_command, add_backup_command,
+        add_restore_command, add_chaos_command, tillerkv::add_bench_command}) {
     add_command(app);
   }
+  add_tls_options(app);
   try {
     app.parse(argc, argv);
     if (!app.get_subcommands().empty()) return 0;

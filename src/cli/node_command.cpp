@@ -1,10 +1,14 @@
 #include <future>
 
+#include "cli/certificate_authority.h"
 #include "cli/commands.h"
+#include "cli/config_file.h"
 #include "cli/metrics_endpoint.h"
 #include "cli/process.h"
 #include "cli/server.h"
+#include "cli/small_file.h"
 #include "node/node_server.h"
+#include "runtime/keyed_hash.h"
 
 namespace tillerkv::cli {
 namespace {
@@ -14,10 +18,29 @@ struct NodeArguments {
   NodeOptions options;
 };
 
-Result<ExitCode> run_node(NodeArguments arguments, bool is_json) {
+Result<KeyedHash> load_commit_point_hash(const std::string& cluster_id) {
+  constexpr std::size_t kMinSecretBytes = 32;
+  const std::string directory = get_default_tls_directory();
+  if (directory.empty()) return KeyedHash();
+  const std::string path = fmt::format("{}/{}", directory, kCommitPointKeyFileName);
+  const Result<std::string> secret = read_small_file(path);
+  RETURN_IF_ERROR(secret);
+  if (secret->size() < kMinSecretBytes) {
+    return make_error(ErrorCode::invalid_argument, "{} has {} bytes, expected at least {}", path, secret->size(),
+                      kMinSecretBytes);
+  }
+  // Clusters may share an authority, and a point of one proves nothing about another.
+  return create_keyed_hash(cluster_id + ":" + *secret);
+}
+
+Result<ExitCode> run_node(const CLI::App& command, NodeArguments arguments, bool is_json) {
   const Result<std::string> address = prepare_server(arguments.server);
   if (!address) return std::unexpected(address.error());
-  const auto host = create_listening_host(arguments.server.listen_address);
+  Result<KeyedHash> commit_point_hash = load_commit_point_hash(arguments.server.cluster_id);
+  RETURN_IF_ERROR(commit_point_hash);
+  arguments.options.commit_point_hash = std::move(*commit_point_hash);
+  if (print_config_if_requested(command, is_json)) return ExitCode::success;
+  const auto host = create_server_host(arguments.server);
   if (!host) return std::unexpected(host.error());
   arguments.options.cluster_id = arguments.server.cluster_id;
   arguments.options.address = *address;
@@ -49,7 +72,7 @@ void add_node_command(CLI::App& app) {
   add_duration_option(command, "--dead-server-timeout", management.dead_server_timeout, 1s,
                       "Outage of a table server after which others take over its data");
   add_mebibytes_option(command, "--max-shard-mib", management.max_shard_bytes, "Size above which a shard is split");
-  set_action(command, [arguments](bool is_json) { return run_node(*arguments, is_json); });
+  set_action(command, [&command, arguments](bool is_json) { return run_node(command, *arguments, is_json); });
 }
 
 }  // namespace tillerkv::cli

@@ -6,7 +6,9 @@
 
 #include "cli/text.h"
 #include "common/keys.h"
+#include "runtime/address.h"
 #include "runtime/descriptor.h"
+#include "runtime/host_options.h"
 
 namespace tillerkv::cli {
 namespace {
@@ -34,7 +36,8 @@ Result<Number> parse_number(std::string_view text, Number minimum, Number maximu
 }  // namespace
 
 void set_action(CLI::App& command, std::function<Result<ExitCode>(bool is_json)> action) {
-  const CLI::Option* json_flag = command.add_flag("--json")->description("Print the result as JSON");
+  const CLI::Option* json_flag =
+      command.add_flag("--json")->description("Print the result as JSON")->configurable(false);
   command.callback([json_flag, action = std::move(action)] {
     const bool is_json = json_flag->count() > 0;
     Result<ExitCode> result = action(is_json);
@@ -118,6 +121,33 @@ CLI::Option* add_log_replicas_option(CLI::App& command, int& log_replica_count) 
                   "Table servers that hold the log of a new cluster; by default 3, or 1 with fewer than 3 servers")
       ->check(CLI::IsMember({1, 3, 5}))
       ->default_str("");
+}
+
+CLI::Option* add_address_option(CLI::App& command, const std::string& name, std::string& address,
+                                const std::string& description) {
+  const auto parse = [](const std::string& text) -> Result<std::string> {
+    RETURN_IF_ERROR(parse_address(text));
+    return text;
+  };
+  return add_parsed_option(command, name, address, parse, description)->type_name("HOST:PORT")->default_str(address);
+}
+
+void add_tls_options(CLI::App& app) {
+  const auto set_directory = [](const std::string& directory) {
+    // An unset shell variable must not turn TLS off.
+    if (directory.empty()) throw CLI::ValidationError("--tls-dir", "the path is empty");
+    ::setenv(kTlsDirectoryVariable, directory.c_str(), 1);
+  };
+  for (CLI::App* command : app.get_subcommands([](const CLI::App*) { return true; })) {
+    add_tls_options(*command);
+    const bool is_offline = command->get_name() == "certificates" || command->get_name() == "check";
+    if (is_offline || command->get_option_no_throw("--tls") != nullptr) continue;
+    command
+        ->add_option_function<std::string>(
+            "--tls-dir", set_directory,
+            fmt::format("Directory with ca.crt, tls.crt and tls.key; by default ${}", kTlsDirectoryVariable))
+        ->type_name("DIRECTORY");
+  }
 }
 
 }  // namespace tillerkv::cli

@@ -33,5 +33,11 @@ CLI::Option* add_positive_option(CLI::App& command, const std::string& name, std
 CLI::Option* add_identifier_option(CLI::App& command, const std::string& name, std::string& identifier,
                                    const std::string& description);
 CLI::Option* add_log_replicas_option(CLI::App& command, int& log_replica_count);
+CLI::Option* add_address_option(CLI::App& command, const std::string& name, std::string& address,
+                                const std::string& description);
+
+// Adds --tls-dir to every subcommand below `app` that connects to a cluster and does not have --tls. The option sets
+// the environment variable from which every host and client of the process takes its default.
+void add_tls_options(CLI::App& app);
 
 }  // namespace tillerkv::cli

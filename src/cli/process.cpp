@@ -24,7 +24,8 @@ auto acquire_with_retries(Acquire acquire) {
   const Instant deadline = std::chrono::steady_clock::now() + kReleaseTimeout;
   while (true) {
     auto result = acquire();
-    if (result || std::chrono::steady_clock::now() >= deadline) return result;
+    if (result || result.error().code != ErrorCode::io_error || std::chrono::steady_clock::now() >= deadline)
+      return result;
     std::this_thread::sleep_for(20ms);
   }
 }
@@ -66,8 +67,8 @@ Result<Descriptor> lock_directory(const std::string& path) {
   return directory;
 }
 
-Result<std::unique_ptr<AsioHost>> create_listening_host(const std::string& address) {
-  return acquire_with_retries([&] { return AsioHost::create({.listen_address = address}); });
+Result<std::unique_ptr<AsioHost>> create_listening_host(const HostOptions& options) {
+  return acquire_with_retries([&] { return AsioHost::create(options); });
 }
 
 }  // namespace tillerkv::cli

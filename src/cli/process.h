@@ -20,6 +20,6 @@ void wait_for_termination_signal();
 // Both wait briefly for a killed predecessor to release the resource.
 // Creates `path` and locks it against other processes until the result is destroyed.
 Result<Descriptor> lock_directory(const std::string& path);
-Result<std::unique_ptr<AsioHost>> create_listening_host(const std::string& address);
+Result<std::unique_ptr<AsioHost>> create_listening_host(const HostOptions& options);
 
 }  // namespace tillerkv::cli

@@ -15,12 +15,16 @@ struct ServerArguments {
   std::string metrics_address;     // Empty: no HTTP endpoint.
   std::string cluster_id;
   std::vector<std::string> table_addresses;
+  std::size_t max_client_count = ConnectionLimits().max_client_count;
+  bool is_insecure = false;
   bool is_verbose = false;
 };
 
 void add_server_options(CLI::App& command, ServerArguments& arguments, Duration& lease_duration);
 // Prepares the process and its logging, and returns the address at which other processes reach the server.
 Result<std::string> prepare_server(const ServerArguments& arguments);
+// Requires prepare_server.
+Result<std::unique_ptr<AsioHost>> create_server_host(const ServerArguments& arguments);
 // Starts `host`, prints a line that says so, and blocks until SIGINT or SIGTERM. From then on, the process ends after
 // a timeout even if its shutdown does not: servers recover from that as from a crash.
 void serve_until_signal(AsioHost& host, std::string_view role, const std::string& address, bool is_json);

@@ -1,6 +1,7 @@
 #include <filesystem>
 
 #include "cli/commands.h"
+#include "cli/config_file.h"
 #include "cli/metrics_endpoint.h"
 #include "cli/process.h"
 #include "cli/server.h"
@@ -40,7 +41,7 @@ Result<void> validate_directories(const TableArguments& arguments) {
   return {};
 }
 
-Result<ExitCode> run_table(TableArguments arguments, bool is_json) {
+Result<ExitCode> run_table(const CLI::App& command, TableArguments arguments, bool is_json) {
   const Result<std::string> address = prepare_server(arguments.server);
   if (!address) return std::unexpected(address.error());
   TableOptions& options = arguments.options;
@@ -50,12 +51,13 @@ Result<ExitCode> run_table(TableArguments arguments, bool is_json) {
   if (options.log.storage.directory.empty()) options.log.storage.directory = arguments.data_directory + "/log";
   arguments.rows.directory = arguments.data_directory + "/rows";
   RETURN_IF_ERROR(validate_directories(arguments));
+  if (print_config_if_requested(command, is_json)) return ExitCode::success;
 
   Result<Descriptor> data_lock = lock_directory(arguments.data_directory);
   RETURN_IF_ERROR(data_lock);
   Result<Descriptor> log_lock = lock_directory(options.log.storage.directory);
   RETURN_IF_ERROR(log_lock);
-  auto host = create_listening_host(arguments.server.listen_address);
+  auto host = create_server_host(arguments.server);
   RETURN_IF_ERROR(host);
   auto server = TableServer::open(**host, options, make_rocks_row_store_factory(arguments.rows));
   RETURN_IF_ERROR(server);
@@ -91,7 +93,7 @@ void add_table_command(CLI::App& app) {
       ->check(CLI::Range(1, 256));
   add_duration_option(command, "--version-retention", options.shard.version_retention, 1s,
                       "How long old versions stay readable");
-  set_action(command, [arguments](bool is_json) { return run_table(*arguments, is_json); });
+  set_action(command, [&command, arguments](bool is_json) { return run_table(command, *arguments, is_json); });
 }
 
 }  // namespace tillerkv::cli

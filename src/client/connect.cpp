@@ -77,7 +77,9 @@ class HostedCore {
 Result<std::unique_ptr<HostedCore>> start_core(const std::vector<std::string>& addresses,
                                                const ConnectOptions& options) {
   try {
-    Result<std::unique_ptr<AsioHost>> host = AsioHost::create({});
+    HostOptions host_options;
+    if (!options.tls_directory.empty()) host_options.tls_directory = options.tls_directory;
+    Result<std::unique_ptr<AsioHost>> host = AsioHost::create(host_options);
     RETURN_IF_ERROR(host);
     return std::make_unique<HostedCore>(std::move(*host), addresses, options);
   } catch (const std::system_error& error) {

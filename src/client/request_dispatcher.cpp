@@ -118,7 +118,7 @@ void RequestDispatcher::send_request(std::uint64_t id, Request& request) {
     proto::ReadRequest& read = *request.message.mutable_read_request();
     read.set_id(id);
     read.set_timeout_ms(to_milliseconds(std::min(hold, kMaxReadHold)));
-    encode_point(known_point_, *read.mutable_known_point());
+    *read.mutable_known_point() = known_point_;
   } else {
     proto::CommitRequest& commit = *request.message.mutable_commit_request();
     commit.set_id(id);
@@ -143,7 +143,8 @@ Result<void> RequestDispatcher::handle_reply(ConnectionId connection_id, proto::
   if (!is_read && !message.has_commit_reply()) return reject_message(message);
   const proto::ReadReply& read = message.read_reply();
   const proto::CommitReply& commit = message.commit_reply();
-  known_point_.advance_to(decode_point(is_read ? read.known_point() : commit.known_point()));
+  const proto::CommitPoint& point = is_read ? read.known_point() : commit.known_point();
+  if (point.index() > known_point_.index()) known_point_ = point;
 
   const std::uint64_t id = is_read ? read.id() : commit.id();
   const auto entry = requests_.find(id);
@@ -189,7 +190,7 @@ bool RequestDispatcher::should_resend(const Request& request, ErrorCode code) co
       return request.may_have_landed;
     case ErrorCode::future_version:
       // The node lags if this client has seen the version committed.
-      return request.message.has_read_request() && request.message.read_request().version() <= known_point_.version;
+      return request.message.has_read_request() && request.message.read_request().version() <= known_point_.version();
     case ErrorCode::closed:
     case ErrorCode::unknown_outcome:
     case ErrorCode::io_error:

@@ -74,7 +74,7 @@ class RequestDispatcher {
   DelayQueue& delays_;
   Counters& counters_;
   NodeConnections connections_;
-  CommitPoint known_point_;
+  proto::CommitPoint known_point_;  // As received, with its tag.
   Version pinned_version_ = 0;
   // Not Abseil's map: Debian's static build of it cannot be linked into a shared library, such as a binding.
   std::unordered_map<std::uint64_t, Request> requests_;

@@ -12,17 +12,21 @@ constexpr Duration kNodeListInterval = 200ms;
 constexpr Duration kReleaseInterval = 1ms;
 constexpr Duration kOverloadRetryDelay = 50ms;
 constexpr std::uint32_t kMaxReadTimeoutMs = 10'000;
+// Beyond this, a client that reads slowly gets refusals, well before its channel closes.
+constexpr std::size_t kMaxUnsentBytes = std::size_t{32} << 20;
 constexpr std::size_t kMaxDelayedCount = 65'536;
 constexpr std::size_t kMaxDelayedBytes = std::size_t{64} << 20;
 
 }  // namespace
 
 ClientService::ClientService(Host& host, EventLoop& loop, const Identity& identity, Store& store,
-                             CommitForwarder& forwarder, CommitPoint& known_point, StatusCollector collect_status)
+                             CommitForwarder& forwarder, CommitPoint& known_point, PointAuthenticator& authenticator,
+                             StatusCollector collect_status)
     : loop_(loop),
       store_(store),
       forwarder_(forwarder),
       known_point_(known_point),
+      authenticator_(authenticator),
       collect_status_(std::move(collect_status)),
       channels_(host, loop, Service::client, identity, kIdleTimeout, Role::read_only,
                 {.handle_open = [this](ChannelId, Channel& channel) { channel.send_message(node_list_); },
@@ -123,12 +127,25 @@ void ClientService::release_delayed_reads() {
 // A point from a client serves only that client's read: the node adopts points from servers alone.
 void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
   known_point_.advance_to(store_.get_commit_point());
-  if (request.known_point().index() < known_point_.index) encode_point(known_point_, *request.mutable_known_point());
+  if (request.known_point().index() <= known_point_.index) {
+    encode_point(known_point_, *request.mutable_known_point());
+  } else if (!authenticator_.is_authentic(request.known_point())) {
+    // Retryable: while the key is being replaced, an honest client succeeds once this node learns the point itself.
+    return refuse_read(id, request,
+                       format_error(ErrorCode::unavailable, "the commit point at index {} has no valid tag",
+                                    request.known_point().index()));
+  }
+  request.mutable_known_point()->clear_tag();
   const std::uint64_t request_id = request.id();
   const auto send_reply = [this, id, request_id](proto::ReadReply& reply) {
+    if (const Channel* channel = channels_.find_channel(id); channel && channel->get_queued_bytes() > kMaxUnsentBytes) {
+      reply.Clear();
+      encode_error(format_error(ErrorCode::overloaded, "more than {} reply bytes are unsent", kMaxUnsentBytes),
+                   *reply.mutable_error());
+    }
     read_error_count_ += reply.has_error();
     if (!reply.has_error()) known_point_.advance_to(decode_point(reply.known_point()));
-    encode_point(known_point_, *reply.mutable_known_point());
+    authenticator_.encode_tagged_point(known_point_, *reply.mutable_known_point());
     reply.set_id(request_id);
     proto::Message message;
     *message.mutable_read_reply() = std::move(reply);

@@ -17,7 +17,7 @@ class ClientService {
   using StatusCollector = std::function<void(StatusCallback)>;
 
   ClientService(Host& host, EventLoop& loop, const Identity& identity, Store& store, CommitForwarder& forwarder,
-                CommitPoint& known_point, StatusCollector collect_status);
+                CommitPoint& known_point, PointAuthenticator& authenticator, StatusCollector collect_status);
 
   void describe_service(proto::NodeStatus& status) const;
 
@@ -40,6 +40,7 @@ class ClientService {
   Store& store_;
   CommitForwarder& forwarder_;
   CommitPoint& known_point_;
+  PointAuthenticator& authenticator_;
   StatusCollector collect_status_;
   ChannelServer channels_;
   proto::Message node_list_;

@@ -15,9 +15,10 @@ constexpr std::size_t kElectionBacklogCount = 8192;
 
 }  // namespace
 
-CommitForwarder::CommitForwarder(EventLoop& loop, CommitPoint& known_point)
+CommitForwarder::CommitForwarder(EventLoop& loop, CommitPoint& known_point, PointAuthenticator& authenticator)
     : loop_(loop),
       known_point_(known_point),
+      authenticator_(authenticator),
       send_timer_(loop.create_timer([this] { send_requests(); })),
       expiry_timer_(loop.create_timer([this] { expire_requests(); })) {}
 
@@ -131,7 +132,7 @@ void CommitForwarder::send_reply(const Entry& entry, proto::Message& message) {
   proto::CommitReply& reply = *message.mutable_commit_reply();
   reply.set_id(entry.original_id);
   reply.set_was_forwarded(entry.was_forwarded);
-  encode_point(known_point_, *reply.mutable_known_point());
+  authenticator_.encode_tagged_point(known_point_, *reply.mutable_known_point());
   entry.channels->send_message(entry.channel_id, message);
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "node/point_authenticator.h"
 #include "protocol/channel_server.h"
 #include "protocol/conversions.h"
 #include "protocol/latency_histogram.h"
@@ -19,7 +20,7 @@ class CommitForwarder {
   using Sender = std::function<void(const proto::Message&)>;
 
   // `known_point` is the node's; replies advance and carry it.
-  CommitForwarder(EventLoop& loop, CommitPoint& known_point);
+  CommitForwarder(EventLoop& loop, CommitPoint& known_point, PointAuthenticator& authenticator);
 
   // Sends one reply to channel `id` of `channels`, within request.timeout_ms or 10 s. `message` is a valid request.
   void submit_request(const ChannelServer& channels, ChannelId id, proto::Message message);
@@ -53,6 +54,7 @@ class CommitForwarder {
 
   EventLoop& loop_;
   CommitPoint& known_point_;
+  PointAuthenticator& authenticator_;
   Sender sender_;
   std::size_t credit_count_ = 0;
   std::size_t credit_bytes_ = 0;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "leader/leader_options.h"
+#include "node/point_authenticator.h"
 #include "store/store_options.h"
 
 namespace tillerkv {
@@ -14,6 +15,7 @@ struct NodeOptions {
   std::vector<std::string> table_addresses;
   StoreOptions store;
   LeaderOptions leader;
+  KeyedHash commit_point_hash;
 };
 
 }  // namespace tillerkv

@@ -16,10 +16,11 @@ class NodeServer::Implementation : private Store::Listener {
         lease_loop_(host.create_loop("lease")),
         identity_{options_.cluster_id, "", options_.address, loop_.draw_random() | 1},
         store_(create_quorum_store(loop_, identity_, options_.table_addresses, options_.store, *this)),
-        forwarder_(loop_, known_point_),
+        authenticator_(options_.commit_point_hash),
+        forwarder_(loop_, known_point_, authenticator_),
         locator_(loop_, identity_, *store_, forwarder_, known_point_,
                  std::bind_front(&Implementation::publish_route, this)),
-        clients_(host, loop_, identity_, *store_, forwarder_, known_point_,
+        clients_(host, loop_, identity_, *store_, forwarder_, known_point_, authenticator_,
                  std::bind_front(&Implementation::collect_status, this)),
         lease_host_(host, lease_loop_, identity_, options_, [this](const proto::PeerReport& report) {
           loop_.post([this, report] { locator_.send_report(report); });
@@ -66,6 +67,7 @@ class NodeServer::Implementation : private Store::Listener {
   Identity identity_;
   CommitPoint known_point_;
   std::unique_ptr<Store> store_;
+  PointAuthenticator authenticator_;
   CommitForwarder forwarder_;
   LeaderLocator locator_;
   ClientService clients_;

@@ -2,6 +2,7 @@
 
 #include "common/keys.h"
 #include "protocol/conversions.h"
+#include "tillerkv/limits.h"
 
 namespace tillerkv {
 namespace {
@@ -10,6 +11,10 @@ namespace {
 constexpr int kTicksPerIdleTimeout = 8;
 constexpr Duration kMinTickInterval = 5ms;
 constexpr std::size_t kMaxQueuedBytes = 4 * kMaxFrameBytes;
+constexpr std::size_t kMaxHelloBytes = 4096;
+// An operation that counts as 1 byte of a transaction takes up to 4 bytes in the frame.
+constexpr std::size_t kMaxClientFrameBytes = 4 * kMaxTransactionBytes + kMaxHelloBytes;
+constexpr std::size_t kMaxClientQueuedBytes = std::size_t{64} << 20;
 
 }  // namespace
 
@@ -28,6 +33,7 @@ Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const 
       idle_timeout_(idle_timeout),
       tick_interval_(idle_timeout / kTicksPerIdleTimeout) {
   connection_->set_handler(*this);
+  connection_->set_max_frame_bytes(kMaxHelloBytes);
   proto::Message message;
   proto::Hello& hello = *message.mutable_hello();
   hello.set_cluster_id(identity.cluster_id);
@@ -43,7 +49,7 @@ Channel::~Channel() { callbacks_->is_channel_destroyed = true; }
 
 void Channel::send_message(const proto::Message& message) {
   if (!connection_ || has_overflowed_) return;
-  if (connection_->get_queued_bytes() > kMaxQueuedBytes) {
+  if (connection_->get_queued_bytes() > get_max_queued_bytes()) {
     has_overflowed_ = true;
     return tick_timer_->start(Duration::zero());
   }
@@ -74,6 +80,8 @@ Result<void> Channel::handle_hello(proto::Message& message) {
   if (peer_role_ < required_role_) {
     return make_error(ErrorCode::permission_denied, "the certificate's role does not permit this connection");
   }
+  is_peer_client_ = required_role_ == Role::read_only || peer_role_ < Role::server;
+  connection_->set_max_frame_bytes(is_peer_client_ ? kMaxClientFrameBytes : kMaxFrameBytes);
   const Duration peer_timeout = std::chrono::milliseconds(hello.idle_timeout_ms());
   tick_interval_ = std::max(kMinTickInterval, std::min(idle_timeout_, peer_timeout) / kTicksPerIdleTimeout);
   tick_timer_->start(tick_interval_);
@@ -82,9 +90,11 @@ Result<void> Channel::handle_hello(proto::Message& message) {
   return {};
 }
 
+std::size_t Channel::get_max_queued_bytes() const { return is_peer_client_ ? kMaxClientQueuedBytes : kMaxQueuedBytes; }
+
 void Channel::handle_tick() {
   if (has_overflowed_) {
-    return handle_close(format_error(ErrorCode::overloaded, "more than {} bytes are unsent", kMaxQueuedBytes));
+    return handle_close(format_error(ErrorCode::overloaded, "more than {} bytes are unsent", get_max_queued_bytes()));
   }
   const std::uint64_t received_bytes = connection_->get_received_bytes();
   // Only a complete Hello counts as activity, which bounds the duration of the handshake.

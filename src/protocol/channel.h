@@ -57,6 +57,7 @@ class Channel : private ConnectionHandler {
   void handle_frame(std::string_view payload) override;
   void handle_close(const Error& error) override;
   Result<void> handle_hello(proto::Message& message);
+  std::size_t get_max_queued_bytes() const;
   void handle_tick();
   void close_with_error(const Error& error);
 
@@ -73,6 +74,7 @@ class Channel : private ConnectionHandler {
   Duration idle_duration_{};
   std::uint64_t received_bytes_at_tick_ = 0;
   bool has_sent_since_tick_ = false;
+  bool is_peer_client_ = false;  // A client has lower limits than a server.
   bool has_overflowed_ = false;
 };
 

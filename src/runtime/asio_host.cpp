@@ -31,7 +31,7 @@ std::thread start_thread(const std::string& name, Task task) {
 }  // namespace
 
 Result<std::unique_ptr<AsioHost>> AsioHost::create(const HostOptions& options) {
-  auto connector = Connector::create(options.listen_address, options.handshake_timeout);
+  auto connector = Connector::create(options);
   if (!connector) return std::unexpected(connector.error());
   return std::unique_ptr<AsioHost>(new AsioHost(std::move(*connector)));
 }
@@ -47,15 +47,13 @@ EventLoop& AsioHost::create_loop(std::string_view name) {
 
 void AsioHost::add_acceptor(Service service, EventLoop& loop, Acceptor acceptor) {
   CHECK(threads_.empty());
-  connector_->add_accept_handler(service,
-                                 [&loop = dynamic_cast<EpollLoop&>(loop),
-                                  acceptor = std::make_shared<Acceptor>(std::move(acceptor))](Descriptor socket) {
-                                   loop.post([&loop, acceptor, socket = std::move(socket)]() mutable {
-                                     auto connection = std::make_unique<SocketConnection>(loop);
-                                     if (connection->attach_socket(std::move(socket)))
-                                       (*acceptor)(std::move(connection));
-                                   });
-                                 });
+  connector_->add_accept_handler(service, [&loop = dynamic_cast<EpollLoop&>(loop),
+                                           acceptor = std::make_shared<Acceptor>(std::move(acceptor))](Stream stream) {
+    loop.post([&loop, acceptor, stream = std::move(stream)]() mutable {
+      auto connection = std::make_unique<SocketConnection>(loop);
+      if (connection->attach_stream(std::move(stream))) (*acceptor)(std::move(connection));
+    });
+  });
 }
 
 std::uint16_t AsioHost::get_listen_port() const { return connector_->get_listen_port(); }

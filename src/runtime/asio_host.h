@@ -6,19 +6,13 @@
 #include <vector>
 
 #include "runtime/host.h"
+#include "runtime/host_options.h"
 #include "runtime/posix_file_system.h"
 
 namespace tillerkv {
 
 class Connector;
 class EpollLoop;
-
-struct HostOptions {
-  // "host:port"; port 0 selects a free one. Empty: the host does not listen.
-  std::string listen_address;
-  // Bounds name resolution, connecting and the exchange of preambles together.
-  Duration handshake_timeout = 5s;
-};
 
 // The production host: one thread for each loop, and one that establishes connections.
 // Order of use: create; create loops, acceptors and the objects that use them; start; stop; destroy those objects;

@@ -6,16 +6,14 @@
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/post.hpp>
-#include <asio/read.hpp>
 #include <asio/steady_timer.hpp>
-#include <asio/write.hpp>
 #include <deque>
+#include <list>
 #include <map>
 
-#include "common/keys.h"
 #include "common/logging.h"
 #include "runtime/address.h"
-#include "runtime/preamble.h"
+#include "runtime/handshake.h"
 
 namespace tillerkv {
 namespace {
@@ -25,154 +23,28 @@ using asio::ip::tcp;
 constexpr Duration kAcceptRetryDelay = 20ms;
 constexpr Duration kWarningInterval = 1s;
 
-// Asio's own `open` does not set close-on-exec.
-template <typename Socket>
-std::error_code open_socket(Socket& socket, const tcp& protocol) {
-  Descriptor descriptor(::socket(protocol.family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
-  if (!descriptor.is_open()) return {errno, std::system_category()};
-  std::error_code error;
-  if (!socket.assign(protocol, descriptor.get_number(), error)) descriptor.release_number();
-  return error;
-}
-
-// The establishment of one connection, in either direction. Pending operations keep it alive.
-class Handshake : public std::enable_shared_from_this<Handshake> {
+// Counts the accepted connections of one class.
+class ConnectionQuota {
  public:
-  Handshake(tcp::socket socket, std::string peer_address, Connector::ConnectHandler handler)
-      : socket_(std::move(socket)),
-        resolver_(socket_.get_executor()),
-        timer_(socket_.get_executor()),
-        peer_address_(std::move(peer_address)),
-        handler_(std::move(handler)) {}
+  explicit ConnectionQuota(std::size_t max_count) : max_count_(max_count) {}
 
-  void start_timer(Duration timeout) {
-    timer_.expires_after(timeout);
-    timer_.async_wait([self = shared_from_this(), timeout](std::error_code error) {
-      if (!error) self->fail(ErrorCode::timeout, fmt::format("no handshake within {} ms", to_milliseconds(timeout)));
-    });
-  }
-
-  void start_outgoing(Service service) {
-    sent_preamble_.service = service;
-    const Result<Address> address = parse_address(peer_address_);
-    if (!address) return finish(std::unexpected(address.error()));
-    std::error_code parse_error;
-    if (const auto ip = asio::ip::make_address(address->host, parse_error); !parse_error) {
-      endpoints_.emplace_back(ip, address->port);
-      return connect_next_endpoint();
-    }
-    resolver_.async_resolve(address->host, std::to_string(address->port), tcp::resolver::numeric_service,
-                            continue_with([this](const tcp::resolver::results_type& results) {
-                              endpoints_.assign(results.begin(), results.end());
-                              connect_next_endpoint();
-                            }));
-  }
-
-  // `select_service` returns whether this process offers the requested service.
-  void start_incoming(std::function<bool(Service)> select_service) {
-    receive_preamble([this, select_service = std::move(select_service)] {
-      if (select_service(received_preamble_.service)) sent_preamble_.service = received_preamble_.service;
-      // An invalid preamble is answered too, so that the peer can name both versions.
-      send_preamble([this] { complete_exchange(); });
-    });
-  }
-
-  void fail(ErrorCode code, std::string_view reason) {
-    finish(make_error(code, "connection with {}: {}", escape_bytes(peer_address_), reason));
+  // Returns null at the limit. Each copy of `token_` is one connection; only this thread adds copies.
+  std::shared_ptr<void> admit_connection() const {
+    return static_cast<std::size_t>(token_.use_count()) > max_count_ ? nullptr : token_;
   }
 
  private:
-  // Returns a completion handler that calls `step` unless the operation failed or the handshake has finished.
-  template <typename Step>
-  struct Continuation {
-    std::shared_ptr<Handshake> self;
-    Step step;
-
-    template <typename Value>
-    void operator()(std::error_code error, const Value& value) {
-      if (error) return self->fail(ErrorCode::unavailable, error.message());
-      if (self->handler_) step(value);
-    }
-  };
-  template <typename Step>
-  Continuation<Step> continue_with(Step step) {
-    return {shared_from_this(), std::move(step)};
-  }
-
-  void send_preamble(std::function<void()> step) {
-    asio::async_write(socket_, asio::buffer(&sent_preamble_, sizeof(Preamble)),
-                      continue_with([step = std::move(step)](std::size_t) { step(); }));
-  }
-
-  void receive_preamble(std::function<void()> step) {
-    asio::async_read(socket_, asio::buffer(&received_preamble_, sizeof(Preamble)),
-                     continue_with([step = std::move(step)](std::size_t) { step(); }));
-  }
-
-  void connect_next_endpoint() {
-    const tcp::endpoint endpoint = endpoints_.front();
-    endpoints_.pop_front();
-    std::error_code error;
-    std::ignore = socket_.close(error);
-    if (error = open_socket(socket_, endpoint.protocol()); error) return handle_connect(endpoint, error);
-    socket_.async_connect(endpoint, [self = shared_from_this(), endpoint](std::error_code connect_error) {
-      if (self->handler_) self->handle_connect(endpoint, connect_error);
-    });
-  }
-
-  void handle_connect(const tcp::endpoint& endpoint, std::error_code error) {
-    // TCP connects a socket to itself if nothing listens on a local port and the kernel picks it as the source port.
-    if (!error && socket_.local_endpoint(error) == endpoint) error = asio::error::connection_refused;
-    if (!error) return send_preamble([this] { receive_preamble([this] { complete_exchange(); }); });
-    if (endpoints_.empty()) return fail(ErrorCode::unavailable, error.message());
-    connect_next_endpoint();
-  }
-
-  void complete_exchange() {
-    if (const Result<void> result = validate_preamble(received_preamble_); !result) {
-      return fail(result.error().code, result.error().message);
-    }
-    if (received_preamble_.service != sent_preamble_.service || sent_preamble_.service == Service{}) {
-      return fail(ErrorCode::protocol_error,
-                  "the server does not offer the requested service (a node's address and a table server's "
-                  "address are not interchangeable)");
-    }
-    std::error_code error;
-    if (socket_.set_option(tcp::no_delay(true), error) || socket_.native_non_blocking(true, error)) {
-      return fail(ErrorCode::unavailable, error.message());
-    }
-    Descriptor descriptor(socket_.release(error));
-    if (error) return fail(ErrorCode::unavailable, error.message());
-    finish(std::move(descriptor));
-  }
-
-  void finish(Result<Descriptor> result) {
-    if (!handler_) return;
-    std::error_code error;
-    std::ignore = socket_.close(error);
-    resolver_.cancel();
-    timer_.cancel();
-    std::exchange(handler_, nullptr)(std::move(result));
-  }
-
-  tcp::socket socket_;
-  tcp::resolver resolver_;
-  asio::steady_timer timer_;
-  std::string peer_address_;
-  Connector::ConnectHandler handler_;  // Empty once the handshake has finished.
-  std::deque<tcp::endpoint> endpoints_;
-  Preamble sent_preamble_;
-  Preamble received_preamble_;
+  std::size_t max_count_;
+  std::shared_ptr<void> token_ = std::make_shared<char>();
 };
 
 class AsioConnector final : public Connector {
  public:
-  explicit AsioConnector(Duration handshake_timeout) : handshake_timeout_(handshake_timeout) {}
+  AsioConnector(HostOptions options, std::optional<TlsContext> tls_context)
+      : options_(std::move(options)), tls_context_(std::move(tls_context)) {}
 
   // Throws std::system_error.
-  void start_listening(const Address& address) {
-    const tcp::endpoint endpoint =
-        *tcp::resolver(context_).resolve(address.host, std::to_string(address.port), tcp::resolver::numeric_service);
+  void start_listening(const tcp::endpoint& endpoint) {
     if (const std::error_code error = open_socket(acceptor_, endpoint.protocol())) throw std::system_error(error);
     acceptor_.set_option(tcp::acceptor::reuse_address(true));
     acceptor_.bind(endpoint);
@@ -188,14 +60,12 @@ class AsioConnector final : public Connector {
   }
 
   Task connect(const std::string& address, Service service, ConnectHandler handler) override {
-    auto handshake = std::make_shared<Handshake>(tcp::socket(context_), address, std::move(handler));
-    asio::post(context_, [this, handshake, service] {
-      handshake->start_timer(handshake_timeout_);
-      handshake->start_outgoing(service);
-    });
+    auto handshake = std::make_shared<Handshake>(tcp::socket(context_), address, get_tls_context(), std::move(handler));
+    asio::post(context_,
+               [this, handshake, service] { handshake->start_outgoing(service, options_.handshake_timeout); });
     return [this, weak_handshake = std::weak_ptr(handshake)] {
       asio::post(context_, [weak_handshake] {
-        if (const auto pending = weak_handshake.lock()) pending->fail(ErrorCode::closed, "abandoned");
+        if (const auto pending = weak_handshake.lock()) pending->fail_handshake(ErrorCode::closed, "abandoned");
       });
     };
   }
@@ -225,24 +95,49 @@ class AsioConnector final : public Connector {
 
   void start_incoming_handshake(tcp::socket socket) {
     ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+    if (handshake_count_ >= options_.limits.max_handshake_count) displace_handshake();
+    const asio::ip::address ip = accepted_endpoint_.address();
+    const auto position = incoming_handshakes_[ip].emplace(incoming_handshakes_[ip].end());
+    ++handshake_count_;
     const auto selected_service = std::make_shared<Service>();
-    const auto handshake = std::make_shared<Handshake>(
-        std::move(socket), format_address({accepted_endpoint_.address().to_string(), accepted_endpoint_.port()}),
-        [this, selected_service](Result<Descriptor> result) { deliver_socket(*selected_service, std::move(result)); });
-    handshake->start_timer(handshake_timeout_);
-    handshake->start_incoming([this, selected_service](Service service) {
-      *selected_service = service;
-      return accept_handlers_.contains(service);
-    });
+    const auto handshake = *position =
+        std::make_shared<Handshake>(std::move(socket), format_address({ip.to_string(), accepted_endpoint_.port()}),
+                                    get_tls_context(), [this, ip, position, selected_service](Result<Stream> result) {
+                                      --handshake_count_;
+                                      incoming_handshakes_.at(ip).erase(position);
+                                      if (incoming_handshakes_.at(ip).empty()) incoming_handshakes_.erase(ip);
+                                      deliver_stream(*selected_service, std::move(result));
+                                    });
+    handshake->start_incoming({.is_offered = [this](Service service) { return accept_handlers_.contains(service); },
+                               .admit_connection =
+                                   [this, selected_service](Service service, std::optional<Role> role) {
+                                     *selected_service = service;
+                                     return select_quota(service, role).admit_connection();
+                                   }},
+                              options_.handshake_timeout);
   }
 
-  void deliver_socket(Service service, Result<Descriptor> socket) {
-    if (!socket) {
-      if (socket.error().code == ErrorCode::protocol_error) log_warning(socket.error().message);
+  void displace_handshake() {
+    const auto get_count = [](const auto& entry) { return entry.second.size(); };
+    const std::shared_ptr oldest = std::ranges::max_element(incoming_handshakes_, {}, get_count)->second.front();
+    oldest->fail_handshake(ErrorCode::overloaded, fmt::format("{} handshakes are in progress", handshake_count_));
+  }
+
+  const ConnectionQuota& select_quota(Service service, std::optional<Role> role) const {
+    if (role ? *role < Role::admin : service == Service::client) return client_quota_;
+    return role == Role::admin ? admin_quota_ : server_quota_;
+  }
+
+  const TlsContext* get_tls_context() const { return tls_context_ ? &*tls_context_ : nullptr; }
+
+  void deliver_stream(Service service, Result<Stream> stream) {
+    if (!stream) {
+      const ErrorCode code = stream.error().code;
+      if (code != ErrorCode::unavailable && code != ErrorCode::timeout) log_warning(stream.error().message);
       return;
     }
     std::deque<AcceptHandler>& handlers = accept_handlers_.at(service);
-    handlers.front()(std::move(*socket));
+    handlers.front()(std::move(*stream));
     handlers.push_back(std::move(handlers.front()));
     handlers.pop_front();
   }
@@ -255,25 +150,69 @@ class AsioConnector final : public Connector {
     LOG_WARNING("{}", message);
   }
 
+  HostOptions options_;
+  std::optional<TlsContext> tls_context_;
+  ConnectionQuota client_quota_{options_.limits.max_client_count};
+  ConnectionQuota admin_quota_{options_.limits.max_admin_count};
+  ConnectionQuota server_quota_{options_.limits.max_server_count};
   asio::io_context context_;
   tcp::acceptor acceptor_{context_};
   asio::steady_timer retry_timer_{context_};
   tcp::endpoint accepted_endpoint_;
   std::map<Service, std::deque<AcceptHandler>> accept_handlers_;
-  Duration handshake_timeout_;
+  std::map<asio::ip::address, std::list<std::shared_ptr<Handshake>>> incoming_handshakes_;  // Oldest first.
+  std::size_t handshake_count_ = 0;
   Instant next_warning_time_;
   std::uint16_t listen_port_ = 0;
 };
 
+Result<std::optional<TlsContext>> load_tls_context(const HostOptions& options) {
+  if (options.tls_directory.empty()) return std::nullopt;
+  Result<TlsContext> context = TlsContext::load_directory(options.tls_directory);
+  RETURN_IF_ERROR(context);
+  if (!options.listen_address.empty() && context->get_role() != Role::server) {
+    return make_error(ErrorCode::invalid_argument, "the certificate in {} has role {}, and a server needs role server",
+                      options.tls_directory, get_role_name(context->get_role()));
+  }
+  return std::move(*context);
+}
+
+Result<tcp::endpoint> resolve_listen_address(const HostOptions& options) {
+  const Result<Address> address = parse_address(options.listen_address);
+  RETURN_IF_ERROR(address);
+  asio::io_context context;
+  std::error_code error;
+  const auto results = tcp::resolver(context).resolve(address->host, std::to_string(address->port),
+                                                      tcp::resolver::numeric_service, error);
+  if (error) return make_error(ErrorCode::io_error, "cannot listen on {}: {}", options.listen_address, error.message());
+  const tcp::endpoint endpoint = *results.begin();
+  if (options.tls_directory.empty() && !options.is_insecure && !endpoint.address().is_loopback()) {
+    return make_error(ErrorCode::invalid_argument,
+                      "{} is not a loopback address: set --tls-dir, or --insecure to give full access to everyone who "
+                      "can connect",
+                      options.listen_address);
+  }
+  return endpoint;
+}
+
 }  // namespace
 
-Result<std::unique_ptr<Connector>> Connector::create(const std::string& listen_address, Duration handshake_timeout) {
+Result<void> Connector::validate_options(const HostOptions& options) {
+  RETURN_IF_ERROR(load_tls_context(options));
+  if (!options.listen_address.empty()) RETURN_IF_ERROR(resolve_listen_address(options));
+  return {};
+}
+
+Result<std::unique_ptr<Connector>> Connector::create(const HostOptions& options) {
+  const std::string& listen_address = options.listen_address;
+  Result<std::optional<TlsContext>> tls_context = load_tls_context(options);
+  RETURN_IF_ERROR(tls_context);
   try {
-    auto connector = std::make_unique<AsioConnector>(handshake_timeout);
+    auto connector = std::make_unique<AsioConnector>(options, std::move(*tls_context));
     if (!listen_address.empty()) {
-      const Result<Address> address = parse_address(listen_address);
-      if (!address) return std::unexpected(address.error());
-      connector->start_listening(*address);
+      const Result<tcp::endpoint> endpoint = resolve_listen_address(options);
+      RETURN_IF_ERROR(endpoint);
+      connector->start_listening(*endpoint);
     }
     return connector;
   } catch (const std::system_error& error) {

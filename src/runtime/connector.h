@@ -4,20 +4,22 @@
 #include <memory>
 #include <string>
 
-#include "runtime/descriptor.h"
 #include "runtime/event_loop.h"
+#include "runtime/host_options.h"
+#include "runtime/stream.h"
 
 namespace tillerkv {
 
 // Establishes connections with Asio on a thread of its own, so that name resolution and handshakes never delay a loop.
-// Its product is a nonblocking socket on which both preambles have been exchanged. Handlers run on that thread.
+// Handlers run on that thread.
 class Connector {
  public:
-  using AcceptHandler = std::function<void(Descriptor)>;
-  using ConnectHandler = std::move_only_function<void(Result<Descriptor>)>;
+  using AcceptHandler = std::function<void(Stream)>;
+  using ConnectHandler = std::move_only_function<void(Result<Stream>)>;
 
-  // Listens on `listen_address` unless it is empty. `handshake_timeout` bounds the establishment of each connection.
-  static Result<std::unique_ptr<Connector>> create(const std::string& listen_address, Duration handshake_timeout);
+  static Result<std::unique_ptr<Connector>> create(const HostOptions& options);
+  // Checks the credentials and the listening address as `create` does, without listening.
+  static Result<void> validate_options(const HostOptions& options);
   virtual ~Connector() = default;
 
   virtual std::uint16_t get_listen_port() const = 0;

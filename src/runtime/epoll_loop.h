@@ -45,11 +45,14 @@ class EpollLoop final : public EventLoop {
   void cancel_flush(SocketConnection& connection) { std::erase(flush_queue_, &connection); }
   // Shared by all connections. Its size bounds the input that one connection contributes to an iteration.
   std::span<char> get_read_buffer() { return *read_buffer_; }
+  // Shared likewise, and large enough for the plaintext of a full read buffer.
+  std::span<char> get_plaintext_buffer() { return *plaintext_buffer_; }
 
  private:
   class LoopTimer;
   using TimerQueue = std::multimap<Instant, LoopTimer*>;
   using ReadBuffer = std::array<char, std::size_t{512} << 10>;
+  using PlaintextBuffer = std::array<char, sizeof(ReadBuffer) + TlsSession::kMaxRecordBytes>;
 
   void wait_for_events();
   bool prepare_to_block();
@@ -62,6 +65,7 @@ class EpollLoop final : public EventLoop {
   Descriptor alarm_;
   std::mt19937_64 random_generator_;
   std::unique_ptr<ReadBuffer> read_buffer_ = std::make_unique_for_overwrite<ReadBuffer>();
+  std::unique_ptr<PlaintextBuffer> plaintext_buffer_ = std::make_unique_for_overwrite<PlaintextBuffer>();
   std::array<epoll_event, 256> event_storage_{};
   std::span<epoll_event> ready_events_;
   std::vector<SocketConnection*> flush_queue_;

@@ -64,6 +64,8 @@ class Connection {
   // Total bytes received, including those of an incomplete frame.
   virtual std::uint64_t get_received_bytes() const = 0;
   virtual Role get_peer_role() const = 0;
+  // Replaces kMaxFrameBytes for the frames that follow. It protects memory, so a simulated connection may ignore it.
+  virtual void set_max_frame_bytes(std::size_t /*max_frame_bytes*/) {}
 };
 
 // One thread. Only `post` may be called from another thread, except before the host starts and after it stops.

@@ -30,32 +30,37 @@ SocketConnection::~SocketConnection() {
 }
 
 void SocketConnection::start_connecting(Connector& connector, const std::string& address, Service service) {
-  abandon_attempt_ = connector.connect(address, service, [&loop = loop_, self = self_](Result<Descriptor> socket) {
-    loop.post([self, socket = std::move(socket)]() mutable {
-      if (*self != nullptr) (*self)->handle_connect_result(std::move(socket));
+  abandon_attempt_ = connector.connect(address, service, [&loop = loop_, self = self_](Result<Stream> stream) {
+    loop.post([self, stream = std::move(stream)]() mutable {
+      if (*self != nullptr) (*self)->handle_connect_result(std::move(stream));
     });
   });
 }
 
-void SocketConnection::handle_connect_result(Result<Descriptor> socket) {
+void SocketConnection::handle_connect_result(Result<Stream> stream) {
   abandon_attempt_ = nullptr;
-  if (!socket) return close_with_error(socket.error());
-  if (const Result<void> result = attach_socket(std::move(*socket)); !result) close_with_error(result.error());
+  if (!stream) return close_with_error(stream.error());
+  if (const Result<void> result = attach_stream(std::move(*stream)); !result) close_with_error(result.error());
 }
 
-Result<void> SocketConnection::attach_socket(Descriptor socket) {
-  RETURN_IF_ERROR(loop_.watch_socket(EPOLL_CTL_ADD, socket, EPOLLIN, *this));
-  socket_ = std::move(socket);
-  if (!output_.empty()) schedule_flush();
+Result<void> SocketConnection::attach_stream(Stream stream) {
+  RETURN_IF_ERROR(loop_.watch_socket(EPOLL_CTL_ADD, stream.socket, EPOLLIN, *this));
+  socket_ = std::move(stream.socket);
+  tls_ = std::move(stream.tls);
+  admission_ = std::move(stream.admission);
+  peer_role_ = tls_ ? tls_->get_peer_role() : Role::server;
+  if (tls_) plaintext_output_.swap(output_);
+  if (get_queued_bytes() > 0) schedule_flush();
   return {};
 }
 
 void SocketConnection::send_frame(const google::protobuf::MessageLite& message) {
   if (is_output_closed_) return;
   const std::size_t payload_bytes = message.ByteSizeLong();
-  const std::size_t offset = output_.size();
+  std::string& buffer = tls_ ? plaintext_output_ : output_;
+  const std::size_t offset = buffer.size();
   const std::size_t new_size = offset + sizeof(FrameLength) + payload_bytes;
-  output_.resize_and_overwrite(new_size, [&](char* bytes, std::size_t /*capacity*/) {
+  buffer.resize_and_overwrite(new_size, [&](char* bytes, std::size_t /*capacity*/) {
     const auto length = static_cast<FrameLength>(payload_bytes);
     std::memcpy(bytes + offset, &length, sizeof(length));
     message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(bytes + offset + sizeof(length)));
@@ -79,18 +84,23 @@ void SocketConnection::read_input() {
     return close_with_error({.code = ErrorCode::unavailable, .message = reason});
   }
   received_bytes_ += read_bytes;
+  const std::string_view input(buffer.data(), read_bytes);
+  if (!tls_) return deliver_frames(input);
+  const Result<std::string_view> plaintext = tls_->decrypt_bytes(input, loop_.get_plaintext_buffer());
+  plaintext ? deliver_frames(*plaintext) : close_with_error(plaintext.error());
+}
 
+void SocketConnection::deliver_frames(std::string_view input) {
   // The payload must stay valid if the handler destroys this connection.
   std::string assembled = std::move(partial_frame_);
-  std::string_view input(buffer.data(), read_bytes);
   if (!assembled.empty()) input = assembled.append(input);
   const std::shared_ptr<SocketConnection*> self = self_;
   while (input.size() >= sizeof(FrameLength)) {
     FrameLength length = 0;
     std::memcpy(&length, input.data(), sizeof(length));
-    if (length > kMaxFrameBytes) {
+    if (length > max_frame_bytes_) {
       return close_with_error(
-          format_error(ErrorCode::too_large, "frame of {} bytes exceeds the limit of {}", length, kMaxFrameBytes));
+          format_error(ErrorCode::too_large, "frame of {} bytes exceeds the limit of {}", length, max_frame_bytes_));
     }
     if (input.size() - sizeof(length) < length) break;
     handler_->handle_frame(input.substr(sizeof(length), length));
@@ -118,22 +128,31 @@ void SocketConnection::flush_output() {
 }
 
 void SocketConnection::write_output() {
+  if (!plaintext_output_.empty()) {
+    if (!tls_->encrypt_bytes(plaintext_output_, output_)) abort_output();
+    erase_prefix(plaintext_output_, plaintext_output_.size());
+  }
   if (get_queued_bytes() == 0) return;
   const ssize_t sent_bytes =
       ::send(socket_.get_number(), output_.data() + written_bytes_, get_queued_bytes(), MSG_NOSIGNAL);
   if (sent_bytes >= 0) {
     written_bytes_ += sent_bytes;
   } else if (errno != EAGAIN && errno != EINTR) {
-    // The read side reports the failure, after it has delivered the frames that arrived, which may give the reason.
-    ::shutdown(socket_.get_number(), SHUT_RDWR);
-    is_output_closed_ = true;
-    written_bytes_ = output_.size();
+    abort_output();
   }
   // Moving the remainder only when it is the smaller part keeps the total cost linear.
   if (written_bytes_ >= get_queued_bytes()) erase_prefix(output_, std::exchange(written_bytes_, 0));
 }
 
+void SocketConnection::abort_output() {
+  // The read side reports the failure, after it has delivered the frames that arrived, which may give the reason.
+  ::shutdown(socket_.get_number(), SHUT_RDWR);
+  is_output_closed_ = true;
+  written_bytes_ = output_.size();
+}
+
 void SocketConnection::close_socket() {
+  admission_.reset();
   is_output_closed_ = true;
   if (std::exchange(is_flush_scheduled_, false)) loop_.cancel_flush(*this);
   if (!socket_.is_open()) return;
@@ -145,6 +164,7 @@ void SocketConnection::close_socket() {
 
 void SocketConnection::close_with_error(const Error& error) {
   close_socket();
+  erase_prefix(plaintext_output_, plaintext_output_.size());
   erase_prefix(output_, output_.size());
   written_bytes_ = 0;
   CHECK(handler_ != nullptr);

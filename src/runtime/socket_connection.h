@@ -8,7 +8,7 @@
 
 namespace tillerkv {
 
-// Frames on a TCP socket: a little-endian 32-bit length, then the payload.
+// Frames on a TCP socket, with or without TLS: a little-endian 32-bit length, then the payload.
 class SocketConnection final : public Connection {
  public:
   explicit SocketConnection(EpollLoop& loop) : loop_(loop) {}
@@ -16,23 +16,26 @@ class SocketConnection final : public Connection {
 
   // The owner calls one of these two, once.
   void start_connecting(Connector& connector, const std::string& address, Service service);
-  Result<void> attach_socket(Descriptor socket);
+  Result<void> attach_stream(Stream stream);
 
   void set_handler(ConnectionHandler& handler) override { handler_ = &handler; }
   void send_frame(const google::protobuf::MessageLite& message) override;
-  std::size_t get_queued_bytes() const override { return output_.size() - written_bytes_; }
+  std::size_t get_queued_bytes() const override { return plaintext_output_.size() + output_.size() - written_bytes_; }
   std::uint64_t get_received_bytes() const override { return received_bytes_; }
-  Role get_peer_role() const override { return Role::server; }
+  Role get_peer_role() const override { return peer_role_; }
+  void set_max_frame_bytes(std::size_t max_frame_bytes) override { max_frame_bytes_ = max_frame_bytes; }
 
   // For EpollLoop. `flush_output` calls no handler.
   void handle_events(std::uint32_t events);
   void flush_output();
 
  private:
-  void handle_connect_result(Result<Descriptor> socket);
+  void handle_connect_result(Result<Stream> stream);
   void read_input();
+  void deliver_frames(std::string_view input);
   void schedule_flush();
   void write_output();
+  void abort_output();
   void close_socket();
   void close_with_error(const Error& error);
 
@@ -42,7 +45,12 @@ class SocketConnection final : public Connection {
   std::shared_ptr<SocketConnection*> self_ = std::make_shared<SocketConnection*>(this);
   Task abandon_attempt_;
   Descriptor socket_;
+  std::unique_ptr<TlsSession> tls_;
+  std::shared_ptr<void> admission_;
+  Role peer_role_ = Role::read_only;
+  std::size_t max_frame_bytes_ = kMaxFrameBytes;
   std::string partial_frame_;
+  std::string plaintext_output_;  // With TLS: the frames that the next write encrypts into output_.
   std::string output_;
   std::size_t written_bytes_ = 0;  // The prefix of output_ that the socket has taken.
   std::uint64_t received_bytes_ = 0;

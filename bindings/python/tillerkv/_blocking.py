@@ -5,7 +5,7 @@ from types import CoroutineType
 from typing import Self, TypeVar
 
 from . import _common, _native
-from ._common import DEFAULT_TIMEOUT, Outcome, Range, Rows
+from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 
 _T = TypeVar("_T")
 
@@ -131,6 +131,11 @@ class Database(_TransactionSource, _common.DatabaseBase):
         self.close()
 
 
-def connect(addresses: str | Iterable[str], *, cluster_id: str | None = None) -> Database:
-    """Starts a client for "host:port,host:port,...", without waiting for a connection. One live node is enough."""
-    return Database(_common.connect_native(addresses, cluster_id))
+def connect(
+    addresses: str | Iterable[str], *, cluster_id: str | None = None, tls_directory: PathName | None = None
+) -> Database:
+    """Starts a client for "host:port,host:port,...", without waiting for a connection. One live node is enough.
+
+    `tls_directory` holds ca.crt, tls.crt and tls.key. Its default is TILLERKV_TLS_DIR; without either, TLS is off.
+    """
+    return Database(_common.connect_native(addresses, cluster_id, tls_directory))

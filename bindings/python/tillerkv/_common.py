@@ -1,5 +1,6 @@
 """The value types, and the operations that never wait, which the blocking and asyncio interfaces share."""
 
+import os
 from collections.abc import Iterable
 from typing import NamedTuple, Self
 
@@ -8,6 +9,7 @@ from ._errors import ClosedError
 
 DEFAULT_TIMEOUT = 30.0
 
+PathName = str | os.PathLike[str]
 Rows = list[tuple[bytes, bytes]]
 
 
@@ -43,8 +45,11 @@ class Statistics(NamedTuple):
     connection_count: int
 
 
-def connect_native(addresses: str | Iterable[str], cluster_id: str | None) -> _native.Database:
-    return _native.connect(addresses if isinstance(addresses, str) else ",".join(addresses), cluster_id or "")
+def connect_native(
+    addresses: str | Iterable[str], cluster_id: str | None, tls_directory: PathName | None
+) -> _native.Database:
+    address_list = addresses if isinstance(addresses, str) else ",".join(addresses)
+    return _native.connect(address_list, cluster_id or "", os.fsencode(tls_directory or ""))
 
 
 def normalize_ranges(ranges: Iterable[Range | tuple[bytes, bytes]]) -> list[Range]:

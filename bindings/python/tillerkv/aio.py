@@ -12,7 +12,7 @@ from collections.abc import Awaitable, Callable, Generator, Iterable
 from typing import Self, TypeVar
 
 from . import _common, _native
-from ._common import DEFAULT_TIMEOUT, Outcome, Range, Rows
+from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 
 __all__ = ["Database", "Session", "Snapshot", "Transaction", "connect"]
 
@@ -154,6 +154,8 @@ class Database(_TransactionSource, _common.DatabaseBase):
         await self.close()
 
 
-def connect(addresses: str | Iterable[str], *, cluster_id: str | None = None) -> Database:
+def connect(
+    addresses: str | Iterable[str], *, cluster_id: str | None = None, tls_directory: PathName | None = None
+) -> Database:
     """Does not wait, so `await` before it is optional."""
-    return Database(_common.connect_native(addresses, cluster_id))
+    return Database(_common.connect_native(addresses, cluster_id, tls_directory))

@@ -37,6 +37,7 @@ void SimulatedCluster::start_process(Machine& machine) {
   machine.host->start_process([this, &machine] {
     if (machine.is_table) return open_table(machine);
     NodeOptions options = options_.node;
+    options.commit_point_hash = std::hash<std::string_view>();
     options.cluster_id = kClusterId;
     options.address = machine.address;
     options.table_addresses = table_addresses_;

@@ -148,7 +148,8 @@ TEST_F(HostTest, AnswersOtherProtocolVersionWithItsOwnAndCloses) {
   const Preamble preamble{.protocol_version = 77, .service = Service::client};
   EXPECT_EQ(exchange_preambles(raw_socket, preamble).protocol_version, kProtocolVersion);
   EXPECT_TRUE(wait_for_end_of_stream(raw_socket));
-  EXPECT_THAT(validate_preamble(preamble).error().message, HasSubstr("version 77, and this process uses version 1"));
+  EXPECT_THAT(validate_preamble(preamble, Transport::plaintext).error().message,
+              HasSubstr("version 77, and this process uses version 1"));
 }
 
 TEST_F(HostTest, ClosesConnectionWithoutPreambleAfterHandshakeTimeout) {

@@ -1,0 +1,340 @@
+"""Certificates, roles and limits, over real connections to a local cluster."""
+
+import contextlib
+import json
+import pathlib
+import random
+import shutil
+import socket
+import socketserver
+import ssl
+import struct
+import subprocess
+import threading
+
+import pytest
+import tillerkv
+
+ROOT = pathlib.Path(__file__).parents[2]
+BINARY = ROOT / "build/release/tillerkv"
+TIMEOUT_SECONDS = 120
+CLIENT_SERVICE, PEER_SERVICE, LOG_SERVICE, SHARD_SERVICE = 1, 2, 3, 4
+PERMISSION_DENIED, INVALID_ARGUMENT, UNAVAILABLE = "code: 32", "code: 30", "code: 13"
+MAX_CONNECTIONS = 16
+
+
+def find_base_port():
+    while True:
+        base_port = random.randrange(11000, 11190)
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            for port in range(base_port, base_port + 5):
+                stack.enter_context(socket.create_server(("127.0.0.1", port)))
+            return base_port
+
+
+def run_binary(*arguments, **options):
+    command = [BINARY, *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, **options)
+
+
+def run_protoc(operation, content):
+    command = ["protoc", f"--{operation}=tillerkv.proto.Message", "wire.proto"]
+    return subprocess.run(command, input=content, cwd=ROOT / "proto", capture_output=True, check=True).stdout
+
+
+def create_preamble(service):
+    return b"TLKV" + struct.pack("<HBB", 1, service, 1)
+
+
+class WireClient:
+    """Sends messages in text format, which the client library would not send."""
+
+    def __init__(self, port, service, credentials, max_version=ssl.TLSVersion.TLSv1_3):
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname = False
+        context.verify_mode = ssl.CERT_NONE
+        context.maximum_version = max_version
+        if credentials:
+            context.load_cert_chain(credentials / "tls.crt", credentials / "tls.key")
+        connection = socket.create_connection(("127.0.0.1", port), timeout=TIMEOUT_SECONDS)
+        connection.sendall(create_preamble(service))
+        assert connection.recv(8) == create_preamble(service)
+        self.connection = context.wrap_socket(connection)
+        self.reader = self.connection.makefile("rb")
+        self.is_admitted = self.reader.read(8) == create_preamble(service)
+
+    def close_connection(self):
+        self.reader.close()
+        self.connection.close()
+
+    def receive_message(self, *kinds):
+        """Returns the first message of one of `kinds` as one line, or None at the end of the stream."""
+        while header := self.reader.read(4):
+            if payload := self.reader.read(struct.unpack("<I", header)[0]):
+                text = " ".join(run_protoc("decode", payload).decode().split())
+                if text.startswith(kinds):
+                    return text
+        return None
+
+
+def encode_frames(*texts):
+    payloads = [run_protoc("encode", text.encode()) for text in texts]
+    return b"".join(struct.pack("<I", len(payload)) + payload for payload in payloads)
+
+
+class Cluster:
+    def __init__(self, directory, base_port):
+        self.tls = directory / "tls"
+        self.node_port, self.other_node_port, self.table_port = base_port, base_port + 1, base_port + 2
+        self.address = f"127.0.0.1:{base_port}"
+        cluster_id = json.loads((directory / "cluster.json").read_text())["cluster_id"]
+        self.hello = f'hello {{ cluster_id: "{cluster_id}" address: "{self.address}" idle_timeout_ms: 60000 }}'
+
+    def run_command(self, role, *arguments):
+        return run_binary(*arguments, "--addresses", self.address, "--tls-dir", self.tls / role)
+
+    def exchange_message(self, role, port, service, request, *reply_kinds):
+        frames = encode_frames(self.hello, request)
+        client = WireClient(port, service, self.tls / role)
+        try:
+            client.connection.sendall(frames)
+            return client.receive_message("goodbye", *reply_kinds)
+        finally:
+            client.close_connection()
+
+
+@contextlib.contextmanager
+def start_cluster(directory, *arguments):
+    base_port = find_base_port()
+    command = [BINARY, "cluster", "--nodes", "2", "--data-dir", directory, "--base-port", str(base_port), *arguments]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout.readline().startswith("ready")
+            yield Cluster(directory, base_port)
+        finally:
+            process.terminate()
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with start_cluster(tmp_path_factory.mktemp("cluster"), "--tls") as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture(scope="module")
+def other_authority(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("other")
+    assert run_binary("certificates", directory).returncode == 0
+    return directory
+
+
+def sign_certificate(cluster, directory, unit, validity_days=1):
+    """Returns credentials from the cluster's authority that `tillerkv certificates` would not issue."""
+    credentials = shutil.copytree(cluster.tls / "read-only", directory / "credentials")
+    authority = cluster.tls / "authority"
+    options = {"cwd": credentials, "check": True, "capture_output": True}
+    request = subprocess.run(["openssl", "req", "-new", "-key", "tls.key", "-subj", f"/OU={unit}"], **options).stdout
+    command = ["openssl", "x509", "-req", "-out", "tls.crt", "-set_serial", "1", "-days", str(validity_days)]
+    subprocess.run([*command, "-CA", authority / "ca.crt", "-CAkey", authority / "ca.key"], input=request, **options)
+    return credentials
+
+
+def test_certificates_have_private_keys_and_are_never_overwritten(tmp_path):
+    assert run_binary("certificates", tmp_path).returncode == 0
+    files = {path: path.read_bytes() for path in tmp_path.glob("*/*")}
+    assert [path.stat().st_mode & 0o777 for path in files if path.suffix == ".key"] == [0o600] * 7
+    assert json.loads(run_binary("certificates", tmp_path, "--json").stdout) == {"created": []}
+    for name in ("admin", "authority", ".."):
+        assert "exists" in run_binary("certificates", tmp_path, "--role", "admin", "--name", name).stderr
+    assert files == {path: path.read_bytes() for path in tmp_path.glob("*/*")}
+    verification = ["openssl", "verify", "-x509_strict", "-CAfile", "authority/ca.crt", "server/tls.crt"]
+    subprocess.run(verification, cwd=tmp_path, check=True)
+
+    shutil.rmtree(tmp_path / "authority")
+    shutil.rmtree(tmp_path / "admin")
+    assert "authority/ca.crt: No such file" in run_binary("certificates", tmp_path).stderr
+
+
+def test_later_certificate_works_through_option_and_environment(cluster):
+    assert run_binary("certificates", cluster.tls, "--role", "read-write", "--name", "billing").returncode == 0
+    assert cluster.run_command("billing", "set", "invoice", "paid").returncode == 0
+    environment = {"TILLERKV_TLS_DIR": str(cluster.tls / "read-only")}
+    assert run_binary("get", "invoice", "--addresses", cluster.address, env=environment).stdout == "paid\n"
+    assert cluster.run_command("admin", "wait").returncode == 0
+
+
+def test_bench_verifies_its_data(cluster):
+    result = cluster.run_command("read-write", "bench", "--actors", 200, "--rate", 200, "--duration", 1, "--json")
+    assert json.loads(result.stdout.splitlines()[-1])["verified"]
+
+
+def test_read_only_role_reads_and_cannot_write(cluster):
+    values = {b"large/%d" % index: random.randbytes(1 << 20) for index in range(9)}
+    with tillerkv.connect(cluster.address, tls_directory=cluster.tls / "read-write") as writer:
+        writer.run(lambda tx: [tx.set(key, value) for key, value in values.items()])
+    with tillerkv.connect(cluster.address, tls_directory=cluster.tls / "read-only") as reader:
+        for operation in (
+            lambda: reader.run(lambda tx: tx.clear(b"large/0")),
+            lambda: reader.open_session(b"actor"),
+            lambda: reader.get_outcome(b"actor", 1),
+            lambda: reader.acknowledge_outcomes(b"actor", 1),
+        ):
+            with pytest.raises(tillerkv.PermissionDeniedError, match="read-write role"):
+                operation()
+        assert dict(reader.run(lambda tx: tx.get_range(b"large/", b"large0"))) == values
+
+
+@pytest.mark.parametrize("role", ["read-only", "read-write", "admin"])
+@pytest.mark.parametrize(
+    "service, request_text",
+    [
+        (LOG_SERVICE, "vote_request { phase: GRANT epoch: 1000 observed_epoch: 1000 }"),
+        (LOG_SERVICE, "append_request { epoch: 1000 }"),
+        (LOG_SERVICE, "release_request { epoch: 1 }"),
+        (SHARD_SERVICE, r'read_request { keys: "\001a" }'),
+        (PEER_SERVICE, "peer_report { is_eligible: true }"),
+    ],
+)
+def test_only_server_role_uses_lease_log_shards_and_peers(cluster, role, service, request_text):
+    port = cluster.node_port if service == PEER_SERVICE else cluster.table_port
+    reply = cluster.exchange_message(role, port, service, request_text, "log_status", "append_reply", "read_reply")
+    assert reply.startswith("goodbye { " + PERMISSION_DENIED)
+
+
+def test_server_role_reads_a_shard(cluster):
+    reply = cluster.exchange_message("server", cluster.table_port, SHARD_SERVICE, "read_request {}", "read_reply")
+    assert reply.startswith("read_reply { version:")
+
+
+def test_system_rows_and_topology_need_admin_role(cluster):
+    def send_request(role, text):
+        return cluster.exchange_message(role, cluster.node_port, CLIENT_SERVICE, text, "read_reply", "commit_reply")
+
+    for text in (r'read_request { keys: "\002\377a" }', r'read_request { ranges { begin: "a" end: "\377z" } }'):
+        assert INVALID_ARGUMENT in send_request("read-write", text)
+        assert "error" not in send_request("admin", text)
+    assert PERMISSION_DENIED in send_request("read-write", 'commit_request { kind: ADMIN admin { drain_server: "x" } }')
+
+
+def test_node_refuses_commit_point_without_valid_tag(cluster):
+    def send_read(port, point):
+        text = f"read_request {{ {point} }}"
+        return cluster.exchange_message("read-only", port, CLIENT_SERVICE, text, "read_reply")
+
+    def get_point(reply):
+        begin = reply.index("known_point")
+        return reply[begin : reply.index("}", begin) + 1]
+
+    point = get_point(send_read(cluster.node_port, ""))
+    assert "tag:" in point
+    assert "error" not in send_read(cluster.other_node_port, point)
+    reply = send_read(cluster.other_node_port, point.replace("index: ", "index: 1000"))
+    assert UNAVAILABLE in reply and "no valid tag" in reply
+
+
+def test_client_certificate_cannot_act_as_server(cluster, tmp_path):
+    port = find_base_port()
+    arguments = ["--cluster-id", "x", "--tables", f"127.0.0.1:{cluster.table_port}", "--listen", f"127.0.0.1:{port}"]
+    assert "a server needs role server" in run_binary("node", *arguments, "--tls-dir", cluster.tls / "admin").stderr
+
+    # The role decides, even if the certificate's extended key usage permits a server.
+    for credentials, message in (
+        (cluster.tls / "admin", "certificate purpose"),
+        (sign_certificate(cluster, tmp_path, "tillerkv-admin"), "expected role server"),
+    ):
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(credentials / "tls.crt", credentials / "tls.key")
+        with start_mock_server(port, context):
+            with tillerkv.connect(f"127.0.0.1:{port}", tls_directory=cluster.tls / "read-write") as db:
+                with pytest.raises(tillerkv.PermissionDeniedError, match=message):
+                    db.snapshot()
+
+
+@contextlib.contextmanager
+def start_mock_server(port, context):
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with contextlib.suppress(OSError):
+                self.request.sendall(self.request.recv(8))
+                with context.wrap_socket(self.request, server_side=True) as connection:
+                    connection.recv(1)
+
+    class Server(socketserver.ThreadingTCPServer):
+        allow_reuse_address = True
+
+    with Server(("127.0.0.1", port), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield
+        finally:
+            server.shutdown()
+
+
+def test_other_authority_is_refused_in_both_directions(cluster, other_authority, tmp_path):
+    result = cluster.run_command(other_authority / "admin", "get", "key")
+    assert "the peer's certificate is not accepted: its CA is not in this process's ca.crt" in result.stderr
+    credentials = shutil.copytree(other_authority / "admin", tmp_path / "admin")
+    shutil.copy(cluster.tls / "admin/ca.crt", credentials)
+    result = cluster.run_command(credentials, "get", "key")
+    assert "the peer refused this process's certificate: its CA is not in the peer's ca.crt" in result.stderr
+
+
+def test_expired_certificate_is_refused_by_its_owner_and_by_the_server(cluster, tmp_path):
+    credentials = sign_certificate(cluster, tmp_path, "tillerkv-read-write", validity_days=-1)
+    assert "tls.crt: the certificate expired at" in cluster.run_command(credentials, "get", "key").stderr
+    with pytest.raises(ssl.SSLError, match="CERTIFICATE_EXPIRED"):
+        WireClient(cluster.node_port, CLIENT_SERVICE, credentials)
+
+
+def test_certificate_without_role_is_refused(cluster, tmp_path):
+    credentials = sign_certificate(cluster, tmp_path, "server")
+    assert "has no role" in cluster.run_command(credentials, "get", "key").stderr
+    assert not WireClient(cluster.node_port, CLIENT_SERVICE, credentials).is_admitted
+
+
+def test_server_requires_certificate_and_tls_1_3(cluster):
+    with pytest.raises(ssl.SSLError, match="CERTIFICATE_REQUIRED"):
+        WireClient(cluster.node_port, CLIENT_SERVICE, None)
+    with pytest.raises(ssl.SSLError, match="PROTOCOL_VERSION"):
+        WireClient(cluster.node_port, CLIENT_SERVICE, cluster.tls / "admin", ssl.TLSVersion.TLSv1_2)
+
+
+def test_transport_mismatch_is_an_error_in_both_directions(cluster, tmp_path):
+    assert "the peer uses TLS" in run_binary("get", "key", "--addresses", cluster.address).stderr
+    with start_cluster(tmp_path, "--tables", "1") as plaintext_cluster:
+        assert "this process requires TLS" in plaintext_cluster.run_command(cluster.tls / "admin", "get", "key").stderr
+
+
+@pytest.mark.parametrize("has_hello, frame_bytes", [(False, 4097), (True, 41 << 20)])
+def test_oversized_frame_closes_the_connection(cluster, has_hello, frame_bytes):
+    frames = encode_frames(cluster.hello) if has_hello else b""
+    client = WireClient(cluster.node_port, CLIENT_SERVICE, cluster.tls / "read-write")
+    # Less than the idle timeout, which would close the connection too.
+    client.connection.settimeout(25)
+    client.connection.sendall(frames + struct.pack("<I", frame_bytes))
+    assert client.receive_message("read_reply") is None
+
+
+def test_clients_at_their_limit_do_not_lock_out_servers_or_admins(tmp_path):
+    with start_cluster(
+        tmp_path, "--tls", "--tables", "1", f"--node-arg=--max-connections={MAX_CONNECTIONS}"
+    ) as cluster:
+        credentials = cluster.tls / "read-write"
+        clients = [WireClient(cluster.node_port, CLIENT_SERVICE, credentials) for _ in range(MAX_CONNECTIONS + 1)]
+        assert [client.is_admitted for client in clients] == [True] * MAX_CONNECTIONS + [False]
+        assert not WireClient(cluster.node_port, PEER_SERVICE, credentials).is_admitted
+        assert WireClient(cluster.node_port, PEER_SERVICE, cluster.tls / "server").is_admitted
+        assert cluster.run_command("admin", "set", "key", "value").returncode == 0
+        assert "connection limit" in cluster.run_command("read-write", "get", "key", "--timeout", 2).stderr
+        clients[0].close_connection()
+        assert cluster.run_command("read-write", "get", "key").stdout == "value\n"
+
+
+def test_non_loopback_address_needs_tls_or_insecure(cluster):
+    port = find_base_port()
+    arguments = ["node", "--cluster-id", "x", "--tables", f"127.0.0.1:{cluster.table_port}"]
+    arguments += ["--listen", f"0.0.0.0:{port}", "--advertise", f"127.0.0.1:{port}"]
+    result = run_binary(*arguments)
+    assert result.returncode == 2 and "is not a loopback address" in result.stderr
+    assert run_binary(*arguments, "--check-config", "--insecure").returncode == 0
+    assert run_binary(*arguments, "--check-config", "--tls-dir", cluster.tls / "server").returncode == 0
