@@ -31,7 +31,7 @@ cluster back again would have taken that for a rollback, so it is an error.
 
 ## Backup files
 
-A file is at most about 9 MiB, has one checksum, and is read whole. That bounds memory, lets `--prefix` skip nearly
+A file is at most about 10 MiB, has one checksum, and is read whole. That bounds memory, lets `--prefix` skip nearly
 everything, and needs no block index. The version comes from a validation reply: it is the last of a batch, where client
 rows and user rows agree. A commit's own version may be in the middle of a batch, where the rows of a commit exist and its
 outcome does not.

@@ -70,6 +70,14 @@ Result<proto::BackupManifest> write_backup(const Database& database, const std::
   RETURN_IF_ERROR(version);
   RETURN_IF_ERROR(client.pin_version(*version).wait());
 
+  // Without this check, a missing role would be reported only after all user rows have been copied.
+  const KeyRange system_range{std::string(kSystemKeyBegin), std::string(kKeySpaceEnd)};
+  const Result<proto::RangeReply> system_page = client.read_page(*version, system_range, /*limit=*/1).wait();
+  if (!system_page && system_page.error().code == ErrorCode::invalid_argument) {
+    return make_error(ErrorCode::permission_denied, "a backup needs the admin role, to read outcomes and sessions");
+  }
+  RETURN_IF_ERROR(system_page);
+
   proto::BackupManifest manifest;
   std::random_device random;
   manifest.set_backup_id(std::uniform_int_distribution<std::uint64_t>(1)(random));

@@ -260,3 +260,19 @@ def test_prefix_restore_replaces_only_its_keys(backup, start_cluster, tmp_path):
     assert read_rows(target) == LARGE_ROWS + expected_rows
     for prefix in ("", r"\xff"):
         assert "must have 1 to" in require_failure(target, "restore", backup.directory, "--prefix", prefix)
+
+
+def test_only_prefix_restore_works_without_admin_role(start_cluster, tmp_path):
+    source, target = start_cluster("--tls"), start_cluster("--tls")
+
+    def select_role(cluster, role):
+        return "--tls-dir", cluster.directory / "tls" / role
+
+    require_success(source, "set", "player/1/gold", 5, *select_role(source, "read-write"))
+    assert "admin role" in require_failure(source, "backup", tmp_path / "refused", *select_role(source, "read-write"))
+    assert not (tmp_path / "refused/manifest").exists()
+    require_success(source, "backup", tmp_path / "backup", *select_role(source, "admin"))
+    assert "admin role" in require_failure(target, "restore", tmp_path / "backup", *select_role(target, "read-write"))
+    require_success(target, "restore", tmp_path / "backup", *select_role(target, "admin"))
+    arguments = ("restore", tmp_path / "backup", "--prefix", "player/1/")
+    assert require_success(target, *arguments, *select_role(target, "read-write"))["rows"] == 1
