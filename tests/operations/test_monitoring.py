@@ -167,6 +167,7 @@ def test_status_and_metrics_explain_throttling(start_cluster):
     # A file instead of the rows' directory makes the row store fail while the log still works.
     row_paths = [pathlib.Path(table.data_dir) / "rows" for table in cluster.tables[1:]]
     for table, path in zip(cluster.tables[1:], row_paths):
+        wait_for_readiness(table, 200)
         table.stop_process()
         shutil.rmtree(path)
         path.touch()
