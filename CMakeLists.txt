@@ -17,11 +17,18 @@ if(TILLERKV_SANITIZERS)
 endif()
 
 include(cmake/targets.cmake)
-add_subdirectory(proto)
-# In dependency order: a directory uses only those before it.
-foreach(directory src/common src/runtime src/protocol src/store src/leader src/node src/table src/client
-                  src/backup src/monitoring
-                  tests/checker bench src/cli bindings tests/support tests/unit tests/model tests/simulation tests/fuzz)
+find_package(Threads REQUIRED)
+# In dependency order: a directory uses only those before it. A project that embeds this one gets only the client.
+set(directories proto src/common src/runtime src/protocol src/client)
+if(PROJECT_IS_TOP_LEVEL)
+  enable_testing()
+  find_package(GTest CONFIG REQUIRED)
+  list(APPEND directories src/store src/leader src/node src/table src/backup src/monitoring tests/checker bench src/cli
+       bindings tests/support tests/unit tests/model tests/simulation tests/fuzz packaging examples/trade)
+else()
+  list(APPEND directories packaging)
+endif()
+foreach(directory ${directories})
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
   endif()

@@ -14,7 +14,3 @@ function(tillerkv_add_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
   add_test(NAME ${name} COMMAND ${name}_test)
 endfunction()
-
-enable_testing()
-find_package(GTest CONFIG REQUIRED)
-find_package(Threads REQUIRED)

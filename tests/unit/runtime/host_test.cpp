@@ -48,7 +48,8 @@ struct Endpoint : ConnectionHandler {
 class HostTest : public testing::Test {
  protected:
   void start_host(Duration handshake_timeout = 60s) {
-    host = AsioHost::create({.listen_address = "127.0.0.1:0", .handshake_timeout = handshake_timeout}).value();
+    host = AsioHost::create({.listen_address = "127.0.0.1:0", .handshake_timeout = handshake_timeout, .limits = limits})
+               .value();
     loop = &host->create_loop("test");
     host->add_acceptor(Service::client, *loop, [this](std::unique_ptr<Connection> connection) {
       Endpoint& endpoint = accepted.emplace_back(std::move(connection));
@@ -96,6 +97,7 @@ class HostTest : public testing::Test {
     return ::recv(socket.get_number(), &byte, 1, 0) == 0;
   }
 
+  ConnectionLimits limits;
   std::unique_ptr<AsioHost> host;
   EventLoop* loop = nullptr;
   std::size_t server_close_after_count = 0;
@@ -130,6 +132,24 @@ TEST_F(HostTest, DeliversFramesLargerThanSocketBuffersInOrder) {
 TEST_F(HostTest, ReportsServiceThatIsNotOffered) {
   start_host();
   EXPECT_EQ(exchange_frames(get_address(), Service::log).code, ErrorCode::protocol_error);
+}
+
+TEST_F(HostTest, DisplacesOldestHandshakeAtLimit) {
+  limits.max_handshake_count = 1;
+  start_host(1h);
+  connect_socket(raw_socket);
+  const Descriptor newer_socket(::socket(AF_INET, SOCK_STREAM, 0));
+  connect_socket(newer_socket);
+  EXPECT_TRUE(wait_for_end_of_stream(raw_socket));
+  EXPECT_EQ(exchange_preambles(newer_socket, {.service = Service::client}).service, Service::client);
+}
+
+TEST_F(HostTest, RefusesPlaintextClientAtLimit) {
+  limits.max_client_count = 1;
+  start_host();
+  connect_socket(raw_socket);
+  EXPECT_EQ(exchange_preambles(raw_socket, {.service = Service::client}).service, Service::client);
+  EXPECT_EQ(exchange_frames(get_address(), Service::client).code, ErrorCode::overloaded);
 }
 
 TEST_F(HostTest, ReportsMalformedAddress) {

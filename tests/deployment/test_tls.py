@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import pathlib
 import random
 import shutil
 import socket
@@ -14,27 +13,11 @@ import threading
 
 import pytest
 import tillerkv
+from deployment_support import BINARY, ROOT, TIMEOUT_SECONDS, find_base_port, run_binary
 
-ROOT = pathlib.Path(__file__).parents[2]
-BINARY = ROOT / "build/release/tillerkv"
-TIMEOUT_SECONDS = 120
 CLIENT_SERVICE, PEER_SERVICE, LOG_SERVICE, SHARD_SERVICE = 1, 2, 3, 4
 PERMISSION_DENIED, INVALID_ARGUMENT, UNAVAILABLE = "code: 32", "code: 30", "code: 13"
 MAX_CONNECTIONS = 16
-
-
-def find_base_port():
-    while True:
-        base_port = random.randrange(11000, 11190)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            for port in range(base_port, base_port + 5):
-                stack.enter_context(socket.create_server(("127.0.0.1", port)))
-            return base_port
-
-
-def run_binary(*arguments, **options):
-    command = [BINARY, *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, **options)
 
 
 def run_protoc(operation, content):
