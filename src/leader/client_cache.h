@@ -1,7 +1,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,21 +17,48 @@ namespace tillerkv {
 class ClientCache {
  public:
   struct Entry {
-    std::string row;
+    std::string_view row;
     Version write_version = 0;  // The store holds `row` once this version is committed.
   };
 
   explicit ClientCache(std::size_t max_client_count);
 
-  // The pointer is valid until the next call of put_entry.
-  const Entry* find_entry(std::string_view client_id) const;
+  void prefetch_entry(std::string_view client_id) const;
+  // The row is valid until the next call of put_entry.
+  std::optional<Entry> find_entry(std::string_view client_id) const;
   // Never evicts an entry whose write_version is above `committed_version`.
-  void put_entry(std::string_view client_id, Entry entry, Version committed_version);
+  void put_entry(std::string_view client_id, const Entry& entry, Version committed_version);
   std::size_t count_entries() const;
 
  private:
+  // Typical IDs and rows are stored in the table's slot, so that a lookup follows no pointer.
+  struct StoredId {
+    std::string_view get_text() const { return {bytes.data(), bytes.size()}; }
+
+    absl::InlinedVector<char, 32> bytes;
+  };
+  struct StoredRow {
+    absl::InlinedVector<char, 72> bytes;
+    Version write_version = 0;
+  };
+  struct HashedId {
+    explicit HashedId(std::string_view client_id);
+    std::string_view get_text() const { return text; }
+
+    std::string_view text;
+    std::uint64_t hash;
+  };
+  struct IdHash {
+    using is_transparent = void;
+    std::size_t operator()(const HashedId& id) const { return id.hash; }
+    std::size_t operator()(const StoredId& id) const { return HashedId(id.get_text()).hash; }
+  };
+  struct IdEqual {
+    using is_transparent = void;
+    bool operator()(const auto& left, const auto& right) const { return left.get_text() == right.get_text(); }
+  };
   struct Generation {
-    absl::flat_hash_map<std::string, Entry> entries;
+    absl::flat_hash_map<StoredId, StoredRow, IdHash, IdEqual> entries;
     Version last_write_version = 0;
   };
   // When `young` is full it replaces `old`, which approximates least-recently-written eviction.
@@ -38,7 +67,8 @@ class ClientCache {
     Generation old;
   };
 
-  std::size_t find_partition_index(std::string_view client_id) const;
+  // The table uses the low bits of the hash.
+  std::size_t find_partition_index(const HashedId& id) const { return ((id.hash >> 32) * partitions_.size()) >> 32; }
 
   std::vector<Partition> partitions_;
   std::size_t max_generation_size_;

@@ -36,7 +36,8 @@ void ClientLoader::load_client(PendingRequest pending, Resolver::MissingRows mis
   client.client_id = pending.request.client_id();
   client.requests.push_back(std::move(pending));
   if (missing.entry) {
-    client.entry = std::move(*missing.entry);
+    client.row = missing.entry->row;
+    client.write_version = missing.entry->write_version;
     client.overflow_row.emplace();
   }
   unread_ids_.push_back(client.client_id);
@@ -58,7 +59,7 @@ void ClientLoader::start_reads() {
   std::vector<std::string> client_ids;
   for (std::string& client_id : std::exchange(unread_ids_, {})) {
     const LoadedClient& client = clients_.at(client_id);
-    if (client.entry.write_version > commit_point_.version) {
+    if (client.write_version > commit_point_.version) {
       // The client's newest overflow rows are still in flight.
       unread_ids_.push_back(std::move(client_id));
     } else if (client.overflow_row) {
@@ -82,7 +83,7 @@ void ClientLoader::read_client_rows(std::vector<std::string> client_ids) {
         retry_later(client_id);
         continue;
       }
-      clients_.at(client_id).entry.row = read_optional_value(values).value_or("");
+      clients_.at(client_id).row = read_optional_value(values).value_or("");
       finish_client(client_id);
     }
   });

@@ -18,7 +18,8 @@ class ClientLoader {
  public:
   struct LoadedClient {
     std::string client_id;
-    ClientCache::Entry entry;
+    std::string row;
+    Version write_version = 0;
     std::optional<std::string> overflow_row;  // For the first request.
     std::vector<PendingRequest> requests;
   };

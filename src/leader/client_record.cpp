@@ -59,16 +59,15 @@ Result<ClientRecord> ClientRecord::decode_row(std::string_view row) {
   return record;
 }
 
-std::string ClientRecord::encode_row() const {
-  std::string row;
-  row.reserve(47);
+std::string_view ClientRecord::encode_row(std::string& buffer) const {
+  buffer.clear();
   for (const std::uint64_t field :
        {kFormatVersion, generation_, session_token_, first_sequence_, watermark_, discarded_first_, discarded_last_,
         last_decided_sequence_, last_committed_sequence_, last_overflow_sequence_}) {
-    append_varint(row, field);
+    append_varint(buffer, field);
   }
-  for (const Outcome& outcome : outcomes_) append_outcome(row, outcome);
-  return row;
+  for (const Outcome& outcome : outcomes_) append_outcome(buffer, outcome);
+  return buffer;
 }
 
 bool ClientRecord::is_discarded(std::uint64_t sequence) const {

@@ -28,7 +28,8 @@ class ClientRecord {
  public:
   // An empty `row` is the record of an unused client ID.
   static Result<ClientRecord> decode_row(std::string_view row);
-  std::string encode_row() const;
+  // Returns the row, in `buffer`.
+  std::string_view encode_row(std::string& buffer) const;
 
   // True if the outcome of `sequence`, if it has one, is in an overflow row.
   bool needs_overflow_row(std::uint64_t sequence) const;

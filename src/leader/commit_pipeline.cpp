@@ -16,6 +16,7 @@ constexpr std::size_t kMinQueueCount = 1024;
 constexpr std::size_t kMinQueueBytes = std::size_t{256} << 20;
 constexpr Duration kOverloadRetryDelay = 20ms;
 constexpr Duration kHistoryTimeInterval = 500ms;
+constexpr std::size_t kFullBatchFactor = 4;
 
 }  // namespace
 
@@ -85,7 +86,7 @@ void CommitPipeline::schedule_batch() {
 
 void CommitPipeline::form_batches() {
   if (!is_safeguard_enabled("read_only_confirmation")) handle_confirmation(0);
-  for (bool has_more = true; has_more && !is_stopped_ && batches_.size() < options_.max_batches_in_flight;) {
+  for (bool has_more = true; has_more && can_form_batch();) {
     if (!store_.get_throttle_reason().empty()) {
       count_probe("commits_throttled");
       ++throttle_count_;
@@ -101,6 +102,8 @@ void CommitPipeline::form_batches() {
       store_.append_batch(batch.entries, batch.last_version, history_time_ms);
       batches_.push_back({batch.last_version, std::move(replies), now});
       ++batch_count_;
+      // The next batch forms in the next iteration, after this one has been written to the sockets.
+      if (has_more) return schedule_batch();
     } else if (!batches_.empty()) {
       // These replies changed nothing, but may repeat outcomes that are still in flight.
       std::ranges::move(replies, std::back_inserter(batches_.back().replies));
@@ -110,15 +113,42 @@ void CommitPipeline::form_batches() {
   }
 }
 
+// Another thread parsed the requests, so their bytes are not in this core's cache. Each stage loads what the next
+// needs.
+void CommitPipeline::prefetch_requests() const {
+  constexpr std::size_t kStageDistance = 2;
+  constexpr std::size_t kCacheLineBytes = 64;
+  constexpr std::size_t kMaxPrefetchBytes = 1024;
+  if (queue_.size() <= 3 * kStageDistance) return;
+  const auto get_fields = [&](std::size_t stage) {
+    const Request& request = queue_[stage * kStageDistance].request;
+    return std::array{&request.client_id(), &request.reads(), &request.mutations()};
+  };
+  for (const std::string* field : get_fields(3)) __builtin_prefetch(field);
+  for (const std::string* field : get_fields(2)) {
+    for (std::size_t offset = 0; offset < std::min(field->size(), kMaxPrefetchBytes); offset += kCacheLineBytes) {
+      __builtin_prefetch(field->data() + offset);
+    }
+  }
+  resolver_.get_client_cache().prefetch_entry(*get_fields(1).front());
+}
+
+bool CommitPipeline::can_form_batch() const {
+  // More batches in flight than the log can sync only make each batch smaller, unless they are full anyway.
+  const bool is_full = waiting_bytes_ >= options_.max_batch_bytes;
+  return !is_stopped_ && batches_.size() < (is_full ? kFullBatchFactor : 1) * options_.max_batches_in_flight;
+}
+
 bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
   std::optional<std::string> overflow_row;
   if (auto client = loader_.take_loaded_client()) {
-    resolver_.add_client_row(client->client_id, std::move(client->entry));
+    resolver_.add_client_row(client->client_id, {client->row, client->write_version});
     overflow_row = std::move(client->overflow_row);
     queue_.insert(queue_.begin(), std::move_iterator(client->requests.begin()),
                   std::move_iterator(client->requests.end()));
   }
   if (queue_.empty()) return false;
+  prefetch_requests();
   PendingRequest pending = std::move(queue_.front());
   queue_.pop_front();
   const Request& request = pending.request;

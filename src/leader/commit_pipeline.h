@@ -51,6 +51,8 @@ class CommitPipeline {
 
   void schedule_batch();
   void form_batches();
+  bool can_form_batch() const;
+  void prefetch_requests() const;
   void advance_history_time();
   // Returns false if no request is waiting.
   bool decide_next_request(std::vector<HeldReply>& replies);

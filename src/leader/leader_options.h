@@ -19,6 +19,8 @@ struct LeaderOptions {
   // How much of the log a node replays when it starts to follow.
   std::size_t replay_tail_bytes = std::size_t{8} << 20;
   Duration broadcast_interval = 10ms;
+  // Threads that exchange messages with the nodes, apart from the one that decides commits.
+  int io_thread_count = 3;
 };
 
 }  // namespace tillerkv

@@ -91,7 +91,7 @@ void Resolver::replay_record(const LogRecord& record) {
 void Resolver::cache_client_rows(std::string_view mutations, Version write_version) {
   visit_mutations(mutations, [&](const Mutation& mutation) {
     if (!mutation.key.starts_with(kClientRecordPrefix)) return;
-    add_client_row(mutation.key.substr(kClientRecordPrefix.size()), {std::string(mutation.operand), write_version});
+    add_client_row(mutation.key.substr(kClientRecordPrefix.size()), {mutation.operand, write_version});
   });
 }
 
@@ -109,14 +109,14 @@ void Resolver::advance_history(Version version, std::uint64_t history_time_ms) {
   conflict_index_.raise_floor(timeline_.get_oldest_retained_version());
 }
 
-void Resolver::add_client_row(std::string_view client_id, ClientCache::Entry entry) {
-  client_cache_.put_entry(client_id, std::move(entry), committed_version_);
+void Resolver::add_client_row(std::string_view client_id, const ClientCache::Entry& entry) {
+  client_cache_.put_entry(client_id, entry, committed_version_);
 }
 
 std::optional<Resolver::MissingRows> Resolver::decide_request(const Request& request, const std::string* overflow_row,
                                                               proto::CommitReply& reply) {
   const std::string& client_id = request.client_id();
-  const ClientCache::Entry* entry = client_cache_.find_entry(client_id);
+  const std::optional<ClientCache::Entry> entry = client_cache_.find_entry(client_id);
   if (!entry) return MissingRows{};
   Result<ClientRecord> record = ClientRecord::decode_row(entry->row);
   if (!record) {
@@ -150,9 +150,9 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const Request& req
   // A generation from the future may mean that this leader is deposed. Rewriting the row makes the reply depend on a
   // new batch, which a deposed leader cannot commit.
   if (is_changed || request.generation() > record->get_generation()) {
-    std::string row = record->encode_row();
+    const std::string_view row = record->encode_row(row_buffer_);
     append_mutation(system_mutations_, {MutationType::set, key_buffer_.assign(kClientRecordPrefix) += client_id, row});
-    add_client_row(client_id, {std::move(row), sealed_version_ + 1});
+    add_client_row(client_id, {row, sealed_version_ + 1});
   }
   return std::nullopt;
 }
@@ -261,7 +261,9 @@ Resolver::Batch Resolver::seal_batch(std::uint64_t history_time_ms) {
   system_mutations_.clear();
   if (!entries_.empty()) last_write_version_ = sealed_version_;
   advance_history(sealed_version_, history_time_ms);
-  return {std::exchange(entries_, {}), sealed_version_};
+  sealed_entries_.swap(entries_);
+  entries_.clear();
+  return {sealed_entries_, sealed_version_};
 }
 
 }  // namespace tillerkv

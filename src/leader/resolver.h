@@ -21,12 +21,12 @@ class Resolver {
  public:
   // What must be read from the store before a request can be decided.
   struct MissingRows {
-    // The cached client row, if only the overflow row is missing.
+    // The cached client row, if only the overflow row is missing. Valid until the resolver changes.
     std::optional<ClientCache::Entry> entry;
   };
 
   struct Batch {
-    std::string entries;
+    std::string_view entries;  // Valid until the next batch is sealed.
     Version last_version = 0;
   };
 
@@ -43,7 +43,7 @@ class Resolver {
                                             proto::CommitReply& reply);
   // Sets the error of `reply` and returns false if the reads of `request` are not current.
   bool check_reads(const proto::CommitRequest& request, proto::CommitReply& reply) const;
-  void add_client_row(std::string_view client_id, ClientCache::Entry entry);
+  void add_client_row(std::string_view client_id, const ClientCache::Entry& entry);
 
   // True unless it is certain that no row is written after `version`, by the open batch included.
   bool has_writes_after(Version version) const { return last_write_version_ > version || get_batch_bytes() > 0; }
@@ -80,8 +80,10 @@ class Resolver {
   Version assigned_version_;
   Version last_write_version_;  // No sealed batch above it has an entry.
   std::string entries_;
+  std::string sealed_entries_;
   std::string system_mutations_;
   std::string key_buffer_;
+  std::string row_buffer_;
 };
 
 }  // namespace tillerkv

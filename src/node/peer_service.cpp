@@ -8,6 +8,11 @@ namespace {
 constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kTickInterval = 100ms;
 
+Result<void> validate_message(const proto::Message& message) {
+  if (message.has_commit_request()) return validate_commit_request(message.commit_request(), Role::server);
+  return message.has_peer_report() ? Result<void>() : reject_message(message);
+}
+
 }  // namespace
 
 PeerService::PeerService(Host& host, EventLoop& loop, const Identity& identity, const LeaderOptions& options,
@@ -18,8 +23,9 @@ PeerService::PeerService(Host& host, EventLoop& loop, const Identity& identity, 
       store_(store),
       candidacy_(candidacy),
       send_report_(std::move(send_report)),
-      channels_(host, loop, Service::peer, identity, kIdleTimeout, Role::server,
-                {.handle_open = std::bind_front(&PeerService::handle_open, this),
+      channels_(host, loop, options.io_thread_count, Service::peer, identity, kIdleTimeout, Role::server,
+                {.validate_message = validate_message,
+                 .handle_open = std::bind_front(&PeerService::handle_open, this),
                  .handle_message = std::bind_front(&PeerService::handle_message, this),
                  .handle_close = std::bind_front(&PeerService::handle_close, this)}),
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
@@ -27,9 +33,9 @@ PeerService::PeerService(Host& host, EventLoop& loop, const Identity& identity, 
   tick_timer_->start(kTickInterval);
 }
 
-void PeerService::handle_open(ChannelId id, Channel& channel) {
-  peers_[id].address = channel.get_peer().address();
-  channel.send_message(create_announcement());
+void PeerService::handle_open(ChannelId id, const proto::Hello& hello) {
+  peers_[id].address = hello.address();
+  channels_.send_message(id, create_announcement());
 }
 
 void PeerService::handle_close(ChannelId id) {
@@ -37,18 +43,13 @@ void PeerService::handle_close(ChannelId id) {
   if (succession_) update_succession();
 }
 
-Result<void> PeerService::handle_message(ChannelId id, Channel& channel, proto::Message& message) {
+void PeerService::handle_message(ChannelId id, proto::Message& message) {
   if (message.has_peer_report()) {
     peers_.at(id).report = message.peer_report();
-    return {};
-  }
-  if (!message.has_commit_request()) return reject_message(message);
-  RETURN_IF_ERROR(validate_commit_request(message.commit_request(), channel.get_peer_role()));
-  if (CommitPipeline* pipeline = candidacy_.get_pipeline()) {
+  } else if (CommitPipeline* pipeline = candidacy_.get_pipeline()) {
     pipeline->submit_request({id, std::move(*message.mutable_commit_request())});
   }
   // Otherwise the sender is about to receive the announcement that this node no longer leads, and will resend.
-  return {};
 }
 
 void PeerService::send_reply(OriginId origin, proto::CommitReply& reply) {
@@ -57,7 +58,7 @@ void PeerService::send_reply(OriginId origin, proto::CommitReply& reply) {
   peer->second.sent_index = reply.known_point().index();
   proto::Message message;
   *message.mutable_commit_reply() = std::move(reply);
-  channels_.send_message(origin, message);
+  channels_.send_message(origin, std::move(message));
 }
 
 void PeerService::handle_leadership_change() {
@@ -95,7 +96,7 @@ void PeerService::update_announcement() {
   proto::Announcement announcement = pipeline ? describe_leadership(*pipeline) : relay_announcement_;
   if (announcement.SerializeAsString() == announcement_.SerializeAsString()) return;
   announcement_ = std::move(announcement);
-  channels_.broadcast_message(create_announcement());
+  for (const auto& [id, peer] : peers_) channels_.send_message(id, create_announcement());
 }
 
 proto::Message PeerService::create_announcement() const {

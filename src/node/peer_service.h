@@ -6,7 +6,7 @@
 
 #include "node/candidacy.h"
 #include "node/succession.h"
-#include "protocol/channel_server.h"
+#include "protocol/channel_hub.h"
 
 namespace tillerkv {
 
@@ -34,8 +34,8 @@ class PeerService {
     std::uint64_t sent_index = 0;  // Of the newest commit point that the peer was sent.
   };
 
-  void handle_open(ChannelId id, Channel& channel);
-  Result<void> handle_message(ChannelId id, Channel& channel, proto::Message& message);
+  void handle_open(ChannelId id, const proto::Hello& hello);
+  void handle_message(ChannelId id, proto::Message& message);
   void handle_close(ChannelId id);
   void handle_tick();
   void update_succession();
@@ -51,7 +51,7 @@ class PeerService {
   Store& store_;
   Candidacy& candidacy_;
   ReportSender send_report_;
-  ChannelServer channels_;
+  ChannelHub channels_;
   std::map<ChannelId, Peer> peers_;
   proto::Announcement relay_announcement_;
   proto::Announcement announcement_;

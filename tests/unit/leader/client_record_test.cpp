@@ -21,7 +21,8 @@ class StoredClient {
   void apply_change(Change change) {
     std::string mutations;
     change(record_, mutations);
-    record_ = ClientRecord::decode_row(record_.encode_row()).value();
+    std::string row;
+    record_ = ClientRecord::decode_row(record_.encode_row(row)).value();
     visit_mutations(mutations, [&](const Mutation& mutation) {
       const std::string key(mutation.key);
       if (mutation.type == MutationType::set) {
@@ -131,7 +132,8 @@ TEST(ClientRecordTest, MatchesModelUnderRandomOperations) {
 }
 
 TEST(ClientRecordTest, RefusesUnknownFormatVersion) {
-  std::string row = ClientRecord().encode_row();
+  std::string row;
+  ClientRecord().encode_row(row);
   row[0] = 2;
   EXPECT_EQ(ClientRecord::decode_row(row).error().code, ErrorCode::corruption);
 }
