@@ -1,6 +1,7 @@
 // Runs a client on its own thread, and on a new one after fork.
 #include <pthread.h>
 
+#include <filesystem>
 #include <system_error>
 #include <thread>
 
@@ -77,9 +78,7 @@ class HostedCore {
 Result<std::unique_ptr<HostedCore>> start_core(const std::vector<std::string>& addresses,
                                                const ConnectOptions& options) {
   try {
-    HostOptions host_options;
-    if (!options.tls_directory.empty()) host_options.tls_directory = options.tls_directory;
-    Result<std::unique_ptr<AsioHost>> host = AsioHost::create(host_options);
+    Result<std::unique_ptr<AsioHost>> host = AsioHost::create({.tls_directory = options.tls_directory});
     RETURN_IF_ERROR(host);
     return std::make_unique<HostedCore>(std::move(*host), addresses, options);
   } catch (const std::system_error& error) {
@@ -128,7 +127,12 @@ class ThreadedOwner : public ClientOwner {
 
 bool detail::is_client_thread() { return client::current_thread != nullptr; }
 
-Result<Database> connect(std::string_view addresses, const ConnectOptions& options) {
+Result<Database> connect(std::string_view addresses, const ConnectOptions& given_options) {
+  ConnectOptions options = given_options;
+  if (options.tls_directory.empty()) options.tls_directory = get_default_tls_directory();
+  // A forked child reads the files again, possibly from another working directory.
+  std::error_code error;
+  if (const auto path = std::filesystem::absolute(options.tls_directory, error); !error) options.tls_directory = path;
   Result<std::vector<std::string>> parsed_addresses = client::validate_connect_arguments(addresses, options);
   RETURN_IF_ERROR(parsed_addresses);
   Result<std::unique_ptr<client::HostedCore>> core = client::start_core(*parsed_addresses, options);

@@ -9,11 +9,13 @@ import socketserver
 import ssl
 import struct
 import subprocess
+import sys
 import threading
 
 import pytest
 import tillerkv
 from deployment_support import BINARY, ROOT, TIMEOUT_SECONDS, find_base_port, run_binary
+from local_cluster import wait_until
 
 CLIENT_SERVICE, PEER_SERVICE, LOG_SERVICE, SHARD_SERVICE = 1, 2, 3, 4
 PERMISSION_DENIED, INVALID_ARGUMENT, UNAVAILABLE = "code: 32", "code: 30", "code: 13"
@@ -50,13 +52,15 @@ class WireClient:
         self.reader.close()
         self.connection.close()
 
+    def receive_frames(self):
+        while header := self.reader.read(4):
+            yield self.reader.read(struct.unpack("<I", header)[0])
+
     def receive_message(self, *kinds):
         """Returns the first message of one of `kinds` as one line, or None at the end of the stream."""
-        while header := self.reader.read(4):
-            if payload := self.reader.read(struct.unpack("<I", header)[0]):
-                text = " ".join(run_protoc("decode", payload).decode().split())
-                if text.startswith(kinds):
-                    return text
+        for payload in self.receive_frames():
+            if payload and (text := " ".join(run_protoc("decode", payload).decode().split())).startswith(kinds):
+                return text
         return None
 
 
@@ -296,6 +300,46 @@ def test_oversized_frame_closes_the_connection(cluster, has_hello, frame_bytes):
     client.connection.settimeout(25)
     client.connection.sendall(frames + struct.pack("<I", frame_bytes))
     assert client.receive_message("read_reply") is None
+
+
+def test_client_that_does_not_read_gets_refusals_instead_of_unbounded_replies(cluster):
+    value = bytes(1 << 20)
+    with tillerkv.connect(cluster.address, tls_directory=cluster.tls / "read-write") as db:
+        db.run(lambda tx: tx.set(b"v", value))
+        version = db.snapshot().version
+    frames = encode_frames(cluster.hello)
+    frames += encode_frames(rf'read_request {{ version: {version} keys: "\001v" }}') * 60
+    client = WireClient(cluster.node_port, CLIENT_SERVICE, cluster.tls / "read-only")
+    client.connection.sendall(frames)
+
+    def count_read_errors():
+        nodes = json.loads(cluster.run_command("admin", "status", "--json").stdout)["nodes"]
+        return sum(node["counters"]["read_errors_total"] for node in nodes)
+
+    wait_until(lambda: count_read_errors() >= 10, "the refusal of reads", TIMEOUT_SECONDS)
+    assert any(b"reply bytes are unsent" in payload for payload in client.receive_frames())
+
+
+def test_forked_child_reconnects_from_another_working_directory(cluster):
+    script = f"""
+import os, tillerkv
+db = tillerkv.connect("{cluster.address}", tls_directory="read-write")
+db.snapshot()
+os.chdir("/")
+if os.fork() == 0:
+    db.run(lambda tx: tx.set(b"child", b"1"))
+    os._exit(0)
+assert os.wait()[1] == 0 and db.snapshot().get(b"child") == b"1"
+"""
+    environment = {"PYTHONPATH": BINARY.parent / "python"}
+    subprocess.run(
+        [sys.executable, "-c", script], cwd=cluster.tls, env=environment, check=True, timeout=TIMEOUT_SECONDS
+    )
+
+
+def test_backup_needs_admin_role(cluster, tmp_path):
+    assert cluster.run_command("read-write", "backup", tmp_path / "refused").returncode != 0
+    assert cluster.run_command("admin", "backup", tmp_path / "backup").returncode == 0
 
 
 def test_clients_at_their_limit_do_not_lock_out_servers_or_admins(tmp_path):
