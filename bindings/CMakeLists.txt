@@ -1,1 +1,2 @@
 add_subdirectory(python)
+add_subdirectory(node)

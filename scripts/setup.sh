@@ -53,3 +53,11 @@ build_preset() {
   cmake --preset "$1" --log-level=WARNING >/dev/null
   cmake --build "build/$1" --parallel "$(get_job_count)" --target "${@:2}" >&2
 }
+
+# Installs the headers and tools of bindings/node. Debian's npm is not in packages.txt, because it conflicts with the
+# Node.js packages from other sources, which include their own.
+install_node_modules() {
+  command -v npm >/dev/null || install_packages <<<npm
+  [[ bindings/node/node_modules/.package-lock.json -nt bindings/node/package-lock.json ]] ||
+    npm --prefix bindings/node ci --no-audit --no-fund >&2
+}

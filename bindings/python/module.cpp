@@ -79,8 +79,37 @@ ReadSet parse_reads(const py::iterable& keys, const py::iterable& ranges) {
   return reads;
 }
 
+// Python owns the only reference, so garbage collection cancels the watch.
+struct Watch {
+  // `start(const WatchOptions&)` returns the watch's future.
+  template <typename Start>
+  Watch(double timeout, Start start) {
+    operation = wrap_future(start(WatchOptions{parse_timeout(timeout), stop_source.get_token()}));
+  }
+  ~Watch() { stop_source.request_stop(); }
+
+  std::stop_source stop_source;
+  std::shared_ptr<Operation> operation;
+};
+
 void define_readers(py::module_& module) {
+  py::class_<Watch>(module, "Watch").def_readonly("operation", &Watch::operation).def("cancel", [](Watch& watch) {
+    watch.stop_source.request_stop();
+  });
+  module.def("get_prefix_end",
+             [](py::handle prefix) { return py::bytes(get_prefix_end(parse_bytes(prefix, "prefix"))); });
   py::class_<Reader>(module, "Reader")
+      .def("watch",
+           [](const Reader& reader, py::handle key, double timeout) {
+             return std::make_unique<Watch>(
+                 timeout, [&](const WatchOptions& options) { return reader.watch(parse_bytes(key, "key"), options); });
+           })
+      .def("watch_range",
+           [](const Reader& reader, py::handle begin, py::handle end, double timeout) {
+             return std::make_unique<Watch>(timeout, [&](const WatchOptions& options) {
+               return reader.watch_range(parse_bytes(begin, "begin"), parse_bytes(end, "end"), options);
+             });
+           })
       .def("get", [](const Reader& reader,
                      py::handle key) { return Operation::create(reader.get(parse_bytes(key, "key")), convert_value); })
       .def("get_many",
@@ -119,6 +148,10 @@ void define_transaction(py::module_& module) {
       .def("add",
            [](const Transaction& transaction, py::handle key, py::handle delta) {
              check_result(transaction.add(parse_bytes(key, "key"), parse_integer<std::int64_t>(delta, "delta")));
+           })
+      .def("append_row",
+           [](const Transaction& transaction, py::handle prefix, py::handle value) {
+             check_result(transaction.append_row(parse_bytes(prefix, "prefix"), parse_bytes(value, "value")));
            })
       .def("set_versionstamped_key",
            [](const Transaction& transaction, py::handle key, py::handle offset, py::handle value) {

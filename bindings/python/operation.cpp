@@ -57,8 +57,7 @@ py::object Operation::wait() {
 
 bool Operation::subscribe(std::shared_ptr<CompletionQueue> queue, std::uint64_t token) {
   const std::lock_guard lock(mutex_);
-  queue_ = std::move(queue);
-  token_ = token;
+  if (!is_finished_) subscribers_.emplace_back(std::move(queue), token);
   return !is_finished_;
 }
 
@@ -67,9 +66,9 @@ void Operation::finish(Converter converter) {
     const std::lock_guard lock(mutex_);
     converter_ = std::move(converter);
     is_finished_ = true;
-    if (queue_) queue_->push_token(token_);
+    for (const auto& [queue, token] : subscribers_) queue->push_token(token);
   }
-  finished_.notify_one();
+  finished_.notify_all();
 }
 
 bool Operation::wait_for_result(std::chrono::milliseconds timeout) {

@@ -52,7 +52,8 @@ class Operation {
 
   // Returns or raises the result. Until there is one, releases the GIL and runs signal handlers.
   pybind11::object wait();
-  // Returns false if the result is already available. Otherwise `queue` will receive `token`.
+  // Returns false if the result is already available. Otherwise `queue` will receive `token`. A watch may have several
+  // subscribers.
   bool subscribe(std::shared_ptr<CompletionQueue> queue, std::uint64_t token);
 
  private:
@@ -65,8 +66,7 @@ class Operation {
   std::condition_variable finished_;
   std::atomic<bool> is_finished_ = false;
   Converter converter_;
-  std::shared_ptr<CompletionQueue> queue_;
-  std::uint64_t token_ = 0;
+  std::vector<std::pair<std::shared_ptr<CompletionQueue>, std::uint64_t>> subscribers_;
 };
 
 }  // namespace tillerkv::python

@@ -44,6 +44,8 @@ enum class ErrorCode : std::uint32_t {
 
   // For the errors of a transaction function. Never sent.
   application_error = 50,
+  // A watch was cancelled. Never sent.
+  cancelled = 51,
 };
 
 // Returns the name of the enumerator.

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -59,6 +60,16 @@ struct ReadResult {
   std::vector<std::vector<KeyValue>> ranges;
 };
 
+struct WatchOptions {
+  // The watch then ends with ErrorCode::timeout. At most one year.
+  Timeout timeout = kDefaultTimeout;
+  // A stop request ends the watch with ErrorCode::cancelled.
+  std::stop_token stop_token = {};
+};
+
+// Returns the lowest key above all keys that start with `prefix`: the `end` for a range that begins at `prefix`.
+std::string get_prefix_end(std::string_view prefix);
+
 // A thread-safe handle; copies refer to the same object. Arguments are copied before a call returns.
 // Reads may be concurrent, and all use one snapshot.
 class Reader {
@@ -71,6 +82,13 @@ class Reader {
   Future<std::vector<KeyValue>> get_range(std::string_view begin, std::string_view end, std::uint32_t limit = 0,
                                           bool reverse = false) const;
   Future<ReadResult> read(ReadSet reads) const;
+
+  // Reads `key`, and yields a version at which its value differs from what this reader saw; later reads of the
+  // database are at least that new. A change that is undone at once may be missed. The watch outlives the reader.
+  // If a transaction has written before the call, the watch starts after its commit, and is cancelled without one.
+  Future<Version> watch(std::string_view key, const WatchOptions& options = {}) const;
+  // The same for the rows of [begin, end), which are read again after each write to the range.
+  Future<Version> watch_range(std::string_view begin, std::string_view end, const WatchOptions& options = {}) const;
 
  protected:
   explicit Reader(std::shared_ptr<client::TransactionState> state) : state_(std::move(state)) {}

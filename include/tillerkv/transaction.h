@@ -41,6 +41,9 @@ class Transaction : public Reader {
   // Sets `key` with its 8 bytes at `offset` replaced by the big-endian commit version. This transaction's own reads do
   // not see the row.
   Result<void> set_versionstamped_key(std::string_view key, std::uint32_t offset, std::string_view value) const;
+  // Sets a versionstamped key: `prefix`, the commit version, and the big-endian 4-byte index of this call in the
+  // transaction. The keys under `prefix` then sort in commit order, and concurrent appends never conflict.
+  Result<void> append_row(std::string_view prefix, std::string_view value) const;
 
   // Waits for reads in progress, then yields the commit version; for a read-only transaction, a version at which all
   // its reads hold. After unknown_outcome, another call resends the same commit. While a commit is in progress or

@@ -31,7 +31,9 @@ std::shared_ptr<ClientCore> ClientCore::create_core(EventLoop& loop, std::unique
                                                     std::vector<std::string> addresses, const ConnectOptions& options) {
   auto core = std::make_shared<ClientCore>(loop, std::move(thread));
   core->delays_.emplace(loop, core);
-  core->dispatcher_.emplace(loop, core, *core->delays_, core->counters_, std::move(addresses), options);
+  core->watches_.emplace(core);
+  core->dispatcher_.emplace(loop, core, *core->delays_, core->counters_, *core->watches_, std::move(addresses),
+                            options);
   core->client_ids_.emplace(loop);
   core->hot_keys_.emplace(loop, *core->delays_);
   return core;
@@ -77,6 +79,7 @@ void ClientCore::close() {
     is_accepting_tasks_ = false;
   }
   hot_keys_->close();
+  watches_->close();
   dispatcher_->close();
   delays_->close();
 }

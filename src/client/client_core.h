@@ -10,6 +10,7 @@
 #include "client/error_classes.h"
 #include "client/hot_key_queues.h"
 #include "client/request_dispatcher.h"
+#include "client/watch_set.h"
 
 namespace tillerkv::client {
 
@@ -68,6 +69,7 @@ class ClientCore {
   DelayQueue& get_delays() { return *delays_; }
   ClientIdPool& get_client_ids() { return *client_ids_; }
   HotKeyQueues& get_hot_keys() { return *hot_keys_; }
+  WatchSet& get_watches() { return *watches_; }
   // `is_urgent`: the version may be about to expire.
   void add_pin(Version version, bool is_urgent);
   void remove_pin(Version version);
@@ -82,6 +84,7 @@ class ClientCore {
   bool is_accepting_tasks_ = true;  // Guarded by post_mutex_.
   bool is_closed_ = false;
   std::optional<DelayQueue> delays_;
+  std::optional<WatchSet> watches_;
   std::optional<RequestDispatcher> dispatcher_;
   std::optional<ClientIdPool> client_ids_;
   std::optional<HotKeyQueues> hot_keys_;

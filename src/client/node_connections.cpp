@@ -72,6 +72,11 @@ void NodeConnections::finish_request(ConnectionId id) {
   if (entry != entries_.end() && --entry->second.request_count == 0 && id != active_id_) entries_.erase(entry);
 }
 
+void NodeConnections::cancel_request(ConnectionId id, const proto::Message& cancellation) {
+  if (const auto entry = entries_.find(id); entry != entries_.end()) entry->second.channel->send_message(cancellation);
+  finish_request(id);
+}
+
 void NodeConnections::report_unhealthy(ConnectionId id) {
   if (!active_ || id != active_id_ || candidate_id_ != 0 || addresses_.size() == 1) return;
   const Instant now = loop_.get_time();

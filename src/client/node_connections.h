@@ -41,6 +41,8 @@ class NodeConnections {
   // Sends on the active connection, which then stays open until the matching finish_request.
   void send_request(const proto::Message& message);
   void finish_request(ConnectionId id);
+  // Sends `cancellation` on connection `id`, if it is open, and finishes one request.
+  void cancel_request(ConnectionId id, const proto::Message& cancellation);
 
   // Looks for another node, if `id` is active and was not activated just now.
   void report_unhealthy(ConnectionId id);

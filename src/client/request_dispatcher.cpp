@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/error_classes.h"
+#include "client/watch_set.h"
 #include "common/test_hooks.h"
 
 namespace tillerkv::client {
@@ -25,12 +26,13 @@ constexpr Duration kPinInterval = 10s;
 }  // namespace
 
 RequestDispatcher::RequestDispatcher(EventLoop& loop, const std::weak_ptr<void>& owner, DelayQueue& delays,
-                                     Counters& counters, std::vector<std::string> addresses,
+                                     Counters& counters, WatchSet& watches, std::vector<std::string> addresses,
                                      const ConnectOptions& options)
     : loop_(loop),
       owner_(owner),
       delays_(delays),
       counters_(counters),
+      watches_(watches),
       connections_(loop, owner, std::move(addresses), options,
                    {.handle_activation =
                         [this] {
@@ -139,6 +141,11 @@ void RequestDispatcher::send_pin() {
 }
 
 Result<void> RequestDispatcher::handle_reply(ConnectionId connection_id, proto::Message& message) {
+  if (message.has_watch_reply()) {
+    if (message.watch_reply().point().index() > known_point_.index()) known_point_ = message.watch_reply().point();
+    watches_.handle_reply(message.watch_reply());
+    return {};
+  }
   const bool is_read = message.has_read_reply();
   if (!is_read && !message.has_commit_reply()) return reject_message(message);
   const proto::ReadReply& read = message.read_reply();
@@ -203,6 +210,7 @@ bool RequestDispatcher::should_resend(const Request& request, ErrorCode code) co
 }
 
 void RequestDispatcher::handle_loss(ConnectionId connection_id) {
+  watches_.handle_loss(connection_id);
   const std::vector<std::uint64_t> ids =
       select_requests([&](const Request& request) { return request.connection_id == connection_id; });
   for (const std::uint64_t id : ids) {

@@ -12,6 +12,8 @@
 
 namespace tillerkv::client {
 
+class WatchSet;
+
 struct Response {
   proto::Message& request;
   // The reply that ended the request. Null only with an error.
@@ -29,13 +31,14 @@ class RequestDispatcher {
 
   // `owner` owns this object and `delays`, and is kept alive while callbacks run.
   RequestDispatcher(EventLoop& loop, const std::weak_ptr<void>& owner, DelayQueue& delays, Counters& counters,
-                    std::vector<std::string> addresses, const ConnectOptions& options);
+                    WatchSet& watches, std::vector<std::string> addresses, const ConnectOptions& options);
 
   // Sets the request's id, timeout_ms and known_point. Calls `callback` exactly once: before returning if the
   // dispatcher is closed or full.
   void submit_request(proto::Message message, Instant deadline, Callback callback);
   // Keeps `version` pinned, on whichever node is active, until the next call. 0: none.
   void set_pinned_version(Version version, bool is_urgent);
+  NodeConnections& get_connections() { return connections_; }
   // Ends all requests with ErrorCode::closed.
   void close();
 
@@ -73,6 +76,7 @@ class RequestDispatcher {
   std::weak_ptr<void> owner_;
   DelayQueue& delays_;
   Counters& counters_;
+  WatchSet& watches_;
   NodeConnections connections_;
   proto::CommitPoint known_point_;  // As received, with its tag.
   Version pinned_version_ = 0;

@@ -1,6 +1,8 @@
 // The public handles Reader, Snapshot and Transaction.
 #include "tillerkv/transaction.h"
 
+#include <bit>
+
 #include "client/run_step.h"
 #include "protocol/validation.h"
 
@@ -46,6 +48,13 @@ Error detail::describe_current_exception() {
   }
 }
 
+std::string get_prefix_end(std::string_view prefix) {
+  std::string end(prefix.substr(0, prefix.find_last_not_of('\xff') + 1));
+  if (end.empty()) return std::string(kSystemKeyBegin);
+  ++end.back();
+  return end;
+}
+
 ReadSet& ReadSet::add_key(std::string_view key) {
   if (packed_keys_.empty()) packed_keys_.reserve(kInitialKeyListBytes);
   append_string(packed_keys_, key);
@@ -80,6 +89,16 @@ Future<ReadResult> Reader::read(ReadSet reads) const {
   return start_read<ReadResult>(*state_, std::move(reads), [](ReadResult& result) { return std::move(result); });
 }
 
+Future<Version> Reader::watch(std::string_view key, const WatchOptions& options) const {
+  return client::WatchSet::start_watch(*state_, {std::string(key), get_successor_key(key)}, /*is_single_key=*/true,
+                                       options);
+}
+
+Future<Version> Reader::watch_range(std::string_view begin, std::string_view end, const WatchOptions& options) const {
+  return client::WatchSet::start_watch(*state_, {std::string(begin), std::string(end)}, /*is_single_key=*/false,
+                                       options);
+}
+
 Version Snapshot::get_version() const { return get_state().get_snapshot_version(); }
 
 Result<void> Transaction::set(std::string_view key, std::string_view value) const {
@@ -105,6 +124,13 @@ Result<void> Transaction::set_versionstamped_key(std::string_view key, std::uint
   std::string key_with_offset(key);
   key_with_offset.append(reinterpret_cast<const char*>(&offset), sizeof(offset));
   return get_state().add_mutation({MutationType::set_versionstamped_key, key_with_offset, value});
+}
+
+Result<void> Transaction::append_row(std::string_view prefix, std::string_view value) const {
+  const std::uint32_t index = std::byteswap(get_state().allocate_append_index());
+  std::string key(prefix);
+  key.append(sizeof(Version), '\0').append(reinterpret_cast<const char*>(&index), sizeof(index));
+  return set_versionstamped_key(key, prefix.size(), value);
 }
 
 Future<Version> Transaction::commit(CommitOptions options) const {

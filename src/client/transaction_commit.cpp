@@ -193,7 +193,15 @@ void TransactionState::record_commit_result(const Result<Version>& result) {
   commit_result_ = result;
 }
 
+void TransactionState::release_watches(bool is_committed) {
+  if (deferred_watch_ids_.empty()) return;
+  core_->post_task([core = core_, ids = std::exchange(deferred_watch_ids_, {}), is_committed] {
+    for (const std::uint64_t id : ids) core->get_watches().handle_commit_result(id, is_committed);
+  });
+}
+
 void TransactionState::finish_commit(const Result<Version>& result) {
+  release_watches(result.has_value());
   record_commit_result(result);
   std::exchange(commit_callback_, nullptr)(result);
 }

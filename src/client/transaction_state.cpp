@@ -11,6 +11,7 @@ constexpr std::size_t kInitialMutationBytes = 512;
 }  // namespace
 
 TransactionState::~TransactionState() {
+  release_watches(/*is_committed=*/false);
   if (!is_snapshot_) return;
   core_->post_task([core = core_, version = get_snapshot_version()] { core->remove_pin(version); });
 }

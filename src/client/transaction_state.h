@@ -46,6 +46,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   bool is_run_attempt() const { return run_.has_value(); }
   Instant compute_deadline(std::optional<Timeout> timeout = std::nullopt) const;
   Result<void> add_mutation(const Mutation& mutation);
+  std::uint32_t allocate_append_index() { return append_count_++; }
   // Returns the size of the packed mutations that a read starting now must see, or why it cannot start.
   Result<std::size_t> prepare_read(const ReadSet& reads);
   // Refuses further reads and writes. Returns false if they were refused already.
@@ -59,6 +60,8 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   void start_read(ReadSet reads, std::size_t mutation_offset, Instant deadline, ReadCallback callback);
   // Requires seal(). `caller_id` has been validated.
   void start_commit(std::optional<CommitId> caller_id, Instant deadline, CommitCallback callback);
+  // Passes the result of the commit to WatchSet::handle_commit_result.
+  void defer_watch(std::uint64_t id) { deferred_watch_ids_.push_back(id); }
 
  private:
   friend class RunStep;
@@ -95,6 +98,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   static Result<Version> decode_commit_result(const Response& response);
   void record_commit_result(const Result<Version>& result);
   void finish_commit(const Result<Version>& result);
+  void release_watches(bool is_committed);
 
   const std::shared_ptr<ClientCore> core_;
   const std::shared_ptr<SessionState> session_;
@@ -102,6 +106,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   std::optional<RunProgress> run_;
   bool is_snapshot_ = false;
   std::atomic<Version> snapshot_version_ = 0;
+  std::atomic<std::uint32_t> append_count_ = 0;
 
   // Guards the next group. The loop reads it freely once the transaction is sealed, as only the loop then writes it.
   mutable std::mutex mutex_;
@@ -123,6 +128,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   Task reads_finished_task_;
   DelayQueue::Handle reads_finished_timeout_;
 
+  std::vector<std::uint64_t> deferred_watch_ids_;
   CommitCallback commit_callback_;  // Set while a commit is in progress.
   bool has_submitted_ = false;      // The reads have been given to a commit or validation.
   bool is_decided_ = false;

@@ -50,6 +50,8 @@ std::string_view get_error_name(ErrorCode code) {
       return "wrong_shard";
     case ErrorCode::application_error:
       return "application_error";
+    case ErrorCode::cancelled:
+      return "cancelled";
   }
   return "unrecognized_error";
 }

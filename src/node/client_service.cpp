@@ -30,7 +30,8 @@ ClientService::ClientService(Host& host, EventLoop& loop, const Identity& identi
       collect_status_(std::move(collect_status)),
       channels_(host, loop, Service::client, identity, kIdleTimeout, Role::read_only,
                 {.handle_open = [this](ChannelId, Channel& channel) { channel.send_message(node_list_); },
-                 .handle_message = std::bind_front(&ClientService::handle_message, this)}),
+                 .handle_message = std::bind_front(&ClientService::handle_message, this),
+                 .handle_close = [this](ChannelId id) { watches_.handle_close(id); }}),
       release_timer_(loop.create_timer([this] { release_delayed_reads(); })),
       node_list_timer_(loop.create_timer([this] { update_node_list(); })) {
   node_list_.mutable_node_list();
@@ -44,6 +45,9 @@ Result<void> ClientService::handle_message(ChannelId id, Channel& channel, proto
       return {};
     case proto::Message::kCommitRequest:
       handle_commit(id, channel, message);
+      return {};
+    case proto::Message::kWatchRequest:
+      watches_.handle_request(id, message.watch_request());
       return {};
     case proto::Message::kPinRequest:
       store_.pin_version(message.pin_request().version());
@@ -64,6 +68,7 @@ Result<void> ClientService::handle_message(ChannelId id, Channel& channel, proto
 }
 
 void ClientService::describe_service(proto::NodeStatus& status) const {
+  (*status.mutable_counters())["watches"] = watches_.get_watch_count();
   (*status.mutable_counters())["reads_total"] = read_count_;
   (*status.mutable_counters())["read_errors_total"] = read_error_count_;
   (*status.mutable_counters())["delayed_transactions"] = delayed_reads_.size();

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "node/commit_forwarder.h"
+#include "node/watch_service.h"
 #include "store/store.h"
 
 namespace tillerkv {
@@ -43,6 +44,7 @@ class ClientService {
   PointAuthenticator& authenticator_;
   StatusCollector collect_status_;
   ChannelServer channels_;
+  WatchService watches_{store_, channels_, authenticator_};
   proto::Message node_list_;
   // Transactions that wait, before they take a snapshot, for the commit backlog to shrink.
   std::deque<DelayedRead> delayed_reads_;

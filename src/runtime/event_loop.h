@@ -23,7 +23,7 @@ using Task = std::move_only_function<void()>;
 inline constexpr std::size_t kMaxFrameBytes = std::size_t{64} << 20;
 
 // The component that a connection addresses. The numbers are part of the wire format.
-enum class Service : std::uint8_t { client = 1, peer = 2, log = 3, shard = 4 };
+enum class Service : std::uint8_t { client = 1, peer = 2, log = 3, shard = 4, watch = 5 };
 
 // What the other end of a connection may do; each role includes those before it. Without TLS it is `server`.
 enum class Role { read_only, read_write, admin, server };

@@ -7,6 +7,7 @@
 #include "store/log_follower.h"
 #include "store/management/table_manager.h"
 #include "store/reads/read_router.h"
+#include "store/watch_router.h"
 
 namespace tillerkv {
 namespace {
@@ -115,6 +116,10 @@ class QuorumStore : public Store {
     get_router().read_rows(std::move(request), std::move(callback));
   }
   void pin_version(Version version) override { get_router().pin_version(version); }
+  Result<std::uint64_t> add_watch(const KeyRange& range, WatchCallback callback) override {
+    return watches_.add_watch(range, std::move(callback));
+  }
+  void cancel_watch(std::uint64_t id) override { watches_.cancel_watch(id); }
 
   void describe_store(proto::NodeStatus& status) const override {
     status.set_election_obstacle(election_obstacle_);
@@ -216,6 +221,7 @@ class QuorumStore : public Store {
   proto::Holder holder_;
   LogDirectory directory_;
   std::optional<ReadRouter> router_;
+  WatchRouter watches_{loop_, directory_};
   LeaseView view_;
   std::string election_obstacle_;
   std::unique_ptr<Election> election_;

@@ -9,6 +9,7 @@
 #include "node.pb.h"
 #include "protocol/log_record.h"
 #include "runtime/event_loop.h"
+#include "watch.pb.h"
 
 namespace tillerkv {
 
@@ -44,6 +45,7 @@ class Store {
     virtual void handle_log_gap(const RecordHeader& /*base*/) {}
     virtual void handle_log_records(std::span<const LogRecordPtr> /*records*/) {}
   };
+  using WatchCallback = std::move_only_function<void(proto::WatchReply&)>;
   using ReadCallback = std::move_only_function<void(proto::ReadReply&)>;
 
   virtual ~Store() = default;
@@ -83,6 +85,10 @@ class Store {
   // Calls `callback` once, within about request.timeout_ms.
   virtual void read_rows(proto::ReadRequest request, ReadCallback callback) = 0;
   virtual void pin_version(Version version) = 0;
+  // Passes the replies that proto::WatchReply describes to `callback`, which must not call the store. Returns the ID
+  // for cancel_watch, after which no reply follows.
+  virtual Result<std::uint64_t> add_watch(const KeyRange& range, WatchCallback callback) = 0;
+  virtual void cancel_watch(std::uint64_t id) = 0;
 
   // Sets the fields that describe the table service.
   virtual void describe_store(proto::NodeStatus& status) const = 0;

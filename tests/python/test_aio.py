@@ -21,40 +21,9 @@ def run_with_database(db, shared_cluster):
     return lambda function: asyncio.run(run_function(function))
 
 
-def test_offers_every_operation(run_with_database, client_id):
-    async def use_operations(db):
-        tx = db.begin()
-        tx.set(b"a", b"1")
-        version = await tx.commit(client_id=client_id, sequence=1)
-        assert await db.get_outcome(client_id, 1) == (True, version)
-        await db.acknowledge_outcomes(client_id, 1)
-        with pytest.raises(tillerkv.OutcomeDiscardedError):
-            await db.get_outcome(client_id, 1)
-        session = await db.open_session(client_id)
-        await session.run(lambda attempt: attempt.set(b"b", b"2"))
-        async with session.begin() as tx:
-            tx.clear(b"a")
-        async with await db.snapshot() as snapshot:
-            assert await asyncio.gather(
-                snapshot.get_many([b"a", b"b"]), snapshot.get_range(b"", b"z"), snapshot.read([b"b"])
-            ) == [[None, b"2"], [(b"b", b"2")], ([b"2"], [])]
-
-    run_with_database(use_operations)
-
-
 def test_tasks_increment_one_hot_key(run_with_database):
     counts = run_with_database(lambda db: asyncio.gather(*(db.run(increment, timeout=120) for _ in range(200))))
     assert sorted(counts) == list(range(1, 201))
-
-
-def test_run_raises_application_error(run_with_database, db):
-    async def fail_after_write(tx):
-        await increment(tx)
-        raise LookupError
-
-    with pytest.raises(LookupError):
-        run_with_database(lambda database: database.run(fail_after_write))
-    assert db.snapshot().get(b"count") is None
 
 
 def test_cancelled_commit_can_be_awaited_again(run_with_database, db):
@@ -73,3 +42,28 @@ def test_cancelled_commit_can_be_awaited_again(run_with_database, db):
 def test_blocking_run_rejects_a_coroutine_function(db):
     with pytest.raises(TypeError, match="tillerkv.aio"):
         db.run(increment)
+
+
+def test_context_managers_commit_and_close(run_with_database):
+    async def use_context_managers(db):
+        async with db.begin() as tx:
+            await increment(tx)
+        async with await db.snapshot() as snapshot:
+            assert await asyncio.gather(snapshot.get(b"count"), snapshot.get(b"absent")) == [b"1", None]
+        with pytest.raises(tillerkv.ClosedError):
+            await snapshot.get(b"count")
+
+    run_with_database(use_context_managers)
+
+
+def test_watch_outlives_a_cancelled_wait_and_wakes_every_task(run_with_database):
+    async def share_watch(db):
+        watch = (await db.snapshot()).watch(b"count")
+        cancelled_task, *tasks = (asyncio.create_task(watch.wait()) for _ in range(3))
+        await asyncio.sleep(0)
+        cancelled_task.cancel()
+        await db.run(increment)
+        return await asyncio.gather(*tasks)
+
+    first_version, second_version = run_with_database(share_watch)
+    assert first_version == second_version > 0

@@ -1,7 +1,7 @@
 """The tillerkv client. `tillerkv.aio` has the same interface for asyncio."""
 
-from ._blocking import Database, Session, Snapshot, Transaction, connect
-from ._common import CommitId, Outcome, Range, Statistics
+from ._blocking import Database, Session, Snapshot, Transaction, Watch, connect
+from ._common import CommitId, Outcome, Range, Statistics, get_prefix_range
 from ._errors import (
     AbortedError,
     ClosedError,
@@ -22,6 +22,7 @@ from ._errors import (
     TransactionTooOldError,
     UnavailableError,
     UnknownOutcomeError,
+    WatchCancelledError,
     WrongClusterError,
 )
 
@@ -53,6 +54,9 @@ __all__ = [
     "TransactionTooOldError",
     "UnavailableError",
     "UnknownOutcomeError",
+    "Watch",
+    "WatchCancelledError",
     "WrongClusterError",
     "connect",
+    "get_prefix_range",
 ]

@@ -10,6 +10,16 @@ from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 _T = TypeVar("_T")
 
 
+class Watch(_common.WatchBase):
+    """Runs from its creation, and outlives the transaction or snapshot that created it."""
+
+    __slots__ = ()
+
+    def wait(self) -> int:
+        """Returns a version at which the watched rows differ. Raises RequestTimeoutError or WatchCancelledError."""
+        return self._watch.operation.wait()
+
+
 class _Reader(_common.ReaderBase):
     __slots__ = ()
 
@@ -30,6 +40,17 @@ class _Reader(_common.ReaderBase):
     ) -> tuple[list[bytes | None], list[Rows]]:
         """Returns the values of `keys` and the rows of each range, in one round trip."""
         return self._get_reader().read(keys, _common.normalize_ranges(ranges)).wait()
+
+    def watch(self, key: bytes, timeout: float = DEFAULT_TIMEOUT) -> Watch:
+        """Reads `key`, and watches for a value that differs from the one that this reader sees.
+
+        If a transaction has written before this call, the watch starts after its commit.
+        """
+        return Watch(self._database, self._get_reader().watch(key, timeout))
+
+    def watch_range(self, begin: bytes, end: bytes, timeout: float = DEFAULT_TIMEOUT) -> Watch:
+        """Like `watch`, for the rows of [begin, end)."""
+        return Watch(self._database, self._get_reader().watch_range(begin, end, timeout))
 
 
 class Snapshot(_Reader, _common.SnapshotBase):

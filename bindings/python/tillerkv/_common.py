@@ -52,8 +52,25 @@ def connect_native(
     return _native.connect(address_list, cluster_id or "", os.fsencode(tls_directory or ""))
 
 
+def get_prefix_range(prefix: bytes) -> tuple[bytes, bytes]:
+    """Returns `begin` and `end` of the keys that start with `prefix`."""
+    return prefix, _native.get_prefix_end(prefix)
+
+
 def normalize_ranges(ranges: Iterable[Range | tuple[bytes, bytes]]) -> list[Range]:
     return [Range(*arguments) for arguments in ranges]
+
+
+class WatchBase:
+    __slots__ = ("_database", "_watch")
+
+    def __init__(self, database: _native.Database, watch: _native.Watch) -> None:
+        self._database = database
+        self._watch = watch
+
+    def cancel(self) -> None:
+        """Ends an unfinished watch with WatchCancelledError, as garbage collection of this object also does."""
+        self._watch.cancel()
 
 
 class ReaderBase:
@@ -133,6 +150,13 @@ class TransactionBase(ReaderBase):
         This transaction's own reads do not see the row.
         """
         self._transaction.set_versionstamped_key(key, offset, value)
+
+    def append_row(self, prefix: bytes, value: bytes) -> None:
+        """Sets the key `prefix` + commit version (8 bytes) + index of this call in the transaction (4 bytes).
+
+        The keys under `prefix` then sort in commit order, and concurrent appends never conflict.
+        """
+        self._transaction.append_row(prefix, value)
 
     def _start_commit(
         self, client_id: bytes | None, sequence: int | None, timeout: float | None

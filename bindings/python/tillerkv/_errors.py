@@ -64,7 +64,7 @@ class UnavailableError(Error):
 
 
 class RequestTimeoutError(Error):
-    """The timeout expired before a reply."""
+    """The timeout expired before a reply, or before a watch saw a change."""
 
     code = "timeout"
 
@@ -127,6 +127,12 @@ class ClosedError(Error):
     """The database or snapshot is closed, or the object was created before a fork."""
 
     code = "closed"
+
+
+class WatchCancelledError(Error):
+    """The watch was cancelled, or its transaction had written and did not commit."""
+
+    code = "cancelled"
 
 
 _CLASS_BY_CODE = {error_class.code: error_class for error_class in Error.__subclasses__()}

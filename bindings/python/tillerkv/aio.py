@@ -9,12 +9,12 @@ import inspect
 import itertools
 import weakref
 from collections.abc import Awaitable, Callable, Generator, Iterable
-from typing import Self, TypeVar
+from typing import Self, TypeVar, overload
 
 from . import _common, _native
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 
-__all__ = ["Database", "Session", "Snapshot", "Transaction", "connect"]
+__all__ = ["Database", "Session", "Snapshot", "Transaction", "Watch", "connect"]
 
 _T = TypeVar("_T")
 
@@ -53,6 +53,13 @@ async def _wait_for(operation: "_native.Operation[_T]") -> _T:
     return operation.wait()
 
 
+class Watch(_common.WatchBase):
+    __slots__ = ()
+
+    async def wait(self) -> int:
+        return await _wait_for(self._watch.operation)
+
+
 class _Reader(_common.ReaderBase):
     __slots__ = ()
 
@@ -69,6 +76,12 @@ class _Reader(_common.ReaderBase):
         self, keys: Iterable[bytes] = (), ranges: Iterable[Range | tuple[bytes, bytes]] = ()
     ) -> tuple[list[bytes | None], list[Rows]]:
         return await _wait_for(self._get_reader().read(keys, _common.normalize_ranges(ranges)))
+
+    def watch(self, key: bytes, timeout: float = DEFAULT_TIMEOUT) -> Watch:
+        return Watch(self._database, self._get_reader().watch(key, timeout))
+
+    def watch_range(self, begin: bytes, end: bytes, timeout: float = DEFAULT_TIMEOUT) -> Watch:
+        return Watch(self._database, self._get_reader().watch_range(begin, end, timeout))
 
 
 class Snapshot(_Reader, _common.SnapshotBase):
@@ -102,6 +115,14 @@ class _TransactionSource(_common.SourceBase):
 
     def begin(self, timeout: float = DEFAULT_TIMEOUT) -> Transaction:
         return Transaction(self._database, self._source.begin(timeout))
+
+    @overload
+    async def run(self, fn: Callable[[Transaction], Awaitable[_T]], timeout: float = DEFAULT_TIMEOUT) -> _T:
+        ...
+
+    @overload
+    async def run(self, fn: Callable[[Transaction], _T], timeout: float = DEFAULT_TIMEOUT) -> _T:
+        ...
 
     async def run(self, fn: Callable[[Transaction], Awaitable[_T] | _T], timeout: float = DEFAULT_TIMEOUT) -> _T:
         """`fn` is an `async def` function, or an ordinary one if it only writes."""

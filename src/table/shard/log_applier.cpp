@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "table/shard/watch_notifier.h"
 
 namespace tillerkv {
 namespace {
@@ -20,13 +21,14 @@ constexpr Duration kReleasePollInterval = 10ms;
 
 LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Identity& identity,
                        const std::vector<std::string>& table_addresses, const ShardOptions& options,
-                       RowStoreFactory open_store, std::function<void()> notify_readers)
+                       RowStoreFactory open_store, std::function<void()> notify_readers, WatchNotifier& watches)
     : loop_(loop),
       flush_loop_(host.create_loop("shard-flush")),
       state_(state),
       options_(options),
       open_store_(std::move(open_store)),
       notify_readers_(std::move(notify_readers)),
+      watches_(watches),
       directory_(loop, identity, /*is_node=*/false, table_addresses,
                  {.handle_change = [this] { state_.announced_point.store_point(directory_.get_commit_point()); }}),
       copier_(loop, directory_, options,
@@ -140,6 +142,7 @@ void LogApplier::handle_records(std::span<const LogRecordPtr> records) {
     records = records.subspan(batch.size());
     const std::vector<KeyRange> filter = has_change ? writer_->get_assigned() : std::vector<KeyRange>();
     if (const Result<void> result = writer_->apply_records(batch); !result) return record_error(result.error());
+    watches_.publish_records(batch);
     copier_.keep_records(batch);
     timeline_.add_version(writer_->get_position().point.version, writer_->get_position().history_time_ms);
     // The remaining records were filtered for the old assignment.

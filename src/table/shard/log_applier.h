@@ -11,13 +11,15 @@
 
 namespace tillerkv {
 
+class WatchNotifier;
+
 // Owns the store: opens it, feeds it the committed log and copied chunks, decides when to flush it and how far to
 // raise its horizon, and reopens it after an error. Its methods run on `loop`, which blocks while the store does.
 class LogApplier {
  public:
   LogApplier(Host& host, EventLoop& loop, ShardState& state, const Identity& identity,
              const std::vector<std::string>& table_addresses, const ShardOptions& options, RowStoreFactory open_store,
-             std::function<void()> notify_readers);
+             std::function<void()> notify_readers, WatchNotifier& watches);
 
   void add_commit_hint(const CommitPoint& point);
   void handle_store_error(std::uint64_t store_generation, const Error& error);
@@ -39,6 +41,7 @@ class LogApplier {
   ShardOptions options_;
   RowStoreFactory open_store_;
   std::function<void()> notify_readers_;
+  WatchNotifier& watches_;
   LogDirectory directory_;
   std::shared_ptr<RowStore> store_;
   std::uint64_t store_generation_ = 0;

@@ -4,6 +4,7 @@
 #include "table/shard/log_applier.h"
 #include "table/shard/shard_reader.h"
 #include "table/shard/store_monitor.h"
+#include "table/shard/watch_notifier.h"
 
 namespace tillerkv {
 
@@ -15,10 +16,14 @@ class ShardReplica::Implementation {
       : identity_(std::move(identity)),
         table_addresses_(std::move(table_addresses)),
         apply_loop_(host.create_loop("shard-apply")),
-        applier_(host, apply_loop_, state_, identity_, table_addresses_, options, std::move(open_store),
-                 [this] {
-                   for (const auto& reader : readers_) reader->notify_change();
-                 }),
+        watches_(host, host.create_loop("shard-watch"), state_, identity_),
+        applier_(
+            host, apply_loop_, state_, identity_, table_addresses_, options, std::move(open_store),
+            [this] {
+              for (const auto& reader : readers_) reader->notify_change();
+              watches_.notify_change();
+            },
+            watches_),
         monitor_(host.create_loop("shard-monitor"), state_, identity_.name) {
     const ShardReader::Handlers handlers{
         .handle_commit_hint = [this](const CommitPoint& point) { post_commit_hint(point); },
@@ -52,6 +57,7 @@ class ShardReplica::Implementation {
   Identity identity_;
   std::vector<std::string> table_addresses_;
   EventLoop& apply_loop_;
+  WatchNotifier watches_;
   LogApplier applier_;
   StoreMonitor monitor_;
   std::vector<std::unique_ptr<ShardReader>> readers_;

@@ -1,8 +1,10 @@
+"""What only the blocking Python interface has. tests/conformance covers the operations."""
+
 import concurrent.futures
 import os
 import pathlib
+import pickle
 import signal
-import socket
 import subprocess
 import sys
 import threading
@@ -21,50 +23,6 @@ def increment(tx):
 def run_script(script):
     environment = os.environ | {"PYTHONPATH": str(pathlib.Path(tillerkv.__file__).parents[1])}
     return subprocess.run([sys.executable, "-c", script], env=environment, capture_output=True, text=True, timeout=120)
-
-
-@pytest.mark.parametrize("addresses", ["", "host", "host:", ":1", "host:0", "host:65536", "127.0.0.1:15000,,"])
-def test_rejects_malformed_address(addresses):
-    with pytest.raises(tillerkv.InvalidArgumentError, match="address"):
-        tillerkv.connect(addresses)
-
-
-def test_one_live_address_is_enough(db, shared_cluster, unused_address):
-    assert tillerkv.connect([unused_address, shared_cluster.node_addresses[1]]).run(increment) == 1
-
-
-def test_unsent_commit_is_retryable_unless_the_caller_owns_its_id(unused_address):
-    tx = tillerkv.connect(unused_address).begin(timeout=0.1)
-    tx.set(b"key", b"")
-    with pytest.raises(tillerkv.UnavailableError, match=unused_address) as raised:
-        tx.commit()
-    assert raised.value.is_retryable
-    with pytest.raises(tillerkv.UnknownOutcomeError) as raised:
-        tx.commit(client_id=b"id", sequence=7)
-    assert (raised.value.is_retryable, raised.value.client_id, raised.value.sequence) == (False, b"id", 7)
-
-
-def test_rejects_another_cluster(shared_cluster):
-    with pytest.raises(tillerkv.WrongClusterError, match="other-cluster"):
-        tillerkv.connect(shared_cluster.addresses, cluster_id="other-cluster").snapshot()
-
-
-def test_rejects_another_protocol(unused_address):
-    host, port = unused_address.split(":")
-    with socket.create_server((host, int(port) + 1)) as server, concurrent.futures.ThreadPoolExecutor() as executor:
-        with tillerkv.connect(f"{host}:{int(port) + 1}") as db:
-            snapshot = executor.submit(db.snapshot)
-            server.settimeout(0.05)
-            connections = []
-            while not snapshot.done():
-                try:
-                    connections.append(server.accept()[0])
-                    connections[-1].sendall(b"HTTP/1.1 400 Bad Request\r\n\r\n")
-                except OSError:
-                    continue
-        for connection in connections:
-            connection.close()
-    assert isinstance(snapshot.exception(), tillerkv.ProtocolError)
 
 
 def test_close_ends_calls_in_progress(unused_address):
@@ -152,3 +110,48 @@ def test_reads_need_no_leader(disposable_cluster):
     with pytest.raises(tillerkv.Error) as raised:
         db.snapshot(timeout=1)
     assert raised.value.is_retryable
+
+
+@pytest.mark.parametrize("has_session", [False, True])
+def test_threads_increment_one_hot_key(db, client_id, has_session):
+    source = db.open_session(client_id) if has_session else db
+    with concurrent.futures.ThreadPoolExecutor(16) as executor:
+        assert sorted(executor.map(lambda _: source.run(increment, timeout=120), range(200))) == list(range(1, 201))
+    statistics = db.get_statistics()
+    assert statistics.commit_attempt_count == statistics.commit_count + statistics.abort_count
+
+
+def test_context_managers_commit_and_close(db):
+    with db.begin() as tx:
+        increment(tx)
+    with pytest.raises(LookupError), db.begin() as tx:
+        increment(tx)
+        raise LookupError
+    with db.snapshot() as snapshot:
+        assert snapshot.get(b"count") == b"1"
+    with pytest.raises(tillerkv.ClosedError):
+        snapshot.get(b"count")
+
+
+def test_error_can_be_pickled(db, client_id):
+    db.acknowledge_outcomes(client_id, 1)
+    with pytest.raises(tillerkv.OutcomeDiscardedError) as raised:
+        db.get_outcome(client_id, 1)
+    error = pickle.loads(pickle.dumps(raised.value))
+    assert (type(error), error.client_id, error.sequence) == (tillerkv.OutcomeDiscardedError, client_id, 1)
+
+
+@pytest.mark.parametrize(
+    "call, error_class",
+    [
+        (lambda db: db.begin().get("text"), TypeError),
+        (lambda db: db.begin().get_many(b"key"), TypeError),
+        (lambda db: db.begin().get_range(b"a", b"b", limit=-1), tillerkv.InvalidArgumentError),
+        (lambda db: db.begin().add(b"key", 2**63), tillerkv.InvalidArgumentError),
+        (lambda db: db.begin().add(b"key", 1.5), TypeError),
+        (lambda db: db.begin(timeout=float("nan")), tillerkv.InvalidArgumentError),
+    ],
+)
+def test_rejects_invalid_argument(db, call, error_class):
+    with pytest.raises(error_class):
+        call(db)

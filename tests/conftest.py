@@ -1,4 +1,4 @@
-"""Real clusters for the tests of the Python package."""
+"""Real clusters for the tests of the client libraries and the examples."""
 
 import contextlib
 import json
@@ -13,7 +13,7 @@ import time
 
 import pytest
 
-BUILD_DIRECTORY = pathlib.Path(__file__).resolve().parents[2] / "build" / "release"
+BUILD_DIRECTORY = pathlib.Path(__file__).resolve().parents[1] / "build" / "release"
 sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
 
 import tillerkv  # noqa: E402

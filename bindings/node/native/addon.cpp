@@ -1,0 +1,253 @@
+// The functions of the interface Native in src/native.ts. Most take a handle as their first argument.
+#include <variant>
+
+#include "completions.h"
+
+namespace tillerkv::nodejs {
+namespace {
+
+using Arguments = const Napi::CallbackInfo&;
+
+constexpr std::uint64_t kMaxUint32 = std::numeric_limits<std::uint32_t>::max();
+
+// Every object keeps its database open. The database's own handle has no `object`.
+struct Handle {
+  using Object = std::variant<std::monostate, Session, Transaction, Snapshot, std::stop_source>;
+
+  Database database;
+  Object object;
+};
+
+Napi::Value create_handle(Napi::Env env, const Database& database, Handle::Object object) {
+  return Napi::External<Handle>::New(env, new Handle{database, std::move(object)},
+                                     [](Napi::Env, Handle* handle) { delete handle; });
+}
+
+Handle& get_handle(Arguments arguments) { return *arguments[0].As<Napi::External<Handle>>().Data(); }
+const Database& get_database(Arguments arguments) { return get_handle(arguments).database; }
+
+template <typename T>
+const T& get_object(Arguments arguments) {
+  if (const T* object = std::get_if<T>(&get_handle(arguments).object)) return *object;
+  throw convert_error(arguments.Env(), format_error(ErrorCode::closed, "the snapshot is closed"));
+}
+
+const Reader& get_reader(Arguments arguments) {
+  if (const auto* transaction = std::get_if<Transaction>(&get_handle(arguments).object)) return *transaction;
+  return get_object<Snapshot>(arguments);
+}
+
+template <typename T>
+Napi::Value convert_future(Arguments arguments, Future<T> future) {
+  const Database& database = get_database(arguments);
+  auto convert = [](Napi::Env env, const Database& owner, Result<T>& result) -> Napi::Value {
+    if constexpr (std::is_void_v<T>) {
+      return env.Undefined();
+    } else if constexpr (std::is_same_v<T, Snapshot> || std::is_same_v<T, Session>) {
+      return create_handle(env, owner, std::move(*result));
+    } else if constexpr (std::is_same_v<T, std::optional<Transaction>>) {
+      return *result ? create_handle(env, owner, std::move(**result)) : env.Undefined();
+    } else {
+      return convert_value(env, *result);
+    }
+  };
+  return Completions::get_instance(arguments.Env())
+      .create_promise(arguments.Env(), database, std::move(future), convert);
+}
+
+void check_result(Arguments arguments, const Result<void>& result) {
+  if (!result) throw convert_error(arguments.Env(), result.error());
+}
+
+class Exports {
+ public:
+  explicit Exports(Napi::Object object) : object_(object) {}
+
+  template <typename Function>
+  void add_function(const char* name, Function function) {
+    object_.Set(name, Napi::Function::New(object_.Env(), function, name));
+  }
+
+ private:
+  Napi::Object object_;
+};
+
+Napi::Value read_rows(Arguments arguments) {
+  ReadSet reads;
+  const auto keys = arguments[1].As<Napi::Array>();
+  for (std::uint32_t index = 0; index < keys.Length(); ++index) reads.add_key(parse_bytes(keys.Get(index), "key"));
+  const auto ranges = arguments[2].As<Napi::Array>();
+  for (std::uint32_t index = 0; index < ranges.Length(); ++index) {
+    const Napi::Object range = ranges.Get(index).ToObject();
+    const Napi::Value limit = range.Get("limit");
+    reads.add_range(parse_bytes(range.Get("begin"), "begin"), parse_bytes(range.Get("end"), "end"),
+                    limit.IsUndefined() ? 0 : parse_unsigned(limit, "limit", kMaxUint32),
+                    range.Get("reverse").ToBoolean());
+  }
+  return convert_future(arguments, get_reader(arguments).read(std::move(reads)));
+}
+
+// Returns the handle that cancels the watch, and its promise.
+template <typename Start>
+Napi::Value start_watch(Arguments arguments, Start start) {
+  const std::stop_source stop_source;
+  Napi::Object watch = Napi::Object::New(arguments.Env());
+  watch.Set("result",
+            convert_future(arguments, start(WatchOptions{parse_timeout(arguments[1]), stop_source.get_token()})));
+  watch.Set("handle", create_handle(arguments.Env(), get_database(arguments), stop_source));
+  return watch;
+}
+
+void add_reader_functions(Exports& exports) {
+  exports.add_function("get", [](Arguments arguments) {
+    return convert_future(arguments, get_reader(arguments).get(parse_bytes(arguments[1], "key")));
+  });
+  exports.add_function("read", [](Arguments arguments) { return read_rows(arguments); });
+  exports.add_function("watch", [](Arguments arguments) {
+    return start_watch(arguments, [&](const WatchOptions& options) {
+      return get_reader(arguments).watch(parse_bytes(arguments[2], "key"), options);
+    });
+  });
+  exports.add_function("watchRange", [](Arguments arguments) {
+    return start_watch(arguments, [&](const WatchOptions& options) {
+      return get_reader(arguments).watch_range(parse_bytes(arguments[2], "begin"), parse_bytes(arguments[3], "end"),
+                                               options);
+    });
+  });
+  exports.add_function("cancelWatch",
+                       [](Arguments arguments) { get_object<std::stop_source>(arguments).request_stop(); });
+  exports.add_function("getVersion", [](Arguments arguments) {
+    return convert_value(arguments.Env(), get_object<Snapshot>(arguments).get_version());
+  });
+  exports.add_function("closeSnapshot", [](Arguments arguments) { get_handle(arguments).object = {}; });
+  exports.add_function("getPrefixEnd", [](Arguments arguments) {
+    return convert_value(arguments.Env(), get_prefix_end(parse_bytes(arguments[0], "prefix")));
+  });
+}
+
+void add_write_functions(Exports& exports) {
+  const auto add_write = [&](const char* name, auto write) {
+    exports.add_function(name, [write](Arguments arguments) {
+      check_result(arguments, write(get_object<Transaction>(arguments), parse_bytes(arguments[1], "key"), arguments));
+    });
+  };
+  add_write("set", [](const Transaction& transaction, const std::string& key, Arguments arguments) {
+    return transaction.set(key, parse_bytes(arguments[2], "value"));
+  });
+  add_write("clear",
+            [](const Transaction& transaction, const std::string& key, Arguments) { return transaction.clear(key); });
+  add_write("clearRange", [](const Transaction& transaction, const std::string& begin, Arguments arguments) {
+    return transaction.clear_range(begin, parse_bytes(arguments[2], "end"));
+  });
+  add_write("add", [](const Transaction& transaction, const std::string& key, Arguments arguments) {
+    return transaction.add(key, parse_signed(arguments[2], "delta"));
+  });
+  add_write("setVersionstampedKey", [](const Transaction& transaction, const std::string& key, Arguments arguments) {
+    return transaction.set_versionstamped_key(key, parse_unsigned(arguments[2], "offset", kMaxUint32),
+                                              parse_bytes(arguments[3], "value"));
+  });
+  add_write("appendRow", [](const Transaction& transaction, const std::string& prefix, Arguments arguments) {
+    return transaction.append_row(prefix, parse_bytes(arguments[2], "value"));
+  });
+}
+
+Napi::Value commit_transaction(Arguments arguments) {
+  if (arguments[1].IsUndefined() != arguments[2].IsUndefined()) {
+    check_result(arguments, make_error(ErrorCode::invalid_argument, "give both clientId and sequence, or neither"));
+  }
+  CommitOptions options;
+  std::string client_id;
+  if (!arguments[1].IsUndefined()) {
+    options.client_id = client_id = parse_bytes(arguments[1], "clientId");
+    options.sequence = parse_unsigned(arguments[2], "sequence");
+  }
+  if (!arguments[3].IsUndefined()) options.timeout = parse_timeout(arguments[3]);
+  return convert_future(arguments, get_object<Transaction>(arguments).commit(options));
+}
+
+void add_transaction_functions(Exports& exports) {
+  exports.add_function("begin", [](Arguments arguments) {
+    const Timeout timeout = parse_timeout(arguments[1]);
+    const auto begin = [&](const auto& source) {
+      return arguments[2].ToBoolean() ? source.begin_run(timeout) : source.begin(timeout);
+    };
+    const Handle& handle = get_handle(arguments);
+    const auto* session = std::get_if<Session>(&handle.object);
+    return create_handle(arguments.Env(), handle.database, session ? begin(*session) : begin(handle.database));
+  });
+  exports.add_function("commit", [](Arguments arguments) { return commit_transaction(arguments); });
+  exports.add_function("finishAttempt", [](Arguments arguments) {
+    return convert_future(arguments, get_object<Transaction>(arguments).finish_attempt(arguments[1].ToBoolean()));
+  });
+  exports.add_function("getSnapshotVersion", [](Arguments arguments) {
+    return convert_value(arguments.Env(), get_object<Transaction>(arguments).get_snapshot_version());
+  });
+  exports.add_function("getCommitId", [](Arguments arguments) {
+    return convert_value(arguments.Env(), get_object<Transaction>(arguments).get_commit_id());
+  });
+}
+
+void add_session_functions(Exports& exports) {
+  exports.add_function("openSession", [](Arguments arguments) {
+    return convert_future(arguments, get_database(arguments).open_session(parse_bytes(arguments[1], "clientId"),
+                                                                          parse_timeout(arguments[2])));
+  });
+  exports.add_function("getClientId", [](Arguments arguments) {
+    return convert_value(arguments.Env(), get_object<Session>(arguments).get_client_id());
+  });
+  exports.add_function("getGeneration", [](Arguments arguments) {
+    return convert_value(arguments.Env(), get_object<Session>(arguments).get_generation());
+  });
+  exports.add_function("getLastCommittedSequence", [](Arguments arguments) {
+    return convert_value(arguments.Env(), get_object<Session>(arguments).get_last_committed_sequence());
+  });
+}
+
+void add_database_functions(Exports& exports) {
+  exports.add_function("connect", [](Arguments arguments) {
+    const Result<Database> database =
+        connect(parse_bytes(arguments[0], "addresses"), {.cluster_id = parse_bytes(arguments[1], "clusterId"),
+                                                         .tls_directory = parse_bytes(arguments[2], "tlsDirectory")});
+    if (!database) throw convert_error(arguments.Env(), database.error());
+    return create_handle(arguments.Env(), *database, {});
+  });
+  exports.add_function("snapshot", [](Arguments arguments) {
+    SnapshotOptions options{.allow_stale = arguments[2].ToBoolean(), .timeout = parse_timeout(arguments[3])};
+    if (!arguments[1].IsUndefined()) options.version = parse_unsigned(arguments[1], "version");
+    return convert_future(arguments, get_database(arguments).snapshot(options));
+  });
+  exports.add_function("getOutcome", [](Arguments arguments) {
+    return convert_future(arguments, get_database(arguments).get_outcome(parse_bytes(arguments[1], "clientId"),
+                                                                         parse_unsigned(arguments[2], "sequence"),
+                                                                         parse_timeout(arguments[3])));
+  });
+  exports.add_function("acknowledgeOutcomes", [](Arguments arguments) {
+    return convert_future(arguments, get_database(arguments).acknowledge_outcomes(
+                                         parse_bytes(arguments[1], "clientId"),
+                                         parse_unsigned(arguments[2], "sequence"), parse_timeout(arguments[3])));
+  });
+  exports.add_function("getStatistics", [](Arguments arguments) {
+    return convert_value(arguments.Env(), get_database(arguments).get_statistics());
+  });
+  exports.add_function("close", [](Arguments arguments) { get_database(arguments).close(); });
+}
+
+Napi::Object initialize_addon(Napi::Env env, Napi::Object object) {
+  env.SetInstanceData(new Completions(env));
+  Exports exports(object);
+  exports.add_function("setErrorFactory", [](Arguments arguments) {
+    Completions::get_instance(arguments.Env()).error_factory = Napi::Persistent(arguments[0].As<Napi::Function>());
+  });
+  add_reader_functions(exports);
+  add_write_functions(exports);
+  add_transaction_functions(exports);
+  add_session_functions(exports);
+  add_database_functions(exports);
+  return object;
+}
+
+}  // namespace
+}  // namespace tillerkv::nodejs
+
+using tillerkv::nodejs::initialize_addon;
+NODE_API_MODULE(tillerkv, initialize_addon)

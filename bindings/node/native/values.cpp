@@ -1,0 +1,128 @@
+#include "values.h"
+
+#include <cmath>
+
+#include "common/keys.h"
+#include "completions.h"
+
+namespace tillerkv::nodejs {
+namespace {
+
+constexpr double kMaxSafeInteger = 9'007'199'254'740'991;
+constexpr double kMaxTimeoutMilliseconds = 1e12;
+
+Napi::Value create_object(Napi::Env env, std::initializer_list<std::pair<const char*, Napi::Value>> properties) {
+  Napi::Object object = Napi::Object::New(env);
+  for (const auto& [name, value] : properties) object.Set(name, value);
+  return object;
+}
+
+[[noreturn]] void throw_type_error(Napi::Value value, std::string_view name, std::string_view expected_type) {
+  throw Napi::TypeError::New(value.Env(), fmt::format("{} must be {}", name, expected_type));
+}
+
+Napi::BigInt parse_bigint(Napi::Value value, std::string_view name) {
+  if (value.IsBigInt()) return value.As<Napi::BigInt>();
+  const double number = value.IsNumber() ? value.As<Napi::Number>().DoubleValue() : NAN;
+  if (std::trunc(number) != number || std::abs(number) > kMaxSafeInteger) {
+    throw_type_error(value, name, "a bigint or a safe integer");
+  }
+  return Napi::BigInt::New(value.Env(), static_cast<std::int64_t>(number));
+}
+
+[[noreturn]] void throw_range_error(Napi::Value value, std::string_view name, std::int64_t minimum,
+                                    std::uint64_t maximum) {
+  throw convert_error(value.Env(), format_error(ErrorCode::invalid_argument, "{} {} is outside {} to {}", name,
+                                                value.ToString().Utf8Value(), minimum, maximum));
+}
+
+Napi::Value convert_version(Napi::Env env, Version version) {
+  return version != 0 ? convert_value(env, version) : env.Undefined();
+}
+
+}  // namespace
+
+Napi::Error convert_error(Napi::Env env, const Error& error) {
+  const std::vector<std::string> conflict_range{error.conflict_begin, error.conflict_end};
+  const Napi::Value details = create_object(
+      env, {{"code", Napi::String::New(env, std::string(get_error_name(error.code)))},
+            {"isRetryable", Napi::Boolean::New(env, error.is_retryable)},
+            {"clientId", convert_value(env, error.client_id)},
+            {"sequence", convert_value(env, error.sequence)},
+            {"version", convert_version(env, error.version)},
+            {"conflictRange", error.conflict_end.empty() ? env.Undefined() : convert_value(env, conflict_range)}});
+  return {env, Completions::get_instance(env).error_factory.Call({Napi::String::New(env, error.message), details})};
+}
+
+std::string parse_bytes(Napi::Value value, std::string_view name) {
+  if (value.IsString()) return value.As<Napi::String>().Utf8Value();
+  if (!value.IsTypedArray() || value.As<Napi::TypedArray>().TypedArrayType() != napi_uint8_array) {
+    throw_type_error(value, name, "a string or a Uint8Array");
+  }
+  const auto array = value.As<Napi::Uint8Array>();
+  return {array.Data(), array.Data() + array.ElementLength()};
+}
+
+std::int64_t parse_signed(Napi::Value value, std::string_view name) {
+  using Limits = std::numeric_limits<std::int64_t>;
+  bool is_lossless = false;
+  const std::int64_t integer = parse_bigint(value, name).Int64Value(&is_lossless);
+  if (!is_lossless) throw_range_error(value, name, Limits::min(), Limits::max());
+  return integer;
+}
+
+std::uint64_t parse_unsigned(Napi::Value value, std::string_view name, std::uint64_t maximum) {
+  bool is_lossless = false;
+  const std::uint64_t integer = parse_bigint(value, name).Uint64Value(&is_lossless);
+  if (!is_lossless || integer > maximum) throw_range_error(value, name, 0, maximum);
+  return integer;
+}
+
+Timeout parse_timeout(Napi::Value milliseconds) {
+  if (milliseconds.IsUndefined()) return kDefaultTimeout;
+  if (!milliseconds.IsNumber()) throw_type_error(milliseconds, "timeoutMs", "a number");
+  const double count = milliseconds.As<Napi::Number>().DoubleValue();
+  if (!(count > 0)) {
+    throw convert_error(milliseconds.Env(),
+                        format_error(ErrorCode::invalid_argument, "timeoutMs {} is not a positive number", count));
+  }
+  return std::chrono::duration_cast<Timeout>(
+      std::chrono::duration<double, std::milli>(std::min(count, kMaxTimeoutMilliseconds)));
+}
+
+Napi::Value convert_value(Napi::Env env, const std::string& bytes) {
+  return Napi::Buffer<char>::Copy(env, bytes.data(), bytes.size());
+}
+
+Napi::Value convert_value(Napi::Env env, std::uint64_t integer) { return Napi::BigInt::New(env, integer); }
+
+Napi::Value convert_value(Napi::Env env, const KeyValue& row) {
+  return create_object(env, {{"key", convert_value(env, row.key)}, {"value", convert_value(env, row.value)}});
+}
+
+Napi::Value convert_value(Napi::Env env, const ReadResult& result) {
+  return create_object(env,
+                       {{"values", convert_value(env, result.values)}, {"ranges", convert_value(env, result.ranges)}});
+}
+
+Napi::Value convert_value(Napi::Env env, const Outcome& outcome) {
+  return create_object(env, {{"isCommitted", Napi::Boolean::New(env, outcome.is_committed)},
+                             {"version", convert_version(env, outcome.version)}});
+}
+
+Napi::Value convert_value(Napi::Env env, const CommitId& id) {
+  return create_object(env,
+                       {{"clientId", convert_value(env, id.client_id)}, {"sequence", convert_value(env, id.sequence)}});
+}
+
+Napi::Value convert_value(Napi::Env env, const ClientStatistics& statistics) {
+  const auto convert_count = [env](std::uint64_t count) { return Napi::Number::New(env, static_cast<double>(count)); };
+  return create_object(env, {{"commitAttemptCount", convert_count(statistics.commit_attempt_count)},
+                             {"commitCount", convert_count(statistics.commit_count)},
+                             {"abortCount", convert_count(statistics.abort_count)},
+                             {"unknownOutcomeCount", convert_count(statistics.unknown_outcome_count)},
+                             {"resendCount", convert_count(statistics.resend_count)},
+                             {"connectionCount", convert_count(statistics.connection_count)}});
+}
+
+}  // namespace tillerkv::nodejs

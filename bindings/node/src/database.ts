@@ -1,0 +1,99 @@
+import { type Handle, native } from "./native";
+import { Snapshot, Transaction, type Watch } from "./transaction";
+import type { Bytes, ConnectOptions, Integer, Outcome, SnapshotOptions, Statistics, TimeoutOptions } from "./types";
+
+/** The operations that `Database` and `Session` share. */
+export abstract class TransactionSource {
+  /** @internal */
+  constructor(
+    /** @internal */
+    protected readonly handle: Handle,
+  ) {}
+
+  /** `timeoutMs` bounds each call on the transaction. */
+  begin(options: TimeoutOptions = {}): Transaction {
+    return new Transaction(native.begin(this.handle, options.timeoutMs, false));
+  }
+
+  /**
+   * Calls `fn`, commits, and repeats both after a decided rejection. The writes of at most one call are applied. If
+   * `fn` throws, nothing is written, and the exception propagates once its reads are known to be current.
+   * Only the watches of the call whose result is returned stay active.
+   */
+  async run<T>(fn: (tx: Transaction) => T | PromiseLike<T>, options: TimeoutOptions = {}): Promise<T> {
+    for (let attempt = native.begin(this.handle, options.timeoutMs, true); ; ) {
+      let discardedWatches: Watch[] = [];
+      let result: { value: T } | { error: unknown };
+      try {
+        result = { value: await fn(new Transaction(attempt, (watch) => discardedWatches.push(watch))) };
+      } catch (error) {
+        result = { error };
+      }
+      try {
+        const nextAttempt = await native.finishAttempt(attempt, "error" in result);
+        if (nextAttempt === undefined) {
+          if ("error" in result) throw result.error;
+          discardedWatches = [];
+          return result.value;
+        }
+        attempt = nextAttempt;
+      } finally {
+        for (const watch of discardedWatches) watch.cancel();
+      }
+    }
+  }
+}
+
+/** One generation of a client ID. Its commits fail with `SessionFencedError` once a newer session has been opened. */
+export class Session extends TransactionSource {
+  readonly clientId: Buffer = native.getClientId(this.handle);
+  readonly generation: bigint = native.getGeneration(this.handle);
+
+  /** The highest sequence committed before the session opened, or by this session since; 0 if none. */
+  get lastCommittedSequence(): bigint {
+    return native.getLastCommittedSequence(this.handle);
+  }
+}
+
+/** A client with its own thread. It keeps the process alive only while a call or a watch is pending. */
+export class Database extends TransactionSource {
+  /** By default, includes every commit acknowledged before the call. */
+  async snapshot(options: SnapshotOptions = {}): Promise<Snapshot> {
+    return new Snapshot(await native.snapshot(this.handle, options.version, options.allowStale, options.timeoutMs));
+  }
+
+  /** The outcome is final: an undecided sequence is aborted. */
+  async getOutcome(clientId: Bytes, sequence: Integer, options: TimeoutOptions = {}): Promise<Outcome> {
+    return await native.getOutcome(this.handle, clientId, sequence, options.timeoutMs);
+  }
+
+  /** Discards the outcomes through `sequence`. Those sequences can never be committed again. */
+  async acknowledgeOutcomes(clientId: Bytes, sequence: Integer, options: TimeoutOptions = {}): Promise<void> {
+    await native.acknowledgeOutcomes(this.handle, clientId, sequence, options.timeoutMs);
+  }
+
+  /** Fences the older sessions of `clientId`. */
+  async openSession(clientId: Bytes, options: TimeoutOptions = {}): Promise<Session> {
+    return new Session(await native.openSession(this.handle, clientId, options.timeoutMs));
+  }
+
+  getStatistics(): Statistics {
+    return native.getStatistics(this.handle);
+  }
+
+  /** Ends calls in progress with `ClosedError`, or `UnknownOutcomeError` for a commit that may land. */
+  close(): void {
+    native.close(this.handle);
+  }
+}
+
+/** Starts a client for "host:port,host:port,...", without waiting for a connection. One live node is enough. */
+export function connect(addresses: string | readonly string[], options: ConnectOptions = {}): Database {
+  const addressList = typeof addresses === "string" ? addresses : addresses.join(",");
+  return new Database(native.connect(addressList, options.clusterId ?? "", options.tlsDirectory ?? ""));
+}
+
+/** Returns `begin` and `end` of the keys that start with `prefix`. */
+export function getPrefixRange(prefix: Bytes): [begin: Bytes, end: Buffer] {
+  return [prefix, native.getPrefixEnd(prefix)];
+}

@@ -1,0 +1,101 @@
+/** The base of all tillerkv errors. */
+export class TillerKvError extends Error {
+  override readonly name = this.constructor.name;
+  /** The name of the C++ `ErrorCode`. */
+  declare readonly code: string;
+  /** True only if the transaction has not landed and cannot land, so that running it again is safe. */
+  declare readonly isRetryable: boolean;
+  /** The identity of the commit, for `UnknownOutcomeError` and `SequenceReusedError`. */
+  declare readonly clientId: Buffer;
+  declare readonly sequence: bigint;
+  declare readonly version: bigint | undefined;
+  declare readonly conflictRange: [begin: Buffer, end: Buffer] | undefined;
+}
+
+/** Another commit overwrote a read. `conflictRange` names the read, and `version` that commit. */
+export class ConflictError extends TillerKvError {}
+
+/** The snapshot is older than the history that the cluster keeps. */
+export class TransactionTooOldError extends TillerKvError {}
+
+/** `getOutcome` aborted the sequence before the commit arrived. */
+export class AbortedError extends TillerKvError {}
+
+/** The version has not been committed. */
+export class FutureVersionError extends TillerKvError {}
+
+/** No leader was elected within the timeout. */
+export class NoLeaderError extends TillerKvError {}
+
+/** The cluster or the client refused the request under load. */
+export class OverloadedError extends TillerKvError {}
+
+/** The table servers have no disk space for the commit. */
+export class OutOfSpaceError extends TillerKvError {}
+
+/** No node, or no replica of the data, was reachable within the timeout. */
+export class UnavailableError extends TillerKvError {}
+
+/** The timeout expired before a reply, or before a watch saw a change. */
+export class RequestTimeoutError extends TillerKvError {}
+
+/** The commit may land. Commit again with `clientId` and `sequence`, or call `getOutcome`. */
+export class UnknownOutcomeError extends TillerKvError {}
+
+/** The sequence has been acknowledged, so its outcome is no longer stored. */
+export class OutcomeDiscardedError extends TillerKvError {}
+
+/** The sequence was decided with other writes. `version` is that commit's, or undefined if it was rejected. */
+export class SequenceReusedError extends TillerKvError {}
+
+/** A newer session has been opened for the client ID. */
+export class SessionFencedError extends TillerKvError {}
+
+/** An argument is invalid, or the transaction has ended. */
+export class InvalidArgumentError extends TillerKvError {}
+
+/** A key, value, transaction or client ID exceeds its size limit. */
+export class TooLargeError extends TillerKvError {}
+
+/** The client's role does not permit the request. */
+export class PermissionDeniedError extends TillerKvError {}
+
+/** The nodes belong to another cluster. */
+export class WrongClusterError extends TillerKvError {}
+
+/** The peer is not a tillerkv node of this protocol version. */
+export class ProtocolError extends TillerKvError {}
+
+/** The database or snapshot is closed. */
+export class ClosedError extends TillerKvError {}
+
+/** The watch was cancelled, or its transaction had written and did not commit. */
+export class WatchCancelledError extends TillerKvError {}
+
+const CLASS_BY_CODE: Partial<Record<string, typeof TillerKvError>> = {
+  conflict: ConflictError,
+  transaction_too_old: TransactionTooOldError,
+  aborted: AbortedError,
+  future_version: FutureVersionError,
+  no_leader: NoLeaderError,
+  overloaded: OverloadedError,
+  out_of_space: OutOfSpaceError,
+  unavailable: UnavailableError,
+  timeout: RequestTimeoutError,
+  unknown_outcome: UnknownOutcomeError,
+  outcome_discarded: OutcomeDiscardedError,
+  sequence_reused: SequenceReusedError,
+  session_fenced: SessionFencedError,
+  invalid_argument: InvalidArgumentError,
+  too_large: TooLargeError,
+  permission_denied: PermissionDeniedError,
+  wrong_cluster: WrongClusterError,
+  protocol_error: ProtocolError,
+  closed: ClosedError,
+  cancelled: WatchCancelledError,
+};
+
+/** @internal Converts the fields of a C++ error. */
+export function createError(message: string, details: { code: string }): TillerKvError {
+  return Object.assign(new (CLASS_BY_CODE[details.code] ?? TillerKvError)(message), details);
+}

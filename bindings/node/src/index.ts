@@ -1,0 +1,4 @@
+export { connect, Database, getPrefixRange, Session } from "./database";
+export * from "./errors";
+export { Reader, Snapshot, Transaction, Watch } from "./transaction";
+export type * from "./types";

@@ -1,0 +1,58 @@
+// Loads the addon, whose source is native/addon.cpp.
+import { createRequire } from "node:module";
+
+import { createError } from "./errors";
+import type { Bytes, CommitId, Integer, Outcome, Range, ReadResult, Statistics } from "./types";
+
+/** An opaque C++ object. */
+export interface Handle {
+  readonly brand: unique symbol;
+}
+
+export interface NativeWatch {
+  handle: Handle;
+  result: Promise<bigint>;
+}
+
+type Timeout = number | undefined;
+
+interface Native {
+  setErrorFactory(factory: typeof createError): void;
+  getPrefixEnd(prefix: Bytes): Buffer;
+
+  get(reader: Handle, key: Bytes): Promise<Buffer | undefined>;
+  read(reader: Handle, keys: readonly Bytes[], ranges: readonly Range[]): Promise<ReadResult>;
+  watch(reader: Handle, timeoutMs: Timeout, key: Bytes): NativeWatch;
+  watchRange(reader: Handle, timeoutMs: Timeout, begin: Bytes, end: Bytes): NativeWatch;
+  cancelWatch(watch: Handle): void;
+  getVersion(snapshot: Handle): bigint;
+  closeSnapshot(snapshot: Handle): void;
+
+  set(transaction: Handle, key: Bytes, value: Bytes): void;
+  clear(transaction: Handle, key: Bytes): void;
+  clearRange(transaction: Handle, begin: Bytes, end: Bytes): void;
+  add(transaction: Handle, key: Bytes, delta: Integer): void;
+  setVersionstampedKey(transaction: Handle, key: Bytes, offset: number, value: Bytes): void;
+  appendRow(transaction: Handle, prefix: Bytes, value: Bytes): void;
+
+  begin(source: Handle, timeoutMs: Timeout, isRun: boolean): Handle;
+  commit(transaction: Handle, clientId?: Bytes, sequence?: Integer, timeoutMs?: number): Promise<bigint>;
+  finishAttempt(transaction: Handle, hasFunctionFailed: boolean): Promise<Handle | undefined>;
+  getSnapshotVersion(transaction: Handle): bigint;
+  getCommitId(transaction: Handle): CommitId | undefined;
+
+  openSession(database: Handle, clientId: Bytes, timeoutMs: Timeout): Promise<Handle>;
+  getClientId(session: Handle): Buffer;
+  getGeneration(session: Handle): bigint;
+  getLastCommittedSequence(session: Handle): bigint;
+
+  connect(addresses: string, clusterId: string, tlsDirectory: string): Handle;
+  snapshot(database: Handle, version?: Integer, allowStale?: boolean, timeoutMs?: number): Promise<Handle>;
+  getOutcome(database: Handle, clientId: Bytes, sequence: Integer, timeoutMs: Timeout): Promise<Outcome>;
+  acknowledgeOutcomes(database: Handle, clientId: Bytes, sequence: Integer, timeoutMs: Timeout): Promise<void>;
+  getStatistics(database: Handle): Statistics;
+  close(database: Handle): void;
+}
+
+export const native = createRequire(__filename)("./tillerkv.node") as Native;
+native.setErrorFactory(createError);

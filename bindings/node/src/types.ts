@@ -1,0 +1,72 @@
+/** A key, value or client ID. A string is encoded as UTF-8. */
+export type Bytes = Uint8Array | string;
+
+/** A `number` must be a safe integer. */
+export type Integer = bigint | number;
+
+export interface Row {
+  key: Buffer;
+  value: Buffer;
+}
+
+export interface RangeOptions {
+  /** Default: 0, which means all rows. */
+  limit?: number;
+  reverse?: boolean;
+}
+
+/** The keys in [begin, end). */
+export interface Range extends RangeOptions {
+  begin: Bytes;
+  end: Bytes;
+}
+
+/** One element for each requested key and range. */
+export interface ReadResult {
+  values: (Buffer | undefined)[];
+  ranges: Row[][];
+}
+
+export interface TimeoutOptions {
+  /** Default: 30,000. */
+  timeoutMs?: number;
+}
+
+export interface CommitOptions {
+  /** A caller-owned identity; give both or neither. Its outcome is kept until `acknowledgeOutcomes`. */
+  clientId?: Bytes;
+  sequence?: Integer;
+  /** Default: the timeout given to `begin`. */
+  timeoutMs?: number;
+}
+
+export interface SnapshotOptions extends TimeoutOptions {
+  /** Reads at this version, with no leader. */
+  version?: Integer;
+  /** Reads at the newest version that the node knows, with no leader. */
+  allowStale?: boolean;
+}
+
+export interface ConnectOptions {
+  /** Default: the cluster of the first node that answers. */
+  clusterId?: string;
+  /** Holds ca.crt, tls.crt and tls.key. Default: the directory that TILLERKV_TLS_DIR names, or else plaintext. */
+  tlsDirectory?: string;
+}
+
+export interface CommitId {
+  clientId: Buffer;
+  sequence: bigint;
+}
+
+export type Outcome = { isCommitted: true; version: bigint } | { isCommitted: false; version: undefined };
+
+/** Totals since `connect`. Resends and validations do not count as commit attempts. */
+export interface Statistics {
+  commitAttemptCount: number;
+  commitCount: number;
+  abortCount: number;
+  unknownOutcomeCount: number;
+  resendCount: number;
+  connectionCount: number;
+}

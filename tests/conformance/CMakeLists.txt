@@ -1,0 +1,2 @@
+add_executable(conformance_driver drivers/cpp_driver.cpp)
+target_link_libraries(conformance_driver PRIVATE tillerkv_client)

@@ -1,0 +1,237 @@
+// The driver for the C++ client. ../remote_client.py describes the protocol.
+#include <tillerkv/tillerkv.h>
+
+#include <deque>
+#include <iostream>
+#include <nlohmann/json.hpp>
+#include <variant>
+
+namespace tillerkv {
+namespace {
+
+using Json = nlohmann::json;
+
+struct Watch {
+  std::stop_source stop_source;
+  Future<Version> future;
+};
+
+// std::monostate stands for the module.
+std::deque<std::variant<std::monostate, Database, Session, Transaction, Snapshot, Watch>> objects(1);
+
+std::string parse_bytes(const Json& value) {
+  const auto& hex = value.at("bytes").get_ref<const std::string&>();
+  const auto parse_digit = [](char digit) { return digit <= '9' ? digit - '0' : digit - 'a' + 10; };
+  std::string bytes;
+  for (std::size_t index = 0; index < hex.size(); index += 2) {
+    bytes += static_cast<char>(16 * parse_digit(hex[index]) + parse_digit(hex[index + 1]));
+  }
+  return bytes;
+}
+
+// A negative number wraps.
+std::uint64_t parse_integer(const Json& value) { return std::stoull(value.at("int").get<std::string>()); }
+Timeout parse_timeout(const Json& value) {
+  return std::chrono::duration_cast<Timeout>(std::chrono::duration<double>(value.get<double>()));
+}
+
+template <typename T>
+Json add_object(T object, const char* class_name) {
+  objects.emplace_back(std::move(object));
+  return {{"object", objects.size() - 1}, {"class", class_name}};
+}
+
+Json encode_value(const std::string& bytes) {
+  std::string hex;
+  for (const unsigned char byte : bytes) hex.append({"0123456789abcdef"[byte / 16], "0123456789abcdef"[byte % 16]});
+  return {{"bytes", hex}};
+}
+Json encode_value(std::uint64_t integer) { return integer; }
+Json encode_version(Version version) { return version != 0 ? Json(version) : Json(); }
+Json encode_value(const KeyValue& row) { return Json::array({encode_value(row.key), encode_value(row.value)}); }
+Json encode_value(const CommitId& id) { return Json::array({encode_value(id.client_id), id.sequence}); }
+Json encode_value(const Outcome& outcome) { return {outcome.is_committed, encode_version(outcome.version)}; }
+Json encode_value(const Database& database) { return add_object(database, "Database"); }
+Json encode_value(const Session& session) { return add_object(session, "Session"); }
+Json encode_value(const Transaction& transaction) { return add_object(transaction, "Transaction"); }
+Json encode_value(const Snapshot& snapshot) { return add_object(snapshot, "Snapshot"); }
+
+template <typename T>
+Json encode_value(const std::optional<T>& value) {
+  return value ? encode_value(*value) : Json();
+}
+
+template <typename T>
+Json encode_value(const std::vector<T>& values) {
+  Json array = Json::array();
+  for (const T& value : values) array.push_back(encode_value(value));
+  return array;
+}
+
+Json encode_value(const ReadResult& result) {
+  return Json::array({encode_value(result.values), encode_value(result.ranges)});
+}
+
+// Throws the Error of a failed result.
+template <typename T>
+Json encode_result(const Result<T>& result) {
+  if (!result) throw Error(result.error());
+  if constexpr (!std::is_void_v<T>) return encode_value(*result);
+  return {};
+}
+
+Json encode_error(const Error& error) {
+  if (error.code == ErrorCode::application_error) return {{"has_failed", true}};
+  const Json range =
+      error.conflict_end.empty() ? Json() : encode_value(KeyValue{error.conflict_begin, error.conflict_end});
+  return {{"error",
+           {{"code", get_error_name(error.code)},
+            {"message", error.message},
+            {"is_retryable", error.is_retryable},
+            {"client_id", encode_value(error.client_id)},
+            {"sequence", error.sequence},
+            {"version", encode_version(error.version)},
+            {"conflict_range", range}}}};
+}
+
+void send_reply(const Json& reply) { std::cout << reply << '\n' << std::flush; }
+bool serve_requests();
+
+Json call_reader(const Reader& reader, const std::string& method, const Json& arguments) {
+  if (method == "get") return encode_result(reader.get(parse_bytes(arguments[0])).wait());
+  if (method == "get_range") {
+    return encode_result(
+        reader
+            .get_range(parse_bytes(arguments[0]), parse_bytes(arguments[1]), parse_integer(arguments[2]), arguments[3])
+            .wait());
+  }
+  if (method == "watch" || method == "watch_range") {
+    const std::stop_source stop_source;
+    const WatchOptions options{parse_timeout(arguments.back()), stop_source.get_token()};
+    Future<Version> future = method == "watch"
+                                 ? reader.watch(parse_bytes(arguments[0]), options)
+                                 : reader.watch_range(parse_bytes(arguments[0]), parse_bytes(arguments[1]), options);
+    return add_object(Watch{stop_source, std::move(future)}, "Watch");
+  }
+  std::vector<std::string> keys;
+  for (const Json& key : arguments.at(0)) keys.push_back(parse_bytes(key));
+  if (method == "get_many") return encode_result(reader.get_many(keys).wait());
+  ReadSet reads;
+  for (const std::string& key : keys) reads.add_key(key);
+  for (const Json& range : arguments.at(1)) {
+    reads.add_range(parse_bytes(range[0]), parse_bytes(range[1]), parse_integer(range[2]), range[3]);
+  }
+  return encode_result(reader.read(std::move(reads)).wait());
+}
+
+template <typename Source>
+Json call_source(const Source& source, const std::string& method, const Json& arguments) {
+  if (method == "begin") return encode_value(source.begin(parse_timeout(arguments[0])));
+  const auto call_function = [](Transaction& transaction) -> Result<void> {
+    send_reply({{"call", encode_value(transaction)}});
+    if (serve_requests()) return std::unexpected(Error{.code = ErrorCode::application_error});
+    return {};
+  };
+  return encode_result(source.run(call_function, parse_timeout(arguments.at(0))));
+}
+
+Json call_method(std::monostate /*module*/, const std::string& method, const Json& arguments) {
+  if (method == "get_prefix_range") {
+    return Json::array({arguments[0], encode_value(get_prefix_end(parse_bytes(arguments[0])))});
+  }
+  const auto get_text = [&](std::size_t index) {
+    return arguments[index].is_null() ? "" : arguments[index].get<std::string>();
+  };
+  return encode_result(connect(get_text(0), {.cluster_id = get_text(1), .tls_directory = get_text(2)}));
+}
+
+Json call_method(const Database& database, const std::string& method, const Json& arguments) {
+  if (method == "snapshot") {
+    SnapshotOptions options{.allow_stale = arguments[1], .timeout = parse_timeout(arguments[2])};
+    if (!arguments[0].is_null()) options.version = parse_integer(arguments[0]);
+    return encode_result(database.snapshot(options).wait());
+  }
+  if (method == "get_outcome") {
+    return encode_result(
+        database.get_outcome(parse_bytes(arguments[0]), parse_integer(arguments[1]), parse_timeout(arguments[2]))
+            .wait());
+  }
+  if (method == "acknowledge_outcomes") {
+    return encode_result(
+        database
+            .acknowledge_outcomes(parse_bytes(arguments[0]), parse_integer(arguments[1]), parse_timeout(arguments[2]))
+            .wait());
+  }
+  if (method == "open_session") {
+    return encode_result(database.open_session(parse_bytes(arguments[0]), parse_timeout(arguments[1])).wait());
+  }
+  if (method == "get_statistics") {
+    const ClientStatistics totals = database.get_statistics();
+    return {totals.commit_attempt_count,  totals.commit_count, totals.abort_count,
+            totals.unknown_outcome_count, totals.resend_count, totals.connection_count};
+  }
+  if (method != "close") return call_source(database, method, arguments);
+  database.close();
+  return {};
+}
+
+Json call_method(const Session& session, const std::string& method, const Json& arguments) {
+  if (method == "client_id") return encode_value(session.get_client_id());
+  if (method == "generation") return session.get_generation();
+  if (method == "last_committed_sequence") return session.get_last_committed_sequence();
+  return call_source(session, method, arguments);
+}
+
+Json call_method(const Transaction& transaction, const std::string& method, const Json& arguments) {
+  const auto get_bytes = [&](std::size_t index) { return parse_bytes(arguments.at(index)); };
+  if (method == "set") return encode_result(transaction.set(get_bytes(0), get_bytes(1)));
+  if (method == "clear") return encode_result(transaction.clear(get_bytes(0)));
+  if (method == "clear_range") return encode_result(transaction.clear_range(get_bytes(0), get_bytes(1)));
+  if (method == "add") return encode_result(transaction.add(get_bytes(0), parse_integer(arguments[1])));
+  if (method == "append_row") return encode_result(transaction.append_row(get_bytes(0), get_bytes(1)));
+  if (method == "set_versionstamped_key") {
+    return encode_result(transaction.set_versionstamped_key(get_bytes(0), parse_integer(arguments[1]), get_bytes(2)));
+  }
+  if (method == "snapshot_version") return encode_version(transaction.get_snapshot_version());
+  if (method == "commit_id") return encode_value(transaction.get_commit_id());
+  if (method != "commit") return call_reader(transaction, method, arguments);
+  const std::string client_id = arguments[0].is_null() ? "" : get_bytes(0);
+  CommitOptions options{.client_id = client_id};
+  if (!arguments[1].is_null()) options.sequence = parse_integer(arguments[1]);
+  if (!arguments[2].is_null()) options.timeout = parse_timeout(arguments[2]);
+  return encode_result(transaction.commit(options).wait());
+}
+
+Json call_method(const Snapshot& snapshot, const std::string& method, const Json& arguments) {
+  return method == "version" ? Json(snapshot.get_version()) : call_reader(snapshot, method, arguments);
+}
+
+Json call_method(Watch& watch, const std::string& method, const Json& /*arguments*/) {
+  if (method == "wait") return encode_result(watch.future.wait());
+  watch.stop_source.request_stop();
+  return {};
+}
+
+// Returns whether the transaction function has failed.
+bool serve_requests() {
+  for (std::string line; std::getline(std::cin, line);) {
+    const Json request = Json::parse(line);
+    if (request.contains("has_failed")) return request["has_failed"];
+    try {
+      const auto call = [&](auto& target) { return call_method(target, request["method"], request["arguments"]); };
+      send_reply({{"result", std::visit(call, objects.at(request["target"]))}});
+    } catch (const Error& error) {
+      send_reply(encode_error(error));
+    }
+  }
+  return false;
+}
+
+}  // namespace
+}  // namespace tillerkv
+
+int main() {
+  std::ios::sync_with_stdio(false);
+  tillerkv::serve_requests();
+  tillerkv::objects.clear();
+}

@@ -1,0 +1,116 @@
+"""Presents a client in another language as the blocking Python interface, so that one set of tests covers all.
+
+A driver process reads one JSON request from each line of its input, and writes one reply line:
+
+    {"target": object index, "method": name, "arguments": [...]}  ->  {"result": value} or {"error": fields}
+
+The methods, their positional arguments and their results are those of the blocking Python interface; a property is a
+method without arguments, and object 0 is the module. Bytes are {"bytes": hex}, integers {"int": decimal}, tuples
+arrays, and handles {"object": index, "class": name}. For each call of its function, `run` replies {"call": transaction}
+and serves requests until {"has_failed": bool} arrives. A failed function makes `run` reply {"has_failed": true}.
+"""
+
+import functools
+import inspect
+import json
+import subprocess
+
+import tillerkv
+
+TUPLE_CLASS_BY_METHOD = {
+    "commit_id": tillerkv.CommitId,
+    "get_outcome": tillerkv.Outcome,
+    "get_statistics": tillerkv.Statistics,
+}
+
+
+def encode_value(value):
+    if isinstance(value, bytes):
+        return {"bytes": value.hex()}
+    if type(value) is int:
+        return {"int": str(value)}
+    if isinstance(value, (list, tuple)):
+        return [encode_value(element) for element in value]
+    return value
+
+
+def decode_value(fields):
+    if "bytes" in fields:
+        return bytes.fromhex(fields["bytes"])
+    return int(fields["int"]) if "int" in fields else fields
+
+
+def convert_result(method, result):
+    """Restores the tuples, which JSON turns into lists."""
+    if result is not None and method in TUPLE_CLASS_BY_METHOD:
+        return TUPLE_CLASS_BY_METHOD[method](*result)
+    if method == "get_range":
+        return [tuple(row) for row in result]
+    if method == "read":
+        return result[0], [convert_result("get_range", rows) for rows in result[1]]
+    return tuple(result) if method == "get_prefix_range" else result
+
+
+def create_error(fields):
+    """A driver names the class if its language has one for each code."""
+    error_class = next(candidate for candidate in tillerkv.Error.__subclasses__() if candidate.code == fields["code"])
+    assert fields.pop("class", error_class.__name__) == error_class.__name__
+    error = error_class(fields.pop("message"))
+    vars(error).update(fields, conflict_range=fields["conflict_range"] and tuple(fields["conflict_range"]))
+    return error
+
+
+class RemoteObject:
+    def __init__(self, driver, index, interface):
+        self._driver = driver
+        self._index = index
+        self._interface = interface
+
+    def __getattr__(self, method):
+        member = getattr(self._interface, method)
+        if isinstance(member, property):
+            return self._driver.call_method(self._index, method, {})
+        signature = inspect.signature(member if self._index == 0 else functools.partial(member, None))
+
+        def call_method(*arguments, **keyword_arguments):
+            binding = signature.bind(*arguments, **keyword_arguments)
+            binding.apply_defaults()
+            return self._driver.call_method(self._index, method, binding.arguments)
+
+        return call_method
+
+
+class Driver:
+    def __init__(self, command, environment):
+        self.process = subprocess.Popen(command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.module = RemoteObject(self, 0, tillerkv)
+
+    def exchange_messages(self, message):
+        self.process.stdin.write(json.dumps(message).encode() + b"\n")
+        self.process.stdin.flush()
+        return json.loads(self.process.stdout.readline(), object_hook=self.decode_object)
+
+    def decode_object(self, fields):
+        if "object" in fields:
+            return RemoteObject(self, fields["object"], getattr(tillerkv, fields["class"]))
+        return decode_value(fields)
+
+    def call_method(self, index, method, arguments):
+        function = arguments.pop("fn", None)
+        if "ranges" in arguments:
+            arguments["ranges"] = [tillerkv.Range(*bounds) for bounds in arguments["ranges"]]
+        if arguments.get("timeout") is not None:
+            arguments["timeout"] = float(arguments["timeout"])
+        encoded_arguments = encode_value(list(arguments.values()))
+        reply = self.exchange_messages({"target": index, "method": method, "arguments": encoded_arguments})
+        while "call" in reply:
+            try:
+                function_result, function_error = function(reply["call"]), None
+            except Exception as error:
+                function_error = error
+            reply = self.exchange_messages({"has_failed": function_error is not None})
+        if "error" in reply:
+            raise create_error(reply["error"])
+        if "has_failed" in reply:
+            raise function_error
+        return function_result if function else convert_result(method, reply["result"])

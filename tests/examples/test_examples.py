@@ -1,0 +1,32 @@
+import os
+import pathlib
+import signal
+import subprocess
+import sys
+
+import tillerkv
+
+EXAMPLE_DIRECTORY = pathlib.Path(__file__).resolve().parents[2] / "examples"
+
+
+def start_example(path, *arguments):
+    environment = os.environ | {"PYTHONPATH": str(pathlib.Path(tillerkv.__file__).parents[1])}
+    command = [sys.executable, EXAMPLE_DIRECTORY / path, *arguments]
+    return subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+
+def expect_single_sword(process):
+    output, errors = process.communicate(timeout=120)
+    assert (process.returncode, errors) == (0, ""), output
+    assert "The sword exists exactly once" in output
+
+
+def test_trade_survives_the_loss_of_the_leader(disposable_cluster):
+    process = start_example("trade.py", disposable_cluster.addresses, "2")
+    assert process.stdout.readline().startswith("trade 1: alice -> bob")
+    disposable_cluster.send_signal([disposable_cluster.get_leader_address()], signal.SIGKILL)
+    expect_single_sword(process)
+
+
+def test_paused_arcade_actor_cannot_duplicate_an_item(shared_cluster):
+    expect_single_sword(start_example("arcade/migration.py", shared_cluster.addresses))

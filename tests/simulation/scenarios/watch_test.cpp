@@ -1,0 +1,183 @@
+#include <stop_token>
+
+#include "common/test_hooks.h"
+#include "protocol/topology.h"
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace tillerkv::simulation {
+namespace {
+
+using proto::Message;
+
+constexpr Timeout kWatchTimeout = 1h;
+
+class WatchTest : public Scenario {
+ protected:
+  // Records which table servers receive registrations, and counts the reads of clients.
+  void observe_frames() {
+    intercept_frames(FrameAction::drop, [this](const SimulatedFrame& frame) {
+      if (frame.get_type() == Message::kWatchRequest && frame.target_address.starts_with("table") &&
+          !frame.decode_message().watch_request().end().empty()) {
+        watched_table_ = get_cluster().find_machine(frame.target_address);
+      }
+      read_count_ += frame.get_type() == Message::kReadRequest && frame.target_address.starts_with("node");
+      return false;
+    });
+  }
+
+  // Returns once the watch is registered.
+  Future<Version> start_watch(const Database& database, std::string_view key, std::stop_token stop_token = {}) {
+    Future<Version> watch =
+        require_value(wait_for(database.snapshot())).watch(key, {kWatchTimeout, std::move(stop_token)});
+    run_for(200ms);
+    return watch;
+  }
+
+  // Requires that `watch` is pending, and that it reports a write to `key`.
+  void expect_notification(Future<Version> watch, std::string_view key) {
+    EXPECT_FALSE(watch.await_ready());
+    const Database writer = connect_client(get_leader());
+    const Version version = require_value(wait_for(set_value(writer, key, "changed")));
+    wait_until([&] { return watch.await_ready(); });
+    EXPECT_GE(require_value(watch.await_resume()), version);
+  }
+
+  std::uint64_t count_watches(const Machine& node) { return get_node_status(node).counters().at("watches"); }
+
+  Machine* watched_table_ = nullptr;
+  int read_count_ = 0;
+};
+
+TEST_F(WatchTest, IdleWatchSendsNoRead) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  observe_frames();
+  const Database database = connect_client(get_follower());
+  Future<Version> watch = start_watch(database, "watched");
+  read_count_ = 0;
+  require_value(wait_for(set_value(database, "watched-neighbor", "")));
+  run_for(20s);
+  EXPECT_EQ(read_count_, 0);
+  expect_notification(std::move(watch), "watched");
+}
+
+TEST_F(WatchTest, ReportsWriteBeforeRegistration) {
+  start_cluster();
+  const Database database = connect_client(get_follower());
+  intercept_frames(FrameAction::hold,
+                   [](const SimulatedFrame& frame) { return frame.get_type() == Message::kWatchRequest; });
+  Future<Version> watch = require_value(wait_for(database.snapshot())).watch("watched");
+  const Version version = require_value(wait_for(set_value(connect_client(get_leader()), "watched", "")));
+  release_frames();
+  EXPECT_GE(require_value(wait_for(std::move(watch))), version);
+}
+
+TEST_F(WatchTest, SurvivesLossOfLeaderThatIsItsNode) {
+  start_cluster();
+  Machine& old_leader = get_leader();
+  const Database database = connect_client(old_leader);
+  run_for(500ms);
+  Future<Version> watch = start_watch(database, "watched");
+  get_cluster().kill_process(old_leader);
+  run_for(3s);
+  EXPECT_GT(probe_counts["client_registers_watch_again"], 0);
+  expect_notification(std::move(watch), "watched");
+}
+
+TEST_F(WatchTest, LeavesNodeThatReachesNoTableServer) {
+  start_cluster();
+  const Machine& node = get_follower();
+  const Database database = connect_client(node);
+  run_for(500ms);
+  Future<Version> watch = start_watch(database, "watched");
+  for (const Machine& table : get_cluster().get_tables()) get_network().set_blocked(node.address, table.address, true);
+  expect_notification(std::move(watch), "watched");
+}
+
+TEST_F(WatchTest, SurvivesCrashedPausedAndStalledReplica) {
+  start_cluster();
+  observe_frames();
+  const Database database = connect_client(get_follower());
+
+  Future<Version> watch = start_watch(database, "watched/crashed");
+  Machine* table = watched_table_;
+  get_cluster().kill_process(*table);
+  expect_notification(std::move(watch), "watched/crashed");
+  get_cluster().start_process(*table);
+  run_for(3s);
+
+  watch = start_watch(database, "watched/paused");
+  table = watched_table_;
+  table->host->set_paused(true);
+  expect_notification(std::move(watch), "watched/paused");
+  table->host->set_paused(false);
+  run_for(3s);
+
+  watch = start_watch(database, "watched/stalled");
+  watched_table_->row_faults.is_write_stalled = true;
+  expect_notification(std::move(watch), "watched/stalled");
+  EXPECT_GT(probe_counts["watch_replica_stalled"], 0);
+}
+
+TEST_F(WatchTest, SurvivesShardSplitsAndMove) {
+  ClusterOptions options = get_default_options();
+  options.table_count = 4;
+  options.table.shard.version_retention = 500ms;
+  options.table.shard.pin_duration = 1s;
+  options.node.store.management.min_split_bytes = 500;
+  options.node.store.management.shards_per_server = 2;
+  start_cluster(options);
+  observe_frames();
+  const Database database = connect_client(get_follower());
+  Future<Version> watch = start_watch(database, "watched");
+  const std::string drained_name = watched_table_->name;
+  proto::AdminRequest request;
+  request.set_drain_server(drained_name);
+  get_monitor().send_admin_request(get_follower(), request, [](const Result<void>& reply) { require_value(reply); });
+  wait_until([&] { return !find_server(get_monitor().get_topology(), drained_name); }, 120s);
+  EXPECT_GT(probe_counts["watch_revoked"], 0);
+  EXPECT_NE(watched_table_->name, drained_name);
+  expect_notification(std::move(watch), "watched");
+}
+
+TEST_F(WatchTest, RangeWatchCoversEveryShard) {
+  ClusterOptions options = get_default_options();
+  options.table_count = 5;
+  options.node.store.management.min_split_bytes = 500;
+  options.node.store.management.max_shard_bytes = 2'000;
+  start_cluster(options, /*has_workload=*/false);
+  const Database database = connect_client(get_follower());
+  for (int index = 100; index < 200; ++index) {
+    require_value(wait_for(set_value(database, fmt::format("watched/{}", index), std::string(100, 'v'))));
+  }
+  wait_until([&] { return get_monitor().get_topology().shards_size() > 3; }, 120s);
+  for (const char* key : {"watched/", "watched/150", "watched/999"}) {
+    Future<Version> watch = require_value(wait_for(database.snapshot())).watch_range("watched/", "watched0");
+    run_for(1s);
+    expect_notification(std::move(watch), key);
+  }
+  run_for(100ms);
+  EXPECT_EQ(count_watches(get_follower()), 0);
+}
+
+TEST_F(WatchTest, CancellationTimeoutAndCloseFreeTheRegistration) {
+  start_cluster();
+  const Machine& node = get_follower();
+  const Database database = connect_client(node);
+  const std::stop_source stop_source;
+  Future<Version> expiring = require_value(wait_for(database.snapshot())).watch("watched", {.timeout = 5s});
+  Future<Version> cancelled = start_watch(database, "watched", stop_source.get_token());
+  Future<Version> closed = start_watch(database, "watched");
+  EXPECT_EQ(count_watches(node), 3);
+  stop_source.request_stop();
+  EXPECT_EQ(get_result_name(wait_for(std::move(cancelled))), "cancelled");
+  EXPECT_EQ(get_result_name(wait_for(std::move(expiring))), "timeout");
+  run_for(100ms);
+  EXPECT_EQ(count_watches(node), 1);
+  database.close();
+  EXPECT_EQ(get_result_name(wait_for(std::move(closed))), "closed");
+  run_for(100ms);
+  EXPECT_EQ(count_watches(node), 0);
+}
+
+}  // namespace
+}  // namespace tillerkv::simulation
