@@ -86,7 +86,10 @@ class QuorumStore : public Store {
   void set_standbys(std::vector<std::string> addresses) override { writer_->set_standbys(std::move(addresses)); }
   const std::string& get_throttle_reason() const override { return manager_->get_throttle_reason(); }
   bool needs_history_time() const override { return manager_ && manager_->has_pending_moves(); }
-  std::optional<Error> find_write_error() const override { return writer_->find_write_error(); }
+  std::optional<Error> find_write_error() const override {
+    const std::optional<Error> error = writer_->find_write_error();
+    return error || !manager_ ? error : manager_->find_write_error();
+  }
   Result<void> execute_admin(const proto::AdminRequest& request) override { return manager_->execute_admin(request); }
 
   const proto::RestoreState& get_restore_state() const override {

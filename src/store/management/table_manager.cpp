@@ -39,6 +39,22 @@ class TableManager::Implementation {
     return get_committed_offset() > limit_offset_ ? limit_reason_ : empty_reason_;
   }
 
+  std::optional<Error> find_write_error() const {
+    const auto is_full = [this](const std::string& name) {
+      const proto::ShardStatus* status = monitors_.at(name).get_status();
+      return status && decode_error(status->error()).code == ErrorCode::out_of_space;
+    };
+    if (std::ranges::none_of(monitors_, is_full, [](const auto& entry) { return entry.first; })) return std::nullopt;
+    for (const proto::Shard& shard : topology_->shards()) {
+      const auto full_count = std::ranges::count_if(shard.replicas(), is_full);
+      if (2 * full_count <= shard.replicas_size()) continue;
+      const std::string& name = *std::ranges::find_if(shard.replicas(), is_full);
+      return format_error(ErrorCode::out_of_space, "{} replicas of shard {} cannot store rows; {}: {}", full_count,
+                          quote_key(shard.begin()), name, monitors_.at(name).get_status()->error().message());
+    }
+    return std::nullopt;
+  }
+
   bool has_pending_moves() const {
     return std::ranges::any_of(log_.get_topology()->shards(), &proto::Shard::incoming_size);
   }
@@ -192,6 +208,8 @@ TableManager::TableManager(EventLoop& loop, const LogDirectory& directory, LogCo
 TableManager::~TableManager() = default;
 
 const std::string& TableManager::get_throttle_reason() const { return implementation_->get_throttle_reason(); }
+
+std::optional<Error> TableManager::find_write_error() const { return implementation_->find_write_error(); }
 
 bool TableManager::has_pending_moves() const { return implementation_->has_pending_moves(); }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "client.pb.h"
@@ -19,6 +20,8 @@ class TableManager {
 
   // Empty unless new batches must wait for the shard replicas. Cheap: the leader calls it for each batch.
   const std::string& get_throttle_reason() const;
+  // Returns out_of_space while most replicas of a shard have a full disk.
+  std::optional<Error> find_write_error() const;
   // A move ends only when the new replica has a whole retention period of history, which passes only with batches.
   bool has_pending_moves() const;
   // Starts the operation by appending a topology, or refuses it. Idempotent. `overloaded` means: ask again shortly.

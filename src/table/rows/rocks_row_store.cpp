@@ -17,6 +17,8 @@ namespace tillerkv {
 namespace {
 
 constexpr std::size_t kMaxSealedBufferCount = 2;
+// On a full disk the last buffer grows by this much, for the commits that land before the leader learns of it.
+constexpr std::size_t kFullDiskExtraBytes = std::size_t{128} << 20;
 constexpr std::int64_t kMaxScannedKeys = 100'000;
 // Keys whose cache misses overlap.
 constexpr std::size_t kPrefetchBatchSize = 32;
@@ -41,7 +43,11 @@ class RocksRowStore final : public RowStore {
   }
 
   Result<void> open_store() {
-    auto state = database_.recover_state();
+    auto state = database_.recover_state(/*is_read_only=*/false);
+    if (!state && state.error().code == ErrorCode::out_of_space) {
+      record_failure(state.error());
+      if (auto read_only_state = database_.recover_state(/*is_read_only=*/true)) state = std::move(read_only_state);
+    }
     RETURN_IF_ERROR(state);
     horizon_ = state->history.get_oldest_version().value_or(state->version);
     durable_metadata_ = active_metadata_ = state->metadata;
@@ -67,7 +73,10 @@ class RocksRowStore final : public RowStore {
   Result<void> flush_writes() override {
     {
       const std::lock_guard write_lock(write_mutex_);
-      if (has_unsealed_writes_) RETURN_IF_ERROR(seal_buffer());
+      if (is_out_of_space_ && !database_.is_disk_full()) {
+        return make_error(ErrorCode::unavailable, "the disk was full and has free space again");
+      }
+      if (has_unsealed_writes_ && !is_out_of_space_) RETURN_IF_ERROR(seal_buffer());
     }
     std::unique_lock lock(mutex_);
     const std::uint64_t sealed_count = sealed_count_;
@@ -86,7 +95,7 @@ class RocksRowStore final : public RowStore {
     if (horizon < collection_horizon_) return {};
     const std::lock_guard lock(mutex_);
     state_changed_.notify_all();
-    return result_;
+    return has_failed_ ? result_ : Result<void>();
   }
 
   Version get_horizon() const override { return horizon_; }
@@ -126,7 +135,8 @@ class RocksRowStore final : public RowStore {
   RowStoreStatistics get_statistics() override {
     return {.disk_bytes = disk_bytes_,
             .written_bytes = database_.get_written_bytes(),
-            .is_write_stalled = is_write_stalled_};
+            .is_write_stalled = is_write_stalled_,
+            .is_out_of_space = is_out_of_space_};
   }
 
  private:
@@ -158,8 +168,8 @@ class RocksRowStore final : public RowStore {
 
   void record_failure(const Error& error) {
     const std::lock_guard lock(mutex_);
-    if (result_) result_ = std::unexpected(error);
-    has_failed_ = true;
+    if (!has_failed_) result_ = std::unexpected(error);
+    (error.code == ErrorCode::out_of_space ? is_out_of_space_ : has_failed_) = true;
     state_changed_.notify_all();
   }
 
@@ -244,7 +254,10 @@ class RocksRowStore final : public RowStore {
     is_write_stalled_ = sealed_buffers_.size() >= kMaxSealedBufferCount;
     state_changed_.wait(lock, [&] { return sealed_buffers_.size() < kMaxSealedBufferCount || !result_; });
     is_write_stalled_ = false;
-    RETURN_IF_ERROR(result_);
+    if (has_failed_) return result_;
+    if (sealed_buffers_.size() >= kMaxSealedBufferCount) {
+      return active_buffer_->get_charged_bytes() < write_buffer_bytes_ + kFullDiskExtraBytes ? Result<void>() : result_;
+    }
     modify_view([&](ReadView& view) { view.buffers.insert(view.buffers.begin(), next_buffer); });
     sealed_buffers_.push_back({std::exchange(active_buffer_, next_buffer), active_metadata_});
     ++sealed_count_;
@@ -255,7 +268,7 @@ class RocksRowStore final : public RowStore {
 
   void run_background_thread() {
     pthread_setname_np(pthread_self(), "row-flush");
-    while (!is_closing_ && !has_failed_) {
+    while (!is_closing_ && !has_failed_ && !is_out_of_space_) {
       if (const auto result = run_background_step(); !result) record_failure(result.error());
     }
   }
@@ -323,6 +336,8 @@ class RocksRowStore final : public RowStore {
   RowDatabase database_;
   std::atomic<bool> is_closing_ = false;
   std::atomic<bool> has_failed_ = false;
+  // Nothing more is flushed. Reads and the buffers still work, so that the newest version stays readable.
+  std::atomic<bool> is_out_of_space_ = false;
   std::atomic<bool> is_write_stalled_ = false;
   std::atomic<std::uint64_t> disk_bytes_ = 0;
   std::atomic<Version> horizon_ = 0;

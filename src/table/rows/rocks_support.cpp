@@ -6,6 +6,7 @@
 #include <rocksdb/table.h>
 
 #include "common/bytes.h"
+#include "table/rows/rocks_environment.h"
 
 namespace tillerkv {
 namespace {
@@ -134,9 +135,8 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
   // Each checkpoint copies the manifest.
   options.max_manifest_file_size = std::size_t{4} << 20;
   options.allow_fallocate = false;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.max_log_file_size = std::size_t{4} << 20;
-  options.keep_log_file_num = 2;
+  options.env = get_rocks_environment();
+  options.info_log = create_rocks_logger();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;

@@ -23,6 +23,7 @@ constexpr std::size_t kMaxEnumeratedRows = 500'000;
 constexpr std::uint64_t kMaxEnumeratedBytes = std::uint64_t{256} << 20;
 constexpr std::size_t kMaxSplitKeyBytes = 256;
 constexpr std::size_t kDeletionSampleCount = 1024;
+constexpr std::uint64_t kMinFreeBytes = std::uint64_t{4} << 20;
 
 }  // namespace
 
@@ -75,13 +76,15 @@ Result<void> RowDatabase::erase_directory(const fs::path& directory) {
   return convert_file_error(error, directory);
 }
 
-Result<FlushedState> RowDatabase::recover_state() {
+Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
   std::error_code error;
   fs::create_directories(history_directory_, error);
   RETURN_IF_ERROR(convert_file_error(error, history_directory_));
   rocksdb::Options options = rows_options_;
   options.listeners.push_back(listener_);
-  auto database = open_database(options, directory_ / kDatabaseName, /*is_read_only=*/false);
+  options.create_if_missing = !is_read_only;
+  database_.reset();
+  auto database = open_database(options, directory_ / kDatabaseName, is_read_only);
   RETURN_IF_ERROR(database);
   database_ = std::move(*database);
   RETURN_IF_ERROR(sync_directory(directory_));
@@ -268,6 +271,11 @@ std::uint64_t RowDatabase::measure_disk_bytes() const {
     }
   }
   return disk_bytes;
+}
+
+bool RowDatabase::is_disk_full() const {
+  std::error_code error;
+  return fs::space(directory_, error).available < kMinFreeBytes;
 }
 
 void RowDatabase::take_snapshot(FlushedState& state) const {

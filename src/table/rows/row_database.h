@@ -19,8 +19,9 @@ class RowDatabase {
 
   // Requires: no RowDatabase uses `directory`.
   static Result<void> erase_directory(const std::filesystem::path& directory);
-  // Call once, before any other method.
-  Result<FlushedState> recover_state();
+  // Must succeed once, before any other method is called.
+  // With `is_read_only` it needs no free space, and flush_buffer and reclaim_space must not be called.
+  Result<FlushedState> recover_state(bool is_read_only);
 
   // Makes `buffer` and `metadata` durable atomically, and updates the cache. `state` is the newest.
   Result<FlushedState> flush_buffer(const FlushedState& state, const WriteBuffer& buffer, std::string_view metadata,
@@ -43,6 +44,7 @@ class RowDatabase {
   std::string find_split_key(const KeyRange& range) const;
   std::uint64_t get_written_bytes() const;
   std::uint64_t measure_disk_bytes() const;
+  bool is_disk_full() const;
 
  private:
   class Listener;

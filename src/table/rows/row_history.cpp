@@ -6,6 +6,7 @@
 #include <ranges>
 #include <set>
 
+#include "common/bytes.h"
 #include "table/rows/flush_files.h"
 
 namespace tillerkv {
@@ -47,11 +48,22 @@ Result<void> delete_path(fs::path path) {
   return convert_file_error(error, path);
 }
 
-Result<std::unique_ptr<RowLayer>> open_checkpoint(rocksdb::Options options, const fs::path& path) {
+Result<std::unique_ptr<RowLayer>> open_checkpoint(rocksdb::Options options, const fs::path& path,
+                                                  std::uint64_t generation) {
   options.create_if_missing = false;
   options.max_open_files = 256;
   auto opened = open_database(options, path, /*is_read_only=*/true);
   RETURN_IF_ERROR(opened);
+  // RocksDB takes a truncated manifest for an interrupted write, and opens an earlier state without an error.
+  std::string record;
+  if (const auto status = (*opened)->Get({}, kReservedKey, &record); !status.IsNotFound()) {
+    RETURN_IF_ERROR(convert_status(status));
+  }
+  ByteReader reader(record);
+  reader.read_varint();  // The format version.
+  if (const std::uint64_t stored_generation = reader.read_varint(); stored_generation != generation) {
+    return make_error(ErrorCode::corruption, "checkpoint {} holds generation {}", path.string(), stored_generation);
+  }
   return std::make_unique<RocksLayer>([database = std::shared_ptr(std::move(*opened))](rocksdb::ReadOptions& read) {
     return database->NewIterator(read);
   });
@@ -68,7 +80,7 @@ HistoryFile::HistoryFile(const fs::path& directory, Type type, std::uint64_t gen
 Result<const RowLayer*> HistoryFile::open_layer(const rocksdb::Options& rows_options) {
   const std::lock_guard lock(mutex_);
   if (layer_ == nullptr) {
-    auto layer = type == Type::checkpoint ? open_checkpoint(rows_options, path)
+    auto layer = type == Type::checkpoint ? open_checkpoint(rows_options, path, generation)
                  : type == Type::rows     ? open_rows_file(rows_options, path)
                                           : open_versions_file(rows_options, path);
     RETURN_IF_ERROR(layer);

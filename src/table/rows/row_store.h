@@ -24,13 +24,15 @@ struct RowStoreStatistics {
   std::uint64_t disk_bytes = 0;
   std::uint64_t written_bytes = 0;  // By flushes and compactions, since the store was opened.
   bool is_write_stalled = false;
+  bool is_out_of_space = false;  // flush_writes would fail without waiting.
 };
 
 // Multi-version rows of one table server. All calls may block.
 // One thread calls write_mutations and raise_horizon. Every other method is thread-safe.
 // A store opens in the state of get_durable_metadata. The owner keeps rows of its own at keys above kKeySpaceEnd, which
 // it sets and reads singly.
-// After any error other than transaction_too_old, the owner destroys the store and opens it again.
+// After any error other than transaction_too_old, and out_of_space from flush_writes, the owner destroys the store and
+// opens it again.
 class RowStore {
  public:
   virtual ~RowStore() = default;
@@ -39,7 +41,8 @@ class RowStore {
   // Versions do not decrease for any one key, and are not below the horizon; of two writes at one version the later
   // wins. Versions may decrease between different keys, when a range is copied from a peer.
   virtual Result<void> write_mutations(std::span<const VersionedMutations> entries, std::string_view metadata) = 0;
-  // Makes all completed writes durable. Writes continue meanwhile.
+  // Makes all completed writes durable. Writes continue meanwhile. After out_of_space, reads still work, writes
+  // succeed while they fit in memory, and the call can be repeated.
   virtual Result<void> flush_writes() = 0;
   // The metadata of the newest write that is known to be durable; empty if there is none. Does not block.
   virtual std::string get_durable_metadata() const = 0;

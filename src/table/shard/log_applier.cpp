@@ -98,6 +98,14 @@ void LogApplier::record_error(const Error& error) {
   open_timer_->start(reopen_delay_);
 }
 
+// Reopening would discard the applied records in memory, and with them the only readable copy of the newest version.
+void LogApplier::record_full_disk(const Error& error) {
+  count_probe("shard_flush_out_of_space");
+  if (!std::exchange(has_reported_error_, true)) LOG_ERROR("the row store cannot flush: {}", error.message);
+  state_.store_error.set_value(error);
+  needs_prompt_flush_ = true;
+}
+
 void LogApplier::clear_error() {
   if (!std::exchange(has_reported_error_, false)) return;
   LOG_INFO("the row store works again");
@@ -177,7 +185,11 @@ void LogApplier::flush_if_due(const std::string& durable_metadata) {
       needs_prompt_flush_ ? std::min(kPromptFlushInterval, options_.flush_interval) : options_.flush_interval;
   // Shard sizes count only flushed rows, so a young store is flushed each time it has doubled.
   const std::uint64_t max_bytes = std::min(options_.flush_bytes, std::max(flushed_bytes_, kFirstFlushBytes));
-  if (now - flush_time_ < interval && writer_->get_written_bytes() - flushed_bytes_ < max_bytes) return;
+  const bool has_unreported_error = !has_reported_error_ && state_.statistics.get_value().is_out_of_space;
+  if (now - flush_time_ < interval && writer_->get_written_bytes() - flushed_bytes_ < max_bytes &&
+      !has_unreported_error) {
+    return;
+  }
   is_flushing_ = true;
   needs_prompt_flush_ = false;
   flush_time_ = now;
@@ -188,8 +200,11 @@ void LogApplier::flush_if_due(const std::string& durable_metadata) {
     const bool is_open = view->store && view->store_generation == store_generation;
     loop_.post([this, store_generation, result = is_open ? view->store->flush_writes() : Result<void>()] {
       is_flushing_ = false;
-      if (!result) return handle_store_error(store_generation, result.error());
-      if (follower_ && store_generation == store_generation_) clear_error();
+      if (!result && result.error().code != ErrorCode::out_of_space) {
+        return handle_store_error(store_generation, result.error());
+      }
+      if (!follower_ || store_generation != store_generation_) return;
+      result ? clear_error() : record_full_disk(result.error());
     });
   });
 }

@@ -28,6 +28,7 @@ class LogApplier {
   void open_store();
   void close_store();
   void record_error(const Error& error);
+  void record_full_disk(const Error& error);
   void clear_error();
   void follow_log();
   void handle_gap(const proto::LogBase& base);

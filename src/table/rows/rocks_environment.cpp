@@ -1,0 +1,88 @@
+#include "table/rows/rocks_environment.h"
+
+#include <rocksdb/file_system.h>
+
+#include <array>
+
+#include "common/logging.h"
+
+namespace tillerkv {
+namespace {
+
+using rocksdb::IODebugContext;
+using rocksdb::IOOptions;
+using rocksdb::IOStatus;
+
+class DeferringFile final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  using FSWritableFileOwnerWrapper::FSWritableFileOwnerWrapper;
+
+  IOStatus Append(const rocksdb::Slice& data, const IOOptions& options, IODebugContext* context) override {
+    if (status_.ok()) status_ = target()->Append(data, options, context);
+    return IOStatus::OK();
+  }
+  IOStatus Append(const rocksdb::Slice& data, const IOOptions& options, const rocksdb::DataVerificationInfo& /*info*/,
+                  IODebugContext* context) override {
+    return Append(data, options, context);
+  }
+  IOStatus RangeSync(std::uint64_t offset, std::uint64_t size, const IOOptions& options,
+                     IODebugContext* context) override {
+    if (status_.ok()) status_ = target()->RangeSync(offset, size, options, context);
+    return IOStatus::OK();
+  }
+  IOStatus Sync(const IOOptions& options, IODebugContext* context) override {
+    if (status_.ok()) status_ = target()->Sync(options, context);
+    return status_;
+  }
+  IOStatus Fsync(const IOOptions& options, IODebugContext* context) override {
+    if (status_.ok()) status_ = target()->Fsync(options, context);
+    return status_;
+  }
+  IOStatus Close(const IOOptions& options, IODebugContext* context) override {
+    const IOStatus close_status = target()->Close(options, context);
+    return status_.ok() ? close_status : status_;
+  }
+
+ private:
+  IOStatus status_;
+};
+
+class DeferringFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  using FileSystemWrapper::FileSystemWrapper;
+
+  const char* Name() const override { return "tillerkv.DeferringFileSystem"; }
+
+  IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                           std::unique_ptr<rocksdb::FSWritableFile>* file, IODebugContext* context) override {
+    IOStatus status = target()->NewWritableFile(path, options, file, context);
+    if (status.ok()) *file = std::make_unique<DeferringFile>(std::move(*file));
+    return status;
+  }
+};
+
+class ForwardingLogger final : public rocksdb::Logger {
+ public:
+  ForwardingLogger() : Logger(rocksdb::ERROR_LEVEL) {}
+
+  using Logger::Logv;
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 1024> text{};
+    std::vsnprintf(text.data(), text.size(), format, arguments);
+    LOG_ERROR("RocksDB: {}", text.data());
+  }
+};
+
+}  // namespace
+
+rocksdb::Env* get_rocks_environment() {
+  // Never destroyed, because RocksDB's background threads outlive static objects.
+  static rocksdb::Env* const environment =
+      rocksdb::NewCompositeEnv(std::make_shared<DeferringFileSystem>(rocksdb::FileSystem::Default())).release();
+  return environment;
+}
+
+std::shared_ptr<rocksdb::Logger> create_rocks_logger() { return std::make_shared<ForwardingLogger>(); }
+
+}  // namespace tillerkv

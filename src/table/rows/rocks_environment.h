@@ -1,0 +1,16 @@
+// Debian builds RocksDB with assertions, and one of them aborts the process when RocksDB uses a file again after a
+// failed write, which its table builder and its info log both do. These two objects keep such failures from it.
+#pragma once
+
+#include <rocksdb/env.h>
+
+#include <memory>
+
+namespace tillerkv {
+
+// Its files report the first failed write from every later Sync and Close, and discard the writes in between.
+rocksdb::Env* get_rocks_environment();
+// Writes RocksDB's errors to the server's log, instead of a file in the database.
+std::shared_ptr<rocksdb::Logger> create_rocks_logger();
+
+}  // namespace tillerkv
