@@ -107,10 +107,14 @@ void Channel::handle_tick() {
   tick_timer_->start(tick_interval_);
 }
 
-void Channel::close_with_error(const Error& error) {
+void Channel::send_goodbye(const Error& error) {
   proto::Message message;
   encode_error(error, *message.mutable_goodbye());
   send_message(message);
+}
+
+void Channel::close_with_error(const Error& error) {
+  send_goodbye(error);
   handle_close(error);
 }
 

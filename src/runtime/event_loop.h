@@ -46,6 +46,9 @@ class ConnectionHandler {
   virtual ~ConnectionHandler() = default;
   // `payload` is valid until the call returns.
   virtual void handle_frame(std::string_view payload) = 0;
+  // Precedes the handle_close for a frame above kMaxFrameBytes, so that the handler can send the reason. It must not
+  // destroy the connection.
+  virtual void handle_invalid_frame(const Error& /*error*/) {}
   // The last call. Also reports a failure to connect.
   virtual void handle_close(const Error& error) = 0;
 };

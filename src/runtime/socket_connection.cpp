@@ -99,8 +99,11 @@ void SocketConnection::deliver_frames(std::string_view input) {
     FrameLength length = 0;
     std::memcpy(&length, input.data(), sizeof(length));
     if (length > max_frame_bytes_) {
-      return close_with_error(
-          format_error(ErrorCode::too_large, "frame of {} bytes exceeds the limit of {}", length, max_frame_bytes_));
+      const Error error =
+          format_error(ErrorCode::too_large, "frame of {} bytes exceeds the limit of {}", length, max_frame_bytes_);
+      handler_->handle_invalid_frame(error);
+      write_output();
+      return close_with_error(error);
     }
     if (input.size() - sizeof(length) < length) break;
     handler_->handle_frame(input.substr(sizeof(length), length));

@@ -18,6 +18,13 @@ bool is_admin_message(const proto::Message& message) {
          (message.has_vote_request() && message.vote_request().phase() == proto::VoteRequest::STATUS);
 }
 
+// A promise of the highest epoch would prevent every later election, so from 2^62 on epochs grow only in small steps.
+Result<void> validate_epoch(std::uint64_t epoch, std::uint64_t promised_epoch) {
+  const std::uint64_t max_epoch = std::max(std::uint64_t{1} << 62, promised_epoch + (std::uint64_t{1} << 20));
+  if (epoch <= max_epoch) return {};
+  return make_error(ErrorCode::protocol_error, "epoch {} exceeds the limit of {}", epoch, max_epoch);
+}
+
 }  // namespace
 
 LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, const LogOptions& options,
@@ -65,8 +72,10 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
   }
   switch (message.body_case()) {
     case proto::Message::kAppendRequest:
+      RETURN_IF_ERROR(validate_epoch(message.append_request().epoch(), state_.promised_epoch()));
       return handle_append(id, *message.mutable_append_request());
     case proto::Message::kVoteRequest:
+      RETURN_IF_ERROR(validate_epoch(message.vote_request().epoch(), state_.promised_epoch()));
       handle_vote(id, message.vote_request());
       return {};
     case proto::Message::kReleaseRequest:

@@ -14,7 +14,8 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kBurstDuration = 20ms;
 constexpr std::size_t kMaxKeptBytes = std::size_t{256} << 20;
 
-// Converts the rows of `reply` to mutations, and shortens the range of `chunk` to the part that they cover.
+}  // namespace
+
 Result<void> fill_chunk(const proto::ReadReply& reply, Chunk& chunk) {
   if (reply.has_error()) return std::unexpected(decode_error(reply.error()));
   if (reply.version() != chunk.version || reply.ranges_size() != 1) {
@@ -23,7 +24,7 @@ Result<void> fill_chunk(const proto::ReadReply& reply, Chunk& chunk) {
   }
   const proto::RangeReply& range = reply.ranges(0);
   if (range.has_resume_key()) chunk.range.end = std::min(chunk.range.end, range.resume_key());
-  chunk.mutations.reserve(range.rows().size() + range.row_count());
+  chunk.mutations.reserve(range.rows().size() + std::min<std::size_t>(range.row_count(), range.rows().size()));
   ByteReader rows(range.rows());
   while (!rows.is_at_end()) {
     const Mutation mutation{MutationType::set, rows.read_string(), rows.read_string()};
@@ -33,8 +34,6 @@ Result<void> fill_chunk(const proto::ReadReply& reply, Chunk& chunk) {
   if (rows.is_valid() && chunk.range.begin < chunk.range.end) return {};
   return make_error(ErrorCode::protocol_error, "reply has malformed rows or makes no progress");
 }
-
-}  // namespace
 
 RangeCopier::RangeCopier(EventLoop& loop, const LogDirectory& directory, const ShardOptions& options, Handlers handlers)
     : loop_(loop),

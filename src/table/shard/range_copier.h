@@ -9,6 +9,9 @@
 
 namespace tillerkv {
 
+// Converts the rows of `reply` to mutations, and shortens the range of `chunk` to the part that they cover.
+Result<void> fill_chunk(const proto::ReadReply& reply, Chunk& chunk);
+
 // Copies the assigned ranges that are missing from other replicas, in chunks; see journal/checkpoints.md.
 // Runs on the apply loop.
 class RangeCopier {
