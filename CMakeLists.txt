@@ -25,7 +25,7 @@ if(PROJECT_IS_TOP_LEVEL)
   find_package(GTest CONFIG REQUIRED)
   list(APPEND directories src/store src/leader src/node src/table src/backup src/monitoring tests/checker bench src/cli
        bindings tests/support tests/unit tests/model tests/simulation tests/fuzz tests/conformance packaging
-       examples/trade)
+       tests/cluster examples/trade)
 else()
   list(APPEND directories packaging)
 endif()

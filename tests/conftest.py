@@ -71,6 +71,7 @@ def run_cluster(data_directory):
     base_port = find_base_port()
     command = [BUILD_DIRECTORY / "tillerkv", "cluster", "--nodes", str(NODE_COUNT), "--tables", "3"]
     command += ["--data-dir", data_directory, "--base-port", str(base_port)]
+    command += ["--table-arg=--marker-dir", f"--table-arg={data_directory}"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert any(line.startswith("ready") for line in process.stdout)

@@ -39,6 +39,7 @@ class Cluster:
     def start_servers(self, *arguments):
         self.base_port = find_base_port()
         command = [BINARY, "cluster", "--data-dir", self.directory, "--base-port", str(self.base_port), *arguments]
+        command += ["--table-arg=--marker-dir", f"--table-arg={self.directory.parent}"]
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE)
         assert select.select([self.process.stdout], [], [], TIMEOUT_SECONDS)[0]
         assert self.process.stdout.readline().startswith(b"ready")

@@ -1,0 +1,38 @@
+# Faults on real processes, and fuzzing
+
+The simulator replaces the row store, the sockets and the file system. `tests/cluster` and `tests/fuzz` cover what that
+hides. Every serious defect below is in one of those three parts.
+
+## What they found
+
+| Test | Defect | Fix |
+| --- | --- | --- |
+| Full tmpfs; a failed `write` | The table server aborted. Debian builds RocksDB with assertions, and one forbids using a file after a failed write. Its info log does so at every opening on a full disk, and a single failed write under load had the same effect. With three full disks, all three servers would crash at every start. | RocksDB logs through the server's logger, and its files report a failed write only from `Sync` and `Close` (`rocks_environment.h`) |
+| `row_files_fuzzer`, after about 260 runs | A wrong answer: with a truncated manifest, a history checkpoint opened in an earlier state without an error, and a row at an old version read as absent. | A checkpoint must hold the generation in its name; otherwise it is `corruption`, and the replica is rebuilt |
+| Full tmpfs, by reading the code | A replica that could not reopen its store served no reads. | See below |
+| Full tmpfs | Commits continued into preallocated log segments while no replica could flush, and would then be throttled without an error that names the cause. | `out_of_space` while most replicas of a shard are full |
+| Extreme fields | One grant or append with epoch 2^64 - 1 was promised, which leaves no epoch for a later election. | Above 2^62 an epoch may grow by 2^20 at most |
+| Oversized frame | The connection closed without a reason. | `goodbye` with `too_large` |
+| `shard_fuzzer` | The `row_count` of a peer's reply sized an allocation of 4 GiB. | Bounded by the size of the rows |
+
+## Reads on a full disk
+
+The newest rows are in write buffers. The first design reopened the store after every error, which discards them.
+
+| Option | Result |
+| --- | --- |
+| Reopen after each failed flush, read-only if necessary | Not built. Each reopening replays the log up to the next failed flush, so a replica with more than 16 MiB unflushed never reaches the newest version. |
+| Retry the flush in place | Not built. It needs every step of a flush, and RocksDB's recovery from a background error, to be repeatable. |
+| Stop flushing, keep applying in memory, reopen once 4 MiB are free | Chosen. A failed flush looks to readers like one that never ends, which they already tolerate. A store that cannot open for writing opens read-only in the same state. |
+
+## Test design
+
+- The full disks are tmpfs mounts in a private user and mount namespace. The test is skipped where that is not
+  permitted, and before Linux 6.6, whose tmpfs refuses `O_DIRECT`.
+- libfaketime 0.9.10 cannot be preloaded into the binary: its initialization and that of the statically linked jemalloc
+  call each other. `fault_shim.cpp` steps the wall clock instead.
+- A wrong guess: a replica with damaged history files was expected to fail the read. It erases its rows, applies its own
+  log again and returns the right value.
+- `wire_fuzzer` starts a simulated cluster for each input, which limits it to about 10 inputs/s of up to 48 messages.
+  It requires progress only after client messages: a process with a server's authority can stop a cluster by design.
+- clang-tidy ran all static analyzer checks, because its list did not begin with `-*`; that took up to 47 s a file.

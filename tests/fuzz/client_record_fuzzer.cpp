@@ -1,0 +1,28 @@
+// The system rows of a client ID. A row that decodes must survive encoding, and store a new outcome.
+#include "common/logging.h"
+#include "leader/client_record.h"
+#include "protocol/validation.h"
+#include "tests/fuzz/fuzz_input.h"
+
+using namespace tillerkv;
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  FuzzedDataProvider input(data, size);
+  const std::uint64_t sequence = std::clamp<std::uint64_t>(consume_number(input), 1, kMaxSequence);
+  const std::string overflow_row = input.ConsumeRandomLengthString(64);
+  Result<ClientRecord> record = ClientRecord::decode_row(input.ConsumeRemainingBytesAsString());
+  if (!record) return 0;
+  const std::string row = record->encode_row();
+  CHECK(ClientRecord::decode_row(row).value().encode_row() == row);
+
+  std::string mutations;
+  if (const auto outcome = record->find_outcome(sequence, overflow_row); outcome && !*outcome) {
+    record->add_outcome("client", {.sequence = sequence, .version = 7}, mutations);
+    CHECK(record->needs_overflow_row(sequence) || record->find_outcome(sequence, "").value().has_value());
+  }
+  record->discard_outcomes("client", 1, sequence, mutations);
+  CHECK(record->find_outcome(sequence, "").value().value().error_code == ErrorCode::outcome_discarded);
+  record->open_session("client", 1, mutations);
+  CHECK(visit_mutations(mutations, [](const Mutation&) {}));
+  return 0;
+}

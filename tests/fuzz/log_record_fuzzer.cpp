@@ -1,0 +1,28 @@
+// A log record with a valid checksum and arbitrary content. Filtering must yield a valid record inside the filter.
+#include <xxhash.h>
+
+#include "common/logging.h"
+#include "protocol/log_record.h"
+#include "protocol/operations.h"
+#include "protocol/topology.h"
+#include "tests/fuzz/fuzz_input.h"
+
+using namespace tillerkv;
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  std::string bytes;
+  append_fixed64(bytes, XXH3_64bits(data, size));
+  bytes.append(reinterpret_cast<const char*>(data), size);
+  const Result<LogRecordPtr> record = LogRecord::parse(bytes);
+  if (!record) return 0;
+  if (const TopologyPtr& topology = (*record)->get_topology()) {
+    CHECK(get_shard_end(*topology, find_shard_index(*topology, "m")) > "m");
+  }
+  const std::vector<KeyRange> filter = {{"b", "d"}, {"f", "x"}};
+  const Result<LogRecordPtr> filtered = LogRecord::parse((*record)->filter_mutations(filter)->get_bytes());
+  filtered.value()->visit_entries([](Version, std::string_view mutations) {
+    CHECK(
+        visit_mutations(mutations, [](const Mutation& mutation) { CHECK(mutation.key >= "b" && mutation.key < "x"); }));
+  });
+  return 0;
+}
