@@ -13,7 +13,7 @@ from cluster_harness import MEBIBYTE, TIMEOUT, set_option, start_fault_cluster
 from local_cluster import wait_until
 
 SERVICES = {"client": 1, "peer": 2, "log": 3, "shard": 4}
-FUTURE_VERSION, TIMED_OUT, INVALID_ARGUMENT, TOO_LARGE = 4, 14, 30, 31
+FUTURE_VERSION, OVERLOADED, TIMED_OUT, INVALID_ARGUMENT, TOO_LARGE = 4, 11, 14, 30, 31
 PERMISSION_DENIED, WRONG_CLUSTER, PROTOCOL_ERROR = 32, 33, 34
 SET, CLEAR, CLEAR_RANGE, ADD, SET_VERSIONSTAMPED_KEY = range(5)
 MAX_UINT64 = 2**64 - 1
@@ -233,16 +233,17 @@ def read_peak_memory(server):
     return int(line.split()[1]) * 1024
 
 
-def test_client_that_never_reads_is_disconnected(cluster):
+def test_client_that_does_not_read_gets_overloaded(cluster):
     key, node = cluster.write_row(MEBIBYTE), cluster.nodes[0]
     connection = open_channel(cluster, "client", server=node)
-    with pytest.raises(ConnectionError):
-        for _ in range(2000):
-            for _ in range(10):
-                connection.send_message(read_request={"keys": pack_strings(key)})
+    read_count = 1500
+    for index in range(read_count):
+        connection.send_message(read_request={"keys": pack_strings(key)})
+        if index % 10 == 0:
             cluster.write_row()
-    # The limit of 256 MiB, in a buffer that doubles.
-    assert read_peak_memory(node) < 1024 * MEBIBYTE
+    codes = [connection.receive_body("read_reply").error.code for _ in range(read_count)]
+    assert set(codes) == {0, OVERLOADED}
+    assert read_peak_memory(node) < 512 * MEBIBYTE
 
 
 def test_servers_of_another_cluster_do_not_join(cluster):
