@@ -185,7 +185,7 @@ Result<tcp::endpoint> resolve_listen_address(const HostOptions& options) {
   const auto results = tcp::resolver(context).resolve(address->host, std::to_string(address->port),
                                                       tcp::resolver::numeric_service, error);
   if (error) return make_error(ErrorCode::io_error, "cannot listen on {}: {}", options.listen_address, error.message());
-  const tcp::endpoint endpoint = *results.begin();
+  tcp::endpoint endpoint = *results.begin();
   if (options.tls_directory.empty() && !options.is_insecure && !endpoint.address().is_loopback()) {
     return make_error(ErrorCode::invalid_argument,
                       "{} is not a loopback address: set --tls-dir, or --insecure to give full access to everyone who "
