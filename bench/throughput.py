@@ -9,6 +9,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from bench.floor import measure_floor
 from bench.local_cluster import DEFAULT_BINARY, Json, LocalCluster, read_report, start_cluster
 
 REPORTED_FIELDS = ("commits_per_second", "p50_ms", "p99_ms", "p999_ms", "max_stall_ms", "abort_ratio", "verified")
@@ -27,6 +28,8 @@ def read_thread_seconds(cluster: LocalCluster, leader_address: str) -> collectio
 
 
 def run_step(cluster: LocalCluster, step: str, bench_arguments: list[str]) -> Json:
+    if step == "floor":
+        return measure_floor(cluster.directory)
     kind, level, duration = step.split(":")
     leader = cluster.wait_until_healthy()["leader"]
     start_time = time.time() + 2
@@ -51,7 +54,7 @@ def run_step(cluster: LocalCluster, step: str, bench_arguments: list[str]) -> Js
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options are passed to `tillerkv bench`.")
-    parser.add_argument("--steps", nargs="+", required=True, help="rate:PER_SECOND:SECONDS, concurrency:COUNT:SECONDS")
+    parser.add_argument("--steps", nargs="+", required=True, help="rate:N:SECONDS, concurrency:N:SECONDS or floor")
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--cluster", default="--nodes 40", help="options of `tillerkv cluster`")
     parser.add_argument("--actors", default="2000000")

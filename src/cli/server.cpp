@@ -17,7 +17,8 @@ constexpr Duration kShutdownTimeout = 8s;
 HostOptions get_host_options(const ServerArguments& arguments) {
   return {.listen_address = arguments.listen_address,
           .is_insecure = arguments.is_insecure,
-          .limits = {.max_client_count = arguments.max_client_count}};
+          .limits = {.max_client_count = arguments.max_client_count},
+          .busy_poll_duration = std::chrono::microseconds(arguments.busy_poll_us)};
 }
 
 }  // namespace
@@ -34,6 +35,9 @@ void add_server_options(CLI::App& command, ServerArguments& arguments, Duration&
   add_duration_option(command, "--lease-ms", lease_duration, 1ms, "Lease duration; the same on every server");
   command.add_option("--max-connections", arguments.max_client_count, "Limit on clients; servers have their own")
       ->check(CLI::Range(1, 1'000'000));
+  command
+      .add_option("--busy-poll-us", arguments.busy_poll_us, "Poll this long before sleeping: less latency, more CPU")
+      ->check(CLI::Range(0, 100'000));
   command.add_flag("--insecure", arguments.is_insecure, "Permit a non-loopback --listen address without TLS");
   command.add_flag("--verbose", arguments.is_verbose, "Also log debug messages");
 }

@@ -16,6 +16,7 @@ struct ServerArguments {
   std::string cluster_id;
   std::vector<std::string> table_addresses;
   std::size_t max_client_count = ConnectionLimits().max_client_count;
+  std::uint32_t busy_poll_us = 0;  // See HostOptions::busy_poll_duration.
   bool is_insecure = false;
   bool is_verbose = false;
 };

@@ -33,16 +33,17 @@ std::thread start_thread(const std::string& name, Task task) {
 Result<std::unique_ptr<AsioHost>> AsioHost::create(const HostOptions& options) {
   auto connector = Connector::create(options);
   if (!connector) return std::unexpected(connector.error());
-  return std::unique_ptr<AsioHost>(new AsioHost(std::move(*connector)));
+  return std::unique_ptr<AsioHost>(new AsioHost(std::move(*connector), options.busy_poll_duration));
 }
 
-AsioHost::AsioHost(std::unique_ptr<Connector> connector) : connector_(std::move(connector)) {}
+AsioHost::AsioHost(std::unique_ptr<Connector> connector, Duration busy_poll_duration)
+    : connector_(std::move(connector)), busy_poll_duration_(busy_poll_duration) {}
 
 AsioHost::~AsioHost() { stop(); }
 
 EventLoop& AsioHost::create_loop(std::string_view name) {
   CHECK(threads_.empty());
-  return *loops_.emplace_back(std::string(name), std::make_unique<EpollLoop>(*connector_)).loop;
+  return *loops_.emplace_back(std::string(name), std::make_unique<EpollLoop>(*connector_, busy_poll_duration_)).loop;
 }
 
 void AsioHost::add_acceptor(Service service, EventLoop& loop, Acceptor acceptor) {

@@ -40,11 +40,12 @@ class AsioHost final : public Host {
     std::unique_ptr<EpollLoop> loop;
   };
 
-  explicit AsioHost(std::unique_ptr<Connector> connector);
+  AsioHost(std::unique_ptr<Connector> connector, Duration busy_poll_duration);
 
   PosixFileSystem file_system_;
   std::vector<NamedLoop> loops_;
   std::unique_ptr<Connector> connector_;
+  Duration busy_poll_duration_;
   std::vector<std::thread> threads_;
 };
 

@@ -66,8 +66,9 @@ class EpollLoop::LoopTimer final : public Timer {
   Instant last_run_time_ = Instant::min();
 };
 
-EpollLoop::EpollLoop(Connector& connector)
+EpollLoop::EpollLoop(Connector& connector, Duration busy_poll_duration)
     : connector_(connector),
+      busy_poll_duration_(busy_poll_duration),
       epoll_(require_descriptor(::epoll_create1(EPOLL_CLOEXEC))),
       wake_event_(require_descriptor(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))),
       alarm_(require_descriptor(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC))),
@@ -106,6 +107,7 @@ void EpollLoop::run() {
     for (const epoll_event& event : ready_events_) {
       if (event.data.ptr != nullptr) static_cast<SocketConnection*>(event.data.ptr)->handle_events(event.events);
     }
+    if (!ready_events_.empty()) busy_poll_end_ = iteration_time_ + busy_poll_duration_;
     ready_events_ = {};
     run_posted_tasks();
     run_timers();
@@ -141,7 +143,7 @@ void EpollLoop::unwatch_socket(const Descriptor& socket, const SocketConnection&
 }
 
 void EpollLoop::wait_for_events() {
-  const int timeout_ms = prepare_to_block() ? -1 : 0;
+  const int timeout_ms = iteration_time_ >= busy_poll_end_ && prepare_to_block() ? -1 : 0;
   // SIGCONT interrupts the call. Repeating it delivers the input of the pause before the timeouts that it prevents.
   const int event_count = retry_interrupted([&] {
     return ::epoll_wait(epoll_.get_number(), event_storage_.data(), static_cast<int>(event_storage_.size()),
@@ -177,6 +179,7 @@ void EpollLoop::run_posted_tasks() {
     const std::scoped_lock lock(mutex_);
     running_tasks_.swap(posted_tasks_);
   }
+  if (!running_tasks_.empty()) busy_poll_end_ = iteration_time_ + busy_poll_duration_;
   for (Task& task : running_tasks_) std::exchange(task, nullptr)();
   running_tasks_.clear();
 }

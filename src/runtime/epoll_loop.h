@@ -24,7 +24,7 @@ class SocketConnection;
 class EpollLoop final : public EventLoop {
  public:
   // Throws std::system_error if the process has no free descriptor.
-  explicit EpollLoop(Connector& connector);
+  EpollLoop(Connector& connector, Duration busy_poll_duration);
 
   Instant get_time() const override { return std::chrono::steady_clock::now(); }
   std::uint64_t draw_random() override { return random_generator_(); }
@@ -60,6 +60,8 @@ class EpollLoop final : public EventLoop {
   void run_timers();
 
   Connector& connector_;
+  Duration busy_poll_duration_;
+  Instant busy_poll_end_;
   Descriptor epoll_;
   Descriptor wake_event_;
   Descriptor alarm_;

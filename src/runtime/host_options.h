@@ -35,6 +35,10 @@ struct HostOptions {
   // Bounds name resolution, connecting, the exchange of preambles and the TLS handshake together.
   Duration handshake_timeout = 5s;
   ConnectionLimits limits;
+  // After an event, a loop polls for this long before it sleeps. That saves a wake-up on each hop, which is most of the
+  // latency of a lightly loaded cluster. It is off because each active thread then occupies a core; turn it on where
+  // cores are idle and the median latency matters. See journal/wake-ups.md.
+  Duration busy_poll_duration{};
 };
 
 }  // namespace tillerkv
