@@ -42,6 +42,7 @@ class LocalCluster:
     def __init__(self, data_directory, base_port):
         self.node_addresses = [f"127.0.0.1:{base_port + index}" for index in range(NODE_COUNT)]
         self.addresses = ",".join(self.node_addresses)
+        self.tls_directory = data_directory / "tls"
         self.processes = json.loads((data_directory / "processes.json").read_text())
 
     def get_leader_address(self):
@@ -67,10 +68,10 @@ class LocalCluster:
         return [process["address"] for process in self.processes if process["role"] == "table"]
 
 
-def run_cluster(data_directory):
+def run_cluster(data_directory, *options):
     base_port = find_base_port()
     command = [BUILD_DIRECTORY / "tillerkv", "cluster", "--nodes", str(NODE_COUNT), "--tables", "3"]
-    command += ["--data-dir", data_directory, "--base-port", str(base_port)]
+    command += ["--data-dir", data_directory, "--base-port", str(base_port), *options]
     command += ["--table-arg=--marker-dir", f"--table-arg={data_directory}"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
@@ -89,6 +90,11 @@ def shared_cluster(tmp_path_factory):
 @pytest.fixture
 def disposable_cluster(tmp_path):
     yield from run_cluster(tmp_path)
+
+
+@pytest.fixture(scope="session")
+def tls_cluster(tmp_path_factory):
+    yield from run_cluster(tmp_path_factory.mktemp("cluster"), "--tls")
 
 
 @pytest.fixture

@@ -61,7 +61,10 @@ void WatchSet::add_watch(const std::shared_ptr<TransactionState>& reader, std::s
   }
   quota_.add_watch(bound_bytes);
   const std::uint64_t id = ++last_id_;
-  Watch& watch = watches_.try_emplace(id, std::move(range), is_single_key, std::move(promise)).first->second;
+  Watch& watch = watches_[id];
+  watch.range = std::move(range);
+  watch.is_single_key = is_single_key;
+  watch.promise = std::move(promise);
   watch.expiry =
       core_.get_delays().schedule_task(core_.compute_deadline(options.timeout), [this, id] { expire_watch(id); });
   watch.stop_callback.emplace(options.stop_token, [this, id] {

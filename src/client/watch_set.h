@@ -40,7 +40,7 @@ class WatchSet {
   // At most one of these is in progress: a read, a delay, the transaction's commit, an unconfirmed registration.
   struct Watch {
     KeyRange range;
-    bool is_single_key;
+    bool is_single_key = false;
     Promise<Version> promise;
     DelayQueue::Handle expiry;
     std::optional<std::stop_callback<std::function<void()>>> stop_callback;

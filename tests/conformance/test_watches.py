@@ -120,3 +120,13 @@ def test_survives_the_loss_of_the_leader_and_a_table_server(connect, disposable_
     disposable_cluster.send_signal([leader_address, disposable_cluster.get_table_addresses()[0]], signal.SIGKILL)
     version = set_value(connect(disposable_cluster.addresses), b"key", b"new")
     assert watch.wait() >= version
+
+
+def test_read_only_certificate_may_watch_and_not_write(connect, tls_cluster, client_id):
+    reader = connect(tls_cluster.node_addresses[0], tls_directory=str(tls_cluster.tls_directory / "read-only"))
+    writer = connect(tls_cluster.node_addresses[1], tls_directory=str(tls_cluster.tls_directory / "read-write"))
+    watch = reader.snapshot().watch(client_id)
+    with pytest.raises(tillerkv.PermissionDeniedError):
+        set_value(reader, client_id, b"")
+    version = set_value(writer, client_id, b"")
+    assert watch.wait() >= version

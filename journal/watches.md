@@ -1,0 +1,58 @@
+# Watches
+
+## Problem
+
+A mailbox must wake its reader without polling. The reader has seen some rows at a version, and must learn of any
+difference from them: through failovers and shard moves, for hours, although versions stay readable for only 60 s. One
+mailbox for each player means some hundred thousand range watches, and a cluster without watches must not pay for them.
+
+## Who compares
+
+Only the last option was built. The others were rejected by reasoning and have no numbers.
+
+| Option | Result |
+| --- | --- |
+| The replica looks for writes after the caller's version. | A watch that registers again after 60 s names a version that is gone. Clearing leaves no row to find after garbage collection. |
+| The client sends the value or a digest, and the replica compares at registration. | One round trip for a single key. A range can span shards, and their boundaries move, so a digest would have to be combinable. The replica would also scan an unbounded range on a serving thread, with its own paging and waiting for versions. |
+| The replica only reports writes. The client registers first, then reads and compares. | Chosen. The comparison uses the ordinary read path with its paging, hedging and splitting, and registration holds no version. It costs one read after registration, unless no commit came between, and one after each report. |
+
+The order makes it correct. A replica confirms with its applied version A and reports the first write after A. The read
+that follows is at a version of at least A, because the client passes on the replica's commit point. Each write is
+therefore in the read or reported. A lagging replica only causes a needless read.
+
+A watch after a transaction's own writes must not start before the commit: the mailbox that the transaction has just
+emptied would differ from the stored one. Delaying every watch until the commit was rejected, because a read and a watch
+on a transaction that is never committed would then wait for nothing.
+
+`Watch` is not itself awaitable in asyncio or Node.js. `run` awaits what its function returns, so returning such a watch
+would block the commit that starts it.
+
+## Matching
+
+The apply loop loads one atomic flag for each batch. If it is set, the loop posts the batch's shared records to a
+separate loop, which has its own connections and an interval tree. Matching on the reader loops would repeat the work on
+each of them, and matching on the apply loop would slow commits. Buckets by common prefix need no tree, but become a
+linear scan for ranges that share a short prefix.
+
+If 128 MiB of records await matching, the replica ends all registrations and clients compare again. No write is missed.
+
+## Silent replicas
+
+A replica that is cut off from the log, or whose disk stalls, keeps its connections and reports nothing. While a node has
+watches, it asks each such connection for the applied index twice a second, and leaves a replica that is behind and has
+not advanced in four replies. It does not leave one that is merely slow: if all replicas lag under load, moving every
+watch would add to that load.
+
+## Measurements
+
+`bench/watches.py`, 300,000 range watches of one Python client, 3 nodes and 3 table servers on one 32-core machine at a
+load average of about 75 from other work. The runs were consecutive on one cluster.
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Create all, until the last one reports a write | 10.8 s | 5.9 s | 7.2 s |
+| Acknowledgement of a commit to its watch, p50 | 0.29 ms | 0.20 ms | 0.24 ms |
+| The same, p99 | 8.3 ms | 6.4 ms | 4.8 ms |
+| Write to all, until all have completed | 6.8 s | 5.5 s | 7.2 s |
+
+Not measured: the matching loop's CPU time at full commit throughput.
