@@ -155,3 +155,16 @@ def test_error_can_be_pickled(db, client_id):
 def test_rejects_invalid_argument(db, call, error_class):
     with pytest.raises(error_class):
         call(db)
+
+
+def test_watch_quota_is_freed_by_garbage_collection(db):
+    snapshot = db.snapshot()
+    key = bytes(10_000)
+    # The bounds of a watched key are the key and its successor.
+    watches = [snapshot.watch(key, timeout=600) for _ in range(64 * 2**20 // (2 * len(key) + 1))]
+    with pytest.raises(tillerkv.OverloadedError, match=f"{len(watches)} watches"):
+        snapshot.watch(key).wait()
+    watches.pop()
+    watches.append(snapshot.watch(key, timeout=600))
+    db.run(lambda tx: tx.set(key, b""))
+    assert all(watch.wait() > snapshot.version for watch in watches)
