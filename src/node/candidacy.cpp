@@ -78,6 +78,7 @@ void Candidacy::handle_state_timer() {
 }
 
 void Candidacy::handle_lease_acquired(const RecordHeader& epoch_start) {
+  LOG_INFO("acquired the lease of epoch {}", epoch_start.epoch);
   state_ = State::recovering;
   epoch_start_ = epoch_start;
   count_probe(resolver_ ? "takeover_by_standby" : "takeover_without_standby");
