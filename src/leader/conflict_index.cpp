@@ -1,10 +1,7 @@
 #include "leader/conflict_index.h"
 
 #include <algorithm>
-#include <deque>
-#include <vector>
 
-#include "common/experiment.h"
 #include "common/test_hooks.h"
 #include "leader/conflict/cleared_ranges.h"
 #include "leader/conflict/recent_writes.h"
@@ -24,9 +21,6 @@ class ConflictIndex::Implementation {
   std::optional<Conflict> find_conflict(std::string_view reads, Version snapshot_version) const {
     std::optional<Conflict> conflict;
     if (snapshot_version >= last_version_) return conflict;
-    if (experiment::scans_commits && last_version_ - snapshot_version > 50'000) {
-      return scan_commits(reads, snapshot_version);
-    }
     const RecentWrites::Sequence first_sequence = recent_writes_->find_first_sequence(snapshot_version);
     // Also serves add_writes, because most written keys were read.
     visit_read_ranges(reads, [&](const ReadRange& range) { recent_writes_->prefetch_slots(range.begin); });
@@ -37,23 +31,7 @@ class ConflictIndex::Implementation {
     return conflict;
   }
 
-  // Searches the sorted reads for each later write. Enough for `arcade`: no range clears, and disjoint reads.
-  std::optional<Conflict> scan_commits(std::string_view reads, Version snapshot_version) const {
-    std::vector<ReadRange> ranges;
-    visit_read_ranges(reads, [&](const ReadRange& range) { ranges.push_back(range); });
-    std::ranges::sort(ranges, {}, &ReadRange::begin);
-    for (auto write = writes_.rbegin(); write != writes_.rend() && write->first > snapshot_version; ++write) {
-      const std::string_view key = write->second;
-      auto range = std::ranges::upper_bound(ranges, key, {}, &ReadRange::begin);
-      if (range == ranges.begin()) continue;
-      --range;
-      if (key == range->begin || key < range->end) return Conflict{*range, write->first};
-    }
-    return std::nullopt;
-  }
-
   void add_writes(std::string_view mutations, Version version) {
-    while (!writes_.empty() && writes_.front().first <= floor_) writes_.pop_front();
     visit_mutations(mutations, [&](const Mutation& mutation) {
       if (mutation.type == MutationType::clear_range) {
         if (mutation.key >= mutation.operand) return;
@@ -61,7 +39,6 @@ class ConflictIndex::Implementation {
         prune_cleared_ranges();
         enforce_budget();
       }
-      if (experiment::scans_commits) writes_.emplace_back(version, mutation.key);
       add_key(mutation.key, version);
     });
     prune_cleared_ranges();
@@ -153,7 +130,6 @@ class ConflictIndex::Implementation {
     }
   }
 
-  std::deque<std::pair<Version, std::string>> writes_;
   Version floor_;
   std::size_t max_memory_bytes_;
   Version last_version_ = 0;

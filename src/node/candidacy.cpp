@@ -1,6 +1,5 @@
 #include "node/candidacy.h"
 
-#include "common/experiment.h"
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "protocol/topology.h"
@@ -42,8 +41,7 @@ void Candidacy::handle_view_change() {
 }
 
 void Candidacy::update_following() {
-  const bool is_standby =
-      contains_name(store_.get_lease_view().standbys, address_) && !is_withdrawn_ && !experiment::scans_commits;
+  const bool is_standby = contains_name(store_.get_lease_view().standbys, address_) && !is_withdrawn_;
   if (pipeline_ || is_standby || state_ == State::recovering) {
     demotion_timer_->cancel();
     if (!pipeline_ && !std::exchange(is_following_, true)) store_.follow_log(options_.replay_tail_bytes);

@@ -1,6 +1,5 @@
 #include "node/client_service.h"
 
-#include "common/experiment.h"
 #include "common/test_hooks.h"
 #include "protocol/restore_state.h"
 #include "protocol/validation.h"
@@ -142,9 +141,6 @@ void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
                                     request.known_point().index()));
   }
   request.mutable_known_point()->clear_tag();
-  if (experiment::uses_broadcast_snapshot && request.starts_transaction()) {
-    request.set_version(forwarder_.broadcast_point.version);
-  }
   const std::uint64_t request_id = request.id();
   const auto send_reply = [this, id, request_id](proto::ReadReply& reply) {
     if (const Channel* channel = channels_.find_channel(id); channel && channel->get_queued_bytes() > kMaxUnsentBytes) {

@@ -1,6 +1,5 @@
 #include "node/commit_forwarder.h"
 
-#include "common/experiment.h"
 #include "common/test_hooks.h"
 
 namespace tillerkv {
@@ -52,7 +51,7 @@ void CommitForwarder::send_requests() {
     Entry* entry = entries_[next_unsent_id_ - first_id_].get();
     // While nothing can commit, credits are never returned, and the only new requests are validations.
     const bool has_credit = in_flight_count_ < credit_count_ && in_flight_bytes_ < credit_bytes_;
-    if (entry && !has_credit && !write_error_ && !experiment::uses_resend_timers) return;
+    if (entry && !has_credit && !write_error_) return;
     ++next_unsent_id_;
     if (!entry) continue;
     ++in_flight_count_;
@@ -60,7 +59,6 @@ void CommitForwarder::send_requests() {
     ++sent_count_;
     if (is_latency_sample(sent_count_)) hold_latency_.add_duration(loop_.get_time() - entry->arrival_time);
     if (std::exchange(entry->was_forwarded, true)) count_probe("commit_resent_by_node");
-    entry->send_time = loop_.get_time();
     sender_(entry->message);
   }
 }
@@ -108,12 +106,6 @@ void CommitForwarder::handle_reply(proto::CommitReply& reply) {
 void CommitForwarder::expire_requests() {
   const Instant now = loop_.get_time();
   for (std::uint64_t id = first_id_; id < first_id_ + entries_.size(); id = std::max(id + 1, first_id_)) {
-    if (Entry* sent = entries_[id - first_id_].get();
-        experiment::uses_resend_timers && sent && id < next_unsent_id_ && sender_ && now - sent->send_time >= 100ms) {
-      sent->send_time = now;
-      ++sent_count_;
-      sender_(sent->message);
-    }
     if (const Entry* held = entries_[id - first_id_].get(); !held || held->deadline > now) continue;
     count_probe("held_commit_expired");
     const std::unique_ptr<Entry> entry = take_entry(id);
@@ -146,7 +138,7 @@ void CommitForwarder::send_reply(const Entry& entry, proto::Message& message) {
 
 std::size_t CommitForwarder::count_free_slots() const {
   const std::size_t limit = sender_ ? 2 * credit_count_ : kElectionBacklogCount;
-  if (write_error_ || experiment::uses_resend_timers) return kMaxHeldCount;
+  if (write_error_) return kMaxHeldCount;
   return held_bytes_ >= kMaxHeldBytes / 2 ? 0 : limit - std::min(limit, held_count_);
 }
 

@@ -34,8 +34,6 @@ class CommitForwarder {
   std::size_t count_free_slots() const;
   void describe_forwarder(proto::NodeStatus& status) const;
 
-  CommitPoint broadcast_point;
-
  private:
   struct Entry {
     const ChannelServer* channels;
@@ -46,7 +44,6 @@ class CommitForwarder {
     Instant arrival_time;
     Instant deadline;
     bool was_forwarded = false;
-    Instant send_time{};
   };
 
   void send_requests();

@@ -1,6 +1,5 @@
 #include "node/leader_locator.h"
 
-#include "common/experiment.h"
 #include "common/test_hooks.h"
 
 namespace tillerkv {
@@ -56,29 +55,6 @@ void LeaderLocator::connect_peer(const std::string& address) {
 }
 
 Result<void> LeaderLocator::handle_message(Peer& peer, proto::Message& message) {
-  const bool is_broadcast = message.announcement().is_broadcast();
-  if (is_broadcast && experiment::lag == "drop") return {};
-  const bool is_delayed = (is_broadcast && experiment::lag == "delay") ||
-                          (experiment::lag == identity_.address && (is_broadcast || message.has_commit_reply()));
-  if (!is_delayed) return apply_message(peer, message);
-  if (!delay_timer_) delay_timer_ = loop_.create_timer([this] { release_delayed_messages(); });
-  if (delayed_messages_.empty()) delay_timer_->start(200ms);
-  delayed_messages_.emplace_back(loop_.get_time() + 200ms, std::move(message));
-  return {};
-}
-
-void LeaderLocator::release_delayed_messages() {
-  for (Peer unused; !delayed_messages_.empty(); delayed_messages_.pop_front()) {
-    auto& [time, message] = delayed_messages_.front();
-    if (const Instant now = loop_.get_time(); time > now) return delay_timer_->start(time - now);
-    (void)apply_message(unused, message);
-  }
-}
-
-Result<void> LeaderLocator::apply_message(Peer& peer, proto::Message& message) {
-  if (message.announcement().has_known_point()) {
-    forwarder_.broadcast_point.advance_to(decode_point(message.announcement().known_point()));
-  }
   if (message.has_commit_reply()) {
     forwarder_.handle_reply(*message.mutable_commit_reply());
   } else if (message.has_announcement()) {

@@ -37,8 +37,6 @@ class LeaderLocator {
   };
 
   void connect_peer(const std::string& address);
-  Result<void> apply_message(Peer& peer, proto::Message& message);
-  void release_delayed_messages();
   Result<void> handle_message(Peer& peer, proto::Message& message);
   void handle_tick();
   const proto::Announcement& get_announcement(const std::string& address) const;
@@ -59,8 +57,6 @@ class LeaderLocator {
   std::optional<Instant> relay_needed_time_;
   Instant routed_time_;
   std::unique_ptr<Timer> tick_timer_;
-  std::deque<std::pair<Instant, proto::Message>> delayed_messages_;
-  std::unique_ptr<Timer> delay_timer_;
 };
 
 }  // namespace tillerkv

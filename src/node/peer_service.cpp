@@ -1,6 +1,5 @@
 #include "node/peer_service.h"
 
-#include "common/experiment.h"
 #include "protocol/validation.h"
 
 namespace tillerkv {
@@ -118,8 +117,7 @@ void PeerService::broadcast_version() {
   message.mutable_announcement()->set_is_broadcast(true);
   encode_point(point, *message.mutable_announcement()->mutable_known_point());
   for (auto& [id, peer] : peers_) {
-    const bool is_current = peer.sent_index > broadcast_index_ || peer.sent_index >= point.index;
-    if (is_current && !experiment::uses_broadcast_snapshot) continue;
+    if (peer.sent_index > broadcast_index_ || peer.sent_index >= point.index) continue;
     peer.sent_index = point.index;
     channels_.send_message(id, message);
   }
