@@ -55,4 +55,7 @@ load average of about 75 from other work. The runs were consecutive on one clust
 | The same, p99 | 8.3 ms | 6.4 ms | 4.8 ms |
 | Write to all, until all have completed | 6.8 s | 5.5 s | 7.2 s |
 
-Not measured: the matching loop's CPU time at full commit throughput.
+In one run of `tillerkv bench` at 20,000 commits/s for 10 s, with 300,000 idle key watches on one replica, its matching
+loop used 0.25 s of CPU time and its apply loop 0.86 s; the other replicas' apply loops used 0.73 and 0.81 s, and their
+matching loops none. This is a favorable case: the watched keys were not interleaved with the written ones, so lookups
+shared a few paths of the tree. Interleaved keys and full commit throughput were not measured.
