@@ -46,7 +46,6 @@ def run_step(cluster: LocalCluster, step: str, bench_arguments: list[str]) -> Js
         "step": step,
         **{field: report[field] for field in REPORTED_FIELDS},
         "elections": cluster.wait_until_healthy()["leader"]["epoch"] - leader["epoch"],
-        "cache_hits": sum(node["counters"]["cache_hits_total"] for node in cluster.get_status()["nodes"]),
         "cpu_us": round(seconds.total() * scale, 1),
         "client_cpu_us": report["client_cpu_us_per_commit"],
         "thread_cpu_us": {name: round(value * scale, 1) for name, value in seconds.most_common(8)},

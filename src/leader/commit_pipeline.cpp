@@ -1,8 +1,5 @@
 #include "leader/commit_pipeline.h"
 
-#include <xxhash.h>
-
-#include "common/experiments.h"
 #include "common/test_hooks.h"
 #include "leader/restore.h"
 #include "protocol/restore_state.h"
@@ -105,13 +102,6 @@ void CommitPipeline::form_batches() {
       store_.append_batch(batch.entries, batch.last_version, history_time_ms);
       batches_.push_back({batch.last_version, std::move(replies), now});
       ++batch_count_;
-      for (ByteReader reader(uses_node_cache ? batch.entries : ""); !reader.is_at_end();) {
-        reader.read_varint();
-        visit_mutations(reader.read_string(), [&](const Mutation& mutation) {
-          if (mutation.key.starts_with(kSystemKeyBegin)) return;
-          batches_.back().written_hashes.push_back(XXH3_64bits(mutation.key.data(), mutation.key.size()));
-        });
-      }
       // The next batch forms in the next iteration, after this one has been written to the sockets.
       if (has_more) return schedule_batch();
     } else if (!batches_.empty()) {
@@ -200,17 +190,6 @@ void CommitPipeline::count_outcome(const proto::CommitReply& reply) {
 }
 
 void CommitPipeline::handle_commit(const CommitPoint& point) {
-  if (uses_node_cache && point.index > commit_point_.index) {
-    proto::Announcement broadcast;
-    broadcast.set_is_broadcast(true);
-    broadcast.set_previous_version(commit_point_.version);
-    encode_point(point, *broadcast.mutable_known_point());
-    for (const Batch& batch : batches_) {
-      if (batch.last_version > point.version) break;
-      broadcast.mutable_written_hashes()->Add(batch.written_hashes.begin(), batch.written_hashes.end());
-    }
-    broadcast_writes(broadcast);
-  }
   commit_point_.advance_to(point);
   resolver_.set_committed_version(commit_point_.version);
   while (!batches_.empty() && batches_.front().last_version <= commit_point_.version) {

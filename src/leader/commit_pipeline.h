@@ -27,7 +27,6 @@ class CommitPipeline {
   void submit_request(PendingRequest pending);
   void handle_commit(const CommitPoint& point);
   void handle_confirmation(std::uint64_t round);
-  std::function<void(const proto::Announcement&)> broadcast_writes;
   // Forms no further batch.
   void stop_batches() { is_stopped_ = true; }
 
@@ -44,7 +43,6 @@ class CommitPipeline {
     Version last_version;
     std::vector<HeldReply> replies;
     Instant append_time;
-    std::vector<std::uint64_t> written_hashes;
   };
   struct Validation {
     std::uint64_t round;

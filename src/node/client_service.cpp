@@ -1,8 +1,6 @@
 #include "node/client_service.h"
 
-#include "common/experiments.h"
 #include "common/test_hooks.h"
-#include "node/read_cache.h"
 #include "protocol/restore_state.h"
 #include "protocol/validation.h"
 
@@ -71,7 +69,6 @@ Result<void> ClientService::handle_message(ChannelId id, Channel& channel, proto
 
 void ClientService::describe_service(proto::NodeStatus& status) const {
   (*status.mutable_counters())["watches"] = watches_.get_watch_count();
-  (*status.mutable_counters())["cache_hits_total"] = read_cache.hit_count;
   (*status.mutable_counters())["reads_total"] = read_count_;
   (*status.mutable_counters())["read_errors_total"] = read_error_count_;
   (*status.mutable_counters())["delayed_transactions"] = delayed_reads_.size();
@@ -145,15 +142,7 @@ void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
   }
   request.mutable_known_point()->clear_tag();
   const std::uint64_t request_id = request.id();
-  const auto send_reply = [this, id, request_id,
-                           keys = uses_node_cache ? request.keys() : ""](proto::ReadReply& reply) {
-    if (reply.has_known_point()) {
-      ByteReader values(reply.values());
-      for (ByteReader reader(keys); !reader.is_at_end() && !values.is_at_end();) {
-        const std::string_view key = reader.read_string();
-        read_cache.fill_row(key, read_optional_value(values), reply.version());
-      }
-    }
+  const auto send_reply = [this, id, request_id](proto::ReadReply& reply) {
     if (const Channel* channel = channels_.find_channel(id); channel && channel->get_queued_bytes() > kMaxUnsentBytes) {
       reply.Clear();
       encode_error(format_error(ErrorCode::overloaded, "more than {} reply bytes are unsent", kMaxUnsentBytes),
@@ -167,7 +156,6 @@ void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
     *message.mutable_read_reply() = std::move(reply);
     channels_.send_message(id, message);
   };
-  if (proto::ReadReply reply; uses_node_cache && read_cache.try_read(request, reply)) return send_reply(reply);
   if (!is_latency_sample(++started_read_count_)) return store_.read_rows(std::move(request), send_reply);
   store_.read_rows(std::move(request), [this, send_reply, start_time = loop_.get_time()](proto::ReadReply& reply) {
     read_latency_.add_duration(loop_.get_time() - start_time);

@@ -1,8 +1,6 @@
 #include "node/commit_forwarder.h"
 
-#include "common/experiments.h"
 #include "common/test_hooks.h"
-#include "node/read_cache.h"
 
 namespace tillerkv {
 namespace {
@@ -99,14 +97,6 @@ void CommitForwarder::handle_reply(proto::CommitReply& reply) {
   known_point_.advance_to(decode_point(reply.known_point()));
   const std::unique_ptr<Entry> entry = take_entry(reply.id());
   if (!entry) return;
-  // The broadcast does not say which commit of a batch wrote a key last, so only single-writer keys are filled.
-  if (uses_node_cache && !reply.has_error()) {
-    visit_mutations(entry->message.commit_request().mutations(), [&](const Mutation& mutation) {
-      if (mutation.type == MutationType::set && mutation.key.find("/state/") != std::string_view::npos) {
-        read_cache.fill_row(mutation.key, mutation.operand, reply.known_point().version());
-      }
-    });
-  }
   if (is_latency_sample(reply.id())) commit_latency_.add_duration(loop_.get_time() - entry->arrival_time);
   proto::Message message;
   *message.mutable_commit_reply() = std::move(reply);

@@ -1,8 +1,6 @@
 #include "node/leader_locator.h"
 
-#include "common/experiments.h"
 #include "common/test_hooks.h"
-#include "node/read_cache.h"
 
 namespace tillerkv {
 namespace {
@@ -61,7 +59,6 @@ Result<void> LeaderLocator::handle_message(Peer& peer, proto::Message& message) 
     forwarder_.handle_reply(*message.mutable_commit_reply());
   } else if (message.has_announcement()) {
     known_point_.advance_to(decode_point(message.announcement().known_point()));
-    if (message.announcement().previous_version() != 0) read_cache.invalidate_keys(message.announcement());
     if (message.announcement().is_broadcast()) return {};
     peer.announcement = std::move(*message.mutable_announcement());
     peer.announcement.clear_known_point();

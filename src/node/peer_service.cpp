@@ -1,7 +1,5 @@
 #include "node/peer_service.h"
 
-#include "common/experiments.h"
-#include "node/read_cache.h"
 #include "protocol/validation.h"
 
 namespace tillerkv {
@@ -68,11 +66,6 @@ void PeerService::handle_leadership_change() {
   if (candidacy_.get_pipeline()) {
     std::vector<std::string> standbys = store_.get_lease_view().standbys;
     std::erase(standbys, address_);
-    candidacy_.get_pipeline()->broadcast_writes = [this](const proto::Announcement& broadcast) {
-      proto::Message message;
-      *message.mutable_announcement() = broadcast;
-      for (const auto& [id, peer] : peers_) channels_.send_message(id, message);
-    };
     succession_.emplace(std::move(standbys), loop_.get_time());
     broadcast_timer_->start(options_.broadcast_interval);
   }

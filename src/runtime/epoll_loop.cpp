@@ -1,11 +1,9 @@
 #include "runtime/epoll_loop.h"
 
-#include <liburing.h>
 #include <sys/eventfd.h>
 #include <sys/random.h>
 #include <sys/timerfd.h>
 
-#include "common/experiments.h"
 #include "common/logging.h"
 #include "runtime/socket_connection.h"
 
@@ -113,30 +111,6 @@ void EpollLoop::run() {
     ready_events_ = {};
     run_posted_tasks();
     run_timers();
-    if (uses_io_uring && flush_queue_.size() > 1) {
-      // All sends of the iteration share one system call.
-      thread_local io_uring ring = [] {
-        io_uring created{};
-        CHECK(io_uring_queue_init(1024, &created, 0) == 0);
-        return created;
-      }();
-      for (SocketConnection* connection : flush_queue_) {
-        io_uring_sqe* entry = io_uring_get_sqe(&ring);
-        const std::string_view bytes = connection->get_unsent_bytes();
-        io_uring_prep_send(entry, connection->get_socket_number(), bytes.data(), bytes.size(),
-                           MSG_NOSIGNAL | MSG_DONTWAIT);
-        io_uring_sqe_set_data(entry, connection);
-      }
-      io_uring_submit_and_wait(&ring, flush_queue_.size());
-      for (std::size_t count = flush_queue_.size(); count > 0; --count) {
-        io_uring_cqe* completion = nullptr;
-        while (io_uring_wait_cqe(&ring, &completion) != 0) {
-        }
-        static_cast<SocketConnection*>(io_uring_cqe_get_data(completion))
-            ->skip_sent_bytes(std::max(0, completion->res));
-        io_uring_cqe_seen(&ring, completion);
-      }
-    }
     for (SocketConnection* connection : flush_queue_) connection->flush_output();
     flush_queue_.clear();
   }

@@ -29,13 +29,6 @@ class SocketConnection final : public Connection {
   void handle_events(std::uint32_t events);
   void flush_output();
 
-  std::string_view get_unsent_bytes() const { return std::string_view(output_).substr(written_bytes_); }
-  int get_socket_number() const { return socket_.get_number(); }
-  void skip_sent_bytes(std::size_t count) {
-    written_bytes_ += count;
-    if (written_bytes_ == output_.size()) output_.erase(0, std::exchange(written_bytes_, 0));
-  }
-
  private:
   void handle_connect_result(Result<Stream> stream);
   void read_input();

@@ -2,7 +2,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "common/experiments.h"
 #include "common/logging.h"
 #include "common/test_hooks.h"
 
@@ -107,25 +106,6 @@ void LogWriter::schedule_flush() {
 
 void LogWriter::flush_messages() {
   if (requested_round_ > started_round_ && answered_round_ == started_round_) start_round();
-  if (uses_log_relay && is_serving()) {
-    const auto is_responsive = [&](const auto& entry) {
-      return entry.second.is_aligned && loop_.get_time() - entry.second.reply_time < 50ms;
-    };
-    const auto relay = replicas_.find(relay_name_);
-    if (relay == replicas_.end() || !is_responsive(*relay)) {
-      // What was sent through the old relay may be lost.
-      for (auto& [name, progress] : replicas_) {
-        if (std::exchange(progress.is_relayed, false)) {
-          progress.is_aligned = false;
-          send_heartbeat(name, progress);
-        }
-      }
-      const auto next = std::ranges::find_if(replicas_, is_responsive);
-      relay_name_ = next == replicas_.end() ? "" : next->first;
-    } else {
-      send_records(relay->first, relay->second);
-    }
-  }
   for (auto& [name, progress] : replicas_) {
     if (progress.is_aligned && directory_.find_replica(name)) send_records(name, progress);
   }
@@ -152,27 +132,11 @@ void LogWriter::send_records(const std::string& name, ReplicaProgress& progress)
   while (can_send_record() || progress.sent_commit_index < std::min(commit_index_, progress.sent_index)) {
     proto::Message message;
     proto::AppendRequest& request = start_request(progress, message);
-    const std::uint64_t first_index = progress.sent_index + 1;
     const std::size_t limit = progress.unacknowledged_bytes + kMaxRequestBytes;
     while (can_send_record() && progress.unacknowledged_bytes < limit) {
       progress.add_record(*tail_[progress.sent_index + 1 - get_tail_start()], request);
     }
     progress.sent_commit_index = std::min(commit_index_, progress.sent_index);
-    for (auto& [other_name, other] : replicas_) {
-      if (name != relay_name_ || other_name == name || !other.is_aligned || other.sent_index + 1 != first_index ||
-          other.unacknowledged_bytes >= options_.replica_window_bytes) {
-        continue;
-      }
-      other.is_relayed = true;
-      other.sent_index = progress.sent_index;
-      other.sent_epoch = progress.sent_epoch;
-      other.sent_commit_index = progress.sent_commit_index;
-      for (std::uint64_t index = first_index; index <= progress.sent_index; ++index) {
-        other.unacknowledged.push_back({index, tail_[index - get_tail_start()]->get_bytes().size()});
-        other.unacknowledged_bytes += other.unacknowledged.back().bytes;
-      }
-      request.add_relay_addresses(directory_.find_address(other_name));
-    }
     directory_.send_message(name, message);
   }
 }
@@ -238,7 +202,6 @@ void LogWriter::send_heartbeat(const std::string& name, ReplicaProgress& progres
   proto::Message message;
   proto::AppendRequest& request = start_request(progress, message);
   *request.mutable_holder() = holder_;
-  if (progress.is_relayed) request.set_previous_index(0);
   request.set_round(started_round_);
   request.set_trim_index(trim_index_);
   request.set_needs_status(!progress.is_aligned);

@@ -86,7 +86,6 @@ class LogWriter : public LogControl {
   CommitPoint commit_point_;
   std::uint64_t committed_bytes_ = 0;
   std::uint64_t trim_index_ = 0;
-  std::string relay_name_;
   std::uint64_t last_fetch_id_;
 
   std::uint64_t started_round_ = 0;

@@ -25,7 +25,6 @@ struct ReplicaProgress {
   // The replica's log is known to match through this index.
   std::uint64_t get_held_index() const { return std::max(aligned_index, durable_index); }
 
-  bool is_relayed = false;
   bool is_aligned = false;
   std::uint64_t aligned_index = 0;
   // The replica's log matches through this position once it has received what was sent.

@@ -1,6 +1,5 @@
 #include "table/log/log_replica.h"
 
-#include "common/experiments.h"
 #include "common/logging.h"
 #include "common/test_hooks.h"
 
@@ -73,21 +72,6 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
   }
   switch (message.body_case()) {
     case proto::Message::kAppendRequest:
-      if (!message.append_request().relay_addresses().empty()) {
-        google::protobuf::RepeatedPtrField<std::string> addresses;
-        addresses.Swap(message.mutable_append_request()->mutable_relay_addresses());
-        message.mutable_append_request()->set_is_relayed(true);
-        for (const std::string& address : addresses) {
-          std::unique_ptr<Link>& link = relay_links_[address];
-          if (!link) {
-            link = std::make_unique<Link>(loop_, identity_, address, Service::log, kIdleTimeout,
-                                          Channel::Handlers{.handle_message = reject_message});
-          }
-          link->send_message(message);
-        }
-        message.mutable_append_request()->set_is_relayed(false);
-      }
-      if (message.append_request().is_relayed()) id = lease_.get_channel_id();
       RETURN_IF_ERROR(validate_epoch(message.append_request().epoch(), state_.promised_epoch()));
       return handle_append(id, *message.mutable_append_request());
     case proto::Message::kVoteRequest:

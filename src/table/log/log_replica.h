@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "protocol/channel_server.h"
-#include "protocol/link.h"
 #include "table/log/lease_state.h"
 #include "table/log/log_disk.h"
 #include "table/log/log_publisher.h"
@@ -70,7 +69,6 @@ class LogReplica {
   Alignment alignment_;
   LeaseState lease_;
 
-  std::map<std::string, std::unique_ptr<Link>> relay_links_;
   LogDisk disk_;
   ChannelServer channels_;
   LogPublisher publisher_;
