@@ -19,6 +19,7 @@ from bench.local_cluster import DEFAULT_BINARY, Json, LocalCluster, Server, read
 
 FAULT_SECONDS = 1.5
 WARM_UP_SECONDS = 6.0
+SESSION_OPENING_SECONDS = 20
 
 
 class FaultInjector:
@@ -92,7 +93,7 @@ def summarize_values(values: list[float | None]) -> Json:
 def measure_fault(cluster: LocalCluster, name: str, options: argparse.Namespace, bench_arguments: list[str]) -> Json:
     times_path = cluster.directory / f"{name}.times"
     times_path.touch()
-    start_time = time.time() + 2
+    start_time = time.time() + (SESSION_OPENING_SECONDS if "--sessions" in bench_arguments else 3)
     duration = WARM_UP_SECONDS + options.count * options.interval
     arguments = ["--start-time", start_time, "--duration", duration, "--fault-times", times_path, *bench_arguments]
     with cluster.start_bench("--actors", options.actors, "--rate", options.rate, *arguments) as bench:

@@ -32,7 +32,7 @@ def run_step(cluster: LocalCluster, step: str, bench_arguments: list[str]) -> Js
         return measure_floor(cluster.directory)
     kind, level, duration = step.split(":")
     leader = cluster.wait_until_healthy()["leader"]
-    start_time = time.time() + 2
+    start_time = time.time() + 3
     with cluster.start_bench(
         f"--{kind}", level, "--duration", duration, "--start-time", start_time, *bench_arguments
     ) as bench:
