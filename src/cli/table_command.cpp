@@ -5,6 +5,7 @@
 #include "cli/metrics_endpoint.h"
 #include "cli/process.h"
 #include "cli/server.h"
+#include "common/keys.h"
 #include "table/rows/rocks_row_store.h"
 #include "table/table_server.h"
 
@@ -41,6 +42,23 @@ Result<void> validate_directories(const TableArguments& arguments) {
   return {};
 }
 
+// The rows do not name their owner as the log does, and they can outlive it or be paired with another --log-dir.
+// The owner is the name of an empty file, so that a damaged or full disk does not prevent a restart.
+Result<void> claim_rows_directory(FileSystem& file_system, const std::string& directory, const TableOptions& options) {
+  constexpr std::string_view kOwnerPrefix = "owner-";
+  const std::string owner = fmt::format("{}{}@{}", kOwnerPrefix, options.name, options.cluster_id);
+  RETURN_IF_ERROR(file_system.create_directories(directory));
+  const Result<std::vector<std::string>> names = file_system.list_directory(directory);
+  RETURN_IF_ERROR(names);
+  for (const std::string& name : *names) {
+    if (!name.starts_with(kOwnerPrefix) || name == owner) continue;
+    return make_error(ErrorCode::wrong_cluster, "{} belongs to server {}, not to server {}@{}", directory,
+                      quote_key(name.substr(kOwnerPrefix.size())), options.name, options.cluster_id);
+  }
+  RETURN_IF_ERROR(file_system.open_file(directory + "/" + owner, /*is_direct=*/false));
+  return file_system.sync_directory(directory);
+}
+
 Result<ExitCode> run_table(const CLI::App& command, TableArguments arguments, bool is_json) {
   const Result<std::string> address = prepare_server(arguments.server);
   if (!address) return std::unexpected(address.error());
@@ -61,6 +79,8 @@ Result<ExitCode> run_table(const CLI::App& command, TableArguments arguments, bo
   RETURN_IF_ERROR(host);
   auto server = TableServer::open(**host, options, make_rocks_row_store_factory(arguments.rows));
   RETURN_IF_ERROR(server);
+  // After the log has accepted the identity, and before the host starts the loop that opens the rows.
+  RETURN_IF_ERROR(claim_rows_directory((*host)->get_file_system(), arguments.rows.directory, options));
   MetricsEndpoint metrics;
   RETURN_IF_ERROR(metrics.serve_table(arguments.server.metrics_address, **server, options.name));
 

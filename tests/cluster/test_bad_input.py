@@ -2,6 +2,7 @@
 
 import importlib
 import itertools
+import shutil
 import socket
 import struct
 import subprocess
@@ -205,6 +206,18 @@ def test_log_replica_refuses_extreme_and_invalid_requests(cluster):
             connection.send_message(**fields)
             connection.check_goodbye(PROTOCOL_ERROR, f"epoch {value}")
 
+    topology = {"servers": [{"name": "a"}], "log_members": ["a"], "shards": [{"replicas": ["a"]}]}
+    for point in (
+        {"index": MAX_UINT64},
+        {"index": 2**40, "version": MAX_UINT64},
+        {"index": 2**40, "epoch": 2**63},
+    ):
+        connection = open_channel(cluster, "log")
+        # A current epoch, whatever elections have taken place.
+        epoch += 100
+        connection.send_message(append_request={"epoch": epoch, "base": {"point": point, "topology": topology}})
+        connection.check_goodbye(PROTOCOL_ERROR, "is invalid")
+
     connection = open_channel(cluster, "log", cluster_id="")
     connection.send_message(append_request={"epoch": epoch + 1})
     connection.check_goodbye(PERMISSION_DENIED)
@@ -212,7 +225,6 @@ def test_log_replica_refuses_extreme_and_invalid_requests(cluster):
     connection = open_channel(cluster, "log")
     connection.send_message(initialize_request={})
     connection.check_goodbye(INVALID_ARGUMENT, "log_members")
-    topology = {"servers": [{"name": "a"}], "log_members": ["a"], "shards": [{"replicas": ["a"]}]}
     connection = open_channel(cluster, "log")
     connection.send_message(initialize_request={"topology": topology})
     assert not connection.receive_body("log_status").is_granted
@@ -273,4 +285,9 @@ def test_table_refuses_directory_of_another_server_or_cluster(cluster):
     table.stop_process()
     check_refusal("belongs to server")
     check_refusal("belongs to server", name="table-0", cluster_id="another-cluster")
+    # Each of the two directories is refused without the other.
+    for absent, present in (("log", "rows"), ("rows", "log")):
+        data_directory = cluster.directory / f"without-{absent}"
+        shutil.copytree(Path(table.data_dir, present), data_directory / present)
+        check_refusal("belongs to server", name="table-0", cluster_id="another-cluster", data_dir=data_directory)
     table.start_if_stopped()

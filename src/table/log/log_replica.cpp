@@ -12,6 +12,8 @@ constexpr Duration kTickInterval = 100ms;
 constexpr Duration kNoticeDelay = 10ms;
 // One lease holder's window is far smaller; this bounds what successive holders queue on a stalled disk.
 constexpr std::size_t kMaxPendingBytes = std::size_t{128} << 20;
+// Far above any epoch, index or version that a cluster reaches, and far below an overflow.
+constexpr std::uint64_t kMaxPosition = std::uint64_t{1} << 62;
 
 bool is_admin_message(const proto::Message& message) {
   return message.has_initialize_request() || message.has_trust_request() || message.has_follow_request() ||
@@ -20,7 +22,7 @@ bool is_admin_message(const proto::Message& message) {
 
 // A promise of the highest epoch would prevent every later election, so from 2^62 on epochs grow only in small steps.
 Result<void> validate_epoch(std::uint64_t epoch, std::uint64_t promised_epoch) {
-  const std::uint64_t max_epoch = std::max(std::uint64_t{1} << 62, promised_epoch + (std::uint64_t{1} << 20));
+  const std::uint64_t max_epoch = std::max(kMaxPosition, promised_epoch + (std::uint64_t{1} << 20));
   if (epoch <= max_epoch) return {};
   return make_error(ErrorCode::protocol_error, "epoch {} exceeds the limit of {}", epoch, max_epoch);
 }
@@ -217,6 +219,10 @@ Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& reque
 
 Result<void> LogReplica::install_base(const proto::LogBase& base) {
   const CommitPoint point = decode_point(base.point());
+  if (point.epoch > state_.promised_epoch() || std::max(point.index, point.version) > kMaxPosition) {
+    return make_error(ErrorCode::protocol_error, "base ({}, {}) with version {} is invalid in epoch {}", point.epoch,
+                      point.index, point.version, state_.promised_epoch());
+  }
   if (point.index <= commit_index_ || index_.contains_position(point.epoch, point.index)) return {};
   RETURN_IF_ERROR(validate_topology(base.topology()));
   count_probe("log_reset_to_base");
