@@ -74,3 +74,15 @@ In memory, by thread CPU time, three runs:
 The first guess for the handshake was OpenSSL 3.0's certificate decoder. A profile put that at 8%, and 80% in curve
 multiplication, mostly for the key exchange: this machine's `openssl.cnf` prefers P-384, which has no optimized code in
 3.0. The choice of group is left to that file, which is where an operator sets such a policy.
+
+## Many handshakes at once
+
+`tillerkv chaos --nodes 40` passed five times with `--tls`, with median failover stalls like plaintext's in the four that had a plaintext pair (kill: 31 to 35
+against 23 to 34 ms; pause: 320 to 341 against 319 to 339 ms). The first of these runs had one stall of 4.6 s, which did
+not recur and has no known cause. In another, the cluster took more than 5 s to start.
+
+A table server that starts gets several handshakes from each node, and they progress together. A channel's idle timeout (1 s
+between servers, 300 ms for a client) included the handshake, so a long queue could make every peer abandon its attempt and
+start another. Now the idle time does not count from the peer's preamble to the end of the handshake, which has its own
+5 s. The cost: a server that is paused inside that window holds the attempt for up to 5 s. Starting 40 nodes and 4 table
+servers took 3.3, 2.5 and 1.4 s before, and 2.3, 1.7 and 1.6 s after, which is within the noise.

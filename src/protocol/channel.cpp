@@ -99,7 +99,9 @@ void Channel::handle_tick() {
   const std::uint64_t received_bytes = connection_->get_received_bytes();
   // Only a complete Hello counts as activity, which bounds the duration of the handshake.
   const bool is_active = std::exchange(received_bytes_at_tick_, received_bytes) != received_bytes && peer_;
-  idle_duration_ = is_active ? Duration::zero() : idle_duration_ + tick_interval_;
+  // Abandoning the handshakes of a server that is busy with many would discard its work, and start more of them.
+  idle_duration_ =
+      is_active || connection_->is_tls_handshake_pending() ? Duration::zero() : idle_duration_ + tick_interval_;
   if (idle_duration_ >= idle_timeout_) {
     return handle_close(format_error(ErrorCode::timeout, "received nothing for {} ms", to_milliseconds(idle_timeout_)));
   }

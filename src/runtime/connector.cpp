@@ -59,10 +59,12 @@ class AsioConnector final : public Connector {
     accept_handlers_[service].push_back(std::move(handler));
   }
 
-  Task connect(const std::string& address, Service service, ConnectHandler handler) override {
+  Task connect(const std::string& address, Service service, std::function<void()> handle_tls_start,
+               ConnectHandler handler) override {
     auto handshake = std::make_shared<Handshake>(tcp::socket(context_), address, get_tls_context(), std::move(handler));
-    asio::post(context_,
-               [this, handshake, service] { handshake->start_outgoing(service, options_.handshake_timeout); });
+    asio::post(context_, [this, handshake, service, handle_tls_start = std::move(handle_tls_start)] {
+      handshake->start_outgoing(service, options_.handshake_timeout, handle_tls_start);
+    });
     return [this, weak_handshake = std::weak_ptr(handshake)] {
       asio::post(context_, [weak_handshake] {
         if (const auto pending = weak_handshake.lock()) pending->fail_handshake(ErrorCode::closed, "abandoned");

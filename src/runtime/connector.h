@@ -26,7 +26,9 @@ class Connector {
   // Must precede `run`. Several handlers of one service receive sockets in rotation.
   virtual void add_accept_handler(Service service, AcceptHandler handler) = 0;
   // Returns a task that abandons the attempt; `handler` may be called even so. Both are thread-safe.
-  virtual Task connect(const std::string& address, Service service, ConnectHandler handler) = 0;
+  // `handle_tls_start` is called when the peer has answered and the TLS handshake starts.
+  virtual Task connect(const std::string& address, Service service, std::function<void()> handle_tls_start,
+                       ConnectHandler handler) = 0;
 
   // Blocks until `request_stop`, then stops listening.
   virtual void run() = 0;

@@ -67,6 +67,8 @@ class Connection {
   // Total bytes received, including those of an incomplete frame.
   virtual std::uint64_t get_received_bytes() const = 0;
   virtual Role get_peer_role() const = 0;
+  // Whether the peer has answered and the TLS handshake, which has its own timeout, is incomplete.
+  virtual bool is_tls_handshake_pending() const { return false; }
   // Replaces kMaxFrameBytes for the frames that follow. It protects memory, so a simulated connection may ignore it.
   virtual void set_max_frame_bytes(std::size_t /*max_frame_bytes*/) {}
 };

@@ -55,7 +55,8 @@ void Handshake::start_timer(Duration timeout) {
   });
 }
 
-void Handshake::start_outgoing(Service service, Duration timeout) {
+void Handshake::start_outgoing(Service service, Duration timeout, std::function<void()> handle_tls_start) {
+  handle_tls_start_ = std::move(handle_tls_start);
   start_timer(timeout);
   sent_preamble_.service = service;
   const Result<Address> address = parse_address(peer_address_);
@@ -91,7 +92,10 @@ void Handshake::handle_connect(const tcp::endpoint& endpoint, std::error_code er
   }
   send_preamble([this] {
     receive_preamble([this] {
-      if (check_preambles()) tls_context_ != nullptr ? continue_tls() : deliver_stream();
+      if (!check_preambles()) return;
+      if (tls_context_ == nullptr) return deliver_stream();
+      handle_tls_start_();
+      continue_tls();
     });
   });
 }

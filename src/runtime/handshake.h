@@ -35,7 +35,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
             Connector::ConnectHandler handler);
 
   // The owner calls one of these two, once.
-  void start_outgoing(Service service, Duration timeout);
+  void start_outgoing(Service service, Duration timeout, std::function<void()> handle_tls_start);
   void start_incoming(AcceptPolicy policy, Duration timeout);
   // Does nothing after the handshake has finished.
   void fail_handshake(ErrorCode code, std::string_view reason);
@@ -73,6 +73,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   const TlsContext* tls_context_;
   Connector::ConnectHandler handler_;   // Empty once the handshake has finished.
   std::optional<AcceptPolicy> policy_;  // Present on the accepting side.
+  std::function<void()> handle_tls_start_;
   std::deque<asio::ip::tcp::endpoint> endpoints_;
   Preamble sent_preamble_;
   Preamble received_preamble_;

@@ -30,15 +30,22 @@ SocketConnection::~SocketConnection() {
 }
 
 void SocketConnection::start_connecting(Connector& connector, const std::string& address, Service service) {
-  abandon_attempt_ = connector.connect(address, service, [&loop = loop_, self = self_](Result<Stream> stream) {
-    loop.post([self, stream = std::move(stream)]() mutable {
-      if (*self != nullptr) (*self)->handle_connect_result(std::move(stream));
+  const auto handle_tls_start = [&loop = loop_, self = self_] {
+    loop.post([self] {
+      if (*self != nullptr) (*self)->is_tls_handshake_pending_ = true;
     });
-  });
+  };
+  abandon_attempt_ =
+      connector.connect(address, service, handle_tls_start, [&loop = loop_, self = self_](Result<Stream> stream) {
+        loop.post([self, stream = std::move(stream)]() mutable {
+          if (*self != nullptr) (*self)->handle_connect_result(std::move(stream));
+        });
+      });
 }
 
 void SocketConnection::handle_connect_result(Result<Stream> stream) {
   abandon_attempt_ = nullptr;
+  is_tls_handshake_pending_ = false;
   if (!stream) return close_with_error(stream.error());
   if (const Result<void> result = attach_stream(std::move(*stream)); !result) close_with_error(result.error());
 }

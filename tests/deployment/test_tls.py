@@ -11,6 +11,7 @@ import struct
 import subprocess
 import sys
 import threading
+import time
 
 import pytest
 import tillerkv
@@ -238,11 +239,12 @@ def test_client_certificate_cannot_act_as_server(cluster, tmp_path):
 
 
 @contextlib.contextmanager
-def start_mock_server(port, context):
+def start_mock_server(port, context, handshake_delay=0):
     class Handler(socketserver.BaseRequestHandler):
         def handle(self):
             with contextlib.suppress(OSError):
                 self.request.sendall(self.request.recv(8))
+                time.sleep(handshake_delay)
                 with context.wrap_socket(self.request, server_side=True) as connection:
                     connection.recv(1)
 
@@ -255,6 +257,17 @@ def start_mock_server(port, context):
             yield
         finally:
             server.shutdown()
+
+
+def test_client_waits_for_slow_handshake_beyond_its_idle_timeout(cluster):
+    port = find_base_port()
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(cluster.tls / "admin/tls.crt", cluster.tls / "admin/tls.key")
+    # The delay exceeds the client's longest idle timeout, 2.4 s. The refusal shows that the handshake went on.
+    with start_mock_server(port, context, handshake_delay=2.6):
+        with tillerkv.connect(f"127.0.0.1:{port}", tls_directory=cluster.tls / "read-write") as db:
+            with pytest.raises(tillerkv.PermissionDeniedError):
+                db.snapshot()
 
 
 def test_other_authority_is_refused_in_both_directions(cluster, other_authority, tmp_path):
