@@ -37,3 +37,14 @@ The newest rows are in write buffers. The first design reopened the store after 
 - `wire_fuzzer` starts a simulated cluster for each input, which limits it to about 10 inputs/s of up to 48 messages.
   It requires progress only after client messages: a process with a server's authority can stop a cluster by design.
 - clang-tidy ran all static analyzer checks, because its list did not begin with `-*`; that took up to 47 s a file.
+
+## Measured
+
+All on a shared 32-core machine with a load average of 70 to 130.
+
+| Run | Result |
+| --- | --- |
+| `pytest tests/cluster -n 8` | 38 tests pass in 44 s |
+| `wire_fuzzer`, 14 core-minutes | About 6,000 inputs, no finding |
+| `log_recovery_fuzzer`, `log_record_fuzzer`, `client_record_fuzzer`, 100 s each | No finding |
+| `row_files_fuzzer` after its fix, linked with the release libraries | 3,093 inputs, no finding |

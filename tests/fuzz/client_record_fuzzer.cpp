@@ -12,8 +12,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::string overflow_row = input.ConsumeRandomLengthString(64);
   Result<ClientRecord> record = ClientRecord::decode_row(input.ConsumeRemainingBytesAsString());
   if (!record) return 0;
-  const std::string row = record->encode_row();
-  CHECK(ClientRecord::decode_row(row).value().encode_row() == row);
+  std::string buffer;
+  const std::string row(record->encode_row(buffer));
+  CHECK(ClientRecord::decode_row(row).value().encode_row(buffer) == row);
 
   std::string mutations;
   if (const auto outcome = record->find_outcome(sequence, overflow_row); outcome && !*outcome) {

@@ -152,7 +152,7 @@ void send_messages(FuzzedDataProvider& input) {
   scheduler.run_for(700ms);
   if (is_client) {
     Transaction transaction = simulation.connect_client(simulation.get_cluster().get_nodes()[0]).begin();
-    transaction.set("a", "value");
+    CHECK(transaction.set("a", "value"));
     Future<Version> commit = transaction.commit();
     CHECK(scheduler.run_until([&] { return commit.await_ready(); }) && commit.await_resume());
   }
