@@ -3,3 +3,10 @@ foreach(name rocksdb snappy lz4 zstd bz2 z)
   list(APPEND rocksdb_libraries ${${name}_LIBRARY})
 endforeach()
 tillerkv_add_library(rows tillerkv_protocol ${rocksdb_libraries})
+
+# See read_errors.h. The symbols are BlockFetcher::ReadBlockContents and NewErrorInternalIterator<Slice>.
+set(read_block _ZN7rocksdb12BlockFetcher17ReadBlockContentsEv)
+set(error_iterator _ZN7rocksdb24NewErrorInternalIteratorINS_5SliceEEEPNS_20InternalIteratorBaseIT_EERKNS_6StatusEPNS_5ArenaE)
+set_source_files_properties(read_errors.cpp PROPERTIES COMPILE_DEFINITIONS
+                            "ROCKSDB_READ_BLOCK=\"${read_block}\";ROCKSDB_ERROR_ITERATOR=\"${error_iterator}\"")
+target_link_options(tillerkv_rows INTERFACE LINKER:--wrap=${read_block} LINKER:--wrap=${error_iterator})

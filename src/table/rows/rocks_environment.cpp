@@ -3,6 +3,7 @@
 #include <rocksdb/file_system.h>
 
 #include <array>
+#include <filesystem>
 
 #include "common/logging.h"
 
@@ -12,6 +13,8 @@ namespace {
 using rocksdb::IODebugContext;
 using rocksdb::IOOptions;
 using rocksdb::IOStatus;
+
+thread_local bool is_table_deletion_refused = false;
 
 class DeferringFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
@@ -59,6 +62,22 @@ class DeferringFileSystem final : public rocksdb::FileSystemWrapper {
     if (status.ok()) *file = std::make_unique<DeferringFile>(std::move(*file));
     return status;
   }
+
+  IOStatus DeleteFile(const std::string& path, const IOOptions& options, IODebugContext* context) override {
+    if ((is_table_deletion_refused && path.ends_with(".sst")) || may_be_current_manifest(path)) {
+      return IOStatus::IOError("the database may need this file", path);
+    }
+    return target()->DeleteFile(path, options, context);
+  }
+
+ private:
+  bool may_be_current_manifest(const std::filesystem::path& path) {
+    const std::string name = path.filename();
+    if (!name.starts_with("MANIFEST-")) return false;
+    std::string current_name;
+    const IOStatus status = rocksdb::ReadFileToString(target(), path.parent_path() / "CURRENT", &current_name);
+    return status.ok() ? current_name == name + "\n" : !status.IsPathNotFound();
+  }
 };
 
 class ForwardingLogger final : public rocksdb::Logger {
@@ -84,5 +103,9 @@ rocksdb::Env* get_rocks_environment() {
 }
 
 std::shared_ptr<rocksdb::Logger> create_rocks_logger() { return std::make_shared<ForwardingLogger>(); }
+
+TableDeletionGuard::TableDeletionGuard() { is_table_deletion_refused = true; }
+
+TableDeletionGuard::~TableDeletionGuard() { is_table_deletion_refused = false; }
 
 }  // namespace tillerkv

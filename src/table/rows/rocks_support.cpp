@@ -6,6 +6,7 @@
 #include <rocksdb/table.h>
 
 #include "common/bytes.h"
+#include "table/rows/read_errors.h"
 #include "table/rows/rocks_environment.h"
 
 namespace tillerkv {
@@ -22,7 +23,9 @@ class RocksCursor final : public LayerCursor {
     options.iterate_lower_bound = &begin_;
     options.iterate_upper_bound = &end_;
     options.max_skippable_internal_keys = kMaxSkippedEntries;
+    start_move();
     iterator_.reset(create_iterator(options));
+    read_error_ = take_read_error();
     rocksdb::SetPerfLevel(rocksdb::PerfLevel::kEnableCount);
   }
 
@@ -31,7 +34,7 @@ class RocksCursor final : public LayerCursor {
       position_ = {};
       return {};
     }
-    get_skipped_count() = 0;
+    start_move();
     if (scan_.is_reverse) {
       iterator_->SeekForPrev(bound);
       if (iterator_->Valid() && iterator_->key() == bound) iterator_->Prev();
@@ -42,7 +45,7 @@ class RocksCursor final : public LayerCursor {
   }
 
   Result<void> advance_key() override {
-    get_skipped_count() = 0;
+    start_move();
     scan_.is_reverse ? iterator_->Prev() : iterator_->Next();
     return update_position();
   }
@@ -50,7 +53,15 @@ class RocksCursor final : public LayerCursor {
  private:
   static std::uint64_t& get_skipped_count() { return rocksdb::get_perf_context()->internal_delete_skipped_count; }
 
+  // Resets the thread's counter and error, which other RocksDB calls share.
+  static void start_move() {
+    get_skipped_count() = 0;
+    take_read_error();
+  }
+
   Result<void> update_position() {
+    if (read_error_.ok()) read_error_ = take_read_error();
+    RETURN_IF_ERROR(convert_status(read_error_));
     position_ = {.skipped_count = get_skipped_count()};
     if (iterator_->Valid()) {
       position_.key = iterator_->key().ToStringView();
@@ -72,6 +83,7 @@ class RocksCursor final : public LayerCursor {
   const rocksdb::Slice begin_;
   const rocksdb::Slice end_;
   std::unique_ptr<rocksdb::Iterator> iterator_;
+  rocksdb::Status read_error_;
   std::string suspended_key_;
 };
 
@@ -148,6 +160,21 @@ Result<std::unique_ptr<rocksdb::DB>> open_database(const rocksdb::Options& optio
   RETURN_IF_ERROR(convert_status(is_read_only ? rocksdb::DB::OpenForReadOnly(options, directory, &database)
                                               : rocksdb::DB::Open(options, directory, &database)));
   return std::unique_ptr<rocksdb::DB>(database);
+}
+
+Result<void> ingest_file(rocksdb::DB& database, const std::filesystem::path& path) {
+  rocksdb::IngestExternalFileOptions options;
+  options.move_files = true;
+  // The history shares the file.
+  options.write_global_seqno = false;
+  // After a failed sync, RocksDB deletes the table although its manifest may list it, and the database cannot be
+  // opened.
+  const TableDeletionGuard guard;
+  RETURN_IF_ERROR(convert_status(database.IngestExternalFile({path}, options)));
+  // RocksDB only logs a failure to unlink `path`. The next flush would then truncate a live file.
+  std::error_code error;
+  std::filesystem::remove(path, error);
+  return convert_file_error(error, path);
 }
 
 void encode_row(const RowVersion& row, std::string& output) {

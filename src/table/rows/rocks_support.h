@@ -25,6 +25,10 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
 Result<std::unique_ptr<rocksdb::DB>> open_database(const rocksdb::Options& options,
                                                    const std::filesystem::path& directory, bool is_read_only);
 
+// Moves the table file at `path` into `database`, durably. After an error, the next open may or may not find its rows.
+// Requires: `database` has a snapshot. Without one, RocksDB 7.8.3 can place the rows below older ones.
+Result<void> ingest_file(rocksdb::DB& database, const std::filesystem::path& path);
+
 // Replaces `output`. Requires: `row` has a value.
 void encode_row(const RowVersion& row, std::string& output);
 RowVersion decode_row(std::string_view bytes);

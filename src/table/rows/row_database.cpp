@@ -161,7 +161,7 @@ Result<FlushedState> RowDatabase::flush_buffer(const FlushedState& state, const 
     next.history.add_file(rows_file);
   }
   // The commit point of the flush.
-  RETURN_IF_ERROR(ingest_file(ingested_path));
+  RETURN_IF_ERROR(ingest_file(*database_, ingested_path));
   take_snapshot(next);
   return next;
 }
@@ -296,18 +296,6 @@ Result<void> RowDatabase::add_checkpoint(FlushedState& state) const {
   RETURN_IF_ERROR(convert_status(std::unique_ptr<rocksdb::Checkpoint>(created)->CreateCheckpoint(file->path)));
   state.history.add_file(std::move(file));
   return {};
-}
-
-Result<void> RowDatabase::ingest_file(const fs::path& path) const {
-  rocksdb::IngestExternalFileOptions options;
-  options.move_files = true;
-  // The history shares the file.
-  options.write_global_seqno = false;
-  RETURN_IF_ERROR(convert_status(database_->IngestExternalFile({path}, options)));
-  // RocksDB only logs a failure to unlink `path`. The next flush would then truncate a live file.
-  std::error_code error;
-  fs::remove(path, error);
-  return convert_file_error(error, path);
 }
 
 // Returns the size of the rows that `cleared_ranges` removes from `state`.

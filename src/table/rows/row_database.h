@@ -51,7 +51,6 @@ class RowDatabase {
 
   void take_snapshot(FlushedState& state) const;
   Result<void> add_checkpoint(FlushedState& state) const;
-  Result<void> ingest_file(const std::filesystem::path& path) const;
   Result<std::uint64_t> evict_cleared_rows(const FlushedState& state, const ClearedRanges& cleared_ranges);
   Result<std::uint64_t> estimate_deleted_bytes(KeyNodes nodes) const;
   void update_cache(KeyNodes nodes);

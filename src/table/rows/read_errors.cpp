@@ -1,0 +1,39 @@
+#include "table/rows/read_errors.h"
+
+#include <rocksdb/io_status.h>
+
+#include <utility>
+
+namespace tillerkv {
+namespace {
+
+thread_local rocksdb::Status first_read_error;
+
+void record_status(const rocksdb::Status& status) {
+  if (!status.ok() && first_read_error.ok()) first_read_error = status;
+}
+
+}  // namespace
+
+rocksdb::Status take_read_error() { return std::exchange(first_read_error, {}); }
+
+// CMakeLists.txt defines the symbol names. Linking fails if RocksDB no longer has these functions.
+// NOLINTBEGIN(misc-use-internal-linkage)
+rocksdb::IOStatus read_block(void* fetcher) asm("__real_" ROCKSDB_READ_BLOCK);
+rocksdb::IOStatus intercept_read_block(void* fetcher) asm("__wrap_" ROCKSDB_READ_BLOCK);
+void* create_error_iterator(const rocksdb::Status& status, void* arena) asm("__real_" ROCKSDB_ERROR_ITERATOR);
+void* intercept_error_iterator(const rocksdb::Status& status, void* arena) asm("__wrap_" ROCKSDB_ERROR_ITERATOR);
+// NOLINTEND(misc-use-internal-linkage)
+
+rocksdb::IOStatus intercept_read_block(void* fetcher) {
+  rocksdb::IOStatus status = read_block(fetcher);
+  record_status(status);
+  return status;
+}
+
+void* intercept_error_iterator(const rocksdb::Status& status, void* arena) {
+  record_status(status);
+  return create_error_iterator(status, arena);
+}
+
+}  // namespace tillerkv

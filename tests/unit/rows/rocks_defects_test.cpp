@@ -1,0 +1,145 @@
+// The workarounds for defects of RocksDB 7.8.3; see journal/library-assumptions.md.
+#include <rocksdb/file_system.h>
+
+#include <fstream>
+
+#include "row_store_fixture.h"
+#include "table/rows/flush_files.h"
+#include "table/rows/layered_scan.h"
+
+namespace tillerkv {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kRowCount = 2000;
+
+std::string make_row_key(int index) { return fmt::format("key/{:06}", index); }
+
+// A manifest accepts all writes, and fails to sync them after `remaining_sync_count` syncs.
+class ManifestSyncFailure final : public rocksdb::FileSystemWrapper {
+ public:
+  using FileSystemWrapper::FileSystemWrapper;
+
+  const char* Name() const override { return "ManifestSyncFailure"; }
+
+  rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                                    std::unique_ptr<rocksdb::FSWritableFile>* file,
+                                    rocksdb::IODebugContext* context) override {
+    rocksdb::IOStatus status = target()->NewWritableFile(path, options, file, context);
+    if (status.ok() && path.contains("/MANIFEST-"))
+      *file = std::make_unique<File>(std::move(*file), remaining_sync_count);
+    return status;
+  }
+
+  std::atomic<int> remaining_sync_count = std::numeric_limits<int>::max();
+
+ private:
+  class File final : public rocksdb::FSWritableFileOwnerWrapper {
+   public:
+    File(std::unique_ptr<FSWritableFile> file, std::atomic<int>& remaining_sync_count)
+        : FSWritableFileOwnerWrapper(std::move(file)), remaining_sync_count_(remaining_sync_count) {}
+
+    rocksdb::IOStatus Sync(const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override {
+      return --remaining_sync_count_ < 0 ? rocksdb::IOStatus::IOError("injected sync failure")
+                                         : target()->Sync(options, context);
+    }
+
+   private:
+    std::atomic<int>& remaining_sync_count_;
+  };
+};
+
+class RocksDefectsTest : public RowStoreTest {
+ protected:
+  void reopen_database(rocksdb::Env* environment = nullptr) {
+    database_.reset();
+    rocksdb::Options options = make_rows_options(/*block_cache_bytes=*/1 << 20, /*write_buffer_bytes=*/1 << 20);
+    options.target_file_size_base = 8192;
+    if (environment != nullptr) options.env = environment;
+    auto database = open_database(options, options_.directory, /*is_read_only=*/false);
+    require_success(database);
+    database_ = std::move(*database);
+  }
+
+  void put_rows(int first_index, int end_index, int stride) {
+    std::string row;
+    encode_row({1, std::string(100, 'v')}, row);
+    for (int index = first_index; index < end_index; index += stride) {
+      require_success(convert_status(database_->Put({}, make_row_key(index), row)));
+    }
+    require_success(convert_status(database_->Flush({})));
+  }
+
+  // Writes kRowCount rows as one sorted run, and returns its files in key order.
+  std::vector<rocksdb::SstFileMetaData> write_sorted_run() {
+    reopen_database();
+    for (const int first_index : {0, 1}) put_rows(first_index, kRowCount, /*stride=*/2);
+    require_success(convert_status(database_->CompactRange({}, nullptr, nullptr)));
+    rocksdb::ColumnFamilyMetaData metadata;
+    database_->GetColumnFamilyMetaData(&metadata);
+    reopen_database();
+    return metadata.levels.back().files;
+  }
+
+  void corrupt_file(const rocksdb::SstFileMetaData& file, std::uint64_t offset) {
+    std::fstream(options_.directory + file.name).seekp(static_cast<std::streamoff>(offset)) << "corrupt";
+  }
+
+  void expect_corruption(bool is_reverse) {
+    const RocksLayer layer([this](rocksdb::ReadOptions& options) { return database_->NewIterator(options); });
+    ReadBudget budget{.reply_bytes = 1 << 20, .key_count = 1 << 20};
+    proto::RangeReply reply;
+    const Result<void> result = scan_layers(RowLayers{&layer}, {"a", "z", is_reverse, 1}, /*limit=*/0, budget, reply);
+    ASSERT_FALSE(result) << "the scan returned " << reply.row_count() << " rows without an error";
+    EXPECT_EQ(result.error().code, ErrorCode::corruption);
+  }
+
+  std::unique_ptr<rocksdb::DB> database_;
+};
+
+TEST_F(RocksDefectsTest, ScanReportsDamagedFirstBlockOfLaterFile) {
+  corrupt_file(write_sorted_run().at(1), /*offset=*/50);
+  expect_corruption(/*is_reverse=*/false);
+  expect_corruption(/*is_reverse=*/true);
+}
+
+TEST_F(RocksDefectsTest, ScanReportsFileThatCannotBeOpened) {
+  // Opening the database opens only 16 of its files. The footer of the others is read by the scan.
+  const std::vector<rocksdb::SstFileMetaData> files = write_sorted_run();
+  ASSERT_GT(files.size(), 18);
+  for (const auto& file : std::span(files).subspan(1, files.size() - 2)) corrupt_file(file, file.size - 7);
+  expect_corruption(/*is_reverse=*/false);
+  expect_corruption(/*is_reverse=*/true);
+}
+
+TEST_F(RocksDefectsTest, DatabaseOpensAfterManifestSyncFailsDuringIngestion) {
+  const auto file_system = std::make_shared<ManifestSyncFailure>(make_rows_options(1, 1).env->GetFileSystem());
+  const std::unique_ptr<rocksdb::Env> environment = rocksdb::NewCompositeEnv(file_system);
+  reopen_database(environment.get());
+  const fs::path path = directory_ + "/ingested";
+  require_success(write_rows_file(database_->GetOptions(), path, {}, {}, "state"));
+  // An ingestion first syncs an edit that reserves a file number.
+  file_system->remaining_sync_count = 1;
+  EXPECT_FALSE(ingest_file(*database_, path));
+
+  reopen_database();
+  std::string record;
+  require_success(convert_status(database_->Get({}, kReservedKey, &record)));
+  EXPECT_EQ(record, "state");
+}
+
+TEST_F(RocksDefectsTest, DeletesOnlyObsoleteManifests) {
+  reopen_database();
+  reopen_database();
+  std::vector<fs::path> manifests;
+  for (const fs::directory_entry& entry : fs::directory_iterator(options_.directory)) {
+    if (entry.path().filename().string().starts_with("MANIFEST-")) manifests.push_back(entry.path());
+  }
+  ASSERT_EQ(manifests.size(), 1);
+  EXPECT_FALSE(database_->GetEnv()->DeleteFile(manifests.front()).ok());
+  EXPECT_TRUE(fs::exists(manifests.front()));
+}
+
+}  // namespace
+}  // namespace tillerkv
