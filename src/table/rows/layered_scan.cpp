@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "protocol/rows.h"
+#include "table/rows/empty_ranges.h"
 
 namespace tillerkv {
 namespace {
@@ -13,9 +14,50 @@ constexpr std::int64_t kSeekCost = 16;
 class LayerMerger {
  public:
   LayerMerger(std::span<const RowLayer* const> layers, const Scan& scan, ReadBudget& budget)
-      : layers_(layers), scan_(scan), budget_(budget) {}
+      : layers_(layers), whole_scan_(scan), budget_(budget), key_count_at_row_(budget.key_count) {}
 
+  // Scans the parts between the known empty ranges.
   Result<void> scan_rows(std::uint32_t limit, proto::RangeReply& reply) {
+    Scan remaining = whole_scan_;
+    const bool is_reverse = remaining.is_reverse;
+    std::string_view& start = is_reverse ? remaining.end : remaining.begin;
+    for (std::string next_start;;) {
+      const auto skipped = remaining.empty_ranges ? remaining.empty_ranges->find_first_range(remaining) : std::nullopt;
+      scan_ = remaining;
+      if (skipped) is_reverse ? scan_.begin = skipped->end : scan_.end = skipped->begin;
+      if (scan_.begin < scan_.end) RETURN_IF_ERROR(scan_part(limit, reply));
+      cursors_.clear();
+      if (limit != 0 && reply.row_count() == limit) return {};
+      if (!skipped || reply.has_resume_key()) break;
+      start = next_start = is_reverse ? skipped->begin : skipped->end;
+      if (remaining.begin >= remaining.end) break;
+      if (budget_.is_exhausted()) {
+        reply.set_resume_key(next_start);
+        break;
+      }
+    }
+    const std::string_view bound = is_reverse ? whole_scan_.begin : whole_scan_.end;
+    record_empty_range(reply.has_resume_key() ? reply.resume_key() : bound, /*is_at_row=*/false);
+    return {};
+  }
+
+ private:
+  // Reports the range from the last row, or the start of the scan, to `bound`.
+  void record_empty_range(std::string_view bound, bool is_at_row) {
+    const std::int64_t cost = std::exchange(key_count_at_row_, budget_.key_count) - budget_.key_count;
+    if (cost < budget_.empty_range_cost) return;
+    budget_.empty_range_cost = cost;
+    budget_.is_empty_range_reverse = whole_scan_.is_reverse;
+    if (whole_scan_.is_reverse) {
+      budget_.empty_range = KeyRange{is_at_row ? get_successor_key(bound) : std::string(bound),
+                                     has_row_ ? last_row_key_ : std::string(whole_scan_.end)};
+    } else {
+      budget_.empty_range =
+          KeyRange{has_row_ ? get_successor_key(last_row_key_) : std::string(whole_scan_.begin), std::string(bound)};
+    }
+  }
+
+  Result<void> scan_part(std::uint32_t limit, proto::RangeReply& reply) {
     for (const RowLayer* layer : layers_) {
       cursors_.push_back(layer->create_cursor(scan_));
       RETURN_IF_ERROR(seek_cursor(*cursors_.back(), scan_.is_reverse ? scan_.end : scan_.begin));
@@ -28,6 +70,7 @@ class LayerMerger {
       const auto value = resolve_key();
       RETURN_IF_ERROR(value);
       if (*value) {
+        record_empty_range(key_, /*is_at_row=*/true);
         const std::size_t old_size = reply.rows().size();
         append_row(*reply.mutable_rows(), key_, **value);
         budget_.reply_bytes -= static_cast<std::int64_t>(reply.rows().size() - old_size);
@@ -39,11 +82,12 @@ class LayerMerger {
         RETURN_IF_ERROR(cursor->advance_key());
         budget_.key_count -= 1 + static_cast<std::int64_t>(cursor->get_position().skipped_count);
       }
+      if (*value) last_row_key_.swap(key_);
+      has_row_ |= value->has_value();
     }
     return {};
   }
 
- private:
   Result<void> seek_cursor(LayerCursor& cursor, std::string_view bound) {
     RETURN_IF_ERROR(cursor.seek_key(bound));
     budget_.key_count -= kSeekCost + static_cast<std::int64_t>(cursor.get_position().skipped_count);
@@ -89,8 +133,12 @@ class LayerMerger {
   }
 
   const std::span<const RowLayer* const> layers_;
-  const Scan& scan_;
+  const Scan& whole_scan_;
+  Scan scan_;  // The current part.
   ReadBudget& budget_;
+  std::int64_t key_count_at_row_;
+  std::string last_row_key_;
+  bool has_row_ = false;
   absl::InlinedVector<std::unique_ptr<LayerCursor>, 4> cursors_;
   std::string key_;
   bool is_suspended_ = false;

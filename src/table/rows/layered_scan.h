@@ -14,6 +14,10 @@ struct ReadBudget {
   std::int64_t reply_bytes;
   // Keys to examine, absent ones included.
   std::int64_t key_count;
+  // The range without rows on which a scan spent the most of key_count, if that was at least `empty_range_cost`.
+  std::int64_t empty_range_cost = 0;
+  std::optional<KeyRange> empty_range;
+  bool is_empty_range_reverse = false;
 };
 
 // Adds to `reply` the rows of `scan` in `layers`, which are newest first. A `limit` of 0 is no limit.

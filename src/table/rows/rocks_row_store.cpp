@@ -10,6 +10,7 @@
 #include "common/time.h"
 #include "protocol/operations.h"
 #include "protocol/rows.h"
+#include "table/rows/empty_ranges.h"
 #include "table/rows/layered_scan.h"
 #include "table/rows/row_database.h"
 
@@ -30,6 +31,7 @@ class RocksRowStore final : public RowStore {
  public:
   explicit RocksRowStore(const RocksRowStoreOptions& options)
       : write_buffer_bytes_(options.write_buffer_bytes),
+        min_empty_range_cost_(options.min_empty_range_cost),
         mapping_pool_(write_buffer_bytes_ + write_buffer_bytes_ / 4),
         database_(options) {}
 
@@ -50,6 +52,7 @@ class RocksRowStore final : public RowStore {
     }
     RETURN_IF_ERROR(state);
     horizon_ = state->history.get_oldest_version().value_or(state->version);
+    highest_version_ = state->version;
     durable_metadata_ = active_metadata_ = state->metadata;
     active_buffer_ = std::make_shared<WriteBuffer>(mapping_pool_, write_buffer_bytes_);
     view_ = std::make_shared<ReadView>(ReadView{{active_buffer_}, std::make_shared<FlushedState>(std::move(*state))});
@@ -110,10 +113,11 @@ class RocksRowStore final : public RowStore {
     reply.clear_ranges();
     RETURN_IF_ERROR(read_keys(*view, request.keys(), version, *reply.mutable_values()));
 
-    ReadBudget budget{static_cast<std::int64_t>(kReadReplyBytes) - std::ssize(reply.values()), kMaxScannedKeys};
+    ReadBudget budget{static_cast<std::int64_t>(kReadReplyBytes) - std::ssize(reply.values()), kMaxScannedKeys,
+                      min_empty_range_cost_};
     for (const proto::RangeRequest& range : request.ranges()) {
-      const Scan scan{range.begin(), std::min<std::string_view>(range.end(), kRowKeyLimit), range.is_reverse(),
-                      version};
+      const Scan scan{range.begin(), std::min<std::string_view>(range.end(), kRowKeyLimit), range.is_reverse(), version,
+                      &empty_ranges_};
       proto::RangeReply& range_reply = *reply.add_ranges();
       if (scan.begin >= scan.end) continue;
       if (budget.is_exhausted()) {
@@ -123,7 +127,7 @@ class RocksRowStore final : public RowStore {
 
       RETURN_IF_ERROR(database_.scan_rows(*view, scan, range.limit(), budget, range_reply));
     }
-    return {};
+    return budget.empty_range ? add_empty_range(*budget.empty_range, budget.is_empty_range_reverse) : Result<void>();
   }
 
   std::uint64_t estimate_size(const KeyRange& range) override {
@@ -205,6 +209,34 @@ class RocksRowStore final : public RowStore {
     return {};
   }
 
+  // Caches the first part of `candidate`, in scan order, that is still empty. Does nothing if it would have to wait.
+  Result<void> add_empty_range(const KeyRange& candidate, bool is_reverse) {
+    const std::unique_lock candidate_lock(candidate_mutex_, std::try_to_lock);
+    if (!candidate_lock || candidate.begin >= candidate.end) return {};
+    std::unique_lock write_lock(write_mutex_, std::try_to_lock);
+    if (!write_lock) return {};
+    empty_ranges_.add_candidate(candidate, is_reverse);
+    const Scan scan{candidate.begin, candidate.end, is_reverse, highest_version_, &empty_ranges_};
+    const std::shared_ptr<const ReadView> view = get_view();
+    write_lock.unlock();
+
+    RowLayers layers;
+    for (const auto& buffer : view->buffers) layers.push_back(buffer.get());
+    layers.push_back(view->flushed->newest_rows.get());
+    ReadBudget budget{kReadReplyBytes, 2 * kMaxScannedKeys, std::numeric_limits<std::int64_t>::max()};
+    proto::RangeReply reply;
+    const Result<void> result = scan_layers(layers, scan, /*limit=*/1, budget, reply);
+    KeyRange empty_range = result ? candidate : KeyRange{};
+    std::string& bound = is_reverse ? empty_range.begin : empty_range.end;
+    if (result && reply.has_resume_key()) bound = reply.resume_key();
+    if (result && reply.row_count() > 0) {
+      const std::string_view key = ByteReader(reply.rows()).read_string();
+      bound = is_reverse ? get_successor_key(key) : std::string(key);
+    }
+    empty_ranges_.confirm_candidate(candidate, empty_range, scan.version);
+    return result;
+  }
+
   Result<void> apply_entries(std::span<const VersionedMutations> entries) {
     absl::InlinedVector<PendingMutation, kPrefetchBatchSize> batch;
     Result<void> result;
@@ -216,6 +248,7 @@ class RocksRowStore final : public RowStore {
       batch.clear();
     };
     for (const VersionedMutations& entry : entries) {
+      highest_version_ = std::max(highest_version_, entry.version);
       const bool is_well_formed = visit_mutations(entry.mutations, [&](const Mutation& mutation) {
         batch.push_back({mutation.type, HashedKey(mutation.key), mutation.operand, entry.version});
         active_buffer_->prefetch_bucket(batch.back().key);
@@ -231,6 +264,7 @@ class RocksRowStore final : public RowStore {
 
   Result<void> apply_mutation(const PendingMutation& mutation) {
     const auto& [type, key, operand, version] = mutation;
+    if (type == MutationType::set || type == MutationType::add) empty_ranges_.remove_key(key.bytes);
     if (type == MutationType::clear_range) {
       active_buffer_->clear_range(key.bytes, std::min(operand, kRowKeyLimit), version);
     } else if (key.bytes >= kRowKeyLimit || type == MutationType::set_versionstamped_key) {
@@ -332,8 +366,10 @@ class RocksRowStore final : public RowStore {
   }
 
   const std::size_t write_buffer_bytes_;
+  const std::int64_t min_empty_range_cost_;
   MappingPool mapping_pool_;
   RowDatabase database_;
+  EmptyRanges empty_ranges_;
   std::atomic<bool> is_closing_ = false;
   std::atomic<bool> has_failed_ = false;
   // Nothing more is flushed. Reads and the buffers still work, so that the newest version stays readable.
@@ -345,7 +381,9 @@ class RocksRowStore final : public RowStore {
   std::atomic<Version> collection_horizon_ = kNewestVersion;
 
   // The mutexes are declared in locking order.
+  std::mutex candidate_mutex_;
   alignas(64) std::mutex write_mutex_;
+  Version highest_version_ = 0;
   std::shared_ptr<WriteBuffer> active_buffer_;
   std::string active_metadata_;
   bool has_unsealed_writes_ = false;

@@ -51,18 +51,22 @@ class RocksCursor final : public LayerCursor {
   }
 
  private:
-  static std::uint64_t& get_skipped_count() { return rocksdb::get_perf_context()->internal_delete_skipped_count; }
+  // Counts this thread's steps over point tombstones, and its seeks past range tombstones.
+  static std::uint64_t count_skipped_entries() {
+    const rocksdb::PerfContext& context = *rocksdb::get_perf_context();
+    return context.internal_delete_skipped_count + context.internal_range_del_reseek_count;
+  }
 
-  // Resets the thread's counter and error, which other RocksDB calls share.
-  static void start_move() {
-    get_skipped_count() = 0;
+  // Other RocksDB calls share the thread's counters and error.
+  void start_move() {
+    skipped_count_before_move_ = count_skipped_entries();
     take_read_error();
   }
 
   Result<void> update_position() {
     if (read_error_.ok()) read_error_ = take_read_error();
     RETURN_IF_ERROR(convert_status(read_error_));
-    position_ = {.skipped_count = get_skipped_count()};
+    position_ = {.skipped_count = count_skipped_entries() - skipped_count_before_move_};
     if (iterator_->Valid()) {
       position_.key = iterator_->key().ToStringView();
       const RowVersion row = decode_row(iterator_->value().ToStringView());
@@ -85,6 +89,7 @@ class RocksCursor final : public LayerCursor {
   std::unique_ptr<rocksdb::Iterator> iterator_;
   rocksdb::Status read_error_;
   std::string suspended_key_;
+  std::uint64_t skipped_count_before_move_ = 0;
 };
 
 }  // namespace

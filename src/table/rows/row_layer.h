@@ -29,12 +29,15 @@ struct RowVersion {
   std::optional<std::string_view> value;
 };
 
+class EmptyRanges;
+
 // Requires: begin < end.
 struct Scan {
   std::string_view begin;
   std::string_view end;
   bool is_reverse = false;
   Version version = 0;
+  const EmptyRanges* empty_ranges = nullptr;  // Optional: what scan_layers may skip.
 };
 
 // Visits the keys that one layer holds in the range of a Scan, in scan order.

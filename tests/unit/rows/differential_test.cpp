@@ -126,6 +126,7 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
 TEST_P(DifferentialTest, MatchesReferenceAcrossFlushesCompactionsAndCrashes) {
   options_.write_buffer_bytes = std::size_t{8} << (10 + GetParam() % 4);
   options_.cache_bytes = GetParam() % 3 == 0 ? 8'000 : 4'000'000;
+  options_.min_empty_range_cost = GetParam() % 5 == 3 ? options_.min_empty_range_cost : 2;
   // A long retention accumulates more checkpoints than the history keeps.
   const Version retention = GetParam() % 4 == 0 ? 1'000'000 : 600;
   reopen_store();

@@ -101,6 +101,8 @@ TEST_F(RowStoreTest, EndsReplyAtSizeLimit) {
 }
 
 TEST_F(RowStoreTest, BoundsScanOverTombstones) {
+  // Every scan must meet the tombstones, not only the first.
+  options_.min_empty_range_cost = std::numeric_limits<std::int64_t>::max();
   constexpr int kRowCount = 150'000;
   reopen_store();
   // The large rows keep the tombstones below the threshold of a full compaction.
