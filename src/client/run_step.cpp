@@ -11,6 +11,17 @@ namespace {
 constexpr std::uint32_t kMaxBackoffRejections = 5;
 constexpr Duration kBaseBackoff = 500us;
 constexpr std::uint32_t kMaxBackoffDoublings = 8;
+constexpr std::uint32_t kRejectionsBeforeReservation = 2;
+// The leader reserves a range for at most 500 ms, in which the rejection must arrive and the next attempt must end.
+constexpr Duration kMaxReservedAttemptDuration = 400ms;
+constexpr Duration kReservationMargin = 100ms;
+
+void plan_reservation(EventLoop& loop, RunProgress& run) {
+  const Duration attempt_duration = loop.get_time() - run.attempt_start_time;
+  if (run.reservation_token == 0) run.reservation_token = loop.draw_random();
+  run.reservation_duration =
+      attempt_duration <= kMaxReservedAttemptDuration ? 2 * attempt_duration + kReservationMargin : Duration::zero();
+}
 
 // The limit doubles for a few conflicts and then falls again. If it kept growing, the callers that have waited longest
 // would try least often.
@@ -58,7 +69,7 @@ void RunStep::submit_attempt(bool has_function_failed) {
   if (has_function_failed || (attempt.mutations_.empty() && !attempt.write_error_)) return validate_attempt();
 
   HotKeyQueues& hot_keys = core.get_hot_keys();
-  if (!hot_keys.is_empty() && !hot_keys.has_ticket(attempt.run_->ticket)) {
+  if (!hot_keys.is_empty() && !attempt.run_->is_reserved && !hot_keys.has_ticket(attempt.run_->ticket)) {
     if (const auto key = find_modified_key([&](std::string_view read_key) { return hot_keys.has_queue(read_key); })) {
       count_probe("client_defers_to_hot_key_queue");
       Error error =
@@ -68,6 +79,7 @@ void RunStep::submit_attempt(bool has_function_failed) {
       return schedule_attempt(classify_unapplied_error(std::move(error)), Duration::zero(), key);
     }
   }
+  if (attempt.run_->rejection_count >= kRejectionsBeforeReservation) plan_reservation(core.get_loop(), *attempt.run_);
   attempt.start_commit(std::nullopt, attempt.run_->deadline, [step = *this](const Result<Version>& result) mutable {
     result ? step.finish_run(std::nullopt) : step.handle_failure(result.error());
   });
@@ -108,6 +120,8 @@ void RunStep::handle_failure(const Error& error) {
     const Duration limit = kBaseBackoff * (1 << std::min(run.rejection_count, kMaxBackoffDoublings));
     return schedule_attempt(error, core.get_loop().draw_jitter(limit), std::nullopt);
   }
+  // Other writers are waiting for the next attempt.
+  if (run.is_reserved) return schedule_attempt(error, Duration::zero(), std::nullopt);
   std::optional<std::string> hot_key;
   if (run.rejection_count > 1 && !core.get_hot_keys().has_ticket(run.ticket)) {
     hot_key = find_modified_key([&](std::string_view key) { return key == error.conflict_begin; });
@@ -136,6 +150,7 @@ void RunStep::schedule_attempt(const Error& error, Duration delay, const std::op
 void RunStep::begin_attempt(Version confirmed_version) {
   RunProgress run = *attempt_->run_;
   run.is_snapshot_confirmed = confirmed_version != 0;
+  run.attempt_start_time = attempt_->get_core().get_loop().get_time();
   auto next =
       std::make_shared<TransactionState>(attempt_->core_, attempt_->session_, attempt_->timeout_, std::move(run));
   next->snapshot_version_ = confirmed_version;

@@ -18,6 +18,12 @@ std::unexpected<Error> make_unknown_outcome(const CommitId& id, const Error& cau
   return std::unexpected(std::move(error));
 }
 
+void encode_reservation(const RunProgress& run, proto::CommitRequest& request) {
+  if (run.reservation_duration == Duration::zero() && !run.is_reserved) return;
+  request.set_reservation_token(run.reservation_token);
+  request.set_reservation_ms(to_milliseconds(run.reservation_duration));
+}
+
 }  // namespace
 
 Result<void> validate_commit_id(std::string_view client_id, std::uint64_t sequence) {
@@ -102,6 +108,7 @@ void TransactionState::send_commit(std::optional<CommitId> caller_id, Instant de
   request.set_sequence(id.sequence);
   if (session_) request.set_generation(session_->generation);
   request.set_snapshot_version(get_snapshot_version());
+  if (run_) encode_reservation(*run_, request);
   // The response returns both lists.
   request.mutable_reads()->swap(read_ranges_.get_packed());
   request.mutable_mutations()->swap(mutations_);
@@ -122,6 +129,7 @@ void TransactionState::handle_commit_response(IdSource source, Response& respons
   request.mutable_mutations()->swap(mutations_);
 
   Result<Version> result = decode_commit_result(response);
+  if (run_) run_->is_reserved = response.reply && response.reply->commit_reply().is_reserved();
   is_decided_ = result || is_decided_rejection(result.error().code) || is_identity_error(result.error().code);
   // A caller-owned ID may have copies that this library did not send. Errors in the request itself are reported as
   // such unless a copy is known to be outstanding.
@@ -161,6 +169,7 @@ void TransactionState::send_validation(bool has_reads, Instant deadline, Request
   proto::Message message;
   proto::CommitRequest& request = *message.mutable_commit_request();
   request.set_kind(proto::CommitRequest::VALIDATE);
+  if (run_ && std::exchange(run_->is_reserved, false)) request.set_reservation_token(run_->reservation_token);
   if (has_reads) {
     request.set_snapshot_version(get_snapshot_version());
     request.set_reads(read_ranges_.get_packed());

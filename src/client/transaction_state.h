@@ -21,6 +21,11 @@ struct RunProgress {
   // A leader confirmed the attempt's snapshot during this run, so that its reads need no validation.
   bool is_snapshot_confirmed = false;
   HotKeyQueues::Ticket ticket;
+  Instant attempt_start_time{};  // Of a repeated attempt.
+  // See CommitRequest.reservation_token.
+  std::uint64_t reservation_token = 0;
+  Duration reservation_duration{};  // Zero: the attempt requests none.
+  bool is_reserved = false;
 };
 
 // A transaction or a snapshot: its writes, its reads and its commit.

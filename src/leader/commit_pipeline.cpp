@@ -69,6 +69,7 @@ void CommitPipeline::validate_reads(const PendingRequest& pending) {
   Validation& validation = validations_.emplace_back(store_.confirm_lease(), HeldReply{pending.origin});
   proto::CommitReply& reply = validation.held.reply;
   reply.set_id(pending.request.id());
+  if (pending.request.reservation_token() != 0) update_reservations(pending, reply);
   if (const proto::RestoreState& restore = store_.get_restore_state(); is_restore_incomplete(restore)) {
     encode_error(make_restore_refusal(restore), *reply.mutable_error());
   } else if (resolver_.check_reads(pending.request, reply)) {
@@ -167,6 +168,8 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
     encode_error(make_restore_refusal(restore), *held.reply.mutable_error());
   } else if (loader_.try_hold_request(pending)) {
     return true;
+  } else if (!reservations_.is_empty() && reservations_.try_hold_request(pending, loop_.get_time())) {
+    return true;
   } else if (auto missing = resolver_.decide_request(request, overflow_row ? &*overflow_row : nullptr, held.reply)) {
     loader_.load_client(std::move(pending), std::move(*missing));
     return true;
@@ -176,12 +179,24 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
   --waiting_count_;
   waiting_bytes_ -= pending.count_bytes();
   if (request.kind() == Request::COMMIT) count_outcome(held.reply);
+  if (request.reservation_token() != 0 || pending.has_bypassed_reservation) update_reservations(pending, held.reply);
   if (request.kind() == Request::VALIDATE && !held.reply.has_error()) {
     validate_reads(pending);
   } else {
     replies.push_back(std::move(held));
   }
   return true;
+}
+
+void CommitPipeline::update_reservations(const PendingRequest& pending, proto::CommitReply& reply) {
+  reservations_.handle_decision(pending, reply, loop_.get_time());
+  expire_reservations();
+}
+
+void CommitPipeline::expire_reservations() {
+  const Instant now = loop_.get_time();
+  if (const auto expiry_time = reservations_.expire_reservations(now)) reservation_timer_->start(*expiry_time - now);
+  if (!queue_.empty()) schedule_batch();
 }
 
 void CommitPipeline::count_outcome(const proto::CommitReply& reply) {
@@ -221,6 +236,7 @@ void CommitPipeline::describe_pipeline(proto::NodeStatus& status) const {
   counters["leader_requests_total"] = request_count_;
   counters["leader_batches_total"] = batch_count_;
   counters["leader_commits_total"] = commit_count_;
+  counters["leader_reservations_total"] = reservations_.get_grant_count();
   counters["leader_throttle_waits_total"] = throttle_count_;
   counters["leader_waiting_requests"] = waiting_count_;
   counters["leader_batches_in_flight"] = batches_.size();

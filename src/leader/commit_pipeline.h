@@ -6,6 +6,7 @@
 
 #include "leader/client_loader.h"
 #include "leader/hot_keys.h"
+#include "leader/reservations.h"
 #include "leader/resolver.h"
 #include "protocol/latency_histogram.h"
 #include "store/store.h"
@@ -57,6 +58,8 @@ class CommitPipeline {
   // Returns false if no request is waiting.
   bool decide_next_request(std::vector<HeldReply>& replies);
   void validate_reads(const PendingRequest& pending);
+  void update_reservations(const PendingRequest& pending, proto::CommitReply& reply);
+  void expire_reservations();
   void count_outcome(const proto::CommitReply& reply);
   void release_reply(HeldReply& held);
 
@@ -71,10 +74,12 @@ class CommitPipeline {
   bool needs_batch_ = false;
 
   std::deque<PendingRequest> queue_;
-  // Of the requests in the queue and in the loader.
+  // Of the requests in the queue, the loader and the reservations.
   std::size_t waiting_count_ = 0;
   std::size_t waiting_bytes_ = 0;
   ClientLoader loader_;
+  Reservations reservations_{queue_};
+  std::unique_ptr<Timer> reservation_timer_ = loop_.create_timer([this] { expire_reservations(); });
   std::deque<Batch> batches_;
   std::deque<Validation> validations_;
   std::unique_ptr<Timer> batch_timer_;
