@@ -65,6 +65,11 @@ class MemoryRowStore final : public RowStore {
     return {};
   }
 
+  void release_erased_rows() override {
+    const std::lock_guard lock(mutex_);
+    durable_state_.has_erased_rows = false;
+  }
+
   Version get_horizon() const override {
     const std::lock_guard lock(mutex_);
     return state_.horizon;
@@ -198,7 +203,7 @@ class MemoryRowStore final : public RowStore {
 RowStoreFactory make_memory_row_store_factory(MemoryRowState& durable_state, MemoryRowStoreOptions options) {
   return [&durable_state, options = std::move(options)](bool should_erase) -> Result<std::unique_ptr<RowStore>> {
     if (options.inject_error) RETURN_IF_ERROR(options.inject_error(RowStoreOperation::open));
-    if (should_erase) durable_state = {};
+    if (should_erase) durable_state = {.has_erased_rows = true};
     return std::make_unique<MemoryRowStore>(durable_state, options);
   };
 }

@@ -18,6 +18,7 @@ struct MemoryRowState {
   std::map<std::string, std::map<Version, std::optional<std::string>>, std::less<>> rows;
   std::string metadata;
   Version horizon = 0;
+  bool has_erased_rows = false;
 };
 
 enum class RowStoreOperation { open, write, flush, raise_horizon, read };

@@ -143,6 +143,8 @@ class RocksRowStore final : public RowStore {
             .is_out_of_space = is_out_of_space_};
   }
 
+  void release_erased_rows() override { are_erased_rows_released_ = true; }
+
  private:
   struct SealedBuffer {
     std::shared_ptr<const WriteBuffer> buffer;
@@ -309,6 +311,7 @@ class RocksRowStore final : public RowStore {
 
   Result<void> run_background_step() {
     RETURN_IF_ERROR(delete_obsolete_history());
+    if (are_erased_rows_released_.exchange(false)) RETURN_IF_ERROR(database_.delete_damaged_database());
     database_.reclaim_space();
     disk_bytes_ = database_.measure_disk_bytes();
     RETURN_IF_ERROR(database_.check_compactions());
@@ -375,6 +378,7 @@ class RocksRowStore final : public RowStore {
   // Nothing more is flushed. Reads and the buffers still work, so that the newest version stays readable.
   std::atomic<bool> is_out_of_space_ = false;
   std::atomic<bool> is_write_stalled_ = false;
+  std::atomic<bool> are_erased_rows_released_ = false;
   std::atomic<std::uint64_t> disk_bytes_ = 0;
   std::atomic<Version> horizon_ = 0;
   // The horizon at which the background thread can delete history.

@@ -13,6 +13,7 @@ namespace fs = std::filesystem;
 
 constexpr std::uint64_t kFormatVersion = 2;
 constexpr std::string_view kDatabaseName = "newest";
+constexpr std::string_view kDamagedName = "damaged";
 constexpr std::string_view kHistoryName = "history";
 // The block cache gets this fraction of cache_bytes, and the row cache the rest.
 constexpr std::size_t kBlockCacheDivisor = 4;
@@ -24,6 +25,19 @@ constexpr std::uint64_t kMaxEnumeratedBytes = std::uint64_t{256} << 20;
 constexpr std::size_t kMaxSplitKeyBytes = 256;
 constexpr std::size_t kDeletionSampleCount = 1024;
 constexpr std::uint64_t kMinFreeBytes = std::uint64_t{4} << 20;
+
+// One rename discards the database atomically. Recovery completes an interrupted deletion.
+Result<void> delete_database(const fs::path& directory, std::string_view name) {
+  const fs::path erased_path = directory / kHistoryName / "erased";
+  std::error_code error;
+  fs::remove_all(erased_path, error);
+  if (!error) fs::create_directories(directory / kHistoryName, error);
+  if (!error) fs::rename(directory / name, erased_path, error);
+  RETURN_IF_ERROR(convert_file_error(error, directory));
+  RETURN_IF_ERROR(sync_directory(directory));
+  fs::remove_all(erased_path, error);
+  return convert_file_error(error, erased_path);
+}
 
 }  // namespace
 
@@ -64,16 +78,21 @@ RowDatabase::~RowDatabase() {
   full_compaction_.wait();
 }
 
-// One rename discards the database atomically. Recovery then deletes it with the history, which leads to no state.
+// Recovery then deletes the history, which leads to no state.
 Result<void> RowDatabase::erase_directory(const fs::path& directory) {
   std::error_code error;
-  if (fs::exists(directory / kDatabaseName, error)) {
-    const fs::path erased_path = directory / kHistoryName / "erased";
-    fs::remove_all(erased_path, error);
-    if (!error) fs::create_directories(directory / kHistoryName, error);
-    if (!error) fs::rename(directory / kDatabaseName, erased_path, error);
-  }
-  return convert_file_error(error, directory);
+  if (!fs::exists(directory / kDatabaseName, error)) return convert_file_error(error, directory);
+  // The present database is an unfinished rebuild of the damaged one.
+  if (fs::exists(directory / kDamagedName, error)) return delete_database(directory, kDatabaseName);
+  if (!error) fs::rename(directory / kDatabaseName, directory / kDamagedName, error);
+  RETURN_IF_ERROR(convert_file_error(error, directory));
+  return sync_directory(directory);
+}
+
+Result<void> RowDatabase::delete_damaged_database() const {
+  std::error_code error;
+  if (!fs::exists(directory_ / kDamagedName, error)) return convert_file_error(error, directory_);
+  return delete_database(directory_, kDamagedName);
 }
 
 Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {

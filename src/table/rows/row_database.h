@@ -17,8 +17,10 @@ class RowDatabase {
   explicit RowDatabase(const RocksRowStoreOptions& options);
   ~RowDatabase();
 
-  // Requires: no RowDatabase uses `directory`.
+  // Moves the database aside. Requires: no RowDatabase uses `directory`.
   static Result<void> erase_directory(const std::filesystem::path& directory);
+  // Deletes the database that erase_directory has kept, if there is one.
+  Result<void> delete_damaged_database() const;
   // Must succeed once, before any other method is called.
   // With `is_read_only` it needs no free space, and flush_buffer and reclaim_space must not be called.
   Result<FlushedState> recover_state(bool is_read_only);

@@ -61,10 +61,14 @@ class RowStore {
   virtual std::uint64_t estimate_size(const KeyRange& range) = 0;
   virtual std::string find_split_key(const KeyRange& range) = 0;
   virtual RowStoreStatistics get_statistics() = 0;
+
+  // Allows the content that an earlier open erased to be deleted. Does not block.
+  virtual void release_erased_rows() = 0;
 };
 
 // Opens the store, or creates it. With `should_erase`, first discards its content, which is the remedy for
-// `corruption`. At most one store from a factory exists at a time.
+// `corruption`. That content may be the last copy of its rows, so it stays on disk until release_erased_rows.
+// At most one store from a factory exists at a time.
 using RowStoreFactory = std::function<Result<std::unique_ptr<RowStore>>(bool should_erase)>;
 
 }  // namespace tillerkv

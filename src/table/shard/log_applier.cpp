@@ -58,7 +58,7 @@ void LogApplier::open_store() {
   open_time_ = flush_time_ = loop_.get_time();
   if (should_erase_) {
     count_probe("shard_store_erased");
-    LOG_WARNING("erasing the damaged row store; it will be rebuilt from the log and the other replicas");
+    LOG_WARNING("rebuilding the damaged row store from the log and the other replicas; its files are kept until then");
   }
   Result<std::unique_ptr<RowStore>> store = open_store_(should_erase_);
   if (!store) return record_error(store.error());
@@ -69,7 +69,7 @@ void LogApplier::open_store() {
   if (!writer) return record_error(writer.error());
   writer_ = std::move(*writer);
   timeline_ = VersionTimeline(options_.version_retention);
-  flushed_bytes_ = 0;
+  flushed_bytes_ = rebuild_index_ = 0;
   needs_prompt_flush_ = writer_->get_position().point.index == 0 || has_reported_error_;
   follow_log();
   maintenance_timer_->start(kMaintenanceInterval);
@@ -163,14 +163,24 @@ void LogApplier::run_maintenance() {
   state_.hinted_index = 0;
   const std::string durable_metadata = store_->get_durable_metadata();
   flush_if_due(durable_metadata);
+  const ShardPosition durable_position = decode_position(durable_metadata).value_or(ShardPosition{});
+  release_if_rebuilt(durable_position);
   const Instant now = loop_.get_time();
   if (now - horizon_time_ < options_.version_retention / kHorizonStepsPerRetention) return;
   horizon_time_ = now;
   const Version horizon =
       copier_.limit_horizon(state_.pins.limit_horizon(timeline_.get_oldest_retained_version(), now));
-  const Result<void> result =
-      writer_->raise_horizon(horizon, decode_position(durable_metadata).value_or(ShardPosition{}));
-  if (!result) record_error(result.error());
+  if (const Result<void> result = writer_->raise_horizon(horizon, durable_position); !result) {
+    record_error(result.error());
+  }
+}
+
+void LogApplier::release_if_rebuilt(const ShardPosition& durable_position) {
+  if (rebuild_index_ == 0) rebuild_index_ = directory_.get_commit_point().index;
+  if (rebuild_index_ != 0 && durable_position.point.index >= rebuild_index_ && !writer_->has_missing_ranges() &&
+      durable_position.copy_sequence == writer_->get_position().copy_sequence) {
+    store_->release_erased_rows();
+  }
 }
 
 void LogApplier::flush_if_due(const std::string& durable_metadata) {

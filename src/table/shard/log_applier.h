@@ -35,6 +35,7 @@ class LogApplier {
   void handle_records(std::span<const LogRecordPtr> records);
   void run_maintenance();
   void flush_if_due(const std::string& durable_metadata);
+  void release_if_rebuilt(const ShardPosition& durable_position);
 
   EventLoop& loop_;
   EventLoop& flush_loop_;
@@ -58,6 +59,8 @@ class LogApplier {
   bool should_erase_ = false;
   Duration reopen_delay_{};
   Instant open_time_;
+  // The first commit index that was announced after the store opened. The erased rows are not newer.
+  std::uint64_t rebuild_index_ = 0;
 
   bool is_flushing_ = false;
   bool needs_prompt_flush_ = false;

@@ -195,6 +195,25 @@ TEST_F(RowStoreTest, ReportsCorruptionOfRowsFile) {
   EXPECT_EQ(store_->read_rows(request, 1, reply).error().code, ErrorCode::corruption);
 }
 
+TEST_F(RowStoreTest, KeepsFirstErasedDatabaseUntilReleased) {
+  reopen_store();
+  for (const char* value : {"original", "partial rebuild"}) {
+    write_version(1, pack_mutations({{MutationType::set, "a", value}}));
+    require_success(store_->flush_writes());
+    reopen_store(/*should_erase=*/true);
+    EXPECT_EQ(read_value(*store_, "a", 1), std::nullopt);
+  }
+  const fs::path damaged_path = options_.directory + "/damaged";
+  fs::create_directory(directory_ + "/copy");
+  fs::copy(damaged_path, directory_ + "/copy/newest");
+  store_->release_erased_rows();
+  wait_until([&] { return !fs::exists(damaged_path); });
+
+  options_.directory = directory_ + "/copy";
+  reopen_store();
+  EXPECT_EQ(read_value(*store_, "a", 1), "original");
+}
+
 TEST_F(RowStoreTest, RaisesHorizonWhenHistoryIsIncomplete) {
   reopen_store();
   write_version(1, pack_mutations({{MutationType::set, "a", "1"}}));

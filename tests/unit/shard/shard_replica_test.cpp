@@ -133,6 +133,20 @@ TEST_F(ShardReplicaTest, RebuildsCorruptStore) {
   EXPECT_EQ(cluster.scan_server('a'), kRowCount);
 }
 
+TEST_F(ShardReplicaTest, KeepsErasedRowsUntilRebuildIsDurable) {
+  cluster.log.trim_through(cluster.log.get_point().index);
+  for (const char name : {'b', 'c'}) cluster.stop_server(name);
+  fail_operation('a', RowStoreOperation::read, ErrorCode::corruption);
+  EXPECT_EQ(get_error_code(cluster.read_direct('a', request_keys({"k000"}))), ErrorCode::unavailable);
+  cluster.get_server('a').inject_error = nullptr;
+  cluster.run_commits(10s);
+  EXPECT_TRUE(cluster.get_server('a').disk.has_erased_rows);
+
+  for (const char name : {'b', 'c'}) cluster.start_server(name);
+  ASSERT_TRUE(cluster.scheduler.run_until([&] { return !cluster.get_server('a').disk.has_erased_rows; }));
+  EXPECT_TRUE(cluster.is_durable('a'));
+}
+
 TEST_F(ShardReplicaTest, KeepsStoreWithUnknownFormatVersion) {
   cluster.stop_server('a');
   cluster.get_server('a').disk.metadata[0] = 99;
