@@ -23,14 +23,12 @@ set(directories proto src/common src/runtime src/protocol src/client)
 if(PROJECT_IS_TOP_LEVEL)
   enable_testing()
   find_package(GTest CONFIG REQUIRED)
-  list(APPEND directories src/store src/leader src/node src/table src/backup src/monitoring tests/checker bench src/cli
+  list(APPEND directories src/store src/leader src/node src/table src/backup src/monitoring src/checker bench src/cli
        bindings tests/support tests/unit tests/model tests/simulation tests/fuzz tests/conformance packaging
        tests/cluster examples/trade)
 else()
   list(APPEND directories packaging)
 endif()
 foreach(directory ${directories})
-  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
+  add_subdirectory(${directory})
 endforeach()

@@ -9,7 +9,7 @@
 #include "bench/arcade/cpu_meter.h"
 #include "bench/arcade/long_transactions.h"
 #include "bench/arcade/worker.h"
-#include "runtime/asio_host.h"
+#include "runtime/posix_host.h"
 
 namespace tillerkv::bench {
 namespace {
@@ -20,7 +20,7 @@ constexpr int kPollsPerProgressLine = 50;
 // The workers and their threads.
 class WorkerGroup {
  public:
-  WorkerGroup(std::unique_ptr<AsioHost> host, const BenchOptions& options, std::uint64_t seed)
+  WorkerGroup(std::unique_ptr<PosixHost> host, const BenchOptions& options, std::uint64_t seed)
       : host_(std::move(host)),
         probabilities_(compute_actor_probabilities(options.actor_count, options.zipf_exponent)),
         all_actors_(probabilities_) {
@@ -55,7 +55,7 @@ class WorkerGroup {
   }
 
  private:
-  std::unique_ptr<AsioHost> host_;
+  std::unique_ptr<PosixHost> host_;
   std::vector<double> probabilities_;
   ActorDistribution all_actors_;
   std::vector<EventLoop*> loops_;
@@ -88,7 +88,7 @@ Result<Instant> wait_for_start(const BenchOptions& options, TrafficResult& resul
 }  // namespace
 
 Result<TrafficResult> run_traffic(const BenchOptions& options, std::uint64_t seed, std::span<const Database> clients) {
-  auto host = AsioHost::create({});
+  auto host = PosixHost::create({});
   if (!host) return std::unexpected(host.error());
   WorkerGroup workers(std::move(*host), options, seed);
   if (options.uses_sessions) fmt::print(stderr, "opening sessions\n");

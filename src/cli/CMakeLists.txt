@@ -1,8 +1,8 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
 add_library(tillerkv_cli STATIC ${sources})
-target_link_libraries(tillerkv_cli PUBLIC tillerkv_node tillerkv_table tillerkv_rows tillerkv_client tillerkv_backup tillerkv_monitoring
-                      tillerkv_workload tillerkv_runtime)
+target_link_libraries(tillerkv_cli PUBLIC tillerkv_node tillerkv_table tillerkv_rows tillerkv_client tillerkv_backup
+                      tillerkv_monitoring tillerkv_workload tillerkv_runtime)
 
 add_executable(tillerkv main.cpp)
 target_compile_definitions(tillerkv PRIVATE TILLERKV_VERSION="${PROJECT_VERSION}")

@@ -1,6 +1,6 @@
 #include "bench/bench_command.h"
-#include "cli/commands.h"
-#include "cli/options.h"
+#include "cli/commands/commands.h"
+#include "cli/support/options.h"
 
 int main(int argc, char** argv) {
   using namespace tillerkv::cli;

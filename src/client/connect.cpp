@@ -7,7 +7,7 @@
 
 #include "client/client_core.h"
 #include "common/logging.h"
-#include "runtime/asio_host.h"
+#include "runtime/posix_host.h"
 
 namespace tillerkv {
 namespace client {
@@ -38,7 +38,7 @@ class HostThread : public ClientThread {
 class HostedCore {
  public:
   // Throws std::system_error if the process cannot get a thread or a descriptor.
-  HostedCore(std::unique_ptr<AsioHost> host, const std::vector<std::string>& addresses, const ConnectOptions& options)
+  HostedCore(std::unique_ptr<PosixHost> host, const std::vector<std::string>& addresses, const ConnectOptions& options)
       : host_(std::move(host)) {
     EventLoop& loop = host_->create_loop("tillerkv-client");
     core_ = ClientCore::create_core(loop, std::make_unique<HostThread>(loop), addresses, options);
@@ -71,14 +71,14 @@ class HostedCore {
   }
 
  private:
-  std::unique_ptr<AsioHost> host_;
+  std::unique_ptr<PosixHost> host_;
   std::shared_ptr<ClientCore> core_;
 };
 
 Result<std::unique_ptr<HostedCore>> start_core(const std::vector<std::string>& addresses,
                                                const ConnectOptions& options) {
   try {
-    Result<std::unique_ptr<AsioHost>> host = AsioHost::create({.tls_directory = options.tls_directory});
+    Result<std::unique_ptr<PosixHost>> host = PosixHost::create({.tls_directory = options.tls_directory});
     RETURN_IF_ERROR(host);
     return std::make_unique<HostedCore>(std::move(*host), addresses, options);
   } catch (const std::system_error& error) {

@@ -1,4 +1,4 @@
-#include "cli/initialization.h"
+#include "cli/admin/initialization.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

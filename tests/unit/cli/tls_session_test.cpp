@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "cli/certificate_authority.h"
+#include "cli/admin/certificate_authority.h"
 #include "node/point_authenticator.h"
 #include "runtime/keyed_hash.h"
 

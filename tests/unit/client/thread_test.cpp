@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "runtime/asio_host.h"
+#include "runtime/posix_host.h"
 #include "tillerkv/tillerkv.h"
 
 namespace tillerkv {
@@ -12,7 +12,7 @@ namespace {
 class ThreadTest : public testing::Test {
  protected:
   // Never started, so it holds a port and answers nothing.
-  std::unique_ptr<AsioHost> silent_host = *AsioHost::create({.listen_address = "127.0.0.1:0"});
+  std::unique_ptr<PosixHost> silent_host = *PosixHost::create({.listen_address = "127.0.0.1:0"});
   std::optional<Database> database = *connect(fmt::format("127.0.0.1:{}", silent_host->get_listen_port()));
 };
 

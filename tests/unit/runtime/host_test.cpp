@@ -7,8 +7,8 @@
 #include <future>
 
 #include "runtime/address.h"
-#include "runtime/asio_host.h"
 #include "runtime/descriptor.h"
+#include "runtime/posix_host.h"
 #include "runtime/preamble.h"
 #include "wire.pb.h"
 
@@ -48,8 +48,9 @@ struct Endpoint : ConnectionHandler {
 class HostTest : public testing::Test {
  protected:
   void start_host(Duration handshake_timeout = 60s) {
-    host = AsioHost::create({.listen_address = "127.0.0.1:0", .handshake_timeout = handshake_timeout, .limits = limits})
-               .value();
+    host =
+        PosixHost::create({.listen_address = "127.0.0.1:0", .handshake_timeout = handshake_timeout, .limits = limits})
+            .value();
     loop = &host->create_loop("test");
     host->add_acceptor(Service::client, *loop, [this](std::unique_ptr<Connection> connection) {
       Endpoint& endpoint = accepted.emplace_back(std::move(connection));
@@ -98,7 +99,7 @@ class HostTest : public testing::Test {
   }
 
   ConnectionLimits limits;
-  std::unique_ptr<AsioHost> host;
+  std::unique_ptr<PosixHost> host;
   EventLoop* loop = nullptr;
   std::size_t server_close_after_count = 0;
   std::deque<Endpoint> accepted;
@@ -159,7 +160,7 @@ TEST_F(HostTest, ReportsMalformedAddress) {
 
 TEST_F(HostTest, ReportsPortInUse) {
   start_host();
-  EXPECT_THAT(AsioHost::create({.listen_address = get_address()}).error().message, HasSubstr("already in use"));
+  EXPECT_THAT(PosixHost::create({.listen_address = get_address()}).error().message, HasSubstr("already in use"));
 }
 
 TEST_F(HostTest, AnswersOtherProtocolVersionWithItsOwnAndCloses) {

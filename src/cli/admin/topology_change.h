@@ -1,0 +1,28 @@
+// What the `drain` and `replace-log` commands share.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "cli/admin/cluster_state.h"
+#include "cli/support/options.h"
+
+namespace tillerkv::cli {
+
+struct ChangeArguments {
+  std::vector<std::string> node_addresses;
+  Duration timeout = 10s;
+  bool skips_waiting = false;
+};
+
+void add_change_options(CLI::App& command, ChangeArguments& arguments);
+
+// Describes the work that remains, or returns std::nullopt if the change is complete.
+using ProgressFunction = std::function<std::optional<std::string>(const ClusterState&)>;
+
+// Submits `request`, then prints its progress until it is complete, and returns whether it is.
+// The cluster continues the change if this process ends.
+Result<bool> change_topology(const ChangeArguments& arguments, const proto::AdminRequest& request,
+                             const ProgressFunction& describe_progress);
+
+}  // namespace tillerkv::cli

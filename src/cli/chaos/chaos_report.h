@@ -1,0 +1,23 @@
+// The output of `tillerkv chaos`.
+#pragma once
+
+#include "checker/history/checker.h"
+#include "cli/chaos/chaos_faults.h"
+#include "cli/support/output.h"
+
+namespace tillerkv::cli {
+
+struct ChaosResult {
+  checker::Report report;
+  std::vector<InjectedFault> faults;  // Ascending by time.
+  // Failures that the history does not show, such as a server that crashed.
+  std::vector<std::string> errors;
+  // Further fields of the output, such as the seed.
+  Json details = Json::object();
+
+  bool has_passed() const { return !report.has_violation() && errors.empty() && report.commit_count > 0; }
+};
+
+ExitCode print_chaos_result(const ChaosResult& result, bool is_json);
+
+}  // namespace tillerkv::cli

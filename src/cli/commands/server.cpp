@@ -1,0 +1,86 @@
+#include "cli/commands/server.h"
+
+#include <sys/resource.h>
+
+#include "cli/commands/metrics_endpoint.h"
+#include "cli/support/config_file.h"
+#include "cli/support/process.h"
+#include "common/logging.h"
+#include "runtime/address.h"
+#include "runtime/connector.h"
+
+namespace tillerkv::cli {
+namespace {
+
+constexpr Duration kShutdownTimeout = 8s;
+
+HostOptions get_host_options(const ServerArguments& arguments) {
+  return {.listen_address = arguments.listen_address,
+          .is_insecure = arguments.is_insecure,
+          .limits = {.max_client_count = arguments.max_client_count},
+          .busy_poll_duration = std::chrono::microseconds(arguments.busy_poll_us)};
+}
+
+}  // namespace
+
+void add_server_options(CLI::App& command, ServerArguments& arguments, Duration& lease_duration) {
+  add_config_options(command);
+  add_address_option(command, "--listen", arguments.listen_address, "Address to listen on");
+  add_address_option(command, "--advertise", arguments.advertised_address,
+                     "Address for other processes; by default --listen");
+  MetricsEndpoint::add_option(command, arguments.metrics_address);
+  add_identifier_option(command, "--cluster-id", arguments.cluster_id, "The same on every server")->required();
+  add_addresses_option(command, "--tables", arguments.table_addresses, "Table servers; list all that hold the log")
+      ->required();
+  add_duration_option(command, "--lease-ms", lease_duration, 1ms, "Lease duration; the same on every server");
+  command.add_option("--max-connections", arguments.max_client_count, "Limit on clients; servers have their own")
+      ->check(CLI::Range(1, 1'000'000));
+  command
+      .add_option("--busy-poll-us", arguments.busy_poll_us, "Poll this long before sleeping: less latency, more CPU")
+      ->check(CLI::Range(0, 100'000));
+  command.add_flag("--insecure", arguments.is_insecure, "Permit a non-loopback --listen address without TLS");
+  command.add_flag("--verbose", arguments.is_verbose, "Also log debug messages");
+}
+
+Result<std::string> prepare_server(const ServerArguments& arguments) {
+  prepare_process();
+  set_log_level(arguments.is_verbose ? LogLevel::debug : LogLevel::info);
+  const std::string& text =
+      arguments.advertised_address.empty() ? arguments.listen_address : arguments.advertised_address;
+  const Result<Address> address = parse_address(text);
+  if (!address) return std::unexpected(address.error());
+  if (address->host == "0.0.0.0" || address->host == "::" || address->port == 0) {
+    return make_error(ErrorCode::invalid_argument, "other processes cannot connect to {}: set --advertise", text);
+  }
+  RETURN_IF_ERROR(Connector::validate_options(get_host_options(arguments)));
+  return text;
+}
+
+Result<std::unique_ptr<PosixHost>> create_server_host(const ServerArguments& arguments) {
+  HostOptions options = get_host_options(arguments);
+  // Whatever clients do, half of the descriptors remain for servers and files.
+  if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    ConnectionLimits& limits = options.limits;
+    limits.max_handshake_count = std::min<std::size_t>(limits.max_handshake_count, limit.rlim_cur / 8);
+    if (const std::size_t count = limit.rlim_cur / 2 - limits.max_handshake_count; count < limits.max_client_count) {
+      LOG_WARNING("the limit of {} open files reduces --max-connections to {}", limit.rlim_cur, count);
+      limits.max_client_count = count;
+    }
+  }
+  return create_listening_host(options);
+}
+
+void serve_until_signal(PosixHost& host, std::string_view role, const std::string& address, bool is_json) {
+  host.start();
+  print_result(is_json, {{"role", role}, {"address", address}, {"pid", ::getpid()}},
+               fmt::format("{} is listening at {} with pid {}", role, address, ::getpid()));
+  wait_for_termination_signal();
+  LOG_INFO("shutting down");
+  std::thread([] {
+    std::this_thread::sleep_for(kShutdownTimeout);
+    LOG_WARNING("exiting because the shutdown took more than {} ms", to_milliseconds(kShutdownTimeout));
+    std::_Exit(static_cast<int>(ExitCode::failure));
+  }).detach();
+}
+
+}  // namespace tillerkv::cli

@@ -1,0 +1,166 @@
+#include "cli/admin/diagnosis.h"
+#include "cli/commands/commands.h"
+#include "cli/support/options.h"
+#include "cli/support/text.h"
+#include "protocol/topology.h"
+
+namespace tillerkv::cli {
+namespace {
+
+struct StatusArguments {
+  std::vector<std::string> node_addresses;
+  std::vector<std::string> table_addresses;
+  Duration timeout = 500ms;
+  bool shows_hot_keys = false;
+};
+
+Json describe_node(const std::string& address, const Result<proto::NodeStatus>& node) {
+  if (!node) return {{"address", address}, {"is_reachable", false}, {"role", "unreachable"}};
+  return {{"address", address},
+          {"is_reachable", true},
+          {"role", node->role()},
+          {"epoch", node->epoch()},
+          {"committed_version", node->known_point().version()},
+          {"leader_address", node->leader_address()},
+          {"is_relayed", node->is_relayed()},
+          {"counters", std::map(node->counters().begin(), node->counters().end())}};
+}
+
+std::string_view get_table_state_name(const TableState& table, bool is_log_member, bool is_draining) {
+  if (!table.log) return "unreachable";
+  if (table.log->has_disk_error() || !table.shard || table.shard->has_error()) return "failing";
+  if (is_log_member && !table.log->is_verified()) return "unverified";
+  return is_draining ? "draining" : "serving";
+}
+
+Json describe_table(const std::string& name, const TableState& table, const proto::Topology& topology) {
+  const proto::Server* server = find_server(topology, name);
+  const bool is_log_member = contains_name(topology.log_members(), name);
+  const auto& shards = topology.shards();
+  Json json{{"name", name},
+            {"address", table.address},
+            {"is_reachable", table.log.has_value()},
+            {"state", get_table_state_name(table, is_log_member, server && server->is_draining())},
+            {"log_role", is_log_member ? "member" : (topology.log_learner() == name ? "learner" : "none")},
+            {"shard_count",
+             std::ranges::count_if(shards, [&](auto& shard) { return contains_name(shard.replicas(), name); })},
+            {"incoming_shard_count",
+             std::ranges::count_if(shards, [&](auto& shard) { return contains_name(shard.incoming(), name); })}};
+  if (table.log) {
+    json.update({{"is_verified", table.log->is_verified()},
+                 {"has_lost_state", table.log->has_lost_state()},
+                 {"promised_epoch", table.log->promised_epoch()},
+                 {"base_index", table.log->base_index()},
+                 {"last_index", table.log->last_index()},
+                 {"commit_index", table.log->commit_index()},
+                 {"sync_pending_ms", table.log->sync_pending_ms()}});
+  }
+  if (table.shard) {
+    json.update(
+        {{"applied_version", table.shard->applied_point().version()},
+         {"flushed_index", table.shard->flushed_index()},
+         {"horizon", table.shard->horizon()},
+         {"copying_shard_count", std::ranges::count(table.shard->shards(), 0U, &proto::ShardReport::readable_from)},
+         {"copied_bytes", table.shard->copied_bytes()},
+         {"disk_bytes", table.shard->disk_bytes()}});
+  }
+  return json;
+}
+
+Json describe_cluster(const ClusterState& state, bool shows_hot_keys) {
+  const FailureTolerance tolerance = get_failure_tolerance(state);
+  Json json{{"cluster_id", state.cluster_id},
+            {"leader", nullptr},
+            {"standbys", Json::array()},
+            {"committed_version", 0},
+            {"shard_count", state.topology.shards_size()},
+            {"tolerated_failures",
+             {{"nodes", tolerance.node_count},
+              {"log_replicas", tolerance.log_replica_count},
+              {"shard_replicas", tolerance.shard_replica_count}}},
+            {"problems", list_problems(state)},
+            {"nodes", Json::array()},
+            {"tables", Json::array()}};
+  Version version = 0;
+  for (const auto& [address, node] : state.nodes) {
+    json["nodes"].push_back(describe_node(address, node));
+    if (node) version = std::max(version, node->known_point().version());
+  }
+  for (const auto& [name, table] : state.tables) {
+    json["tables"].push_back(describe_table(name, table, state.topology));
+    if (table.shard) version = std::max(version, table.shard->applied_point().version());
+  }
+  json["committed_version"] = version;
+  if (shows_hot_keys) json["hot_keys"] = Json::array();
+  if (const std::optional<std::string> address = find_leader(state)) {
+    const proto::NodeStatus& leader = *state.nodes.at(*address);
+    json["leader"] = {{"address", *address}, {"epoch", leader.epoch()}};
+    for (const std::string& standby : leader.standbys()) json["standbys"].push_back(standby);
+    if (!shows_hot_keys) return json;
+    for (const proto::HotKey& key : leader.hot_keys()) {
+      json["hot_keys"].push_back({{"begin", encode_text(key.range().begin())},
+                                  {"end", encode_text(key.range().end())},
+                                  {"conflict_count", key.conflict_count()}});
+    }
+  }
+  return json;
+}
+
+std::string format_cell(const Json& value) {
+  return escape_bytes(value.is_string() ? value.get<std::string>() : value.dump());
+}
+
+// Returns aligned columns for `fields` of the objects in `rows`.
+std::string format_columns(const Json& rows, std::initializer_list<std::string> fields) {
+  if (rows.empty()) return "";
+  std::vector<std::string> lines(rows.size() + 1);
+  for (const std::string& field : fields) {
+    const std::size_t width = std::ranges::max(lines, {}, &std::string::size).size();
+    for (std::size_t index = 0; index < lines.size(); ++index) {
+      if (width > 0) lines[index].resize(width + 2, ' ');
+      lines[index] += index == 0 ? field : format_cell(rows[index - 1].value(field, Json("-")));
+    }
+  }
+  return fmt::format("\n\n{}", fmt::join(lines, "\n"));
+}
+
+std::string format_status(const Json& status) {
+  const Json& leader = status["leader"];
+  const Json& tolerance = status["tolerated_failures"];
+  std::string text = fmt::format(
+      "cluster:            {}\nleader:             {}\ncommitted version:  {}\nshards:             {}\n"
+      "tolerated failures: nodes {}, log replicas {}, replicas of any shard {}",
+      format_cell(status["cluster_id"]),
+      leader.is_null() ? "none" : fmt::format("{} (epoch {})", format_cell(leader["address"]), leader["epoch"].dump()),
+      status["committed_version"].dump(), status["shard_count"].dump(), tolerance["nodes"].dump(),
+      tolerance["log_replicas"].dump(), tolerance["shard_replicas"].dump());
+  text += format_columns(status["nodes"], {"address", "role", "epoch", "committed_version"});
+  text += format_columns(status["tables"], {"name", "address", "state", "log_role", "last_index", "applied_version",
+                                            "shard_count", "copying_shard_count", "copied_bytes", "disk_bytes"});
+  text += format_columns(status.value("hot_keys", Json::array()), {"conflict_count", "begin", "end"});
+  if (!status["problems"].empty()) text += "\n\nproblems:";
+  for (const Json& problem : status["problems"]) text += "\n- " + format_cell(problem);
+  return text;
+}
+
+Result<ExitCode> run_status(const StatusArguments& arguments, bool is_json) {
+  const ClusterState state =
+      collect_cluster_state(arguments.node_addresses, arguments.table_addresses, arguments.timeout);
+  const Json status = describe_cluster(state, arguments.shows_hot_keys);
+  print_result(is_json, status, format_status(status));
+  return state.cluster_id.empty() ? ExitCode::unavailable : ExitCode::success;
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("status", "Show the state of every server; needs no leader or quorum");
+  const auto arguments = std::make_shared<StatusArguments>();
+  add_node_addresses_option(command, arguments->node_addresses);
+  add_addresses_option(command, "--tables", arguments->table_addresses, "Table servers to ask even if no node replies");
+  add_duration_option(command, "--timeout", arguments->timeout, 1s, "How long to wait for each server");
+  command.add_flag("--hot-keys", arguments->shows_hot_keys, "List the key ranges with the most conflicts");
+  set_action(command, [arguments](bool is_json) { return run_status(*arguments, is_json); });
+}
+
+}  // namespace tillerkv::cli

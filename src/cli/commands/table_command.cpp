@@ -1,0 +1,119 @@
+#include <filesystem>
+
+#include "cli/commands/commands.h"
+#include "cli/commands/metrics_endpoint.h"
+#include "cli/commands/server.h"
+#include "cli/support/config_file.h"
+#include "cli/support/process.h"
+#include "common/keys.h"
+#include "table/rows/rocks_row_store.h"
+#include "table/table_server.h"
+
+namespace tillerkv::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct TableArguments {
+  ServerArguments server{.listen_address = "127.0.0.1:7103"};
+  std::string data_directory;
+  TableOptions options;
+  RocksRowStoreOptions rows;
+};
+
+bool is_inside(const fs::path& path, const fs::path& directory) {
+  const auto resolve = [](const fs::path& input) { return (fs::weakly_canonical(fs::absolute(input)) / "").string(); };
+  return resolve(path).starts_with(resolve(directory));
+}
+
+Result<void> validate_directories(const TableArguments& arguments) {
+  const LogOptions& log = arguments.options.log;
+  // A marker that is restored together with an old disk would make that disk look current.
+  if (is_inside(log.marker_directory, arguments.data_directory) ||
+      is_inside(log.marker_directory, log.storage.directory)) {
+    return make_error(ErrorCode::invalid_argument, "--marker-dir {} must be outside --data-dir and --log-dir",
+                      log.marker_directory);
+  }
+  if (is_inside(log.storage.directory, arguments.rows.directory) ||
+      is_inside(arguments.data_directory, log.storage.directory)) {
+    return make_error(ErrorCode::invalid_argument, "--log-dir {} overlaps the rows in {}", log.storage.directory,
+                      arguments.rows.directory);
+  }
+  return {};
+}
+
+// The rows do not name their owner as the log does, and they can outlive it or be paired with another --log-dir.
+// The owner is the name of an empty file, so that a damaged or full disk does not prevent a restart.
+Result<void> claim_rows_directory(FileSystem& file_system, const std::string& directory, const TableOptions& options) {
+  constexpr std::string_view kOwnerPrefix = "owner-";
+  const std::string owner = fmt::format("{}{}@{}", kOwnerPrefix, options.name, options.cluster_id);
+  RETURN_IF_ERROR(file_system.create_directories(directory));
+  const Result<std::vector<std::string>> names = file_system.list_directory(directory);
+  RETURN_IF_ERROR(names);
+  for (const std::string& name : *names) {
+    if (!name.starts_with(kOwnerPrefix) || name == owner) continue;
+    return make_error(ErrorCode::wrong_cluster, "{} belongs to server {}, not to server {}@{}", directory,
+                      quote_key(name.substr(kOwnerPrefix.size())), options.name, options.cluster_id);
+  }
+  RETURN_IF_ERROR(file_system.open_file(directory + "/" + owner, /*is_direct=*/false));
+  return file_system.sync_directory(directory);
+}
+
+Result<ExitCode> run_table(const CLI::App& command, TableArguments arguments, bool is_json) {
+  const Result<std::string> address = prepare_server(arguments.server);
+  if (!address) return std::unexpected(address.error());
+  TableOptions& options = arguments.options;
+  options.cluster_id = arguments.server.cluster_id;
+  options.address = *address;
+  options.table_addresses = arguments.server.table_addresses;
+  if (options.log.storage.directory.empty()) options.log.storage.directory = arguments.data_directory + "/log";
+  arguments.rows.directory = arguments.data_directory + "/rows";
+  RETURN_IF_ERROR(validate_directories(arguments));
+  if (print_config_if_requested(command, is_json)) return ExitCode::success;
+
+  Result<Descriptor> data_lock = lock_directory(arguments.data_directory);
+  RETURN_IF_ERROR(data_lock);
+  Result<Descriptor> log_lock = lock_directory(options.log.storage.directory);
+  RETURN_IF_ERROR(log_lock);
+  auto host = create_server_host(arguments.server);
+  RETURN_IF_ERROR(host);
+  auto server = TableServer::open(**host, options, make_rocks_row_store_factory(arguments.rows));
+  RETURN_IF_ERROR(server);
+  // After the log has accepted the identity, and before the host starts the loop that opens the rows.
+  RETURN_IF_ERROR(claim_rows_directory((*host)->get_file_system(), arguments.rows.directory, options));
+  MetricsEndpoint metrics;
+  RETURN_IF_ERROR(metrics.serve_table(arguments.server.metrics_address, **server, options.name));
+
+  serve_until_signal(**host, "table", *address, is_json);
+  (*host)->stop();
+  return ExitCode::success;
+}
+
+}  // namespace
+
+void add_table_command(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("table", "Run one table server: a log replica and a shard replica");
+  const auto arguments = std::make_shared<TableArguments>();
+  TableOptions& options = arguments->options;
+  add_identifier_option(command, "--name", options.name, "Unique in the cluster, and the same after a restart")
+      ->required();
+  command.add_option("--data-dir", arguments->data_directory, "Directory for the rows and, by default, the log")
+      ->required()
+      ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
+  add_server_options(command, arguments->server, options.log.lease_duration);
+  command.add_option("--log-dir", options.log.storage.directory, "Directory for the log, for example on its own disk");
+  command
+      .add_option("--marker-dir", options.log.marker_directory,
+                  "Directory for the restart marker; a boot must empty it")
+      ->check(CLI::ExistingDirectory);
+  add_mebibytes_option(command, "--row-cache-mib", arguments->rows.cache_bytes, "Memory for cached rows");
+  add_mebibytes_option(command, "--write-buffer-mib", arguments->rows.write_buffer_bytes,
+                       "Size of each of up to three row write buffers");
+  command.add_option("--read-threads", options.shard.read_thread_count, "Threads that serve reads")
+      ->check(CLI::Range(1, 256));
+  add_duration_option(command, "--version-retention", options.shard.version_retention, 1s,
+                      "How long old versions stay readable");
+  set_action(command, [&command, arguments](bool is_json) { return run_table(command, *arguments, is_json); });
+}
+
+}  // namespace tillerkv::cli

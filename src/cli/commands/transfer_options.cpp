@@ -1,0 +1,34 @@
+#include "cli/commands/transfer_options.h"
+
+#include <fmt/chrono.h>
+
+namespace tillerkv::cli {
+
+void add_transfer_options(CLI::App& command, TransferArguments& arguments, const std::string& directory_description) {
+  command.add_option("directory", arguments.directory, directory_description)
+      ->required()
+      ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
+  add_client_options(command, arguments.client);
+  command.add_option("--threads", arguments.thread_count, "Shards or files to transfer in parallel")
+      ->check(CLI::Range(1, 256));
+  command.add_option("--max-mib-per-second", arguments.max_mib_per_second, "Rate limit; 0 is no limit");
+}
+
+TransferOptions get_transfer_options(const TransferArguments& arguments) {
+  return {.thread_count = arguments.thread_count,
+          .max_bytes_per_second = std::uint64_t{arguments.max_mib_per_second} << 20,
+          .request_timeout = arguments.client.timeout,
+          .report_progress = print_diagnostic};
+}
+
+Json describe_transfer(const proto::BackupManifest& manifest, const TransferTotals& totals, Instant start_time) {
+  return {{"backup_id", fmt::format("{:016x}", manifest.backup_id())},
+          {"backup_cluster_id", manifest.cluster_id()},
+          {"backup_version", manifest.version()},
+          {"backup_time", fmt::format("{:%FT%TZ}", fmt::gmtime(manifest.start_time_seconds()))},
+          {"rows", totals.row_count},
+          {"bytes", totals.byte_count},
+          {"seconds", std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count()}};
+}
+
+}  // namespace tillerkv::cli

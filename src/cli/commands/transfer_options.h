@@ -1,0 +1,21 @@
+// What the `backup` and `restore` commands share.
+#pragma once
+
+#include "backup.pb.h"
+#include "backup/transfer.h"
+#include "cli/support/client_options.h"
+
+namespace tillerkv::cli {
+
+struct TransferArguments {
+  ClientArguments client{.timeout = TransferOptions().request_timeout};
+  std::string directory;
+  int thread_count = TransferOptions().thread_count;
+  std::uint32_t max_mib_per_second = 0;
+};
+
+void add_transfer_options(CLI::App& command, TransferArguments& arguments, const std::string& directory_description);
+TransferOptions get_transfer_options(const TransferArguments& arguments);
+Json describe_transfer(const proto::BackupManifest& manifest, const TransferTotals& totals, Instant start_time);
+
+}  // namespace tillerkv::cli

@@ -1,0 +1,153 @@
+#include "cli/support/options.h"
+
+#include <fmt/ranges.h>
+
+#include <charconv>
+
+#include "cli/support/text.h"
+#include "common/keys.h"
+#include "runtime/address.h"
+#include "runtime/descriptor.h"
+#include "runtime/host_options.h"
+
+namespace tillerkv::cli {
+namespace {
+
+// Adds an option whose argument `parse` converts to a Result<Value>.
+template <typename Value, typename Parse>
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Value& target, Parse parse,
+                               const std::string& description) {
+  const auto store_value = [name, &target, parse](const std::string& text) {
+    Result<Value> value = parse(text);
+    if (!value) throw CLI::ValidationError(name, value.error().message);
+    target = std::move(*value);
+  };
+  return command.add_option_function<std::string>(name, store_value, description);
+}
+
+template <typename Number>
+Result<Number> parse_number(std::string_view text, Number minimum, Number maximum) {
+  Number number{};
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error == std::errc() && end == text.end() && number >= minimum && number <= maximum) return number;
+  return make_error(ErrorCode::invalid_argument, "{} is not a number from {} to {}", quote_key(text), minimum, maximum);
+}
+
+}  // namespace
+
+void set_action(CLI::App& command, std::function<Result<ExitCode>(bool is_json)> action) {
+  const CLI::Option* json_flag =
+      command.add_flag("--json")->description("Print the result as JSON")->configurable(false);
+  command.callback([json_flag, action = std::move(action)] {
+    const bool is_json = json_flag->count() > 0;
+    Result<ExitCode> result = action(is_json);
+    if (result && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
+      result = make_error(ErrorCode::io_error, "cannot write standard output: {}", describe_errno());
+    }
+    const ExitCode exit_code = result ? *result : report_error(result.error(), is_json);
+    if (exit_code != ExitCode::success) throw CLI::RuntimeError(static_cast<int>(exit_code));
+  });
+}
+
+CLI::Option* add_addresses_option(CLI::App& command, const std::string& name, std::vector<std::string>& addresses,
+                                  const std::string& description) {
+  const auto parse = [](const std::string& text) -> Result<std::vector<std::string>> {
+    if (text.empty()) return make_error(ErrorCode::invalid_argument, "the list of addresses is empty");
+    return split_addresses(text);
+  };
+  return add_parsed_option(command, name, addresses, parse, description)
+      ->type_name("HOST:PORT,...")
+      ->default_str(fmt::format("{}", fmt::join(addresses, ",")));
+}
+
+CLI::Option* add_node_addresses_option(CLI::App& command, std::vector<std::string>& addresses) {
+  addresses = {"127.0.0.1:7100", "127.0.0.1:7101", "127.0.0.1:7102"};
+  return add_addresses_option(command, "--addresses", addresses, "Nodes; one that is running is enough")
+      ->envname("TILLERKV_ADDRESSES");
+}
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& duration, Duration unit,
+                                 const std::string& description) {
+  const auto to_units = [unit](Duration value) { return std::chrono::duration<double>(value) / unit; };
+  const auto parse = [=](const std::string& text) -> Result<Duration> {
+    const Result<double> count = parse_number(text, to_units(1ms), to_units(7 * 24h));
+    if (!count) return std::unexpected(count.error());
+    return std::chrono::duration_cast<Duration>(*count * unit);
+  };
+  return add_parsed_option(command, name, duration, parse, description)
+      ->type_name(unit == 1s ? "SECONDS" : "MILLISECONDS")
+      ->default_str(fmt::format("{:g}", to_units(duration)));
+}
+
+CLI::Option* add_mebibytes_option(CLI::App& command, const std::string& name, std::size_t& bytes,
+                                  const std::string& description) {
+  const auto parse = [](const std::string& text) {
+    Result<std::size_t> size = parse_number<std::size_t>(text, 1, std::size_t{1} << 24);
+    if (size) *size <<= 20;
+    return size;
+  };
+  return add_parsed_option(command, name, bytes, parse, description)
+      ->type_name("MIB")
+      ->default_str(std::to_string(bytes >> 20));
+}
+
+CLI::Option* add_bytes_option(CLI::App& command, const std::string& name, std::string& bytes,
+                              const std::string& description) {
+  return add_parsed_option(command, name, bytes, decode_text, description)->type_name("BYTES");
+}
+
+CLI::Option* add_positive_option(CLI::App& command, const std::string& name, std::uint64_t& value,
+                                 const std::string& description) {
+  const auto parse = [](const std::string& text) { return parse_number<std::uint64_t>(text, 1, INT64_MAX); };
+  return add_parsed_option(command, name, value, parse, description)->type_name("NUMBER");
+}
+
+CLI::Option* add_identifier_option(CLI::App& command, const std::string& name, std::string& identifier,
+                                   const std::string& description) {
+  const auto parse = [](const std::string& text) -> Result<std::string> {
+    const auto is_allowed = [](unsigned char byte) {
+      return std::isalnum(byte) || std::string_view("-_.").contains(byte);
+    };
+    if (!text.empty() && text.size() <= 64 && std::ranges::all_of(text, is_allowed)) return text;
+    return make_error(ErrorCode::invalid_argument, "{} is not 1 to 64 letters, digits, '-', '_' or '.'",
+                      quote_key(text));
+  };
+  return add_parsed_option(command, name, identifier, parse, description)->type_name("NAME");
+}
+
+CLI::Option* add_log_replicas_option(CLI::App& command, int& log_replica_count) {
+  return command
+      .add_option("--log-replicas", log_replica_count,
+                  "Table servers that hold the log of a new cluster; by default 3, or 1 with fewer than 3 servers")
+      ->check(CLI::IsMember({1, 3, 5}))
+      ->default_str("");
+}
+
+CLI::Option* add_address_option(CLI::App& command, const std::string& name, std::string& address,
+                                const std::string& description) {
+  const auto parse = [](const std::string& text) -> Result<std::string> {
+    RETURN_IF_ERROR(parse_address(text));
+    return text;
+  };
+  return add_parsed_option(command, name, address, parse, description)->type_name("HOST:PORT")->default_str(address);
+}
+
+void add_tls_options(CLI::App& app) {
+  const auto set_directory = [](const std::string& directory) {
+    // An unset shell variable must not turn TLS off.
+    if (directory.empty()) throw CLI::ValidationError("--tls-dir", "the path is empty");
+    ::setenv(kTlsDirectoryVariable, directory.c_str(), 1);
+  };
+  for (CLI::App* command : app.get_subcommands([](const CLI::App*) { return true; })) {
+    add_tls_options(*command);
+    const bool is_offline = command->get_name() == "certificates" || command->get_name() == "check";
+    if (is_offline || command->get_option_no_throw("--tls") != nullptr) continue;
+    command
+        ->add_option_function<std::string>(
+            "--tls-dir", set_directory,
+            fmt::format("Directory with ca.crt, tls.crt and tls.key; by default ${}", kTlsDirectoryVariable))
+        ->type_name("DIRECTORY");
+  }
+}
+
+}  // namespace tillerkv::cli
