@@ -166,7 +166,8 @@ bool ClusterMonitor::has_log_caught_up(const Machine& table, std::uint64_t index
 bool ClusterMonitor::have_rows_caught_up(const Machine& table, std::uint64_t index) const {
   const proto::ShardStatus& status = get_shard_status(table);
   for (const proto::Shard& shard : topology_.shards()) {
-    if (!contains_name(shard.replicas(), table.name)) continue;
+    // A record that is not yet committed may already have made an incoming copy a replica.
+    if (!contains_name(shard.replicas(), table.name) && !contains_name(shard.incoming(), table.name)) continue;
     const auto is_complete = [&](const proto::ShardReport& report) {
       return report.begin() <= shard.begin() && shard.begin() < report.end() && report.is_durable();
     };

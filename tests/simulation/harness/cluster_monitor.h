@@ -42,7 +42,7 @@ class ClusterMonitor {
 
   // True if `table` is no log member, or is verified and durably holds the log through `index`.
   bool has_log_caught_up(const Machine& table, std::uint64_t index) const;
-  // True if each shard of which `table` is a replica is durable there, through `index`.
+  // True if each shard of which `table` is a replica or a move's target is durable there, through `index`.
   bool have_rows_caught_up(const Machine& table, std::uint64_t index) const;
   std::string describe_tables() const;
 

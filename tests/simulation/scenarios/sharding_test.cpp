@@ -49,11 +49,28 @@ class ShardingTest : public Scenario, public testing::WithParamInterface<Victim>
     return false;
   }
 
+  // While a destroyed server is a log member, a second member without its restart marker leaves no verified quorum.
+  bool can_lose_power(const Machine& victim) {
+    const proto::Topology& topology = get_monitor().get_topology();
+    return !destroyed_table_ || !contains_name(topology.log_members(), destroyed_table_->name) ||
+           (!contains_name(topology.log_members(), victim.name) && topology.log_learner() != victim.name);
+  }
+
+  void expect_rebuild_after_destruction(Machine& table) {
+    destroyed_table_ = &table;
+    crashed_steps_.clear();
+    get_cluster().replace_disk(table, {});
+    run_with_crashes_until([&] { return !has_role(table); });
+    for (const proto::Shard& shard : get_monitor().get_topology().shards())
+      EXPECT_EQ(shard.replicas_size(), kShardReplicaCount);
+    EXPECT_GT(probe_counts["shard_replica_rebuilt"], 0);
+  }
+
   void run_with_crashes_until(absl::FunctionRef<bool()> condition) {
     for (const Duration deadline = get_time() + 120s; !condition();) {
       wait_until([&] { return victim_ || condition(); }, deadline - get_time());
       if (Machine* victim = std::exchange(victim_, nullptr)) {
-        cuts_power_ ? get_cluster().cut_power(*victim) : get_cluster().kill_process(*victim);
+        can_lose_power(*victim) ? get_cluster().cut_power(*victim) : get_cluster().kill_process(*victim);
         run_for(20ms);
         get_cluster().start_process(*victim);
       }
@@ -75,11 +92,10 @@ class ShardingTest : public Scenario, public testing::WithParamInterface<Victim>
     Scenario::TearDown();
   }
 
-  bool cuts_power_ = true;
-
  private:
   std::set<std::uint64_t> crashed_steps_;
   Machine* victim_ = nullptr;
+  const Machine* destroyed_table_ = nullptr;
 };
 
 TEST_P(ShardingTest, AddedServerReceivesSplitShards) {
@@ -102,14 +118,13 @@ TEST_P(ShardingTest, DrainedServerLosesEveryRole) {
   run_with_crashes_until([&] { return !has_role(get_table(0)); });
 }
 
-TEST_P(ShardingTest, ReplicasOfDestroyedServerAreRebuilt) {
-  // A second log member without its restart marker would make the cluster wait for an operator.
-  cuts_power_ = false;
-  get_cluster().replace_disk(get_table(0), {});
-  run_with_crashes_until([&] { return !has_role(get_table(0)); });
-  for (const proto::Shard& shard : get_monitor().get_topology().shards())
-    EXPECT_EQ(shard.replicas_size(), kShardReplicaCount);
-  EXPECT_GT(probe_counts["shard_replica_rebuilt"], 0);
+TEST_P(ShardingTest, ReplicasOfDestroyedLogMemberAreRebuilt) { expect_rebuild_after_destruction(get_table(0)); }
+
+// Every victim loses power.
+TEST_P(ShardingTest, ReplicasOfDestroyedShardServerAreRebuilt) {
+  run_with_crashes_until([&] { return count_replicas(get_table(3)) > 0; });
+  ASSERT_FALSE(contains_name(get_monitor().get_topology().log_members(), get_table(3).name));
+  expect_rebuild_after_destruction(get_table(3));
 }
 
 INSTANTIATE_TEST_SUITE_P(Victims, ShardingTest,
