@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <deque>
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 
@@ -47,7 +48,7 @@ class ClientLoader {
   Store& store_;
   const CommitPoint& commit_point_;
   std::function<void()> handle_loaded_;
-  std::map<std::string, LoadedClient, std::less<>> clients_;
+  absl::node_hash_map<std::string, LoadedClient> clients_;
   std::vector<std::string> unread_ids_;
   std::deque<std::string> loaded_ids_;
   std::unique_ptr<Timer> read_timer_;

@@ -17,6 +17,8 @@ constexpr std::size_t kMinQueueBytes = std::size_t{256} << 20;
 constexpr Duration kOverloadRetryDelay = 20ms;
 constexpr Duration kHistoryTimeInterval = 500ms;
 constexpr std::size_t kFullBatchFactor = 4;
+// Requests that miss the client cache add no bytes to a batch, so max_batch_bytes does not bound their time.
+constexpr std::size_t kMaxRequestsPerBatch = 1024;
 
 }  // namespace
 
@@ -94,7 +96,10 @@ void CommitPipeline::form_batches() {
       return batch_timer_->start(kThrottlePollInterval);
     }
     std::vector<HeldReply> replies;
-    while (has_more && resolver_.get_batch_bytes() < options_.max_batch_bytes) has_more = decide_next_request(replies);
+    for (std::size_t count = 0;
+         has_more && count < kMaxRequestsPerBatch && resolver_.get_batch_bytes() < options_.max_batch_bytes; ++count) {
+      has_more = decide_next_request(replies);
+    }
 
     if (resolver_.get_batch_bytes() > 0 || std::exchange(needs_batch_, false)) {
       const Instant now = loop_.get_time();
@@ -103,14 +108,14 @@ void CommitPipeline::form_batches() {
       store_.append_batch(batch.entries, batch.last_version, history_time_ms);
       batches_.push_back({batch.last_version, std::move(replies), now});
       ++batch_count_;
-      // The next batch forms in the next iteration, after this one has been written to the sockets.
-      if (has_more) return schedule_batch();
     } else if (!batches_.empty()) {
       // These replies changed nothing, but may repeat outcomes that are still in flight.
       std::ranges::move(replies, std::back_inserter(batches_.back().replies));
     } else {
       for (HeldReply& held : replies) release_reply(held);
     }
+    // The next batch forms in the next iteration, after this one and the loader's reads were written to the sockets.
+    if (has_more) return schedule_batch();
   }
 }
 
