@@ -166,11 +166,11 @@ class Scenarios:
         commit_count = run.count_commits(resume_time - run.start_time, len(run.timeline))
         abort_count = run.report["commit_count"] * run.report["abort_ratio"] / (1 - run.report["abort_ratio"])
         request_count = sum(values.get("leader_requests_total", 0) for values in metrics)
-        # The backlog has drained when the commits reach the arrivals of 100 ms earlier.
+        # The last tenth of the backlog is excluded: it belongs to busy actors, whose actions are serial.
         backlog = drain_seconds = 0.0
         for step in run.timeline:
             backlog += step["arrivals"] - step["commits"]
-            if backlog > 0.1 * self.options.rate:
+            if backlog > 0.1 * OUTAGE_SECONDS * self.options.rate:
                 drain_seconds = min(duration, step["time_ms"] / 1000 - lease_seconds)
         return {
             "median_held": held_counts[len(held_counts) // 2],

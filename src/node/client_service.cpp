@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kIdleTimeout = 30s;
 constexpr Duration kNodeListInterval = 200ms;
 constexpr Duration kReleaseInterval = 1ms;
+// The reads of an unavailable shard occupy slots for at most this long, so that other transactions keep starting.
+constexpr Duration kAdmissionWindow = 250ms;
 constexpr Duration kOverloadRetryDelay = 50ms;
 constexpr std::uint32_t kMaxReadTimeoutMs = 10'000;
 // Beyond this, a client that reads slowly gets refusals, well before its channel closes.
@@ -98,7 +100,7 @@ void ClientService::handle_read(ChannelId id, Channel& channel, proto::ReadReque
     return refuse_read(id, request, make_restore_refusal(restore));
   }
   if (request.timeout_ms() == 0 || request.timeout_ms() > kMaxReadTimeoutMs) request.set_timeout_ms(kMaxReadTimeoutMs);
-  if (!request.starts_transaction() || (delayed_reads_.empty() && forwarder_.count_free_slots() > 0)) {
+  if (!request.starts_transaction() || (delayed_reads_.empty() && count_free_slots() > 0)) {
     return start_read(id, std::move(request));
   }
   if (delayed_reads_.size() >= kMaxDelayedCount || delayed_bytes_ >= kMaxDelayedBytes) {
@@ -112,9 +114,16 @@ void ClientService::handle_read(ChannelId id, Channel& channel, proto::ReadReque
   if (!release_timer_->is_pending()) release_timer_->start(kReleaseInterval);
 }
 
+// A transaction whose first read is in flight is about to need a slot.
+std::size_t ClientService::count_free_slots() const {
+  const std::size_t free_count = forwarder_.count_free_slots();
+  return free_count - std::min(free_count, admission_window_.pending_read_count);
+}
+
 void ClientService::release_delayed_reads() {
   const Instant now = loop_.get_time();
-  for (std::size_t free_count = forwarder_.count_free_slots(); !delayed_reads_.empty(); delayed_reads_.pop_front()) {
+  if (now >= admission_window_.end_time) admission_window_ = {.end_time = now + kAdmissionWindow};
+  for (std::size_t free_count = count_free_slots(); !delayed_reads_.empty(); delayed_reads_.pop_front()) {
     DelayedRead& read = delayed_reads_.front();
     const bool is_expired = read.deadline <= now;
     if (!is_expired && free_count == 0) return release_timer_->start(kReleaseInterval);
@@ -142,7 +151,10 @@ void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
   }
   request.mutable_known_point()->clear_tag();
   const std::uint64_t request_id = request.id();
-  const auto send_reply = [this, id, request_id](proto::ReadReply& reply) {
+  const Instant window_end_time = request.starts_transaction() ? admission_window_.end_time : Instant::max();
+  admission_window_.pending_read_count += request.starts_transaction();
+  const auto send_reply = [this, id, request_id, window_end_time](proto::ReadReply& reply) {
+    if (window_end_time == admission_window_.end_time) --admission_window_.pending_read_count;
     if (const Channel* channel = channels_.find_channel(id); channel && channel->get_queued_bytes() > kMaxUnsentBytes) {
       reply.Clear();
       encode_error(format_error(ErrorCode::overloaded, "more than {} reply bytes are unsent", kMaxUnsentBytes),

@@ -29,10 +29,17 @@ class ClientService {
     Instant deadline;
   };
 
+  // Counts the unanswered first reads of the transactions that started since the previous window ended.
+  struct AdmissionWindow {
+    Instant end_time{};
+    std::size_t pending_read_count = 0;
+  };
+
   Result<void> handle_message(ChannelId id, Channel& channel, proto::Message& message);
   void handle_commit(ChannelId id, Channel& channel, proto::Message& message);
   void handle_read(ChannelId id, Channel& channel, proto::ReadRequest& request);
   void start_read(ChannelId id, proto::ReadRequest request);
+  std::size_t count_free_slots() const;
   void release_delayed_reads();
   void refuse_read(ChannelId id, const proto::ReadRequest& request, const Error& error);
   void update_node_list();
@@ -49,6 +56,7 @@ class ClientService {
   // Transactions that wait, before they take a snapshot, for the commit backlog to shrink.
   std::deque<DelayedRead> delayed_reads_;
   std::size_t delayed_bytes_ = 0;
+  AdmissionWindow admission_window_;
   LatencyHistogram read_latency_;
   std::uint64_t started_read_count_ = 0;
   std::uint64_t read_count_ = 0;

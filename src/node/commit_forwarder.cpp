@@ -10,8 +10,9 @@ constexpr Duration kExpiryInterval = 50ms;
 constexpr Duration kOverloadRetryDelay = 50ms;
 constexpr std::size_t kMaxHeldCount = 65'536;
 constexpr std::size_t kMaxHeldBytes = std::size_t{256} << 20;
-// Transactions keep starting during an election until this many commits are held.
-constexpr std::size_t kElectionBacklogCount = 8192;
+// Transactions keep starting during an election until at least this many commits are held. A held commit costs the next
+// leader several times as much as a new one, because of its old snapshot and new client ID. See journal/retry-storm.md.
+constexpr std::size_t kElectionBacklogCount = 2048;
 
 }  // namespace
 
@@ -72,6 +73,7 @@ void CommitForwarder::set_route(Sender sender) {
 
 void CommitForwarder::set_limits(const proto::Announcement& announcement) {
   credit_count_ = announcement.credit_count();
+  if (credit_count_ > 0) backlog_limit_ = 2 * credit_count_;
   credit_bytes_ = announcement.credit_bytes();
   write_error_.reset();
   if (announcement.has_write_error()) write_error_ = decode_error(announcement.write_error());
@@ -137,7 +139,7 @@ void CommitForwarder::send_reply(const Entry& entry, proto::Message& message) {
 }
 
 std::size_t CommitForwarder::count_free_slots() const {
-  const std::size_t limit = sender_ ? 2 * credit_count_ : kElectionBacklogCount;
+  const std::size_t limit = sender_ ? backlog_limit_ : std::max(backlog_limit_, kElectionBacklogCount);
   if (write_error_) return kMaxHeldCount;
   return held_bytes_ >= kMaxHeldBytes / 2 ? 0 : limit - std::min(limit, held_count_);
 }
