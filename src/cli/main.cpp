@@ -2,6 +2,12 @@
 #include "cli/commands/commands.h"
 #include "cli/support/options.h"
 
+// Read by jemalloc. By default it unmaps a block of 8 MiB or more when it is freed, so every copy of a large
+// transaction pays for page faults. With this setting such blocks decay like others. See journal/operation-costs.md.
+extern "C" {
+[[gnu::visibility("default")]] const char* malloc_conf = "oversize_threshold:0";
+}
+
 int main(int argc, char** argv) {
   using namespace tillerkv::cli;
   CLI::App app("tillerkv: a transactional key-value store", "tillerkv");
