@@ -82,6 +82,18 @@ def measure_queues(harness: Harness) -> None:
         harness.check_rows(f"{name}/")
 
 
+def measure_trims(harness: Harness) -> None:
+    """Appends to a log and clears it from its first key to a growing offset, with no scan."""
+    value = harness.draw_text(100)
+    transactions = [
+        [Step("get", [f"log/{offset - 1:09}"]), Step("clear_range", ["log/", f"log/{offset:09}"])]
+        + [Step("set", [f"log/{offset + index:09}", value]) for index in range(50)]
+        for offset in range(50, 150_000, 50)
+    ]
+    harness.measure_case("append 50 rows and trim", Job(transactions))
+    harness.check_rows("log/")
+
+
 def measure_clears(harness: Harness) -> None:
     keys = {prefix: load_rows(harness, prefix, ROW_COUNT) for prefix in ("flushed/", "unflushed/")}
     for state in ("unflushed", "flushed"):
@@ -167,6 +179,7 @@ GROUPS: dict[str, Callable[[Harness], None]] = {
     "values": measure_values,
     "reads": measure_reads,
     "queues": measure_queues,
+    "trims": measure_trims,
     "clears": measure_clears,
     "hot_keys": measure_hot_keys,
     "read_mostly": measure_read_mostly,

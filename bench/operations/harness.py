@@ -72,6 +72,8 @@ class Harness:
         self.case_pattern = ""
         self.loaded_generations: list[int] = []
         self.status = cluster.wait_until_healthy()
+        # A new table server flushes once per second until its shards are set up.
+        time.sleep(2)
         # The first address is not the leader's, as for most clients of a large cluster.
         nodes = sorted(cluster.nodes, key=lambda node: node.address == self.status["leader"]["address"])
         addresses = ",".join(node.address for node in nodes)

@@ -268,7 +268,7 @@ class RocksRowStore final : public RowStore {
     const auto& [type, key, operand, version] = mutation;
     if (type == MutationType::set || type == MutationType::add) empty_ranges_.remove_key(key.bytes);
     if (type == MutationType::clear_range) {
-      active_buffer_->clear_range(key.bytes, std::min(operand, kRowKeyLimit), version);
+      clear_range(key.bytes, std::min(operand, kRowKeyLimit), version);
     } else if (key.bytes >= kRowKeyLimit || type == MutationType::set_versionstamped_key) {
       return make_error(ErrorCode::invalid_argument, "mutation type {} is invalid for key {} at version {}",
                         static_cast<int>(type), quote_key(key.bytes), version);
@@ -281,6 +281,20 @@ class RocksRowStore final : public RowStore {
       active_buffer_->write_row(key, {version, type == MutationType::set ? std::optional(operand) : std::nullopt});
     }
     return {};
+  }
+
+  // Omits a known empty part at either end. Otherwise each trim of a log would examine all earlier trimmed keys again.
+  void clear_range(std::string_view begin, std::string_view end, Version version) {
+    const auto first = empty_ranges_.find_first_range({begin, end, false, kNewestVersion});
+    const auto last = first ? empty_ranges_.find_first_range({begin, end, true, kNewestVersion}) : std::nullopt;
+    const std::size_t step_count = active_buffer_->clear_range(first && first->begin == begin ? first->end : begin,
+                                                               last && last->end == end ? last->begin : end, version);
+    if (std::cmp_less(step_count, min_empty_range_cost_)) return;
+    if (const std::unique_lock candidate_lock(candidate_mutex_, std::try_to_lock); candidate_lock) {
+      const KeyRange range{std::string(begin), std::string(end)};
+      empty_ranges_.add_candidate(range, /*is_reverse=*/false);
+      empty_ranges_.confirm_candidate(range, range, highest_version_);
+    }
   }
 
   // Queues the active buffer for a flush. Requires: write_mutex_ is held.

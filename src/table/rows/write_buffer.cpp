@@ -127,8 +127,8 @@ void WriteBuffer::write_row(const HashedKey& key, const RowVersion& row) {
   index_.insert(successor, entry);
 }
 
-void WriteBuffer::clear_range(std::string_view begin, std::string_view end, Version version) {
-  if (begin >= end) return;
+std::size_t WriteBuffer::clear_range(std::string_view begin, std::string_view end, Version version) {
+  if (begin >= end) return 0;
   record_version(version);
   std::size_t step_count = 0;
   const auto last = index_.lower_bound(IndexBound(end));
@@ -139,6 +139,7 @@ void WriteBuffer::clear_range(std::string_view begin, std::string_view end, Vers
   step_count += cleared_ranges_.add_range(begin, end, version);
   has_cleared_ranges_.store(true, std::memory_order_release);
   extra_bytes_ += kBytesPerClearedRange + begin.size() + end.size() + step_count * kChargePerClearStep;
+  return step_count;
 }
 
 std::vector<const KeyNode*> WriteBuffer::list_keys() const {

@@ -49,7 +49,8 @@ class WriteBuffer final : public RowLayer {
 
   // For the writing thread, and for any thread after the last write.
   void write_row(const HashedKey& key, const RowVersion& row);
-  void clear_range(std::string_view begin, std::string_view end, Version version);
+  // Returns the number of keys and earlier cleared ranges that it examined.
+  std::size_t clear_range(std::string_view begin, std::string_view end, Version version);
   // Memory in use, plus a charge for the work of clear_range, which grows with the size of the buffer.
   std::size_t get_charged_bytes() const {
     return arena_.get_allocated_bytes() + index_arena_.get_allocated_bytes() + extra_bytes_;

@@ -61,6 +61,20 @@ TEST_P(DeletedRowsTest, SkipsTombstonesFromSecondScanAndStillSeesOtherVersions) 
 
 INSTANTIATE_TEST_SUITE_P(Layers, DeletedRowsTest, testing::Combine(testing::Bool(), testing::Bool()));
 
+TEST_F(RowStoreTest, RepeatedTrimsClearReinsertedRowAndCauseNoFlush) {
+  reopen_store();
+  constexpr int kTrimCount = 5000;
+  for (int index = 1; index <= kTrimCount; ++index) {
+    write_version(index, pack_mutations({{MutationType::set, make_key(index), ""},
+                                         {MutationType::clear_range, "queue/", make_key(index)}}));
+    if (index % 2000 == 0) write_version(index, pack_mutations({{MutationType::set, make_key(index - 5), ""}}));
+  }
+  EXPECT_EQ(read_value(*store_, make_key(1995), 2000), "");
+  EXPECT_EQ(read_value(*store_, make_key(1995), 2001), std::nullopt);
+  EXPECT_THAT(scan_range(*store_, {"queue/", "queue0"}, kTrimCount).rows, ElementsAre(Pair(make_key(kTrimCount), "")));
+  EXPECT_EQ(store_->get_statistics().written_bytes, 0);
+}
+
 TEST_F(RowStoreTest, FindsRowThatMovesThroughEmptyRangesDuringScans) {
   options_.min_empty_range_cost = 2;
   reopen_store();
