@@ -39,6 +39,16 @@ Result<void> delete_database(const fs::path& directory, std::string_view name) {
   return convert_file_error(error, erased_path);
 }
 
+// A killed process may have left an unsynced flush in the manifest, and only a writable open replaces that file.
+Result<void> sync_manifest(const fs::path& directory) {
+  std::string name;
+  RETURN_IF_ERROR(convert_status(rocksdb::ReadFileToString(rocksdb::Env::Default(), directory / "CURRENT", &name)));
+  std::unique_ptr<rocksdb::RandomRWFile> file;
+  const fs::path path = directory / name.substr(0, name.find('\n'));
+  RETURN_IF_ERROR(convert_status(rocksdb::Env::Default()->NewRandomRWFile(path, &file, {})));
+  return convert_status(file->Sync());
+}
+
 }  // namespace
 
 class RowDatabase::Listener final : public rocksdb::EventListener {
@@ -106,6 +116,7 @@ Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
   auto database = open_database(options, directory_ / kDatabaseName, is_read_only);
   RETURN_IF_ERROR(database);
   database_ = std::move(*database);
+  if (is_read_only) RETURN_IF_ERROR(sync_manifest(directory_ / kDatabaseName));
   RETURN_IF_ERROR(sync_directory(directory_));
   RETURN_IF_ERROR(sync_directory(directory_ / ".."));
 

@@ -1,0 +1,80 @@
+# Assumptions about libraries and the kernel
+
+A model review, by a model that had not written the code. The simulator replaces RocksDB, the sockets, the files and the
+threads, so it cannot show that the code uses them correctly.
+
+Sources that were opened: RocksDB at tag v7.8.3, with the bug fixes in the `HISTORY.md` of all later releases; the installed
+Asio 1.22 headers; OpenSSL at tag 3.0.15 (Debian has 3.0.22). The rows marked *reasoned* rest on the reviewer's knowledge of
+Linux, POSIX or the library, and no document was opened for them. No power loss was run for this review.
+
+## Defects found
+
+Reading the row store against RocksDB's documented behavior found nothing. The first three came from the list of bugs that
+later releases fixed, or from the error paths near them. Read that list again when RocksDB or its options change.
+
+| Defect | Evidence | Fix |
+| --- | --- | --- |
+| 1. **A scan omitted rows without an error.** `MergingIterator` ignores a child's status when it crosses a file boundary or skips a key under a range tombstone, and clears it at a reseek. Upstream lists the fix under 8.7.0. Range copies and backups are scans, so one bad block or one `EMFILE` could have spread the loss. | With one damaged block, a scan of 2,000 rows returned 106. With files that fail to open, 1,060 forward and 622 in reverse. | 7393c8b, `read_errors.h` |
+| 2. **A failed manifest sync destroyed the database.** `ExternalSstFileIngestionJob::Cleanup` deletes the table, although the manifest's record can still be read. The next open reported corruption. A file system that reports `ENOSPC` at the sync could do that to all replicas. | With an injected sync failure, the next open failed with `Corruption`. | 7393c8b, `TableDeletionGuard` |
+| 3. **RocksDB can delete its current manifest.** If `LoadTableHandlers` fails while a new manifest is due, `ProcessManifestWrites` adopts the number of a file that it never wrote. | Source only. The test covers the guard, not the sequence. | 7393c8b, `rocks_environment.cpp` |
+| 4. **Corruption deleted the whole store at once.** A rebuild reads every block of its source, so one latent error on each replica deleted every copy in turn. With one table server, one error did. | `erase_directory` and `LogApplier::record_error`. | 60bf614: the database stays as `damaged/` until the rebuild is durable |
+| 5. **A read-only open reported an unsynced flush as durable.** It needs a kill between a manifest's write and its sync, then a full disk. | Source only; no test. | `sync_manifest` |
+
+Options for defect 1. Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| A newer RocksDB | Debian 12 has none, and conda-forge's links only dynamically. |
+| `ignore_range_deletions` | Avoids the faulty code, but `clear_range` and shard moves need range tombstones. |
+| Detect errors in the `FileSystem` wrapper | Checksums are verified above it, and 7.8.3 has no counter of mismatches. |
+| Repeat each cursor move that read a block | One more seek for each block, and a repeated read may also mean an eviction. |
+| `--wrap` on `BlockFetcher::ReadBlockContents` and `NewErrorInternalIterator` | Chosen. A failure to read a block passes through the first, and a failure to open a table through the second. It needs static linking, and the link fails if either symbol changes. Remove it with RocksDB 8.7 or later. |
+
+A wrong guess: the first test for defect 2 failed the next manifest sync, and the database reopened. An ingestion syncs the
+manifest twice, and the first edit only reserves a file number.
+
+## Assumptions that hold
+
+| Subject | Assumption | Checked against |
+| --- | --- | --- |
+| Ingestion | Syncs the table, then its directory, then the manifest, before it returns. The rows and the applied position are in that one table, so a power loss leaves the reported flush or the next one, whole. | `Prepare`, `IngestExternalFiles`, `ProcessManifestWrites` |
+| | The table gets the newest sequence number in level 0. Under universal compaction that is true **only while a snapshot exists** (upstream fixed the other path in 9.0.0). `FlushedState` always holds one; `ingest_file` now states it. | `AssignLevelAndSeqnoForIngestedFile` |
+| | A range tombstone does not hide the rows of its own table. | `SkipNextDeleted` and `SkipPrevDeleted` compare sequence numbers with `<` |
+| Open | A writable open writes and syncs a new manifest, so what it finds is durable. | `DeleteUnreferencedSstFiles`, `LogAndApplyForRecovery` |
+| Table files | `SstFileWriter::Finish` syncs. `SstFileReader` ignores range tombstones and has no merging iterator. | `sst_file_writer.cc`, `sst_file_reader.cc` |
+| Checkpoints | Built under a temporary name and renamed. The parent is not synced; the flush does that before it ingests. The directory itself is synced only after the rename, which is safe on a file system that journals metadata in order. | `CreateCheckpoint` |
+| Asio | `release` removes the socket from Asio's epoll set, so a loop can take it. | `reactive_socket_service_base.ipp`, `epoll_reactor.ipp` |
+| OpenSSL | `SSL_want_read` is false after a fatal record error, and no bytes are read ahead. | `rec_layer_s3.c` |
+| | `EVP_MAC_init` with a key restarts SipHash. | `siphash_prov.c` |
+| Protocol Buffers | `string` fields must be UTF-8. Keys, client IDs and error messages are `bytes`; names are ASCII. | *Reasoned*; `add_identifier_option` |
+| epoll, `fork` | A registration outlives `close` while a child holds the descriptor, so the loop deletes it. A child gets a new loop, random seed and client IDs. | *Reasoned* |
+| `fdatasync`, `O_DIRECT` | A failed sync is never repeated for the same log frame. Offsets and sizes are multiples of 4,096. | *Reasoned* |
+| `rename`, `link` | A directory sync follows each one on which recovery depends. | *Reasoned* |
+| `flock` | The descriptor has `O_CLOEXEC`, so a child server does not keep the lock. | *Reasoned* |
+| Backup | Durable when the command returns: files, directory, manifest rename and new parent directories are synced in a safe order. | *Reasoned*; `backup_directory.cpp` |
+
+## Threads and recent features
+
+Read without finding a defect. No sanitizer was run for this review.
+
+| Part | What was traced |
+| --- | --- |
+| Row store | Cache fills against a flush, for rows and prefixes; views against history deletion; the horizon check; `add` during a flush |
+| Shard replica | View, applied point and revocation count against a range drop, a chunk and a reopen; wake-ups of waiting reads |
+| Log, `ChannelHub` | A read against a trim that recycles the segment; the marker before acknowledgements; the order of each channel's events |
+| Watches | Registration against the apply loop; revocation; queue overflow; a write during the comparing read; several shards |
+| Restore | Delayed copies of each step; two commands at once; a failover between the topology record and the batch; cached client rows |
+| Roles, tags | The role check of each service; points from clients and from admins |
+| Exactly once | `is_retryable` after refusals, lost connections and timeouts; reuse of generated IDs; delivered runs of sessions |
+
+## Remaining
+
+- No command repairs a shard from several `damaged/` directories. If every replica is damaged, the shard is unavailable until
+  an operator restores a backup or extracts the rows.
+- After the failure in defect 3, a checkpoint can look for the manifest that was never written. That counts as corruption,
+  and causes a rebuild that was not needed.
+- Upstream fixed in 9.5.0 an assertion failure in a race between an ingestion and the recovery from a manifest error. Debian's
+  build has assertions, so a table server can abort then. Not reproduced.
+- On a restored cluster, `snapshot(version=V)` for a version from before the end of the restore can return the new cluster's
+  empty or partial rows at V, not an error. By reading only.
+- An `EMFILE` or `EIO` that RocksDB wraps as `Corruption` during an open also causes a rebuild.
