@@ -108,7 +108,9 @@ Result<void> RowDatabase::delete_damaged_database() const {
 Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
   std::error_code error;
   fs::create_directories(history_directory_, error);
-  RETURN_IF_ERROR(convert_file_error(error, history_directory_));
+  // RocksDB would create it, but logs an error first.
+  if (!error) fs::create_directory(directory_ / kDatabaseName, error);
+  RETURN_IF_ERROR(convert_file_error(error, directory_));
   rocksdb::Options options = rows_options_;
   options.listeners.push_back(listener_);
   options.create_if_missing = !is_read_only;

@@ -58,7 +58,8 @@ void LogApplier::open_store() {
   open_time_ = flush_time_ = loop_.get_time();
   if (should_erase_) {
     count_probe("shard_store_erased");
-    LOG_WARNING("rebuilding the damaged row store from the log and the other replicas; its files are kept until then");
+    LOG_WARNING(
+        "erasing the damaged row store; its files are kept until it is rebuilt from the log and other replicas");
   }
   Result<std::unique_ptr<RowStore>> store = open_store_(should_erase_);
   if (!store) return record_error(store.error());
