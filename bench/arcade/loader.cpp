@@ -14,6 +14,8 @@ namespace {
 constexpr std::string_view kDataSetKey = "arcade/data_set";
 constexpr std::uint64_t kArchiveRowsPerTransaction = 64;
 constexpr auto kLoadTimeout = 300s;
+// 2^32 divided by the golden ratio. Every prefix of the order by this hash is spread evenly over the guilds.
+constexpr std::uint32_t kFibonacciHashFactor = 2'654'435'769;
 
 std::string draw_value(Random& random, std::size_t byte_count) {
   std::string value;
@@ -123,6 +125,8 @@ Result<void> load_data(std::span<const Database> clients, const BenchOptions& op
       std::this_thread::sleep_for(1s);
       continue;
     }
+    // In key order, all writes would go to the three servers of the last shard.
+    std::ranges::sort(*guilds, {}, [](std::uint32_t guild) { return guild * kFibonacciHashFactor; });
     fmt::print(stderr, "loading {} guilds of {} actors\n", guilds->size(), kActorsPerGuild);
     RETURN_IF_ERROR(run_in_parallel(clients, guilds->size(), "loading", [&](std::size_t client, std::size_t index) {
       return load_guild(clients[client], data_set, (*guilds)[index]);

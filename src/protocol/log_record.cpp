@@ -17,6 +17,11 @@ std::uint64_t compute_checksum(std::string_view record_bytes) {
   return XXH3_64bits(record_bytes.data() + kChecksumBytes, record_bytes.size() - kChecksumBytes);
 }
 
+void store_checksum(std::string& record_bytes) {
+  const std::uint64_t checksum = compute_checksum(record_bytes);
+  std::memcpy(record_bytes.data(), &checksum, kChecksumBytes);
+}
+
 void append_if_inside(std::string& output, const Mutation& mutation, std::span<const KeyRange> ranges) {
   auto range = std::ranges::upper_bound(ranges, mutation.key, std::less<>(), &KeyRange::end);
   if (mutation.type != MutationType::clear_range) {
@@ -44,8 +49,7 @@ LogRecordPtr LogRecord::create(const RecordHeader& header, std::string_view entr
   if (topology) record->topology_ = std::make_shared<proto::Topology>(*topology);
   record->entries_offset_ = bytes.size();
   bytes += entries;
-  const std::uint64_t checksum = compute_checksum(bytes);
-  std::memcpy(bytes.data(), &checksum, kChecksumBytes);
+  store_checksum(bytes);
   return record;
 }
 
@@ -76,14 +80,20 @@ Result<LogRecordPtr> LogRecord::parse(std::string bytes) {
 }
 
 LogRecordPtr LogRecord::filter_mutations(std::span<const KeyRange> ranges) const {
-  std::string entries;
+  // The header and the topology are unchanged, so they are neither serialized nor parsed again.
+  auto record = std::make_shared<LogRecord>();
+  record->header_ = header_;
+  record->topology_ = topology_;
+  record->entries_offset_ = entries_offset_;
+  std::string& bytes = record->bytes_.assign(bytes_, 0, entries_offset_);
   std::string selected;
   visit_entries([&](Version version, std::string_view mutations) {
     selected.clear();
     visit_mutations(mutations, [&](const Mutation& mutation) { append_if_inside(selected, mutation, ranges); });
-    if (!selected.empty()) append_entry(entries, version, selected);
+    if (!selected.empty()) append_entry(bytes, version, selected);
   });
-  return create(header_, entries, topology_.get());
+  store_checksum(bytes);
+  return record;
 }
 
 }  // namespace tillerkv

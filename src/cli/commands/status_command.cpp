@@ -62,7 +62,8 @@ Json describe_table(const std::string& name, const TableState& table, const prot
          {"horizon", table.shard->horizon()},
          {"copying_shard_count", std::ranges::count(table.shard->shards(), 0U, &proto::ShardReport::readable_from)},
          {"copied_bytes", table.shard->copied_bytes()},
-         {"disk_bytes", table.shard->disk_bytes()}});
+         {"disk_bytes", table.shard->disk_bytes()},
+         {"free_disk_bytes", table.shard->free_disk_bytes()}});
   }
   return json;
 }

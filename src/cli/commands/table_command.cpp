@@ -109,6 +109,8 @@ void add_table_command(CLI::App& app) {
   add_mebibytes_option(command, "--row-cache-mib", arguments->rows.cache_bytes, "Memory for cached rows");
   add_mebibytes_option(command, "--write-buffer-mib", arguments->rows.write_buffer_bytes,
                        "Size of each of up to three row write buffers");
+  add_mebibytes_option(command, "--copy-mib-per-second", options.shard.copy_bytes_per_second,
+                       "Rate at which this server copies shards from others");
   command.add_option("--read-threads", options.shard.read_thread_count, "Threads that serve reads")
       ->check(CLI::Range(1, 256));
   add_duration_option(command, "--version-retention", options.shard.version_retention, 1s,

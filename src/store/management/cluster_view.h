@@ -18,6 +18,8 @@ struct ServerView {
   // Connected, without an error, and within max_apply_lag_bytes.
   bool is_healthy = false;
   bool is_log_current = false;
+  // Its free disk space has halved within the last one to two minutes.
+  bool is_disk_filling = false;
   // For how long the server has been disconnected or has reported an error. Starts at 0 under a new lease.
   Duration outage_duration{};
   // The last value reported under this lease, possibly on a closed connection; otherwise 0.

@@ -17,6 +17,8 @@ struct ManagementOptions {
 
   // Commits wait while the second-best replica of a shard has more than this left to apply.
   std::uint64_t max_apply_lag_bytes = std::uint64_t{32} << 20;
+  // The log bytes per planning_interval while disks fill faster than their shards move away.
+  std::int64_t filling_disk_commit_bytes = std::int64_t{2} << 20;
   // The log is kept for a dead or lagging server up to the first of these limits. A record can occupy a whole block.
   std::uint64_t max_retained_log_bytes = std::uint64_t{4} << 30;
   std::uint64_t max_retained_log_records = std::uint64_t{1} << 20;

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace tillerkv {
+namespace {
+
+// About the duration of a move.
+constexpr Duration kDiskWindow = 60s;
+
+}  // namespace
 
 ServerMonitor::ServerMonitor(EventLoop& loop, Identity identity, std::string name, Duration idle_timeout,
                              std::function<void(const ServerMonitor&)> handle_change)
@@ -45,6 +51,11 @@ void ServerMonitor::handle_status(proto::ShardStatus& status) {
     status_with_shards_ = std::move(complete_status);
   }
   flushed_index_ = status.flushed_index();
+  if (loop_.get_time() >= disk_window_end_) {
+    disk_window_end_ = loop_.get_time() + kDiskWindow;
+    max_free_bytes_ = {0, max_free_bytes_[0]};
+  }
+  max_free_bytes_[0] = std::max(max_free_bytes_[0], status.free_disk_bytes());
   if (status.error().code() == 0) {
     outage_start_.reset();
   } else if (!outage_start_) {
@@ -63,8 +74,10 @@ void ServerMonitor::handle_close() {
 }
 
 ServerView ServerMonitor::create_view() const {
+  const std::uint64_t free_bytes = status_ ? status_->free_disk_bytes() : 0;
   return {.is_connected = status_.has_value(),
           .is_healthy = !outage_start_,
+          .is_disk_filling = free_bytes != 0 && free_bytes < std::ranges::max(max_free_bytes_) / 2,
           .outage_duration = outage_start_ ? loop_.get_time() - *outage_start_ : Duration(),
           .flushed_index = flushed_index_,
           .status = status_with_shards_,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -39,6 +40,9 @@ class ServerMonitor {
   std::optional<proto::ShardStatus> status_;
   std::shared_ptr<const proto::ShardStatus> status_with_shards_;
   std::uint64_t flushed_index_ = 0;
+  // The highest free disk space in the current window and in the previous one.
+  std::array<std::uint64_t, 2> max_free_bytes_{};
+  Instant disk_window_end_;
   std::optional<Instant> outage_start_;
 };
 

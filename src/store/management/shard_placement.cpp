@@ -221,7 +221,8 @@ class MovePlanner {
     std::vector<const NamedServer*> sources;
     Weight total;
     for (const NamedServer& server : servers_) {
-      if (!server.second.is_eligible) continue;
+      // A server that lags is no target, but it is a source: it may lag because it holds too much.
+      if (server.second.is_leaving || !view_.get_server(server.first).is_connected) continue;
       sources.push_back(&server);
       total = total + server.second.weight;
     }
@@ -251,6 +252,16 @@ class MovePlanner {
 };
 
 }  // namespace
+
+std::string find_filling_source(const ClusterView& view) {
+  const auto is_filling = [&](const std::string& name) { return view.get_server(name).is_disk_filling; };
+  for (const proto::Shard& shard : view.topology->shards()) {
+    const auto source = std::ranges::find_if(shard.outgoing(), is_filling);
+    if (source == shard.outgoing().end()) continue;
+    if (2 * std::ranges::count_if(shard.replicas(), is_filling) > shard.replicas_size()) return *source;
+  }
+  return "";
+}
 
 void plan_shard_placement(const ClusterView& view, std::span<const ShardUsage> usage, proto::Topology& next) {
   for (int index = 0; index < next.shards_size(); ++index) {

@@ -9,6 +9,7 @@
 #include "store/management/log_trimming.h"
 #include "store/management/membership.h"
 #include "store/management/server_monitor.h"
+#include "store/management/shard_placement.h"
 #include "store/management/topology_planner.h"
 
 namespace tillerkv {
@@ -36,6 +37,7 @@ class TableManager::Implementation {
   }
 
   const std::string& get_throttle_reason() const {
+    if (get_committed_offset() > disk_limit_offset_) return disk_limit_reason_;
     return get_committed_offset() > limit_offset_ ? limit_reason_ : empty_reason_;
   }
 
@@ -94,6 +96,7 @@ class TableManager::Implementation {
     }
     if (!log_.can_change_topology()) return;
     ClusterView view = create_view();
+    limit_disk_growth(find_filling_source(view));
     trim_log(view);
     append_if_changed(plan_topology(view));
   }
@@ -153,6 +156,14 @@ class TableManager::Implementation {
     log_.set_trim_index(index);
   }
 
+  void limit_disk_growth(const std::string& filling_server) {
+    disk_limit_offset_ = std::numeric_limits<std::int64_t>::max();
+    if (filling_server.empty()) return;
+    disk_limit_offset_ = get_committed_offset() + options_.filling_disk_commit_bytes;
+    disk_limit_reason_ =
+        fmt::format("the disk of table server {} is filling faster than its shards move away", filling_server);
+  }
+
   void append_if_changed(proto::Topology next) {
     if (next.SerializeAsString() == topology_->SerializeAsString()) return;
     CHECK(validate_topology(next).has_value());
@@ -198,6 +209,8 @@ class TableManager::Implementation {
   std::uint64_t trim_index_ = 0;
   std::int64_t limit_offset_ = std::numeric_limits<std::int64_t>::max();
   std::string limit_reason_;
+  std::int64_t disk_limit_offset_ = std::numeric_limits<std::int64_t>::max();
+  std::string disk_limit_reason_;
   const std::string empty_reason_;
 };
 

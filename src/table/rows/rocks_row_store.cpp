@@ -138,6 +138,7 @@ class RocksRowStore final : public RowStore {
 
   RowStoreStatistics get_statistics() override {
     return {.disk_bytes = disk_bytes_,
+            .free_disk_bytes = database_.measure_free_disk_bytes(),
             .written_bytes = database_.get_written_bytes(),
             .is_write_stalled = is_write_stalled_,
             .is_out_of_space = is_out_of_space_};

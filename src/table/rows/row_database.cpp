@@ -310,6 +310,12 @@ bool RowDatabase::is_disk_full() const {
   return fs::space(directory_, error).available < kMinFreeBytes;
 }
 
+std::uint64_t RowDatabase::measure_free_disk_bytes() const {
+  std::error_code error;
+  const fs::space_info space = fs::space(directory_, error);
+  return error ? 0 : space.available;
+}
+
 void RowDatabase::take_snapshot(FlushedState& state) const {
   rocksdb::DB* const database = database_.get();
   state.snapshot.reset(database->GetSnapshot(), [database](auto* snapshot) { database->ReleaseSnapshot(snapshot); });

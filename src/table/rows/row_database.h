@@ -46,6 +46,8 @@ class RowDatabase {
   std::string find_split_key(const KeyRange& range) const;
   std::uint64_t get_written_bytes() const;
   std::uint64_t measure_disk_bytes() const;
+  // Returns 0 after an error.
+  std::uint64_t measure_free_disk_bytes() const;
   bool is_disk_full() const;
 
  private:

@@ -16,7 +16,7 @@ struct ShardOptions {
   Duration flush_interval = 30s;
   std::uint64_t flush_bytes = std::uint64_t{1} << 30;
   // Limits on the copying of missing ranges from other replicas.
-  std::uint64_t copy_bytes_per_second = 100'000'000;
+  std::uint64_t copy_bytes_per_second = std::uint64_t{100} << 20;
   int parallel_copy_count = 4;
 };
 

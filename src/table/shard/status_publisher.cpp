@@ -64,6 +64,7 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
                               state_.write_start_time.load() < now - kStalledWriteDuration);
   status.set_copied_bytes(state_.copied_bytes);
   status.set_disk_bytes(statistics.disk_bytes);
+  status.set_free_disk_bytes(statistics.free_disk_bytes);
   if (now >= subscriber.expiry_time || durable_metadata != subscriber.durable_metadata ||
       status.topology_index() != subscriber.topology_index || view->revocation_count != subscriber.revocation_count) {
     subscriber = {std::move(durable_metadata), status.topology_index(), view->revocation_count,
