@@ -11,7 +11,8 @@ constexpr Duration kShutdownPollInterval = 1ms;
 
 LeaseHost::LeaseHost(Host& host, EventLoop& loop, const Identity& identity, const NodeOptions& options,
                      PeerService::ReportSender send_report)
-    : store_(create_quorum_store(loop, identity, options.table_addresses, options.store, *this)),
+    : store_(create_quorum_store(loop, host.create_loop("planner"), identity, options.table_addresses, options.store,
+                                 *this)),
       candidacy_(
           loop, host.create_loop("cleanup"), options.address, *store_, options.leader,
           {.handle_leadership_change = [this] { peers_.handle_leadership_change(); },

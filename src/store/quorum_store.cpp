@@ -41,9 +41,10 @@ LeaseView compute_lease_view(const LogDirectory& directory) {
 
 class QuorumStore : public Store {
  public:
-  QuorumStore(EventLoop& loop, const Identity& identity, const std::vector<std::string>& seed_addresses,
-              const StoreOptions& options, Listener& listener)
+  QuorumStore(EventLoop& loop, EventLoop& planning_loop, const Identity& identity,
+              const std::vector<std::string>& seed_addresses, const StoreOptions& options, Listener& listener)
       : loop_(loop),
+        planning_loop_(planning_loop),
         options_(options),
         listener_(listener),
         directory_(loop, identity, /*is_node=*/true, seed_addresses,
@@ -203,7 +204,7 @@ class QuorumStore : public Store {
   // Each listener call may release the lease.
   void handle_writer_progress() {
     if (!manager_) {
-      manager_ = std::make_unique<TableManager>(loop_, directory_, *writer_, options_.management);
+      manager_ = std::make_unique<TableManager>(loop_, planning_loop_, directory_, *writer_, options_.management);
       if (follower_) follower_->add_commit_hint(writer_->get_commit_point());
       listener_.handle_lease_acquired(RecordHeader(writer_->get_epoch_start()));
     }
@@ -219,6 +220,7 @@ class QuorumStore : public Store {
   }
 
   EventLoop& loop_;
+  EventLoop& planning_loop_;
   StoreOptions options_;
   Listener& listener_;
   proto::Holder holder_;
@@ -236,10 +238,10 @@ class QuorumStore : public Store {
 
 }  // namespace
 
-std::unique_ptr<Store> create_quorum_store(EventLoop& loop, const Identity& identity,
+std::unique_ptr<Store> create_quorum_store(EventLoop& loop, EventLoop& planning_loop, const Identity& identity,
                                            const std::vector<std::string>& seed_addresses, const StoreOptions& options,
                                            Store::Listener& listener) {
-  return std::make_unique<QuorumStore>(loop, identity, seed_addresses, options, listener);
+  return std::make_unique<QuorumStore>(loop, planning_loop, identity, seed_addresses, options, listener);
 }
 
 }  // namespace tillerkv

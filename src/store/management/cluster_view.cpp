@@ -1,6 +1,7 @@
 #include "store/management/cluster_view.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tillerkv {
 
@@ -43,6 +44,7 @@ std::vector<ShardUsage> ClusterView::compute_shard_usage() const {
       ++report_count;
       usage.size_bytes += report->size_bytes();
       usage.load += report->operations_per_second();
+      if (std::isnormal(report->sustained_load())) usage.sustained_load += report->sustained_load();
       if (usage.size_split_key.empty()) usage.size_split_key = report->size_split_key();
       if (report->operations_per_second() >= highest_load && !report->load_split_key().empty()) {
         highest_load = report->operations_per_second();
@@ -53,6 +55,7 @@ std::vector<ShardUsage> ClusterView::compute_shard_usage() const {
     usage.is_known = true;
     usage.size_bytes /= report_count;
     usage.load /= report_count;
+    usage.sustained_load /= static_cast<double>(report_count);
   }
   return shards;
 }

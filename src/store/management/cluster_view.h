@@ -33,7 +33,8 @@ struct ServerView {
 struct ShardUsage {
   bool is_known = false;  // Some replica holds the whole shard and has measured it.
   std::uint64_t size_bytes = 0;
-  std::uint64_t load = 0;  // Operations per second, averaged over the replicas.
+  std::uint64_t load = 0;     // Operations per second, averaged over the replicas.
+  double sustained_load = 0;  // The same over about 20 s.
   std::string size_split_key;
   std::string load_split_key;
   // Set by mark_oversized_shards. The shard is about to be split, and its parts should be placed separately.

@@ -23,8 +23,10 @@ struct ManagementOptions {
   std::uint64_t max_retained_log_bytes = std::uint64_t{4} << 30;
   std::uint64_t max_retained_log_records = std::uint64_t{1} << 20;
 
-  // A larger shard is always split.
+  // A larger shard is split, unless it is below 1/size_limit_shard_count of the data. That bounds the size of the
+  // topology, which each election and each change transfers whole.
   std::uint64_t max_shard_bytes = std::uint64_t{1} << 30;
+  std::uint64_t size_limit_shard_count = 1024;
   // With more servers than replicas, shards above min_split_bytes are split until each server can hold this many.
   int shards_per_server = 8;
   std::uint64_t min_split_bytes = std::uint64_t{4} << 20;

@@ -23,20 +23,21 @@ Thresholds compute_thresholds(const ClusterView& view, std::span<const ShardUsag
   const ManagementOptions& options = view.options;
   const auto server_count = std::ranges::count_if(
       view.topology->servers(), [&](const proto::Server& server) { return !view.is_leaving(server.name()); });
-  // The totals of a partial view are too low, and so would be the thresholds.
-  if (server_count <= kShardReplicaCount || !std::ranges::all_of(usage, &ShardUsage::is_known)) {
-    return {.size_bytes = options.max_shard_bytes};
-  }
   std::uint64_t total_bytes = 0;
   std::uint64_t total_load = 0;
   for (const ShardUsage& shard : usage) {
     total_bytes += shard.size_bytes;
     total_load += shard.load;
   }
+  const auto known_count = static_cast<std::uint64_t>(std::ranges::count_if(usage, &ShardUsage::is_known));
+  const std::uint64_t estimated_bytes = total_bytes / std::max<std::uint64_t>(known_count, 1) * usage.size();
+  const std::uint64_t max_bytes = std::max(options.max_shard_bytes, estimated_bytes / options.size_limit_shard_count);
+  // The totals of a partial view are too low, and so would be the thresholds.
+  if (server_count <= kShardReplicaCount || known_count < usage.size()) return {.size_bytes = max_bytes};
   const std::uint64_t target_count =
       std::max<std::int64_t>(server_count * options.shards_per_server / kShardReplicaCount, 1);
-  const std::uint64_t size_bytes = std::min(
-      std::max({total_bytes / target_count, options.min_split_bytes, std::uint64_t{1}}), options.max_shard_bytes);
+  const std::uint64_t size_bytes =
+      std::min(std::max({total_bytes / target_count, options.min_split_bytes, std::uint64_t{1}}), max_bytes);
   return {.size_bytes = size_bytes,
           .load = std::max(2 * total_load / target_count, options.min_split_load),
           .max_shard_count_for_load = 4 * std::max(target_count, total_bytes / size_bytes)};

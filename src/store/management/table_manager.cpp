@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/logging.h"
+#include "common/test_hooks.h"
 #include "store/management/commit_throttle.h"
 #include "store/management/log_trimming.h"
 #include "store/management/membership.h"
@@ -17,13 +18,38 @@ namespace {
 
 // The number of log size samples within the permitted apply lag.
 constexpr std::uint64_t kSamplesPerLagWindow = 64;
+// An update is linear in the number of replica sets, so one covers all the statuses of this period.
+constexpr Duration kThrottleUpdateDelay = 2ms;
+
+struct Plan {
+  std::uint64_t topology_index = 0;  // The plan is valid only while this topology is the newest.
+  std::uint64_t trim_index = 0;
+  std::string filling_server;
+  std::optional<proto::Topology> next_topology;
+};
+
+bool is_different(const proto::Topology& left, const proto::Topology& right) {
+  return left.SerializeAsString() != right.SerializeAsString();
+}
+
+Plan create_plan(ClusterView view, std::uint64_t retention_index, std::uint64_t commit_index) {
+  Plan plan{.topology_index = view.topology->index(),
+            .trim_index = std::min(plan_trim_index(view, retention_index), commit_index),
+            .filling_server = find_filling_source(view)};
+  view.trim_index = std::max(view.trim_index, plan.trim_index);
+  proto::Topology next = plan_topology(view);
+  if (is_different(next, *view.topology)) plan.next_topology = std::move(next);
+  return plan;
+}
 
 }  // namespace
 
-class TableManager::Implementation {
+class TableManager::Implementation : public std::enable_shared_from_this<Implementation> {
  public:
-  Implementation(EventLoop& loop, const LogDirectory& directory, LogControl& log, const ManagementOptions& options)
+  Implementation(EventLoop& loop, EventLoop& planning_loop, const LogDirectory& directory, LogControl& log,
+                 const ManagementOptions& options)
       : loop_(loop),
+        planning_loop_(planning_loop),
         directory_(directory),
         log_(log),
         options_(options),
@@ -73,16 +99,11 @@ class TableManager::Implementation {
     } else {
       RETURN_IF_ERROR(plan_admin_request(create_view(), request, next));
     }
-    append_if_changed(std::move(next));
+    if (is_different(next, *topology_)) log_.append_topology(std::move(next));
     return {};
   }
 
  private:
-  struct RangeHistory {
-    std::string end;
-    Instant creation_time;
-  };
-
   std::int64_t get_committed_offset() const { return static_cast<std::int64_t>(log_.get_committed_bytes()); }
   LogSizeHistory::Sample get_commit_sample() const { return {log_.get_commit_point().index, get_committed_offset()}; }
 
@@ -94,16 +115,29 @@ class TableManager::Implementation {
       const std::string address = directory_.find_address(server.name());
       monitors_.at(server.name()).update_address(address.empty() ? server.address() : address);
     }
-    if (!log_.can_change_topology()) return;
-    ClusterView view = create_view();
-    limit_disk_growth(find_filling_source(view));
-    trim_log(view);
-    append_if_changed(plan_topology(view));
+    if (is_planning_ || !log_.can_change_topology()) return;
+    is_planning_ = true;
+    // The view is immutable, and is released on planning_loop_ too.
+    planning_loop_.post([&loop = loop_, self = weak_from_this(), view = create_view(),
+                         retention_index = get_retention_index(),
+                         commit_index = log_.get_commit_point().index] mutable {
+      loop.post([self, plan = create_plan(std::move(view), retention_index, commit_index)] mutable {
+        if (const auto manager = self.lock()) manager->execute_plan(std::move(plan));
+      });
+    });
+  }
+
+  void execute_plan(Plan plan) {
+    is_planning_ = false;
+    limit_disk_growth(plan.filling_server);
+    if (plan.topology_index != log_.get_topology()->index()) return count_probe("plan_outdated");
+    if (plan.trim_index > trim_index_) log_.set_trim_index(trim_index_ = plan.trim_index);
+    if (plan.next_topology) log_.append_topology(std::move(*plan.next_topology));
   }
 
   void adopt_topology() {
     if (topology_ == log_.get_topology()) return;
-    topology_ = log_.get_topology();
+    const TopologyPtr previous = std::exchange(topology_, log_.get_topology());
     std::erase_if(monitors_, [&](const auto& entry) {
       if (find_server(*topology_, entry.first)) return false;
       throttle_.remove_server(entry.first);
@@ -113,17 +147,22 @@ class TableManager::Implementation {
       monitors_.try_emplace(server.name(), loop_, directory_.get_identity(), server.name(), options_.connection_timeout,
                             [this](const ServerMonitor& monitor) { handle_server_change(monitor); });
     }
-    std::map<std::string, RangeHistory> ranges;
-    for (int index = 0; index < topology_->shards_size(); ++index) {
-      const std::string& begin = topology_->shards(index).begin();
-      const std::string end(get_shard_end(*topology_, index));
-      const auto known = ranges_.find(begin);
-      const bool is_unchanged = known != ranges_.end() && known->second.end == end;
-      ranges[begin] = {end, is_unchanged ? known->second.creation_time : loop_.get_time()};
-    }
-    ranges_ = std::move(ranges);
+    update_shard_creation_times(previous ? *previous : proto::Topology::default_instance());
     throttle_.set_topology(*topology_);
     update_throttle();
+  }
+
+  void update_shard_creation_times(const proto::Topology& previous) {
+    std::vector<Instant> times(topology_->shards_size(), loop_.get_time());
+    for (int index = 0, old_index = 0; index < topology_->shards_size() && old_index < previous.shards_size();) {
+      const int order = topology_->shards(index).begin().compare(previous.shards(old_index).begin());
+      if (order == 0 && get_shard_end(*topology_, index) == get_shard_end(previous, old_index)) {
+        times[index] = shard_creation_times_[old_index];
+      }
+      index += order <= 0;
+      old_index += order >= 0;
+    }
+    shard_creation_times_ = std::move(times);
   }
 
   ClusterView create_view() const {
@@ -138,22 +177,18 @@ class TableManager::Implementation {
       const std::int64_t applied_offset = history_.estimate_offset(monitor.get_status()->applied_point().index());
       server.is_healthy = std::cmp_less_equal(get_committed_offset() - applied_offset, options_.max_apply_lag_bytes);
     }
-    for (const auto& [begin, range] : ranges_) view.shard_ages.push_back(loop_.get_time() - range.creation_time);
+    const Instant now = loop_.get_time();
+    for (const Instant time : shard_creation_times_) view.shard_ages.push_back(now - time);
     for (const auto& [address, replica] : directory_.get_replicas()) {
       view.trim_index = std::max(view.trim_index, replica.notice.base_index());
     }
     return view;
   }
 
-  void trim_log(ClusterView& view) {
+  std::uint64_t get_retention_index() const {
     const std::uint64_t commit_index = log_.get_commit_point().index;
-    const std::uint64_t retention_index = std::max(
-        history_.get_retention_index(), commit_index - std::min(commit_index, options_.max_retained_log_records));
-    const std::uint64_t index = std::min(plan_trim_index(view, retention_index), commit_index);
-    if (index <= trim_index_) return;
-    trim_index_ = index;
-    view.trim_index = std::max(view.trim_index, index);
-    log_.set_trim_index(index);
+    return std::max(history_.get_retention_index(),
+                    commit_index - std::min(commit_index, options_.max_retained_log_records));
   }
 
   void limit_disk_growth(const std::string& filling_server) {
@@ -164,12 +199,6 @@ class TableManager::Implementation {
         fmt::format("the disk of table server {} is filling faster than its shards move away", filling_server);
   }
 
-  void append_if_changed(proto::Topology next) {
-    if (next.SerializeAsString() == topology_->SerializeAsString()) return;
-    CHECK(validate_topology(next).has_value());
-    log_.append_topology(std::move(next));
-  }
-
   void handle_server_change(const ServerMonitor& monitor) {
     if (const proto::ShardStatus* status = monitor.get_status()) {
       history_.add_sample(get_commit_sample());
@@ -177,7 +206,7 @@ class TableManager::Implementation {
     } else {
       throttle_.remove_server(monitor.get_name());
     }
-    if (!throttle_timer_->is_pending()) throttle_timer_->start(Duration::zero());
+    if (!throttle_timer_->is_pending()) throttle_timer_->start(kThrottleUpdateDelay);
   }
 
   void update_throttle() {
@@ -195,6 +224,7 @@ class TableManager::Implementation {
   }
 
   EventLoop& loop_;
+  EventLoop& planning_loop_;
   const LogDirectory& directory_;
   LogControl& log_;
   const ManagementOptions options_;
@@ -205,7 +235,8 @@ class TableManager::Implementation {
 
   TopologyPtr topology_;
   std::map<std::string, ServerMonitor> monitors_;  // Of topology_, by server name.
-  std::map<std::string, RangeHistory> ranges_;     // Of topology_, by first key.
+  std::vector<Instant> shard_creation_times_;      // Of topology_, by shard index.
+  bool is_planning_ = false;
   std::uint64_t trim_index_ = 0;
   std::int64_t limit_offset_ = std::numeric_limits<std::int64_t>::max();
   std::string limit_reason_;
@@ -214,9 +245,9 @@ class TableManager::Implementation {
   const std::string empty_reason_;
 };
 
-TableManager::TableManager(EventLoop& loop, const LogDirectory& directory, LogControl& log,
+TableManager::TableManager(EventLoop& loop, EventLoop& planning_loop, const LogDirectory& directory, LogControl& log,
                            const ManagementOptions& options)
-    : implementation_(std::make_unique<Implementation>(loop, directory, log, options)) {}
+    : implementation_(std::make_shared<Implementation>(loop, planning_loop, directory, log, options)) {}
 
 TableManager::~TableManager() = default;
 

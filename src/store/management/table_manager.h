@@ -15,7 +15,9 @@ namespace tillerkv {
 // trims the log, reports when commits must wait, and changes the topology. All of its lasting state is the topology.
 class TableManager {
  public:
-  TableManager(EventLoop& loop, const LogDirectory& directory, LogControl& log, const ManagementOptions& options);
+  // The planners, whose time grows with the shards and the servers, run on `planning_loop`.
+  TableManager(EventLoop& loop, EventLoop& planning_loop, const LogDirectory& directory, LogControl& log,
+               const ManagementOptions& options);
   ~TableManager();
 
   // Empty unless new batches must wait for the shard replicas. Cheap: the leader calls it for each batch.
@@ -29,7 +31,7 @@ class TableManager {
 
  private:
   class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  std::shared_ptr<Implementation> implementation_;
 };
 
 }  // namespace tillerkv

@@ -33,13 +33,17 @@ void NoticeBroadcaster::update_presence() {
 }
 
 void NoticeBroadcaster::send_notice(const proto::LogNotice& notice, const TopologyPtr& topology, bool is_for_all) {
+  std::string topology_bytes;
   for (auto& [id, subscriber] : subscribers_) {
     const bool is_new = subscriber.presence_generation == 0;
     if (!is_for_all && !is_new && !contains_name(notice.standbys(), subscriber.server.address())) continue;
     proto::Message message;
     proto::LogNotice& copy = *message.mutable_log_notice() = notice;
     if (topology && std::exchange(subscriber.topology_index, topology->index()) != topology->index()) {
-      *copy.mutable_topology() = *topology;
+      // As an unknown field it has the same encoding, and is serialized once instead of copied for each subscriber.
+      if (topology_bytes.empty()) topology_bytes = topology->SerializeAsString();
+      proto::LogNotice::GetReflection()->MutableUnknownFields(&copy)->AddLengthDelimited(
+          proto::LogNotice::kTopologyFieldNumber, topology_bytes);
     }
     if (std::exchange(subscriber.presence_generation, presence_generation_) != presence_generation_) {
       *copy.mutable_presence() = presence_;

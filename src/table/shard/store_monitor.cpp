@@ -1,5 +1,7 @@
 #include "table/shard/store_monitor.h"
 
+#include <cmath>
+
 namespace tillerkv {
 namespace {
 
@@ -8,6 +10,8 @@ constexpr Duration kShardInterval = 1s;
 // A size split key is reused for as many rounds as it takes to find about this many in each.
 constexpr std::size_t kSplitKeysPerRound = 64;
 constexpr std::size_t kMinLoadSampleCount = 16;
+// The weight of the newest round in sustained_load. A move takes a minute, so it must not follow shorter bursts.
+constexpr double kLoadSmoothing = 0.05;
 
 // Returns the key that divides the sorted `keys` most evenly, or an empty one if a side would have under a tenth.
 std::string find_load_split_key(std::span<const std::string> keys) {
@@ -59,12 +63,14 @@ void StoreMonitor::measure_shards(RowStore& store, const proto::Topology& topolo
     report.set_is_measured(true);
     report.set_size_bytes(store.estimate_size(range));
     const auto old = previous.find(range.begin);
-    const bool is_reusable =
-        old != previous.end() && old->second.end() == range.end && (round_ + shards_.size()) % split_key_period != 0;
+    const bool is_unchanged = old != previous.end() && old->second.end() == range.end;
+    const bool is_reusable = is_unchanged && (round_ + shards_.size()) % split_key_period != 0;
     report.set_size_split_key(is_reusable ? old->second.size_split_key() : store.find_split_key(range));
     const std::span keys(std::ranges::lower_bound(sample.keys, range.begin),
                          std::ranges::lower_bound(sample.keys, range.end));
-    report.set_operations_per_second(static_cast<std::uint64_t>(rate_per_key * static_cast<double>(keys.size())));
+    const double rate = rate_per_key * static_cast<double>(keys.size());
+    report.set_operations_per_second(static_cast<std::uint64_t>(rate));
+    report.set_sustained_load(is_unchanged ? std::lerp(old->second.sustained_load(), rate, kLoadSmoothing) : rate);
     report.set_load_split_key(find_load_split_key(keys));
   }
 }

@@ -22,6 +22,7 @@ class ModelCluster {
     Duration outage_duration{};  // Connected if 0.
     std::uint64_t flushed_index = 100;
     bool is_log_current = true;  // While it is a connected member or learner.
+    bool is_lagging = false;
     // The progress of all its incoming shards.
     bool has_durable_copies = true;
     bool has_full_history = true;
@@ -48,7 +49,8 @@ class ModelCluster {
       ServerView& state = view.servers[name];
       state = {.outage_duration = server.outage_duration, .flushed_index = server.flushed_index};
       if (server.outage_duration > 0s) continue;
-      state.is_connected = state.is_healthy = true;
+      state.is_connected = true;
+      state.is_healthy = !server.is_lagging;
       state.is_log_current =
           server.is_log_current && (contains_name(topology.log_members(), name) || topology.log_learner() == name);
       state.address = name + ":1";
@@ -163,6 +165,7 @@ class ModelCluster {
       report.set_size_bytes(size_bytes);
       report.set_size_split_key(size_split_key);
       report.set_operations_per_second(load);
+      report.set_sustained_load(static_cast<double>(load));
       report.set_load_split_key(load_split_key);
     }
     return status;

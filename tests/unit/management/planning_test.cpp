@@ -3,6 +3,7 @@
 #include <set>
 
 #include "store/management/log_trimming.h"
+#include "store/management/shard_placement.h"
 #include "tests/support/simulated_scheduler.h"
 #include "tests/unit/management/model_cluster.h"
 
@@ -62,6 +63,15 @@ TEST(ShardBoundariesTest, SplitsOnlyAtSizeLimitWithThreeServers) {
   EXPECT_EQ(cluster.topology.shards_size(), 4);
 }
 
+TEST(ShardBoundariesTest, BoundsShardCountOfLargeDataSet) {
+  ModelCluster cluster(3);
+  cluster.options.size_limit_shard_count = 100;
+  cluster.set_total_bytes(4096 * cluster.options.max_shard_bytes);
+  cluster.run_until_stable();
+  EXPECT_GE(cluster.topology.shards_size(), 100);
+  EXPECT_LE(cluster.topology.shards_size(), 200);
+}
+
 TEST(ShardBoundariesTest, MergesEmptiedShardsAfterDelay) {
   ModelCluster cluster(3);
   cluster.set_total_bytes(7000 * kMebibyte);
@@ -113,6 +123,28 @@ TEST(ShardPlacementTest, IgnoresMeasurementNoise) {
     if (cluster.run_planner() && round >= 50) ++late_change_count;
   }
   EXPECT_EQ(late_change_count, 0);
+}
+
+TEST(ShardPlacementTest, MovesShardsAwayFromLaggingServer) {
+  ModelCluster cluster(9);
+  cluster.set_total_bytes(100 * kMebibyte);
+  cluster.servers["t0"].is_lagging = true;
+  cluster.run_until_stable();
+  EXPECT_LT(cluster.sum_by_server(cluster.key_bytes).at("t0"), 50 * kMebibyte);
+}
+
+TEST(ShardPlacementTest, ReportsFillingDisksOnlyForMajorityWithPendingMove) {
+  ModelCluster cluster(4);
+  const auto find_source = [&](std::initializer_list<std::string> filling_names) {
+    ClusterView view = cluster.create_view();
+    for (const std::string& name : filling_names) view.servers[name].is_disk_filling = true;
+    return find_filling_source(view);
+  };
+  EXPECT_EQ(find_source({"t0", "t1", "t2"}), "");
+  cluster.topology.mutable_shards(0)->add_incoming("t3");
+  cluster.topology.mutable_shards(0)->add_outgoing("t1");
+  EXPECT_EQ(find_source({"t1"}), "");
+  EXPECT_EQ(find_source({"t0", "t1"}), "t1");
 }
 
 TEST(ShardPlacementTest, BoundsConcurrentCopies) {

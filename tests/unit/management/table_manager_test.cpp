@@ -99,6 +99,7 @@ class TableManagerTest : public testing::Test {
   EventLoop& loop_ = host_.create_loop("leader");
   LogDirectory directory_{loop_, {"cluster", "node"}, /*is_node=*/true, {}, {}};
   TableManager manager_{loop_,
+                        host_.create_loop("planner"),
                         directory_,
                         log_,
                         {.max_apply_lag_bytes = 100 * kRecordBytes, .max_retained_log_bytes = 2000 * kRecordBytes}};
