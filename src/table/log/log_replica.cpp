@@ -358,6 +358,21 @@ void LogReplica::become_verified() {
   });
 }
 
+// A former member never catches up, so an old disk of one would count as intact forever, in an election of the
+// membership that this disk names.
+void LogReplica::report_committed_topology(TopologyPtr topology) {
+  loop_.post([this, topology = std::move(topology)] {
+    if (is_verified_ || is_verifying_ || state_.has_lost_state()) return;
+    if (contains_name(topology->log_members(), identity_.name) || !is_safeguard_enabled("obsolete_log")) return;
+    const TopologyPtr stored_topology = index_.find_topology(index_.get_last().index);
+    if (stored_topology && stored_topology->index() >= topology->index()) return;
+    count_probe("log_found_obsolete");
+    LOG_INFO("the log is obsolete: this server is no log member in the topology of index {}", topology->index());
+    state_.set_has_lost_state(true);
+    save_state();
+  });
+}
+
 void LogReplica::describe_replica(proto::LogStatus& status) const {
   index_.describe_log(status);
   status.set_promised_epoch(state_.promised_epoch());

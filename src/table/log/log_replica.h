@@ -19,6 +19,8 @@ class LogReplica {
 
   // Calls `handle_status` on the replica's loop. Thread-safe.
   void collect_status(std::function<void(proto::LogStatus)> handle_status);
+  // Lets a replica that is no log member, and so receives no appends, detect that its log is obsolete. Thread-safe.
+  void report_committed_topology(TopologyPtr topology);
 
  private:
   // What the replica knows of the log of its promised epoch's holder.

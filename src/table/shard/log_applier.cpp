@@ -21,7 +21,8 @@ constexpr Duration kReleasePollInterval = 10ms;
 
 LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Identity& identity,
                        const std::vector<std::string>& table_addresses, const ShardOptions& options,
-                       RowStoreFactory open_store, std::function<void()> notify_readers, WatchNotifier& watches)
+                       RowStoreFactory open_store, std::function<void()> notify_readers, WatchNotifier& watches,
+                       std::function<void(TopologyPtr)> handle_topology)
     : loop_(loop),
       flush_loop_(host.create_loop("shard-flush")),
       state_(state),
@@ -29,8 +30,9 @@ LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Ide
       open_store_(std::move(open_store)),
       notify_readers_(std::move(notify_readers)),
       watches_(watches),
+      handle_topology_(std::move(handle_topology)),
       directory_(loop, identity, /*is_node=*/false, table_addresses,
-                 {.handle_change = [this] { state_.announced_point.store_point(directory_.get_commit_point()); }}),
+                 {.handle_change = [this] { handle_directory_change(); }}),
       copier_(loop, directory_, options,
               {.handle_range_copied = [this] { needs_prompt_flush_ = true; },
                .handle_write_error = [this](const Error& error) { record_error(error); }}),
@@ -38,6 +40,13 @@ LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Ide
       open_timer_(loop.create_timer([this] { this->open_store(); })),
       maintenance_timer_(loop.create_timer([this] { run_maintenance(); })) {
   open_timer_->start(Duration::zero());
+}
+
+void LogApplier::handle_directory_change() {
+  state_.announced_point.store_point(directory_.get_commit_point());
+  if (reported_topology_ == directory_.get_topology()) return;
+  reported_topology_ = directory_.get_topology();
+  handle_topology_(reported_topology_);
 }
 
 void LogApplier::add_commit_hint(const CommitPoint& point) {

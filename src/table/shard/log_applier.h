@@ -19,12 +19,14 @@ class LogApplier {
  public:
   LogApplier(Host& host, EventLoop& loop, ShardState& state, const Identity& identity,
              const std::vector<std::string>& table_addresses, const ShardOptions& options, RowStoreFactory open_store,
-             std::function<void()> notify_readers, WatchNotifier& watches);
+             std::function<void()> notify_readers, WatchNotifier& watches,
+             std::function<void(TopologyPtr)> handle_topology);
 
   void add_commit_hint(const CommitPoint& point);
   void handle_store_error(std::uint64_t store_generation, const Error& error);
 
  private:
+  void handle_directory_change();
   void open_store();
   void close_store();
   void record_error(const Error& error);
@@ -44,6 +46,8 @@ class LogApplier {
   RowStoreFactory open_store_;
   std::function<void()> notify_readers_;
   WatchNotifier& watches_;
+  std::function<void(TopologyPtr)> handle_topology_;
+  TopologyPtr reported_topology_;
   LogDirectory directory_;
   std::shared_ptr<RowStore> store_;
   std::uint64_t store_generation_ = 0;

@@ -197,23 +197,36 @@ TEST_F(ElectionSafetyTest, QuorumOfCopiesDoesNotCommitRecordOfEarlierEpoch) {
   EXPECT_EQ(get_value(connect_client(get_leader()), "item"), std::nullopt);
 }
 
-using MembershipSafetyTest = Scenario;
+// The log moves from tables {0, 1, 2} to {2, 3, 4}.
+class MembershipSafetyTest : public Scenario {
+ protected:
+  void SetUp() override {
+    ClusterOptions options = get_default_options();
+    options.table_count = 5;
+    start_cluster(options, /*has_workload=*/false);
+    for (const Machine& table : get_cluster().get_tables()) copies_.push_back(SimulatedCluster::copy_disk(table));
+    for (const int index : {0, 1}) {
+      proto::AdminRequest request;
+      request.mutable_replace_log()->set_old_name(get_table(index).name);
+      request.mutable_replace_log()->set_new_name(get_table(index + 3).name);
+      get_monitor().send_admin_request(get_leader(), request,
+                                       [](const auto& result) { EXPECT_TRUE(is_success(result)); });
+      wait_until([&] { return !contains_name(get_monitor().get_topology().log_members(), get_table(index).name); });
+      run_for(500ms);
+    }
+  }
+
+  void restart_from_old_disk(int index) {
+    get_cluster().cut_power(get_table(index));
+    get_table(index).disk.restore_image(copies_[index].files);
+    get_cluster().start_process(get_table(index));
+  }
+
+ private:
+  std::vector<DiskCopy> copies_;
+};
 
 TEST_F(MembershipSafetyTest, OldDisksOfEarlierMembershipElectNoLeader) {
-  ClusterOptions options = get_default_options();
-  options.table_count = 5;
-  start_cluster(options, /*has_workload=*/false);
-  std::vector<DiskCopy> copies;
-  for (const Machine& table : get_cluster().get_tables()) copies.push_back(SimulatedCluster::copy_disk(table));
-  for (const int index : {0, 1}) {
-    proto::AdminRequest request;
-    request.mutable_replace_log()->set_old_name(get_table(index).name);
-    request.mutable_replace_log()->set_new_name(get_table(index + 3).name);
-    get_monitor().send_admin_request(get_leader(), request,
-                                     [](const auto& result) { EXPECT_TRUE(is_success(result)); });
-    wait_until([&] { return !contains_name(get_monitor().get_topology().log_members(), get_table(index).name); });
-    run_for(500ms);
-  }
   const Database database = connect_client(get_follower());
   require_value(wait_for(set_value(database, "item", "confirmed")));
   run_for(200ms);
@@ -223,16 +236,34 @@ TEST_F(MembershipSafetyTest, OldDisksOfEarlierMembershipElectNoLeader) {
     return frame.get_type() == Message::kVoteRequest && frame.source_address.starts_with("node") &&
            (frame.target_address == get_table(3).address || frame.target_address == get_table(4).address);
   });
+  // The former members do not learn that their logs are obsolete.
+  intercept_frames(FrameAction::postpone, [](const SimulatedFrame& frame) {
+    return frame.get_type() == Message::kLogNotice && frame.target_address.starts_with("table");
+  });
   get_cluster().kill_process(get_leader());
-  for (const int index : {0, 1, 2}) {
-    get_cluster().cut_power(get_table(index));
-    get_table(index).disk.restore_image(copies[index].files);
-    get_cluster().start_process(get_table(index));
-  }
+  for (const int index : {0, 1, 2}) restart_from_old_disk(index);
   run_for(2s);
   release_frames();
 
   EXPECT_EQ(get_value(database, "item"), "confirmed");
+}
+
+TEST_F(MembershipSafetyTest, FormerMembersWithObsoleteLogsElectNoLeader) {
+  for (const int index : {0, 1}) restart_from_old_disk(index);
+  require_value(wait_for(set_value(connect_client(get_follower()), "item", "confirmed")));
+  run_for(1s);
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+
+  // The new nodes know of no commit, and only the servers of the first membership run.
+  for (Machine* machine : get_cluster().get_machines()) get_cluster().cut_power(*machine);
+  restart_from_old_disk(2);
+  for (const int index : {0, 1}) get_cluster().start_process(get_table(index));
+  for (Machine& node : get_cluster().get_nodes()) get_cluster().start_process(node);
+  run_for(3s);
+
+  EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
+  for (const int index : {3, 4}) get_cluster().start_process(get_table(index));
+  EXPECT_EQ(get_value(connect_client(get_follower()), "item"), "confirmed");
 }
 
 }  // namespace
