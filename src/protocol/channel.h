@@ -46,6 +46,7 @@ class Channel : private ConnectionHandler {
   const proto::Hello& get_peer() const { return *peer_; }
   Role get_peer_role() const { return peer_role_; }
   std::size_t get_queued_bytes() const { return connection_ ? connection_->get_queued_bytes() : 0; }
+  std::uint64_t get_received_bytes() const { return connection_ ? connection_->get_received_bytes() : 0; }
 
  private:
   // Outlives the channel while a handler runs.

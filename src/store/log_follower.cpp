@@ -13,6 +13,8 @@ constexpr Duration kIdleTimeout = 3s;
 // The timeout doubles until a record arrives, since one large record can take longer.
 constexpr Duration kMinStallTimeout = 50ms;
 constexpr Duration kMaxStallTimeout = 1600ms;
+// A source that sends this much in one tick is in the middle of a batch. Heartbeats stay far below it.
+constexpr std::uint64_t kMinTransferBytes = 4096;
 // How long to wait for the notice of a replica that may still hold the records, before accepting a gap.
 constexpr Duration kGapDelay = 1s;
 constexpr Duration kPreferredRetryInterval = 5s;
@@ -64,7 +66,11 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     const Instant now = loop_.get_time();
     if (now - hint_time_ > kHintLifetime) lowest_hint_ = {};
     const bool is_behind = std::max(directory_.get_commit_point().index, lowest_hint_.index) >= next_index_;
-    const bool is_stalled = std::exchange(was_behind_, is_behind) && next_index_ == next_index_at_tick_;
+    const std::uint64_t received_bytes = channel_ ? channel_->get_received_bytes() : 0;
+    const bool is_receiving = received_bytes >= received_bytes_at_tick_ + kMinTransferBytes;
+    const bool is_stalled =
+        std::exchange(was_behind_, is_behind) && next_index_ == next_index_at_tick_ && !is_receiving;
+    received_bytes_at_tick_ = received_bytes;
     next_index_at_tick_ = next_index_;
     stall_duration_ = is_stalled ? stall_duration_ + kTickInterval : Duration::zero();
     if (channel_ && stall_duration_ >= stall_timeout_) {
@@ -123,7 +129,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     commit_index_at_source_time_ = directory_.get_commit_point().index;
     source_name_ = replica.name;
     stall_duration_ = Duration::zero();
-    consumed_bytes_ = reported_bytes_ = pending_bytes_ = 0;
+    consumed_bytes_ = reported_bytes_ = pending_bytes_ = received_bytes_at_tick_ = 0;
     channel_ = std::make_unique<Channel>(loop_, loop_.connect(replica.link->get_address(), Service::log),
                                          directory_.get_identity(), kIdleTimeout, Role::server,
                                          Channel::Handlers{
@@ -225,6 +231,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   std::uint64_t reported_bytes_ = 0;
 
   std::uint64_t next_index_at_tick_ = 0;
+  std::uint64_t received_bytes_at_tick_ = 0;
   bool was_behind_ = false;
   Duration stall_duration_{};
   Duration stall_timeout_ = kMinStallTimeout;
