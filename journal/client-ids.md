@@ -17,8 +17,8 @@ holds one outcome and acknowledgement needs no request. The most recently freed 
 rows in the leader's cache.
 
 - A slot whose commit ended unknown is retired. Its outcome stays until the caller acknowledges it, and blocks nothing.
-- A refused commit that cannot land still uses up its sequence. Otherwise `get_outcome` for that identity would later
-  report another transaction's commit.
+- A refused commit that cannot take effect still uses up its sequence. Otherwise `get_outcome` for that identity would
+  later report another transaction's commit.
 - A forked child starts a new client with a new prefix, and never touches the inherited one.
 
 Not solved: the rows of exited processes are never removed.
@@ -28,11 +28,11 @@ unknown one.
 
 ## Retryable or unknown
 
-A commit may have landed if any copy was written to a connection and no reply said that the node had not forwarded it.
-Three rules keep that case rare:
+A commit may have taken effect if any copy was written to a connection and no reply said that the node had not forwarded
+it. Three rules keep that case rare:
 
 - The node's timeout ends up to 250 ms before the caller's, so that its refusal arrives in time.
-- A refused commit that cannot have landed is not resent within that margin.
+- A refused commit that cannot have taken effect is not resent within that margin.
 - When the client leaves a working node, the old connection stays open until its requests have ended.
 
 ## One hot key

@@ -13,7 +13,7 @@ hides. Every serious defect below is in one of those three parts.
 | Full tmpfs | Commits continued into preallocated log segments while no replica could flush, and would then be throttled without an error that names the cause. | `out_of_space` while most replicas of a shard are full |
 | Extreme fields | One grant or append with epoch 2^64 - 1 was promised, which leaves no epoch for a later election. | Above 2^62 an epoch may grow by 2^20 at most |
 | Another cluster's directory, by reading the code | Only the log named its owner. With an empty or separate `--log-dir`, a server would serve another cluster's rows. | The rows directory names its owner too |
-| Oversized frame | The connection closed without a reason. | `goodbye` with `too_large` |
+| Oversized frame | The connection closed without a reason. | `close_reason` with `too_large` |
 | `shard_fuzzer` | The `row_count` of a peer's reply sized an allocation of 4 GiB. | Bounded by the size of the rows |
 
 ## Reads on a full disk

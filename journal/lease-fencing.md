@@ -38,7 +38,7 @@ None of these were timed; they were decided by counterexample or by counting rou
 | A stray higher epoch on one replica | The leader stands again | Its conflict index holds uncommitted writes and must be discarded anyway. |
 | | The leader releases the lease | Chosen. A warm standby takes over on the same path as in any handover. |
 
-## Additions to the starting design
+## Rules added during the implementation
 
 - An election among unverified replicas needs all members, and also a quorum of disks that are not known to be
   empty, old or damaged. Without that, two wiped replicas and one stale one would elect a leader and lose commits

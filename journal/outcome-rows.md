@@ -20,12 +20,12 @@ The row is self-contained, so a standby's cache entry is complete after replayin
 
 ## Consequences
 
-- A batch with only rejections takes one version, because system rows are versioned like any other. The starting
-  design said that rejections take no version.
+- A batch with only rejections takes one version, because system rows are versioned like any other. The first
+  plan was that rejections take no version.
 - `session_fenced` is not stored as an outcome. If it were, an old copy of an actor could use up the sequence that the
   new copy is about to commit under a caller-owned ID.
 - A later session starts 1,000,000 sequences after the previous one. Otherwise the old copy's undecided sequence N and
-  the new session's N are the same key, and the old copy could be told that its commit landed.
+  the new session's N are the same key, and the old copy could be told that its commit took effect.
 - A watermark alone cannot express "the new session delivered its outcomes, but the old session's last one is still
   unclaimed". The row therefore holds one more discarded run, and earlier runs overflow.
 - `open_session` is conditional on the current generation. Unconditional, a delayed duplicate would fence the session

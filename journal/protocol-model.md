@@ -8,7 +8,7 @@ We wanted an exhaustive search that fits in CI, and evidence that each rule is n
 
 ## What is modelled
 
-Three replicas, and two or three candidates that each make one attempt. The model was written from the design.
+Three replicas, and two or three candidates that each make one attempt. The model was written from the protocol's rules, not from the code.
 
 | Abstraction | Why it loses no safety violation |
 | --- | --- |
@@ -44,8 +44,8 @@ committed records, forgetting the votes of a candidate that cannot win, and symm
 
 ## Findings
 
-**The recheck must compare the holder, not only the epoch.** With a recheck of incarnation and epoch, as the design words
-it, two faults give one epoch two leaders:
+**The recheck must compare the holder, not only the epoch.** With a recheck of incarnation and epoch, as first planned,
+two faults give one epoch two leaders:
 
 1. X wins epoch 1 with A and B. Y, which also asks for epoch 1, gets C.
 2. A loses its disk, grants epoch 1 to Y while unverified, and then catches up from X.

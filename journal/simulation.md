@@ -2,7 +2,7 @@
 
 ## Problem
 
-The promises depend on orders of events that real processes produce too rarely to test, and cannot replay. The design
+The promises depend on orders of events that real processes produce too rarely to test, and cannot replay. The code
 keeps I/O and clocks behind interfaces, so the production code can run from a seed. The open question was how to
 simulate *blocking* calls in one thread: the log storage and the row store block their own threads.
 
@@ -46,7 +46,7 @@ The searches were limited by time, and those of the first mix were shorter, so o
 The other ten safeguards were each detected within 40 seeds. These nine have scripted schedules, so that CI does not
 depend on luck. Bug 2 appeared only with the second mix.
 
-`verify_whole_log` is needed for another reason than the design gives. The design fears an acknowledgement from before
+`verify_whole_log` is needed for another reason than expected. The expected hazard was an acknowledgement from before
 the restart, but the leader discards a replica's progress when its connection closes, so it never counts one later. The
 schedule that does fail has a new leader whose `epoch_start` is not committed: its commit index says nothing yet about
 earlier epochs, so "the committed prefix" would verify an old disk with nearly no records.

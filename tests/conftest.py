@@ -4,31 +4,17 @@ import contextlib
 import json
 import os
 import pathlib
-import random
 import signal
 import socket
 import subprocess
-import sys
 import time
 
 import pytest
+import tillerkv
+from local_cluster import start_cluster
+from process_support import BINARY, find_base_port
 
-BUILD_DIRECTORY = pathlib.Path(__file__).resolve().parents[1] / "build" / "release"
-sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
-
-import tillerkv  # noqa: E402
-
-PORT_COUNT = 20
 NODE_COUNT = 3
-
-
-def find_base_port():
-    for base_port in random.sample(range(15000, 16000, PORT_COUNT), k=1000 // PORT_COUNT):
-        with contextlib.suppress(OSError), contextlib.ExitStack() as sockets:
-            for port in range(base_port, base_port + PORT_COUNT):
-                sockets.enter_context(socket.create_server(("127.0.0.1", port)))
-            return base_port
-    raise RuntimeError(f"no range of {PORT_COUNT} ports is free")
 
 
 def wait_until_stopped(pid):
@@ -46,7 +32,7 @@ class LocalCluster:
         self.processes = json.loads((data_directory / "processes.json").read_text())
 
     def get_leader_address(self):
-        command = [BUILD_DIRECTORY / "tillerkv", "status", "--addresses", self.addresses, "--json"]
+        command = [BINARY, "status", "--addresses", self.addresses, "--json"]
         return json.loads(subprocess.run(command, capture_output=True).stdout)["leader"]["address"]
 
     def send_signal(self, addresses, signal_number):
@@ -70,16 +56,10 @@ class LocalCluster:
 
 def run_cluster(data_directory, *options):
     base_port = find_base_port()
-    command = [BUILD_DIRECTORY / "tillerkv", "cluster", "--nodes", str(NODE_COUNT), "--tables", "3"]
-    command += ["--data-dir", data_directory, "--base-port", str(base_port), *options]
-    command += ["--table-arg=--marker-dir", f"--table-arg={data_directory}"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            assert any(line.startswith("ready") for line in process.stdout)
-            yield LocalCluster(data_directory, base_port)
-        finally:
-            process.terminate()
-            process.communicate()
+    arguments = ["--nodes", NODE_COUNT, "--tables", 3, "--base-port", base_port, *options]
+    arguments += ["--table-arg=--marker-dir", f"--table-arg={data_directory}"]
+    with start_cluster(BINARY, data_directory, arguments):
+        yield LocalCluster(data_directory, base_port)
 
 
 @pytest.fixture(scope="session")

@@ -60,6 +60,4 @@ inline Duration convert_seconds(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
 }
 
-inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 }  // namespace tillerkv::bench

@@ -94,7 +94,7 @@ class Database : public TransactionSource<Database> {
   Future<void> sleep_for(Timeout delay) const;
 
   ClientStatistics get_statistics() const;
-  // Ends every operation in progress with ErrorCode::closed, or unknown_outcome for a commit that may land.
+  // Ends every operation in progress with ErrorCode::closed, or unknown_outcome for a commit that may take effect.
   void close() const;
 
  private:

@@ -12,7 +12,7 @@ using Version = std::uint64_t;
 
 // The numbers are part of the wire and storage formats.
 enum class ErrorCode : std::uint32_t {
-  // Decided rejections: the transaction did not land and cannot land.
+  // Decided rejections: the transaction did not take effect and never will.
   conflict = 1,
   transaction_too_old = 2,
   aborted = 3,  // get_outcome decided the sequence before the commit arrived.
@@ -54,7 +54,7 @@ std::string_view get_error_name(ErrorCode code);
 struct Error {
   ErrorCode code = ErrorCode::invalid_argument;
   std::string message;
-  // Set by the client library. True only if the transaction has not landed and cannot land.
+  // Set by the client library. True only if the transaction has not taken effect and never will.
   bool is_retryable = false;
   // The identity of the commit, for unknown_outcome and sequence_reused.
   std::string client_id;

@@ -108,7 +108,7 @@ Future<Outcome> Database::get_outcome(std::string_view client_id, std::uint64_t 
                                [](Response& response) -> Result<Outcome> {
                                  if (!response.error) return Outcome{true, response.reply->commit_reply().version()};
                                  if (client::is_decided_rejection(response.error->code)) return Outcome{};
-                                 // Never retryable: the transaction in question may have landed.
+                                 // Never retryable: the transaction in question may have taken effect.
                                  response.error->client_id = response.request.commit_request().client_id();
                                  response.error->sequence = response.request.commit_request().sequence();
                                  return std::unexpected(std::move(*response.error));

@@ -5,7 +5,7 @@
 
 namespace tillerkv::client {
 
-// The transaction did not land and cannot land.
+// The transaction did not take effect and never will.
 inline bool is_decided_rejection(ErrorCode code) {
   return code == ErrorCode::conflict || code == ErrorCode::transaction_too_old || code == ErrorCode::aborted ||
          code == ErrorCode::future_version;

@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::size_t kMaxPendingRequests = std::size_t{1} << 20;
 constexpr std::size_t kMaxPendingBytes = std::size_t{1} << 30;
-// Above this much unwritten output, requests wait in the dispatcher, where they certainly have not landed.
+// Above this much unwritten output, requests wait in the dispatcher, where they certainly have not taken effect.
 constexpr std::size_t kMaxQueuedBytes = std::size_t{16} << 20;
 constexpr Duration kSendPollInterval = 1ms;
 constexpr Duration kMaxCommitHold = 10s;
@@ -170,7 +170,7 @@ void RequestDispatcher::handle_error_reply(std::uint64_t id, Request& request, p
                                            const proto::Error& wire_error) {
   const ConnectionId connection_id = std::exchange(request.connection_id, 0);
   connections_.finish_request(connection_id);
-  request.may_have_landed |= reply.commit_reply().was_forwarded();
+  request.may_have_committed |= reply.commit_reply().was_forwarded();
   Error error = decode_error(wire_error);
   if (!should_resend(request, error.code)) return finish_request(id, &reply, std::move(error));
 
@@ -183,7 +183,7 @@ void RequestDispatcher::handle_error_reply(std::uint64_t id, Request& request, p
                          kMinResendDelay * (1 << std::min(request.send_count - 1, kMaxResendDoublings)));
   const Instant resend_time = loop_.get_time() + delay + loop_.draw_jitter(delay / 2);
   // A copy whose refusal would arrive after the deadline could only turn a known result into an unknown one.
-  if (resend_time >= (request.may_have_landed ? request.deadline : request.node_deadline)) {
+  if (resend_time >= (request.may_have_committed ? request.deadline : request.node_deadline)) {
     return finish_request(id, &reply, std::move(error));
   }
   count_probe("client_resends_after_refusal");
@@ -194,7 +194,7 @@ void RequestDispatcher::handle_error_reply(std::uint64_t id, Request& request, p
 bool RequestDispatcher::should_resend(const Request& request, ErrorCode code) const {
   switch (code) {
     case ErrorCode::out_of_space:
-      return request.may_have_landed;
+      return request.may_have_committed;
     case ErrorCode::future_version:
       // The node lags if this client has seen the version committed.
       return request.message.has_read_request() && request.message.read_request().version() <= known_point_.version();
@@ -217,7 +217,7 @@ void RequestDispatcher::handle_loss(ConnectionId connection_id) {
     count_probe("client_resends_after_connection_loss");
     Request& request = requests_.at(id);
     request.connection_id = 0;
-    request.may_have_landed = true;
+    request.may_have_committed = true;
   }
   unsent_ids_.insert(unsent_ids_.begin(), ids.begin(), ids.end());
   send_queued_requests();
@@ -267,7 +267,7 @@ void RequestDispatcher::finish_request(std::uint64_t id, proto::Message* reply, 
   Response response{.request = request.message,
                     .reply = reply,
                     .error = std::move(error),
-                    .may_have_landed = request.may_have_landed || request.connection_id != 0};
+                    .may_have_committed = request.may_have_committed || request.connection_id != 0};
   request.callback(response);
 }
 

@@ -20,7 +20,7 @@ struct Response {
   proto::Message* reply;
   std::optional<Error> error;
   // Some copy was written to a connection, and no reply said that the node had not forwarded it.
-  bool may_have_landed;
+  bool may_have_committed;
 };
 
 // Delivers read and commit requests to a node. Sends the same request again after a lost connection or a refusal, until
@@ -52,7 +52,7 @@ class RequestDispatcher {
     std::size_t payload_bytes = 0;
     ConnectionId connection_id = 0;  // Of the copy that awaits a reply.
     std::uint32_t send_count = 0;
-    bool may_have_landed = false;  // By the copies that no longer await a reply.
+    bool may_have_committed = false;  // By the copies that no longer await a reply.
     std::unique_ptr<Error> last_refusal;
   };
 

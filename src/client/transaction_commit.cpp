@@ -137,7 +137,7 @@ void TransactionState::handle_commit_response(IdSource source, Response& respons
     const ErrorCode code = result.error().code;
     return code == ErrorCode::invalid_argument || code == ErrorCode::too_large || code == ErrorCode::permission_denied;
   };
-  is_outcome_unknown_ = !is_decided_ && (response.may_have_landed || is_outcome_unknown_ ||
+  is_outcome_unknown_ = !is_decided_ && (response.may_have_committed || is_outcome_unknown_ ||
                                          (source == IdSource::caller && !is_request_error()));
 
   Counters& counters = core_->get_counters();

@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/keys.h"
 #include "protocol/operations.h"
 
 namespace tillerkv::client {
@@ -53,7 +54,7 @@ class WriteIndex {
     for (auto write = writes_.lower_bound(begin); write != writes_.end() && write->first < end; ++write) {
       if (write->second.is_delta) continue;
       if (begin < write->first) visit(begin, write->first);
-      begin = write->first + '\0';
+      begin = get_successor_key(write->first);
     }
     if (begin < end) visit(begin, end);
   }

@@ -15,4 +15,6 @@ inline std::int64_t to_milliseconds(Duration duration) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(duration).count();
 }
 
+inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
 }  // namespace tillerkv

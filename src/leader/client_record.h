@@ -16,7 +16,7 @@ inline constexpr std::string_view kClientRecordPrefix = "\xff/c/";
 
 struct Outcome {
   std::uint64_t sequence = 0;
-  std::optional<ErrorCode> error_code;  // Absent if the commit landed.
+  std::optional<ErrorCode> error_code;  // Absent if the commit took effect.
   Version version = 0;                  // Of the commit, or of the winner of a conflict.
   std::uint64_t mutation_hash = 0;
 };

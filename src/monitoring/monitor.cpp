@@ -42,7 +42,7 @@ HttpResponse Monitor::handle_request(std::string_view path) const {
     const Instant now = get_time_();
     const Duration stall_duration = now - std::min(now, sample.poll_time);
     writer.add_value("loop_stall_seconds", "How long the loop has not answered; its other metrics are that old.",
-                     std::chrono::duration<double>(stall_duration).count(), fmt::format("loop=\"{}\"", source.name));
+                     to_seconds(stall_duration), fmt::format("loop=\"{}\"", source.name));
     const Report report = sample.create_report ? sample.create_report() : Report{"", "the server is starting"};
     metrics += report.metrics;
     if (stall_duration >= (is_readiness ? kUnreadyDelay : kNotLiveDelay)) {

@@ -79,7 +79,7 @@ void ClientService::describe_service(proto::NodeStatus& status) const {
 
 void ClientService::handle_commit(ChannelId id, Channel& channel, proto::Message& message) {
   Result<void> validation = validate_commit_request(message.commit_request(), channel.get_peer_role());
-  // The leader would refuse it too, but the client would then not know that the commit cannot land.
+  // The leader would refuse it too, but the client would then not know that the commit cannot take effect.
   if (const proto::RestoreState& restore = store_.get_restore_state();
       is_restore_incomplete(restore) && message.commit_request().kind() != proto::CommitRequest::ADMIN) {
     validation = std::unexpected(make_restore_refusal(restore));

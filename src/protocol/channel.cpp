@@ -62,7 +62,7 @@ void Channel::handle_frame(std::string_view payload) {
   if (!message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
     return close_with_error(format_error(ErrorCode::protocol_error, "frame of {} bytes is malformed", payload.size()));
   }
-  if (message.has_goodbye()) return handle_close(decode_error(message.goodbye()));
+  if (message.has_close_reason()) return handle_close(decode_error(message.close_reason()));
   if (peer_ && payload.empty()) return;
   const std::shared_ptr<Callbacks> callbacks = callbacks_;
   const Result<void> result = peer_ ? callbacks->handlers.handle_message(message) : handle_hello(message);
@@ -109,14 +109,14 @@ void Channel::handle_tick() {
   tick_timer_->start(tick_interval_);
 }
 
-void Channel::send_goodbye(const Error& error) {
+void Channel::send_close_reason(const Error& error) {
   proto::Message message;
-  encode_error(error, *message.mutable_goodbye());
+  encode_error(error, *message.mutable_close_reason());
   send_message(message);
 }
 
 void Channel::close_with_error(const Error& error) {
-  send_goodbye(error);
+  send_close_reason(error);
   handle_close(error);
 }
 

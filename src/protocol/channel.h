@@ -56,12 +56,12 @@ class Channel : private ConnectionHandler {
   };
 
   void handle_frame(std::string_view payload) override;
-  void handle_invalid_frame(const Error& error) override { send_goodbye(error); }
+  void handle_invalid_frame(const Error& error) override { send_close_reason(error); }
   void handle_close(const Error& error) override;
   Result<void> handle_hello(proto::Message& message);
   std::size_t get_max_queued_bytes() const;
   void handle_tick();
-  void send_goodbye(const Error& error);
+  void send_close_reason(const Error& error);
   void close_with_error(const Error& error);
 
   std::unique_ptr<Connection> connection_;

@@ -21,6 +21,11 @@ bool contains_name(const Names& names, std::string_view name) {
   return std::find(names.begin(), names.end(), name) != names.end();
 }
 
+// Returns whether `server_name` is a replica of `shard`, or is receiving it.
+inline bool is_shard_assigned(const proto::Shard& shard, std::string_view server_name) {
+  return contains_name(shard.replicas(), server_name) || contains_name(shard.incoming(), server_name);
+}
+
 inline int get_quorum_size(const proto::Topology& topology) { return topology.log_members_size() / 2 + 1; }
 
 // Returns null if there is no server with `name`.

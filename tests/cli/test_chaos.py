@@ -4,7 +4,8 @@ import json
 import subprocess
 
 import pytest
-from test_command_line import BINARY, TIMEOUT_SECONDS, Cluster, find_base_port, run_binary
+from process_support import BINARY, TIMEOUT_SECONDS, find_base_port, run_binary
+from test_command_line import Cluster
 
 LOAD_ARGUMENTS = ["--rate", "500", "--players", "20"]
 
@@ -49,16 +50,16 @@ def test_merged_recordings_pass_and_a_partial_history_fails(tmp_path):
     merged = run_binary("chaos", "check", "--clock-uncertainty-ms", 50, *paths)
     assert merged.returncode == 0, merged.stdout
     partial = [run_binary("chaos", "check", path) for path in paths]
-    assert any(process.returncode == 3 and b"VIOLATED" in process.stdout for process in partial)
+    assert any(process.returncode == 3 and "VIOLATED" in process.stdout for process in partial)
 
 
 @pytest.mark.parametrize(
     "arguments, message",
     [
-        (["--faults", "unknown"], b"kill-leader"),
-        (["--faults", "drain-table"], b"--tables"),
-        (["--faults", "kill-table", "--failovers", 1], b"leader fault"),
-        (["check", __file__], b"tillerkv-history"),
+        (["--faults", "unknown"], "kill-leader"),
+        (["--faults", "drain-table"], "--tables"),
+        (["--faults", "kill-table", "--failovers", 1], "leader fault"),
+        (["check", __file__], "tillerkv-history"),
     ],
 )
 def test_invalid_input_is_explained(arguments, message):

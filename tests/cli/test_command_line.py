@@ -1,34 +1,13 @@
 """Runs the tillerkv binary as a user does, against a local cluster."""
 
-import contextlib
 import json
 import os
-import pathlib
-import random
 import select
 import signal
-import socket
 import subprocess
 
 import pytest
-
-BINARY = pathlib.Path(__file__).parents[2] / "build/release/tillerkv"
-PORT_COUNT = 8
-TIMEOUT_SECONDS = 120
-
-
-def find_base_port():
-    """Returns the first of PORT_COUNT free ports below the ephemeral range."""
-    while True:
-        base_port = random.randrange(11200, 11900)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            for port in range(base_port, base_port + PORT_COUNT):
-                stack.enter_context(socket.create_server(("127.0.0.1", port)))
-            return base_port
-
-
-def run_binary(*arguments, **options):
-    return subprocess.run([BINARY, *map(str, arguments)], capture_output=True, timeout=TIMEOUT_SECONDS, **options)
+from process_support import BINARY, TIMEOUT_SECONDS, find_base_port, run_binary
 
 
 class Cluster:
@@ -57,7 +36,7 @@ class Cluster:
 
     def run_command(self, *arguments, **options):
         addresses = ",".join(child["address"] for child in self.children if child["role"] == "node")
-        return run_binary(*arguments, "--addresses", addresses, **options)
+        return run_binary(*arguments, "--addresses", addresses, text=False, **options)
 
 
 @pytest.fixture
@@ -116,4 +95,4 @@ def test_status_names_missing_log_replicas(local_cluster):
 def test_cluster_refuses_port_in_use(local_cluster, tmp_path):
     result = run_binary("cluster", "--data-dir", tmp_path / "other", "--base-port", local_cluster.base_port)
     assert result.returncode == 3
-    assert b"already in use" in result.stderr
+    assert "already in use" in result.stderr

@@ -84,9 +84,9 @@ class Connection:
                 return getattr(message, name)
         return None
 
-    def check_goodbye(self, code, text=""):
-        goodbye = self.receive_body("goodbye")
-        assert goodbye and goodbye.code == code and text.encode() in goodbye.message, goodbye
+    def check_close_reason(self, code, text=""):
+        close_reason = self.receive_body("close_reason")
+        assert close_reason and close_reason.code == code and text.encode() in close_reason.message, close_reason
 
 
 def open_channel(cluster, service, cluster_id=None, server=None):
@@ -106,27 +106,27 @@ def test_invalid_preamble_or_handshake_closes_connection(cluster, service):
     assert Connection(cluster, service, b"GET / HT").receive_body("hello") is None
     assert Connection(cluster, service, pack_preamble(200)).peer_preamble == pack_preamble(0)
 
-    open_channel(cluster, service, "another-cluster").check_goodbye(WRONG_CLUSTER, "another-cluster")
+    open_channel(cluster, service, "another-cluster").check_close_reason(WRONG_CLUSTER, "another-cluster")
     connection = Connection(cluster, service)
     connection.send_message(ping={})
-    connection.check_goodbye(PROTOCOL_ERROR, "not valid on this connection")
+    connection.check_close_reason(PROTOCOL_ERROR, "not valid on this connection")
 
 
 @pytest.mark.parametrize("service", SERVICES)
-def test_invalid_frame_gets_goodbye(cluster, service):
+def test_invalid_frame_gets_close_reason(cluster, service):
     connection = open_channel(cluster, service)
     connection.send_frame(b"\xff" * 100)
-    connection.check_goodbye(PROTOCOL_ERROR, "malformed")
+    connection.check_close_reason(PROTOCOL_ERROR, "malformed")
 
     for length in (64 * MEBIBYTE + 1, 2**32 - 1):
         connection = open_channel(cluster, service)
         connection.socket.sendall(struct.pack("<I", length))
-        connection.check_goodbye(TOO_LARGE, str(length))
+        connection.check_close_reason(TOO_LARGE, str(length))
 
     for body in ("hello", "read_reply", "commit_reply", "append_reply", "announcement", "log_status", "shard_status"):
         connection = open_channel(cluster, service)
         connection.send_message(**{body: {}})
-        connection.check_goodbye(PROTOCOL_ERROR, "not valid on this connection")
+        connection.check_close_reason(PROTOCOL_ERROR, "not valid on this connection")
 
 
 INVALID_COMMITS = [
@@ -159,7 +159,7 @@ def test_invalid_commit_is_rejected_by_node_and_by_leader(cluster):
         assert error.code == code and text.encode() in error.message, error
         peer = open_channel(cluster, "peer")
         peer.send_message(commit_request=request)
-        peer.check_goodbye(code, text)
+        peer.check_close_reason(code, text)
 
 
 @pytest.mark.parametrize("service", ["client", "shard"])
@@ -204,7 +204,7 @@ def test_log_replica_refuses_extreme_and_invalid_requests(cluster):
         for fields in ({"vote_request": grant}, {"append_request": {"epoch": value}}):
             connection = open_channel(cluster, "log", server=table)
             connection.send_message(**fields)
-            connection.check_goodbye(PROTOCOL_ERROR, f"epoch {value}")
+            connection.check_close_reason(PROTOCOL_ERROR, f"epoch {value}")
 
     topology = {"servers": [{"name": "a"}], "log_members": ["a"], "shards": [{"replicas": ["a"]}]}
     for point in (
@@ -216,15 +216,15 @@ def test_log_replica_refuses_extreme_and_invalid_requests(cluster):
         # A current epoch, whatever elections have taken place.
         epoch += 100
         connection.send_message(append_request={"epoch": epoch, "base": {"point": point, "topology": topology}})
-        connection.check_goodbye(PROTOCOL_ERROR, "is invalid")
+        connection.check_close_reason(PROTOCOL_ERROR, "is invalid")
 
     connection = open_channel(cluster, "log", cluster_id="")
     connection.send_message(append_request={"epoch": epoch + 1})
-    connection.check_goodbye(PERMISSION_DENIED)
+    connection.check_close_reason(PERMISSION_DENIED)
 
     connection = open_channel(cluster, "log")
     connection.send_message(initialize_request={})
-    connection.check_goodbye(INVALID_ARGUMENT, "log_members")
+    connection.check_close_reason(INVALID_ARGUMENT, "log_members")
     connection = open_channel(cluster, "log")
     connection.send_message(initialize_request={"topology": topology})
     assert not connection.receive_body("log_status").is_granted

@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from deployment_support import run_binary
+from process_support import run_binary
 
 CONFIG = 'cluster-id = "game"\ntables = ["127.0.0.1:11001", "127.0.0.1:11002"]\nlease-ms = 450\nverbose = true\n'
 OPTIONS = {"cluster-id": "game", "tables": "127.0.0.1:11001,127.0.0.1:11002", "lease-ms": "450", "verbose": "true"}

@@ -6,7 +6,7 @@ import shutil
 import subprocess
 
 import pytest
-from deployment_support import ROOT, find_base_port
+from process_support import ROOT, find_base_port
 from local_cluster import start_cluster
 
 TRADE_OUTPUT = "sold\ntrade/alice/gold 30\ntrade/bob/gold 70\ntrade/bob/sword +3\n"

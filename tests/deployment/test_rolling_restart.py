@@ -5,7 +5,7 @@ import json
 import re
 import subprocess
 
-from deployment_support import BINARY, ROOT, TIMEOUT_SECONDS, find_base_port, run_binary
+from process_support import BINARY, ROOT, TIMEOUT_SECONDS, find_base_port, run_binary
 
 HOSTS = {"a": "127.0.0.1", "b": "127.0.0.2", "c": "127.0.0.3"}
 BENCH_SECONDS = 5

@@ -15,8 +15,8 @@ import time
 
 import pytest
 import tillerkv
-from deployment_support import BINARY, ROOT, TIMEOUT_SECONDS, find_base_port, run_binary
-from local_cluster import wait_until
+from local_cluster import start_cluster, wait_until
+from process_support import BINARY, ROOT, TIMEOUT_SECONDS, find_base_port, run_binary
 
 CLIENT_SERVICE, PEER_SERVICE, LOG_SERVICE, SHARD_SERVICE = 1, 2, 3, 4
 PERMISSION_DENIED, INVALID_ARGUMENT, UNAVAILABLE = "code: 32", "code: 30", "code: 13"
@@ -86,26 +86,21 @@ class Cluster:
         client = WireClient(port, service, self.tls / role)
         try:
             client.connection.sendall(frames)
-            return client.receive_message("goodbye", *reply_kinds)
+            return client.receive_message("close_reason", *reply_kinds)
         finally:
             client.close_connection()
 
 
 @contextlib.contextmanager
-def start_cluster(directory, *arguments):
+def start_two_node_cluster(directory, *arguments):
     base_port = find_base_port()
-    command = [BINARY, "cluster", "--nodes", "2", "--data-dir", directory, "--base-port", str(base_port), *arguments]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            assert process.stdout.readline().startswith("ready")
-            yield Cluster(directory, base_port)
-        finally:
-            process.terminate()
+    with start_cluster(BINARY, directory, ["--nodes", 2, "--base-port", base_port, *arguments]):
+        yield Cluster(directory, base_port)
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with start_cluster(tmp_path_factory.mktemp("cluster"), "--tls") as running_cluster:
+    with start_two_node_cluster(tmp_path_factory.mktemp("cluster"), "--tls") as running_cluster:
         yield running_cluster
 
 
@@ -186,7 +181,7 @@ def test_read_only_role_reads_and_cannot_write(cluster):
 def test_only_server_role_uses_lease_log_shards_and_peers(cluster, role, service, request_text):
     port = cluster.node_port if service == PEER_SERVICE else cluster.table_port
     reply = cluster.exchange_message(role, port, service, request_text, "log_status", "append_reply", "read_reply")
-    assert reply.startswith("goodbye { " + PERMISSION_DENIED)
+    assert reply.startswith("close_reason { " + PERMISSION_DENIED)
 
 
 def test_server_role_reads_a_shard(cluster):
@@ -301,7 +296,7 @@ def test_server_requires_certificate_and_tls_1_3(cluster):
 
 def test_transport_mismatch_is_an_error_in_both_directions(cluster, tmp_path):
     assert "the peer uses TLS" in run_binary("get", "key", "--addresses", cluster.address).stderr
-    with start_cluster(tmp_path, "--tables", "1") as plaintext_cluster:
+    with start_two_node_cluster(tmp_path, "--tables", "1") as plaintext_cluster:
         assert "this process requires TLS" in plaintext_cluster.run_command(cluster.tls / "admin", "get", "key").stderr
 
 
@@ -356,7 +351,7 @@ def test_backup_needs_admin_role(cluster, tmp_path):
 
 
 def test_clients_at_their_limit_do_not_lock_out_servers_or_admins(tmp_path):
-    with start_cluster(
+    with start_two_node_cluster(
         tmp_path, "--tls", "--tables", "1", f"--node-arg=--max-connections={MAX_CONNECTIONS}"
     ) as cluster:
         credentials = cluster.tls / "read-write"

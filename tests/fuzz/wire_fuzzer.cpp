@@ -29,7 +29,7 @@ proto::Topology consume_topology(FuzzedDataProvider& input) {
   proto::Topology topology = create_initial_topology(servers, input.ConsumeIntegralInRange(1, 3));
   topology.set_index(consume_number(input));
   if (input.ConsumeBool()) topology.set_log_learner(consume_key(input));
-  if (input.ConsumeBool()) topology.set_log_leaver(consume_key(input));
+  if (input.ConsumeBool()) topology.set_log_outgoing(consume_key(input));
   if (input.ConsumeBool()) topology.mutable_shards(0)->add_incoming(consume_key(input));
   return topology;
 }

@@ -2,23 +2,10 @@
 
 import contextlib
 import itertools
-import random
-import socket
 
 import local_cluster
 import pytest
-
-PORT_COUNT = 20
-
-
-def find_free_ports():
-    """Returns the first of PORT_COUNT free ports."""
-    for base_port in random.sample(range(13000, 13800, PORT_COUNT), k=800 // PORT_COUNT):
-        with contextlib.suppress(OSError), contextlib.ExitStack() as sockets:
-            for port in range(base_port, base_port + PORT_COUNT):
-                sockets.enter_context(socket.create_server(("127.0.0.1", port)))
-            return base_port
-    raise RuntimeError(f"no range of {PORT_COUNT} ports is free")
+from process_support import find_base_port
 
 
 @contextlib.contextmanager
@@ -28,7 +15,7 @@ def create_cluster_factory(directory):
     with contextlib.ExitStack() as clusters:
 
         def start_cluster(*arguments):
-            arguments = ("--base-port", find_free_ports(), *arguments)
+            arguments = ("--base-port", find_base_port(), *arguments)
             data_directory = directory / f"cluster-{next(indexes)}"
             return clusters.enter_context(
                 local_cluster.start_cluster(local_cluster.DEFAULT_BINARY, data_directory, arguments)
@@ -47,8 +34,3 @@ def start_cluster(tmp_path):
 def start_shared_cluster(tmp_path_factory):
     with create_cluster_factory(tmp_path_factory.mktemp("shared")) as factory:
         yield factory
-
-
-@pytest.fixture
-def get_free_port():
-    return find_free_ports

@@ -12,6 +12,7 @@ import urllib.parse
 
 import pytest
 from local_cluster import wait_until
+from process_support import find_base_port
 
 import tillerkv
 
@@ -128,7 +129,7 @@ def test_endpoint_survives_invalid_and_idle_connections(cluster):
     assert send_request(address, "/metrics", "DELETE")[0] == 405
 
 
-def test_prometheus_and_health_checks_report_lost_quorum(start_cluster, get_free_port, tmp_path):
+def test_prometheus_and_health_checks_report_lost_quorum(start_cluster, tmp_path):
     cluster = start_cluster("--metrics")
     targets = [server.metrics_address for server in cluster.servers]
     configuration = {
@@ -137,7 +138,7 @@ def test_prometheus_and_health_checks_report_lost_quorum(start_cluster, get_free
         "scrape_configs": [{"job_name": "tillerkv", "static_configs": [{"targets": targets}]}],
     }
     (tmp_path / "prometheus.yml").write_text(json.dumps(configuration))
-    address = f"127.0.0.1:{get_free_port()}"
+    address = f"127.0.0.1:{find_base_port()}"
 
     def query_values(expression):
         with contextlib.suppress(ConnectionError):

@@ -81,7 +81,7 @@ export class Database extends TransactionSource {
     return native.getStatistics(this.handle);
   }
 
-  /** Ends calls in progress with `ClosedError`, or `UnknownOutcomeError` for a commit that may land. */
+  /** Ends calls in progress with `ClosedError`, or `UnknownOutcomeError` for a commit that may take effect. */
   close(): void {
     native.close(this.handle);
   }

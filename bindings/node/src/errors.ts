@@ -3,7 +3,7 @@ export class TillerKvError extends Error {
   override readonly name = this.constructor.name;
   /** The name of the C++ `ErrorCode`. */
   declare readonly code: string;
-  /** True only if the transaction has not landed and cannot land, so that running it again is safe. */
+  /** True only if the transaction has not taken effect and never will, so that running it again is safe. */
   declare readonly isRetryable: boolean;
   /** The identity of the commit, for `UnknownOutcomeError` and `SequenceReusedError`. */
   declare readonly clientId: Buffer;
@@ -39,7 +39,7 @@ export class UnavailableError extends TillerKvError {}
 /** The timeout expired before a reply, or before a watch saw a change. */
 export class RequestTimeoutError extends TillerKvError {}
 
-/** The commit may land. Commit again with `clientId` and `sequence`, or call `getOutcome`. */
+/** The commit may take effect. Commit again with `clientId` and `sequence`, or call `getOutcome`. */
 export class UnknownOutcomeError extends TillerKvError {}
 
 /** The sequence has been acknowledged, so its outcome is no longer stored. */

@@ -142,7 +142,7 @@ class Database(_TransactionSource, _common.DatabaseBase):
         return Session(self._database, self._database.open_session(client_id, timeout).wait())
 
     def close(self) -> None:
-        """Ends calls in progress with ClosedError, or UnknownOutcomeError for a commit that may land."""
+        """Ends calls in progress with ClosedError, or UnknownOutcomeError for a commit that may take effect."""
         self._database.close()
 
     def __enter__(self) -> Self:

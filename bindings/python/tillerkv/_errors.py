@@ -4,7 +4,7 @@
 class Error(Exception):
     """The base of all tillerkv errors.
 
-    `is_retryable` is true only if the transaction has not landed and cannot land, so that running it again is safe.
+    `is_retryable` is true only if the transaction has not taken effect and never will, so that a retry is safe.
     """
 
     code: str = "error"
@@ -70,7 +70,7 @@ class RequestTimeoutError(Error):
 
 
 class UnknownOutcomeError(Error):
-    """The commit may land. Commit again with `client_id` and `sequence`, or call `get_outcome`."""
+    """The commit may take effect. Commit again with `client_id` and `sequence`, or call `get_outcome`."""
 
     code = "unknown_outcome"
 

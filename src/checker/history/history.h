@@ -58,7 +58,7 @@ enum class Outcome : std::uint8_t {
   // A transaction committed, get_outcome reported a commit, or another call succeeded.
   // A read-only transaction may have `version` 0, if `run` returned an application error that its reads caused.
   succeeded,
-  // The commit has not landed and cannot land: a retryable error, session_fenced, or such a result of get_outcome.
+  // The commit has not taken effect and never will: a retryable error, session_fenced, or such a result of get_outcome.
   rejected,
   // The call failed and says nothing about the commit.
   unknown,

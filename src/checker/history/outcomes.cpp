@@ -99,7 +99,7 @@ class OutcomeChecker {
                   .acknowledgement = &acknowledgement};
     std::vector<const Event*> unknown_copies = select_copies(events, Outcome::unknown);
     if (!unknown_copies.empty()) {
-      // A copy that was sent after the commit was reported is not the one that landed.
+      // A copy that was sent after the commit was reported is not the one that took effect.
       const Event* first_copy = std::ranges::min(unknown_copies, {}, &Event::invocation);
       std::erase_if(unknown_copies, [&](const Event* copy) {
         return copy->invocation >= acknowledgement.completion && get_writes(*copy) != get_writes(*first_copy);
@@ -107,7 +107,7 @@ class OutcomeChecker {
     }
     if (commit.copies.empty()) commit.copies.swap(unknown_copies);
     if (commit.copies.empty()) {
-      add_violation(report_, Promise::exactly_once, "no copy can have landed, but a commit is reported by ",
+      add_violation(report_, Promise::exactly_once, "no copy can have taken effect, but a commit is reported by ",
                     acknowledgement);
       return;
     }

@@ -7,10 +7,10 @@
 
 namespace tillerkv::checker {
 
-// A write transaction that landed.
+// A write transaction that took effect.
 struct Commit {
   std::uint64_t version = 0;
-  // The transaction events of which one landed. All have the same writes; their reads may differ.
+  // The transaction events of which one took effect. All have the same writes; their reads may differ.
   std::vector<const Event*> copies;
   const Event* first_copy = nullptr;       // The copy with the earliest invocation.
   const Event* acknowledgement = nullptr;  // The earliest event that reported the commit.
@@ -20,7 +20,7 @@ struct Decisions {
   std::vector<Commit> commits;  // Ascending by version.
   // Read-only transactions that succeeded.
   std::vector<const Event*> read_only_transactions;
-  // Transactions for which the history does not say whether they landed.
+  // Transactions for which the history does not say whether they took effect.
   std::vector<const Event*> unresolved_transactions;
 };
 

@@ -6,7 +6,7 @@ namespace {
 constexpr std::size_t kRecentVersionCount = 16;
 constexpr Duration kMaxResolutionDelay = 20ms;
 
-// A commit error other than these says that the commit has not landed and cannot land.
+// A commit error other than these says that the commit has not taken effect and never will.
 Outcome classify_commit_error(const Error& error) {
   switch (error.code) {
     case ErrorCode::unknown_outcome:
@@ -126,7 +126,7 @@ Future<void> Recorder::run_transaction(Source source, const char* label, Transac
     const Result<Version> version = attempt->get_transaction().get_commit_result().value_or(Version{0});
     record_commit(std::move(event), source, *attempt, version.value_or(0));
   } else if (result.error().code == ErrorCode::application_error) {
-    // The error is a result like any other: it counts as a read-only transaction, and its writes must not land.
+    // The error is a result like any other: it counts as a read-only transaction, and its writes must not take effect.
     if (attempt->has_writes()) finish_transaction_event(event, *attempt, Outcome::abandoned);
     note_error(event, result.error());
     event.snapshot_version = attempt->get_transaction().get_snapshot_version();

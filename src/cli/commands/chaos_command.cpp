@@ -64,8 +64,7 @@ Result<std::unique_ptr<RecordedLoad>> start_load(LoadArguments arguments,
                                                  const std::vector<std::string>& node_addresses,
                                                  const std::vector<std::string>& table_addresses) {
   checker::WorkloadOptions& workload = arguments.workload;
-  const double concurrency =
-      workload.actions_per_second * std::chrono::duration<double>(kActionDurationAllowance).count();
+  const double concurrency = workload.actions_per_second * to_seconds(kActionDurationAllowance);
   workload.max_concurrency = static_cast<std::size_t>(std::clamp(concurrency, 64.0, 2000.0));
   return RecordedLoad::start_load(arguments, node_addresses, table_addresses);
 }

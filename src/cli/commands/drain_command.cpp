@@ -12,9 +12,8 @@ struct DrainArguments {
 
 std::optional<std::string> describe_progress(const std::string& name, const ClusterState& state) {
   if (find_server(state.topology, name) == nullptr) return std::nullopt;
-  const auto shard_count = std::ranges::count_if(state.topology.shards(), [&](const proto::Shard& shard) {
-    return contains_name(shard.replicas(), name) || contains_name(shard.incoming(), name);
-  });
+  const auto shard_count = std::ranges::count_if(
+      state.topology.shards(), [&](const proto::Shard& shard) { return is_shard_assigned(shard, name); });
   std::uint64_t copied_bytes = 0;
   for (const auto& [table_name, table] : state.tables) copied_bytes += table.shard ? table.shard->copied_bytes() : 0;
   return fmt::format("{} still holds {} shard(s){}; the servers have copied {} MiB", name, shard_count,

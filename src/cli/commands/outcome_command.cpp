@@ -28,7 +28,8 @@ Result<ExitCode> run_outcome(const OutcomeArguments& arguments, bool is_json) {
 }  // namespace
 
 void add_outcome_command(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("outcome", "Print whether a commit landed; aborts it if it is undecided");
+  CLI::App& command =
+      *app.add_subcommand("outcome", "Print whether a commit took effect; aborts it if it is undecided");
   const auto arguments = std::make_shared<OutcomeArguments>();
   add_bytes_option(command, "client-id", arguments->client_id, "The commit's client ID")->required();
   add_positive_option(command, "sequence", arguments->sequence, "The commit's sequence number")->required();

@@ -28,7 +28,7 @@ Json describe_transfer(const proto::BackupManifest& manifest, const TransferTota
           {"backup_time", fmt::format("{:%FT%TZ}", fmt::gmtime(manifest.start_time_seconds()))},
           {"rows", totals.row_count},
           {"bytes", totals.byte_count},
-          {"seconds", std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count()}};
+          {"seconds", to_seconds(std::chrono::steady_clock::now() - start_time)}};
 }
 
 }  // namespace tillerkv::cli

@@ -45,7 +45,7 @@ ExitCode report_error(const Error& error, bool is_json) {
   if (error.code == ErrorCode::unknown_outcome) {
     json["client_id"] = encode_text(error.client_id);
     json["sequence"] = error.sequence;
-    print_diagnostic(fmt::format("to learn whether the commit landed, run: tillerkv outcome -- {} {}",
+    print_diagnostic(fmt::format("to learn whether the commit took effect, run: tillerkv outcome -- {} {}",
                                  quote_shell_word(encode_text(error.client_id)), error.sequence));
   }
   if (is_json) print_result(true, {{"error", json}}, "");

@@ -13,9 +13,8 @@ constexpr int kMaxRetiredNames = 1000;
 
 bool has_role(const proto::Topology& topology, const std::string& name) {
   return contains_name(topology.log_members(), name) || topology.log_learner() == name ||
-         std::ranges::any_of(topology.shards(), [&](const proto::Shard& shard) {
-           return contains_name(shard.replicas(), name) || contains_name(shard.incoming(), name);
-         });
+         std::ranges::any_of(topology.shards(),
+                             [&](const proto::Shard& shard) { return is_shard_assigned(shard, name); });
 }
 
 // Returns the eligible server other than a log member that has the fewest shards, or an empty name.
@@ -47,21 +46,21 @@ bool change_log_members(const ClusterView& view, NameList members, proto::Topolo
   return true;
 }
 
-void start_log_replacement(const std::string& leaver, const std::string& learner, proto::Topology& next) {
-  LOG_INFO("replacing log member {} with {}", leaver, learner);
-  next.set_log_leaver(leaver);
+void start_log_replacement(const std::string& outgoing, const std::string& learner, proto::Topology& next) {
+  LOG_INFO("replacing log member {} with {}", outgoing, learner);
+  next.set_log_outgoing(outgoing);
   next.set_log_learner(learner);
 }
 
 void start_automatic_replacement(const ClusterView& view, proto::Topology& next) {
-  const std::string* leaver = nullptr;
+  const std::string* outgoing = nullptr;
   for (const std::string& name : view.topology->log_members()) {
-    if (is_log_leaving(view, name) && (!leaver || view.is_dead(name))) leaver = &name;
+    if (is_log_leaving(view, name) && (!outgoing || view.is_dead(name))) outgoing = &name;
   }
-  if (!leaver) return;
+  if (!outgoing) return;
   if (const std::string learner = choose_log_learner(view); !learner.empty()) {
-    count_probe(view.is_dead(*leaver) ? "log_member_replaced_when_dead" : "log_member_replaced_for_drain");
-    start_log_replacement(*leaver, learner, next);
+    count_probe(view.is_dead(*outgoing) ? "log_member_replaced_when_dead" : "log_member_replaced_for_drain");
+    start_log_replacement(*outgoing, learner, next);
   }
 }
 
@@ -80,7 +79,7 @@ Result<void> check_drain_is_safe(const ClusterView& view, const std::string& nam
   const proto::Topology& topology = *view.topology;
   // The log members are replaced, not removed.
   const int member_count =
-      topology.log_members_size() - (topology.log_learner().empty() && !topology.log_leaver().empty());
+      topology.log_members_size() - (topology.log_learner().empty() && !topology.log_outgoing().empty());
   const int required_count = std::max(kShardReplicaCount, member_count);
   int remaining_count = 0;
   int live_count = 0;
@@ -140,15 +139,15 @@ Result<void> plan_log_replacement(const ClusterView& view, const std::string& ol
   if (!find_server(next, new_name)) return reject_unknown_server(view, new_name);
   const bool is_old_member = contains_name(next.log_members(), old_name);
   if (contains_name(next.log_members(), new_name)) {
-    if (!is_old_member || (next.log_leaver() == old_name && next.log_learner().empty())) return {};
+    if (!is_old_member || (next.log_outgoing() == old_name && next.log_learner().empty())) return {};
     return make_error(ErrorCode::invalid_argument, "{} is already a log member", quote_key(new_name));
   }
   if (!is_old_member) return make_error(ErrorCode::invalid_argument, "{} is not a log member", quote_key(old_name));
-  if (next.log_leaver() == old_name && next.log_learner() == new_name) return {};
-  // Until the learner is a member, another one can be named for the same leaver.
-  if (!next.log_leaver().empty() && (next.log_leaver() != old_name || next.log_learner().empty())) {
+  if (next.log_outgoing() == old_name && next.log_learner() == new_name) return {};
+  // Until the learner is a member, another one can be named for the same outgoing member.
+  if (!next.log_outgoing().empty() && (next.log_outgoing() != old_name || next.log_learner().empty())) {
     return make_error(ErrorCode::unavailable, "the replacement of log member {} must finish first",
-                      quote_key(next.log_leaver()));
+                      quote_key(next.log_outgoing()));
   }
   if (view.is_draining(new_name)) return make_error(ErrorCode::invalid_argument, "{} is draining", quote_key(new_name));
   if (view.is_down(new_name)) {
@@ -195,20 +194,20 @@ void plan_server_list(const ClusterView& view, proto::Topology& next) {
 
 void plan_log_members(const ClusterView& view, proto::Topology& next) {
   const std::string& learner = view.topology->log_learner();
-  const std::string& leaver = view.topology->log_leaver();
-  if (learner.empty() && leaver.empty()) return start_automatic_replacement(view, next);
+  const std::string& outgoing = view.topology->log_outgoing();
+  if (learner.empty() && outgoing.empty()) return start_automatic_replacement(view, next);
   NameList members = view.topology->log_members();
   if (learner.empty()) {
-    remove_name(members, leaver);
+    remove_name(members, outgoing);
     if (!change_log_members(view, std::move(members), next)) return;
     count_probe("log_member_removed");
-    LOG_INFO("{} is no longer a log member", leaver);
-    next.clear_log_leaver();
+    LOG_INFO("{} is no longer a log member", outgoing);
+    next.clear_log_outgoing();
   } else if (is_log_leaving(view, learner)) {
     count_probe("log_replacement_canceled");
-    LOG_WARNING("canceling the replacement of log member {}: learner {} is dead or draining", leaver, learner);
+    LOG_WARNING("canceling the replacement of log member {}: learner {} is dead or draining", outgoing, learner);
     next.clear_log_learner();
-    next.clear_log_leaver();
+    next.clear_log_outgoing();
   } else if (view.get_server(learner).is_log_current) {
     *members.Add() = learner;
     if (!change_log_members(view, std::move(members), next)) return;

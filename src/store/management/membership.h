@@ -9,7 +9,7 @@ namespace tillerkv {
 // Adds present servers to `next`, updates addresses, and removes the servers that have been drained.
 void plan_server_list(const ClusterView& view, proto::Topology& next);
 
-// Takes the next step in replacing a log member: name a learner, add it as a member, remove the leaver.
+// Takes the next step in replacing a log member: name a learner, add it as a member, remove the outgoing member.
 // Changes at most one member, and only if the current replicas are a quorum of the new members.
 void plan_log_members(const ClusterView& view, proto::Topology& next);
 

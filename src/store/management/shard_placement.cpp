@@ -168,9 +168,7 @@ class MovePlanner {
     return server.is_eligible && server.inbound_copy_count < view_.options.max_copies_per_server;
   }
 
-  bool is_assigned(int index, const std::string& name) const {
-    return contains_name(next_.shards(index).replicas(), name) || contains_name(next_.shards(index).incoming(), name);
-  }
+  bool is_assigned(int index, const std::string& name) const { return is_shard_assigned(next_.shards(index), name); }
 
   // `source` is empty for an additional replica.
   void start_move(int index, const std::string& source, const std::string& target) {

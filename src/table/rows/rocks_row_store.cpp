@@ -18,7 +18,7 @@ namespace tillerkv {
 namespace {
 
 constexpr std::size_t kMaxSealedBufferCount = 2;
-// On a full disk the last buffer grows by this much, for the commits that land before the leader learns of it.
+// On a full disk the last buffer grows by this much, for the commits that arrive before the leader learns of it.
 constexpr std::size_t kFullDiskExtraBytes = std::size_t{128} << 20;
 constexpr std::int64_t kMaxScannedKeys = 100'000;
 // Keys whose cache misses overlap.

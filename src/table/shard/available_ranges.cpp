@@ -17,10 +17,6 @@ void append_range(std::vector<KeyRange>& ranges, std::string_view begin, std::st
 
 }  // namespace
 
-bool is_shard_assigned(const proto::Shard& shard, std::string_view server_name) {
-  return contains_name(shard.replicas(), server_name) || contains_name(shard.incoming(), server_name);
-}
-
 std::vector<KeyRange> get_assigned_ranges(const proto::Topology& topology, std::string_view server_name) {
   std::vector<KeyRange> ranges;
   for (int index = 0; index < topology.shards_size(); ++index) {

@@ -12,7 +12,6 @@
 
 namespace tillerkv {
 
-bool is_shard_assigned(const proto::Shard& shard, std::string_view server_name);
 // Returns the ranges of the assigned shards: ascending, with adjacent ones merged.
 std::vector<KeyRange> get_assigned_ranges(const proto::Topology& topology, std::string_view server_name);
 bool is_whole_key_space(std::span<const KeyRange> ranges);

@@ -47,7 +47,7 @@ void StoreMonitor::measure_store() {
 
 void StoreMonitor::measure_shards(RowStore& store, const proto::Topology& topology) {
   const Instant now = loop_.get_time();
-  const double seconds = std::chrono::duration<double>(now - std::exchange(sample_time_, now)).count();
+  const double seconds = to_seconds(now - std::exchange(sample_time_, now));
   LoadSampler::Sample sample = state_.load_sampler.take_sample();
   std::ranges::sort(sample.keys);
   const double rate_per_key =

@@ -9,7 +9,7 @@
 namespace tillerkv::simulation {
 
 // Injects a random subset of all faults, at random times and at the arrival of chosen messages.
-// It stays within what the design tolerates: at any time, at most a minority of the log replicas and at most one row
+// It stays within what the cluster tolerates: at any time, at most a minority of the log replicas and at most one row
 // store have lost state and not yet caught up. Nothing else is bounded, so the cluster may be unavailable throughout.
 class FaultInjector {
  public:

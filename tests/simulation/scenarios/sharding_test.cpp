@@ -6,11 +6,11 @@
 namespace tillerkv::simulation {
 namespace {
 
-enum class Victim { leader_before_step, leader_after_step, copy_source, copy_target };
+enum class CrashTarget { leader_before_step, leader_after_step, copy_source, copy_target };
 
-// Each step of a split, move or rebuild is a topology record or a copied chunk. The victim crashes at the first
+// Each step of a split, move or rebuild is a topology record or a copied chunk. The target crashes at the first
 // attempt of every topology record, or at the first chunk after it.
-class ShardingTest : public Scenario, public testing::WithParamInterface<Victim> {
+class ShardingTest : public Scenario, public testing::WithParamInterface<CrashTarget> {
  protected:
   void SetUp() override {
     ClusterOptions options = get_default_options();
@@ -24,17 +24,17 @@ class ShardingTest : public Scenario, public testing::WithParamInterface<Victim>
     options.node.store.management.dead_server_timeout = 2s;
     options.node.store.management.connection_timeout = 500ms;
     start_cluster(options);
-    intercept_frames(FrameAction::drop, [this](const SimulatedFrame& frame) { return select_victim(frame); });
+    intercept_frames(FrameAction::drop, [this](const SimulatedFrame& frame) { return select_crash_target(frame); });
   }
 
   // Returns true if the frame is lost.
-  bool select_victim(const SimulatedFrame& frame) {
+  bool select_crash_target(const SimulatedFrame& frame) {
     const std::uint64_t committed_step = get_monitor().get_topology().index();
-    if (GetParam() == Victim::copy_source || GetParam() == Victim::copy_target) {
+    if (GetParam() == CrashTarget::copy_source || GetParam() == CrashTarget::copy_target) {
       if (frame.get_type() == proto::Message::kReadReply && frame.target_address.starts_with("table") &&
           !frame.decode_message().read_reply().ranges().empty() && crashed_steps_.insert(committed_step).second) {
-        victim_ =
-            get_cluster().find_machine(GetParam() == Victim::copy_source ? frame.source_address : frame.target_address);
+        crash_target_ = get_cluster().find_machine(GetParam() == CrashTarget::copy_source ? frame.source_address
+                                                                                          : frame.target_address);
       }
       return false;
     }
@@ -42,18 +42,18 @@ class ShardingTest : public Scenario, public testing::WithParamInterface<Victim>
     const proto::Message message = frame.decode_message();
     for (const std::string& bytes : message.append_request().records()) {
       if (require_value(LogRecord::parse(bytes))->get_topology() && crashed_steps_.insert(committed_step).second) {
-        victim_ = get_cluster().find_machine(frame.source_address);
-        return GetParam() == Victim::leader_before_step;
+        crash_target_ = get_cluster().find_machine(frame.source_address);
+        return GetParam() == CrashTarget::leader_before_step;
       }
     }
     return false;
   }
 
   // While a destroyed server is a log member, a second member without its restart marker leaves no verified quorum.
-  bool can_lose_power(const Machine& victim) {
+  bool can_lose_power(const Machine& crash_target) {
     const proto::Topology& topology = get_monitor().get_topology();
     return !destroyed_table_ || !contains_name(topology.log_members(), destroyed_table_->name) ||
-           (!contains_name(topology.log_members(), victim.name) && topology.log_learner() != victim.name);
+           (!contains_name(topology.log_members(), crash_target.name) && topology.log_learner() != crash_target.name);
   }
 
   void expect_rebuild_after_destruction(Machine& table) {
@@ -68,11 +68,12 @@ class ShardingTest : public Scenario, public testing::WithParamInterface<Victim>
 
   void run_with_crashes_until(absl::FunctionRef<bool()> condition) {
     for (const Duration deadline = get_time() + 120s; !condition();) {
-      wait_until([&] { return victim_ || condition(); }, deadline - get_time());
-      if (Machine* victim = std::exchange(victim_, nullptr)) {
-        can_lose_power(*victim) ? get_cluster().cut_power(*victim) : get_cluster().kill_process(*victim);
+      wait_until([&] { return crash_target_ || condition(); }, deadline - get_time());
+      if (Machine* crash_target = std::exchange(crash_target_, nullptr)) {
+        can_lose_power(*crash_target) ? get_cluster().cut_power(*crash_target)
+                                      : get_cluster().kill_process(*crash_target);
         run_for(20ms);
-        get_cluster().start_process(*victim);
+        get_cluster().start_process(*crash_target);
       }
     }
   }
@@ -94,7 +95,7 @@ class ShardingTest : public Scenario, public testing::WithParamInterface<Victim>
 
  private:
   std::set<std::uint64_t> crashed_steps_;
-  Machine* victim_ = nullptr;
+  Machine* crash_target_ = nullptr;
   const Machine* destroyed_table_ = nullptr;
 };
 
@@ -120,16 +121,16 @@ TEST_P(ShardingTest, DrainedServerLosesEveryRole) {
 
 TEST_P(ShardingTest, ReplicasOfDestroyedLogMemberAreRebuilt) { expect_rebuild_after_destruction(get_table(0)); }
 
-// Every victim loses power.
+// Every crash_target loses power.
 TEST_P(ShardingTest, ReplicasOfDestroyedShardServerAreRebuilt) {
   run_with_crashes_until([&] { return count_replicas(get_table(3)) > 0; });
   ASSERT_FALSE(contains_name(get_monitor().get_topology().log_members(), get_table(3).name));
   expect_rebuild_after_destruction(get_table(3));
 }
 
-INSTANTIATE_TEST_SUITE_P(Victims, ShardingTest,
-                         testing::Values(Victim::leader_before_step, Victim::leader_after_step, Victim::copy_source,
-                                         Victim::copy_target));
+INSTANTIATE_TEST_SUITE_P(CrashTargets, ShardingTest,
+                         testing::Values(CrashTarget::leader_before_step, CrashTarget::leader_after_step,
+                                         CrashTarget::copy_source, CrashTarget::copy_target));
 
 }  // namespace
 }  // namespace tillerkv::simulation

@@ -230,7 +230,7 @@ TEST(MembershipTest, ReplacesLogMemberOnlyWithCurrentQuorum) {
     EXPECT_TRUE(cluster.replace_log("t0", "t3"));
   }
   EXPECT_THAT(cluster.topology.log_members(), ElementsAre("t1", "t2", "t3"));
-  EXPECT_THAT(cluster.topology.log_leaver(), IsEmpty());
+  EXPECT_THAT(cluster.topology.log_outgoing(), IsEmpty());
 }
 
 TEST(MembershipTest, CancelsReplacementWhenLearnerDies) {
@@ -276,7 +276,7 @@ TEST(TopologyPlannerTest, ConvergesAfterRandomFaultsAndOperations) {
     for (auto& [name, server] : cluster.servers) server = {};
     cluster.run_until_stable();
     EXPECT_EQ(cluster.topology.log_members_size(), 3);
-    EXPECT_THAT(cluster.topology.log_leaver(), IsEmpty());
+    EXPECT_THAT(cluster.topology.log_outgoing(), IsEmpty());
     EXPECT_TRUE(std::ranges::none_of(cluster.topology.servers(), &proto::Server::is_draining));
     EXPECT_TRUE(std::ranges::none_of(cluster.topology.shards(), &proto::Shard::incoming_size));
   }

@@ -308,7 +308,7 @@ TEST_F(WindowWorkloadTest, RecoversExactHistoryAfterProcessIsKilled) {
   const auto write_until_killed = [&](Duration delay) {
     reopen_store();
     const Version first_version = get_durable_version() + 1;
-    const std::jthread killer([&] {
+    const std::jthread kill_thread([&] {
       wait_until([&] { return get_durable_version() >= first_version; });
       std::this_thread::sleep_for(delay);
       raise(SIGKILL);

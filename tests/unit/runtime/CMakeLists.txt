@@ -1,1 +1,1 @@
-tillerkv_add_test(runtime tillerkv_runtime)
+tillerkv_add_test(runtime tillerkv_runtime tillerkv_proto)

@@ -1,0 +1,29 @@
+"""What the tests that run the tillerkv binary share."""
+
+import contextlib
+import pathlib
+import random
+import socket
+import subprocess
+
+ROOT = pathlib.Path(__file__).resolve().parents[2]
+BINARY = ROOT / "build/release/tillerkv"
+TIMEOUT_SECONDS = 120
+PORT_COUNT = 20
+# Below the ephemeral range, and below the ports that tests/cluster reserves.
+BASE_PORTS = range(11000, 14000, PORT_COUNT)
+
+
+def find_base_port():
+    """Returns the first of PORT_COUNT free ports."""
+    for base_port in random.sample(BASE_PORTS, k=len(BASE_PORTS)):
+        with contextlib.suppress(OSError), contextlib.ExitStack() as sockets:
+            for port in range(base_port, base_port + PORT_COUNT):
+                sockets.enter_context(socket.create_server(("127.0.0.1", port)))
+            return base_port
+    raise RuntimeError(f"no range of {PORT_COUNT} ports is free")
+
+
+def run_binary(*arguments, text=True, **options):
+    command = [BINARY, *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=text, timeout=TIMEOUT_SECONDS, **options)
