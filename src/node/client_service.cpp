@@ -96,8 +96,13 @@ void ClientService::handle_read(ChannelId id, Channel& channel, proto::ReadReque
   if (const Result<void> validation = validate_read_request(request, channel.get_peer_role()); !validation) {
     return refuse_read(id, request, validation.error());
   }
-  if (const proto::RestoreState& restore = store_.get_restore_state(); is_restore_incomplete(restore)) {
-    return refuse_read(id, request, make_restore_refusal(restore));
+  const proto::RestoreState& restore = store_.get_restore_state();
+  if (is_restore_incomplete(restore)) return refuse_read(id, request, make_restore_refusal(restore));
+  if (request.version() != 0 && request.version() < restore.first_version()) {
+    return refuse_read(
+        id, request,
+        format_error(ErrorCode::transaction_too_old, "version {} is below {}, at which the restore ended",
+                     request.version(), restore.first_version()));
   }
   if (request.timeout_ms() == 0 || request.timeout_ms() > kMaxReadTimeoutMs) request.set_timeout_ms(kMaxReadTimeoutMs);
   if (!request.starts_transaction() || (delayed_reads_.empty() && count_free_slots() > 0)) {

@@ -115,6 +115,8 @@ def test_restore_preserves_rows_outcomes_and_sessions(backup, start_cluster, has
             kill_leader(target)
         assert db.snapshot().version > backup.version
         assert read_rows(target) == backup.rows
+        with pytest.raises(tillerkv.TransactionTooOldError):
+            db.snapshot(version=backup.version).get(b"count/billing")
 
         for sequence, version in list(enumerate(backup.commit_versions, 1))[2:]:
             assert db.get_outcome(b"billing", sequence).version == version

@@ -96,6 +96,7 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
       state.set_backup_id(request.restore().backup_id());
       state.set_backup_version(request.restore().backup_version());
       state.set_is_complete(request.restore().step() == proto::AdminRequest::Restore::FINISH);
+      if (state.is_complete()) state.set_first_version(log_.get_commit_point().version);
     } else {
       RETURN_IF_ERROR(plan_admin_request(create_view(), request, next));
     }
