@@ -77,10 +77,22 @@ Result<ExitCode> run_table(const CLI::App& command, TableArguments arguments, bo
   RETURN_IF_ERROR(log_lock);
   auto host = create_server_host(arguments.server);
   RETURN_IF_ERROR(host);
-  auto server = TableServer::open(**host, options, make_rocks_row_store_factory(arguments.rows));
+  Result<void> claim;
+  const auto claim_rows = [&] {
+    claim = claim_rows_directory((*host)->get_file_system(), arguments.rows.directory, options);
+  };
+  // A disk error in the claim is an error of the row store: it is retried, and the log replica runs meanwhile.
+  const auto open_rows = [&, open_store = make_rocks_row_store_factory(arguments.rows)](
+                             bool should_erase) -> Result<std::unique_ptr<RowStore>> {
+    if (!claim) claim_rows();
+    RETURN_IF_ERROR(claim);
+    return open_store(should_erase);
+  };
+  auto server = TableServer::open(**host, options, open_rows);
   RETURN_IF_ERROR(server);
   // After the log has accepted the identity, and before the host starts the loop that opens the rows.
-  RETURN_IF_ERROR(claim_rows_directory((*host)->get_file_system(), arguments.rows.directory, options));
+  claim_rows();
+  if (!claim && claim.error().code == ErrorCode::wrong_cluster) return std::unexpected(claim.error());
   MetricsEndpoint metrics;
   RETURN_IF_ERROR(metrics.serve_table(arguments.server.metrics_address, **server, options.name));
 

@@ -121,7 +121,7 @@ TEST_P(ShardingTest, DrainedServerLosesEveryRole) {
 
 TEST_P(ShardingTest, ReplicasOfDestroyedLogMemberAreRebuilt) { expect_rebuild_after_destruction(get_table(0)); }
 
-// Every crash_target loses power.
+// Every crash target loses power.
 TEST_P(ShardingTest, ReplicasOfDestroyedShardServerAreRebuilt) {
   run_with_crashes_until([&] { return count_replicas(get_table(3)) > 0; });
   ASSERT_FALSE(contains_name(get_monitor().get_topology().log_members(), get_table(3).name));
