@@ -18,7 +18,7 @@ searched for mechanically in all files. It did not examine the protocol's correc
 | The conversion to seconds was written five times | `to_seconds` in `common/time.h` |
 | Everyday words: `goodbye`, `log_leaver`, `Victim`, a commit that "lands" | `close_reason`, `log_outgoing`, `CrashTarget`, "takes effect". The field numbers are the same |
 | `packages.txt` listed liburing and gflags, which nothing uses | Removed |
-| The manuals omitted seven threads, two scenario files and a test step, and named a step that does not exist | Corrected |
+| The manuals omitted eight threads, two scenario files and a test step, named a step that does not exist, and gave an old backlog limit | Corrected |
 | A table server exited if it could not write the owner file of its rows, so a failed row disk also stopped the log replica. `test_status_and_metrics_explain_throttling` showed it | The error is retried like any other of the row store. Another server's rows are still refused at the start |
 
 No include points upward in the [layout](../docs/architecture.md#source-layout). The searches found no unused function

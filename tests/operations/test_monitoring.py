@@ -165,8 +165,11 @@ def test_prometheus_and_health_checks_report_lost_quorum(start_cluster, tmp_path
 
 def test_status_and_metrics_explain_throttling(start_cluster):
     cluster = start_cluster("--metrics")
-    # A file instead of the history directory makes the row store fail while the log still works.
-    row_paths = [pathlib.Path(table.data_dir) / "rows/history" for table in cluster.tables[1:]]
+    # A file instead of a directory makes the row store fail while the log still works.
+    row_paths = [
+        pathlib.Path(cluster.tables[1].data_dir, "rows"),
+        pathlib.Path(cluster.tables[2].data_dir, "rows/history"),
+    ]
     for table, path in zip(cluster.tables[1:], row_paths):
         wait_for_readiness(table, 200)
         table.stop_process()
