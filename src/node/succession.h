@@ -29,6 +29,7 @@ class Succession {
   std::vector<std::string> standbys_;
   Instant start_time_;
   Instant last_adequate_time_;
+  Instant last_moderate_time_;  // When the leader was last adequate or only moderately slow.
 };
 
 }  // namespace tillerkv

@@ -28,8 +28,15 @@ TEST(SuccessionTest, HandsOverOnlyAfterSustainedSlowness) {
   Succession succession({"standby"}, kStart);
   const Succession::Reports reports{{"standby", make_report(39, 300)}};
   EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 300), kStart + 10s), std::nullopt);
-  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 60'000), kStart + 11s), std::nullopt);
-  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 60'000), kStart + 13s), "standby");
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 120'000), kStart + 11s), std::nullopt);
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 120'000), kStart + 13s), "standby");
+}
+
+TEST(SuccessionTest, HandsOverAfter30SecondsOfModerateLatency) {
+  Succession succession({"standby"}, kStart);
+  const Succession::Reports reports{{"standby", make_report(39, 300)}};
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 60'000), kStart + 29s), std::nullopt);
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 60'000), kStart + 30s), "standby");
 }
 
 TEST(SuccessionTest, KeepsLeaseWhenStandbyIsAsSlow) {
