@@ -52,5 +52,4 @@ The backlog from earlier leases does not count against the window, so a new lead
 
 - Small neighbors on different servers are never merged.
 - Placement knows nothing about racks, zones or disk capacity.
-- Every change logs the whole topology, and planning is linear in the shard count on the leader's thread. Neither was measured with
-  thousands of shards.
+- Every change logs the whole topology. [scale-out.md](scale-out.md) has its cost.
