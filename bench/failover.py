@@ -18,7 +18,7 @@ from pathlib import Path
 from bench.local_cluster import DEFAULT_BINARY, Json, LocalCluster, Server, read_report, start_cluster
 
 FAULT_SECONDS = 1.5
-WARM_UP_SECONDS = 6.0
+WARM_UP_SECONDS = 4.0
 SESSION_OPENING_SECONDS = 20
 
 
@@ -87,7 +87,7 @@ FAULTS: dict[str, Callable[[FaultInjector], None]] = {
 def summarize_values(values: list[float | None]) -> Json:
     """A value of None is a recovery that did not finish before the next fault."""
     ordered = sorted(float("inf") if value is None else round(value, 1) for value in values)
-    return {"median": statistics.median_high(ordered), "worst": ordered[-1]}
+    return {"median": statistics.median_high(ordered), "worst": ordered[-1], "all": ordered}
 
 
 def measure_fault(cluster: LocalCluster, name: str, options: argparse.Namespace, bench_arguments: list[str]) -> Json:
@@ -96,6 +96,7 @@ def measure_fault(cluster: LocalCluster, name: str, options: argparse.Namespace,
     start_time = time.time() + (SESSION_OPENING_SECONDS if "--sessions" in bench_arguments else 3)
     duration = WARM_UP_SECONDS + options.count * options.interval
     arguments = ["--start-time", start_time, "--duration", duration, "--fault-times", times_path, *bench_arguments]
+    arguments.append("--skip-verification")
     with cluster.start_bench("--actors", options.actors, "--rate", options.rate, *arguments) as bench:
         for index in range(options.count):
             fault_time = start_time + WARM_UP_SECONDS + index * options.interval
@@ -110,7 +111,7 @@ def measure_fault(cluster: LocalCluster, name: str, options: argparse.Namespace,
     for field in ("stall_ms", "recovery_ms", "p99_before_ms", "snapshot_p99_before_ms", "snapshot_p99_after_ms"):
         if field in faults[0]:
             summary[field] = summarize_values([fault[field] for fault in faults])
-    return summary | {field: value for field, value in report.items() if "error" in field or field == "verified"}
+    return summary | {field: value for field, value in report.items() if "error" in field}
 
 
 def main() -> None:
@@ -132,6 +133,7 @@ def main() -> None:
             cluster.run_bench("--actors", options.actors, "--load-only")
             for name in options.faults:
                 print(json.dumps(measure_fault(cluster, name, options, bench_arguments)), flush=True)
+            print(json.dumps({"verified": cluster.run_bench("--actors", options.actors, "--verify-only")["verified"]}))
 
 
 if __name__ == "__main__":
