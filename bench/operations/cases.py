@@ -34,6 +34,7 @@ def measure_values(harness: Harness) -> None:
 
 
 def measure_reads(harness: Harness) -> None:
+    harness.flush_rows()
     keys = load_rows(harness, "row/", ROW_COUNT)
     old_snapshot, old_model = harness.database.snapshot(), Model(harness.model.rows)
     harness.load_steps([Step("set", [key, harness.draw_text(100)]) for key in keys[::2]])
@@ -62,6 +63,7 @@ def measure_reads(harness: Harness) -> None:
 
 def measure_queues(harness: Harness) -> None:
     """Reads the head of queues from which ROW_COUNT rows have been consumed in three ways."""
+    harness.flush_rows()
     queues = {name: load_rows(harness, f"{name}/", ROW_COUNT + 2000) for name in ("clear", "range", "stack")}
     harness.load_steps([Step("clear", [key]) for key in queues["clear"][:ROW_COUNT] + queues["stack"][-ROW_COUNT:]])
     bounds = queues["range"][: ROW_COUNT + 1 : 10]
@@ -95,6 +97,7 @@ def measure_trims(harness: Harness) -> None:
 
 
 def measure_clears(harness: Harness) -> None:
+    harness.flush_rows()
     keys = {prefix: load_rows(harness, prefix, ROW_COUNT) for prefix in ("flushed/", "unflushed/")}
     for state in ("unflushed", "flushed"):
         if state == "flushed":

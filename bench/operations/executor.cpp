@@ -47,7 +47,7 @@ struct Answer {
 template <typename T>
 T require_value(Result<T> result) {
   if (!result) throw std::runtime_error(result.error().message);
-  return std::move(*result);
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
 }
 
 Future<Answer> execute_read(const Reader& reader, const Step& step) {
@@ -121,17 +121,17 @@ class Executor {
     for (const Step& step : steps) {
       const std::vector<std::string>& arguments = step.arguments;
       if (step.operation == "set") {
-        transaction.set(arguments[0], arguments[1]);
+        require_value(transaction.set(arguments[0], arguments[1]));
       } else if (step.operation == "clear") {
-        transaction.clear(arguments[0]);
+        require_value(transaction.clear(arguments[0]));
       } else if (step.operation == "clear_range") {
-        transaction.clear_range(arguments[0], arguments[1]);
+        require_value(transaction.clear_range(arguments[0], arguments[1]));
       } else if (step.operation == "add") {
-        transaction.add(arguments[0], 1);
+        require_value(transaction.add(arguments[0], 1));
       } else if (step.operation == "increment") {
         const std::string value = require_value(co_await transaction.get(arguments[0])).value_or("0");
         if (step.number > 0) co_await database_.sleep_for(std::chrono::milliseconds(step.number));
-        transaction.set(arguments[0], std::to_string(std::stoull(value) + 1));
+        require_value(transaction.set(arguments[0], std::to_string(std::stoull(value) + 1)));
       } else {
         answer = require_value(co_await execute_read(transaction, step));
       }

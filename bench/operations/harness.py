@@ -70,12 +70,11 @@ class Harness:
         self.database = tillerkv.connect(cluster.addresses)
         self.interface = interface
         self.case_pattern = ""
-        self.loaded_generations: list[int] = []
+        self.flush_generations: list[int] = []
         self.status = cluster.wait_until_healthy()
-        # A new table server flushes once per second until its shards are set up.
-        time.sleep(2)
         # The first address is not the leader's, as for most clients of a large cluster.
-        nodes = sorted(cluster.nodes, key=lambda node: node.address == self.status["leader"]["address"])
+        leader_address: str = self.status["leader"]["address"]
+        nodes = sorted(cluster.nodes, key=lambda node: node.address == leader_address)
         addresses = ",".join(node.address for node in nodes)
         python_command = [sys.executable, "-m", "bench.operations.executor", addresses]
         self.command = {
@@ -94,12 +93,12 @@ class Harness:
                 for step in steps[offset : offset + LOAD_BATCH_SIZE]:
                     getattr(transaction, step.operation)(*map(str.encode, step.arguments))
         self.model.apply_steps(steps)
-        self.loaded_generations = self.read_flush_generations()
 
     def flush_rows(self) -> None:
         """Overfills the default write buffer, and waits until every table server has flushed it.
 
         The new rows are live, so that deleted rows are too small a fraction to start a full compaction.
+        A small store flushes whenever it doubles, so call this also before loading rows that must stay unflushed.
         """
         old_generations = self.read_flush_generations()
         for batch_index in range(34):
@@ -109,6 +108,7 @@ class Harness:
         wait_until(lambda: all(map(operator.gt, self.read_flush_generations(), old_generations)), "a flush")
         # A flushed buffer serves reads for another 200 ms.
         time.sleep(1)
+        self.flush_generations = self.read_flush_generations()
 
     def read_flush_generations(self) -> list[int]:
         histories = (Path(table.data_dir or "") / "rows/history" for table in self.cluster.tables)
@@ -130,7 +130,8 @@ class Harness:
                 processes.append(process)
             for process in processes:
                 print(file=process.stdin, flush=True)
-            return [JobResult(**json.loads(process.communicate()[0])) for process in processes]
+            outputs = [process.communicate()[0] for process in processes]
+        return [JobResult(**json.loads(output)) for output in outputs]
 
     def measure_case(self, name: str, *jobs: Job, model: Model | None = None) -> list[JobResult]:
         """Prints a line for each job. Returns no results if the case is not selected or the interface lacks it.
@@ -146,8 +147,8 @@ class Harness:
                 return []
             jobs = (Job(job.transactions[:MAX_COMMAND_COUNT], version=job.version),)
         results = self.execute_jobs(jobs)
-        if "unflushed" in name and self.read_flush_generations() != self.loaded_generations:
-            name += " (periodic flush)"
+        if "unflushed" in name and self.read_flush_generations() != self.flush_generations:
+            name += " (flushed early)"
         for job_index, (job, result) in enumerate(zip(jobs, results)):
             answers = [(model or self.model).apply_steps(steps) for steps in job.transactions[: len(result.checksums)]]
             checksums = [compute_checksum(map(str.encode, answer)) for answer in answers]

@@ -171,9 +171,8 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
     needs_batch_ |= result.has_value();
   } else if (const proto::RestoreState& restore = store_.get_restore_state(); is_restore_incomplete(restore)) {
     encode_error(make_restore_refusal(restore), *held.reply.mutable_error());
-  } else if (loader_.try_hold_request(pending)) {
-    return true;
-  } else if (!reservations_.is_empty() && reservations_.try_hold_request(pending, loop_.get_time())) {
+  } else if (loader_.try_hold_request(pending) ||
+             (!reservations_.is_empty() && reservations_.try_hold_request(pending, loop_.get_time()))) {
     return true;
   } else if (auto missing = resolver_.decide_request(request, overflow_row ? &*overflow_row : nullptr, held.reply)) {
     loader_.load_client(std::move(pending), std::move(*missing));

@@ -22,7 +22,7 @@ auto find_first_above(auto& fragments, std::string_view key) {
 }
 
 // `first` and `last` iterate in scan order.
-std::optional<KeyRange> join_fragments(auto first, auto last, const Scan& scan) {
+std::optional<KeyRange> join_fragments(auto first, const auto& last, const Scan& scan) {
   std::optional<std::pair<std::string_view, std::string_view>> joined;
   for (std::ptrdiff_t count = 0; first != last && count < kMaxExaminedFragments; ++first, ++count) {
     const std::string_view begin = std::max<std::string_view>(first->first, scan.begin);

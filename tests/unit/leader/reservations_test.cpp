@@ -64,6 +64,7 @@ TEST_F(ReservationsTest, ReleasesRequestsWithoutTokenFirstThenInArrivalOrder) {
               try_hold_commit(hot_write_, 8, 3));
   report_commit(make_commit(hot_write_, 1));
   std::vector<std::uint64_t> ids;
+  ids.reserve(queue_.size());
   for (const PendingRequest& pending : queue_) ids.push_back(pending.request.id());
   EXPECT_THAT(ids, ElementsAre(2, 1, 3));
   EXPECT_TRUE(reservations_.is_empty());
