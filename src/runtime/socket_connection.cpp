@@ -14,8 +14,6 @@ using FrameLength = std::uint32_t;
 
 // A buffer above this capacity is released once it is mostly unused.
 constexpr std::size_t kRetainedBufferBytes = std::size_t{2} << 20;
-// Memory for a whole frame is reserved once this much of it has arrived.
-constexpr std::size_t kMinReservedInputBytes = std::size_t{512} << 10;
 
 void erase_prefix(std::string& buffer, std::size_t prefix_bytes) {
   buffer.erase(0, prefix_bytes);
@@ -104,7 +102,6 @@ void SocketConnection::deliver_frames(std::string_view input) {
   std::string assembled = std::move(partial_frame_);
   if (!assembled.empty()) input = assembled.append(input);
   const std::shared_ptr<SocketConnection*> self = self_;
-  std::size_t required_capacity = 0;
   while (input.size() >= sizeof(FrameLength)) {
     FrameLength length = 0;
     std::memcpy(&length, input.data(), sizeof(length));
@@ -115,21 +112,16 @@ void SocketConnection::deliver_frames(std::string_view input) {
       write_output();
       return close_with_error(error);
     }
-    if (input.size() - sizeof(length) < length) {
-      // Growth by doubling would copy a large frame again. The last read may continue into the next frame.
-      if (input.size() >= kMinReservedInputBytes) required_capacity = length + 2 * loop_.get_read_buffer().size();
-      break;
-    }
+    if (input.size() - sizeof(length) < length) break;
     handler_->handle_frame(input.substr(sizeof(length), length));
     if (*self == nullptr) return;
     input.remove_prefix(sizeof(length) + length);
   }
   if (assembled.empty()) {
     assembled = input;
-  } else if (input.size() < assembled.size()) {
+  } else {
     erase_prefix(assembled, assembled.size() - input.size());
   }
-  assembled.reserve(required_capacity);
   partial_frame_ = std::move(assembled);
 }
 
