@@ -1,0 +1,56 @@
+# Starvation on a hot key
+
+## Problem
+
+With optimistic validation, an attempt commits only if nobody writes its keys while it runs. A process that waited 10 ms
+between its read and its commit never won against two fast processes: its one commit came when they stopped. The client's
+queue per hot key orders only the calls of one `Database`.
+
+## Options
+
+Only the last was built.
+
+| Option | Assessment |
+| --- | --- |
+| More backoff | The winners see no conflict, so nothing slows them. |
+| Reject the other writers in favour of an old transaction | Reports conflicts that did not happen, and `add` and blind writes must never conflict. |
+| Lock before reading | Costs a round trip, and the keys are unknown until the function runs. |
+| Delay the other writers in the leader (7402928) | Equivalent to a slow network, so it needs no safety argument and no durable state. |
+
+## Design
+
+From its third attempt, a `run` sends a random token and a duration: twice the attempt's time plus 100 ms. If that attempt
+conflicts, the leader reserves the conflicting range. The rejection is released with its batch, so the next snapshot
+includes every write that was decided before the reservation. The next request with the token ends it.
+
+- Held commits without a token are released first, so a blind write does not queue behind further reservations of that
+  key. The others follow in arrival order: the first one conflicts and reserves, which makes a FIFO queue.
+- An owner is never held, so there is no deadlock. If it conflicts on another range, it adds that one, up to four.
+- Held commits use their node's credits. At most 256 commits and 1 MiB are held, each for about 2 s at most. A commit
+  beyond that passes, and ends the reservation if it succeeds.
+- The owner skips its client's backoff and hot-key queue. The head of that queue may be held by its reservation.
+- Without a reservation, a commit costs the leader three tests of a field.
+
+## Measurements
+
+`python3 -m bench.operations --groups hot_keys`, C++, three alternating runs of 1.5 s, on a loaded 32-core machine under
+`chrt -r 1`, with data on tmpfs.
+
+| | Before | After |
+| --- | --- | --- |
+| Slow process: latency | 1,515 to 1,521 ms, the whole run | 44 ms; worst 46 |
+| Two fast processes beside it: commits/s | about 1,780 | about 1,150 |
+| Their p99 | 16 to 19 ms | 14 ms |
+| 4 processes of 16 callers: commits/s | about 1,630 | about 1,390 |
+| Commits/s of one such process | 306 to 531 | 333 to 364 |
+| Their p99 | 112 to 166 ms | 57 to 105 ms |
+| Unrelated commits beside the slow process: p99 | 0.60 to 0.65 ms | 0.61 to 0.65 ms |
+
+Fairness costs throughput on the hot key: the slow process holds it for a quarter of the time, and 4 equal processes lose
+15%.
+
+## Limits
+
+A function that takes more than 400 ms, more than 256 waiting writers, more than four contended ranges, and
+`begin`/`commit` without `run` can still starve. A reserved scan delays every writer of its range for up to 500 ms, and
+again for each of up to three renewals.
