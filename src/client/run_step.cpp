@@ -135,7 +135,7 @@ void RunStep::schedule_attempt(const Error& error, Duration delay, const std::op
   const Instant start_time = core.get_loop().get_time() + delay;
   if (start_time >= run.deadline) return finish_run(std::unexpected(error));
   if (delay == Duration::zero() && !hot_key) return begin_attempt(0);
-  Task task = [step = *this, &core, &run, error]() mutable {
+  Task task = [step = *this, &core, &run, error = Error(error)]() mutable {
     if (core.is_closed()) return step.finish_run(std::unexpected(make_closed_error()));
     if (core.get_loop().get_time() >= run.deadline) return step.finish_run(std::unexpected(std::move(error)));
     step.begin_attempt(0);

@@ -30,7 +30,7 @@ bool ClientLoader::try_hold_request(PendingRequest& pending) {
   return true;
 }
 
-void ClientLoader::load_client(PendingRequest pending, Resolver::MissingRows missing) {
+void ClientLoader::load_client(PendingRequest pending, const Resolver::MissingRows& missing) {
   count_probe("client_cache_missed");
   LoadedClient& client = clients_[pending.request.client_id()];
   client.client_id = pending.request.client_id();

@@ -30,7 +30,7 @@ class ClientLoader {
 
   // Takes `pending` and returns true if its client is being loaded.
   bool try_hold_request(PendingRequest& pending);
-  void load_client(PendingRequest pending, Resolver::MissingRows missing);
+  void load_client(PendingRequest pending, const Resolver::MissingRows& missing);
   std::optional<LoadedClient> take_loaded_client();
   bool is_loading() const { return !clients_.empty(); }
   // Call when the commit point has advanced.

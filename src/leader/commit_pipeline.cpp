@@ -175,7 +175,7 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
              (!reservations_.is_empty() && reservations_.try_hold_request(pending, loop_.get_time()))) {
     return true;
   } else if (auto missing = resolver_.decide_request(request, overflow_row ? &*overflow_row : nullptr, held.reply)) {
-    loader_.load_client(std::move(pending), std::move(*missing));
+    loader_.load_client(std::move(pending), *missing);
     return true;
   }
 

@@ -128,7 +128,7 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const Request& req
   switch (request.kind()) {
     case Request::COMMIT:
     case Request::GET_OUTCOME:
-      if (!overflow_row && record->needs_overflow_row(request.sequence())) return MissingRows{*entry};
+      if (!overflow_row && record->needs_overflow_row(request.sequence())) return MissingRows{entry};
       if (entry->write_version > sealed_version_ && !is_safeguard_enabled("same_batch_deduplication") &&
           request.sequence() == record->get_last_committed_sequence() && request.kind() == Request::COMMIT) {
         reply.set_version(commit_mutations(request.mutations()));

@@ -27,7 +27,7 @@ class CommitTest : public ClientFixture {
 Future<int> modify_key(Transaction& transaction) {
   const auto value = co_await transaction.get("key");
   if (!value) co_return std::unexpected(value.error());
-  transaction.set("key", "value");
+  EXPECT_TRUE(transaction.set("key", "value"));
   co_return 7;
 }
 

@@ -120,6 +120,7 @@ TEST_F(HostTest, WritesBufferedFramesWhenHandlerDestroysConnection) {
 TEST_F(HostTest, DeliversFramesLargerThanSocketBuffersInOrder) {
   start_host();
   std::vector<std::string> texts;
+  texts.reserve(24);
   for (int index = 0; index < 24; ++index) texts.emplace_back((std::size_t{1} << index) + index, 'a' + index);
   run_on_loop([&] {
     client.emplace(loop->connect(format_address({"localhost", host->get_listen_port()}), Service::client));
