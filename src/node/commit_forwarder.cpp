@@ -73,7 +73,7 @@ void CommitForwarder::set_route(Sender sender) {
 
 void CommitForwarder::set_limits(const proto::Announcement& announcement) {
   credit_count_ = announcement.credit_count();
-  if (credit_count_ > 0) backlog_limit_ = 2 * credit_count_;
+  if (credit_count_ > 0) backlog_limit_ = credit_count_;
   credit_bytes_ = announcement.credit_bytes();
   write_error_.reset();
   if (announcement.has_write_error()) write_error_ = decode_error(announcement.write_error());

@@ -58,7 +58,7 @@ class CommitForwarder {
   Sender sender_;
   std::size_t credit_count_ = 0;
   std::size_t credit_bytes_ = 0;
-  std::size_t backlog_limit_ = 0;  // From the most recent credits.
+  std::size_t backlog_limit_ = 0;  // The most recent credit count above 0.
   std::optional<Error> write_error_;
 
   // By ID, from first_id_; null once answered. Those below next_unsent_id_ are in flight on the present route.
