@@ -61,7 +61,9 @@ A, B and D ran once. One run of C verified the data; the others skipped verifica
 | C | 20 s | 133,000 | 86%, of the lowest peak | 1.9% |
 | D | 20 s | 150,000 | 80% | 1.0% |
 
-No node exceeded 500 MiB.
+No node exceeded 500 MiB. Each run abandoned the excess arrivals, and reported 140,000 to 160,000 client errors, probably the
+actions that were in flight at its drain deadline. A last check of D with 6 nodes and 200,000 actors, on a shared machine, verified
+the data but reached only 70% of its peak, with 9.5% aborts.
 
 ## Why B drained slowly
 
