@@ -82,6 +82,7 @@ void LogWriter::append_topology(proto::Topology topology) {
   CHECK(validate_topology(topology).has_value());
   RecordHeader header = tail_.back()->get_header();
   topology.set_index(++header.index);
+  if (topology.log_learner() != topology_->log_learner()) learner_change_index_ = header.index;
   append_record(LogRecord::create(header, "", &topology));
   // A membership is in force as soon as it is in the log.
   topology_ = tail_.back()->get_topology();
@@ -335,6 +336,8 @@ bool LogWriter::is_replica_current(std::string_view name) const {
   const auto entry = replicas_.find(name);
   if (entry == replicas_.end()) return false;
   const ReplicaProgress& progress = entry->second;
+  // Without the record that names it, a learner could restart as a member and take its log for a former member's.
+  if (name == topology_->log_learner() && progress.durable_index < learner_change_index_) return false;
   return progress.is_verified && !progress.disk_error && progress.durable_index >= epoch_start_.index &&
          progress.durable_index + kMaxCurrentLag >= commit_index_ &&
          loop_.get_time() - progress.reply_time < options_.lease_duration;

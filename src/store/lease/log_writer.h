@@ -86,6 +86,7 @@ class LogWriter : public LogControl {
   CommitPoint commit_point_;
   std::uint64_t committed_bytes_ = 0;
   std::uint64_t trim_index_ = 0;
+  std::uint64_t learner_change_index_ = 0;  // 0 if the learner has not changed in this epoch.
   std::uint64_t last_fetch_id_;
 
   std::uint64_t started_round_ = 0;

@@ -362,8 +362,9 @@ void LogReplica::become_verified() {
 // membership that this disk names.
 void LogReplica::report_committed_topology(TopologyPtr topology) {
   loop_.post([this, topology = std::move(topology)] {
-    if (is_verified_ || is_verifying_ || state_.has_lost_state()) return;
-    if (contains_name(topology->log_members(), identity_.name) || !is_safeguard_enabled("obsolete_log")) return;
+    if (is_verified_ || is_verifying_ || state_.has_lost_state() || !is_safeguard_enabled("obsolete_log")) return;
+    // A record that is not yet committed may have made the learner a member.
+    if (contains_name(topology->log_members(), identity_.name) || topology->log_learner() == identity_.name) return;
     const TopologyPtr stored_topology = index_.find_topology(index_.get_last().index);
     if (stored_topology && stored_topology->index() >= topology->index()) return;
     count_probe("log_found_obsolete");

@@ -1,4 +1,5 @@
 // Schedules that need one rule of the election or of verification each; random faults rarely produce them.
+#include "common/test_hooks.h"
 #include "protocol/log_record.h"
 #include "protocol/topology.h"
 #include "tests/simulation/scenarios/scenario.h"
@@ -246,6 +247,25 @@ TEST_F(MembershipSafetyTest, OldDisksOfEarlierMembershipElectNoLeader) {
   release_frames();
 
   EXPECT_EQ(get_value(database, "item"), "confirmed");
+}
+
+TEST_F(MembershipSafetyTest, LearnerThatLagsAfterPowerLossKeepsItsIntactDisk) {
+  intercept_frames(FrameAction::postpone, [this](const SimulatedFrame& frame) {
+    return has_records(frame) && frame.target_address == get_table(0).address;
+  });
+  proto::AdminRequest request;
+  request.mutable_replace_log()->set_old_name(get_table(2).name);
+  request.mutable_replace_log()->set_new_name(get_table(0).name);
+  get_monitor().send_admin_request(get_leader(), request, [](const auto& result) { EXPECT_TRUE(is_success(result)); });
+  wait_until([&] { return get_monitor().get_topology().log_learner() == get_table(0).name; });
+  run_for(1s);
+  EXPECT_EQ(get_monitor().get_topology().log_learner(), get_table(0).name);
+
+  get_cluster().cut_power(get_table(0));
+  get_cluster().start_process(get_table(0));
+  run_for(1s);
+
+  EXPECT_EQ(probe_counts["log_found_obsolete"], 0);
 }
 
 TEST_F(MembershipSafetyTest, FormerMembersWithObsoleteLogsElectNoLeader) {
