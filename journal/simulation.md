@@ -60,6 +60,7 @@ Seeds replay only on the commit that is named.
 | 1 | 107, 156, 322, 488, 750 and others, about 1% (just before ee3cb72) | After a log member was replaced, a shard replica never caught up, or a new leader's replay timed out again and again. | A removed replica never receives its removal. It kept reporting itself as a member with records beyond its commit index, so followers preferred it to the real members, which had trimmed those records. | 73432ac: membership comes from the newest committed topology. |
 | 2 | 8356 (just before 9223bd8) | Two different records committed at one index. | The membership had moved from tables {0, 1, 2} to {2, 3, 4}. Tables 0 and 1 had old disks and, being no members, never caught up. Table 2 then got an old disk too. The three were all of the first membership, so the rule for a power loss of all replicas elected a leader from their logs. | 91cf883: that rule does not apply to logs that end before a commit that the candidate knows of. |
 | 3 | 2895148 (8e1ffac) | About 700 acknowledged versions were lost; a shard replica's assertion failed 10 s later. | The membership had moved from {1, 2, 3} to {0, 3, 4}. Table 1 had a damaged log and table 2 an old one, both for seconds, while they followed the live cluster. After a power loss, table 3 got an old disk, and a new node elected itself from the three. | 9281cc5: an unverified replica that sees a newer committed topology without itself records that it has lost state. |
+| 4 | 3033096 (0373038) | No election succeeded after the faults. | The fix of bug 3 assumed that a new member holds the record that made it a learner. A learner was promoted while it lagged, lost power, and marked its intact log as lost. With one erased member, only two of four disks counted as intact. | 5c305b8: a learner is exempt, and is promoted only once it holds that record. |
 
 After bug 2, this journal said that no fix could be complete, because a new node that reaches only the old servers sees
 exactly a power loss. That is true only of servers that have heard nothing since their disks went back. In bug 3 they had
@@ -118,6 +119,7 @@ reverted, 3,000 seeds and the scenarios pass, so it hides no failure there. But 
 | 34de318 | Several thousand from 1,000,001; stopped | 8 timeouts of the final read, whose own timeout a merge had removed |
 | c44eac5 | 93,079 from 1,000,001 | None |
 | 8e1ffac | 2,000,001 to 3,000,000 | 2: bug 3, and the injector's error in seed 2716379 |
+| 0373038 | 3,000,001 to 3,040,000 | 1 (bug 4) |
 
 The probes of the last run:
 
