@@ -69,6 +69,12 @@ void LogDirectory::connect_members(const proto::Topology& topology) {
   }
 }
 
+void LogDirectory::connect_present_servers() {
+  for (const proto::Server& server : get_present_servers()) {
+    if (!find_replica(server.name())) add_replica(server.address());
+  }
+}
+
 const LogDirectory::Replica* LogDirectory::find_replica(std::string_view name) const {
   for (const auto& [address, replica] : replicas_) {
     if (replica.name == name && replica.link->is_open()) return &replica;

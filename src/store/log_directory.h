@@ -56,6 +56,8 @@ class LogDirectory {
   void send_message(std::string_view name, const proto::Message& message) const;
   // Opens links to the log members and the learner of `topology`, which need not be committed.
   void connect_members(const proto::Topology& topology);
+  // Connects to every table server that a log replica reports as running.
+  void connect_present_servers();
 
   const Identity& get_identity() const { return identity_; }
 

@@ -27,6 +27,16 @@ std::string describe_member(const proto::LogStatus* status) {
   return status->has_lost_state() ? "has an empty, old or damaged disk" : "is unverified after a restart";
 }
 
+// Considers the members according to the log with the highest position.
+bool has_member_with_lost_state(const auto& statuses) {
+  const auto highest =
+      std::ranges::max_element(statuses, {}, [](const auto& entry) { return get_position(entry.second); });
+  return std::ranges::any_of(statuses, [&](const auto& entry) {
+    const auto& members = highest->second.topology().log_members();
+    return entry.second.has_lost_state() && contains_name(members, entry.first);
+  });
+}
+
 }  // namespace
 
 Election::Election(EventLoop& loop, LogDirectory& directory, proto::Holder holder, Duration lease_duration,
@@ -178,6 +188,11 @@ void Election::handle_tick() {
     const auto votes = count_votes(phase_ == Request::PRE_VOTE ? pre_votes_ : grants_);
     result_ = votes ? make_error(ErrorCode::no_leader, "a voter did not answer the recheck") : votes;
     is_finished_ = true;
+    // The logs that named the newer members may be the lost ones.
+    if (!votes && phase_ == Request::PRE_VOTE && has_member_with_lost_state(pre_votes_)) {
+      count_probe("election_searched_for_members");
+      directory_.connect_present_servers();
+    }
   }
   if (is_finished_) {
     const Callback handle_done = std::move(handle_done_);

@@ -198,6 +198,35 @@ TEST_F(ElectionSafetyTest, QuorumOfCopiesDoesNotCommitRecordOfEarlierEpoch) {
   EXPECT_EQ(get_value(connect_client(get_leader()), "item"), std::nullopt);
 }
 
+using MemberDiscoveryTest = Scenario;
+
+TEST_F(MemberDiscoveryTest, ElectionFindsMemberThatOnlyLostLogsNamed) {
+  ClusterOptions options = get_default_options();
+  options.spare_table_count = 1;
+  start_cluster(options, /*has_workload=*/false);
+  get_cluster().start_process(get_table(3));
+  wait_until([&] { return find_server(get_monitor().get_topology(), get_table(3).name) != nullptr; });
+  run_for(500ms);
+  intercept_frames(FrameAction::postpone, [this](const SimulatedFrame& frame) {
+    return has_records(frame) && frame.target_address == get_table(0).address;
+  });
+  proto::AdminRequest request;
+  request.mutable_replace_log()->set_old_name(get_table(1).name);
+  request.mutable_replace_log()->set_new_name(get_table(3).name);
+  get_monitor().send_admin_request(get_leader(), request, [](const auto& result) { EXPECT_TRUE(is_success(result)); });
+  wait_until([&] { return !contains_name(get_monitor().get_topology().log_members(), get_table(1).name); });
+  require_value(wait_for(set_value(connect_client(get_follower()), "item", "confirmed")));
+
+  // The nodes are configured with tables 0 to 2, and the log of table 0 ends before the replacement.
+  for (Machine* machine : get_cluster().get_machines()) get_cluster().cut_power(*machine);
+  for (const int index : {1, 2}) get_table(index).disk.restore_image({});
+  release_frames();
+  for (Machine* machine : get_cluster().get_machines()) get_cluster().start_process(*machine);
+
+  EXPECT_EQ(get_value(connect_client(get_follower()), "item"), "confirmed");
+  EXPECT_GT(probe_counts["election_searched_for_members"], 0);
+}
+
 // The log moves from tables {0, 1, 2} to {2, 3, 4}.
 class MembershipSafetyTest : public Scenario {
  protected:
