@@ -75,6 +75,11 @@ class RocksRowStore final : public RowStore {
 
   Result<void> flush_writes() override {
     {
+      // Waiting inside seal_buffer would hold write_mutex_, and stall writes while the active buffer has room.
+      std::unique_lock lock(mutex_);
+      state_changed_.wait(lock, [&] { return sealed_buffers_.size() < kMaxSealedBufferCount || !result_; });
+    }
+    {
       const std::lock_guard write_lock(write_mutex_);
       if (is_out_of_space_ && !database_.is_disk_full()) {
         return make_error(ErrorCode::unavailable, "the disk was full and has free space again");
@@ -140,6 +145,7 @@ class RocksRowStore final : public RowStore {
     return {.disk_bytes = disk_bytes_,
             .free_disk_bytes = database_.measure_free_disk_bytes(),
             .written_bytes = database_.get_written_bytes(),
+            .is_flush_behind = is_flush_behind(),
             .is_write_stalled = is_write_stalled_,
             .is_out_of_space = is_out_of_space_};
   }
@@ -158,6 +164,11 @@ class RocksRowStore final : public RowStore {
     std::string_view operand;
     Version version;
   };
+
+  bool is_flush_behind() const {
+    const std::lock_guard lock(mutex_);
+    return sealed_buffers_.size() >= kMaxSealedBufferCount;
+  }
 
   std::shared_ptr<const ReadView> get_view() const {
     const std::lock_guard lock(view_mutex_);

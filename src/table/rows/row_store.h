@@ -24,6 +24,7 @@ struct RowStoreStatistics {
   std::uint64_t disk_bytes = 0;
   std::uint64_t free_disk_bytes = 0;  // On the file system of the rows; 0 if unknown.
   std::uint64_t written_bytes = 0;    // By flushes and compactions, since the store was opened.
+  bool is_flush_behind = false;       // Writes will stall once they fill the last buffer.
   bool is_write_stalled = false;
   bool is_out_of_space = false;  // flush_writes would fail without waiting.
 };

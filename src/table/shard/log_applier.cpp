@@ -35,7 +35,8 @@ LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Ide
                  {.handle_change = [this] { handle_directory_change(); }}),
       copier_(loop, directory_, options,
               {.handle_range_copied = [this] { needs_prompt_flush_ = true; },
-               .handle_write_error = [this](const Error& error) { record_error(error); }}),
+               .handle_write_error = [this](const Error& error) { record_error(error); },
+               .should_pause = [this] { return state_.statistics.get_value().is_flush_behind; }}),
       timeline_(options.version_retention),
       open_timer_(loop.create_timer([this] { this->open_store(); })),
       maintenance_timer_(loop.create_timer([this] { run_maintenance(); })) {

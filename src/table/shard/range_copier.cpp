@@ -108,6 +108,7 @@ void RangeCopier::advance_transfers() {
     transfers_.push_back({.chunk = {.range = std::move(*range)}});
   }
   if (now < next_request_time_) return timer_->start(next_request_time_ - now);
+  if (handlers_.should_pause()) return timer_->start(kRetryDelay);
   for (Transfer& transfer : transfers_) {
     if (transfer.chunk.version == 0 && !transfer.release_time) request_chunk(transfer);
   }

@@ -20,6 +20,8 @@ class RangeCopier {
     // A missing range, which ends at or before the end of its shard, is now available.
     std::function<void()> handle_range_copied;
     std::function<void(const Error&)> handle_write_error;
+    // While it returns true, no chunk is requested, so that the store's last buffer is left to the log.
+    std::function<bool()> should_pause;
   };
 
   RangeCopier(EventLoop& loop, const LogDirectory& directory, const ShardOptions& options, Handlers handlers);
