@@ -40,6 +40,8 @@ struct ManagementOptions {
   double balance_tolerance = 0.2;
   // Concurrent copies to one server. The replicas of a shard serve about as many each.
   int max_copies_per_server = 4;
+  // No move for balance starts while the whole cluster has this many copies in progress.
+  int max_copies_for_balance = 12;
 };
 
 }  // namespace tillerkv

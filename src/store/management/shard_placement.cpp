@@ -35,6 +35,12 @@ double compute_scatter_factor(int shard_index, std::string_view source, std::str
   return 1 + static_cast<double>(XXH3_64bits_withSeed(target.data(), target.size(), seed) % 1024) / 2048;
 }
 
+// A full compaction needs as much free space as the rows occupy.
+bool has_spare_disk(const ServerView& server) {
+  return !server.status || server.status->free_disk_bytes() == 0 ||
+         server.status->free_disk_bytes() > server.status->disk_bytes();
+}
+
 // Returns the outgoing replicas that are least (`min`) and most (`max`) useful to keep. Requires an outgoing replica.
 auto rank_outgoing(const ClusterView& view, const proto::Shard& shard, int index) {
   return std::ranges::minmax(shard.outgoing(), std::less<>(), [&](const std::string& name) {
@@ -77,7 +83,9 @@ class MovePlanner {
     compute_weights();
     for (const proto::Server& server : next.servers()) {
       const std::string& name = server.name();
-      servers_[name] = {.is_eligible = view.is_eligible(name), .is_leaving = view.is_leaving(name)};
+      servers_[name] = {.is_eligible = view.is_eligible(name),
+                        .is_leaving = view.is_leaving(name),
+                        .has_spare_disk = has_spare_disk(view.get_server(name))};
     }
     for (int index = 0; index < next.shards_size(); ++index) {
       const proto::Shard& shard = next.shards(index);
@@ -112,13 +120,16 @@ class MovePlanner {
 
   void start_balancing() {
     if (!std::ranges::all_of(usage_, &ShardUsage::is_known)) return;
-    while (start_balancing_move()) count_probe("shard_move_for_balance");
+    while (copy_count_ < view_.options.max_copies_for_balance && start_balancing_move()) {
+      count_probe("shard_move_for_balance");
+    }
   }
 
  private:
   struct Server {
     bool is_eligible = false;
     bool is_leaving = false;
+    bool has_spare_disk = false;
     Weight weight;
     int inbound_copy_count = 0;
     int shared_copy_count = 0;       // Copies that this server or another replica of the shard serves.
@@ -153,6 +164,7 @@ class MovePlanner {
     servers_[name].weight = servers_[name].weight + weights_[index];
     // A complete copy that only waits for its history to fill causes no copy traffic.
     if (view_.has_durable_copy(name, index) || view_.is_down(name)) return;
+    ++copy_count_;
     ++servers_[name].inbound_copy_count;
     for (const std::string& replica : next_.shards(index).replicas()) ++servers_[replica].shared_copy_count;
   }
@@ -198,6 +210,7 @@ class MovePlanner {
                       Move& best) const {
     const Weight difference = source.second.weight - target.second.weight;
     if (std::max(difference.size, difference.load) <= tolerance || !can_receive_copy(target.second)) return;
+    if (!target.second.has_spare_disk) return;
     for (const int index : source.second.shard_indexes) {
       const Weight weight = weights_[index];
       const double projection = compute_dot_product(weight, difference);
@@ -245,13 +258,25 @@ class MovePlanner {
   proto::Topology& next_;
   std::vector<Weight> weights_;
   double mean_shard_weight_ = 0;
+  int copy_count_ = 0;
   std::map<std::string, Server> servers_;
 };
 
 }  // namespace
 
 std::string find_filling_source(const ClusterView& view) {
-  const auto is_filling = [&](const std::string& name) { return view.get_server(name).is_disk_filling; };
+  std::map<std::string_view, std::uint64_t> sizes;
+  std::uint64_t total_bytes = 0;
+  for (const auto& [name, server] : view.servers) {
+    if (!server.status) continue;
+    for (const proto::ShardReport& report : server.status->shards()) sizes[name] += report.size_bytes();
+    total_bytes += sizes[name];
+  }
+  // The disk of a server with an ordinary share fills through compaction or copies, which slower commits do not
+  // relieve.
+  const auto is_filling = [&](const std::string& name) {
+    return view.get_server(name).is_disk_filling && sizes[name] > 2 * total_bytes / view.servers.size();
+  };
   for (const proto::Shard& shard : view.topology->shards()) {
     const auto source = std::ranges::find_if(shard.outgoing(), is_filling);
     if (source == shard.outgoing().end()) continue;

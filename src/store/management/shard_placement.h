@@ -12,7 +12,8 @@ namespace tillerkv {
 // then for balance. `next` has the shards of view.topology, to which `usage` refers.
 void plan_shard_placement(const ClusterView& view, std::span<const ShardUsage> usage, proto::Topology& next);
 
-// Returns a server that shards are leaving, if its disk and those of most replicas of one such shard are filling up.
+// Returns a server that shards are leaving, if its disk and those of most replicas of one such shard are filling up,
+// and these servers each hold over twice the mean size.
 // Slower commits then let the moves end before the disks are full. Otherwise returns an empty name.
 std::string find_filling_source(const ClusterView& view);
 

@@ -23,6 +23,7 @@ class ModelCluster {
     std::uint64_t flushed_index = 100;
     bool is_log_current = true;  // While it is a connected member or learner.
     bool is_lagging = false;
+    std::uint64_t free_disk_bytes = 2 * kMebibyte;  // Each server reports that its rows occupy 1 MiB.
     // The progress of all its incoming shards.
     bool has_durable_copies = true;
     bool has_full_history = true;
@@ -150,6 +151,8 @@ class ModelCluster {
     auto status = std::make_shared<proto::ShardStatus>();
     status->set_topology_index(topology.index());
     status->set_flushed_index(server.flushed_index);
+    status->set_disk_bytes(kMebibyte);
+    status->set_free_disk_bytes(server.free_disk_bytes);
     for (int index = 0; index < topology.shards_size(); ++index) {
       const bool is_replica = contains_name(topology.shards(index).replicas(), name);
       if (!is_replica && !contains_name(topology.shards(index).incoming(), name)) continue;

@@ -134,7 +134,8 @@ TEST(ShardPlacementTest, MovesShardsAwayFromLaggingServer) {
 }
 
 TEST(ShardPlacementTest, ReportsFillingDisksOnlyForMajorityWithPendingMove) {
-  ModelCluster cluster(4);
+  ModelCluster cluster(12);
+  cluster.set_total_bytes(100 * kMebibyte);
   const auto find_source = [&](std::initializer_list<std::string> filling_names) {
     ClusterView view = cluster.create_view();
     for (const std::string& name : filling_names) view.servers[name].is_disk_filling = true;
@@ -145,6 +146,25 @@ TEST(ShardPlacementTest, ReportsFillingDisksOnlyForMajorityWithPendingMove) {
   cluster.topology.mutable_shards(0)->add_outgoing("t1");
   EXPECT_EQ(find_source({"t1"}), "");
   EXPECT_EQ(find_source({"t0", "t1"}), "t1");
+}
+
+TEST(ShardPlacementTest, IgnoresFillingDisksOfBalancedServers) {
+  ModelCluster cluster(12);
+  cluster.set_total_bytes(1024 * kMebibyte);
+  cluster.run_until_stable();
+  cluster.topology.mutable_shards(0)->add_outgoing(cluster.topology.shards(0).replicas(0));
+  ClusterView view = cluster.create_view();
+  for (auto& [name, server] : view.servers) server.is_disk_filling = true;
+  EXPECT_EQ(find_filling_source(view), "");
+}
+
+TEST(ShardPlacementTest, DoesNotBalanceOntoHalfFullDisk) {
+  ModelCluster cluster(5);
+  cluster.set_total_bytes(1024 * kMebibyte);
+  cluster.servers["t3"].free_disk_bytes = 1;
+  cluster.run_until_stable();
+  EXPECT_EQ(cluster.sum_by_server(cluster.key_bytes).at("t3"), 0);
+  EXPECT_GT(cluster.sum_by_server(cluster.key_bytes).at("t4"), 0);
 }
 
 TEST(ShardPlacementTest, BoundsConcurrentCopies) {
