@@ -8,7 +8,8 @@ An idle UDP round trip took 1.3 to 6.5 ms (median 2.5 ms), and the hosts stole u
 needs five round trips in sequence, so **its floor here is about 13 ms**, and no setting reaches a p99 of 10 ms.
 
 A fixed script on each machine injected the faults at common wall-clock times, after the clocks had been set to one
-machine's. A fault lasted 1.5 s. Every figure is that of the worst `--part`, unless it says otherwise.
+machine's; they drift apart by up to 2 ms a minute, which shifts the fault times. A fault lasted 1.5 s.
+Every figure is that of the worst `--part`, unless it says otherwise.
 
 ## Steady state (46817a5; 40 nodes, 3 table servers, 4 parts)
 
@@ -65,13 +66,27 @@ fault, as the median of each round, was between 0.24 and 25 s.
 - Of 59.9 million actions, none failed or was abandoned. 979 calls returned an error, the first of each part being a timeout
   behind the commit backlog. The final verification passed.
 
+**Run 3** (5c305b8): new data, 60,000/s with `--sessions --snapshot-rate 2000`, 20 faults of each kind, 4 s apart.
+
+| Fault | Stall | Recovery | Snapshot p99 before | Snapshot p99 after |
+| --- | --- | --- | --- | --- |
+| Leader SIGKILL | 963 / 3,733 | none | 177 / 360 | 200 / 363 |
+| Leader paused | 1,192 / 3,491 | none | 242 / 607 | 281 / 493 |
+
+No call and none of 335,200 snapshot reads returned an error, and 2.3 million sessions were reopened. The backlog did not drain
+between most faults: the p99 before one had a median of 4 s. The likely cause, not profiled, is that each fault moves 50,000
+actors away and back, and that reloading their rows exceeds what the table servers have left. The data was not verified.
+
+**Run 4** (5c305b8): 20,000/s, for headroom; 8 faults of each kind, 3.5 s apart. [docs/failover.md](../docs/failover.md) has
+the figures. The data was not verified.
+
 A one-way partition that drops only the leader's input takes longer than a cut: its renewals keep arriving until it gives up.
 
 ### Fixed: a log follower discarded a batch in transit (ad79615)
 
 In run 1, a winner without standby state needed 180 and 1,108 ms from the lease to serving. The follower replaced its
 source after 50 ms without a complete record, which is less than a 1 MiB batch takes on a new connection here. It now
-counts received bytes as progress. In run 2 the same interval had a median of 150 ms, and was at most 221 ms in 19 of 20
+counts received bytes as progress. In run 2 the same interval had a median of 142 ms, and was at most 229 ms in 19 of 20
 cases; one took 3.4 s under overload. The cause was found by reading the code, and the two runs do not isolate the gain.
 
 ## False elections
@@ -81,10 +96,43 @@ each node machine, and two on each table machine. Every 5 s, `FIFREEZE` stopped 
 table machines for 100 ms.
 
 **Run 1** (46817a5, stopped after 16 minutes). For its first 4 minutes the table machines had 8 busy loops, and throughput
-fell to about 40,000/s. No lease expired, but the lease was handed over 8 times in the first 13 minutes, five of them
+fell to about 40,000/s. No lease expired, but the lease was handed over 9 times, five of them
 within 27 s. A leader of at least 25 ms that is 5 times slower than an idle standby is what load alone produces, and the
 successor inherits the load. The bulk load had caused 3 more, 3 to 4 s apart.
 
 The fix (2174ac5) keeps the 2 s for a latency of 100 ms or more, and requires 30 s from 25 ms. Not built: a probe on a
 connection of its own, which would still queue behind the appends in a saturated network interface; ignoring samples while
 many bytes are unacknowledged, which would hide a slow network at peak.
+
+**Run 2** (0373038 plus 2174ac5, 30 minutes, `--version-retention 20`). There was no handover, and **one election**, in minute 11:
+no quorum answered the leader for 300 ms. The freezes lasted 101 ms at the median and 211 ms at most; the rest of that gap is
+unexplained. The bulk load before the run caused another election of this kind.
+
+- The cluster held 60,000/s for 16 minutes. In minute 19 the 24 GiB disks filled, compactions failed with `No space left on
+  device`, and throughput stayed near 8,000/s until the end. The log reported the cause, but the row store did not get out of
+  this state by itself. **Open:** a compaction that needs less space, or a refusal of commits before the disk is too full for it.
+- The leader's resident memory was 341 to 362 MiB for the first 19 minutes, across two leaders, and up to 530 MiB behind the
+  full disks.
+- The benchmark was still draining when its machines were removed, so there is no figure for latency or long transactions.
+
+Afterwards the leader was pinned to one core beside 15 busy loops. Its lease expired, and a standby served 0.73 s later (one trial).
+
+## 150,000 commits/s (d3b45da)
+
+Three table servers are near their limit at 60,000/s, so this run had 17: the three log members with 8 vCPUs, and 14 with 4.
+The budget of machines left 20 for the 40 nodes. There were 10 parts, `--zipf 0.2` and `--version-retention 10`.
+
+At 60,000/s, while the shards were still moving, p50 was 39 to 69 ms and p99 204 to 243 ms. With 150,000/s offered for 10
+minutes, **the cluster committed 131,900/s**. By minute, in thousands: 140, 136, 142, 148, 130, 110, 131, 129, 126, 129. The backlog
+grew throughout, to a p99 of 110 to 200 s in the four parts whose reports were read. The data was not verified.
+
+The bottleneck appears to be the log's network path. In one sample, the leader received 122 MB/s and sent 181 MB/s, with its
+`lease` thread 67% busy and the tunnel threads 58%. One log replica received half as much as the others, so it was behind and the
+quorum had no spare. The other two sent 108 and 237 MB/s to the shard replicas and standbys. Nine shard servers that were
+sampled were 42 to 66% idle. The lease was handed over once, and lost twice during the bulk load.
+
+## The promise check
+
+[docs/guarantees.md](../docs/guarantees.md) has the two runs at 5c305b8. An earlier one at d3b45da, with three power losses of all
+machines and one of a log replica, checked 3,080,233 commits: P1 to P4 held. The recorders reached half of the 60,000 actions/s
+that they were given. The check takes 35 to 60 µs for each commit, in one thread.
