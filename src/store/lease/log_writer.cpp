@@ -118,6 +118,8 @@ proto::AppendRequest& LogWriter::start_request(const ReplicaProgress& progress, 
   request.set_previous_index(progress.sent_index);
   request.set_previous_epoch(progress.sent_epoch);
   request.set_commit_index(commit_index_);
+  const int missed_round_count = std::max(0, silent_tick_count_ - 1);
+  request.set_silence_ms(to_milliseconds(missed_round_count * options_.lease_duration / kHeartbeatsPerLease));
   return request;
 }
 

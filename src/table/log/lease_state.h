@@ -23,9 +23,10 @@ class LeaseState {
 
   void start_epoch() { is_released_ = false; }
 
-  void renew_lease(ChannelId channel_id, Instant now) {
+  // `contact_time` is when the holder last heard from a quorum.
+  void renew_lease(ChannelId channel_id, Instant contact_time) {
     channel_id_ = channel_id;
-    expiry_ = now + duration_;
+    expiry_ = std::max(expiry_, contact_time + duration_);
   }
 
   // `successor` may be empty.

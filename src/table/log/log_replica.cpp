@@ -168,12 +168,12 @@ void LogReplica::promise_epoch(std::uint64_t epoch, const proto::Holder& holder)
   schedule_notice();
 }
 
-void LogReplica::renew_lease(ChannelId id) {
+void LogReplica::renew_lease(ChannelId id, Duration silence) {
   const Instant now = loop_.get_time();
   const bool was_vacant = lease_.is_vacant(now);
-  lease_.renew_lease(id, now);
+  lease_.renew_lease(id, now - silence);
   if (was_vacant != lease_.is_vacant(now)) schedule_notice();
-  if (!lease_timer_->is_pending()) lease_timer_->start(lease_.get_expiry() - now);
+  if (!lease_timer_->is_pending() && !lease_.is_vacant(now)) lease_timer_->start(lease_.get_expiry() - now);
 }
 
 Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& request) {
@@ -190,7 +190,7 @@ Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& reque
   if (epoch > state_.promised_epoch() || (request.has_holder() && !is_granted_to(epoch, request.holder()))) {
     promise_epoch(epoch, request.holder());
   }
-  renew_lease(id);
+  renew_lease(id, std::chrono::milliseconds(request.silence_ms()));
   if (request.has_holder() && lease_.set_standbys(request.standbys())) schedule_notice();
 
   bool is_refused = false;

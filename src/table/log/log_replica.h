@@ -38,7 +38,7 @@ class LogReplica {
   void handle_grant(ChannelId id, const proto::VoteRequest& request);
   bool is_granted_to(std::uint64_t epoch, const proto::Holder& holder) const;
   void promise_epoch(std::uint64_t epoch, const proto::Holder& holder);
-  void renew_lease(ChannelId id);
+  void renew_lease(ChannelId id, Duration silence = {});
 
   Result<void> handle_append(ChannelId id, proto::AppendRequest& request);
   Result<void> install_base(const proto::LogBase& base);
