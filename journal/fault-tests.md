@@ -38,6 +38,17 @@ The newest rows are in write buffers. The first design reopened the store after 
   It requires progress only after client messages: a process with a server's authority can stop a cluster by design.
 - clang-tidy ran all static analyzer checks, because its list did not begin with `-*`; that took up to 47 s a file.
 
+## Changed tests
+
+A model that did not write these two changes reviewed their diffs. Both tests are as strict as before.
+
+- `BoundsScanOverTombstones` disables the empty-range cache (74b2621). Its rows and assertions are unchanged, and all four
+  scans still meet the tombstones. `DeletedRowsTest` asserts the same bound with the default cache, in both directions,
+  before and after a flush.
+- `test_status_and_metrics_explain_throttling` replaces `rows` with a file on one server and `rows/history` on another; it
+  used to replace `rows` on both. Its assertions and timeouts are unchanged. 0450036 dropped the original fault, because
+  the server exited on it; 5d5bef1 restored it after the server was fixed.
+
 ## Measured
 
 All on a shared 32-core machine with a load average of 70 to 130.
