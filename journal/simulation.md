@@ -61,6 +61,7 @@ Seeds replay only on the commit that is named.
 | 2 | 8356 (just before 9223bd8) | Two different records committed at one index. | The membership had moved from tables {0, 1, 2} to {2, 3, 4}. Tables 0 and 1 had old disks and, being no members, never caught up. Table 2 then got an old disk too. The three were all of the first membership, so the rule for a power loss of all replicas elected a leader from their logs. | 91cf883: that rule does not apply to logs that end before a commit that the candidate knows of. |
 | 3 | 2895148 (8e1ffac) | About 700 acknowledged versions were lost; a shard replica's assertion failed 10 s later. | The membership had moved from {1, 2, 3} to {0, 3, 4}. Table 1 had a damaged log and table 2 an old one, both for seconds, while they followed the live cluster. After a power loss, table 3 got an old disk, and a new node elected itself from the three. | 9281cc5: an unverified replica that sees a newer committed topology without itself records that it has lost state. |
 | 4 | 3033096 (0373038) | No election succeeded after the faults. | The fix of bug 3 assumed that a new member holds the record that made it a learner. A learner was promoted while it lagged, lost power, and marked its intact log as lost. With one erased member, only two of four disks counted as intact. | 5c305b8: a learner is exempt, and is promoted only once it holds that record. |
+| 5 | 5101687 (5c305b8) | No election succeeded after a power loss, with two of three members intact. | The membership had just moved from {0, 1, 2} to {0, 2, 3}. Table 0 lagged, and the logs of tables 1 and 2 were lost. No log that the nodes could reach named table 3, so none connected to it. | d3b64ce: after a pre-vote that fails with a member's state lost, a node connects to all running table servers. |
 
 After bug 2, this journal said that no fix could be complete, because a new node that reaches only the old servers sees
 exactly a power loss. That is true only of servers that have heard nothing since their disks went back. In bug 3 they had
@@ -120,122 +121,130 @@ reverted, 3,000 seeds and the scenarios pass, so it hides no failure there. But 
 | c44eac5 | 93,079 from 1,000,001 | None |
 | 8e1ffac | 2,000,001 to 3,000,000 | 2: bug 3, and the injector's error in seed 2716379 |
 | 0373038 | 3,000,001 to 3,040,000 | 1 (bug 4) |
+| 5c305b8 | 945,597: the first 23,037 to 66,526 from each of 4,000,001, 4,100,001, ..., 5,900,001, limited by time | 1 (bug 5) |
+| d3b64ce | 104,359 from 7,000,001 | None |
+| 6e3b6cc | 16,789 from 8,000,001 | None |
 
-The probes of the last run:
+The run at 5c305b8 never reached the probes of watches, of full queues (`leader_queue_full`, `read_router_overloaded`,
+`shard_waiting_reads_full`), or `conflict_chain_too_long`, `conflict_merge_cancelled`, `read_version_discovered` and
+`server_address_changed`. The others:
 
 ```
 probe                                           executions       seeds
-append_fenced                                      2520865      284072
-append_refused                                     1013381      146831
-chunk_installed                                    6367543      307387
-chunk_installed_with_replay                         836191      175165
-client_cache_evicted                              83164529      677061
-client_cache_missed                               52783557      999999
-client_defers_to_hot_key_queue                      103814       44985
-client_leaves_unhealthy_node                        141293       68518
-client_reports_unknown_outcome                     6489531      895118
-client_reruns_at_confirmed_version                 1729591      555337
-client_resends_after_connection_loss              19462030      674931
-client_resends_after_refusal                       4036348      219044
-commit_advanced_by_read                            2358671      569997
-commit_resent_by_node                              6947451      598088
-commits_throttled                                  4607874       51514
-conflict_chain_too_long                                  2           2
-conflict_check_of_old_snapshot                        1359         330
-conflict_history_exceeds_budget                   17228409      499181
-copy_abandoned                                       49663       17278
-copy_cancelled                                       51977       20961
-discarded_run_overflowed                            212440       98974
-election_heard_all_replicas                        2052868      999999
-election_refused_old_logs                             4086        2138
-fault_add_server                                    134261      134261
-fault_advance_clock                                 559516      152200
-fault_block_links                                   611179      156375
-fault_corrupt_rows                                  305778      149381
-fault_cut_cluster_power                            1908372      371823
-fault_cut_power                                    1981992      370711
-fault_degrade_network                               602080      156031
-fault_delay_records                                1983311      369399
-fault_drain_server                                  616201      156542
-fault_erase_disk                                   1025581      348708
-fault_fail_disk_calls                               602753      156528
-fault_fill_disk                                     613213      157150
-fault_flip_log_bits                                 389345      149163
-fault_intercept_messages                           1979576      369871
-fault_isolate_machine                               608713      156457
-fault_kill_node                                    1549498      359681
-fault_kill_table                                    521624      151734
-fault_move_quorum                                  1978544      369949
-fault_pause_process                                1697092      357333
-fault_replace_log_member                           1976422      368782
-fault_reset_connections                            1983753      369417
-fault_restore_old_disk                              203538       85464
-fault_roll_back_disk                               1985305      370107
-fault_skew_clock                                    611879      156951
-fault_slow_disk                                    1983620      369472
-fault_split_network                                 605287      156233
-fault_stall_disk                                    605599      156389
-fault_stall_loop                                    552733      151876
-fault_stall_row_writes                              608554      156277
-fault_terminate_node                                526843      152725
-fault_triggered_by_message                         4512269      858050
-follower_source_stalled                            3788356      711671
-grant_refused                                       910512      180813
-handover                                            289706      126420
-held_commit_expired                                8023406      670227
-log_append_failed                                   117640       75331
-log_damage_found                                    208668      108732
-log_fetch_for_lagging_replica                     10394824      827337
-log_manifest_slot_invalid                             7562        6978
-log_manifest_write_failed                           176100       88879
-log_member_added                                    422142      218406
-log_member_removed                                  402539      206334
-log_member_replaced_for_drain                        86610       64211
-log_member_replaced_when_dead                        43156       34703
-log_read_corruption                                 413383       44463
-log_read_from_disk                               433913763      715218
-log_recovery_found_damage                           207103      108639
-log_recovery_found_old_disk                         573510      339556
-log_replacement_canceled                              3085        2985
-log_reset_to_base                                   907282      342174
-log_segment_without_spare                         20243071      999999
-log_suffix_replaced                                 214512      142581
-log_torn_frame_block                                  5042        2323
-log_trimmed                                       16296329      712068
-log_write_failed                                    284607      127178
-outcome_found_in_overflow_row                       358104      204907
-overflow_row_read                                   417098      223791
-read_connection_lost                              12060932      689434
-read_hedged                                       16907597      875815
-read_refused                                       4639774      343066
-read_replica_recovered                            23262073      953524
-recheck_failed                                        1059        1048
-recheck_lost_voter                                   74744       65372
-request_deduplicated                              36486748      996036
-route_through_relay                                 110841       62070
-server_added                                        137597      133460
-server_retired                                       64563       46846
-session_fenced                                     2570800      656585
-shard_flush_out_of_space                            230159       79148
-shard_log_gap                                       729693      315985
-shard_merge                                           6803        1904
-shard_move_canceled                                  21419        7693
-shard_move_for_balance                              414947       73868
-shard_range_dropped                                2848152      734436
-shard_read_before_copy                              636038      101631
-shard_read_revoked                                    3249        2956
-shard_replica_moved                                 312343       51022
-shard_replica_rebuilt                                57329       15093
-shard_split_by_load                                    420         404
-shard_split_by_size                                1112567      365773
-shard_store_erased                                  244121      147591
-shard_store_failed                                  566505      223544
-shard_waiting_read_expired                          540060      114590
-snapshot_below_conflict_floor                     11813925      612537
-takeover_by_standby                                1322097      617127
-takeover_without_standby                           2274078      999999
-transaction_start_delayed                          3131075      150768
-trim_past_lagging_server                           2412737      278047
-undecided_sequence_aborted                         3586382      835120
-verification_by_catch_up                           1902871      631338
+append_fenced                                      2389706      267562
+append_refused                                      964911      138902
+chunk_installed                                    6115091      291848
+chunk_installed_with_replay                         783687      165466
+client_cache_evicted                              77940963      640636
+client_cache_missed                               49324827      945597
+client_defers_to_hot_key_queue                       67608       33485
+client_leaves_unhealthy_node                        132250       64133
+client_reports_unknown_outcome                     6087161      845482
+client_reruns_at_confirmed_version                 1588183      521325
+client_resends_after_connection_loss              18451469      637856
+client_resends_after_refusal                       3816226      206645
+commit_advanced_by_read                            2226695      538519
+commit_held_by_reservation                          274860       70491
+commit_resent_by_node                              6557795      565267
+commits_throttled                                  4606424       48897
+conflict_check_of_old_snapshot                        1148         284
+conflict_history_exceeds_budget                   16176452      472273
+copy_abandoned                                       45120       16265
+copy_cancelled                                       49140       20113
+discarded_run_overflowed                            197417       91882
+election_heard_all_replicas                        1938515      945597
+election_refused_old_logs                             3899        2038
+fault_add_server                                    126589      126589
+fault_advance_clock                                 524597      143165
+fault_block_links                                   568987      147258
+fault_corrupt_rows                                  288270      141680
+fault_cut_cluster_power                            1796254      351723
+fault_cut_power                                    1862014      350093
+fault_degrade_network                               573481      148126
+fault_delay_records                                1883057      349109
+fault_drain_server                                  577359      147654
+fault_erase_disk                                    968762      329548
+fault_fail_disk_calls                               571056      148211
+fault_fill_disk                                     572877      147728
+fault_flip_log_bits                                 363757      140692
+fault_intercept_messages                           1872909      350129
+fault_isolate_machine                               570913      147929
+fault_kill_node                                    1471223      339932
+fault_kill_table                                    491624      143299
+fault_move_quorum                                  1858895      349444
+fault_pause_process                                1607940      337104
+fault_replace_log_member                           1889298      349877
+fault_reset_connections                            1871928      349522
+fault_restore_old_disk                              189483       80792
+fault_roll_back_disk                               1882798      350264
+fault_skew_clock                                    577745      148253
+fault_slow_disk                                    1876244      350092
+fault_split_network                                 571303      148171
+fault_stall_disk                                    574526      148001
+fault_stall_loop                                    523039      143144
+fault_stall_row_writes                              576720      148446
+fault_terminate_node                                496264      144059
+fault_triggered_by_message                         4258219      811371
+follower_source_stalled                            3584132      673147
+grant_refused                                       860267      171291
+handover                                            272162      119065
+held_commit_expired                                7482044      631234
+log_append_failed                                   110381       70556
+log_damage_found                                    194986      102404
+log_fetch_for_lagging_replica                      9841732      782686
+log_found_obsolete                                   82774       53848
+log_manifest_slot_invalid                             7367        6723
+log_manifest_write_failed                           166562       83738
+log_member_added                                    400437      206998
+log_member_removed                                  381903      195573
+log_member_replaced_for_drain                        81765       60421
+log_member_replaced_when_dead                        40144       32410
+log_read_corruption                                 388679       42020
+log_read_from_disk                               408842834      676039
+log_recovery_found_damage                           193555      102319
+log_recovery_found_old_disk                         540605      321271
+log_replacement_canceled                              2999        2877
+log_reset_to_base                                   859536      324447
+log_segment_without_spare                         19017956      945597
+log_suffix_replaced                                 203641      135039
+log_torn_frame_block                                  5000        2233
+log_trimmed                                       15493698      673072
+log_write_failed                                    266926      119657
+outcome_found_in_overflow_row                       337516      193146
+overflow_row_read                                   395777      211166
+plan_outdated                                         2964        2865
+range_reserved                                      365058      144946
+read_connection_lost                              11235750      651184
+read_hedged                                       15714106      828527
+read_refused                                       4309945      325680
+read_replica_recovered                            21982623      901799
+recheck_failed                                         998         988
+recheck_lost_voter                                   70428       61705
+request_deduplicated                              34437116      941849
+route_through_relay                                 104978       58632
+server_added                                        129979      125882
+server_retired                                       61249       44414
+session_fenced                                     2480032      620299
+shard_flush_out_of_space                            214836       74030
+shard_log_gap                                       688612      298943
+shard_merge                                           6713        1941
+shard_move_canceled                                  20299        7402
+shard_move_for_balance                              403142       70088
+shard_range_dropped                                2704764      695349
+shard_read_before_copy                              584069       96368
+shard_read_revoked                                    2999        2744
+shard_replica_moved                                 311369       49501
+shard_replica_rebuilt                                56362       15548
+shard_split_by_load                                    404         387
+shard_split_by_size                                1057974      345613
+shard_store_erased                                  230230      140108
+shard_store_failed                                  532467      211625
+shard_waiting_read_expired                          506048      106410
+snapshot_below_conflict_floor                     10839920      577596
+takeover_by_standby                                1249218      582819
+takeover_without_standby                           2147793      945597
+transaction_start_delayed                          6521664      249194
+trim_past_lagging_server                           2272088      263095
+undecided_sequence_aborted                         3383534      790180
+verification_by_catch_up                           1800201      597300
 ```
