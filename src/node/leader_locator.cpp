@@ -150,8 +150,8 @@ void LeaderLocator::update_route() {
 }
 
 void LeaderLocator::describe_route(proto::NodeStatus& status) const {
-  // A new leader's own announcement may not have arrived yet.
-  status.set_epoch(status.role() == "leader" ? status.known_point().epoch() : route_.epoch);
+  // A leader reports the epoch of its own lease. The route and the known point can be older or newer.
+  if (status.role() != "leader") status.set_epoch(route_.epoch);
   status.set_leader_address(get_announcement(route_.address).leader_address());
   status.set_is_relayed(route_.is_relay);
 }
