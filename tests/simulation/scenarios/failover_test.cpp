@@ -57,6 +57,27 @@ TEST_F(FailoverTest, ResumedLeaderNeitherCommitsNorConfirmsThroughUnfencedReplic
   EXPECT_EQ(get_counter(database, "counter"), 1);
 }
 
+TEST_F(FailoverTest, ResumedLeaderNeverReportsItselfAsLeaderOfNewEpoch) {
+  start_cluster();
+  Machine& old_leader = get_leader();
+  const std::uint64_t old_epoch = get_monitor().get_leader_epoch();
+  intercept_frames(FrameAction::hold, [&](const SimulatedFrame& frame) {
+    return frame.target_address == old_leader.address && frame.get_type() == Message::kAppendReply;
+  });
+  run_for(5ms);
+  old_leader.host->set_paused(true);
+  require_value(wait_for(set_value(connect_client(get_follower()), "item", "new")));
+  old_leader.host->set_paused(false);
+
+  bool has_known_new_epoch = false;
+  for (auto status = get_node_status(old_leader); status.role() == "leader"; status = get_node_status(old_leader)) {
+    ASSERT_EQ(status.epoch(), old_epoch);
+    has_known_new_epoch |= status.known_point().epoch() > old_epoch;
+  }
+  EXPECT_TRUE(has_known_new_epoch);
+  release_frames();
+}
+
 TEST_F(FailoverTest, PartitionBetweenTwoReplicasKeepsLeader) {
   start_cluster();
   get_network().set_partitioned(get_table(0).address, get_table(1).address, true);
