@@ -1,7 +1,7 @@
 # Faults on real processes, and fuzzing
 
 The simulator replaces the row store, the sockets and the file system. `tests/cluster` and `tests/fuzz` cover what that
-hides. Every serious defect below is in one of those three parts.
+hides. Most defects below are in one of those three parts.
 
 ## What they found
 
@@ -15,6 +15,7 @@ hides. Every serious defect below is in one of those three parts.
 | Another cluster's directory, by reading the code | Only the log named its owner. With an empty or separate `--log-dir`, a server would serve another cluster's rows. | The rows directory names its owner too |
 | Oversized frame | The connection closed without a reason. | `close_reason` with `too_large` |
 | `shard_fuzzer` | The `row_count` of a peer's reply sized an allocation of 4 GiB. | Bounded by the size of the rows |
+| `tillerkv chaos --failovers 1000 --seed 3118795743` at 72ad173 | The run failed after 548 failovers, although P1 to P5 held: it waited 60 s for a new epoch while the leader kept committing. A resumed leader could report the role `leader` with its successor's epoch, which makes the run pause the wrong node. The logs fit that cause, and `ResumedLeaderNeverReportsItselfAsLeaderOfNewEpoch` reproduces the wrong status. | A leader reports the epoch of its own lease (ca0c78d); the same seed then passed |
 
 ## Reads on a full disk
 
