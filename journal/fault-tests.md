@@ -60,3 +60,24 @@ All on a shared 32-core machine with a load average of 70 to 130.
 | `wire_fuzzer`, 14 core-minutes | About 6,000 inputs, no finding |
 | `log_recovery_fuzzer`, `log_record_fuzzer`, `client_record_fuzzer`, 100 s each | No finding |
 | `row_files_fuzzer` after its fix, linked with the release libraries | 3,093 inputs, no finding |
+
+## Review of three later test changes
+
+These verdicts are model-labelled. A model that did not write the changes read the diffs, and ran no tests.
+
+- **9402b0a: the old tests were wrong; the new ones are as strict or stricter.** The injector counted an erased move
+  target as caught up, so it could erase all three replicas of a shard, which is outside the fault model. It now injects
+  fewer row losses during moves, and the same predicate makes the final catch-up check stricter. The rebuild scenarios keep
+  their assertions and timeout, and restore power loss, except for log members and the learner while the destroyed server
+  is a member. No defect is hidden.
+- **9281cc5: the old test was not wrong; the new one is as strict.** `OldDisksOfEarlierMembershipElectNoLeader` keeps its
+  faults, timing and assertion. It also postpones `LogNotice` frames to table servers, so that the new safeguard cannot
+  mask a missing `known_commit_point`. A new scenario covers `obsolete_log`, and each must fail without its safeguard.
+  No defect is hidden, but the fix is partial: a majority of an earlier membership on old disks can still lose commits if
+  it has not reached the current members since. The commit widens the exclusion in `docs/guarantees.md` from all such
+  servers to a majority.
+- **2174ac5: the old test was right for the old policy; the new one is weaker from 25 to 100 ms.** The 2 s assertion moved
+  from 60 ms to 120 ms, and 60 ms is now asserted at 29 s and 30 s. The tests are as precise as before, but accept a leader
+  with that latency for 28 s longer. This is a documented policy change with no effect on safety, not a hidden defect.
+  Its gain is not isolated: the run with 9 handovers began with 8 busy loops on each table machine, and the run with none
+  had 2. No test checks the 100 ms threshold itself.
