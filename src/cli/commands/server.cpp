@@ -4,6 +4,7 @@
 
 #include "cli/commands/metrics_endpoint.h"
 #include "cli/support/config_file.h"
+#include "cli/support/memory_holder.h"
 #include "cli/support/process.h"
 #include "common/logging.h"
 #include "runtime/address.h"
@@ -53,6 +54,9 @@ Result<std::string> prepare_server(const ServerArguments& arguments) {
     return make_error(ErrorCode::invalid_argument, "other processes cannot connect to {}: set --advertise", text);
   }
   RETURN_IF_ERROR(Connector::validate_options(get_host_options(arguments)));
+  if (const Result<void> started = start_memory_holder(); !started) {
+    LOG_WARNING("{}; peers will notice a crash later", started.error().message);
+  }
   return text;
 }
 
