@@ -12,7 +12,8 @@
 
 namespace tillerkv {
 
-// The newest row of each recently used client ID. A miss means only that the store must be read.
+// The newest row of each recently used client ID. A miss means only that the store must be read. Every written row must
+// be put into the cache.
 // No call does work in proportion to the size of the whole cache.
 class ClientCache {
  public:
@@ -24,10 +25,14 @@ class ClientCache {
   explicit ClientCache(std::size_t max_client_count);
 
   void prefetch_entry(std::string_view client_id) const;
-  // The row is valid until the next call of put_entry.
+  // The row is valid until the cache changes. An unused client ID has an empty row.
   std::optional<Entry> find_entry(std::string_view client_id) const;
   // Never evicts an entry whose write_version is above `committed_version`.
   void put_entry(std::string_view client_id, const Entry& entry, Version committed_version);
+  // Adds a row that the store held at some version since the cache's creation, unless it could be outdated.
+  void preload_row(std::string_view client_id, std::string_view row);
+  // Every row that the store held at the cache's creation has been passed to preload_row.
+  void finish_preload() { is_preloaded_ = true; }
   std::size_t count_entries() const;
 
  private:
@@ -57,21 +62,19 @@ class ClientCache {
     using is_transparent = void;
     bool operator()(const auto& left, const auto& right) const { return left.get_text() == right.get_text(); }
   };
-  struct Generation {
-    absl::flat_hash_map<StoredId, StoredRow, IdHash, IdEqual> entries;
-    Version last_write_version = 0;
-  };
-  // When `young` is full it replaces `old`, which approximates least-recently-written eviction.
+  using Entries = absl::flat_hash_map<StoredId, StoredRow, IdHash, IdEqual>;
   struct Partition {
-    Generation young;
-    Generation old;
+    Entries entries;
+    bool has_dropped_row = false;
   };
 
+  void evict_entries(Partition& partition, Version committed_version) const;
   // The table uses the low bits of the hash.
   std::size_t find_partition_index(const HashedId& id) const { return ((id.hash >> 32) * partitions_.size()) >> 32; }
 
   std::vector<Partition> partitions_;
-  std::size_t max_generation_size_;
+  std::size_t max_partition_size_;
+  bool is_preloaded_ = false;
 };
 
 }  // namespace tillerkv

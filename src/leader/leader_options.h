@@ -11,6 +11,8 @@ struct LeaderOptions {
   Duration conflict_retention = 30s;
   std::size_t conflict_memory_bytes = std::size_t{1} << 30;
   std::size_t max_cached_clients = 4'000'000;
+  // A node starts to follow just after a failover, when the table servers are busy with the backlog.
+  Duration client_preload_delay = 500ms;
   std::size_t max_batches_in_flight = 4;
   std::size_t max_batch_bytes = std::size_t{256} << 10;
   // Shared equally by the nodes.

@@ -59,6 +59,7 @@ class Resolver {
   Version get_committed_version() const { return committed_version_; }
 
   const ConflictIndex& get_conflict_index() const { return conflict_index_; }
+  ClientCache& get_client_cache() { return client_cache_; }
   const ClientCache& get_client_cache() const { return client_cache_; }
 
  private:

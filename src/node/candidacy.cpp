@@ -90,6 +90,7 @@ void Candidacy::handle_lease_acquired(const RecordHeader& epoch_start) {
 void Candidacy::handle_log_gap(const RecordHeader& base) {
   cleanup_loop_.post([resolver = std::move(resolver_)] {});
   resolver_ = std::make_unique<Resolver>(options_, base);
+  preloader_.emplace(loop_, store_, options_, resolver_->get_client_cache(), base.get_point());
   serve_if_recovered();
 }
 
@@ -154,6 +155,7 @@ void Candidacy::end_lease(const std::string& successor) {
 void Candidacy::discard_resolver() {
   store_.stop_following();
   is_following_ = false;
+  preloader_.reset();
   cleanup_loop_.post([resolver = std::move(resolver_)] {});
 }
 

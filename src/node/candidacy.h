@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "leader/client_preloader.h"
 #include "leader/commit_pipeline.h"
 #include "store/store.h"
 
@@ -64,6 +65,7 @@ class Candidacy {
   RecordHeader epoch_start_;
   std::string successor_;
   std::unique_ptr<Resolver> resolver_;
+  std::optional<ClientPreloader> preloader_;
   std::unique_ptr<CommitPipeline> pipeline_;
   // idle: starts an election. recovering and handing_over: the timeout.
   std::unique_ptr<Timer> state_timer_;

@@ -23,7 +23,7 @@ add_test(NAME simulation_replay COMMAND bash -c "
   diff <(echo \"$first\") <(echo \"$second\")" $<TARGET_FILE:simulator>)
 
 # Each test passes only if a check fails without the safeguard.
-foreach(safeguard check_readable_from conflict_floor copy_after_gap durable_abort fence gap_conflicts
+foreach(safeguard check_readable_from complete_client_cache conflict_floor copy_after_gap durable_abort fence gap_conflicts
                   replay_after_chunk same_batch_deduplication skip_unavailable_mutations wait_for_read_version)
   add_test(NAME safeguard_${safeguard} COMMAND simulator --count 2000 --jobs 2 --disable-safeguard ${safeguard})
 endforeach()

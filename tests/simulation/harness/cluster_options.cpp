@@ -65,6 +65,7 @@ void vary_node_options(SimulatedRandom& random, NodeOptions& node) {
   vary_value(random, leader.conflict_retention, 50ms, 2s);
   vary_value(random, leader.conflict_memory_bytes, 2'000, 1'000'000);
   vary_value(random, leader.max_cached_clients, 1, 32);
+  vary_value(random, leader.client_preload_delay, 1ms, 5s);
   vary_value(random, leader.max_batches_in_flight, 1, 8);
   vary_value(random, leader.max_batch_bytes, 50, 5'000);
   vary_value(random, leader.total_credit_count, 4, 200);

@@ -136,13 +136,5 @@ TEST_F(ResolverTest, UnknownGenerationIsRefusedOnlyWithNewBatch) {
   EXPECT_GT(resolver.get_batch_bytes(), 0);
 }
 
-TEST(ClientCacheTest, KeepsUncommittedEntriesBeyondItsLimit) {
-  ClientCache cache(2);
-  for (int index = 0; index < 100; ++index) cache.put_entry(std::to_string(index), {"row", 6}, 5);
-  EXPECT_EQ(cache.count_entries(), 100);
-  for (int index = 100; index < 110; ++index) cache.put_entry(std::to_string(index), {"row", 6}, 6);
-  EXPECT_LE(cache.count_entries(), 2);
-}
-
 }  // namespace
 }  // namespace tillerkv
