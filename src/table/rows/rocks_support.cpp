@@ -148,6 +148,9 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
   options.bytes_per_sync = std::size_t{1} << 20;
   // Opening reads few files, whatever the size of the database.
   options.max_open_files = 4096;
+  // It reads at most 16. Several threads would also share a static of RocksDB's, whose guard ThreadSanitizer cannot
+  // see.
+  options.max_file_opening_threads = 1;
   options.skip_stats_update_on_db_open = true;
   // Each checkpoint copies the manifest.
   options.max_manifest_file_size = std::size_t{4} << 20;
