@@ -5,6 +5,7 @@
 #include "client/error_classes.h"
 #include "client/watch_set.h"
 #include "common/test_hooks.h"
+#include "protocol/validation.h"
 
 namespace tillerkv::client {
 namespace {
@@ -14,7 +15,6 @@ constexpr std::size_t kMaxPendingBytes = std::size_t{1} << 30;
 // Above this much unwritten output, requests wait in the dispatcher, where they certainly have not taken effect.
 constexpr std::size_t kMaxQueuedBytes = std::size_t{16} << 20;
 constexpr Duration kSendPollInterval = 1ms;
-constexpr Duration kMaxCommitHold = 10s;
 constexpr Duration kMaxReadHold = 2s;
 constexpr Duration kMaxReplyMargin = 250ms;
 // The minimum interval between scans for expired requests.

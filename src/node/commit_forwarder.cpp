@@ -1,11 +1,11 @@
 #include "node/commit_forwarder.h"
 
 #include "common/test_hooks.h"
+#include "protocol/validation.h"
 
 namespace tillerkv {
 namespace {
 
-constexpr Duration kMaxHoldDuration = 10s;
 constexpr Duration kExpiryInterval = 50ms;
 constexpr Duration kOverloadRetryDelay = 50ms;
 constexpr std::size_t kMaxHeldCount = 65'536;
@@ -25,14 +25,13 @@ CommitForwarder::CommitForwarder(EventLoop& loop, CommitPoint& known_point, Poin
 
 void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id, proto::Message message) {
   const proto::CommitRequest& request = message.commit_request();
-  const Duration timeout =
-      request.timeout_ms() == 0 ? kMaxHoldDuration : std::chrono::milliseconds(request.timeout_ms());
+  const Duration timeout = request.timeout_ms() == 0 ? kMaxCommitHold : std::chrono::milliseconds(request.timeout_ms());
   const std::uint64_t original_id = request.id();
   const std::size_t bytes = request.reads().size() + request.mutations().size();
   const bool is_write = request.kind() != proto::CommitRequest::VALIDATE;
   const Instant now = loop_.get_time();
   auto entry = std::make_unique<Entry>(&channels, id, original_id, std::move(message), bytes, now,
-                                       now + std::min(timeout, kMaxHoldDuration));
+                                       now + std::min(timeout, kMaxCommitHold));
   ++submitted_count_;
   if (write_error_ && is_write) return refuse_request(*entry, *write_error_);
   if (held_count_ >= kMaxHeldCount || held_bytes_ >= kMaxHeldBytes) {

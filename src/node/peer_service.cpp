@@ -64,9 +64,7 @@ void PeerService::send_reply(OriginId origin, proto::CommitReply& reply) {
 void PeerService::handle_leadership_change() {
   succession_.reset();
   if (candidacy_.get_pipeline()) {
-    std::vector<std::string> standbys = store_.get_lease_view().standbys;
-    std::erase(standbys, address_);
-    succession_.emplace(std::move(standbys), loop_.get_time());
+    succession_.emplace(store_.get_lease_view().list_inherited_standbys(address_), loop_.get_time());
     broadcast_timer_->start(options_.broadcast_interval);
   }
   update_announcement();

@@ -195,9 +195,7 @@ class QuorumStore : public Store {
         loop_, directory_, holder_, options_, *result,
         LogWriter::Handlers{.handle_progress = [this] { handle_writer_progress(); },
                             .handle_failure = [this](const std::string& reason) { handle_writer_failure(reason); }});
-    std::vector<std::string> standbys = view_.standbys;
-    std::erase(standbys, holder_.address());
-    writer_->set_standbys(std::move(standbys));
+    writer_->set_standbys(view_.list_inherited_standbys(holder_.address()));
     update_probe();
   }
 

@@ -20,6 +20,12 @@ struct LeaseView {
   std::vector<std::string> holder_addresses;  // Nodes that may hold the lease.
   std::vector<std::string> standbys;          // In order of succession.
 
+  // The standbys that a new leader at `address` takes over.
+  std::vector<std::string> list_inherited_standbys(const std::string& address) const {
+    std::vector<std::string> addresses = standbys;
+    std::erase(addresses, address);
+    return addresses;
+  }
   bool operator==(const LeaseView&) const = default;
 };
 
