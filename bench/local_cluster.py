@@ -39,6 +39,17 @@ class Server:
     # Set once this process has restarted the server.
     child: subprocess.Popen[bytes] | None = None
 
+    def get_option(self, name: str) -> str:
+        return self.argv[self.argv.index(name) + 1]
+
+    def create_copy(self, name: str, address: str, directory: Path) -> "Server":
+        """Returns a server with the same options and its own files in `directory`, without starting it."""
+        data_directory = str(directory / name) if self.data_dir else None
+        values = {"--listen": address} | ({"--name": name, "--data-dir": data_directory} if data_directory else {})
+        argv = [values.get(previous, word) for previous, word in zip(["", *self.argv], self.argv)]
+        # No process has the ID -2.
+        return Server(self.role, address, -2, data_directory, argv, directory / f"{name}.log", self.metrics_address)
+
     def send_signal(self, number: signal.Signals) -> None:
         os.kill(self.pid, number)
 

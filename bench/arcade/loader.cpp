@@ -125,8 +125,10 @@ Result<void> load_data(std::span<const Database> clients, const BenchOptions& op
       std::this_thread::sleep_for(1s);
       continue;
     }
-    // In key order, all writes would go to the three servers of the last shard.
-    std::ranges::sort(*guilds, {}, [](std::uint32_t guild) { return guild * kFibonacciHashFactor; });
+    // In key order, all writes go to the three servers of one shard.
+    if (!options.loads_in_key_order) {
+      std::ranges::sort(*guilds, {}, [](std::uint32_t guild) { return guild * kFibonacciHashFactor; });
+    }
     fmt::print(stderr, "loading {} guilds of {} actors\n", guilds->size(), kActorsPerGuild);
     RETURN_IF_ERROR(run_in_parallel(clients, guilds->size(), "loading", [&](std::size_t client, std::size_t index) {
       return load_guild(clients[client], data_set, (*guilds)[index]);

@@ -17,6 +17,7 @@ struct BenchOptions {
   std::uint32_t actor_count = 2'000'000;
   std::uint32_t cold_bytes_per_actor = 0;
   bool is_load_only = false;
+  bool loads_in_key_order = false;
   bool is_verify_only = false;
   bool skips_verification = false;
 

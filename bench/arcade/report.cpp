@@ -95,12 +95,19 @@ Json build_fault_report(const BenchOptions& options, const TrafficResult& traffi
   for (std::size_t index = 0; index < faults.size(); ++index) {
     const Duration time = faults[index].time;
     const FaultResult& result = results[index];
+    const Duration end = index + 1 < faults.size() ? faults[index + 1].time : convert_seconds(options.duration_seconds);
+    Duration worst_p99{};
+    for (Duration second = time; second < end; second += 1s) {
+      worst_p99 = std::max(worst_p99, observed.latencies.compute_p99(second, std::min<Duration>(second + 1s, end)));
+    }
     Json entry = {
         {"time_ms", to_report_milliseconds(time)},
         {"stall_ms", to_report_milliseconds(result.stall)},
         {"stall_all_nodes_ms", to_report_milliseconds(result.stall_all_nodes)},
         {"recovery_ms", result.recovery ? Json(to_report_milliseconds(*result.recovery)) : Json()},
         {"p99_before_ms", to_report_milliseconds(result.p99_before)},
+        {"period_p99_ms", to_report_milliseconds(observed.latencies.compute_p99(time, end))},
+        {"worst_second_p99_ms", to_report_milliseconds(worst_p99)},
     };
     if (options.snapshot_rate > 0) {
       const LatencyRecording& latencies = observed.snapshot_latencies;

@@ -1,7 +1,6 @@
 """A cluster of real processes with a background load, and the checks that end every test."""
 
 import contextlib
-import dataclasses
 import hashlib
 import os
 import random
@@ -38,7 +37,7 @@ def reserve_ports():
 
 
 def get_option(server, name):
-    return server.argv[server.argv.index(name) + 1]
+    return server.get_option(name)
 
 
 def set_option(server, name, value):
@@ -94,24 +93,7 @@ class FaultCluster(LocalCluster):
 
     def create_server(self, template, name):
         """Returns a server like `template` at a new address, without starting it."""
-        address = f"127.0.0.1:{self.free_ports.pop()}"
-        data_directory = str(self.directory / name) if template.data_dir else None
-        log_path = self.directory / f"{name}.log"
-        # No process has the ID -2.
-        server = dataclasses.replace(
-            template,
-            address=address,
-            pid=-2,
-            data_dir=data_directory,
-            argv=[*template.argv],
-            log_path=log_path,
-            child=None,
-        )
-        set_option(server, "--listen", address)
-        if data_directory:
-            set_option(server, "--name", name)
-            set_option(server, "--data-dir", data_directory)
-        return server
+        return template.create_copy(name, f"127.0.0.1:{self.free_ports.pop()}", self.directory)
 
     def add_server(self, template, name):
         server = self.create_server(template, name)
