@@ -20,10 +20,28 @@ bool counts_in_quorum(const TableState& table) {
 }
 
 bool can_read_shard(const TableState& table, const proto::Shard& shard) {
-  if (!table.shard || table.shard->has_error()) return false;
+  if (!table.shard) return false;
+  // A replica with a full disk applies records in memory, and serves reads for as long as they fit.
+  const bool is_current_in_memory = decode_error(table.shard->error()).code == ErrorCode::out_of_space &&
+                                    table.shard->applied_point().version() >= table.shard->announced_point().version();
+  if (table.shard->has_error() && !is_current_in_memory) return false;
   return std::ranges::any_of(table.shard->shards(), [&](const proto::ShardReport& report) {
     return report.begin() <= shard.begin() && shard.begin() < report.end() && report.readable_from() != 0;
   });
+}
+
+int count_readable_replicas(const ClusterState& state, const proto::Shard& shard) {
+  return static_cast<int>(std::ranges::count_if(
+      shard.replicas(), [&](const std::string& name) { return can_read_shard(state.tables.at(name), shard); }));
+}
+
+std::string describe_unreadable_shards(const ClusterState& state) {
+  const auto& shards = state.topology.shards();
+  const auto is_unreadable = [&](const proto::Shard& shard) { return count_readable_replicas(state, shard) == 0; };
+  const auto first = std::ranges::find_if(shards, is_unreadable);
+  if (first == shards.end()) return "the topology has no shard";
+  return fmt::format("a shard has no readable replica: {} on {} ({} such shard(s) in all)", quote_key(first->begin()),
+                     fmt::join(first->replicas(), ", "), std::ranges::count_if(shards, is_unreadable));
 }
 
 std::string describe_error(const proto::Error& error) {
@@ -100,9 +118,7 @@ FailureTolerance get_failure_tolerance(const ClusterState& state) {
           count_tables(state.topology.log_members(), counts_in_quorum) - get_quorum_size(state.topology),
       .shard_replica_count = state.topology.shards().empty() ? -1 : INT_MAX};
   for (const proto::Shard& shard : state.topology.shards()) {
-    const int readable_count =
-        count_tables(shard.replicas(), [&](auto& table) { return can_read_shard(table, shard); });
-    tolerance.shard_replica_count = std::min(tolerance.shard_replica_count, readable_count - 1);
+    tolerance.shard_replica_count = std::min(tolerance.shard_replica_count, count_readable_replicas(state, shard) - 1);
   }
   return tolerance;
 }
@@ -127,7 +143,7 @@ std::vector<std::string> list_problems(const ClusterState& state) {
   if (state.topology.index() != 0) {
     if (tolerance.log_replica_count < 0)
       problems.push_back(describe_missing_quorum(state, -tolerance.log_replica_count));
-    if (tolerance.shard_replica_count < 0) problems.emplace_back("a shard has no readable replica");
+    if (tolerance.shard_replica_count < 0) problems.push_back(describe_unreadable_shards(state));
   } else if (!state.cluster_id.empty()) {
     problems.emplace_back("no table server that replied holds a log. For a new cluster, run `tillerkv init`");
   }

@@ -54,6 +54,18 @@ TEST(DiagnosisTest, SuggestsTrustingIntactDiskWithoutQuorum) {
   EXPECT_THAT(list_problems(state), Contains(AllOf(HasSubstr("Start c."), HasSubstr("tillerkv trust b:1"))));
 }
 
+TEST(DiagnosisTest, CountsReplicaWithFullDiskAsReadableWhileItIsCurrent) {
+  ClusterState state = make_healthy_state();
+  for (auto& [name, table] : state.tables) {
+    table.shard->mutable_error()->set_code(static_cast<std::uint32_t>(ErrorCode::out_of_space));
+    table.shard->mutable_announced_point()->set_version(7);
+  }
+  EXPECT_THAT(list_problems(state), Contains(AllOf(HasSubstr("no readable replica"), HasSubstr("on a, b, c"))));
+  state.tables["b"].shard->mutable_applied_point()->set_version(7);
+  EXPECT_THAT(list_problems(state), testing::Each(HasSubstr("out_of_space")));
+  EXPECT_EQ(get_failure_tolerance(state).shard_replica_count, 0);
+}
+
 TEST(DiagnosisTest, IgnoresDeposedLeader) {
   ClusterState state = make_healthy_state();
   state.nodes["node:2"] = state.nodes["node:1"];
