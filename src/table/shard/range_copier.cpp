@@ -10,8 +10,10 @@ namespace {
 constexpr Duration kReadTimeout = 5s;
 constexpr Duration kHedgeDelay = 250ms;
 constexpr Duration kRetryDelay = 100ms;
+// A chunk occupies a read thread of its source and the apply thread of its target, for about 1 ms each at this size.
+constexpr std::uint32_t kMaxChunkRows = 1024;
 // The rate limit lets this much unused time be made up for.
-constexpr Duration kBurstDuration = 20ms;
+constexpr Duration kBurstDuration = 5ms;
 constexpr std::size_t kMaxKeptBytes = std::size_t{256} << 20;
 
 }  // namespace
@@ -26,11 +28,15 @@ Result<void> fill_chunk(const proto::ReadReply& reply, Chunk& chunk) {
   if (range.has_resume_key()) chunk.range.end = std::min(chunk.range.end, range.resume_key());
   chunk.mutations.reserve(range.rows().size() + std::min<std::size_t>(range.row_count(), range.rows().size()));
   ByteReader rows(range.rows());
-  while (!rows.is_at_end()) {
+  std::string_view last_key;
+  for (; !rows.is_at_end(); ++chunk.row_count) {
     const Mutation mutation{MutationType::set, rows.read_string(), rows.read_string()};
+    last_key = mutation.key;
     if (mutation.key < chunk.range.begin || mutation.key >= chunk.range.end) rows.invalidate();
     append_mutation(chunk.mutations, mutation);
   }
+  // A scan that reaches its limit has no resume key.
+  if (chunk.row_count >= kMaxChunkRows) chunk.range.end = std::min(chunk.range.end, get_successor_key(last_key));
   if (rows.is_valid() && chunk.range.begin < chunk.range.end) return {};
   return make_error(ErrorCode::protocol_error, "reply has malformed rows or makes no progress");
 }
@@ -107,10 +113,14 @@ void RangeCopier::advance_transfers() {
     if (!range) break;
     transfers_.push_back({.chunk = {.range = std::move(*range)}});
   }
-  if (now < next_request_time_) return timer_->start(next_request_time_ - now);
   if (handlers_.should_pause()) return timer_->start(kRetryDelay);
   for (Transfer& transfer : transfers_) {
-    if (transfer.chunk.version == 0 && !transfer.release_time) request_chunk(transfer);
+    if (transfer.chunk.version != 0 || transfer.release_time) continue;
+    if (now < next_request_time_) return timer_->start(std::min(next_request_time_ - now, kRetryDelay));
+    // Charging the expected cost now spaces the requests, which would otherwise start and end together.
+    transfer.charged_cost = last_chunk_cost_;
+    next_request_time_ = std::max(next_request_time_, now - kBurstDuration) + transfer.charged_cost;
+    request_chunk(transfer);
   }
   timer_->start(kRetryDelay);
 }
@@ -126,6 +136,7 @@ void RangeCopier::request_chunk(Transfer& transfer) {
   proto::RangeRequest& range = *request.add_ranges();
   range.set_begin(transfer.chunk.range.begin);
   range.set_end(transfer.chunk.range.end);
+  range.set_limit(kMaxChunkRows);
   router_->read_rows(std::move(request),
                      [this, read_id = transfer.read_id](proto::ReadReply& reply) { handle_reply(read_id, reply); });
 }
@@ -140,14 +151,15 @@ void RangeCopier::handle_reply(std::uint64_t read_id, proto::ReadReply& reply) {
     return abandon_transfer(*transfer);
   }
   const Chunk chunk = std::move(transfer->chunk);
+  last_chunk_cost_ =
+      std::max(Duration(1s) * std::ssize(chunk.mutations) / static_cast<std::int64_t>(options_.copy_bytes_per_second),
+               Duration(1s) * chunk.row_count / options_.copy_rows_per_second);
+  next_request_time_ += last_chunk_cost_ - transfer->charged_cost;
   if (chunk.range.end == end) {
     transfers_.erase(transfer);
   } else {
     *transfer = {.chunk = {.range = {chunk.range.end, end}}};
   }
-  next_request_time_ =
-      std::max(next_request_time_, loop_.get_time() - kBurstDuration) +
-      Duration(1s) * std::ssize(chunk.mutations) / static_cast<std::int64_t>(options_.copy_bytes_per_second);
   timer_->start(Duration::zero());
   count_probe(chunk.later_records.empty() ? "chunk_installed" : "chunk_installed_with_replay");
   if (const Result<void> result = writer_->install_chunk(chunk); !result)

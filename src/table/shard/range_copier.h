@@ -40,6 +40,7 @@ class RangeCopier {
     Chunk chunk;  // `range` is all that remains. `version` is 0 unless a read is in flight.
     std::uint64_t read_id = 0;
     std::size_t kept_bytes = 0;
+    Duration charged_cost{};  // What the request added to next_request_time_.
     // Set after a failure. Until then the transfer occupies its slot; then another range may take it.
     std::optional<Instant> release_time;
   };
@@ -60,6 +61,7 @@ class RangeCopier {
   int shard_cursor_ = 0;
   std::uint64_t last_read_id_ = 0;
   Instant next_request_time_;
+  Duration last_chunk_cost_{};  // The time that the rate limits allot to the last chunk.
   std::unique_ptr<Timer> timer_;
 };
 

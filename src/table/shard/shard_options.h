@@ -17,6 +17,8 @@ struct ShardOptions {
   std::uint64_t flush_bytes = std::uint64_t{1} << 30;
   // Limits on the copying of missing ranges from other replicas.
   std::uint64_t copy_bytes_per_second = std::uint64_t{100} << 20;
+  // Small rows cost CPU time long before they reach the limit in bytes.
+  int copy_rows_per_second = 250'000;
   int parallel_copy_count = 4;
 };
 

@@ -70,7 +70,8 @@ class ShardReplica::Implementation {
 ShardReplica::ShardReplica(Host& host, Identity identity, std::vector<std::string> table_addresses,
                            ShardOptions options, RowStoreFactory open_store,
                            std::function<void(TopologyPtr)> handle_topology) {
-  CHECK(options.read_thread_count > 0 && options.parallel_copy_count > 0 && options.copy_bytes_per_second > 0);
+  CHECK(options.read_thread_count > 0 && options.parallel_copy_count > 0 && options.copy_bytes_per_second > 0 &&
+        options.copy_rows_per_second > 0);
   implementation_ = std::make_unique<Implementation>(host, std::move(identity), std::move(table_addresses), options,
                                                      std::move(open_store), std::move(handle_topology));
 }

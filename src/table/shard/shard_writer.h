@@ -17,6 +17,7 @@ struct Chunk {
   Version version = 0;
   std::string mutations;                    // One `set` for each row.
   std::vector<LogRecordPtr> later_records;  // All that were applied after `version`.
+  std::uint32_t row_count = 0;
 };
 
 // Makes every change to one open store, and publishes it to the readers. Runs on the apply loop.

@@ -24,6 +24,7 @@ void vary_table_options(SimulatedRandom& random, TableOptions& table) {
   table.shard.flush_interval = random.draw_logarithmic(Duration(20ms), Duration(500ms));
   vary_value(random, table.shard.flush_bytes, 500, 100'000);
   vary_value(random, table.shard.copy_bytes_per_second, 20'000, 1'000'000);
+  vary_value(random, table.shard.copy_rows_per_second, 1'000, 100'000);
   vary_value(random, table.shard.parallel_copy_count, 1, 4);
 }
 
