@@ -3,6 +3,7 @@
 #include "common/test_hooks.h"
 #include "leader/restore.h"
 #include "protocol/restore_state.h"
+#include "protocol/validation.h"
 
 namespace tillerkv {
 namespace {
@@ -19,6 +20,7 @@ constexpr Duration kHistoryTimeInterval = 500ms;
 constexpr std::size_t kFullBatchFactor = 4;
 // Requests that miss the client cache add no bytes to a batch, so max_batch_bytes does not bound their time.
 constexpr std::size_t kMaxRequestsPerBatch = 1024;
+constexpr std::size_t kMaxMembershipRequestCount = 64;
 
 }  // namespace
 
@@ -49,6 +51,10 @@ void CommitPipeline::submit_request(PendingRequest pending) {
   ++request_count_;
   // Outside a session, a validation needs no client row, and so never waits behind commits.
   if (pending.request.kind() == Request::VALIDATE && pending.request.generation() == 0) return validate_reads(pending);
+  if (is_membership_request(pending.request) && membership_requests_.size() < kMaxMembershipRequestCount) {
+    membership_requests_.push_back(std::move(pending));
+    return schedule_batch();
+  }
   if (waiting_count_ >= std::max(kMinQueueCount, kQueueLimitPerCredit * options_.total_credit_count) ||
       waiting_bytes_ >= std::max(kMinQueueBytes, kQueueLimitPerCredit * options_.total_credit_bytes)) {
     count_probe("leader_queue_full");
@@ -90,12 +96,20 @@ void CommitPipeline::schedule_batch() {
 void CommitPipeline::form_batches() {
   if (!is_safeguard_enabled("read_only_confirmation")) handle_confirmation(0);
   for (bool has_more = true; has_more && can_form_batch();) {
+    // Empty batches are not throttled: they commit membership changes, and let the moves end that relieve a replica.
     if (!store_.get_throttle_reason().empty()) {
       count_probe("commits_throttled");
       ++throttle_count_;
-      return batch_timer_->start(kThrottlePollInterval);
+      batch_timer_->start(kThrottlePollInterval);
+      has_more = false;
     }
     std::vector<HeldReply> replies;
+    for (; !membership_requests_.empty(); membership_requests_.pop_front()) {
+      const auto& pending = membership_requests_.front();
+      HeldReply& held = replies.emplace_back(pending.origin);
+      held.reply.set_id(pending.request.id());
+      execute_admin(pending.request, held.reply);
+    }
     for (std::size_t count = 0;
          has_more && count < kMaxRequestsPerBatch && resolver_.get_batch_bytes() < options_.max_batch_bytes; ++count) {
       has_more = decide_next_request(replies);
@@ -162,13 +176,7 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
   HeldReply held{pending.origin};
   held.reply.set_id(request.id());
   if (request.kind() == Request::ADMIN) {
-    const auto execute_in_store = [&] { return store_.execute_admin(request.admin()); };
-    const Result<void> result = request.admin().has_restore()
-                                    ? execute_restore_step(request, store_.get_restore_state(), loader_.is_loading(),
-                                                           resolver_, execute_in_store)
-                                    : execute_in_store();
-    if (!result) encode_error(result.error(), *held.reply.mutable_error());
-    needs_batch_ |= result.has_value();
+    execute_admin(request, held.reply);
   } else if (const proto::RestoreState& restore = store_.get_restore_state(); is_restore_incomplete(restore)) {
     encode_error(make_restore_refusal(restore), *held.reply.mutable_error());
   } else if (loader_.try_hold_request(pending) ||
@@ -190,6 +198,16 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
     replies.push_back(std::move(held));
   }
   return true;
+}
+
+void CommitPipeline::execute_admin(const Request& request, proto::CommitReply& reply) {
+  const auto execute_in_store = [&] { return store_.execute_admin(request.admin()); };
+  const Result<void> result =
+      request.admin().has_restore()
+          ? execute_restore_step(request, store_.get_restore_state(), loader_.is_loading(), resolver_, execute_in_store)
+          : execute_in_store();
+  if (!result) encode_error(result.error(), *reply.mutable_error());
+  needs_batch_ |= result.has_value();
 }
 
 void CommitPipeline::update_reservations(const PendingRequest& pending, proto::CommitReply& reply) {
@@ -217,7 +235,7 @@ void CommitPipeline::handle_commit(const CommitPoint& point) {
     batches_.pop_front();
   }
   loader_.schedule_reads();
-  if (waiting_count_ > 0) schedule_batch();
+  if (waiting_count_ > 0 || !membership_requests_.empty()) schedule_batch();
 }
 
 void CommitPipeline::handle_confirmation(std::uint64_t round) {

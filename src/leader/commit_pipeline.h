@@ -57,6 +57,7 @@ class CommitPipeline {
   void advance_history_time();
   // Returns false if no request is waiting.
   bool decide_next_request(std::vector<HeldReply>& replies);
+  void execute_admin(const proto::CommitRequest& request, proto::CommitReply& reply);
   void validate_reads(const PendingRequest& pending);
   void update_reservations(const PendingRequest& pending, proto::CommitReply& reply);
   void expire_reservations();
@@ -73,6 +74,7 @@ class CommitPipeline {
   bool is_stopped_ = false;
   bool needs_batch_ = false;
 
+  std::deque<PendingRequest> membership_requests_;  // They do not wait behind queue_.
   std::deque<PendingRequest> queue_;
   // Of the requests in the queue, the loader and the reservations.
   std::size_t waiting_count_ = 0;

@@ -28,7 +28,8 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
   const Duration timeout = request.timeout_ms() == 0 ? kMaxCommitHold : std::chrono::milliseconds(request.timeout_ms());
   const std::uint64_t original_id = request.id();
   const std::size_t bytes = request.reads().size() + request.mutations().size();
-  const bool is_write = request.kind() != proto::CommitRequest::VALIDATE;
+  const bool is_membership = is_membership_request(request);
+  const bool is_write = request.kind() != proto::CommitRequest::VALIDATE && !is_membership;
   const Instant now = loop_.get_time();
   auto entry = std::make_unique<Entry>(&channels, id, original_id, std::move(message), bytes, now,
                                        now + std::min(timeout, kMaxCommitHold));
@@ -39,6 +40,11 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
         *entry, format_error(ErrorCode::overloaded, "the node holds {} commits of {} bytes", held_count_, held_bytes_));
   }
   entry->message.mutable_commit_request()->set_id(first_id_ + entries_.size());
+  // This copy needs no credit. The entry is still sent in its turn, unless the reply arrives first.
+  if (is_membership && sender_ && held_count_ > 0) {
+    entry->was_forwarded = true;
+    sender_(entry->message);
+  }
   entries_.push_back(std::move(entry));
   ++held_count_;
   held_bytes_ += bytes;
@@ -49,7 +55,7 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
 void CommitForwarder::send_requests() {
   while (sender_ && next_unsent_id_ < first_id_ + entries_.size()) {
     Entry* entry = entries_[next_unsent_id_ - first_id_].get();
-    // While nothing can commit, credits are never returned, and the only new requests are validations.
+    // While nothing can commit, credits are never returned, and no new request is a write.
     const bool has_credit = in_flight_count_ < credit_count_ && in_flight_bytes_ < credit_bytes_;
     if (entry && !has_credit && !write_error_) return;
     ++next_unsent_id_;

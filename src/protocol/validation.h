@@ -28,6 +28,12 @@ Result<void> validate_transaction_size(std::size_t transaction_bytes);
 // Accepts user rows and system rows.
 Result<void> validate_restored_row(std::string_view key, std::string_view value);
 
+// True for a request that changes the table servers. It needs no shard replica, and may be the remedy for one that is
+// full or stalled, so neither write errors nor flow control hold it back.
+inline bool is_membership_request(const proto::CommitRequest& request) {
+  return request.kind() == proto::CommitRequest::ADMIN && !request.admin().has_restore();
+}
+
 // System rows are readable with Role::admin.
 Result<void> validate_read_request(const proto::ReadRequest& request, Role role);
 Result<void> validate_commit_request(const proto::CommitRequest& request, Role role);

@@ -46,16 +46,45 @@ def write_until_refused(cluster, disks):
     return error.value
 
 
-def test_full_disks_refuse_commits_and_keep_serving_reads(small_disks, cluster):
-    """F10."""
-    for table, disk in zip(cluster.tables, small_disks):
+def move_to_disks(cluster, disks, keeps_log=False):
+    for table, disk in zip(cluster.tables, disks):
         table.stop_process()
+        if keeps_log:
+            table.argv += ["--log-dir", shutil.move(f"{table.data_dir}/log", f"{table.data_dir}-log")]
         shutil.move(table.data_dir, disk / "data")
         _, _, holder_pid, _, *mount_point = disk.parts
         set_option(table, "--data-dir", Path("/", *mount_point, "data"))
         table.argv = ["nsenter", "--target", holder_pid, "--user", "--mount", "--preserve-credentials", *table.argv]
         table.start_if_stopped()
         cluster.wait_until_healthy()
+
+
+def test_drains_end_refusal_of_commits_by_full_row_disks(small_disks, cluster):
+    old_tables = list(cluster.tables)
+    template = cluster.create_server(old_tables[0], "template")
+    move_to_disks(cluster, small_disks, keeps_log=True)
+    cluster.write_mebibytes(5)
+    wait_until(lambda: isinstance(write_until_refused(cluster, small_disks), tillerkv.OutOfSpaceError), "out_of_space")
+    for table in old_tables:
+        cluster.wait_for_problem(get_option(table, "--name"), "out_of_space")
+    cluster.check_rows()
+    wait_until(lambda: cluster.get_status()["tolerated_failures"]["shard_replicas"] >= 0, "a readable replica")
+
+    for index, table in enumerate(old_tables[:2]):
+        new_table = cluster.add_server(template, f"addition-{index}")
+        wait_until(lambda: cluster.get_table_status(new_table).get("applied_version"), "the addition")
+        process = cluster.run_command("drain", get_option(table, "--name"))
+        assert process.returncode == 0, process.stdout + process.stderr
+        table.stop_process()
+
+    old_tables[2].stop_process()
+    cluster.write_row()
+    cluster.check_rows()
+
+
+def test_full_disks_refuse_commits_and_keep_serving_reads(small_disks, cluster):
+    """F10."""
+    move_to_disks(cluster, small_disks)
     cluster.write_mebibytes(5)
 
     with cluster.run_load():

@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import subprocess
 
 import tillerkv
 from cluster_harness import TIMEOUT, get_option
@@ -49,6 +50,12 @@ def test_drain_is_refused_until_another_server_can_take_over(cluster):
         assert process.returncode != 0 and "working table servers" in process.stdout + process.stderr
         other_table.start_if_stopped()
         cluster.wait_until_healthy()
+
+        with subprocess.Popen(cluster.build_command("drain", old_name), stdout=subprocess.PIPE, text=True) as drain:
+            wait_until(lambda: cluster.get_table_status(new_table)["incoming_shard_count"], "the start of a move")
+            assert cluster.run_command("drain", old_name, "--cancel").returncode == 0
+            assert "was canceled" in drain.communicate(timeout=TIMEOUT)[0] and drain.returncode == 3
+        assert cluster.get_table_status(old_table)["state"] == "serving"
 
         process = cluster.run_command("drain", old_name)
         assert process.returncode == 0, process.stderr

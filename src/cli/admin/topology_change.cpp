@@ -51,9 +51,10 @@ Result<bool> change_topology(const ChangeArguments& arguments, const proto::Admi
       const auto& node = entry.second;
       return node && node->topology().index() != 0 && node->known_point().index() >= *request_index;
     });
-    const std::optional<std::string> progress = is_current ? describe_progress(state) : "waiting for a node";
-    if (!progress) return true;
-    if (std::exchange(last_progress, *progress) != *progress) print_diagnostic(*progress);
+    const Progress progress = is_current ? describe_progress(state, *request_index) : "waiting for a node";
+    RETURN_IF_ERROR(progress);
+    if (!*progress) return true;
+    if (std::exchange(last_progress, **progress) != **progress) print_diagnostic(**progress);
   }
 }
 

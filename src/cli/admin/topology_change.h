@@ -17,8 +17,10 @@ struct ChangeArguments {
 
 void add_change_options(CLI::App& command, ChangeArguments& arguments);
 
-// Describes the work that remains, or returns std::nullopt if the change is complete.
-using ProgressFunction = std::function<std::optional<std::string>(const ClusterState&)>;
+// Describes the work that remains, or returns std::nullopt if the change is complete. The request took effect at or
+// before the record with `request_index`, which the topology of `state` may still precede.
+using Progress = Result<std::optional<std::string>>;
+using ProgressFunction = std::function<Progress(const ClusterState& state, std::uint64_t request_index)>;
 
 // Submits `request`, then prints its progress until it is complete, and returns whether it is.
 // The cluster continues the change if this process ends.

@@ -8,10 +8,15 @@ namespace {
 struct DrainArguments {
   ChangeArguments change;
   std::string name;
+  bool cancels_drain = false;
 };
 
-std::optional<std::string> describe_progress(const std::string& name, const ClusterState& state) {
-  if (find_server(state.topology, name) == nullptr) return std::nullopt;
+Progress describe_progress(const std::string& name, const ClusterState& state, std::uint64_t request_index) {
+  const proto::Server* server = find_server(state.topology, name);
+  if (server == nullptr) return std::nullopt;
+  if (!server->is_draining() && state.topology.index() > request_index) {
+    return make_error(ErrorCode::conflict, "the drain of {} was canceled", name);
+  }
   const auto shard_count = std::ranges::count_if(
       state.topology.shards(), [&](const proto::Shard& shard) { return is_shard_assigned(shard, name); });
   std::uint64_t copied_bytes = 0;
@@ -20,7 +25,17 @@ std::optional<std::string> describe_progress(const std::string& name, const Clus
                      contains_name(state.topology.log_members(), name) ? " and the log" : "", copied_bytes >> 20);
 }
 
+Result<ExitCode> cancel_drain(DrainArguments arguments, bool is_json) {
+  proto::AdminRequest request;
+  request.set_cancel_drain(arguments.name);
+  arguments.change.skips_waiting = true;
+  RETURN_IF_ERROR(change_topology(arguments.change, request, {}));
+  print_result(is_json, {{"name", arguments.name}, {"is_canceled", true}}, arguments.name + " is not draining");
+  return ExitCode::success;
+}
+
 Result<ExitCode> run_drain(const DrainArguments& arguments, bool is_json) {
+  if (arguments.cancels_drain) return cancel_drain(arguments, is_json);
   const std::string& name = arguments.name;
   proto::AdminRequest request;
   request.set_drain_server(name);
@@ -37,6 +52,7 @@ void add_drain_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("drain", "Move the shards and the log off a table server, and remove it");
   const auto arguments = std::make_shared<DrainArguments>();
   add_identifier_option(command, "name", arguments->name, "The table server")->required();
+  command.add_flag("--cancel", arguments->cancels_drain, "Cancel the drain; the server keeps what it still holds");
   add_change_options(command, arguments->change);
   set_action(command, [arguments](bool is_json) { return run_drain(*arguments, is_json); });
 }

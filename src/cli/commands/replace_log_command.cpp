@@ -11,7 +11,8 @@ struct ReplaceLogArguments {
   std::string new_name;
 };
 
-std::optional<std::string> describe_progress(const ReplaceLogArguments& arguments, const ClusterState& state) {
+Progress describe_progress(const ReplaceLogArguments& arguments, const ClusterState& state,
+                           std::uint64_t /*request_index*/) {
   const auto& members = state.topology.log_members();
   if (contains_name(members, arguments.new_name)) {
     if (!contains_name(members, arguments.old_name)) return std::nullopt;

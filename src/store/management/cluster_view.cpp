@@ -36,13 +36,12 @@ std::vector<ShardUsage> ClusterView::compute_shard_usage() const {
   std::vector<ShardUsage> shards(topology->shards_size());
   for (int index = 0; index < topology->shards_size(); ++index) {
     ShardUsage& usage = shards[index];
-    std::uint64_t report_count = 0;
+    std::vector<std::uint64_t> sizes;
     std::uint64_t highest_load = 0;
     for (const std::string& name : topology->shards(index).replicas()) {
       const proto::ShardReport* report = find_report(name, index);
       if (!report || !report->is_measured() || report->readable_from() == 0) continue;
-      ++report_count;
-      usage.size_bytes += report->size_bytes();
+      sizes.push_back(report->size_bytes());
       usage.load += report->operations_per_second();
       if (std::isnormal(report->sustained_load())) usage.sustained_load += report->sustained_load();
       if (usage.size_split_key.empty()) usage.size_split_key = report->size_split_key();
@@ -51,11 +50,12 @@ std::vector<ShardUsage> ClusterView::compute_shard_usage() const {
         usage.load_split_key = report->load_split_key();
       }
     }
-    if (report_count == 0) continue;
+    if (sizes.empty()) continue;
     usage.is_known = true;
-    usage.size_bytes /= report_count;
-    usage.load /= report_count;
-    usage.sustained_load /= static_cast<double>(report_count);
+    std::ranges::sort(sizes);
+    usage.size_bytes = sizes[sizes.size() / 2];
+    usage.load /= sizes.size();
+    usage.sustained_load /= static_cast<double>(sizes.size());
   }
   return shards;
 }

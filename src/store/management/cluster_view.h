@@ -18,6 +18,8 @@ struct ServerView {
   // Connected, without an error, and within max_apply_lag_bytes.
   bool is_healthy = false;
   bool is_log_current = false;
+  // It reports out_of_space. That is an outage, but it still serves reads and copies.
+  bool is_disk_full = false;
   // Its free disk space has halved within the last one to two minutes.
   bool is_disk_filling = false;
   // For how long the server has been disconnected or has reported an error. Starts at 0 under a new lease.
@@ -32,6 +34,7 @@ struct ServerView {
 
 struct ShardUsage {
   bool is_known = false;  // Some replica holds the whole shard and has measured it.
+  // The median of the replicas, whose sizes differ by what their compactions have not yet removed.
   std::uint64_t size_bytes = 0;
   std::uint64_t load = 0;     // Operations per second, averaged over the replicas.
   double sustained_load = 0;  // The same over about 20 s.
@@ -61,6 +64,7 @@ struct ClusterView {
 
   bool is_down(std::string_view name) const { return get_server(name).outage_duration >= options.connection_timeout; }
   bool is_dead(std::string_view name) const { return get_server(name).outage_duration >= options.dead_server_timeout; }
+  bool can_serve_reads(std::string_view name) const { return !is_down(name) || get_server(name).is_disk_full; }
   bool is_draining(std::string_view name) const;
   // True if the server must give up its shards and must not receive any.
   bool is_leaving(std::string_view name) const { return is_dead(name) || is_draining(name); }

@@ -36,8 +36,11 @@ struct ManagementOptions {
   Duration load_split_delay = 5s;
   Duration merge_delay = 300s;
 
-  // Shards move while two servers' sizes or loads differ by more than this fraction of the mean.
+  // Shards move while two servers' sizes differ by more than this fraction of the mean.
   double balance_tolerance = 0.2;
+  // Shards move for their load only from a server with this many times the mean load. Loads are sampled and vary, so
+  // the extremes of many servers always differ by more than balance_tolerance.
+  double overload_factor = 1.4;
   // Concurrent copies to one server. The replicas of a shard serve about as many each.
   int max_copies_per_server = 4;
   // No move for balance starts while the whole cluster has this many copies in progress.

@@ -5,6 +5,7 @@
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "store/management/name_list.h"
+#include "store/management/shard_placement.h"
 
 namespace tillerkv {
 namespace {
@@ -86,7 +87,7 @@ Result<void> check_drain_is_safe(const ClusterView& view, const std::string& nam
   for (const proto::Server& server : topology.servers()) {
     if (server.name() == name || server.is_draining()) continue;
     ++remaining_count;
-    live_count += !view.is_down(server.name());
+    live_count += view.can_serve_reads(server.name());
   }
   if (remaining_count < required_count) {
     return make_error(ErrorCode::invalid_argument,
@@ -101,7 +102,7 @@ Result<void> check_drain_is_safe(const ClusterView& view, const std::string& nam
   }
   for (const proto::Shard& shard : topology.shards()) {
     if (contains_name(shard.replicas(), name) &&
-        std::ranges::all_of(shard.replicas(), [&](const std::string& replica) { return view.is_down(replica); })) {
+        std::ranges::none_of(shard.replicas(), [&](auto& replica) { return view.can_serve_reads(replica); })) {
       return make_error(ErrorCode::unavailable, "cannot drain {}: shard {} has no working replica to copy from",
                         quote_key(name), quote_key(shard.begin()));
     }
@@ -125,6 +126,23 @@ Result<void> plan_drain(const ClusterView& view, const std::string& name, proto:
   RETURN_IF_ERROR(check_drain_is_safe(view, name));
   LOG_INFO("draining table server {}", name);
   std::ranges::find(*next.mutable_servers(), name, &proto::Server::name)->set_is_draining(true);
+  return {};
+}
+
+Result<void> plan_drain_cancellation(const ClusterView& view, const std::string& name, proto::Topology& next) {
+  if (!find_server(next, name)) return reject_unknown_server(view, name);
+  if (!view.is_draining(name)) return {};
+  count_probe("drain_canceled");
+  LOG_INFO("canceling the drain of table server {}", name);
+  std::ranges::find(*next.mutable_servers(), name, &proto::Server::name)->set_is_draining(false);
+  // A server that is down may need its replacements, whether it drains or not.
+  if (view.is_down(name)) return {};
+  cancel_moves_from(view, name, next);
+  // A learner that has become a member stays one, since the outgoing member must then be removed.
+  if (next.log_outgoing() == name && !next.log_learner().empty()) {
+    next.clear_log_learner();
+    next.clear_log_outgoing();
+  }
   return {};
 }
 
@@ -220,6 +238,9 @@ void plan_log_members(const ClusterView& view, proto::Topology& next) {
 Result<void> plan_admin_request(const ClusterView& view, const proto::AdminRequest& request, proto::Topology& next) {
   if (request.operation_case() == proto::AdminRequest::kDrainServer) {
     return plan_drain(view, request.drain_server(), next);
+  }
+  if (request.operation_case() == proto::AdminRequest::kCancelDrain) {
+    return plan_drain_cancellation(view, request.cancel_drain(), next);
   }
   if (request.has_replace_log()) {
     return plan_log_replacement(view, request.replace_log().old_name(), request.replace_log().new_name(), next);

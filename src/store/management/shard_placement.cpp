@@ -14,6 +14,8 @@ namespace {
 
 // A shard below this fraction of the mean weight is not worth a move for balance.
 constexpr double kMinRelativeWeight = 0.1;
+// Free bytes that a server needs for each byte that it copies: the rows, and their first compaction.
+constexpr std::uint64_t kCopySpaceFactor = 2;
 
 // Shares of the total size and of the total load. They are balanced separately, so that a server cannot make up for
 // a high load with little data.
@@ -132,6 +134,7 @@ class MovePlanner {
     bool has_spare_disk = false;
     Weight weight;
     int inbound_copy_count = 0;
+    std::uint64_t inbound_bytes = 0;
     int shared_copy_count = 0;       // Copies that this server or another replica of the shard serves.
     std::vector<int> shard_indexes;  // Of its replicas that were not outgoing.
   };
@@ -142,6 +145,7 @@ class MovePlanner {
     double score = 0;
     int shard_index = 0;
     const std::string* target = nullptr;
+    bool is_for_size = false;
   };
 
   // The lower bounds of the totals keep the noise of a nearly empty or idle cluster from causing moves.
@@ -157,6 +161,7 @@ class MovePlanner {
     for (const ShardUsage& shard : usage_) {
       weights_.push_back({static_cast<double>(shard.size_bytes) / total_bytes, shard.sustained_load / total_load});
       mean_shard_weight_ += weights_.back().get_sum() / static_cast<double>(usage_.size());
+      mean_shard_size_ += weights_.back().size / static_cast<double>(usage_.size());
     }
   }
 
@@ -166,6 +171,7 @@ class MovePlanner {
     if (view_.has_durable_copy(name, index) || view_.is_down(name)) return;
     ++copy_count_;
     ++servers_[name].inbound_copy_count;
+    servers_[name].inbound_bytes += usage_[index].size_bytes;
     for (const std::string& replica : next_.shards(index).replicas()) ++servers_[replica].shared_copy_count;
   }
 
@@ -180,13 +186,20 @@ class MovePlanner {
     return server.is_eligible && server.inbound_copy_count < view_.options.max_copies_per_server;
   }
 
+  // A copy that fills its target's disk would take all of that server's shards out of service.
+  bool has_space_for(const NamedServer& target, int index) const {
+    const auto& status = view_.get_server(target.first).status;
+    if (!status || status->free_disk_bytes() == 0) return true;
+    return status->free_disk_bytes() > kCopySpaceFactor * (target.second.inbound_bytes + usage_[index].size_bytes);
+  }
+
   bool is_assigned(int index, const std::string& name) const { return is_shard_assigned(next_.shards(index), name); }
 
   // `source` is empty for an additional replica.
-  void start_move(int index, const std::string& source, const std::string& target) {
+  void start_move(int index, const std::string& source, const std::string& target, std::string_view reason) {
     proto::Shard& shard = *next_.mutable_shards(index);
-    LOG_INFO("copying shard {} of {} bytes to {}{}{}", quote_key(shard.begin()), usage_[index].size_bytes, target,
-             source.empty() ? "" : " to replace ", source);
+    LOG_INFO("copying shard {} of {} bytes to {}{}{}, for {}", quote_key(shard.begin()), usage_[index].size_bytes,
+             target, source.empty() ? "" : " to replace ", source, reason);
     shard.add_incoming(target);
     add_incoming(index, target);
     if (source.empty()) return;
@@ -196,12 +209,16 @@ class MovePlanner {
 
   void start_repair(int index, const std::string& source) {
     if (!can_serve_copy(index)) return;
+    const auto get_rank = [](const Server& server) {
+      return std::pair(!server.has_spare_disk, server.weight.get_sum());
+    };
     const NamedServer* target = nullptr;
     for (const NamedServer& candidate : servers_) {
       if (!can_receive_copy(candidate.second) || is_assigned(index, candidate.first)) continue;
-      if (!target || candidate.second.weight.get_sum() < target->second.weight.get_sum()) target = &candidate;
+      if (!has_space_for(candidate, index)) continue;
+      if (!target || get_rank(candidate.second) < get_rank(target->second)) target = &candidate;
     }
-    if (target) start_move(index, source, target->first);
+    if (target) start_move(index, source, target->first, "redundancy");
   }
 
   // Improves `best` with the moves from `source` to `target`. A move must not reverse their difference in the
@@ -209,10 +226,15 @@ class MovePlanner {
   void find_best_move(const NamedServer& source, const NamedServer& target, Weight mean, double tolerance,
                       Move& best) const {
     const Weight difference = source.second.weight - target.second.weight;
-    if (std::max(difference.size, difference.load) <= tolerance || !can_receive_copy(target.second)) return;
-    if (!target.second.has_spare_disk) return;
+    const bool is_overloaded = source.second.weight.load > view_.options.overload_factor * mean.load;
+    if (difference.size <= tolerance && !is_overloaded) return;
+    if (!can_receive_copy(target.second) || !target.second.has_spare_disk) return;
     for (const int index : source.second.shard_indexes) {
       const Weight weight = weights_[index];
+      // Otherwise a server whose size is just beyond the tolerance would move shards for the noise in its load.
+      const bool is_for_size = difference.size > tolerance && weight.size >= kMinRelativeWeight * mean_shard_size_ &&
+                               weight.size < difference.size;
+      if (!is_for_size && !is_overloaded) continue;
       const double projection = compute_dot_product(weight, difference);
       const double gain = projection - compute_dot_product(weight, weight);
       if (gain < projection / 2 || projection <= tolerance * weight.get_sum() || usage_[index].is_oversized) continue;
@@ -223,7 +245,7 @@ class MovePlanner {
           compute_dot_product(weight, target.second.weight - mean) > 0)
         continue;
       if (contains_name(next_.shards(index).outgoing(), source.first) || is_assigned(index, target.first)) continue;
-      if (can_serve_copy(index)) best = {score, index, &target.first};
+      if (can_serve_copy(index) && has_space_for(target, index)) best = {score, index, &target.first, is_for_size};
     }
   }
 
@@ -247,7 +269,7 @@ class MovePlanner {
       Move best;
       for (const NamedServer* target : sources) find_best_move(*source, *target, mean, tolerance, best);
       if (!best.target) continue;
-      start_move(best.shard_index, source->first, *best.target);
+      start_move(best.shard_index, source->first, *best.target, best.is_for_size ? "size" : "load");
       return true;
     }
     return false;
@@ -258,11 +280,25 @@ class MovePlanner {
   proto::Topology& next_;
   std::vector<Weight> weights_;
   double mean_shard_weight_ = 0;
+  double mean_shard_size_ = 0;
   int copy_count_ = 0;
   std::map<std::string, Server> servers_;
 };
 
 }  // namespace
+
+void cancel_moves_from(const ClusterView& view, const std::string& source, proto::Topology& next) {
+  for (int index = 0; index < next.shards_size(); ++index) {
+    proto::Shard& shard = *next.mutable_shards(index);
+    if (!contains_name(shard.outgoing(), source)) continue;
+    remove_name(*shard.mutable_outgoing(), source);
+    if (shard.incoming().empty()) continue;
+    const std::string target = std::ranges::min(shard.incoming(), std::less<>(), [&](const std::string& name) {
+      return std::pair(!view.is_down(name), view.has_durable_copy(name, index));
+    });
+    cancel_move(view, shard, index, target);
+  }
+}
 
 std::string find_filling_source(const ClusterView& view) {
   std::map<std::string_view, std::uint64_t> sizes;

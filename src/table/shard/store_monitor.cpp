@@ -23,6 +23,15 @@ std::string find_load_split_key(std::span<const std::string> keys) {
   return lower_count >= upper_count ? *first : *last;
 }
 
+// Each part of a split shard starts with half of its load: one round has too few samples to replace that average.
+std::optional<double> find_previous_load(const ShardMeasurements& previous, const KeyRange& range) {
+  const auto next = previous.upper_bound(range.begin);
+  if (next == previous.begin()) return std::nullopt;
+  const auto& [begin, report] = *std::prev(next);
+  if (report.end() < range.end) return std::nullopt;
+  return report.sustained_load() / (begin == range.begin && report.end() == range.end ? 1 : 2);
+}
+
 }  // namespace
 
 StoreMonitor::StoreMonitor(EventLoop& loop, ShardState& state, std::string server_name)
@@ -70,7 +79,7 @@ void StoreMonitor::measure_shards(RowStore& store, const proto::Topology& topolo
                          std::ranges::lower_bound(sample.keys, range.end));
     const double rate = rate_per_key * static_cast<double>(keys.size());
     report.set_operations_per_second(static_cast<std::uint64_t>(rate));
-    report.set_sustained_load(is_unchanged ? std::lerp(old->second.sustained_load(), rate, kLoadSmoothing) : rate);
+    report.set_sustained_load(std::lerp(find_previous_load(previous, range).value_or(rate), rate, kLoadSmoothing));
     report.set_load_split_key(find_load_split_key(keys));
   }
 }

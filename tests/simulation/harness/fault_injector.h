@@ -89,6 +89,7 @@ class FaultInjector {
 
   Task add_server(Machine& machine);
   Task drain_server(Machine& table);
+  Task drain_server_briefly(Machine& table);
   Task replace_log_member(Machine& table);
   Task send_admin_request(const proto::AdminRequest& request);
 

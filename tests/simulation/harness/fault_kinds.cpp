@@ -67,6 +67,7 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
       {"fault_roll_back_disk", Target::table, &FaultInjector::roll_back_disk, true},
       {"fault_add_server", Target::table, &FaultInjector::add_server},
       {"fault_drain_server", Target::table, &FaultInjector::drain_server},
+      {"fault_drain_server_briefly", Target::table, &FaultInjector::drain_server_briefly},
       {"fault_replace_log_member", Target::table, &FaultInjector::replace_log_member, true},
   };
   return kinds;
@@ -344,6 +345,16 @@ Task FaultInjector::drain_server(Machine& table) {
   proto::AdminRequest request;
   request.set_drain_server(table.name);
   return send_admin_request(request);
+}
+
+// Cancels the drain at the end of the fault, unless it has finished.
+Task FaultInjector::drain_server_briefly(Machine& table) {
+  drain_server(table);
+  return [this, &table] {
+    proto::AdminRequest request;
+    request.set_cancel_drain(table.name);
+    send_admin_request(request);
+  };
 }
 
 Task FaultInjector::replace_log_member(Machine& /*table*/) {

@@ -14,6 +14,7 @@ namespace tillerkv::simulation {
 // Faults of a machine's row store, in addition to those of its disk.
 struct RowFaults {
   bool is_write_stalled = false;
+  bool is_disk_full = false;  // Unlike DiskFaults::is_full, it does not affect the log.
   int io_error_count = 0;
   // Every operation returns `corruption` until the store is erased.
   bool is_corrupt = false;

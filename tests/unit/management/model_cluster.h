@@ -23,10 +23,11 @@ class ModelCluster {
     std::uint64_t flushed_index = 100;
     bool is_log_current = true;  // While it is a connected member or learner.
     bool is_lagging = false;
-    std::uint64_t free_disk_bytes = 2 * kMebibyte;  // Each server reports that its rows occupy 1 MiB.
+    std::uint64_t free_disk_bytes = kMebibyte << 30;  // Each server reports that its rows occupy 1 MiB.
     // The progress of all its incoming shards.
     bool has_durable_copies = true;
     bool has_full_history = true;
+    double size_factor = 1;  // Of its reports: rows that no compaction has removed yet.
   };
 
   explicit ModelCluster(int server_count, int log_member_count = 3) {
@@ -76,6 +77,12 @@ class ModelCluster {
   Result<void> drain_server(const std::string& name) {
     proto::AdminRequest request;
     request.set_drain_server(name);
+    return execute_admin(request);
+  }
+
+  Result<void> cancel_drain(const std::string& name) {
+    proto::AdminRequest request;
+    request.set_cancel_drain(name);
     return execute_admin(request);
   }
 
@@ -165,7 +172,7 @@ class ModelCluster {
       report.set_is_measured(true);
       const auto [size_bytes, size_split_key] = measure_shard(index, key_bytes);
       const auto [load, load_split_key] = measure_shard(index, key_loads);
-      report.set_size_bytes(size_bytes);
+      report.set_size_bytes(static_cast<std::uint64_t>(static_cast<double>(size_bytes) * server.size_factor));
       report.set_size_split_key(size_split_key);
       report.set_operations_per_second(load);
       report.set_sustained_load(static_cast<double>(load));

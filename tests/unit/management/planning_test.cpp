@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <functional>
 #include <set>
 
 #include "store/management/log_trimming.h"
@@ -125,6 +126,54 @@ TEST(ShardPlacementTest, IgnoresMeasurementNoise) {
   EXPECT_EQ(late_change_count, 0);
 }
 
+// Runs the planner after each call of `change_reports`, and returns the number of moves that it started.
+int count_moves(ModelCluster& cluster, int round_count, const std::function<void()>& change_reports) {
+  int move_count = 0;
+  for (int round = 0; round < round_count; ++round) {
+    change_reports();
+    cluster.run_planner();
+    for (const proto::Shard& shard : cluster.topology.shards()) move_count += shard.incoming_size();
+  }
+  return move_count;
+}
+
+TEST(ShardPlacementTest, IgnoresLoadNoiseOfManyServers) {
+  ModelCluster cluster(48);
+  cluster.set_total_bytes(100'000 * kMebibyte);
+  cluster.run_until_stable();
+  SimulatedRandom random(1);
+  const int move_count = count_moves(cluster, 50, [&] {
+    for (auto first = cluster.key_loads.begin(); first != cluster.key_loads.end(); first += 32) {
+      std::fill_n(first, 32, random.draw_integer(70, 130));
+    }
+  });
+  EXPECT_EQ(move_count, 0);
+}
+
+TEST(ShardPlacementTest, IgnoresSpaceAmplificationOfSingleServers) {
+  ModelCluster cluster(12);
+  cluster.set_total_bytes(20'000 * kMebibyte);
+  cluster.run_until_stable();
+  auto amplified = cluster.servers.begin();
+  const int move_count = count_moves(cluster, 11, [&] {
+    (amplified++)->second.size_factor = 1;
+    amplified->second.size_factor = 3;
+  });
+  EXPECT_EQ(move_count, 0);
+}
+
+TEST(ShardPlacementTest, DoesNotRebuildOntoDiskThatCopyWouldFill) {
+  ModelCluster cluster(3);
+  cluster.set_total_bytes(3 * kMebibyte);
+  cluster.servers["t3"].free_disk_bytes = 4 * kMebibyte;
+  cluster.servers["t1"].outage_duration = 60s;
+  cluster.run_until_stable();
+  EXPECT_THAT(cluster.topology.shards(0).replicas(), UnorderedElementsAre("t0", "t1", "t2"));
+  cluster.servers["t3"].free_disk_bytes = 7 * kMebibyte;
+  cluster.run_until_stable();
+  EXPECT_THAT(cluster.topology.shards(0).replicas(), UnorderedElementsAre("t0", "t2", "t3"));
+}
+
 TEST(ShardPlacementTest, MovesShardsAwayFromLaggingServer) {
   ModelCluster cluster(9);
   cluster.set_total_bytes(100 * kMebibyte);
@@ -221,6 +270,41 @@ TEST(MembershipTest, DrainWaitsForHistoryAndRetiresServer) {
   EXPECT_TRUE(cluster.drain_server("t0"));
 }
 
+TEST(MembershipTest, CanceledDrainEndsItsMovesAndItsLogReplacement) {
+  ModelCluster cluster(4);
+  cluster.servers["t3"].has_full_history = cluster.servers["t3"].is_log_current = false;
+  proto::Topology expected = cluster.topology;
+  ASSERT_TRUE(cluster.drain_server("t0"));
+  cluster.run_until_stable();
+  ASSERT_EQ(cluster.topology.log_learner(), "t3");
+
+  ASSERT_TRUE(cluster.cancel_drain("t0"));
+
+  EXPECT_TRUE(cluster.cancel_drain("t0"));
+  EXPECT_FALSE(cluster.run_planner());
+  expected.set_index(cluster.topology.index());
+  EXPECT_EQ(cluster.topology.DebugString(), expected.DebugString());
+}
+
+TEST(MembershipTest, CanceledDrainOfDeadServerKeepsItsRebuild) {
+  ModelCluster cluster(4);
+  cluster.servers["t3"].has_durable_copies = false;
+  cluster.servers["t0"].outage_duration = 10s;
+  ASSERT_TRUE(cluster.drain_server("t0"));
+  cluster.run_until_stable();
+  ASSERT_TRUE(cluster.cancel_drain("t0"));
+  EXPECT_THAT(cluster.topology.shards(0).incoming(), ElementsAre("t3"));
+}
+
+TEST(MembershipTest, RefusesToCancelFinishedDrain) {
+  ModelCluster cluster(4);
+  ASSERT_TRUE(cluster.drain_server("t0"));
+  cluster.run_until_stable();
+  for (const char* name : {"t0", "absent"}) {
+    EXPECT_EQ(cluster.cancel_drain(name).error().code, ErrorCode::invalid_argument);
+  }
+}
+
 TEST(MembershipTest, RefusesUnsafeDrain) {
   EXPECT_EQ(ModelCluster(3).drain_server("t0").error().code, ErrorCode::invalid_argument);
   EXPECT_EQ(ModelCluster(5, 5).drain_server("t4").error().code, ErrorCode::invalid_argument);
@@ -290,6 +374,7 @@ TEST(TopologyPlannerTest, ConvergesAfterRandomFaultsAndOperations) {
                                       random.draw_bool(0.5)};
       if (random.draw_bool(0.1)) cluster.set_total_bytes(random.draw_logarithmic(kMebibyte, 10'000 * kMebibyte));
       if (random.draw_bool(0.03)) std::ignore = cluster.drain_server(draw_name());
+      if (random.draw_bool(0.1)) std::ignore = cluster.cancel_drain(draw_name());
       if (random.draw_bool(0.2)) std::ignore = cluster.replace_log(draw_name(), draw_name());
       cluster.run_planner();
     }
