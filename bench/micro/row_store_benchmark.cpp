@@ -161,7 +161,8 @@ class ArcadeModel {
       }
     }
     append_mutation(mutations_, {MutationType::set, make_key("\xff/c/client-id", actor % 4096), filler_.substr(0, 48)});
-    if (random_.draw_integer(0, 2) == 0) reads_.push_back(std::move(read));
+    // Each node prefers one replica, and each actor has a home node.
+    if (actor % 3 == 0) reads_.push_back(std::move(read));
     if (store_.add_commit(std::exchange(mutations_, {}))) run_reads();
   }
 

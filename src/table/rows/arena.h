@@ -6,10 +6,6 @@
 #include <span>
 #include <vector>
 
-#if __has_feature(address_sanitizer)
-#include <sanitizer/asan_interface.h>
-#endif
-
 namespace tillerkv {
 
 // Maps memory in huge pages, and keeps up to `max_spare_bytes` for reuse, which avoids page faults. Thread-safe.
@@ -59,27 +55,6 @@ class Arena {
   std::vector<std::span<char>> mappings_;
   std::span<char> unused_;
   std::size_t allocated_bytes_ = 0;
-};
-
-// A standard allocator for containers that only grow.
-template <typename T>
-struct ArenaAllocator {
-  using value_type = T;
-
-  explicit ArenaAllocator(Arena& arena) : arena(&arena) {}
-  template <typename Other>
-  ArenaAllocator(const ArenaAllocator<Other>& other) : arena(other.arena) {}
-
-  T* allocate(std::size_t count) { return static_cast<T*>(arena->allocate_bytes(count * sizeof(T))); }
-  void deallocate([[maybe_unused]] T* memory, [[maybe_unused]] std::size_t count) {
-#if __has_feature(address_sanitizer)
-    // Abseil's containers leave unused slots poisoned, and the pool reuses the memory.
-    ASAN_UNPOISON_MEMORY_REGION(memory, count * sizeof(T));
-#endif
-  }
-  bool operator==(const ArenaAllocator&) const = default;
-
-  Arena* arena;
 };
 
 }  // namespace tillerkv

@@ -191,14 +191,15 @@ class RocksRowStore final : public RowStore {
     state_changed_.notify_all();
   }
 
-  Result<void> append_value(const ReadView& view, const HashedKey& key, Version version, std::string& values) {
+  Result<void> append_value(const ReadView& view, const HashedKey& key, Version version, KeyGroup& group,
+                            std::string& values) {
     for (const auto& buffer : view.buffers) {
       if (const auto row = buffer->find_row(key, version)) {
         append_optional_value(values, row->value);
         return {};
       }
     }
-    if (key.bytes < kRowKeyLimit) return database_.append_value(view, key, version, values);
+    if (key.bytes < kRowKeyLimit) return database_.append_value(view, key, version, group, values);
     append_optional_value(values, std::nullopt);
     return {};
   }
@@ -209,15 +210,14 @@ class RocksRowStore final : public RowStore {
       while (!reader.is_at_end() && keys.size() < kPrefetchBatchSize) {
         const HashedKey& key = keys.emplace_back(reader.read_string());
         for (const auto& buffer : view.buffers) buffer->prefetch_bucket(key);
-        database_.get_cache().prefetch_bucket(key);
       }
       for (const HashedKey& key : keys) {
         for (const auto& buffer : view.buffers) buffer->prefetch_node(key);
-        database_.get_cache().prefetch_entry(key);
       }
+      KeyGroup group{keys};
       for (const HashedKey& key : keys) {
         if (values.size() > kReadReplyBytes) return {};
-        RETURN_IF_ERROR(append_value(view, key, version, values));
+        RETURN_IF_ERROR(append_value(view, key, version, group, values));
       }
     }
     return {};
@@ -273,6 +273,7 @@ class RocksRowStore final : public RowStore {
       }
     }
     apply_batch();
+    active_buffer_->index_new_keys();
     return result;
   }
 
@@ -286,7 +287,8 @@ class RocksRowStore final : public RowStore {
                         static_cast<int>(type), quote_key(key.bytes), version);
     } else if (type == MutationType::add) {
       std::string old_value;
-      RETURN_IF_ERROR(append_value(*get_view(), key, kNewestVersion, old_value));
+      KeyGroup group;
+      RETURN_IF_ERROR(append_value(*get_view(), key, kNewestVersion, group, old_value));
       ByteReader reader(old_value);
       active_buffer_->write_row(key, {version, apply_add(read_optional_value(reader).value_or(""), operand)});
     } else {

@@ -1,172 +1,148 @@
 #include "table/rows/row_cache.h"
 
-#include <algorithm>
-#include <bit>
-#include <mutex>
+#include <shared_mutex>
 
-#include "protocol/rows.h"
+#include "table/rows/row_store.h"
 
 namespace tillerkv {
 namespace {
 
-constexpr std::size_t kMinBytesPerShard = std::size_t{1} << 20;
-constexpr std::size_t kMaxShardCount = 256;
-constexpr std::size_t kCapacityBytesPerBucket = 768;
-
-// Entries are allocated in multiples of this size, so that most updates happen in place.
-constexpr std::size_t kEntryGranularity = 32;
-
-constexpr std::uint64_t kReferenceBit = std::uint64_t{1} << 48;
-constexpr std::uint64_t kPointerMask = kReferenceBit - 1;
-constexpr std::uint64_t kTagMask = ~(kPointerMask | kReferenceBit);
-constexpr auto kRelaxed = std::memory_order_relaxed;
+constexpr std::size_t kMaxSegmentsPerLeaf = 48;
+constexpr std::size_t kMinSegmentsPerLeaf = kMaxSegmentsPerLeaf / 4;
+// Bounds the time for which a flush holds the mutex of a leaf.
+constexpr std::size_t kWriteBatchSize = 256;
+// Bounds the time that a read spends on eviction.
+constexpr std::size_t kMaxEvictedLeavesPerFill = 4;
+// Eviction keeps this fraction of the capacity free for fills.
+constexpr std::size_t kFreeSpaceDivisor = 64;
+// Above the first leaf without segments, which cannot be evicted.
+constexpr std::size_t kMinCapacityBytes = 1024;
+constexpr std::uint64_t kAnyFlush = ~std::uint64_t{0};
 
 }  // namespace
 
-// Followed in memory by the key and the value.
-struct RowCache::Entry {
-  char* get_bytes() { return reinterpret_cast<char*>(this + 1); }
-  std::string_view get_key() { return {get_bytes(), key_size}; }
-
-  Version version;
-  std::uint16_t allocated_bytes;
-  std::uint16_t key_size;
-  std::uint16_t value_size;
-  bool is_present;
-};
-
-RowCache::RowCache(std::size_t capacity_bytes)
-    : shards_(std::bit_floor(std::clamp<std::size_t>(capacity_bytes / kMinBytesPerShard, 1, kMaxShardCount))),
-      buckets_per_shard_(capacity_bytes / shards_.size() / kCapacityBytesPerBucket + 1),
-      bytes_per_shard_(capacity_bytes / shards_.size() - (buckets_per_shard_ - 1) * sizeof(Bucket)),
-      buckets_(arena_.allocate_array<Bucket>(buckets_per_shard_ * shards_.size())) {}
-
-RowCache::~RowCache() {
-  erase_rows_if([](std::string_view) { return true; });
+RowCache::RowCache(std::size_t capacity_bytes) : capacity_bytes_(std::max(capacity_bytes, kMinCapacityBytes)) {
+  auto leaf = std::make_unique<CacheLeaf>("", std::string(kRowKeyLimit));
+  used_bytes_ = leaf->get_charged_bytes();
+  leaves_.insert({KeyPrefix{}, std::move(leaf)});
 }
 
-void RowCache::prefetch_entry(const HashedKey& key) const {
-  for (const Slot& slot : get_bucket(key)) {
-    const std::uint64_t word = slot.load(kRelaxed);
-    if (((word ^ key.hash) & kTagMask) != 0) continue;
-    for (int offset = 0; offset < 192; offset += 64) {
-      __builtin_prefetch(std::bit_cast<const char*>((word & kPointerMask) + offset));
-    }
+RowSegment RowCache::find_segment(const Lookup& lookup) {
+  return lock_leaf(lookup.key, lookup.is_below_key)
+      .leaf.find_segment(lookup.key, lookup.is_below_key, lookup.counts_as_use);
+}
+
+void RowCache::fill_segment(const SegmentContent& content, std::uint64_t last_flush) {
+  if (const std::unique_lock lock(eviction_mutex_, std::try_to_lock); lock) evict_segments(kMaxEvictedLeavesPerFill);
+  if (used_bytes_ < capacity_bytes_) replace_range(content, last_flush, /*use_count=*/1);
+}
+
+void RowCache::apply_flush(std::uint64_t flush_number, const WriteBuffer& buffer, KeyNodes nodes) {
+  started_flush_ = flush_number;
+  const auto make_room = [&] {
+    const std::lock_guard lock(eviction_mutex_);
+    evict_segments(std::numeric_limits<std::size_t>::max());
+  };
+  for (const KeyRange& range : buffer.get_cleared_ranges().list_ranges()) {
+    replace_range({range.begin, range.end, buffer.get_max_version()}, kAnyFlush, /*use_count=*/0);
+    make_room();
   }
-}
-
-bool RowCache::append_value(const HashedKey& key, Version version, std::string& values) {
-  const std::lock_guard lock(shards_[get_shard_index(key)].mutex);
-  Slot* slot = find_slot(key);
-  if (slot == nullptr) return false;
-  Entry& entry = *get_entry(*slot);
-  if (entry.version > version) return false;
-  if (const std::uint64_t word = slot->load(kRelaxed); (word & kReferenceBit) == 0) {
-    slot->store(word | kReferenceBit, kRelaxed);
-  }
-  const std::string_view value(entry.get_bytes() + entry.key_size, entry.value_size);
-  append_optional_value(values, entry.is_present ? std::optional(value) : std::nullopt);
-  return true;
-}
-
-void RowCache::fill_row(const HashedKey& key, const RowVersion& row, std::uint64_t last_flush) {
-  const std::lock_guard lock(shards_[get_shard_index(key)].mutex);
-  if (started_flush_ <= last_flush) store_row(key, row);
-}
-
-void RowCache::write_row(const HashedKey& key, const RowVersion& row) {
-  const std::lock_guard lock(shards_[get_shard_index(key)].mutex);
-  store_row(key, row);
-}
-
-void RowCache::erase_row(const HashedKey& key) {
-  Shard& shard = shards_[get_shard_index(key)];
-  const std::lock_guard lock(shard.mutex);
-  if (Slot* slot = find_slot(key)) clear_slot(shard, *slot);
-}
-
-void RowCache::erase_rows_if(const std::function<bool(std::string_view key)>& should_erase) {
-  for (std::size_t shard_index = 0; shard_index < shards_.size(); ++shard_index) {
-    Shard& shard = shards_[shard_index];
-    const std::lock_guard lock(shard.mutex);
-    if (shard.used_bytes == 0) continue;
-    for (Bucket& bucket : get_shard_buckets(shard_index)) {
-      for (Slot& slot : bucket) {
-        if (Entry* entry = get_entry(slot); entry != nullptr && should_erase(entry->get_key())) clear_slot(shard, slot);
-      }
-    }
-  }
-}
-
-RowCache::Entry* RowCache::get_entry(const Slot& slot) {
-  return std::bit_cast<Entry*>(slot.load(kRelaxed) & kPointerMask);
-}
-
-RowCache::Slot* RowCache::find_slot(const HashedKey& key) const {
-  for (Slot& slot : get_bucket(key)) {
-    const std::uint64_t word = slot.load(kRelaxed);
-    if (word != 0 && ((word ^ key.hash) & kTagMask) == 0 && get_entry(slot)->get_key() == key.bytes) return &slot;
-  }
-  return nullptr;
-}
-
-void RowCache::store_row(const HashedKey& key, const RowVersion& row) {
-  Shard& shard = shards_[get_shard_index(key)];
-  Slot* slot = find_slot(key);
-  const std::string_view value = row.value.value_or("");
-  if (value.size() > kMaxValueBytes || key.bytes.size() > kMaxValueBytes) {
-    if (slot != nullptr) clear_slot(shard, *slot);
-    return;
-  }
-  const std::size_t size = sizeof(Entry) + key.bytes.size() + value.size();
-  if (slot == nullptr || get_entry(*slot)->allocated_bytes < size) {
-    if (slot == nullptr) {
-      // An empty slot, else an unreferenced one.
-      slot = &*std::ranges::min_element(get_bucket(key), {}, [](const Slot& candidate) {
-        const std::uint64_t word = candidate.load(kRelaxed);
-        return word == 0 ? 0 : 1 + (word & kReferenceBit);
+  std::vector<CacheLeaf::Write> batch;
+  const auto apply_batch = [&] {
+    for (std::span remaining(batch); !remaining.empty();) {
+      modify_leaf(remaining.front().key, [&](CacheLeaf& leaf) {
+        const std::string_view end = leaf.get_end();
+        const std::size_t count =
+            std::ranges::lower_bound(remaining, end, {}, &CacheLeaf::Write::key) - remaining.begin();
+        leaf.apply_writes(remaining.first(count));
+        remaining = remaining.subspan(count);
       });
     }
-    clear_slot(shard, *slot);
-    const std::size_t allocated_bytes = (size + kEntryGranularity - 1) / kEntryGranularity * kEntryGranularity;
-    auto* entry =
-        new (::operator new(allocated_bytes)) Entry{.allocated_bytes = static_cast<std::uint16_t>(allocated_bytes),
-                                                    .key_size = static_cast<std::uint16_t>(key.bytes.size())};
-    key.bytes.copy(entry->get_bytes(), key.bytes.size());
-    shard.used_bytes += allocated_bytes;
-    slot->store((key.hash & kTagMask) | std::bit_cast<std::uint64_t>(entry), kRelaxed);
-  } else {
-    slot->store(slot->load(kRelaxed) | kReferenceBit, kRelaxed);
+    batch.clear();
+    make_room();
+  };
+  visit_key_nodes(nodes, [&](const WriteBuffer::KeyNode& node) {
+    batch.push_back({node.get_key(), node.get_newest()->get_row()});
+    if (batch.size() == kWriteBatchSize) apply_batch();
+  });
+  apply_batch();
+}
+
+RowCache::Leaves::iterator RowCache::find_leaf(std::string_view key, bool is_below_key) {
+  const PrefixedKey bound(key);
+  return std::prev(is_below_key ? leaves_.lower_bound(bound) : leaves_.upper_bound(bound));
+}
+
+RowCache::LockedLeaf RowCache::lock_leaf(std::string_view key, bool is_below_key) {
+  const std::shared_lock lock(leaves_mutex_);
+  CacheLeaf& leaf = *find_leaf(key, is_below_key)->leaf;
+  return {leaf, std::unique_lock(leaf.mutex)};
+}
+
+void RowCache::modify_leaf(std::string_view key, const auto& modify) {
+  {
+    const auto [leaf, lock] = lock_leaf(key);
+    const std::size_t old_bytes = leaf.get_charged_bytes();
+    modify(leaf);
+    used_bytes_ += leaf.get_charged_bytes() - old_bytes;
+    if (leaf.get_segment_count() <= kMaxSegmentsPerLeaf) return;
   }
-  Entry& entry = *get_entry(*slot);
-  entry.version = row.version;
-  entry.value_size = static_cast<std::uint16_t>(value.size());
-  entry.is_present = row.value.has_value();
-  value.copy(entry.get_bytes() + entry.key_size, value.size());
-  evict_rows(get_shard_index(key));
+  split_leaf(key);
 }
 
-void RowCache::clear_slot(Shard& shard, Slot& slot) {
-  Entry* entry = get_entry(slot);
-  if (entry == nullptr) return;
-  shard.used_bytes -= entry->allocated_bytes;
-  ::operator delete(entry);
-  slot.store(0, kRelaxed);
+void RowCache::replace_range(const SegmentContent& content, std::uint64_t last_flush, int use_count) {
+  for (std::string begin(content.begin), end; begin < content.end; begin.swap(end)) {
+    modify_leaf(begin, [&](CacheLeaf& leaf) {
+      end = leaf.get_end();
+      // A flush that starts after this check finds the segment.
+      if (started_flush_ <= last_flush) leaf.replace_range(content.clip_range(begin, end), use_count);
+    });
+  }
 }
 
-void RowCache::evict_rows(std::size_t shard_index) {
-  Shard& shard = shards_[shard_index];
-  while (shard.used_bytes > bytes_per_shard_) {
-    shard.clock_index = (shard.clock_index + 1) % buckets_per_shard_;
-    Bucket& bucket = get_shard_buckets(shard_index)[shard.clock_index];
-    for (const Slot& slot : bucket) __builtin_prefetch(get_entry(slot));
-    for (Slot& slot : bucket) {
-      if (const std::uint64_t word = slot.load(kRelaxed); (word & kReferenceBit) != 0) {
-        slot.store(word & ~kReferenceBit, kRelaxed);
-      } else {
-        clear_slot(shard, slot);
-      }
+void RowCache::split_leaf(std::string_view key) {
+  const std::lock_guard lock(leaves_mutex_);
+  CacheLeaf& leaf = *find_leaf(key)->leaf;
+  const std::lock_guard leaf_lock(leaf.mutex);
+  while (leaf.get_segment_count() > kMaxSegmentsPerLeaf) {
+    const std::size_t old_bytes = leaf.get_charged_bytes();
+    std::unique_ptr<CacheLeaf> next = leaf.split_segments(kMaxSegmentsPerLeaf / 2);
+    used_bytes_ += leaf.get_charged_bytes() + next->get_charged_bytes() - old_bytes;
+    leaves_.insert({PrefixedKey(next->get_begin()).prefix, std::move(next)});
+  }
+}
+
+// Merges the leaf of `key`, which is not the first, into the preceding one.
+void RowCache::merge_leaf(std::string_view key) {
+  {
+    const std::lock_guard lock(leaves_mutex_);
+    const auto entry = find_leaf(key);
+    CacheLeaf& previous = *std::prev(entry)->leaf;
+    {
+      const std::lock_guard previous_lock(previous.mutex);
+      const std::lock_guard leaf_lock(entry->leaf->mutex);
+      const std::size_t old_bytes = previous.get_charged_bytes() + entry->leaf->get_charged_bytes();
+      previous.merge_segments(*entry->leaf);
+      used_bytes_ += previous.get_charged_bytes() - old_bytes;
     }
+    leaves_.erase(entry);
+    if (std::lock_guard previous_lock(previous.mutex); previous.get_segment_count() <= kMaxSegmentsPerLeaf) return;
+  }
+  split_leaf(key);
+}
+
+// Requires: eviction_mutex_ is held.
+void RowCache::evict_segments(std::size_t max_leaf_count) {
+  const std::size_t target_bytes = capacity_bytes_ - capacity_bytes_ / kFreeSpaceDivisor;
+  for (std::size_t count = 0; count < max_leaf_count && used_bytes_ > target_bytes; ++count) {
+    const std::string key = std::move(clock_key_);
+    bool should_merge = false;
+    modify_leaf(key, [&](CacheLeaf& leaf) {
+      leaf.evict_unused_segments();
+      should_merge = leaf.get_segment_count() < kMinSegmentsPerLeaf && !leaf.get_begin().empty();
+      clock_key_ = leaf.get_end() == kRowKeyLimit ? "" : leaf.get_end();
+    });
+    if (should_merge) merge_leaf(key);
   }
 }
 

@@ -1,75 +1,73 @@
 #pragma once
 
-#include <array>
-#include <atomic>
-#include <functional>
-#include <span>
-#include <vector>
+#include <absl/container/btree_set.h>
 
-#include "table/rows/adaptive_mutex.h"
-#include "table/rows/arena.h"
-#include "table/rows/row_layer.h"
+#include <atomic>
+#include <mutex>
+#include <string>
+
+#include "table/rows/cache_leaf.h"
+#include "table/rows/key_prefix.h"
+#include "table/rows/write_buffer.h"
 
 namespace tillerkv {
 
-// The newest flushed state of keys, absent ones included: a set-associative table with CLOCK eviction. Thread-safe.
-// A flush updates the cache before its buffer leaves the read path, so an entry is either current or hidden by a
-// buffer.
+// The newest flushed rows of disjoint key ranges, with CLOCK eviction. A segment holds all rows of its range, so it
+// also answers scans and reads of absent keys. Thread-safe. See journal/read-path.md.
+// A flush updates the cache before its buffer leaves the read path, so a row is either current or hidden by a buffer.
 class RowCache {
  public:
-  // A larger key or value is not cached: it would evict many small rows, and costs little more to read from a block.
-  static constexpr std::size_t kMaxValueBytes = 2048;
-
-  explicit RowCache(std::size_t capacity_bytes);
-  ~RowCache();
-
-  void prefetch_bucket(const HashedKey& key) const { __builtin_prefetch(&get_bucket(key)); }
-  void prefetch_entry(const HashedKey& key) const;
-  // Appends the optional value of `key` to `values` and returns true, if it is cached and not newer than `version`.
-  bool append_value(const HashedKey& key, Version version, std::string& values);
-  // Stores a row that is known to be current through flush number `last_flush`, unless a later flush has started.
-  void fill_row(const HashedKey& key, const RowVersion& row, std::uint64_t last_flush);
-
-  // A flush calls start_flush first, then the other three.
-  void start_flush(std::uint64_t flush_number) { started_flush_ = flush_number; }
-  void write_row(const HashedKey& key, const RowVersion& row);
-  void erase_row(const HashedKey& key);
-  // Visits every entry.
-  void erase_rows_if(const std::function<bool(std::string_view key)>& should_erase);
-
- private:
-  struct Entry;
-  // Zero, or a pointer to an Entry in the low 48 bits, a reference bit, and 15 bits of the key's hash.
-  // Modified under the shard's mutex; atomic only for prefetch_entry.
-  using Slot = std::atomic<std::uint64_t>;
-  using Bucket = std::array<Slot, 8>;
-  // Owns a contiguous part of the buckets.
-  struct alignas(64) Shard {
-    AdaptiveMutex mutex;
-    std::size_t used_bytes = 0;
-    std::size_t clock_index = 0;
+  struct Lookup {
+    std::string_view key;
+    // Finds the segment of the keys just below `key`, which must not be empty.
+    bool is_below_key = false;
+    // Whether the lookup delays the eviction of the segment.
+    bool counts_as_use = true;
   };
 
-  std::size_t get_shard_index(const HashedKey& key) const { return key.hash & (shards_.size() - 1); }
-  std::span<Bucket> get_shard_buckets(std::size_t shard_index) const {
-    return buckets_.subspan(shard_index * buckets_per_shard_, buckets_per_shard_);
-  }
-  Bucket& get_bucket(const HashedKey& key) const {
-    return get_shard_buckets(get_shard_index(key))[(((key.hash >> 16) & 0xffff'ffff) * buckets_per_shard_) >> 32];
-  }
-  static Entry* get_entry(const Slot& slot);
-  Slot* find_slot(const HashedKey& key) const;
-  void store_row(const HashedKey& key, const RowVersion& row);
-  static void clear_slot(Shard& shard, Slot& slot);
-  void evict_rows(std::size_t shard_index);
+  explicit RowCache(std::size_t capacity_bytes);
 
-  std::vector<Shard> shards_;
-  const std::size_t buckets_per_shard_;
-  const std::size_t bytes_per_shard_;
-  MappingPool pool_{0};
-  Arena arena_{pool_};
-  const std::span<Bucket> buckets_;
+  // Returns a copy of the segment, or null.
+  RowSegment find_segment(const Lookup& lookup);
+  // Stores rows that are known to be current through flush number `last_flush`, unless a later flush has started or
+  // there is no room.
+  void fill_segment(const SegmentContent& content, std::uint64_t last_flush);
+  // Applies the cleared ranges of `buffer`, then `nodes`, which are its keys, to the cached ranges.
+  void apply_flush(std::uint64_t flush_number, const WriteBuffer& buffer, KeyNodes nodes);
+  std::size_t get_used_bytes() const { return used_bytes_; }
+
+ private:
+  struct LeafEntry {
+    std::string_view get_key() const { return leaf->get_begin(); }
+
+    KeyPrefix prefix;
+    std::unique_ptr<CacheLeaf> leaf;
+  };
+  struct LockedLeaf {
+    CacheLeaf& leaf;
+    std::unique_lock<AdaptiveMutex> lock;
+  };
+  using Leaves = absl::btree_set<LeafEntry, PrefixedKeyOrder>;
+
+  Leaves::iterator find_leaf(std::string_view key, bool is_below_key = false);
+  LockedLeaf lock_leaf(std::string_view key, bool is_below_key = false);
+  // Calls `modify(CacheLeaf&)` for the leaf of `key`, under its mutex.
+  void modify_leaf(std::string_view key, const auto& modify);
+  void replace_range(const SegmentContent& content, std::uint64_t last_flush, int use_count);
+  void split_leaf(std::string_view key);
+  void merge_leaf(std::string_view key);
+  void evict_segments(std::size_t max_leaf_count);
+
+  const std::size_t capacity_bytes_;
+  alignas(64) std::atomic<std::size_t> used_bytes_ = 0;
   std::atomic<std::uint64_t> started_flush_ = 0;
+
+  // The mutexes are declared in locking order. Those of the leaves follow, in key order.
+  std::mutex eviction_mutex_;
+  std::string clock_key_;
+  StripedMutex leaves_mutex_;
+  // They partition the key space, and no segment crosses their bounds.
+  Leaves leaves_;
 };
 
 }  // namespace tillerkv

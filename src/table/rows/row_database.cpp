@@ -19,7 +19,7 @@ constexpr std::string_view kHistoryName = "history";
 constexpr std::size_t kBlockCacheDivisor = 4;
 // A full compaction starts when this fraction of the database is deleted rows.
 constexpr std::uint64_t kDeletedBytesDivisor = 4;
-// Beyond this many cleared rows, one pass over the cache replaces the lookup of each.
+// Beyond this many cleared rows, their size is estimated.
 constexpr std::size_t kMaxEnumeratedRows = 500'000;
 constexpr std::uint64_t kMaxEnumeratedBytes = std::uint64_t{256} << 20;
 constexpr std::size_t kMaxSplitKeyBytes = 256;
@@ -80,7 +80,7 @@ RowDatabase::RowDatabase(const RocksRowStoreOptions& options)
 
       listener_(std::make_shared<Listener>()),
       rows_options_(make_rows_options(options.cache_bytes / kBlockCacheDivisor, options.write_buffer_bytes)),
-      cache_(options.cache_bytes - options.cache_bytes / kBlockCacheDivisor) {}
+      cached_rows_(options.cache_bytes - options.cache_bytes / kBlockCacheDivisor) {}
 
 RowDatabase::~RowDatabase() {
   if (!full_compaction_.valid()) return;
@@ -140,7 +140,8 @@ Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
   RETURN_IF_ERROR(history);
   state.history = std::move(*history);
   take_snapshot(state);
-
+  // The flushes keep this range complete until the cache is full.
+  if (state.generation == 0) cached_rows_.get_cache().fill_segment({"", kRowKeyLimit}, state.flush_count);
   return state;
 }
 
@@ -160,13 +161,12 @@ Result<FlushedState> RowDatabase::flush_buffer(const FlushedState& state, const 
   const auto versions_file = make_file(HistoryFile::Type::versions);
   const std::vector<const WriteBuffer::KeyNode*> nodes = buffer.list_keys();
 
-  cache_.start_flush(++next.flush_count);
-  const auto cleared_bytes = evict_cleared_rows(state, buffer.get_cleared_ranges());
+  ++next.flush_count;
+  const auto cleared_bytes = measure_cleared_rows(state, buffer.get_cleared_ranges());
   RETURN_IF_ERROR(cleared_bytes);
   auto versions_task = std::async(std::launch::async, [&]() -> Result<std::uint64_t> {
+    cached_rows_.get_cache().apply_flush(next.flush_count, buffer, nodes);
     if (buffer.is_empty()) return 0;
-    update_cache(nodes);
-    prefix_cache_.update_entries(nodes, next.version);
     return write_versions_file(rows_options_, versions_file->path, nodes, buffer.get_cleared_ranges());
   });
   const auto tombstone_bytes = estimate_deleted_bytes(nodes);
@@ -216,9 +216,13 @@ bool RowDatabase::is_compaction_behind() const { return get_property(rocksdb::DB
 
 Result<void> RowDatabase::check_compactions() const { return listener_->get_result(); }
 
-Result<void> RowDatabase::append_value(const ReadView& view, const HashedKey& key, Version version,
+Result<void> RowDatabase::append_value(const ReadView& view, const HashedKey& key, Version version, KeyGroup& group,
                                        std::string& values) {
-  if (cache_.append_value(key, version, values)) return {};
+  RETURN_IF_ERROR(cached_rows_.find_segment(view, key.bytes, version, group));
+  if (group.segment && group.segment.get_version() <= version) {
+    append_optional_value(values, group.segment.find_value(key.bytes));
+    return {};
+  }
   const FlushedState& state = *view.flushed;
   rocksdb::ReadOptions options;
   options.snapshot = state.snapshot.get();
@@ -230,9 +234,7 @@ Result<void> RowDatabase::append_value(const ReadView& view, const HashedKey& ke
     row = decode_row(encoded_row.ToStringView());
   }
   if (row.version <= version) {
-    const std::uint64_t last_flush = view.find_last_valid_flush(
-        [&](const WriteBuffer& buffer) { return buffer.find_row(key, kNewestVersion).has_value(); });
-    cache_.fill_row(key, row, last_flush);
+    if (!group.segment) cached_rows_.fill_row(view, key, row);
     append_optional_value(values, row.value);
     return {};
   }
@@ -250,9 +252,8 @@ Result<void> RowDatabase::scan_rows(const ReadView& view, const Scan& scan, std:
     RETURN_IF_ERROR(state.history.append_layers(rows_options_, scan.version, layers));
     return scan_layers(layers, scan, limit, budget, reply);
   }
-  const auto cached_rows = prefix_cache_.load_layer(view, scan);
-  RETURN_IF_ERROR(cached_rows);
-  layers.push_back(*cached_rows ? cached_rows->get() : state.newest_rows.get());
+  const CachedRows::Layer flushed_rows(cached_rows_, view);
+  layers.push_back(&flushed_rows);
   return scan_layers(layers, scan, limit, budget, reply);
 }
 
@@ -337,30 +338,22 @@ Result<void> RowDatabase::add_checkpoint(FlushedState& state) const {
 }
 
 // Returns the size of the rows that `cleared_ranges` removes from `state`.
-Result<std::uint64_t> RowDatabase::evict_cleared_rows(const FlushedState& state, const ClearedRanges& cleared_ranges) {
+Result<std::uint64_t> RowDatabase::measure_cleared_rows(const FlushedState& state,
+                                                        const ClearedRanges& cleared_ranges) {
   std::size_t row_count = 0;
   std::uint64_t cleared_bytes = 0;
-  bool is_enumeration_complete = true;
   for (const KeyRange& range : cleared_ranges.list_ranges()) {
     const auto cursor = state.newest_rows->create_cursor({range.begin, range.end, false, kNewestVersion});
     RETURN_IF_ERROR(cursor->seek_key(range.begin));
     for (const LayerCursor::Position& position = cursor->get_position(); !position.is_at_end;) {
       row_count += 1 + position.skipped_count;
       if (position.is_suspended || row_count > kMaxEnumeratedRows || cleared_bytes > kMaxEnumeratedBytes) {
-        is_enumeration_complete = false;
         cleared_bytes += estimate_size(position.key, range.end);
         break;
       }
-      cache_.erase_row(HashedKey(position.key));
-      prefix_cache_.erase_entries(position.key);
       cleared_bytes += position.key.size() + position.row->value->size();
       RETURN_IF_ERROR(cursor->advance_key());
     }
-  }
-  if (!is_enumeration_complete) {
-    cache_.erase_rows_if([&](std::string_view key) {
-      return PrefixCache::is_entry_key(key) || cleared_ranges.find_range(key, kNewestVersion);
-    });
   }
   return cleared_bytes;
 }
@@ -377,22 +370,6 @@ Result<std::uint64_t> RowDatabase::estimate_deleted_bytes(KeyNodes nodes) const 
     sampled_bytes += 2 * nodes[index]->key_size + row.size();
   }
   return sampled_bytes * stride;
-}
-
-void RowDatabase::update_cache(KeyNodes nodes) {
-  // The batch overlaps the cache misses of its rows.
-  constexpr std::size_t kBatchSize = 32;
-  std::vector<std::pair<HashedKey, RowVersion>> batch;
-  const auto write_batch = [&] {
-    for (const auto& [key, row] : batch) cache_.prefetch_entry(key);
-    for (const auto& [key, row] : batch) cache_.write_row(key, row);
-    batch.clear();
-  };
-  visit_key_nodes(nodes, [&](const WriteBuffer::KeyNode& node) {
-    cache_.prefetch_bucket(batch.emplace_back(HashedKey(node.get_key()), node.get_newest()->get_row()).first);
-    if (batch.size() == kBatchSize) write_batch();
-  });
-  write_batch();
 }
 
 std::uint64_t RowDatabase::get_property(const std::string& name) const {

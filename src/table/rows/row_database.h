@@ -3,9 +3,9 @@
 #include <atomic>
 #include <future>
 
+#include "table/rows/cached_rows.h"
 #include "table/rows/flush_files.h"
 #include "table/rows/layered_scan.h"
-#include "table/rows/prefix_cache.h"
 #include "table/rows/rocks_row_store.h"
 
 namespace tillerkv {
@@ -35,9 +35,9 @@ class RowDatabase {
   // Returns the first error of any compaction.
   Result<void> check_compactions() const;
 
-  RowCache& get_cache() { return cache_; }
   // Appends the optional value of `key` at `version` in the flushed state of `view` to `values`.
-  Result<void> append_value(const ReadView& view, const HashedKey& key, Version version, std::string& values);
+  Result<void> append_value(const ReadView& view, const HashedKey& key, Version version, KeyGroup& group,
+                            std::string& values);
   // Calls scan_layers with all layers of `view`.
   Result<void> scan_rows(const ReadView& view, const Scan& scan, std::uint32_t limit, ReadBudget& budget,
                          proto::RangeReply& reply);
@@ -55,9 +55,8 @@ class RowDatabase {
 
   void take_snapshot(FlushedState& state) const;
   Result<void> add_checkpoint(FlushedState& state) const;
-  Result<std::uint64_t> evict_cleared_rows(const FlushedState& state, const ClearedRanges& cleared_ranges);
+  Result<std::uint64_t> measure_cleared_rows(const FlushedState& state, const ClearedRanges& cleared_ranges);
   Result<std::uint64_t> estimate_deleted_bytes(KeyNodes nodes) const;
-  void update_cache(KeyNodes nodes);
   std::uint64_t get_property(const std::string& name) const;
 
   const std::filesystem::path directory_;
@@ -66,8 +65,7 @@ class RowDatabase {
   const std::shared_ptr<Listener> listener_;
   const rocksdb::Options rows_options_;
   std::unique_ptr<rocksdb::DB> database_;
-  RowCache cache_;
-  PrefixCache prefix_cache_{cache_};
+  CachedRows cached_rows_;
   // The estimated size of the deleted rows that are still in the database.
   std::atomic<std::uint64_t> deleted_bytes_ = 0;
   std::future<void> full_compaction_;

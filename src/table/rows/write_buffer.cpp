@@ -39,7 +39,7 @@ class WriteBuffer::Cursor final : public LayerCursor {
   Cursor(const WriteBuffer& buffer, const Scan& scan) : buffer_(buffer), scan_(scan) {}
 
   Result<void> seek_key(std::string_view bound) override {
-    load_batch(IndexBound(bound), kFirstBatchSize);
+    load_batch(PrefixedKey(bound), kFirstBatchSize);
     update_position();
     return {};
   }
@@ -47,7 +47,7 @@ class WriteBuffer::Cursor final : public LayerCursor {
   Result<void> advance_key() override {
     if (++batch_index_ == batch_.size() && has_more_keys_) {
       const std::string bound = scan_.is_reverse ? std::string(position_.key) : get_successor_key(position_.key);
-      load_batch(IndexBound(bound), std::min(kMaxBatchSize, 2 * batch_.size()));
+      load_batch(PrefixedKey(bound), std::min(kMaxBatchSize, 2 * batch_.size()));
     }
     update_position();
     return {};
@@ -57,25 +57,16 @@ class WriteBuffer::Cursor final : public LayerCursor {
   static constexpr std::size_t kFirstBatchSize = 16;
   static constexpr std::size_t kMaxBatchSize = 256;
 
-  void load_batch(const IndexBound& bound, std::size_t batch_size) {
+  void load_batch(const PrefixedKey& bound, std::size_t batch_size) {
     batch_.clear();
     batch_index_ = 0;
-    const IndexBound limit(scan_.is_reverse ? scan_.begin : scan_.end);
+    const PrefixedKey limit(scan_.is_reverse ? scan_.begin : scan_.end);
     const std::lock_guard lock(buffer_.index_mutex_);
-    const auto& index = buffer_.index_;
-    auto entry = index.lower_bound(bound);
-    while (batch_.size() < batch_size) {
-      if (scan_.is_reverse) {
-        if (entry == index.begin()) break;
-        --entry;
-        if (IndexOrder()(*entry, limit)) break;
-        batch_.push_back(entry->node);
-      } else {
-        if (entry == index.end() || !IndexOrder()(*entry, limit)) break;
-        batch_.push_back((entry++)->node);
-      }
-      __builtin_prefetch(batch_.back());
-    }
+    buffer_.index_.visit_entries(bound, scan_.is_reverse, [&](const auto& entry) {
+      if (PrefixedKeyOrder()(entry, limit) == scan_.is_reverse) return false;
+      __builtin_prefetch(batch_.emplace_back(entry.node));
+      return batch_.size() < batch_size;
+    });
     has_more_keys_ = batch_.size() == batch_size;
   }
 
@@ -93,17 +84,12 @@ class WriteBuffer::Cursor final : public LayerCursor {
   bool has_more_keys_ = false;
 };
 
-WriteBuffer::IndexBound::IndexBound(std::string_view bound) : key(bound) {
-  bound.copy(reinterpret_cast<char*>(prefix.data()), sizeof(prefix));
-  for (std::uint64_t& word : prefix) word = std::byteswap(word);
-}
-
 WriteBuffer::WriteBuffer(MappingPool& pool, std::size_t expected_bytes)
     : arena_(pool),
       buckets_(
           arena_.allocate_array<std::atomic<std::uint64_t>>(std::bit_ceil(expected_bytes / kExpectedBytesPerBucket))),
       index_arena_(pool),
-      index_(ArenaAllocator<IndexEntry>(index_arena_)) {}
+      index_(index_arena_) {}
 
 void WriteBuffer::write_row(const HashedKey& key, const RowVersion& row) {
   record_version(row.version);
@@ -119,22 +105,28 @@ void WriteBuffer::write_row(const HashedKey& key, const RowVersion& row) {
   add_version(*node, row);
   bucket.store((old_bucket & ~kPointerMask) | get_filter_bit(key) | std::bit_cast<std::uint64_t>(node),
                std::memory_order_release);
+  unindexed_keys_.push_back({PrefixedKey(key.bytes).prefix, node});
+  if (unindexed_keys_.size() == KeyIndex<KeyNode>::kMaxBatchSize) index_new_keys();
+}
 
-  const IndexEntry entry{IndexBound(key.bytes).prefix, node};
-  // The search needs no mutex, because no other thread modifies the index.
-  const auto successor = index_.lower_bound(entry);
-  const std::lock_guard lock(index_mutex_);
-  index_.insert(successor, entry);
+void WriteBuffer::index_new_keys() {
+  if (unindexed_keys_.empty()) return;
+  index_.insert_entries(unindexed_keys_, index_mutex_);
+  unindexed_keys_.clear();
 }
 
 std::size_t WriteBuffer::clear_range(std::string_view begin, std::string_view end, Version version) {
   if (begin >= end) return 0;
   record_version(version);
   std::size_t step_count = 0;
-  const auto last = index_.lower_bound(IndexBound(end));
-  for (auto entry = index_.lower_bound(IndexBound(begin)); entry != last; ++entry, ++step_count) {
-    if (!entry->node->get_newest()->is_tombstone) add_version(*entry->node, {version, std::nullopt});
-  }
+  index_new_keys();
+  const PrefixedKey limit(end);
+  index_.visit_entries(PrefixedKey(begin), /*is_reverse=*/false, [&](const auto& entry) {
+    if (!PrefixedKeyOrder()(entry, limit)) return false;
+    if (!entry.node->get_newest()->is_tombstone) add_version(*entry.node, {version, std::nullopt});
+    ++step_count;
+    return true;
+  });
   const std::lock_guard lock(index_mutex_);
   step_count += cleared_ranges_.add_range(begin, end, version);
   has_cleared_ranges_.store(true, std::memory_order_release);
@@ -144,14 +136,21 @@ std::size_t WriteBuffer::clear_range(std::string_view begin, std::string_view en
 
 std::vector<const KeyNode*> WriteBuffer::list_keys() const {
   std::vector<const KeyNode*> nodes;
-  nodes.reserve(index_.size());
-  for (const IndexEntry& entry : index_) nodes.push_back(entry.node);
+  nodes.reserve(index_.get_entry_count());
+  index_.visit_entries(PrefixedKey(""), /*is_reverse=*/false, [&](const auto& entry) {
+    nodes.push_back(entry.node);
+    return true;
+  });
   return nodes;
 }
 
 bool WriteBuffer::may_affect_range(std::string_view begin, std::string_view end) const {
-  const auto entry = index_.lower_bound(IndexBound(begin));
-  return has_cleared_ranges_ || (entry != index_.end() && IndexOrder()(*entry, IndexBound(end)));
+  bool has_key = false;
+  index_.visit_entries(PrefixedKey(begin), /*is_reverse=*/false, [&](const auto& entry) {
+    has_key = PrefixedKeyOrder()(entry, PrefixedKey(end));
+    return false;
+  });
+  return has_cleared_ranges_ || has_key;
 }
 
 void WriteBuffer::prefetch_node(const HashedKey& key) const {

@@ -1,14 +1,12 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
-#include <array>
 #include <atomic>
 #include <vector>
 
 #include "table/rows/adaptive_mutex.h"
 #include "table/rows/arena.h"
 #include "table/rows/cleared_ranges.h"
+#include "table/rows/key_index.h"
 #include "table/rows/row_layer.h"
 
 namespace tillerkv {
@@ -49,6 +47,8 @@ class WriteBuffer final : public RowLayer {
 
   // For the writing thread, and for any thread after the last write.
   void write_row(const HashedKey& key, const RowVersion& row);
+  // Must follow a sequence of write_row calls, before anything but find_row depends on them.
+  void index_new_keys();
   // Returns the number of keys and earlier cleared ranges that it examined.
   std::size_t clear_range(std::string_view begin, std::string_view end, Version version);
   // Memory in use, plus a charge for the work of clear_range, which grows with the size of the buffer.
@@ -75,32 +75,6 @@ class WriteBuffer final : public RowLayer {
  private:
   class Cursor;
 
-  // The first bytes of a key as big-endian words, so that most comparisons do not load the node.
-  using KeyPrefix = std::array<std::uint64_t, 3>;
-  struct IndexEntry {
-    std::string_view get_key() const { return node->get_key(); }
-
-    KeyPrefix prefix;
-    KeyNode* node;
-  };
-  struct IndexBound {
-    explicit IndexBound(std::string_view bound);
-    std::string_view get_key() const { return key; }
-
-    KeyPrefix prefix{};
-    std::string_view key;
-  };
-  struct IndexOrder {
-    using is_transparent = void;
-
-    bool operator()(const auto& left, const auto& right) const {
-      for (std::size_t index = 0; index < left.prefix.size(); ++index) {
-        if (left.prefix[index] != right.prefix[index]) return left.prefix[index] < right.prefix[index];
-      }
-      return left.get_key() < right.get_key();
-    }
-  };
-
   std::atomic<std::uint64_t>& get_bucket(const HashedKey& key) const {
     return buckets_[key.hash & (buckets_.size() - 1)];
   }
@@ -109,6 +83,7 @@ class WriteBuffer final : public RowLayer {
   void record_version(Version version);
 
   Arena arena_;
+  std::vector<KeyIndex<KeyNode>::Entry> unindexed_keys_;
   std::size_t extra_bytes_ = 0;
   Version min_version_ = kNewestVersion;
   Version max_version_ = 0;
@@ -122,7 +97,7 @@ class WriteBuffer final : public RowLayer {
   alignas(64) mutable AdaptiveMutex index_mutex_;
   // Its own arena keeps the nodes in few huge pages.
   Arena index_arena_;
-  absl::btree_set<IndexEntry, IndexOrder, ArenaAllocator<IndexEntry>> index_;
+  KeyIndex<KeyNode> index_;
   ClearedRanges cleared_ranges_;
 };
 

@@ -33,7 +33,7 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
 
   KeyRange draw_range(const KeyRange& bounds) {
     KeyRange range{draw_key(bounds), draw_below(8) == 0 ? bounds.end : draw_key(bounds)};
-    // Bounds with a common prefix use the prefix cache.
+    // The cache loads a short range whole.
     if (draw_below(2) == 0 && range.begin + 'b' < bounds.end) range.end = range.begin + 'b';
     if (range.begin > range.end) std::swap(range.begin, range.end);
     return range;
@@ -106,7 +106,9 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
     const Version version = draw_below(3) == 0 ? newest : horizon + draw_below(newest - horizon + 1);
     const KeyRange all_keys{"", std::string(kKeySpaceEnd)};
     std::vector<std::string> keys(1 + draw_below(40));
-    for (std::string& key : keys) key = draw_key(all_keys);
+    // The cache loads all rows with the common prefix of the keys.
+    const KeyRange key_bounds = draw_below(2) == 0 ? all_keys : get_prefix_range(draw_key({"", "c"}).substr(0, 2));
+    for (std::string& key : keys) key = draw_key(key_bounds);
     ASSERT_TRUE(read_values(*store_, keys, version) == read_values(*reference_, keys, version)) << version;
 
     const KeyRange range = draw_range(all_keys);
@@ -146,11 +148,6 @@ TEST_P(DifferentialTest, MatchesReferenceAcrossFlushesCompactionsAndCrashes) {
       crash_store();
     }
   }
-}
-
-int get_seed_count() {
-  const char* text = std::getenv("TILLERKV_ROW_SEEDS");
-  return text == nullptr ? 4 : std::stoi(text);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DifferentialTest, testing::Range(0, get_seed_count()));

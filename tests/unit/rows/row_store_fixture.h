@@ -22,6 +22,11 @@ inline void require_success(const auto& result) {
   if (!result) fail_check(__FILE__, __LINE__, result.error().message);
 }
 
+inline int get_seed_count() {
+  const char* text = std::getenv("TILLERKV_ROW_SEEDS");
+  return text == nullptr ? 4 : std::stoi(text);
+}
+
 inline std::string pack_mutations(std::initializer_list<Mutation> mutations) {
   std::string packed;
   for (const Mutation& mutation : mutations) append_mutation(packed, mutation);

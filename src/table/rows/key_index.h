@@ -1,0 +1,192 @@
+#pragma once
+
+#include <array>
+#include <mutex>
+#include <span>
+#include <utility>
+
+#include "table/rows/adaptive_mutex.h"
+#include "table/rows/arena.h"
+#include "table/rows/key_prefix.h"
+
+namespace tillerkv {
+
+// An insert-only B+ tree of pointers to nodes that have `get_key()`. It searches for a batch of keys one level at a
+// time, so that their cache misses overlap. One thread inserts; other threads hold its mutex while they read.
+template <typename Node>
+class KeyIndex {
+ public:
+  static constexpr std::size_t kMaxBatchSize = 32;
+
+  struct Entry {
+    std::string_view get_key() const { return node->get_key(); }
+
+    KeyPrefix prefix;
+    Node* node;
+  };
+
+  explicit KeyIndex(Arena& arena) : arena_(arena), root_(create_page<Leaf>()) {}
+
+  std::size_t get_entry_count() const { return entry_count_; }
+
+  // Requires: the keys are new and distinct, and there are at most kMaxBatchSize. Holds `mutex` only while it writes.
+  void insert_entries(std::span<const Entry> entries, AdaptiveMutex& mutex) {
+    std::array<Page*, kMaxBatchSize> pages;
+    std::ranges::fill_n(pages.begin(), std::ssize(entries), root_);
+    for (std::size_t level = height_; level > 0; --level) {
+      for (std::size_t index = 0; index < entries.size(); ++index) {
+        pages[index] = find_child(*pages[index], entries[index]);
+        prefetch_bytes(pages[index], level > 1 ? sizeof(Branch) : sizeof(Leaf));
+      }
+    }
+    const std::lock_guard lock(mutex);
+    for (std::size_t index = 0; index < entries.size(); ++index) {
+      Page& leaf = *pages[index];
+      const std::size_t position = count_entries_below(leaf, entries[index]);
+      // After a split in this batch, a key above all entries may belong to a following leaf.
+      if (leaf.entry_count < kCapacity && (position < leaf.entry_count || leaf.split_batch != batch_count_)) {
+        insert_at(leaf, position, entries[index]);
+      } else {
+        insert_from_root(entries[index]);
+      }
+    }
+    entry_count_ += entries.size();
+    ++batch_count_;
+  }
+
+  // Calls `visit(const Entry&)` until it returns false: ascending from `bound`, or descending from below it.
+  void visit_entries(const PrefixedKey& bound, bool is_reverse, auto&& visit) const {
+    const Page* page = root_;
+    for (std::size_t level = height_; level > 0; --level) {
+      page = find_child(*page, bound);
+      prefetch_bytes(page, level > 1 ? sizeof(Branch) : sizeof(Leaf));
+    }
+    const auto* leaf = static_cast<const Leaf*>(page);
+    for (std::size_t position = count_entries_below(*leaf, bound);;) {
+      const Leaf* following = is_reverse ? leaf->previous : leaf->next;
+      while (position != (is_reverse ? 0 : leaf->entry_count)) {
+        if (!visit(leaf->entries[is_reverse ? --position : position++])) return;
+      }
+      if (following == nullptr) return;
+      leaf = following;
+      if (const Leaf* ahead = is_reverse ? leaf->previous : leaf->next) prefetch_bytes(ahead, sizeof(Leaf));
+      position = is_reverse ? leaf->entry_count : 0;
+    }
+  }
+
+ private:
+  static constexpr std::size_t kCapacity = 15;
+
+  struct Page {
+    std::size_t entry_count = 0;
+    // The last batch that split this page.
+    std::size_t split_batch = 0;
+    std::array<Entry, kCapacity> entries;
+  };
+  struct Leaf : Page {
+    Leaf* previous = nullptr;
+    Leaf* next = nullptr;
+  };
+  // Child N + 1 starts with entry N.
+  struct Branch : Page {
+    std::array<Page*, kCapacity + 1> children;
+  };
+  // The upper half of a page that was full.
+  struct Split {
+    Entry first_entry;
+    Page* page = nullptr;
+  };
+
+  template <typename Type>
+  Type* create_page() {
+    return new (arena_.allocate_bytes(sizeof(Type))) Type;
+  }
+
+  // Has no unpredictable branch unless the prefixes are equal.
+  static bool is_below(const Entry& entry, const auto& key) {
+    const auto join_words = [](const KeyPrefix& prefix) {
+      return static_cast<__uint128_t>(prefix[0]) << 64 | prefix[1];
+    };
+    const __uint128_t left = join_words(entry.prefix);
+    const __uint128_t right = join_words(key.prefix);
+    if (left == right) [[unlikely]] {
+      return entry.prefix[2] != key.prefix[2] ? entry.prefix[2] < key.prefix[2] : entry.get_key() < key.get_key();
+    }
+    return left < right;
+  }
+
+  static std::size_t count_entries_below(const Page& page, const auto& key) {
+    if (page.entry_count == 0) return 0;
+    std::size_t first = 0;
+    for (std::size_t count = page.entry_count; count > 1; count -= count / 2) {
+      first += count / 2 * static_cast<std::size_t>(is_below(page.entries[first + count / 2 - 1], key));
+    }
+    return first + static_cast<std::size_t>(is_below(page.entries[first], key));
+  }
+
+  // For a key that equals an entry, returns the child before it, whose entries are all below the key.
+  static Page* find_child(const Page& page, const auto& key) {
+    return static_cast<const Branch&>(page).children[count_entries_below(page, key)];
+  }
+
+  static void insert_at(Page& page, std::size_t position, const Entry& entry) {
+    std::shift_right(page.entries.begin() + position, page.entries.begin() + ++page.entry_count, 1);
+    page.entries[position] = entry;
+  }
+
+  static void insert_child(Branch& branch, std::size_t position, const Split& split) {
+    insert_at(branch, position, split.first_entry);
+    std::shift_right(branch.children.begin() + position + 1, branch.children.begin() + branch.entry_count + 1, 1);
+    branch.children[position + 1] = split.page;
+  }
+
+  // Splits each full page on the path, so that its parent has room.
+  void insert_from_root(const Entry& entry) {
+    if (root_->entry_count == kCapacity) {
+      auto* root = create_page<Branch>();
+      root->children[0] = std::exchange(root_, root);
+      ++height_;
+    }
+    Page* page = root_;
+    for (std::size_t level = height_; level > 0; --level) {
+      auto& branch = static_cast<Branch&>(*page);
+      const std::size_t position = count_entries_below(branch, entry);
+      page = branch.children[position];
+      if (page->entry_count < kCapacity) continue;
+      const Split split = level > 1 ? split_branch(static_cast<Branch&>(*page)) : split_leaf(static_cast<Leaf&>(*page));
+      insert_child(branch, position, split);
+      if (is_below(split.first_entry, entry)) page = split.page;
+    }
+    insert_at(*page, count_entries_below(*page, entry), entry);
+  }
+
+  Split split_leaf(Leaf& leaf) {
+    auto* upper = create_page<Leaf>();
+    leaf.entry_count = kCapacity / 2 + 1;
+    leaf.split_batch = batch_count_;
+    upper->entry_count = kCapacity - leaf.entry_count;
+    std::ranges::copy(std::span(leaf.entries).last(upper->entry_count), upper->entries.begin());
+    upper->previous = &leaf;
+    upper->next = std::exchange(leaf.next, upper);
+    if (upper->next != nullptr) upper->next->previous = upper;
+    return {upper->entries[0], upper};
+  }
+
+  Split split_branch(Branch& branch) {
+    auto* upper = create_page<Branch>();
+    branch.entry_count = kCapacity / 2;
+    upper->entry_count = kCapacity - branch.entry_count - 1;
+    std::ranges::copy(std::span(branch.entries).last(upper->entry_count), upper->entries.begin());
+    std::ranges::copy(std::span(branch.children).last(upper->entry_count + 1), upper->children.begin());
+    return {branch.entries[branch.entry_count], upper};
+  }
+
+  Arena& arena_;
+  Page* root_;
+  // Levels of branches.
+  std::size_t height_ = 0;
+  std::size_t entry_count_ = 0;
+  std::size_t batch_count_ = 1;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,286 @@
+// Compares the row cache and the write buffer's index with ordered maps, and checks cached reads during flushes.
+#include "table/rows/row_cache.h"
+
+#include <map>
+#include <random>
+#include <set>
+
+#include "tests/unit/rows/row_store_fixture.h"
+
+namespace tillerkv {
+namespace {
+
+class RandomKeyTest : public testing::TestWithParam<int> {
+ protected:
+  std::uint64_t draw_below(std::uint64_t limit) { return random_() % limit; }
+
+  // Many keys are prefixes of others, or differ only after the bytes that the indexes compare first.
+  std::string draw_key() {
+    constexpr std::string_view kAlphabet("\0ab\xfe", 4);
+    std::string key;
+    for (auto size = draw_below(9); size > 0; --size) key += kAlphabet[draw_below(kAlphabet.size())];
+    if (key.size() > 2 && key[0] == 'a') key.insert(2, key[1] == 'a' ? 30 : 14, '\0');
+    if (draw_below(3000) == 0) key.append(3000, 'k');
+    return key;
+  }
+
+  std::mt19937_64 random_{static_cast<std::uint64_t>(GetParam())};
+  MappingPool pool_{std::size_t{64} << 20};
+};
+
+using KeyIndexTest = RandomKeyTest;
+
+TEST_P(KeyIndexTest, VisitsSameKeysAsOrderedSet) {
+  WriteBuffer buffer(pool_, 1 << 16);
+  std::set<std::string> expected_keys;
+  for (int step = 0; step < 400; ++step) {
+    for (auto count = draw_below(100); count > 0; --count) {
+      // Ascending and descending runs split one leaf repeatedly within a batch.
+      const std::size_t number = step % 2 == 0 ? expected_keys.size() : 999'999 - expected_keys.size();
+      const std::string key = step % 5 < 2 ? fmt::format("c{:06}", number) : draw_key();
+      buffer.write_row(HashedKey(key), {1, ""});
+      expected_keys.insert(key);
+    }
+    buffer.index_new_keys();
+    const std::string begin = draw_key();
+    const std::string end = begin + 'b';
+    std::vector<std::string> expected(expected_keys.lower_bound(begin), expected_keys.lower_bound(end));
+    ASSERT_EQ(buffer.may_affect_range(begin, end), !expected.empty());
+    const bool is_reverse = draw_below(2) == 0;
+    if (is_reverse) std::ranges::reverse(expected);
+    const auto cursor = buffer.create_cursor({begin, end, is_reverse, 1});
+    std::vector<std::string> keys;
+    require_success(cursor->seek_key(is_reverse ? end : begin));
+    for (; !cursor->get_position().is_at_end; require_success(cursor->advance_key())) {
+      keys.emplace_back(cursor->get_position().key);
+    }
+    ASSERT_EQ(keys, expected);
+  }
+  EXPECT_TRUE(std::ranges::equal(buffer.list_keys(), expected_keys, {}, &WriteBuffer::KeyNode::get_key));
+}
+
+class RowCacheTest : public RandomKeyTest {
+ protected:
+  KeyRange draw_range() {
+    const std::string begin = draw_key();
+    return {begin, begin + (draw_below(2) == 0 ? '\0' : 'b')};
+  }
+
+  void flush_random_writes(std::size_t max_value_bytes) {
+    WriteBuffer buffer(pool_, 1 << 12);
+    ++version_;
+    for (auto count = draw_below(600); count > 0; --count) {
+      const KeyRange range = draw_range();
+      if (const auto choice = draw_below(1000); choice < 800) {
+        const std::string value(draw_below(choice < 8 ? max_value_bytes : 200), static_cast<char>(random_()));
+        buffer.write_row(HashedKey(range.begin), {version_, value});
+        rows_[range.begin] = value;
+      } else if (choice < 997) {
+        buffer.write_row(HashedKey(range.begin), {version_, std::nullopt});
+        rows_.erase(range.begin);
+      } else {
+        buffer.clear_range(range.begin, range.end, version_);
+        rows_.erase(rows_.lower_bound(range.begin), rows_.lower_bound(range.end));
+      }
+      last_written_key_ = range.begin;
+    }
+    buffer.index_new_keys();
+    cache_->apply_flush(version_, buffer, buffer.list_keys());
+    if (const RowSegment segment = cache_->find_segment({last_written_key_}); segment && !buffer.is_empty()) {
+      EXPECT_EQ(segment.get_version(), version_);
+    }
+  }
+
+  void fill_random_range() {
+    const KeyRange range = draw_range();
+    std::vector<SegmentRow> rows;
+    for (auto row = rows_.lower_bound(range.begin); row != rows_.lower_bound(range.end); ++row) {
+      rows.push_back({row->first, row->second});
+    }
+    cache_->fill_segment({range.begin, range.end, version_, 0, rows}, version_);
+  }
+
+  // Returns whether the key is cached.
+  bool check_random_segment() {
+    const std::string key = draw_key();
+    const bool is_below_key = !key.empty() && draw_below(2) == 0;
+    const RowSegment segment = cache_->find_segment({key, is_below_key});
+    if (!segment) return false;
+    EXPECT_TRUE(is_below_key ? segment.get_begin() < key && key <= segment.get_end() : segment.contains_key(key));
+    std::vector<SegmentRow> segment_rows;
+    Rows rows;
+    for (const SegmentRow& row : segment.decode_content(segment_rows).rows) {
+      rows.emplace_back(std::string(segment.get_prefix()).append(row.key_suffix), row.value);
+      EXPECT_EQ(segment.find_value(rows.back().first), row.value);
+    }
+    EXPECT_EQ(rows, Rows(rows_.lower_bound(segment.get_begin()), rows_.lower_bound(segment.get_end())));
+    return true;
+  }
+
+  void create_cache(std::size_t capacity_bytes) { cache_.emplace(capacity_bytes).fill_segment({"", kRowKeyLimit}, 0); }
+
+  std::optional<RowCache> cache_;
+  std::map<std::string, std::string, std::less<>> rows_;
+  Version version_ = 0;
+  std::string last_written_key_;
+};
+
+TEST_P(RowCacheTest, HoldsEveryKeyWhileRowsFit) {
+  create_cache(std::size_t{64} << 20);
+  for (int step = 0; step < 40 && !HasFailure(); ++step) {
+    flush_random_writes(/*max_value_bytes=*/1000);
+    // Only the rare long keys are too large, and a range without rows before such a key is not kept.
+    int hit_count = 0;
+    for (int count = 0; count < 200; ++count) hit_count += check_random_segment() ? 1 : 0;
+    EXPECT_GT(hit_count, 190);
+  }
+}
+
+TEST_P(RowCacheTest, MatchesModelWithinCapacity) {
+  const std::size_t capacity_bytes = std::size_t{20'000} << (GetParam() % 3 * 2);
+  create_cache(capacity_bytes);
+  int hit_count = 0;
+  for (int step = 0; step < 60 && !HasFailure(); ++step) {
+    flush_random_writes(/*max_value_bytes=*/4000);
+    ASSERT_LE(cache_->get_used_bytes(), capacity_bytes);
+    for (int count = 0; count < 200; ++count) {
+      if (count % 4 == 0) fill_random_range();
+      hit_count += check_random_segment() ? 1 : 0;
+    }
+  }
+  EXPECT_GT(hit_count, 200);
+}
+
+TEST_P(RowCacheTest, RefusesFillThatLaterFlushMayHaveChanged) {
+  cache_.emplace(std::size_t{1} << 20);
+  flush_random_writes(/*max_value_bytes=*/100);
+  cache_->fill_segment({"x", "y"}, /*last_flush=*/0);
+  EXPECT_FALSE(cache_->find_segment({"x"}));
+  cache_->fill_segment({"x", "y"}, /*last_flush=*/1);
+  EXPECT_TRUE(cache_->find_segment({"x"}));
+}
+
+TEST(RowCacheEvictionTest, KeepsUsedSegmentWhileOthersAreEvicted) {
+  RowCache cache(200'000);
+  cache.fill_segment({"key/5", "key/5/"}, 0);
+  for (int index = 0; index < 20'000; ++index) {
+    const std::string key = fmt::format("key/{:06}", index * 7919 % 1'000'000);
+    cache.fill_segment({key, get_successor_key(key)}, 0);
+    ASSERT_TRUE(cache.find_segment({"key/5"})) << index;
+  }
+  EXPECT_FALSE(cache.find_segment({"key/007919"}));
+  EXPECT_LT(cache.get_used_bytes(), 201'000);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, KeyIndexTest, testing::Range(0, get_seed_count()));
+INSTANTIATE_TEST_SUITE_P(Seeds, RowCacheTest, testing::Range(0, get_seed_count()));
+
+// Version V replaces all rows of the entity V % kEntityCount, so the rows at any version can be computed.
+class EntityWorkloadTest : public RowStoreTest, public testing::WithParamInterface<std::size_t> {
+ protected:
+  static constexpr Version kEntityCount = 400;
+  static constexpr Version kFieldCount = 10;
+
+  static std::string make_prefix(Version entity) { return fmt::format("entity/{:03}/", entity); }
+  static std::string make_key(Version entity, Version field) { return make_prefix(entity) + std::to_string(field); }
+
+  static std::optional<std::string> compute_value(Version entity, Version field, Version version) {
+    if (version < entity) return std::nullopt;
+    const Version written = version - (version - entity) % kEntityCount;
+    const std::uint64_t hash = HashedKey(encode_number(written * kFieldCount + field)).hash;
+    if (written == 0 || hash % 3 == 0) return std::nullopt;
+    return encode_number(written) + std::string(hash % 211 == 0 ? 3000 : hash % 200, 'v');
+  }
+
+  void write_entity(Version version) {
+    const Version entity = version % kEntityCount;
+    const bool uses_clear_range = version % 97 == 0;
+    std::string mutations;
+    if (uses_clear_range)
+      append_mutation(mutations, {MutationType::clear_range, make_prefix(entity), make_prefix(entity + 1)});
+    for (Version field = 0; field < kFieldCount; ++field) {
+      const auto value = compute_value(entity, field, version);
+      if (!value && uses_clear_range) continue;
+      append_mutation(mutations,
+                      {value ? MutationType::set : MutationType::clear, make_key(entity, field), value.value_or("")});
+    }
+    write_version(version, mutations);
+  }
+
+  void check_random_reads(Version version, std::mt19937_64& random) {
+    const Version first_entity = random() % kEntityCount;
+    std::vector<std::string> keys;
+    std::vector<std::optional<std::string>> expected_values;
+    for (auto count = 1 + random() % 3; count > 0; --count) {
+      const Version field = random() % kFieldCount;
+      keys.push_back(make_key(first_entity, field));
+      expected_values.push_back(compute_value(first_entity, field, version));
+    }
+    EXPECT_EQ(read_values(*store_, keys, version), expected_values) << version;
+
+    const Version begin_entity = random() % kEntityCount;
+    const Version end_entity = std::min(kEntityCount, begin_entity + 1 + random() % 2 * (random() % 30));
+    Rows expected_rows;
+    for (Version entity = begin_entity; entity < end_entity; ++entity) {
+      for (Version field = 0; field < kFieldCount; ++field) {
+        if (auto value = compute_value(entity, field, version))
+          expected_rows.emplace_back(make_key(entity, field), *value);
+      }
+    }
+    const bool is_reverse = random() % 2 == 0;
+    if (is_reverse) std::ranges::reverse(expected_rows);
+    const KeyRange range{make_prefix(begin_entity), make_prefix(end_entity)};
+    EXPECT_TRUE(scan_range(*store_, range, version, is_reverse).rows == expected_rows) << range.begin << version;
+  }
+};
+
+TEST_P(EntityWorkloadTest, ServesExactReadsDuringFlushesFillsAndEvictions) {
+  options_.write_buffer_bytes = 160'000;
+  options_.cache_bytes = GetParam();
+  reopen_store();
+  std::atomic<Version> written_version = 0;
+  std::atomic<Version> read_count = 0;
+  std::vector<std::jthread> threads;
+  for (const Version lag : {0, 1, 150}) {
+    threads.emplace_back([&, lag](const std::stop_token& stop) {
+      for (std::mt19937_64 random(lag); !stop.stop_requested() && !HasFailure(); ++read_count) {
+        const Version newest = written_version;
+        check_random_reads(newest - std::min(newest, lag), random);
+      }
+    });
+  }
+  for (Version version = 1; version <= 2500 && !HasFailure(); ++version) {
+    write_entity(version);
+    written_version = version;
+    while (read_count < version && !HasFailure()) std::this_thread::yield();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(CacheBytes, EntityWorkloadTest, testing::Values(200'000, 4'000'000));
+
+TEST_F(RowStoreTest, BoundsScanOverCachedSegmentsWithoutRows) {
+  options_.min_empty_range_cost = std::numeric_limits<std::int64_t>::max();
+  reopen_store();
+  Version version = 0;
+  for (const MutationType type : {MutationType::set, MutationType::clear}) {
+    std::string mutations = pack_mutations({{MutationType::set, "a", ""}, {MutationType::set, "z", ""}});
+    const std::string value(type == MutationType::set ? 1000 : 0, 'v');
+    for (int index = 0; index < 3000; ++index)
+      append_mutation(mutations, {type, fmt::format("key/{:04}", index), value});
+    write_version(++version, mutations);
+    require_success(store_->flush_writes());
+  }
+  // These flushes remove the buffer with the tombstones from the read path.
+  for (int count = 0; count < 2; ++count) {
+    write_version(++version, "");
+    require_success(store_->flush_writes());
+  }
+  for (const bool is_reverse : {false, true}) {
+    const ScanResult result = scan_range(*store_, {"", "zz"}, version, is_reverse);
+    EXPECT_EQ(result.rows.size(), 2);
+    EXPECT_GT(result.request_count, 1);
+  }
+}
+
+}  // namespace
+}  // namespace tillerkv
