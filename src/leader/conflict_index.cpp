@@ -15,8 +15,10 @@ class ConflictIndex::Implementation {
   using RecentWrites = conflict::RecentWrites;
 
  public:
-  Implementation(Version floor, std::size_t max_memory_bytes)
-      : floor_(floor), max_memory_bytes_(max_memory_bytes), runs_(max_memory_bytes / kBudgetFractionDivisor) {}
+  Implementation(Version floor, std::size_t max_memory_bytes, Executor executor)
+      : floor_(floor),
+        max_memory_bytes_(max_memory_bytes),
+        runs_(max_memory_bytes / kBudgetFractionDivisor, std::move(executor)) {}
 
   std::optional<Conflict> find_conflict(std::string_view reads, Version snapshot_version) const {
     std::optional<Conflict> conflict;
@@ -85,7 +87,7 @@ class ConflictIndex::Implementation {
     // Two, because a run of the last level may be as small as a segment's.
     runs_.prune(floor_);
     runs_.prune(floor_);
-    runs_.add_run(recent_writes_->get_segment_writes());
+    runs_.add_run(recent_writes_->copy_segment());
     if (recent_writes_->is_in_last_segment() && next_ring_buffer_) {
       grow_ring();
     } else {
@@ -140,8 +142,8 @@ class ConflictIndex::Implementation {
   conflict::ClearedRanges cleared_ranges_;
 };
 
-ConflictIndex::ConflictIndex(Version floor, std::size_t max_memory_bytes)
-    : implementation_(std::make_unique<Implementation>(floor, max_memory_bytes)) {}
+ConflictIndex::ConflictIndex(Version floor, std::size_t max_memory_bytes, Executor executor)
+    : implementation_(std::make_unique<Implementation>(floor, max_memory_bytes, std::move(executor))) {}
 
 ConflictIndex::~ConflictIndex() = default;
 

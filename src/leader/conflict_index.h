@@ -4,6 +4,7 @@
 #include <optional>
 #include <string_view>
 
+#include "leader/executor.h"
 #include "protocol/operations.h"
 #include "tillerkv/error.h"
 
@@ -19,8 +20,8 @@ class ConflictIndex {
   };
 
   // The index will hold every write after `floor`. It raises its floor to stay within `max_memory_bytes`.
-  // It may use 136 KiB with any budget.
-  ConflictIndex(Version floor, std::size_t max_memory_bytes);
+  // It may use 136 KiB with any budget. `executor` sorts and merges old writes; no call waits for it.
+  ConflictIndex(Version floor, std::size_t max_memory_bytes, Executor executor = {});
   ~ConflictIndex();
 
   // Returns one of the packed `reads` that was written after `snapshot_version`.

@@ -65,8 +65,8 @@ bool check_generation(const Request& request, const ClientRecord& record, proto:
 
 }  // namespace
 
-Resolver::Resolver(const LeaderOptions& options, const RecordHeader& base)
-    : conflict_index_(base.last_version, options.conflict_memory_bytes),
+Resolver::Resolver(const LeaderOptions& options, const RecordHeader& base, Executor executor)
+    : conflict_index_(base.last_version, options.conflict_memory_bytes, std::move(executor)),
       client_cache_(options.max_cached_clients),
       timeline_(options.conflict_retention),
       last_replayed_(base),

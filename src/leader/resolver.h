@@ -30,8 +30,8 @@ class Resolver {
     Version last_version = 0;
   };
 
-  // The log continues after `base`.
-  Resolver(const LeaderOptions& options, const RecordHeader& base);
+  // The log continues after `base`. `executor` is that of the conflict index.
+  Resolver(const LeaderOptions& options, const RecordHeader& base, Executor executor = {});
 
   void replay_record(const LogRecord& record);
   const RecordHeader& get_last_replayed() const { return last_replayed_; }

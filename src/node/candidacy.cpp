@@ -20,10 +20,10 @@ constexpr Duration kDemotionDelay = 2s;
 
 }  // namespace
 
-Candidacy::Candidacy(EventLoop& loop, EventLoop& cleanup_loop, std::string address, Store& store,
+Candidacy::Candidacy(EventLoop& loop, EventLoop& index_loop, std::string address, Store& store,
                      const LeaderOptions& options, Handlers handlers)
     : loop_(loop),
-      cleanup_loop_(cleanup_loop),
+      index_loop_(index_loop),
       address_(std::move(address)),
       store_(store),
       options_(options),
@@ -88,8 +88,8 @@ void Candidacy::handle_lease_acquired(const RecordHeader& epoch_start) {
 }
 
 void Candidacy::handle_log_gap(const RecordHeader& base) {
-  cleanup_loop_.post([resolver = std::move(resolver_)] {});
-  resolver_ = std::make_unique<Resolver>(options_, base);
+  index_loop_.post([resolver = std::move(resolver_)] {});
+  resolver_ = std::make_unique<Resolver>(options_, base, make_executor(index_loop_));
   preloader_.emplace(loop_, store_, options_, resolver_->get_client_cache(), base.get_point());
   serve_if_recovered();
 }
@@ -156,7 +156,7 @@ void Candidacy::discard_resolver() {
   store_.stop_following();
   is_following_ = false;
   preloader_.reset();
-  cleanup_loop_.post([resolver = std::move(resolver_)] {});
+  index_loop_.post([resolver = std::move(resolver_)] {});
 }
 
 void Candidacy::describe_candidacy(proto::NodeStatus& status) const {

@@ -18,8 +18,8 @@ class Candidacy {
     CommitPipeline::ReplySender send_reply;
   };
 
-  // The resolver of an ended lease is freed on `cleanup_loop`.
-  Candidacy(EventLoop& loop, EventLoop& cleanup_loop, std::string address, Store& store, const LeaderOptions& options,
+  // `index_loop` sorts and merges for the conflict index, and frees the resolver of an ended lease.
+  Candidacy(EventLoop& loop, EventLoop& index_loop, std::string address, Store& store, const LeaderOptions& options,
             Handlers handlers);
 
   // The events of Store::Listener.
@@ -52,7 +52,7 @@ class Candidacy {
   void discard_resolver();
 
   EventLoop& loop_;
-  EventLoop& cleanup_loop_;
+  EventLoop& index_loop_;
   std::string address_;
   Store& store_;
   const LeaderOptions& options_;

@@ -32,17 +32,22 @@ Buffer::Buffer(std::size_t size) : size_(size) {
 }
 
 char* PagePool::acquire_page() {
+  const std::scoped_lock lock(mutex_);
   if (free_pages_.empty()) {
     if (buffers_.empty()) buffers_.emplace_back(kPageBytes);
     const std::size_t added_count = buffers_.back().get_size() / kPageBytes;
     char* data = buffers_.back().get_data();
     buffers_.emplace_back(std::min(2 * added_count * kPageBytes, kMaxBufferBytes));
     for (std::size_t index = added_count; index-- > 0;) free_pages_.push_back(data + index * kPageBytes);
-    page_count_ += added_count;
   }
   char* page = free_pages_.back();
   free_pages_.pop_back();
   return page;
+}
+
+void PagePool::release_page(char* page) {
+  const std::scoped_lock lock(mutex_);
+  free_pages_.push_back(page);
 }
 
 }  // namespace tillerkv::conflict

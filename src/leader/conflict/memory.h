@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <future>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 namespace tillerkv::conflict {
@@ -33,18 +34,17 @@ class Buffer {
 
 inline constexpr std::size_t kPageBytes = std::size_t{32} << 10;
 
-// Hands out blocks of kPageBytes. It reuses released ones, and frees memory only on destruction.
+// Hands out blocks of kPageBytes. It reuses released ones, and frees memory only on destruction. Thread-safe.
 class PagePool {
  public:
   char* acquire_page();
-  void release_page(char* page) { free_pages_.push_back(page); }
-  std::size_t get_used_bytes() const { return (page_count_ - free_pages_.size()) * kPageBytes; }
+  void release_page(char* page);
 
  private:
+  std::mutex mutex_;
   // The last one is not in use yet.
   std::vector<Buffer> buffers_;
   std::vector<char*> free_pages_;
-  std::size_t page_count_ = 0;
 };
 
 }  // namespace tillerkv::conflict

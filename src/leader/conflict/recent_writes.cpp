@@ -4,35 +4,18 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "leader/conflict/range_filter.h"
 
 namespace tillerkv::conflict {
 namespace {
 
-// Sorting a segment is the longest step of the index.
+// Sorting a segment is the longest step of the index while its executor lags.
 constexpr std::size_t kMaxSegmentSize = 2048;
 constexpr std::size_t kKeyBytesPerEntry = 32;
 constexpr std::size_t kPrefetchEntryCount = 16;
 // A frequently written key or prefix makes a long chain, also for the keys that share its slot.
 constexpr int kMaxChainLength = 128;
 static_assert(RecentWrites::kMinCapacity / 2 * kKeyBytesPerEntry >= kMaxIndexedKeyBytes + kKeyPaddingBytes);
-
-// The first 16 bytes of a key, padded with zeros. If two of these differ, they have the order of their keys.
-using SortPrefix = unsigned __int128;
-
-SortPrefix load_sort_prefix(const char* bytes) {
-  return (SortPrefix{std::byteswap(load_integer<std::uint64_t>(bytes))} << 64) |
-         std::byteswap(load_integer<std::uint64_t>(bytes + kWordBytes));
-}
-
-SortPrefix make_sort_prefix(std::string_view key) {
-  std::array<char, sizeof(SortPrefix)> bytes{};
-  key.copy(bytes.data(), bytes.size());
-  return load_sort_prefix(bytes.data());
-}
-
-bool contains_key(const ReadRange& range, std::string_view key) {
-  return range.end.empty() ? key == range.begin : range.begin <= key && key < range.end;
-}
 
 }  // namespace
 
@@ -85,13 +68,18 @@ void RecentWrites::add_write(std::string_view key, Version version) {
   link_entry(0, hash_key(key, link_entry));
 }
 
-std::vector<RunEntry> RecentWrites::get_segment_writes() const {
-  std::vector<RunEntry> writes;
-  writes.reserve(next_sequence_ - segment_sequence_);
+UnsortedRun RecentWrites::copy_segment() const {
+  const std::size_t first_offset = get_entry(segment_sequence_).key_offset;
+  UnsortedRun run;
+  run.keys.reserve(next_key_offset_ - first_offset + kKeyPaddingBytes);
+  run.keys.assign(keys_ + first_offset, keys_ + next_key_offset_);
+  run.keys.resize(run.keys.size() + kKeyPaddingBytes);
+  run.writes.reserve(next_sequence_ - segment_sequence_);
   for (Sequence sequence = segment_sequence_; sequence < next_sequence_; ++sequence) {
-    writes.push_back({0, get_key(get_entry(sequence)), get_entry(sequence).version});
+    const Entry& entry = get_entry(sequence);
+    run.writes.push_back({0, {run.keys.data() + (entry.key_offset - first_offset), entry.key_size}, entry.version});
   }
-  return writes;
+  return run;
 }
 
 void RecentWrites::start_segment() {
@@ -140,14 +128,10 @@ std::optional<Version> RecentWrites::search_chain(const ReadRange& range, Versio
 }
 
 Version RecentWrites::scan_segment(const ReadRange& range, Version snapshot_version, Sequence first_sequence) const {
-  const SortPrefix lowest = make_sort_prefix(range.begin);
-  const SortPrefix width = range.end.empty() ? 0 : make_sort_prefix(range.end) - lowest;
+  const RangeFilter filter(range);
   for (Sequence sequence = std::max(first_sequence, segment_sequence_); sequence < next_sequence_; ++sequence) {
     const Entry& entry = get_entry(sequence);
-    if (load_sort_prefix(keys_ + entry.key_offset) - lowest <= width && entry.version > snapshot_version &&
-        contains_key(range, get_key(entry))) {
-      return entry.version;
-    }
+    if (filter.accepts_key(get_key(entry)) && entry.version > snapshot_version) return entry.version;
   }
   return 0;
 }

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "leader/conflict/key_hash.h"
-#include "leader/conflict/sorted_run.h"
+#include "leader/conflict/unsorted_run.h"
 
 namespace tillerkv::conflict {
 
@@ -36,8 +36,8 @@ class RecentWrites {
   // Requires has_space.
   void add_write(std::string_view key, Version version);
 
-  // The writes of the current segment; their keys are valid until the next change.
-  std::vector<RunEntry> get_segment_writes() const;
+  // Requires that the current segment has a write.
+  UnsortedRun copy_segment() const;
   // Starts an empty segment, which replaces the oldest one if the ring is full.
   void start_segment();
   bool is_in_last_segment() const { return (segment_sequence_ + segment_size_) % capacity_ == 0; }

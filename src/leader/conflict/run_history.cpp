@@ -1,5 +1,6 @@
 #include "leader/conflict/run_history.h"
 
+#include <ranges>
 #include <utility>
 
 #include "common/test_hooks.h"
@@ -9,37 +10,65 @@ namespace {
 
 // Merges must be faster than writes, or runs would accumulate.
 constexpr std::int64_t kMergeWorkPerWriteWork = 2;
+// Beyond these limits the executor lags. They bound the time of a search.
+constexpr std::size_t kMaxUnsortedRunCount = 8;
+constexpr std::size_t kMaxRunsPerFanIn = 2;
 
-// A sorted source of one write.
-class SingleWrite {
- public:
-  explicit SingleWrite(const RunEntry& write) : write_(&write) {}
-
-  bool read_entry(RunEntry& entry) {
-    if (write_ == nullptr) return false;
-    entry = *std::exchange(write_, nullptr);
-    return true;
-  }
-
- private:
-  const RunEntry* write_;
-};
+std::size_t count_input_bytes(const MergeJob& merge) {
+  std::size_t bytes = 0;
+  for (const RunPointer& run : merge.get_inputs()) bytes += run->get_memory_bytes();
+  return bytes;
+}
 
 }  // namespace
 
-void RunHistory::add_run(const std::vector<RunEntry>& writes) {
-  auto run = std::make_unique<SortedRun>(pool_, writes.front().version, writes.back().version);
-  RunMerger(std::vector<SingleWrite>(writes.begin(), writes.end()), *run)
-      .advance(std::numeric_limits<std::int64_t>::max());
-  levels_.front().runs.push_back(std::move(run));
+void RunHistory::add_run(UnsortedRun run) {
+  memory_bytes_ += run.get_memory_bytes();
+  const auto& sort = sorts_.emplace_back(std::make_shared<SortJob>(pool_, std::move(run)));
+  if (!runner_.try_start_job(sort)) sort->advance_job(0);
+  collect_sorted_runs();
+}
+
+void RunHistory::collect_sorted_runs() {
+  while (!sorts_.empty()) {
+    RunPointer run = sorts_.front()->get_output();
+    if (!run) {
+      if (sorts_.size() <= kMaxUnsortedRunCount) return;
+      count_probe("conflict_sort_lags");
+      run = sorts_.front()->get_input().sort_writes(pool_);
+    }
+    remove_oldest_sort();
+    append_run(levels_.front(), std::move(run));
+  }
+}
+
+void RunHistory::remove_oldest_sort() {
+  memory_bytes_ -= sorts_.front()->get_input().get_memory_bytes();
+  sorts_.pop_front();
+}
+
+void RunHistory::append_run(Level& level, RunPointer run) {
+  memory_bytes_ += run->get_memory_bytes();
+  level.runs.push_back(std::move(run));
+}
+
+void RunHistory::remove_first_run(Level& level) {
+  memory_bytes_ -= level.runs.front()->get_memory_bytes();
+  level.runs.pop_front();
 }
 
 Version RunHistory::find_write(const ReadRange& range, Version snapshot_version, Version max_version) const {
+  for (const auto& sort : std::views::reverse(sorts_)) {
+    const UnsortedRun& run = sort->get_input();
+    if (run.get_max_version() <= snapshot_version) return 0;
+    if (run.get_min_version() > max_version) continue;
+    if (const Version version = run.find_write(range, snapshot_version)) return version;
+  }
   for (const Level& level : levels_) {
-    for (auto run = level.runs.rbegin(); run != level.runs.rend(); ++run) {
-      if ((*run)->get_max_version() <= snapshot_version) return 0;
-      if ((*run)->get_min_version() > max_version) continue;
-      if (const Version version = (*run)->find_write(range, snapshot_version)) return version;
+    for (const RunPointer& run : std::views::reverse(level.runs)) {
+      if (run->get_max_version() <= snapshot_version) return 0;
+      if (run->get_min_version() > max_version) continue;
+      if (const Version version = run->find_write(range, snapshot_version)) return version;
     }
   }
   return 0;
@@ -47,32 +76,46 @@ Version RunHistory::find_write(const ReadRange& range, Version snapshot_version,
 
 std::optional<Version> RunHistory::get_oldest_version() const {
   const std::size_t index = find_oldest_level();
-  if (index == levels_.size()) return std::nullopt;
-  return levels_[index].runs.front()->get_max_version();
+  if (index < levels_.size()) return levels_[index].runs.front()->get_max_version();
+  if (sorts_.empty()) return std::nullopt;
+  return sorts_.front()->get_input().get_max_version();
 }
 
 void RunHistory::remove_oldest_run() {
-  Level& level = levels_[find_oldest_level()];
-  if (level.merger) count_probe("conflict_merge_cancelled");
-  level.merger.reset();
-  level.output.reset();
-  level.runs.pop_front();
+  const std::size_t index = find_oldest_level();
+  if (index == levels_.size()) return remove_oldest_sort();
+  Level& level = levels_[index];
+  if (level.merge) {
+    count_probe("conflict_merge_cancelled");
+    remove_merge(level);
+  }
+  remove_first_run(level);
 }
 
 void RunHistory::prune(Version floor) {
-  const std::optional<Version> version = get_oldest_version();
-  if (version && *version <= floor && !levels_[find_oldest_level()].merger) remove_oldest_run();
+  const std::size_t index = find_oldest_level();
+  if (index == levels_.size()) return;
+  Level& level = levels_[index];
+  if (!level.merge && level.runs.front()->get_max_version() <= floor) remove_first_run(level);
 }
 
 void RunHistory::run_merge_step() {
   const std::int64_t work = kMergeWorkPerWriteWork * std::exchange(pending_work_, 0);
+  collect_sorted_runs();
   for (std::size_t index = 0; index < kFanIns.size(); ++index) {
     Level& level = levels_[index];
-    if (!level.merger) start_merge(index);
-    if (!level.merger || !level.merger->advance(work)) continue;
-    level.merger.reset();
-    levels_[index + 1].runs.push_back(std::move(level.output));
-    level.runs.erase(level.runs.begin(), level.runs.begin() + static_cast<std::ptrdiff_t>(level.input_count));
+    if (level.merge && level.is_merge_in_background && has_backlog(index) && !level.merge->get_output()) {
+      count_probe("conflict_merge_lags");
+      remove_merge(level);
+    }
+    if (!level.merge) start_merge(index);
+    if (!level.merge) continue;
+    if (!level.is_merge_in_background) level.merge->advance_job(work);
+    if (RunPointer output = level.merge->get_output()) {
+      append_run(levels_[index + 1], std::move(output));
+      for (std::size_t count = level.merge->get_inputs().size(); count > 0; --count) remove_first_run(level);
+      remove_merge(level);
+    }
   }
 }
 
@@ -88,16 +131,22 @@ void RunHistory::start_merge(std::size_t level_index) {
     if (input_bytes > max_merge_bytes_ || level.runs[count]->get_max_version() - min_version > kMaxRunSpan) break;
   }
   if (count == 1) {
-    levels_[level_index + 1].runs.push_back(std::move(level.runs.front()));
-    level.runs.pop_front();
-    return;
+    append_run(levels_[level_index + 1], level.runs.front());
+    return remove_first_run(level);
   }
-  std::vector<SortedRun::Cursor> sources;
-  sources.reserve(count);
-  for (std::size_t index = 0; index < count; ++index) sources.emplace_back(*level.runs[index], 0, 0);
-  level.input_count = count;
-  level.output = std::make_unique<SortedRun>(pool_, min_version, level.runs[count - 1]->get_max_version());
-  level.merger = std::make_unique<Merger>(std::move(sources), *level.output);
+  level.merge = std::make_shared<MergeJob>(
+      pool_, std::vector(level.runs.begin(), level.runs.begin() + static_cast<std::ptrdiff_t>(count)));
+  memory_bytes_ += count_input_bytes(*level.merge);
+  level.is_merge_in_background = !has_backlog(level_index) && runner_.try_start_job(level.merge);
+}
+
+void RunHistory::remove_merge(Level& level) {
+  memory_bytes_ -= count_input_bytes(*level.merge);
+  level.merge.reset();
+}
+
+bool RunHistory::has_backlog(std::size_t level_index) const {
+  return levels_[level_index].runs.size() >= kMaxRunsPerFanIn * kFanIns[level_index];
 }
 
 std::size_t RunHistory::find_oldest_level() const {

@@ -29,7 +29,7 @@ SortedRun::Cursor::Cursor(const SortedRun& run, std::size_t page_index, std::siz
 void SortedRun::Writer::start_block(std::size_t key_size) {
   if (page_ == nullptr || page_->entry_count == kMaxBlockCount * kBlockEntryCount ||
       kLongHeaderBytes + key_size + kKeyPaddingBytes > static_cast<std::size_t>(page_->data.end() - next_)) {
-    page_ = new (run_.pool_.acquire_page()) Page;
+    page_ = new (run_.pool_->acquire_page()) Page;
     page_->entry_count = 0;
     next_ = page_->data.data();
     PageSummary& summary = run_.pages_.emplace_back(page_, 0, static_cast<std::uint32_t>(key_size));
@@ -39,13 +39,13 @@ void SortedRun::Writer::start_block(std::size_t key_size) {
   page_->block_max_version_offsets[page_->get_block_count()] = 0;
 }
 
-SortedRun::SortedRun(PagePool& pool, Version min_version, Version max_version)
-    : pool_(pool), min_version_(min_version), max_version_(max_version) {
+SortedRun::SortedRun(std::shared_ptr<PagePool> pool, Version min_version, Version max_version)
+    : pool_(std::move(pool)), min_version_(min_version), max_version_(max_version) {
   CHECK_LE(max_version - min_version, kMaxRunSpan);
 }
 
 SortedRun::~SortedRun() {
-  for (const PageSummary& summary : pages_) pool_.release_page(reinterpret_cast<char*>(summary.page));
+  for (const PageSummary& summary : pages_) pool_->release_page(reinterpret_cast<char*>(summary.page));
 }
 
 Version SortedRun::find_write(const ReadRange& range, Version snapshot_version) const {

@@ -64,7 +64,7 @@ class SortedRun {
 
   // The run holds every key that was written from `min_version` through `max_version`, except that it may share the
   // writes of these two versions with its neighbors.
-  SortedRun(PagePool& pool, Version min_version, Version max_version);
+  SortedRun(std::shared_ptr<PagePool> pool, Version min_version, Version max_version);
   SortedRun(const SortedRun&) = delete;
   ~SortedRun();
 
@@ -121,11 +121,13 @@ class SortedRun {
   SearchResult search_key(std::string_view key) const;
   Version find_in_page(std::size_t page_index, std::size_t begin, std::size_t end, Version snapshot_version) const;
 
-  PagePool& pool_;
+  std::shared_ptr<PagePool> pool_;
   Version min_version_;
   Version max_version_;
   std::vector<PageSummary> pages_;
 };
+
+using RunPointer = std::shared_ptr<const SortedRun>;
 
 // The functions below run once for each entry of each merge.
 

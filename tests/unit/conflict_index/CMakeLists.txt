@@ -1,1 +1,1 @@
-tillerkv_add_test(conflict_index tillerkv_leader)
+tillerkv_add_test(conflict_index tillerkv_leader tillerkv_runtime)

@@ -7,8 +7,10 @@
 #include <random>
 #include <span>
 #include <string>
+#include <tuple>
 
 #include "common/keys.h"
+#include "runtime/posix_host.h"
 #include "tillerkv/limits.h"
 
 namespace tillerkv {
@@ -57,6 +59,42 @@ class Oracle {
   std::deque<Write> writes_;
 };
 
+enum class ExecutorMode { absent, irregular, stalled, thread };
+
+void PrintTo(ExecutorMode mode, std::ostream* output) {
+  *output << std::array{"absent", "irregular", "stalled", "thread"}[static_cast<int>(mode)];
+}
+
+class TestExecutor {
+ public:
+  explicit TestExecutor(ExecutorMode mode) : mode_(mode) { host_->start(); }
+
+  Executor get_executor() {
+    if (mode_ == ExecutorMode::absent) return {};
+    if (mode_ == ExecutorMode::thread) return make_executor(loop_);
+    return [this](Task task) { tasks_.push_back(std::move(task)); };
+  }
+
+  // In the irregular mode, may run one task. The rate changes between none, too few and enough.
+  void advance_tasks(std::mt19937_64& random) {
+    if (mode_ != ExecutorMode::irregular) return;
+    if (random() % 8192 == 0) run_interval_ = std::uint64_t{1} << (random() % 16);
+    if (tasks_.empty() || random() % run_interval_ != 0) return;
+    Task task = std::move(tasks_.front());
+    tasks_.pop_front();
+    task();
+  }
+
+  std::size_t get_task_count() const { return tasks_.size(); }
+
+ private:
+  ExecutorMode mode_;
+  std::unique_ptr<PosixHost> host_ = PosixHost::create({}).value();
+  EventLoop& loop_ = host_->create_loop("index");
+  std::deque<Task> tasks_;
+  std::uint64_t run_interval_ = 256;
+};
+
 struct Scenario {
   const char* name;
   std::size_t max_memory_bytes;
@@ -70,14 +108,16 @@ struct Scenario {
 
 void PrintTo(const Scenario& scenario, std::ostream* output) { *output << scenario.name; }
 
-class RandomizedConflictIndexTest : public testing::TestWithParam<Scenario> {
+class RandomizedConflictIndexTest : public testing::TestWithParam<std::tuple<Scenario, ExecutorMode>> {
  protected:
+  static const Scenario& get_scenario() { return std::get<Scenario>(GetParam()); }
+  void advance_tasks(TestExecutor& executor) { executor.advance_tasks(random_); }
   std::uint64_t draw(std::uint64_t limit) { return random_() % limit; }
 
   std::string draw_key() {
     constexpr std::string_view kAlphabet("\0\1ab\x80\xff", 6);
-    std::string key(draw(4) == 0 ? draw(GetParam().prefix_bytes + 1) : GetParam().prefix_bytes, 'a');
-    for (auto count = draw(GetParam().max_suffix_bytes + 1); count > 0; --count) key += kAlphabet[draw(6)];
+    std::string key(draw(4) == 0 ? draw(get_scenario().prefix_bytes + 1) : get_scenario().prefix_bytes, 'a');
+    for (auto count = draw(get_scenario().max_suffix_bytes + 1); count > 0; --count) key += kAlphabet[draw(6)];
     return key;
   }
 
@@ -89,9 +129,9 @@ class RandomizedConflictIndexTest : public testing::TestWithParam<Scenario> {
 
   std::string draw_mutations() {
     std::string mutations;
-    for (auto count = draw(GetParam().max_mutation_count + 1); count > 0; --count) {
+    for (auto count = draw(get_scenario().max_mutation_count + 1); count > 0; --count) {
       const std::string key = draw_key();
-      if (static_cast<int>(draw(100)) < GetParam().clear_range_percent) {
+      if (static_cast<int>(draw(100)) < get_scenario().clear_range_percent) {
         append_mutation(mutations, {MutationType::clear_range, key, draw_range_end(key)});
       } else {
         append_mutation(mutations, {draw(2) == 0 ? MutationType::set : MutationType::add, key, "12345678"});
@@ -115,9 +155,10 @@ class RandomizedConflictIndexTest : public testing::TestWithParam<Scenario> {
 
 TEST_P(RandomizedConflictIndexTest, AgreesWithOracle) {
   SCOPED_TRACE(testing::Message() << "--gtest_random_seed=" << testing::UnitTest::GetInstance()->random_seed());
-  const Scenario& scenario = GetParam();
+  const Scenario& scenario = get_scenario();
+  TestExecutor executor(std::get<ExecutorMode>(GetParam()));
   Version version = 100;
-  ConflictIndex index(version, scenario.max_memory_bytes);
+  ConflictIndex index(version, scenario.max_memory_bytes, executor.get_executor());
   Oracle oracle;
   int conflict_count = 0;
   for (int transaction = 0; transaction < scenario.transaction_count; ++transaction) {
@@ -127,6 +168,7 @@ TEST_P(RandomizedConflictIndexTest, AgreesWithOracle) {
     const Version previous_floor = index.get_floor();
     index.add_writes(mutations, version);
     oracle.add_writes(mutations, version);
+    advance_tasks(executor);
     ASSERT_LE(index.get_memory_bytes(), scenario.max_memory_bytes);
     ASSERT_GE(index.get_floor(), previous_floor);
     ASSERT_LE(index.get_floor(), version);
@@ -150,16 +192,20 @@ TEST_P(RandomizedConflictIndexTest, AgreesWithOracle) {
   EXPECT_LT(conflict_count, scenario.transaction_count);
 }
 
-INSTANTIATE_TEST_SUITE_P(Scenarios, RandomizedConflictIndexTest,
-                         testing::Values(Scenario{"few_keys", kLargeBudget, 30'000, 3, 0, 10, 3, 5'000},
-                                         Scenario{"many_keys", kLargeBudget, 100'000, 14, 6, 0, 5, 60'000},
-                                         Scenario{"rare_ranges", kLargeBudget, 60'000, 12, 20, 1, 5, 1'000'000},
-                                         Scenario{"only_ranges", kLargeBudget, 30'000, 12, 3, 100, 3, 20'000},
-                                         Scenario{"large_transactions", kLargeBudget, 60, 14, 10, 1, 8'000, 50},
-                                         Scenario{"long_keys", 32 << 20, 3'000, 8, kMaxKeyBytes - 9, 10, 3, 9'000},
-                                         Scenario{"small_budget", 1 << 20, 60'000, 12, 9, 5, 5, 1'000'000},
-                                         Scenario{"tiny_budget", 192 << 10, 20'000, 3, 9, 5, 5, 1'000'000}),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(
+    Scenarios, RandomizedConflictIndexTest,
+    testing::Combine(testing::Values(Scenario{"few_keys", kLargeBudget, 30'000, 3, 0, 10, 3, 5'000},
+                                     Scenario{"many_keys", kLargeBudget, 100'000, 14, 6, 0, 5, 60'000},
+                                     Scenario{"rare_ranges", kLargeBudget, 60'000, 12, 20, 1, 5, 1'000'000},
+                                     Scenario{"only_ranges", kLargeBudget, 30'000, 12, 3, 100, 3, 20'000},
+                                     Scenario{"large_transactions", kLargeBudget, 60, 14, 10, 1, 8'000, 50},
+                                     Scenario{"long_keys", 32 << 20, 3'000, 8, kMaxKeyBytes - 9, 10, 3, 9'000},
+                                     Scenario{"small_budget", 1 << 20, 60'000, 12, 9, 5, 5, 1'000'000},
+                                     Scenario{"tiny_budget", 192 << 10, 20'000, 3, 9, 5, 5, 1'000'000}),
+                     testing::Values(ExecutorMode::absent, ExecutorMode::irregular, ExecutorMode::thread)),
+    [](const auto& info) {
+      return testing::PrintToString(std::get<0>(info.param)) + "_" + testing::PrintToString(std::get<1>(info.param));
+    });
 
 TEST(ConflictIndexTest, ReportsOnlyWritesAfterSnapshot) {
   ConflictIndex index(1, kLargeBudget);
@@ -183,8 +229,12 @@ TEST(ConflictIndexTest, ExcludesRangeEnds) {
   EXPECT_TRUE(index.find_conflict(pack_read("c", "cc"), 1));
 }
 
+using LongHistoryTest = testing::TestWithParam<ExecutorMode>;
+INSTANTIATE_TEST_SUITE_P(Executors, LongHistoryTest, testing::Values(ExecutorMode::irregular, ExecutorMode::thread),
+                         testing::PrintToStringParamName());
+
 // Long enough for the ring to wrap at its full size, and for a merge on every level.
-TEST(ConflictIndexTest, FindsLastWritesInLongHistory) {
+TEST_P(LongHistoryTest, FindsLastWritesInLongHistory) {
   constexpr std::uint32_t kKeyCount = 4'000'000;
   constexpr Version kLastVersion = 7'000'000;
   const auto make_key = [](std::uint32_t number) {
@@ -192,12 +242,14 @@ TEST(ConflictIndexTest, FindsLastWritesInLongHistory) {
   };
   std::mt19937_64 random(testing::UnitTest::GetInstance()->random_seed());
   SCOPED_TRACE(testing::Message() << "--gtest_random_seed=" << testing::UnitTest::GetInstance()->random_seed());
-  ConflictIndex index(0, kLargeBudget);
+  TestExecutor executor(GetParam());
+  ConflictIndex index(0, kLargeBudget, executor.get_executor());
   std::vector<Version> last_versions(kKeyCount);
   for (Version version = 1; version <= kLastVersion; ++version) {
     const std::uint32_t number = random() % kKeyCount;
     index.add_writes(pack_mutation(MutationType::clear, make_key(number)), version);
     last_versions[number] = version;
+    executor.advance_tasks(random);
     if (version % 500 != 0) continue;
 
     const std::uint32_t count = 1 + random() % (1 << (random() % 14));
@@ -226,8 +278,9 @@ TEST(ConflictIndexTest, FindsClearedRangeThatCoversManyOthers) {
   EXPECT_TRUE(index.find_conflict(pack_read("inventory/2999/item"), version - 2));
 }
 
-TEST(ConflictIndexTest, KeepsMemoryFlatWhileFloorRises) {
-  ConflictIndex index(1, kLargeBudget);
+TEST(ConflictIndexTest, KeepsMemoryFlatWhileFloorRisesAndExecutorIsStalled) {
+  TestExecutor executor(ExecutorMode::stalled);
+  ConflictIndex index(1, kLargeBudget, executor.get_executor());
   std::size_t early_peak_bytes = 0;
   for (Version version = 2; version < 3'000'000; ++version) {
     index.add_writes(pack_mutation(MutationType::clear, fmt::format("key/{}", 1'000'000 + version)), version);
@@ -235,6 +288,7 @@ TEST(ConflictIndexTest, KeepsMemoryFlatWhileFloorRises) {
     if (version < 1'000'000) early_peak_bytes = std::max(early_peak_bytes, index.get_memory_bytes());
   }
   EXPECT_LE(index.get_memory_bytes(), early_peak_bytes * 5 / 4);
+  EXPECT_LE(executor.get_task_count(), 64);
 }
 
 }  // namespace
