@@ -1,19 +1,31 @@
-// The leader's work for one arcade commit, without sockets: parse, validate, deduplicate, check, and encode the record.
+// The leader alone, on the threads that it has in a server: three that read, parse, validate and reply over loopback
+// TCP, one that deduplicates, checks conflicts and encodes log records, and one that sorts and merges the conflict
+// index. The log is omitted: a record counts as committed once it is encoded. Six further threads stand for the nodes.
 #include <benchmark/benchmark.h>
 
+#include <ctime>
+#include <future>
+#include <thread>
+
 #include "bench/arcade/action.h"
-#include "leader/resolver.h"
-#include "protocol/validation.h"
-#include "wire.pb.h"
+#include "common/logging.h"
+#include "leader/commit_pipeline.h"
+#include "leader/peer_codec.h"
+#include "protocol/channel_hub.h"
+#include "runtime/posix_host.h"
 
 namespace tillerkv::bench {
 namespace {
 
 constexpr std::uint32_t kActorCount = 2'000'000;
-constexpr std::size_t kBatchSize = 256;
-constexpr std::size_t kSnapshotLagBatches = 4;
 constexpr std::size_t kStateBytes = 160;
-constexpr std::uint64_t kHistorySeconds = 30;
+constexpr std::uint32_t kNodeCount = 6;
+constexpr std::size_t kRequestsInFlight = 4096;
+constexpr Duration kIdleTimeout = 10s;
+constexpr Duration kMeasuredDuration = 5s;
+constexpr RecordHeader kBase{.epoch = 2, .index = 1, .last_version = 1};
+
+std::string make_client_id(std::uint32_t client) { return make_key("benchmark-client-", client); }
 
 void add_operations(const Action& action, proto::CommitRequest& request) {
   const auto read_key = [&](const std::string& key) { append_read_range(*request.mutable_reads(), {key, ""}); };
@@ -50,92 +62,189 @@ void add_operations(const Action& action, proto::CommitRequest& request) {
   }
 }
 
-class PipelineDriver {
+// Keeps its share of the requests in flight. Each has the newest snapshot that the node knows of.
+class LoadNode {
  public:
-  PipelineDriver(std::uint64_t rate, std::uint32_t client_count)
-      : rate_(rate), actors_(compute_actor_probabilities(kActorCount, 0.6)), sequences_(client_count) {
-    for (std::uint32_t client = 0; client < client_count; ++client)
-      resolver_.add_client_row(make_client_id(client), {});
-  }
-
-  void generate_batch() {
-    const Version lag = kSnapshotLagBatches * kBatchSize;
-    for (std::string& frame : frames_) {
-      const Action action = draw_action(actors_.draw_actor(random_), {kActorCount, 0}, actors_, random_);
-      const std::uint32_t client = action.actor % sequences_.size();
-      proto::Message message;
-      proto::CommitRequest& request = *message.mutable_commit_request();
-      request.set_client_id(make_client_id(client));
-      request.set_delivered_first(std::min<std::uint64_t>(1, sequences_[client]));
-      request.set_delivered_last(sequences_[client]);
-      request.set_sequence(++sequences_[client]);
-      request.set_snapshot_version(std::max(resolver_.get_committed_version(), lag + 1) - lag);
-      add_operations(action, request);
-      message.SerializeToString(&frame);
-    }
-  }
-
-  // Returns the number of rejections, or nothing if a request was not decided.
-  std::optional<std::size_t> decide_batch() {
-    std::size_t rejection_count = 0;
-    for (const std::string& frame : frames_) {
-      proto::Message message;
-      proto::CommitReply reply;
-      if (!message.ParseFromString(frame) || !validate_commit_request(message.commit_request(), Role::server) ||
-          resolver_.decide_request(message.commit_request(), nullptr, reply)) {
-        return std::nullopt;
-      }
-      rejection_count += reply.has_error();
-    }
-    const std::uint64_t history_time_ms = ++batch_count_ * kBatchSize * 1000 / rate_;
-    const Resolver::Batch batch = resolver_.seal_batch(history_time_ms);
-    benchmark::DoNotOptimize(
-        LogRecord::create({2, batch_count_, batch.last_version, history_time_ms}, batch.entries, nullptr));
-    resolver_.set_committed_version(batch.last_version);
-    return rejection_count;
-  }
-
-  const Resolver& get_resolver() const { return resolver_; }
+  LoadNode(EventLoop& loop, const std::string& address, const ActorDistribution& actors, std::uint32_t node_index,
+           std::uint32_t client_count)
+      : actors_(actors),
+        node_index_(node_index),
+        random_(node_index + 1),
+        sequences_(client_count / kNodeCount),
+        channel_(loop, loop.connect(address, Service::peer), {}, kIdleTimeout, Role::server,
+                 {.handle_open = [this] { fill_window(); },
+                  .handle_message = [this](proto::Message& message) { return handle_reply(message.commit_reply()); },
+                  .handle_close = [](const Error& error) { CHECK_EQ(error.message, ""); }}) {}
 
  private:
-  static std::string make_client_id(std::uint32_t client) { return make_key("benchmark-client-", client); }
+  void fill_window() {
+    for (std::size_t count = 0; count < kRequestsInFlight / kNodeCount; ++count) send_request();
+  }
 
-  std::uint64_t rate_;
-  ActorDistribution actors_;
-  Random random_{1};
+  Result<void> handle_reply(const proto::CommitReply& reply) {
+    CHECK(reply.has_conflict_range() || (!reply.has_error() && reply.version() > kBase.last_version));
+    snapshot_version_ = reply.known_point().version();
+    send_request();
+    return {};
+  }
+
+  void send_request() {
+    const Action action = draw_action(actors_.draw_actor(random_), {kActorCount, 0}, actors_, random_);
+    const std::uint32_t client = action.actor % sequences_.size();
+    proto::CommitRequest& request = *message_.mutable_commit_request();
+    request.Clear();
+    request.set_id(++last_request_id_);
+    request.set_client_id(make_client_id(client * kNodeCount + node_index_));
+    request.set_delivered_first(std::min<std::uint64_t>(1, sequences_[client]));
+    request.set_delivered_last(sequences_[client]);
+    request.set_sequence(++sequences_[client]);
+    request.set_snapshot_version(snapshot_version_);
+    add_operations(action, request);
+    channel_.send_message(message_);
+  }
+
+  const ActorDistribution& actors_;
+  std::uint32_t node_index_;
+  Random random_;
   std::vector<std::uint64_t> sequences_;
-  Resolver resolver_{{}, {.epoch = 1, .index = 1, .last_version = 1}};
-  std::array<std::string, kBatchSize> frames_;
-  std::uint64_t batch_count_ = 0;
+  Version snapshot_version_ = kBase.last_version;
+  std::uint64_t last_request_id_ = 0;
+  proto::Message message_;
+  Channel channel_;
 };
 
-// Arguments: the commit rate that sets the size of 30 s of history, and the number of client IDs.
+// Encodes each batch as a log record, and reports it as committed in the next iteration of the loop.
+class EncodingStore final : public Store {
+ public:
+  EncodingStore(EventLoop& loop, std::function<void(const CommitPoint&)> handle_commit)
+      : loop_(loop), handle_commit_(std::move(handle_commit)) {}
+
+  void append_batch(std::string_view entries, Version last_version, std::uint64_t history_time_ms) override {
+    LogRecordPtr record = LogRecord::create({kBase.epoch, ++last_index_, last_version, history_time_ms}, entries, {});
+    loop_.post([this, record = std::move(record)] { handle_commit_(record->get_header().get_point()); });
+  }
+  const std::string& get_throttle_reason() const override { return throttle_reason_; }
+  const proto::RestoreState& get_restore_state() const override { return proto::RestoreState::default_instance(); }
+
+  // The pipeline calls none of these for commits of cached client IDs.
+  const LeaseView& get_lease_view() const override { std::abort(); }
+  std::vector<std::string> get_node_addresses() const override { std::abort(); }
+  CommitPoint get_commit_point() const override { std::abort(); }
+  void acquire_lease() override { std::abort(); }
+  void release_lease(const std::string& /*successor*/) override { std::abort(); }
+  std::uint64_t confirm_lease() override { std::abort(); }
+  void set_standbys(std::vector<std::string> /*addresses*/) override { std::abort(); }
+  std::optional<Error> find_write_error() const override { std::abort(); }
+  Result<void> execute_admin(const proto::AdminRequest& /*request*/) override { std::abort(); }
+  void follow_log(std::size_t /*tail_bytes*/) override { std::abort(); }
+  void stop_following() override { std::abort(); }
+  Duration get_latency() const override { std::abort(); }
+  void read_rows(proto::ReadRequest /*request*/, ReadCallback /*callback*/) override { std::abort(); }
+  void pin_version(Version /*version*/) override { std::abort(); }
+  Result<std::uint64_t> add_watch(const KeyRange& /*range*/, WatchCallback /*callback*/) override { std::abort(); }
+  void cancel_watch(std::uint64_t /*id*/) override { std::abort(); }
+  void describe_store(proto::NodeStatus& /*status*/) const override { std::abort(); }
+
+ private:
+  EventLoop& loop_;
+  std::function<void(const CommitPoint&)> handle_commit_;
+  std::uint64_t last_index_ = kBase.index;
+  std::string throttle_reason_;
+};
+
+struct Sample {
+  Instant time;
+  double lease_cpu_seconds;
+  double decision_count;
+  double commit_count;
+  double retained_version_count;
+  std::size_t index_bytes;
+};
+
+class Leader {
+ public:
+  Leader(Host& host, std::uint32_t client_count)
+      : loop_(host.create_loop("lease")),
+        resolver_(options_, kBase, make_executor(host.create_loop("index"))),
+        store_(loop_, [this](const CommitPoint& point) { pipeline_.handle_commit(point); }),
+        pipeline_(loop_, store_, options_, resolver_,
+                  [this](OriginId origin, PendingReply& reply) { channels_.send_output(origin, std::move(reply)); }),
+        channels_(host, loop_, options_.io_thread_count, Service::peer, {}, kIdleTimeout, Role::server,
+                  {.handle_open = [](ChannelId, const proto::Hello&) {},
+                   .handle_input = std::bind_front(&Leader::submit_request, this),
+                   .handle_close = [](ChannelId) {}}) {
+    for (std::uint32_t client = 0; client < client_count; ++client) {
+      resolver_.add_client_row(make_client_id(client), {});
+    }
+  }
+
+  // For a thread other than the loop's.
+  Sample take_sample() {
+    std::packaged_task<Sample()> task([this] { return read_counters(); });
+    std::future<Sample> sample = task.get_future();
+    loop_.post(std::move(task));
+    return sample.get();
+  }
+
+ private:
+  void submit_request(ChannelId id, PeerCodec::Input& input) {
+    auto& pending = std::get<PendingRequest>(input);
+    pending.origin = id;
+    pipeline_.submit_request(std::move(pending));
+  }
+
+  Sample read_counters() const {
+    timespec cpu_time{};
+    ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time);
+    proto::NodeStatus status;
+    pipeline_.describe_pipeline(status);
+    auto& counters = *status.mutable_counters();
+    const ConflictIndex& index = resolver_.get_conflict_index();
+    return {loop_.get_time(),
+            static_cast<double>(cpu_time.tv_sec) + static_cast<double>(cpu_time.tv_nsec) * 1e-9,
+            static_cast<double>(counters["leader_commits_total"] + counters["leader_rejections_conflict_total"]),
+            static_cast<double>(counters["leader_commits_total"]),
+            static_cast<double>(resolver_.get_committed_version() - index.get_floor()),
+            index.get_memory_bytes()};
+  }
+
+  LeaderOptions options_;
+  EventLoop& loop_;
+  Resolver resolver_;
+  EncodingStore store_;
+  CommitPipeline pipeline_;
+  ChannelHub<PeerCodec> channels_;
+};
+
+// Arguments: the number of client IDs, and the seconds at full speed that precede the measurement and fill the history.
 void run_pipeline(benchmark::State& state) {
-  const auto rate = static_cast<std::uint64_t>(state.range(0));
-  PipelineDriver driver(rate, state.range(1));
-  for (std::uint64_t count = 0; count < kHistorySeconds * rate; count += kBatchSize) {
-    driver.generate_batch();
-    driver.decide_batch();
+  const auto client_count = static_cast<std::uint32_t>(state.range(0));
+  const ActorDistribution actors(compute_actor_probabilities(kActorCount, 0.6));
+  const auto host = PosixHost::create({.listen_address = "127.0.0.1:0", .tls_directory = ""}).value();
+  Leader leader(*host, client_count);
+  std::deque<LoadNode> nodes;
+  for (std::uint32_t index = 0; index < kNodeCount; ++index) {
+    nodes.emplace_back(host->create_loop("node"), fmt::format("127.0.0.1:{}", host->get_listen_port()), actors, index,
+                       client_count);
   }
-  std::size_t rejection_count = 0;
-  for ([[maybe_unused]] auto iteration : state) {
-    state.PauseTiming();
-    driver.generate_batch();
-    state.ResumeTiming();
-    const auto count = driver.decide_batch();
-    if (!count) return state.SkipWithError("a request was not decided");
-    rejection_count += *count;
-  }
-  const auto transaction_count = static_cast<double>(state.iterations() * kBatchSize);
-  const ConflictIndex& index = driver.get_resolver().get_conflict_index();
-  state.SetItemsProcessed(static_cast<std::int64_t>(transaction_count));
-  state.counters["abort_ratio"] = static_cast<double>(rejection_count) / transaction_count;
-  state.counters["index_mib"] = static_cast<double>(index.get_memory_bytes() >> 20);
-  state.counters["history_s"] = static_cast<double>(driver.get_resolver().get_committed_version() - index.get_floor()) /
-                                static_cast<double>(rate);
+  host->start();
+  std::this_thread::sleep_for(std::chrono::seconds(state.range(1)));
+  const Sample first = leader.take_sample();
+  while (state.KeepRunning()) std::this_thread::sleep_for(kMeasuredDuration);
+  const Sample last = leader.take_sample();
+  host->stop();
+
+  const double seconds = std::chrono::duration<double>(last.time - first.time).count();
+  const double decision_count = last.decision_count - first.decision_count;
+  const double commit_count = last.commit_count - first.commit_count;
+  state.counters["transactions_per_s"] = decision_count / seconds;
+  state.counters["lease_thread_ns"] = (last.lease_cpu_seconds - first.lease_cpu_seconds) * 1e9 / decision_count;
+  state.counters["abort_ratio"] = 1 - commit_count / decision_count;
+  state.counters["index_mib"] = static_cast<double>(last.index_bytes >> 20);
+  state.counters["history_s"] = last.retained_version_count * seconds / commit_count;
 }
 
-BENCHMARK(run_pipeline)->ArgsProduct({{60'000, 300'000, 1'000'000}, {4096, kActorCount}})->Iterations(20'000);
+BENCHMARK(run_pipeline)->ArgNames({"clients", "warmup_s"})->ArgsProduct({{4096, kActorCount}, {1, 30}})->Iterations(1);
 
 }  // namespace
 }  // namespace tillerkv::bench

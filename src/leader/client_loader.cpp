@@ -24,16 +24,19 @@ ClientLoader::ClientLoader(EventLoop& loop, Store& store, const CommitPoint& com
       })) {}
 
 bool ClientLoader::try_hold_request(PendingRequest& pending) {
-  const auto entry = clients_.find(pending.request.client_id());
+  if (clients_.empty()) return false;
+  const auto entry = clients_.find(std::string(pending.request.client_id));
   if (entry == clients_.end()) return false;
+  pending.unshare_storage();
   entry->second.requests.push_back(std::move(pending));
   return true;
 }
 
 void ClientLoader::load_client(PendingRequest pending, const Resolver::MissingRows& missing) {
   count_probe("client_cache_missed");
-  LoadedClient& client = clients_[pending.request.client_id()];
-  client.client_id = pending.request.client_id();
+  LoadedClient& client = clients_[std::string(pending.request.client_id)];
+  client.client_id = pending.request.client_id;
+  pending.unshare_storage();
   client.requests.push_back(std::move(pending));
   if (missing.entry) {
     client.row = missing.entry->row;
@@ -92,7 +95,7 @@ void ClientLoader::read_client_rows(std::vector<std::string> client_ids) {
 void ClientLoader::read_overflow_row(const LoadedClient& client) {
   count_probe("overflow_row_read");
   read_overflow_range(client.client_id,
-                      ClientRecord::get_overflow_range(client.client_id, client.requests.front().request.sequence()));
+                      ClientRecord::get_overflow_range(client.client_id, client.requests.front().request.sequence));
 }
 
 void ClientLoader::read_overflow_range(const std::string& client_id, const KeyRange& range) {

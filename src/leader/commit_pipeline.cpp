@@ -1,5 +1,6 @@
 #include "leader/commit_pipeline.h"
 
+#include "common/cache_line.h"
 #include "common/test_hooks.h"
 #include "leader/restore.h"
 #include "protocol/restore_state.h"
@@ -47,23 +48,24 @@ void CommitPipeline::advance_history_time() {
   schedule_batch();
 }
 
-void CommitPipeline::submit_request(PendingRequest pending) {
+void CommitPipeline::submit_request(PendingRequest&& pending) {
   ++request_count_;
   // Outside a session, a validation needs no client row, and so never waits behind commits.
-  if (pending.request.kind() == Request::VALIDATE && pending.request.generation() == 0) return validate_reads(pending);
-  if (is_membership_request(pending.request) && membership_requests_.size() < kMaxMembershipRequestCount) {
+  if (pending.request.kind == Request::VALIDATE && pending.request.generation == 0) return validate_reads(pending);
+  if (pending.request.admin != nullptr && is_membership_request(*pending.request.admin) &&
+      membership_requests_.size() < kMaxMembershipRequestCount) {
     membership_requests_.push_back(std::move(pending));
     return schedule_batch();
   }
   if (waiting_count_ >= std::max(kMinQueueCount, kQueueLimitPerCredit * options_.total_credit_count) ||
       waiting_bytes_ >= std::max(kMinQueueBytes, kQueueLimitPerCredit * options_.total_credit_bytes)) {
     count_probe("leader_queue_full");
-    HeldReply held{pending.origin};
-    held.reply.set_id(pending.request.id());
+    proto::CommitReply reply;
     encode_error(
         format_error(ErrorCode::overloaded, "the leader holds {} requests of {} bytes", waiting_count_, waiting_bytes_),
-        *held.reply.mutable_error());
-    held.reply.mutable_error()->set_retry_delay_ms(to_milliseconds(kOverloadRetryDelay));
+        *reply.mutable_error());
+    reply.mutable_error()->set_retry_delay_ms(to_milliseconds(kOverloadRetryDelay));
+    HeldReply held{pending.origin, make_pending_reply(pending.request, reply)};
     return release_reply(held);
   }
   if (is_latency_sample(request_count_)) pending.arrival_time = loop_.get_time();
@@ -74,17 +76,17 @@ void CommitPipeline::submit_request(PendingRequest pending) {
 }
 
 void CommitPipeline::validate_reads(const PendingRequest& pending) {
-  Validation& validation = validations_.emplace_back(store_.confirm_lease(), HeldReply{pending.origin});
-  proto::CommitReply& reply = validation.held.reply;
-  reply.set_id(pending.request.id());
-  if (pending.request.reservation_token() != 0) update_reservations(pending, reply);
+  const std::uint64_t round = store_.confirm_lease();
+  proto::CommitReply reply;
+  if (pending.request.reservation_token != 0) update_reservations(pending, reply);
   if (const proto::RestoreState& restore = store_.get_restore_state(); is_restore_incomplete(restore)) {
     encode_error(make_restore_refusal(restore), *reply.mutable_error());
   } else if (resolver_.check_reads(pending.request, reply)) {
     reply.set_version(commit_point_.version);
   }
+  validations_.emplace_back(round, HeldReply{pending.origin, make_pending_reply(pending.request, reply)});
   if (!is_safeguard_enabled("read_only_confirmation")) {
-    validation.round = 0;
+    validations_.back().round = 0;
     schedule_batch();
   }
 }
@@ -104,11 +106,12 @@ void CommitPipeline::form_batches() {
       has_more = false;
     }
     std::vector<HeldReply> replies;
+    replies.reserve(std::min(queue_.size(), kMaxRequestsPerBatch));
     for (; !membership_requests_.empty(); membership_requests_.pop_front()) {
       const auto& pending = membership_requests_.front();
-      HeldReply& held = replies.emplace_back(pending.origin);
-      held.reply.set_id(pending.request.id());
-      execute_admin(pending.request, held.reply);
+      proto::CommitReply reply;
+      execute_admin(pending.request, reply);
+      replies.emplace_back(pending.origin, make_pending_reply(pending.request, reply));
     }
     for (std::size_t count = 0;
          has_more && count < kMaxRequestsPerBatch && resolver_.get_batch_bytes() < options_.max_batch_bytes; ++count) {
@@ -137,20 +140,15 @@ void CommitPipeline::form_batches() {
 // needs.
 void CommitPipeline::prefetch_requests() const {
   constexpr std::size_t kStageDistance = 2;
-  constexpr std::size_t kCacheLineBytes = 64;
   constexpr std::size_t kMaxPrefetchBytes = 1024;
-  if (queue_.size() <= 3 * kStageDistance) return;
-  const auto get_fields = [&](std::size_t stage) {
-    const Request& request = queue_[stage * kStageDistance].request;
-    return std::array{&request.client_id(), &request.reads(), &request.mutations()};
-  };
-  for (const std::string* field : get_fields(3)) __builtin_prefetch(field);
-  for (const std::string* field : get_fields(2)) {
-    for (std::size_t offset = 0; offset < std::min(field->size(), kMaxPrefetchBytes); offset += kCacheLineBytes) {
-      __builtin_prefetch(field->data() + offset);
-    }
+  if (queue_.size() <= 2 * kStageDistance) return;
+  const PendingRequest& later = queue_[2 * kStageDistance];
+  // The fields of a packed request are adjacent.
+  if (later.is_storage_shared) {
+    prefetch_bytes(later.request.client_id.data(),
+                   std::min(later.request.client_id.size() + later.count_bytes() + kCacheLineBytes, kMaxPrefetchBytes));
   }
-  resolver_.get_client_cache().prefetch_entry(*get_fields(1).front());
+  resolver_.get_client_cache().prefetch_entry(queue_[kStageDistance].request.client_id);
 }
 
 bool CommitPipeline::can_form_batch() const {
@@ -171,18 +169,17 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
   prefetch_requests();
   PendingRequest pending = std::move(queue_.front());
   queue_.pop_front();
-  const Request& request = pending.request;
+  const RequestView& request = pending.request;
 
-  HeldReply held{pending.origin};
-  held.reply.set_id(request.id());
-  if (request.kind() == Request::ADMIN) {
-    execute_admin(request, held.reply);
+  proto::CommitReply reply;
+  if (request.kind == Request::ADMIN) {
+    execute_admin(request, reply);
   } else if (const proto::RestoreState& restore = store_.get_restore_state(); is_restore_incomplete(restore)) {
-    encode_error(make_restore_refusal(restore), *held.reply.mutable_error());
+    encode_error(make_restore_refusal(restore), *reply.mutable_error());
   } else if (loader_.try_hold_request(pending) ||
              (!reservations_.is_empty() && reservations_.try_hold_request(pending, loop_.get_time()))) {
     return true;
-  } else if (auto missing = resolver_.decide_request(request, overflow_row ? &*overflow_row : nullptr, held.reply)) {
+  } else if (auto missing = resolver_.decide_request(request, overflow_row ? &*overflow_row : nullptr, reply)) {
     loader_.load_client(std::move(pending), *missing);
     return true;
   }
@@ -190,20 +187,20 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
   if (pending.arrival_time != Instant()) queue_latency_.add_duration(loop_.get_time() - pending.arrival_time);
   --waiting_count_;
   waiting_bytes_ -= pending.count_bytes();
-  if (request.kind() == Request::COMMIT) count_outcome(held.reply);
-  if (request.reservation_token() != 0 || pending.has_bypassed_reservation) update_reservations(pending, held.reply);
-  if (request.kind() == Request::VALIDATE && !held.reply.has_error()) {
+  if (request.kind == Request::COMMIT) count_outcome(reply);
+  if (request.reservation_token != 0 || pending.has_bypassed_reservation) update_reservations(pending, reply);
+  if (request.kind == Request::VALIDATE && !reply.has_error()) {
     validate_reads(pending);
   } else {
-    replies.push_back(std::move(held));
+    replies.emplace_back(pending.origin, make_pending_reply(request, reply));
   }
   return true;
 }
 
-void CommitPipeline::execute_admin(const Request& request, proto::CommitReply& reply) {
-  const auto execute_in_store = [&] { return store_.execute_admin(request.admin()); };
+void CommitPipeline::execute_admin(const RequestView& request, proto::CommitReply& reply) {
+  const auto execute_in_store = [&] { return store_.execute_admin(*request.admin); };
   const Result<void> result =
-      request.admin().has_restore()
+      request.admin->has_restore()
           ? execute_restore_step(request, store_.get_restore_state(), loader_.is_loading(), resolver_, execute_in_store)
           : execute_in_store();
   if (!result) encode_error(result.error(), *reply.mutable_error());
@@ -246,7 +243,7 @@ void CommitPipeline::handle_confirmation(std::uint64_t round) {
 }
 
 void CommitPipeline::release_reply(HeldReply& held) {
-  encode_point(commit_point_, *held.reply.mutable_known_point());
+  held.reply.known_point = commit_point_;
   send_reply_(held.origin, held.reply);
 }
 

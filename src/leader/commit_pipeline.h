@@ -18,14 +18,14 @@ namespace tillerkv {
 class CommitPipeline {
  public:
   // May move from `reply`. It must not destroy the pipeline.
-  using ReplySender = std::function<void(OriginId origin, proto::CommitReply& reply)>;
+  using ReplySender = std::function<void(OriginId origin, PendingReply& reply)>;
 
   // `resolver` has replayed the log through the `epoch_start` of the lease that `store` holds.
   CommitPipeline(EventLoop& loop, Store& store, const LeaderOptions& options, Resolver& resolver,
                  ReplySender send_reply);
 
   // `pending.request` is valid. Never sends a reply from inside this call, except `overloaded`.
-  void submit_request(PendingRequest pending);
+  void submit_request(PendingRequest&& pending);
   void handle_commit(const CommitPoint& point);
   void handle_confirmation(std::uint64_t round);
   // Forms no further batch.
@@ -38,7 +38,7 @@ class CommitPipeline {
  private:
   struct HeldReply {
     OriginId origin;
-    proto::CommitReply reply;
+    PendingReply reply;
   };
   struct Batch {
     Version last_version;
@@ -57,7 +57,7 @@ class CommitPipeline {
   void advance_history_time();
   // Returns false if no request is waiting.
   bool decide_next_request(std::vector<HeldReply>& replies);
-  void execute_admin(const proto::CommitRequest& request, proto::CommitReply& reply);
+  void execute_admin(const RequestView& request, proto::CommitReply& reply);
   void validate_reads(const PendingRequest& pending);
   void update_reservations(const PendingRequest& pending, proto::CommitReply& reply);
   void expire_reservations();

@@ -1,23 +1,80 @@
+// Requests and replies as the thread that decides commits holds them. They are flat, because other threads produce and
+// consume them: a message costs that thread a cache miss for each of its allocations. See journal/leader-thread.md.
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <string_view>
 
 #include "client.pb.h"
 #include "common/time.h"
+#include "protocol/conversions.h"
 
 namespace tillerkv {
 
 // Identifies the node that sent a request to the leader.
 using OriginId = std::uint64_t;
 
+// The fields of a valid proto::CommitRequest. It owns no memory.
+struct RequestView {
+  std::uint64_t id = 0;
+  std::uint64_t sequence = 0;
+  std::uint64_t generation = 0;
+  Version snapshot_version = 0;
+  std::uint64_t delivered_first = 0;
+  std::uint64_t delivered_last = 0;
+  std::uint64_t session_token = 0;
+  std::uint64_t reservation_token = 0;
+  std::uint32_t reservation_ms = 0;
+  proto::CommitRequest::Kind kind = proto::CommitRequest::COMMIT;
+  std::string_view client_id;
+  std::string_view reads;
+  std::string_view mutations;
+  const proto::AdminRequest* admin = nullptr;  // Set for the kind ADMIN.
+
+  // Derived from `mutations`.
+  std::uint64_t mutation_hash = 0;
+  bool has_versionstamp = false;
+};
+
+RequestView view_request(const proto::CommitRequest& request);
+
 struct PendingRequest {
   OriginId origin = 0;
-  proto::CommitRequest request;
-  Instant arrival_time{};   // Set only on the requests that are timed.
-  Instant hold_deadline{};  // Set when a reservation first holds the request.
+  RequestView request;
+  std::shared_ptr<const void> storage;  // Owns what `request` points to.
+  Instant arrival_time{};               // Set only on the requests that are timed.
+  Instant hold_deadline{};              // Set when a reservation first holds the request.
   bool has_bypassed_reservation = false;
+  bool is_storage_shared = false;
 
-  std::size_t count_bytes() const { return request.reads().size() + request.mutations().size(); }
+  std::size_t count_bytes() const { return request.reads.size() + request.mutations.size(); }
+  // Call before holding a request out of arrival order, so that it does not retain the bytes of other requests.
+  void unshare_storage();
 };
+
+PendingRequest make_pending_request(proto::CommitRequest request);
+
+// Stores consecutive small commits in shared blocks, which another thread can read sequentially.
+class RequestPacker {
+ public:
+  // May move from `request`.
+  PendingRequest pack_request(proto::CommitRequest& request);
+
+ private:
+  std::shared_ptr<char[]> block_;
+  std::size_t used_bytes_ = 0;
+};
+
+// A proto::CommitReply. Most have only these three fields.
+struct PendingReply {
+  std::uint64_t id = 0;
+  Version version = 0;
+  CommitPoint known_point;
+  std::unique_ptr<proto::CommitReply> other_fields;
+};
+
+// May move from `reply`, whose `id` and `known_point` are ignored.
+PendingReply make_pending_reply(const RequestView& request, proto::CommitReply& reply);
 
 }  // namespace tillerkv

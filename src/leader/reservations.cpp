@@ -19,20 +19,21 @@ bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
   count_probe("commit_held_by_reservation");
   ++held_count_;
   held_bytes_ += pending.count_bytes();
+  pending.unshare_storage();
   reservations_.at(token).held_requests.push_back(std::move(pending));
   return true;
 }
 
 void Reservations::handle_decision(const PendingRequest& pending, proto::CommitReply& reply, Instant now) {
-  const proto::CommitRequest& request = pending.request;
+  const RequestView& request = pending.request;
   if (pending.has_bypassed_reservation) {
     // After this write the owner's attempt will conflict, so waiting for it is useless.
     if (!reply.has_error()) end_reservation(find_blocking_token(request));
-  } else if (request.kind() == proto::CommitRequest::COMMIT && request.reservation_ms() != 0 &&
+  } else if (request.kind == proto::CommitRequest::COMMIT && request.reservation_ms != 0 &&
              reply.has_conflict_range() && try_reserve_range(request, reply.conflict_range(), now)) {
     reply.set_is_reserved(true);
   } else {
-    end_reservation(request.reservation_token());
+    end_reservation(request.reservation_token);
   }
 }
 
@@ -49,10 +50,10 @@ std::optional<Instant> Reservations::expire_reservations(Instant now) {
   return next_time;
 }
 
-Reservations::Token Reservations::find_blocking_token(const proto::CommitRequest& request) const {
+Reservations::Token Reservations::find_blocking_token(const RequestView& request) const {
   Token token = 0;
-  if (reservations_.contains(request.reservation_token())) return token;
-  visit_mutations(request.mutations(), [&](const Mutation& mutation) {
+  if (reservations_.contains(request.reservation_token)) return token;
+  visit_mutations(request.mutations, [&](const Mutation& mutation) {
     if (token == 0) token = find_overlapping_token(mutation);
   });
   return token;
@@ -71,8 +72,8 @@ Reservations::Token Reservations::find_overlapping_token(const Mutation& mutatio
   return 0;
 }
 
-bool Reservations::try_reserve_range(const proto::CommitRequest& request, const proto::KeyRange& range, Instant now) {
-  const Token token = request.reservation_token();
+bool Reservations::try_reserve_range(const RequestView& request, const proto::KeyRange& range, Instant now) {
+  const Token token = request.reservation_token;
   const auto entry = reservations_.find(token);
   if (token == 0) return false;
   if (entry == reservations_.end() ? reservations_.size() >= kMaxReservationCount
@@ -82,7 +83,7 @@ bool Reservations::try_reserve_range(const proto::CommitRequest& request, const 
   count_probe("range_reserved");
   ++grant_count_;
   Reservation& reservation = reservations_[token];
-  reservation.expiry_time = now + std::min<Duration>(std::chrono::milliseconds(request.reservation_ms()), kMaxDuration);
+  reservation.expiry_time = now + std::min<Duration>(std::chrono::milliseconds(request.reservation_ms), kMaxDuration);
   ++reservation.range_count;
   if (range.end() == get_successor_key(range.begin())) {
     reserved_keys_.emplace(range.begin(), token);
@@ -104,8 +105,8 @@ void Reservations::end_reservation(Token token) {
   // Requests without a token go first, and so wait for one reservation only. The others reserve in arrival order.
   std::vector<PendingRequest> requests_without_token;
   for (PendingRequest& pending : std::views::reverse(requests)) {
-    pending.request.reservation_token() == 0 ? requests_without_token.push_back(std::move(pending))
-                                             : queue_.push_front(std::move(pending));
+    pending.request.reservation_token == 0 ? requests_without_token.push_back(std::move(pending))
+                                           : queue_.push_front(std::move(pending));
   }
   std::ranges::move(requests_without_token, std::front_inserter(queue_));
 }

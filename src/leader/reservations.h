@@ -48,9 +48,9 @@ class Reservations {
   };
 
   // Returns the token of a reservation that `request` writes to, or 0. An owner is never blocked, so no cycle forms.
-  Token find_blocking_token(const proto::CommitRequest& request) const;
+  Token find_blocking_token(const RequestView& request) const;
   Token find_overlapping_token(const Mutation& mutation) const;
-  bool try_reserve_range(const proto::CommitRequest& request, const proto::KeyRange& range, Instant now);
+  bool try_reserve_range(const RequestView& request, const proto::KeyRange& range, Instant now);
   void end_reservation(Token token);
 
   std::deque<PendingRequest>& queue_;

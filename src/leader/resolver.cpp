@@ -1,7 +1,5 @@
 #include "leader/resolver.h"
 
-#include <xxhash.h>
-
 #include "common/logging.h"
 #include "common/test_hooks.h"
 
@@ -36,30 +34,26 @@ void set_error(proto::CommitReply& reply, ErrorCode code, fmt::format_string<Arg
   encode_error(format_error(code, format, std::forward<Args>(args)...), *reply.mutable_error());
 }
 
-std::uint64_t hash_mutations(const Request& request) {
-  return XXH3_64bits(request.mutations().data(), request.mutations().size());
-}
-
-void describe_outcome(const Request& request, const Outcome& outcome, proto::CommitReply& reply) {
+void describe_outcome(const RequestView& request, const Outcome& outcome, proto::CommitReply& reply) {
   const bool has_hash = outcome.error_code != ErrorCode::aborted && outcome.error_code != ErrorCode::outcome_discarded;
   const std::string_view name = outcome.error_code ? get_error_name(*outcome.error_code) : "committed";
   reply.set_version(outcome.version);
-  if (request.kind() == Request::COMMIT && has_hash && outcome.mutation_hash != hash_mutations(request)) {
+  if (request.kind == Request::COMMIT && has_hash && outcome.mutation_hash != request.mutation_hash) {
     if (outcome.error_code) reply.set_version(0);
     set_error(reply, ErrorCode::sequence_reused, "sequence {} of client {} was used with other mutations; outcome: {}",
-              request.sequence(), quote_key(request.client_id()), name);
+              request.sequence, quote_key(request.client_id), name);
   } else if (outcome.error_code) {
-    set_error(reply, *outcome.error_code, "sequence {} of client {} has the outcome {}", request.sequence(),
-              quote_key(request.client_id()), name);
+    set_error(reply, *outcome.error_code, "sequence {} of client {} has the outcome {}", request.sequence,
+              quote_key(request.client_id), name);
   }
 }
 
 // Returns false, and sets the error, unless the request belongs to the client's newest session.
-bool check_generation(const Request& request, const ClientRecord& record, proto::CommitReply& reply) {
-  if (request.generation() == record.get_generation()) return true;
+bool check_generation(const RequestView& request, const ClientRecord& record, proto::CommitReply& reply) {
+  if (request.generation == record.get_generation()) return true;
   count_probe("session_fenced");
   set_error(reply, ErrorCode::session_fenced, "client {} is at session generation {}, and the request at generation {}",
-            quote_key(request.client_id()), record.get_generation(), request.generation());
+            quote_key(request.client_id), record.get_generation(), request.generation);
   return false;
 }
 
@@ -100,7 +94,7 @@ void Resolver::restore_rows(std::string_view mutations) {
     system_mutations_ += mutations;
     cache_client_rows(mutations, sealed_version_ + 1);
   } else {
-    commit_mutations(mutations);
+    commit_mutations(mutations, /*has_versionstamp=*/false);
   }
 }
 
@@ -113,9 +107,10 @@ void Resolver::add_client_row(std::string_view client_id, const ClientCache::Ent
   client_cache_.put_entry(client_id, entry, committed_version_);
 }
 
-std::optional<Resolver::MissingRows> Resolver::decide_request(const Request& request, const std::string* overflow_row,
+std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView& request,
+                                                              const std::string* overflow_row,
                                                               proto::CommitReply& reply) {
-  const std::string& client_id = request.client_id();
+  const std::string_view client_id = request.client_id;
   const std::optional<ClientCache::Entry> entry = client_cache_.find_entry(client_id);
   if (!entry) return MissingRows{};
   Result<ClientRecord> record = ClientRecord::decode_row(entry->row);
@@ -125,19 +120,19 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const Request& req
   }
 
   bool is_changed = false;
-  switch (request.kind()) {
+  switch (request.kind) {
     case Request::COMMIT:
     case Request::GET_OUTCOME:
-      if (!overflow_row && record->needs_overflow_row(request.sequence())) return MissingRows{entry};
+      if (!overflow_row && record->needs_overflow_row(request.sequence)) return MissingRows{entry};
       if (entry->write_version > sealed_version_ && !is_safeguard_enabled("same_batch_deduplication") &&
-          request.sequence() == record->get_last_committed_sequence() && request.kind() == Request::COMMIT) {
-        reply.set_version(commit_mutations(request.mutations()));
+          request.sequence == record->get_last_committed_sequence() && request.kind == Request::COMMIT) {
+        reply.set_version(commit_mutations(request.mutations, request.has_versionstamp));
         break;
       }
       is_changed = decide_sequence(request, overflow_row ? std::string_view(*overflow_row) : "", *record, reply);
       break;
     case Request::ACKNOWLEDGE:
-      record->discard_outcomes(client_id, 1, request.sequence(), system_mutations_);
+      record->discard_outcomes(client_id, 1, request.sequence, system_mutations_);
       is_changed = true;
       break;
     case Request::OPEN_SESSION:
@@ -149,7 +144,7 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const Request& req
   }
   // A generation from the future may mean that this leader is deposed. Rewriting the row makes the reply depend on a
   // new batch, which a deposed leader cannot commit.
-  if (is_changed || request.generation() > record->get_generation()) {
+  if (is_changed || request.generation > record->get_generation()) {
     const std::string_view row = record->encode_row(row_buffer_);
     append_mutation(system_mutations_, {MutationType::set, key_buffer_.assign(kClientRecordPrefix) += client_id, row});
     add_client_row(client_id, {row, sealed_version_ + 1});
@@ -157,9 +152,9 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const Request& req
   return std::nullopt;
 }
 
-bool Resolver::decide_sequence(const Request& request, std::string_view overflow_row, ClientRecord& record,
+bool Resolver::decide_sequence(const RequestView& request, std::string_view overflow_row, ClientRecord& record,
                                proto::CommitReply& reply) {
-  const auto original = record.find_outcome(request.sequence(), overflow_row);
+  const auto original = record.find_outcome(request.sequence, overflow_row);
   if (!original) {
     encode_error(original.error(), *reply.mutable_error());
     return false;
@@ -170,8 +165,8 @@ bool Resolver::decide_sequence(const Request& request, std::string_view overflow
     return false;
   }
 
-  Outcome outcome{.sequence = request.sequence()};
-  if (request.kind() == Request::GET_OUTCOME) {
+  Outcome outcome{.sequence = request.sequence};
+  if (request.kind == Request::GET_OUTCOME) {
     count_probe("undecided_sequence_aborted");
     outcome.error_code = ErrorCode::aborted;
     describe_outcome(request, outcome, reply);
@@ -179,25 +174,24 @@ bool Resolver::decide_sequence(const Request& request, std::string_view overflow
   } else {
     if (!check_generation(request, record, reply)) return false;
     if (check_reads(request, reply)) {
-      reply.set_version(commit_mutations(request.mutations()));
+      reply.set_version(commit_mutations(request.mutations, request.has_versionstamp));
     } else {
       outcome.error_code = static_cast<ErrorCode>(reply.error().code());
     }
     outcome.version = reply.version();
-    outcome.mutation_hash = hash_mutations(request);
-    record.discard_outcomes(request.client_id(), request.delivered_first(), request.delivered_last(),
-                            system_mutations_);
+    outcome.mutation_hash = request.mutation_hash;
+    record.discard_outcomes(request.client_id, request.delivered_first, request.delivered_last, system_mutations_);
   }
-  record.add_outcome(request.client_id(), outcome, system_mutations_);
+  record.add_outcome(request.client_id, outcome, system_mutations_);
   return true;
 }
 
-bool Resolver::open_session(const Request& request, ClientRecord& record, proto::CommitReply& reply) {
+bool Resolver::open_session(const RequestView& request, ClientRecord& record, proto::CommitReply& reply) {
   const bool is_repeated =
-      record.get_generation() == request.generation() + 1 && record.get_session_token() == request.session_token();
+      record.get_generation() == request.generation + 1 && record.get_session_token() == request.session_token;
   // Opening is conditional, so that a delayed copy cannot fence a session that was opened after it.
-  const bool is_opened = !is_repeated && request.generation() == record.get_generation();
-  if (is_opened) record.open_session(request.client_id(), request.session_token(), system_mutations_);
+  const bool is_opened = !is_repeated && request.generation == record.get_generation();
+  if (is_opened) record.open_session(request.client_id, request.session_token, system_mutations_);
   if (!is_opened && !is_repeated) {
     set_error(reply, ErrorCode::conflict, "the session generation is {}", record.get_generation());
   }
@@ -207,9 +201,9 @@ bool Resolver::open_session(const Request& request, ClientRecord& record, proto:
   return is_opened;
 }
 
-bool Resolver::check_reads(const Request& request, proto::CommitReply& reply) const {
-  if (request.reads().empty()) return true;
-  const Version snapshot_version = request.snapshot_version();
+bool Resolver::check_reads(const RequestView& request, proto::CommitReply& reply) const {
+  if (request.reads.empty()) return true;
+  const Version snapshot_version = request.snapshot_version;
   if (snapshot_version > committed_version_) {
     set_error(reply, ErrorCode::future_version, "snapshot version {} is above the committed version {}",
               snapshot_version, committed_version_);
@@ -221,7 +215,7 @@ bool Resolver::check_reads(const Request& request, proto::CommitReply& reply) co
               snapshot_version, conflict_index_.get_floor());
     return false;
   }
-  const auto conflict = conflict_index_.find_conflict(request.reads(), snapshot_version);
+  const auto conflict = conflict_index_.find_conflict(request.reads, snapshot_version);
   if (!conflict) return true;
   const ReadRange& range = conflict->range;
   reply.mutable_conflict_range()->set_begin(std::string(range.begin));
@@ -230,7 +224,7 @@ bool Resolver::check_reads(const Request& request, proto::CommitReply& reply) co
                                   ? fmt::format("key {}", quote_key(range.begin))
                                   : fmt::format("range [{}, {})", quote_key(range.begin), quote_key(range.end));
   // A validation does not wait for the batches in flight, so it must not reveal their versions.
-  if (request.kind() == Request::VALIDATE && conflict->version > committed_version_) {
+  if (request.kind == Request::VALIDATE && conflict->version > committed_version_) {
     set_error(reply, ErrorCode::conflict, "{} is being written after snapshot version {}", subject, snapshot_version);
     return false;
   }
@@ -240,13 +234,9 @@ bool Resolver::check_reads(const Request& request, proto::CommitReply& reply) co
   return false;
 }
 
-Version Resolver::commit_mutations(std::string_view mutations) {
+Version Resolver::commit_mutations(std::string_view mutations, bool has_versionstamp) {
   const Version version = ++assigned_version_;
   if (mutations.empty()) return version;
-  bool has_versionstamp = false;
-  visit_mutations(mutations, [&](const Mutation& mutation) {
-    has_versionstamp |= mutation.type == MutationType::set_versionstamped_key;
-  });
   const std::string stamped = has_versionstamp ? stamp_keys(mutations, version) : std::string();
   if (has_versionstamp) mutations = stamped;
   conflict_index_.add_writes(mutations, version);

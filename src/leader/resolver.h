@@ -10,6 +10,7 @@
 #include "leader/client_record.h"
 #include "leader/conflict_index.h"
 #include "leader/leader_options.h"
+#include "leader/pending_request.h"
 #include "protocol/log_record.h"
 
 namespace tillerkv {
@@ -39,10 +40,10 @@ class Resolver {
   // Decides `request`, which is valid and has a client ID, into the open batch. `reply` may be released once every
   // batch up to and including the open one is committed. Changes nothing if rows are missing.
   // `overflow_row` is null unless it was read for this request after the client's last change.
-  std::optional<MissingRows> decide_request(const proto::CommitRequest& request, const std::string* overflow_row,
+  std::optional<MissingRows> decide_request(const RequestView& request, const std::string* overflow_row,
                                             proto::CommitReply& reply);
   // Sets the error of `reply` and returns false if the reads of `request` are not current.
-  bool check_reads(const proto::CommitRequest& request, proto::CommitReply& reply) const;
+  bool check_reads(const RequestView& request, proto::CommitReply& reply) const;
   void add_client_row(std::string_view client_id, const ClientCache::Entry& entry);
 
   // True unless it is certain that no row is written after `version`, by the open batch included.
@@ -64,11 +65,11 @@ class Resolver {
 
  private:
   // Each returns true if it changed `record`.
-  bool decide_sequence(const proto::CommitRequest& request, std::string_view overflow_row, ClientRecord& record,
+  bool decide_sequence(const RequestView& request, std::string_view overflow_row, ClientRecord& record,
                        proto::CommitReply& reply);
-  bool open_session(const proto::CommitRequest& request, ClientRecord& record, proto::CommitReply& reply);
+  bool open_session(const RequestView& request, ClientRecord& record, proto::CommitReply& reply);
 
-  Version commit_mutations(std::string_view mutations);
+  Version commit_mutations(std::string_view mutations, bool has_versionstamp);
   void cache_client_rows(std::string_view mutations, Version write_version);
   void advance_history(Version version, std::uint64_t history_time_ms);
 

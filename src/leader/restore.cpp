@@ -2,11 +2,10 @@
 
 namespace tillerkv {
 
-Result<void> execute_restore_step(const proto::CommitRequest& request, const proto::RestoreState& state,
-                                  bool is_loading_clients, Resolver& resolver,
-                                  const std::function<Result<void>()>& append_state) {
+Result<void> execute_restore_step(const RequestView& request, const proto::RestoreState& state, bool is_loading_clients,
+                                  Resolver& resolver, const std::function<Result<void>()>& append_state) {
   using Restore = proto::AdminRequest::Restore;
-  const Restore& restore = request.admin().restore();
+  const Restore& restore = request.admin->restore();
   const bool is_same_backup =
       state.backup_id() == restore.backup_id() && state.backup_version() == restore.backup_version();
   if (state.is_complete()) {
@@ -27,7 +26,7 @@ Result<void> execute_restore_step(const proto::CommitRequest& request, const pro
   }
   if (!is_same_backup || restore.step() == Restore::FINISH) RETURN_IF_ERROR(append_state());
   resolver.advance_version(restore.backup_version());
-  if (restore.step() == Restore::WRITE) resolver.restore_rows(request.mutations());
+  if (restore.step() == Restore::WRITE) resolver.restore_rows(request.mutations);
   return {};
 }
 

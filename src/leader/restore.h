@@ -11,8 +11,7 @@ namespace tillerkv {
 // until the restore is complete nothing else writes, and afterwards no step changes anything. `is_loading_clients`: a
 // client row that is being read could later replace a restored one in the cache.
 // `append_state` logs the state that the request leads to, and may invalidate `state`.
-Result<void> execute_restore_step(const proto::CommitRequest& request, const proto::RestoreState& state,
-                                  bool is_loading_clients, Resolver& resolver,
-                                  const std::function<Result<void>()>& append_state);
+Result<void> execute_restore_step(const RequestView& request, const proto::RestoreState& state, bool is_loading_clients,
+                                  Resolver& resolver, const std::function<Result<void>()>& append_state);
 
 }  // namespace tillerkv

@@ -13,10 +13,9 @@ LeaseHost::LeaseHost(Host& host, EventLoop& loop, const Identity& identity, cons
                      PeerService::ReportSender send_report)
     : store_(create_quorum_store(loop, host.create_loop("planner"), identity, options.table_addresses, options.store,
                                  *this)),
-      candidacy_(
-          loop, host.create_loop("index"), options.address, *store_, options.leader,
-          {.handle_leadership_change = [this] { peers_.handle_leadership_change(); },
-           .send_reply = [this](OriginId origin, proto::CommitReply& reply) { peers_.send_reply(origin, reply); }}),
+      candidacy_(loop, host.create_loop("index"), options.address, *store_, options.leader,
+                 {.handle_leadership_change = [this] { peers_.handle_leadership_change(); },
+                  .send_reply = [this](OriginId origin, PendingReply& reply) { peers_.send_reply(origin, reply); }}),
       peers_(host, loop, identity, options.leader, *store_, candidacy_, std::move(send_report)),
       shutdown_timer_(loop.create_timer([this] { finish_shutdown(); })) {}
 

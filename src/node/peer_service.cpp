@@ -1,17 +1,10 @@
 #include "node/peer_service.h"
 
-#include "protocol/validation.h"
-
 namespace tillerkv {
 namespace {
 
 constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kTickInterval = 100ms;
-
-Result<void> validate_message(const proto::Message& message) {
-  if (message.has_commit_request()) return validate_commit_request(message.commit_request(), Role::server);
-  return message.has_peer_report() ? Result<void>() : reject_message(message);
-}
 
 }  // namespace
 
@@ -24,9 +17,8 @@ PeerService::PeerService(Host& host, EventLoop& loop, const Identity& identity, 
       candidacy_(candidacy),
       send_report_(std::move(send_report)),
       channels_(host, loop, options.io_thread_count, Service::peer, identity, kIdleTimeout, Role::server,
-                {.validate_message = validate_message,
-                 .handle_open = std::bind_front(&PeerService::handle_open, this),
-                 .handle_message = std::bind_front(&PeerService::handle_message, this),
+                {.handle_open = std::bind_front(&PeerService::handle_open, this),
+                 .handle_input = std::bind_front(&PeerService::handle_input, this),
                  .handle_close = std::bind_front(&PeerService::handle_close, this)}),
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
       broadcast_timer_(loop.create_timer([this] { broadcast_version(); })) {
@@ -35,7 +27,7 @@ PeerService::PeerService(Host& host, EventLoop& loop, const Identity& identity, 
 
 void PeerService::handle_open(ChannelId id, const proto::Hello& hello) {
   peers_[id].address = hello.address();
-  channels_.send_message(id, create_announcement());
+  channels_.send_output(id, create_announcement());
 }
 
 void PeerService::handle_close(ChannelId id) {
@@ -43,22 +35,22 @@ void PeerService::handle_close(ChannelId id) {
   if (succession_) update_succession();
 }
 
-void PeerService::handle_message(ChannelId id, proto::Message& message) {
-  if (message.has_peer_report()) {
-    peers_.at(id).report = message.peer_report();
+void PeerService::handle_input(ChannelId id, PeerCodec::Input& input) {
+  auto* pending = std::get_if<PendingRequest>(&input);
+  if (pending == nullptr) {
+    peers_.at(id).report = std::get<proto::PeerReport>(input);
   } else if (CommitPipeline* pipeline = candidacy_.get_pipeline()) {
-    pipeline->submit_request({id, std::move(*message.mutable_commit_request())});
+    pending->origin = id;
+    pipeline->submit_request(std::move(*pending));
   }
   // Otherwise the sender is about to receive the announcement that this node no longer leads, and will resend.
 }
 
-void PeerService::send_reply(OriginId origin, proto::CommitReply& reply) {
+void PeerService::send_reply(OriginId origin, PendingReply& reply) {
   const auto peer = peers_.find(origin);
   if (peer == peers_.end()) return;
-  peer->second.sent_index = reply.known_point().index();
-  proto::Message message;
-  *message.mutable_commit_reply() = std::move(reply);
-  channels_.send_message(origin, std::move(message));
+  peer->second.sent_index = reply.known_point.index;
+  channels_.send_output(origin, std::move(reply));
 }
 
 void PeerService::handle_leadership_change() {
@@ -94,7 +86,7 @@ void PeerService::update_announcement() {
   proto::Announcement announcement = pipeline ? describe_leadership(*pipeline) : relay_announcement_;
   if (announcement.SerializeAsString() == announcement_.SerializeAsString()) return;
   announcement_ = std::move(announcement);
-  for (const auto& [id, peer] : peers_) channels_.send_message(id, create_announcement());
+  for (const auto& [id, peer] : peers_) channels_.send_output(id, create_announcement());
 }
 
 proto::Message PeerService::create_announcement() const {
@@ -117,7 +109,7 @@ void PeerService::broadcast_version() {
   for (auto& [id, peer] : peers_) {
     if (peer.sent_index > broadcast_index_ || peer.sent_index >= point.index) continue;
     peer.sent_index = point.index;
-    channels_.send_message(id, message);
+    channels_.send_output(id, message);
   }
   broadcast_index_ = point.index;
 }

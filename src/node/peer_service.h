@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "leader/peer_codec.h"
 #include "node/candidacy.h"
 #include "node/succession.h"
 #include "protocol/channel_hub.h"
@@ -23,7 +24,7 @@ class PeerService {
   void handle_leadership_change();
   // Sets what the node announces while it does not lead: the leader that it reaches directly.
   void set_relay_announcement(proto::Announcement announcement);
-  void send_reply(OriginId origin, proto::CommitReply& reply);
+  void send_reply(OriginId origin, PendingReply& reply);
   // Hands the lease to the first standby, or tells the leader not to rely on this node.
   void shut_down();
 
@@ -35,7 +36,7 @@ class PeerService {
   };
 
   void handle_open(ChannelId id, const proto::Hello& hello);
-  void handle_message(ChannelId id, proto::Message& message);
+  void handle_input(ChannelId id, PeerCodec::Input& input);
   void handle_close(ChannelId id);
   void handle_tick();
   void update_succession();
@@ -51,7 +52,7 @@ class PeerService {
   Store& store_;
   Candidacy& candidacy_;
   ReportSender send_report_;
-  ChannelHub channels_;
+  ChannelHub<PeerCodec> channels_;
   std::map<ChannelId, Peer> peers_;
   proto::Announcement relay_announcement_;
   proto::Announcement announcement_;

@@ -30,8 +30,9 @@ Result<void> validate_restored_row(std::string_view key, std::string_view value)
 
 // True for a request that changes the table servers. It needs no shard replica, and may be the remedy for one that is
 // full or stalled, so neither write errors nor flow control hold it back.
+inline bool is_membership_request(const proto::AdminRequest& request) { return !request.has_restore(); }
 inline bool is_membership_request(const proto::CommitRequest& request) {
-  return request.kind() == proto::CommitRequest::ADMIN && !request.admin().has_restore();
+  return request.kind() == proto::CommitRequest::ADMIN && is_membership_request(request.admin());
 }
 
 // System rows are readable with Role::admin.

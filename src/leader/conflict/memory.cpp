@@ -4,13 +4,13 @@
 
 #include <algorithm>
 
+#include "common/cache_line.h"
 #include "common/logging.h"
 
 namespace tillerkv::conflict {
 namespace {
 
 constexpr std::size_t kHugePageBytes = std::size_t{2} << 20;
-constexpr std::size_t kCacheLineBytes = 64;
 constexpr std::size_t kMaxBufferBytes = std::size_t{8} << 20;
 
 }  // namespace

@@ -10,12 +10,12 @@ using testing::ElementsAre;
 class ReservationsTest : public testing::Test {
  protected:
   static PendingRequest make_commit(const Mutation& mutation, std::uint64_t token = 0, std::uint64_t id = 0) {
-    PendingRequest pending;
-    pending.request.set_id(id);
-    pending.request.set_reservation_token(token);
-    pending.request.set_reservation_ms(token == 0 ? 0 : 60'000);
-    append_mutation(*pending.request.mutable_mutations(), mutation);
-    return pending;
+    proto::CommitRequest request;
+    request.set_id(id);
+    request.set_reservation_token(token);
+    request.set_reservation_ms(token == 0 ? 0 : 60'000);
+    append_mutation(*request.mutable_mutations(), mutation);
+    return RequestPacker().pack_request(request);
   }
 
   // Reports a conflict of `token`, and returns whether the range was reserved.
@@ -65,7 +65,7 @@ TEST_F(ReservationsTest, ReleasesRequestsWithoutTokenFirstThenInArrivalOrder) {
   report_commit(make_commit(hot_write_, 1));
   std::vector<std::uint64_t> ids;
   ids.reserve(queue_.size());
-  for (const PendingRequest& pending : queue_) ids.push_back(pending.request.id());
+  for (const PendingRequest& pending : queue_) ids.push_back(pending.request.id);
   EXPECT_THAT(ids, ElementsAre(2, 1, 3));
   EXPECT_TRUE(reservations_.is_empty());
 }

@@ -32,9 +32,9 @@ Request make_request(Request::Kind kind, const std::string& client_id, std::uint
 // Treats a client that the cache misses as unused.
 proto::CommitReply decide_request(Resolver& resolver, const Request& request) {
   proto::CommitReply reply;
-  if (resolver.decide_request(request, nullptr, reply)) {
+  if (resolver.decide_request(view_request(request), nullptr, reply)) {
     resolver.add_client_row(request.client_id(), {});
-    EXPECT_FALSE(resolver.decide_request(request, nullptr, reply));
+    EXPECT_FALSE(resolver.decide_request(view_request(request), nullptr, reply));
   }
   return reply;
 }
@@ -56,7 +56,7 @@ class ResolverTest : public testing::Test {
 
 TEST_F(ResolverTest, CacheMissIsNeverUndecided) {
   proto::CommitReply reply;
-  EXPECT_TRUE(resolver.decide_request(make_commit("a", 1, 100, "key"), nullptr, reply));
+  EXPECT_TRUE(resolver.decide_request(view_request(make_commit("a", 1, 100, "key")), nullptr, reply));
   EXPECT_EQ(resolver.get_batch_bytes(), 0);
 }
 
@@ -106,7 +106,7 @@ TEST_F(ResolverTest, StandbyHasSameHistoryAndOutcomes) {
   standby.replay_record(*commit_batch());
 
   proto::CommitReply reply;
-  ASSERT_FALSE(standby.decide_request(request, nullptr, reply));
+  ASSERT_FALSE(standby.decide_request(view_request(request), nullptr, reply));
   EXPECT_EQ(reply.version(), 101);
   EXPECT_EQ(get_code(decide_request(standby, make_commit("b", 1, 100, "key"))), ErrorCode::conflict);
   EXPECT_FALSE(decide_request(standby, make_commit("c", 1, 100, "other")).has_error());

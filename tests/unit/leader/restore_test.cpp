@@ -34,7 +34,7 @@ std::string_view get_result_name(const Result<void>& result) {
 class RestoreTest : public testing::Test {
  protected:
   std::string_view execute_step(const proto::CommitRequest& request, bool is_loading_clients = false) {
-    return get_result_name(execute_restore_step(request, state, is_loading_clients, leader, [&] {
+    return get_result_name(execute_restore_step(view_request(request), state, is_loading_clients, leader, [&] {
       state.set_backup_id(request.admin().restore().backup_id());
       state.set_backup_version(kBackupVersion);
       state.set_is_complete(request.admin().restore().step() == Restore::FINISH);
