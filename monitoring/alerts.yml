@@ -62,6 +62,14 @@ groups:
           summary: "The log replica on {{ $labels.instance }} is unverified"
           runbook: docs/operations.md#tillerkvlogunverified
 
+      - alert: TillerkvLogLag
+        expr: tillerkv_log_lag_seconds >= 2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The log replica on {{ $labels.instance }} lags behind the commits"
+          runbook: docs/operations.md#tillerkvloglag
+
       - alert: TillerkvDiskError
         expr: tillerkv_log_disk_error == 1 or tillerkv_shard_store_error == 1
         for: 30s

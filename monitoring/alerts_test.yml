@@ -122,6 +122,19 @@ tests:
 
   - interval: 10s
     input_series:
+      - {series: 'tillerkv_log_lag_seconds{job="tillerkv", instance="a"}', values: 2+1x30}
+      - {series: 'tillerkv_log_lag_seconds{job="tillerkv", instance="b"}', values: 0.1x30}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: TillerkvLogLag
+        exp_alerts:
+          - exp_labels: {job: tillerkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: The log replica on a lags behind the commits
+              runbook: docs/operations.md#tillerkvloglag
+
+  - interval: 10s
+    input_series:
       - series: 'tillerkv_log_disk_error{job="tillerkv-healthy",instance="a"}'
         values: 0x120
       - series: 'tillerkv_log_disk_error{job="tillerkv",instance="a"}'

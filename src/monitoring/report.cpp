@@ -59,7 +59,7 @@ Report create_node_report(const proto::NodeStatus& status) {
   writer.add_value("node_relayed", "1 if the node reaches the leader through another node.", status.is_relayed());
   writer.add_value("node_epoch", "The epoch of the newest commit that the node knows.", status.known_point().epoch());
   writer.add_value("node_committed_version", "The newest version that the node knows.", status.known_point().version());
-  writer.add_value("node_throttled", "1 while this leader waits for shard replicas.",
+  writer.add_value("node_throttled", "1 while this leader waits for shard or log replicas.",
                    !status.throttle_reason().empty());
   for (const auto& [stage, histogram] : std::map(status.latencies().begin(), status.latencies().end())) {
     writer.add_histogram("node_latency_seconds", "Latency of a sample of requests, by stage.", histogram,
@@ -87,12 +87,15 @@ Report create_log_report(const proto::LogStatus& status, const std::string& serv
     problem = fmt::format("a log sync has been pending for {} ms", status.sync_pending_ms());
   } else if (is_member && !status.is_verified()) {
     problem = "the log replica is unverified";
+  } else if (status.lag_ms() >= kMaxLogLagMs) {
+    problem = fmt::format("the log replica is {} ms behind the committed log", status.lag_ms());
   }
   MetricWriter writer;
   writer.add_value("log_member", "1 if the replica's log names it as a member.", is_member);
   writer.add_value("log_verified", "1 if the log is known to hold all that it acknowledged.", status.is_verified());
   writer.add_value("log_lost_state", "1 if the disk is known to be empty, old or damaged.", status.has_lost_state());
-  writer.add_value("log_counts_in_quorum", "1 for a verified member whose disk works.", is_member && problem.empty());
+  writer.add_value("log_counts_in_quorum", "1 for a verified, current member whose disk works.",
+                   is_member && problem.empty());
   writer.add_value("log_disk_error", "1 while a log write fails.", status.has_disk_error());
   writer.add_value("log_promised_epoch", "The highest epoch that the replica granted.", status.promised_epoch());
   writer.add_value("log_base_index", "The last trimmed record.", status.base_index());
@@ -100,6 +103,8 @@ Report create_log_report(const proto::LogStatus& status, const std::string& serv
   writer.add_value("log_last_index", "The last record.", status.last_index());
   writer.add_value("log_sync_pending_seconds", "Age of the oldest write that is not durable.",
                    static_cast<double>(status.sync_pending_ms()) / 1000);
+  writer.add_value("log_lag_seconds", "For how long the member has lacked a record that it knows to be committed.",
+                   static_cast<double>(status.lag_ms()) / 1000);
   writer.add_histogram("log_sync_seconds", "For each sync, the time from its oldest write until it is durable.",
                        status.sync_latency());
   return {writer.get_text(), problem};

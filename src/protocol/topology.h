@@ -15,6 +15,8 @@ namespace tillerkv {
 using TopologyPtr = std::shared_ptr<const proto::Topology>;
 
 inline constexpr int kShardReplicaCount = 3;
+// A log member whose LogStatus.lag_ms reaches this value is reported, and does not count as a spare.
+inline constexpr std::uint64_t kMaxLogLagMs = 2000;
 
 template <typename Names>
 bool contains_name(const Names& names, std::string_view name) {

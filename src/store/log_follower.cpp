@@ -34,7 +34,9 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
         delivery_time_(loop.get_time()),
         tick_timer_(loop.create_timer([this] { handle_tick(); })),
         hint_timer_(loop.create_timer([this] { handle_hint_timer(); })),
-        delivery_timer_(loop.create_timer([this] { deliver_records(); })) {
+        delivery_timer_(loop.create_timer([this] {
+          if (!is_paused_) deliver_records();
+        })) {
     tick_timer_->start(Duration::zero());
   }
 
@@ -58,6 +60,10 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     }
   }
 
+  void set_paused(bool is_paused) {
+    if (std::exchange(is_paused_, is_paused) && !is_paused) delivery_timer_->start(Duration::zero());
+  }
+
  private:
   using Replica = LogDirectory::Replica;
 
@@ -69,7 +75,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     const std::uint64_t received_bytes = channel_ ? channel_->get_received_bytes() : 0;
     const bool is_receiving = received_bytes >= received_bytes_at_tick_ + kMinTransferBytes;
     const bool is_stalled =
-        std::exchange(was_behind_, is_behind) && next_index_ == next_index_at_tick_ && !is_receiving;
+        std::exchange(was_behind_, is_behind) && next_index_ == next_index_at_tick_ && !is_receiving && !is_paused_;
     received_bytes_at_tick_ = received_bytes;
     next_index_at_tick_ = next_index_;
     stall_duration_ = is_stalled ? stall_duration_ + kTickInterval : Duration::zero();
@@ -79,6 +85,8 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
       channel_.reset();
     }
     if (!channel_) {
+      // Each connection adds a window to the buffer.
+      if (is_paused_) return;
       if (const Replica* source = select_source()) connect_source(*source);
     } else if (source_name_ != options_.preferred_replica && now - source_time_ >= kPreferredRetryInterval) {
       const Replica* preferred = directory_.find_replica(options_.preferred_replica);
@@ -101,7 +109,9 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     if (has_trimmed(replica)) return allows_gap && replica.notice.base_index() >= next_index_ ? 2 : 0;
     // A removed replica never learns that the rest of its log is committed.
     const bool is_member = directory_.is_log_member(replica);
-    const std::uint64_t end_index = is_member ? replica.notice.last_index() : replica.notice.commit_point().index();
+    const std::uint64_t end_index = is_member && options_.awaits_uncommitted_records
+                                        ? replica.notice.last_index()
+                                        : replica.notice.commit_point().index();
     if (end_index >= next_index_ && next_index_ != 0) return 3;
     return is_member ? 1 : 0;
   }
@@ -218,6 +228,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   Options options_;
   Handlers handlers_;
   bool is_stopped_ = false;
+  bool is_paused_ = false;
   std::uint64_t next_index_;
   std::vector<LogRecordPtr> pending_records_;
 
@@ -252,5 +263,7 @@ LogFollower::LogFollower(EventLoop& loop, const LogDirectory& directory, Options
 LogFollower::~LogFollower() { implementation_->stop_following(); }
 
 void LogFollower::add_commit_hint(const CommitPoint& point) { implementation_->add_commit_hint(point); }
+
+void LogFollower::set_paused(bool is_paused) { implementation_->set_paused(is_paused); }
 
 }  // namespace tillerkv

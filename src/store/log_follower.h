@@ -22,6 +22,9 @@ class LogFollower {
     // Ascending and disjoint ranges whose mutations are delivered; absent for all. Every record is delivered.
     std::optional<std::vector<KeyRange>> filter;
     std::string preferred_replica;
+    // Whether to wait for a member that holds the next index uncommitted, instead of accepting a gap. That member may
+    // have to be refilled first.
+    bool awaits_uncommitted_records = true;
   };
 
   struct Handlers {
@@ -37,6 +40,8 @@ class LogFollower {
   // Reports a committed record that is needed soon. A replica that holds it advances its commit point, and a source
   // that does not deliver it is replaced. It costs no message if the record arrives by itself.
   void add_commit_hint(const CommitPoint& point);
+  // While paused, the follower buffers one window of records, and delivers them only before a gap.
+  void set_paused(bool is_paused);
 
  private:
   class Implementation;

@@ -85,7 +85,10 @@ class QuorumStore : public Store {
   }
   std::uint64_t confirm_lease() override { return writer_->request_round(); }
   void set_standbys(std::vector<std::string> addresses) override { writer_->set_standbys(std::move(addresses)); }
-  const std::string& get_throttle_reason() const override { return manager_->get_throttle_reason(); }
+  const std::string& get_throttle_reason() const override {
+    const CommitPacer& pacer = writer_->get_pacer();
+    return pacer.should_wait(loop_.get_time()) ? pacer.get_reason() : manager_->get_throttle_reason();
+  }
   bool needs_history_time() const override { return manager_ && manager_->has_pending_moves(); }
   std::optional<Error> find_write_error() const override {
     const std::optional<Error> error = writer_->find_write_error();
@@ -127,7 +130,10 @@ class QuorumStore : public Store {
 
   void describe_store(proto::NodeStatus& status) const override {
     status.set_election_obstacle(election_obstacle_);
-    if (manager_) status.set_throttle_reason(manager_->get_throttle_reason());
+    if (manager_) {
+      const std::string& reason = manager_->get_throttle_reason();
+      status.set_throttle_reason(reason.empty() ? writer_->get_pacer().get_reason() : reason);
+    }
     const TopologyPtr& topology = directory_.get_topology();
     if (!topology) {
       status.set_election_obstacle("no reachable table server holds a log; `tillerkv init` creates a cluster");

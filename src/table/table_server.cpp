@@ -16,9 +16,9 @@ Result<std::unique_ptr<TableServer>> TableServer::open(Host& host, const TableOp
   RETURN_IF_ERROR(log);
   std::unique_ptr<TableServer> server(new TableServer());
   server->log_replica_ = std::make_unique<LogReplica>(host, log_loop, identity, options.log, std::move(*log));
-  server->shard_replica_ = std::make_unique<ShardReplica>(
-      host, identity, options.table_addresses, options.shard, std::move(open_rows),
-      std::bind_front(&LogReplica::report_committed_topology, server->log_replica_.get()));
+  server->shard_replica_ =
+      std::make_unique<ShardReplica>(host, identity, options.table_addresses, options.shard, std::move(open_rows),
+                                     std::bind_front(&LogReplica::report_committed_state, server->log_replica_.get()));
   return server;
 }
 

@@ -23,6 +23,21 @@ struct SimulatedNetwork::Machine {
   bool is_isolated = false;
   std::vector<const Machine*> blocked_targets;
   std::vector<SocketPtr> open_sockets;
+  struct LimitedLink {
+    double bytes_per_second = 0;
+    Duration idle_time{};
+  };
+  std::map<std::string, LimitedLink> limited_links;  // By target address.
+
+  // Returns the time until the frame has left the link.
+  Duration enqueue_frame(const Machine& target, std::size_t frame_bytes, Duration now) {
+    const auto entry = limited_links.find(target.address);
+    if (entry == limited_links.end() || entry->second.bytes_per_second == 0) return Duration::zero();
+    LimitedLink& link = entry->second;
+    const std::chrono::duration<double> transfer(static_cast<double>(frame_bytes) / link.bytes_per_second);
+    link.idle_time = std::max(link.idle_time, now) + std::chrono::duration_cast<Duration>(transfer);
+    return link.idle_time - now;
+  }
 
   bool can_reach(const Machine& target) const {
     if (&target == this) return !is_powered_off;
@@ -124,6 +139,11 @@ void SimulatedNetwork::set_blocked(const std::string& source_address, const std:
   retry_held_frames();
 }
 
+void SimulatedNetwork::set_bandwidth(const std::string& source_address, const std::string& target_address,
+                                     double bytes_per_second) {
+  get_machine(source_address).limited_links[target_address].bytes_per_second = bytes_per_second;
+}
+
 void SimulatedNetwork::set_partitioned(const std::string& first_address, const std::string& second_address,
                                        bool is_partitioned) {
   set_blocked(first_address, second_address, is_partitioned);
@@ -205,7 +225,8 @@ void SimulatedNetwork::write_output(const SocketPtr& socket) {
       scheduler_.extend_trace(XXH3_64bits(payload.data(), payload.size()));
       peer->unread_bytes += payload.size();
       if (payload.size() > kMaxFrameBytes) abort_socket(socket, /*should_notify_peer=*/true);
-      send_segment(peer, {Segment::Kind::frame, std::move(payload)}, latency);
+      const Duration queue_delay = socket->machine.enqueue_frame(peer->machine, payload.size(), scheduler_.get_time());
+      send_segment(peer, {Segment::Kind::frame, std::move(payload)}, latency + queue_delay);
     }
     if (scheduler_.get_random().draw_bool(options_.reset_probability))
       abort_socket(socket, /*should_notify_peer=*/true);

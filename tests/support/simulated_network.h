@@ -65,6 +65,8 @@ class SimulatedNetwork {
   void set_isolated(const std::string& address, bool is_isolated);
   // Undoes the three calls above. None of them affects the connections of a host to itself.
   void heal_partitions();
+  // The frames from `source_address` to `target_address` share one queue with this rate. 0 removes the limit.
+  void set_bandwidth(const std::string& source_address, const std::string& target_address, double bytes_per_second);
   // Resets each connection between the two addresses with `probability`; an empty `second_address` matches all.
   // With `is_half_open`, only the first address is told, and the other learns of it when it next sends.
   void reset_connections(const std::string& first_address, const std::string& second_address = "",

@@ -16,7 +16,7 @@ constexpr std::uint64_t kStalledSyncMs = 1000;
 
 bool counts_in_quorum(const TableState& table) {
   return table.log && table.log->is_verified() && !table.log->has_disk_error() &&
-         table.log->sync_pending_ms() < kStalledSyncMs;
+         table.log->sync_pending_ms() < kStalledSyncMs && table.log->lag_ms() < kMaxLogLagMs;
 }
 
 bool can_read_shard(const TableState& table, const proto::Shard& shard) {
@@ -59,6 +59,10 @@ void add_table_problems(const std::string& name, const TableState& table, bool i
   if (is_log_member && !table.log->is_verified()) {
     add_problem(fmt::format("is unverified{} and counts in no quorum until it has caught up from a leader",
                             table.log->has_lost_state() ? " (its disk is empty, old or damaged)" : ""));
+  }
+  if (table.log->lag_ms() >= kMaxLogLagMs) {
+    add_problem(fmt::format("has a lagging log: it is {} ms behind, so newer commits have one copy fewer",
+                            table.log->lag_ms()));
   }
   if (!table.shard) return add_problem("does not report its shards: " + table.shard.error().message);
   if (table.shard->has_error()) add_problem("cannot apply records: " + describe_error(table.shard->error()));

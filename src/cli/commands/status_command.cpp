@@ -30,6 +30,7 @@ std::string_view get_table_state_name(const TableState& table, bool is_log_membe
   if (!table.log) return "unreachable";
   if (table.log->has_disk_error() || !table.shard || table.shard->has_error()) return "failing";
   if (is_log_member && !table.log->is_verified()) return "unverified";
+  if (table.log->lag_ms() >= kMaxLogLagMs) return "lagging";
   return is_draining ? "draining" : "serving";
 }
 
@@ -53,6 +54,7 @@ Json describe_table(const std::string& name, const TableState& table, const prot
                  {"base_index", table.log->base_index()},
                  {"last_index", table.log->last_index()},
                  {"commit_index", table.log->commit_index()},
+                 {"lag_ms", table.log->lag_ms()},
                  {"sync_pending_ms", table.log->sync_pending_ms()}});
   }
   if (table.shard) {

@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <numeric>
+
 #include "common/logging.h"
 #include "common/test_hooks.h"
 
@@ -14,6 +16,8 @@ constexpr Duration kRecoveryTimeout = 5s;
 constexpr Duration kFetchTimeout = 1s;
 // A replica that lacks at most this many committed records is current.
 constexpr std::uint64_t kMaxCurrentLag = 256;
+// The log is saturated while the uncommitted records fill this part of a replica's window.
+constexpr std::size_t kSaturatedWindowDivisor = 8;
 
 }  // namespace
 
@@ -25,6 +29,7 @@ LogWriter::LogWriter(EventLoop& loop, LogDirectory& directory, proto::Holder hol
       options_(options),
       handlers_(std::move(handlers)),
       last_fetch_id_(loop.draw_random() >> 1),
+      pacer_(loop.get_time()),
       recovery_progress_time_(loop.get_time()),
       flush_timer_(loop.create_timer([this] { flush_messages(); })),
       event_timer_(loop.create_timer([this] { report_events(); })),
@@ -90,7 +95,12 @@ void LogWriter::append_topology(proto::Topology topology) {
 }
 
 void LogWriter::append_record(LogRecordPtr record) {
-  tail_bytes_ += record->get_bytes().size();
+  const std::size_t bytes = record->get_bytes().size();
+  tail_bytes_ += bytes;
+  appended_bytes_ += bytes;
+  const bool is_saturated =
+      appended_bytes_ - committed_bytes_ >= options_.replica_window_bytes / kSaturatedWindowDivisor;
+  pacer_.record_append(bytes, is_saturated, loop_.get_time());
   tail_.push_back(std::move(record));
   schedule_flush();
 }
@@ -124,24 +134,64 @@ proto::AppendRequest& LogWriter::start_request(const ReplicaProgress& progress, 
 }
 
 void LogWriter::send_records(const std::string& name, ReplicaProgress& progress) {
-  const auto can_send_record = [&] {
-    return progress.sent_index < tail_.back()->get_header().index &&
-           progress.unacknowledged_bytes < options_.replica_window_bytes;
-  };
-  if (progress.sent_index + 1 < get_tail_start()) {
-    if (can_send_record() && progress.fetch_id == 0) request_fetch(name, progress);
+  if (is_serving()) {
+    update_refill(name, progress);
+  } else if (progress.sent_index + 1 < get_tail_start()) {
+    if (progress.unacknowledged_bytes < options_.replica_window_bytes && progress.fetch_id == 0) {
+      request_fetch(name, progress);
+    }
     return;
   }
-  while (can_send_record() || progress.sent_commit_index < std::min(commit_index_, progress.sent_index)) {
+  const LogRecord* record = find_next_record(progress);
+  while (record || progress.sent_commit_index < std::min(commit_index_, progress.sent_index)) {
     proto::Message message;
     proto::AppendRequest& request = start_request(progress, message);
     const std::size_t limit = progress.unacknowledged_bytes + kMaxRequestBytes;
-    while (can_send_record() && progress.unacknowledged_bytes < limit) {
-      progress.add_record(*tail_[progress.sent_index + 1 - get_tail_start()], request);
+    for (; record && progress.unacknowledged_bytes < limit; record = find_next_record(progress)) {
+      progress.add_record(*record, request);
     }
     progress.sent_commit_index = std::min(commit_index_, progress.sent_index);
     directory_.send_message(name, message);
   }
+}
+
+const LogRecord* LogWriter::find_next_record(const ReplicaProgress& progress) const {
+  const std::uint64_t index = progress.sent_index + 1;
+  if (progress.unacknowledged_bytes >= options_.replica_window_bytes || index > tail_.back()->get_header().index) {
+    return nullptr;
+  }
+  if (index >= get_tail_start()) return tail_[index - get_tail_start()].get();
+  return progress.refill ? progress.refill->find_record(index) : nullptr;
+}
+
+void LogWriter::update_refill(const std::string& name, ReplicaProgress& progress) {
+  const std::uint64_t next_index = progress.sent_index + 1;
+  if (next_index >= get_tail_start()) {
+    // A replica at the start of the tail may leave it again.
+    if (next_index >= std::midpoint(get_tail_start(), commit_index_)) progress.refill.reset();
+  } else if (!progress.refill) {
+    count_probe("log_refill_started");
+    progress.fetch_id = 0;
+    progress.refill =
+        std::make_unique<ReplicaRefill>(loop_, directory_, next_index, commit_point_, [this] { schedule_flush(); });
+  }
+  std::optional<proto::LogBase> base = progress.refill ? progress.refill->take_base() : std::nullopt;
+  if (!base || base->point().index() <= progress.sent_index) return;
+  // A source also skips the records that it cannot read, but only trimmed ones are stored in the shard replicas.
+  std::uint64_t trimmed_index = std::max(trim_index_, kGenesisPoint.index);
+  for (const auto& [address, replica] : directory_.get_replicas()) {
+    trimmed_index = std::max(trimmed_index, replica.notice.base_index());
+  }
+  if (base->point().index() > std::min(trimmed_index, commit_index_)) return progress.refill.reset();
+  send_base(name, progress, std::move(*base));
+}
+
+void LogWriter::send_base(const std::string& name, ReplicaProgress& progress, proto::LogBase base) {
+  progress.sent_index = base.point().index();
+  progress.sent_epoch = base.point().epoch();
+  proto::Message message;
+  *start_request(progress, message).mutable_base() = std::move(base);
+  directory_.send_message(name, message);
 }
 
 void LogWriter::request_fetch(const std::string& name, ReplicaProgress& progress) {
@@ -175,13 +225,9 @@ Result<void> LogWriter::handle_fetch_reply(proto::FetchReply& reply) {
   }
   auto& [name, progress] = *entry;
   progress.fetch_id = 0;
-  if (reply.has_base()) {
-    progress.sent_index = reply.base().point().index();
-    progress.sent_epoch = reply.base().point().epoch();
-  }
+  if (reply.has_base()) send_base(name, progress, std::move(*reply.mutable_base()));
   proto::Message message;
   proto::AppendRequest& request = start_request(progress, message);
-  if (reply.has_base()) *request.mutable_base() = std::move(*reply.mutable_base());
   for (std::string& bytes : *reply.mutable_records()) {
     if (progress.sent_index >= progress.fetch_last_index) break;
     const Result<LogRecordPtr> record = LogRecord::parse(std::move(bytes));
@@ -220,6 +266,8 @@ void LogWriter::handle_link_reset(const std::string& name) {
   const auto entry = replicas_.find(name);
   if (entry == replicas_.end()) return;
   entry->second = {};
+  // The replica may have been the source of a fetch.
+  for (auto& [other_name, progress] : replicas_) progress.fetch_id = 0;
   request_round();
 }
 
@@ -302,6 +350,25 @@ void LogWriter::update_commit() {
   event_timer_->start(Duration::zero());
 }
 
+// A replica lags if it lacks half of the committed records that stay in memory.
+bool LogWriter::is_lagging(const ReplicaProgress& progress) const {
+  if (progress.durable_index + 1 < get_tail_start()) return true;
+  std::size_t missing_bytes = 0;
+  for (std::uint64_t index = progress.durable_index + 1; index <= commit_index_; ++index) {
+    missing_bytes += tail_[index - get_tail_start()]->get_bytes().size();
+  }
+  return missing_bytes > options_.retained_log_bytes / 2;
+}
+
+void LogWriter::update_pacer() {
+  CommitPacer::Samples samples;
+  for (auto& [name, progress] : replicas_) {
+    const std::uint64_t acknowledged_bytes = std::exchange(progress.acknowledged_bytes, 0);
+    if (acknowledged_bytes > 0) samples[name] = {acknowledged_bytes, is_lagging(progress)};
+  }
+  pacer_.end_period(samples, loop_.get_time());
+}
+
 void LogWriter::handle_tick() {
   tick_timer_->start(options_.lease_duration / kHeartbeatsPerLease);
   const Instant now = loop_.get_time();
@@ -319,6 +386,7 @@ void LogWriter::handle_tick() {
   for (auto& [name, progress] : replicas_) {
     if (now - progress.fetch_time > kFetchTimeout) progress.fetch_id = 0;
   }
+  if (pacer_.is_period_over(now)) update_pacer();
   start_round();
   schedule_flush();
 }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "store/lease/commit_pacer.h"
 #include "store/lease/election.h"
 #include "store/lease/replica_progress.h"
 #include "store/log_control.h"
@@ -38,6 +39,7 @@ class LogWriter : public LogControl {
   std::uint64_t get_confirmed_round() const { return confirmed_round_; }
   // Returns a replica's error if too few can write for a quorum.
   std::optional<Error> find_write_error() const;
+  const CommitPacer& get_pacer() const { return pacer_; }
 
   const TopologyPtr& get_topology() const override { return topology_; }
   bool can_change_topology() const override;
@@ -60,11 +62,17 @@ class LogWriter : public LogControl {
   void flush_messages();
   proto::AppendRequest& start_request(const ReplicaProgress& progress, proto::Message& message) const;
   void send_records(const std::string& name, ReplicaProgress& progress);
+  void update_refill(const std::string& name, ReplicaProgress& progress);
+  void send_base(const std::string& name, ReplicaProgress& progress, proto::LogBase base);
+  // Returns null unless the record after the replica's sent position is in memory and fits into its window.
+  const LogRecord* find_next_record(const ReplicaProgress& progress) const;
   void request_fetch(const std::string& name, ReplicaProgress& progress);
   void send_heartbeat(const std::string& name, ReplicaProgress& progress);
   void start_round();
   void update_commit();
   void update_confirmation();
+  bool is_lagging(const ReplicaProgress& progress) const;
+  void update_pacer();
   void handle_tick();
   void report_failure(std::string reason);
   void report_events();
@@ -84,10 +92,12 @@ class LogWriter : public LogControl {
   std::size_t tail_bytes_ = 0;
   std::uint64_t commit_index_ = 0;
   CommitPoint commit_point_;
+  std::uint64_t appended_bytes_ = 0;
   std::uint64_t committed_bytes_ = 0;
   std::uint64_t trim_index_ = 0;
   std::uint64_t learner_change_index_ = 0;  // 0 if the learner has not changed in this epoch.
   std::uint64_t last_fetch_id_;
+  CommitPacer pacer_;
 
   std::uint64_t started_round_ = 0;
   std::uint64_t requested_round_ = 0;

@@ -10,6 +10,7 @@ void ReplicaProgress::align_with(const proto::LogStatus& status, std::span<const
   unacknowledged_bytes = 0;
   sent_commit_index = 0;
   fetch_id = 0;
+  refill.reset();
   // A committed prefix always matches, and a replica ignores the epoch that accompanies it.
   sent_index = status.commit_index();
   sent_epoch = 0;
@@ -42,6 +43,7 @@ void ReplicaProgress::acknowledge_records(std::uint64_t index) {
   durable_index = std::max(durable_index, index);
   while (!unacknowledged.empty() && unacknowledged.front().index <= durable_index) {
     unacknowledged_bytes -= unacknowledged.front().bytes;
+    acknowledged_bytes += unacknowledged.front().bytes;
     unacknowledged.pop_front();
   }
 }

@@ -7,6 +7,7 @@
 #include "common/time.h"
 #include "log.pb.h"
 #include "protocol/log_record.h"
+#include "store/lease/replica_refill.h"
 
 namespace tillerkv {
 
@@ -34,6 +35,7 @@ struct ReplicaProgress {
   std::uint64_t durable_index = 0;
   std::deque<SentRecord> unacknowledged;
   std::size_t unacknowledged_bytes = 0;
+  std::uint64_t acknowledged_bytes = 0;  // In the present period of the CommitPacer.
   std::uint64_t acknowledged_round = 0;
   Instant reply_time;
   std::optional<Error> disk_error;
@@ -44,7 +46,10 @@ struct ReplicaProgress {
   std::uint64_t verify_round = 0;
   std::uint64_t verify_index = 0;
 
-  // The read from another replica of the records that this one lacks; 0 if none is outstanding.
+  // Until `epoch_start` is committed, the records that this replica lacks may be uncommitted, and are fetched from an
+  // aligned replica. After that, they are streamed.
+  std::unique_ptr<ReplicaRefill> refill;
+  // 0 if no fetch is outstanding.
   std::uint64_t fetch_id = 0;
   std::uint64_t fetch_last_index = 0;
   Instant fetch_time;

@@ -120,6 +120,7 @@ void LogReplica::handle_close(ChannelId id) {
 void LogReplica::handle_tick() {
   tick_timer_->start(kTickInterval);
   trim_log();
+  update_lag();
   broadcaster_.update_presence();
   publisher_.schedule_publication();
   send_notice(true);
@@ -201,6 +202,7 @@ Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& reque
     is_refused = !*is_stored;
   }
   advance_commit(std::min(request.commit_index(), alignment_.matched_index));
+  if (request.commit_index() > announced_point_.index) announced_point_ = {.index = request.commit_index()};
   trim_index_ = std::max(trim_index_, request.trim_index());
   if (request.verify_incarnation() == identity_.incarnation) alignment_.verify_index = request.verify_index();
   verify_if_caught_up();
@@ -358,19 +360,32 @@ void LogReplica::become_verified() {
   });
 }
 
+void LogReplica::report_committed_state(TopologyPtr topology, const CommitPoint& point) {
+  loop_.post([this, topology = std::move(topology), point] {
+    if (point.index >= announced_point_.index) announced_point_ = point;
+    if (std::exchange(announced_topology_, topology) != topology) detect_obsolete_log();
+  });
+}
+
 // A former member never catches up, so an old disk of one would count as intact forever, in an election of the
 // membership that this disk names.
-void LogReplica::report_committed_topology(TopologyPtr topology) {
-  loop_.post([this, topology = std::move(topology)] {
-    if (is_verified_ || is_verifying_ || state_.has_lost_state() || !is_safeguard_enabled("obsolete_log")) return;
-    // A record that is not yet committed may have made the learner a member.
-    if (contains_name(topology->log_members(), identity_.name) || topology->log_learner() == identity_.name) return;
-    const TopologyPtr stored_topology = index_.find_topology(index_.get_last().index);
-    if (stored_topology && stored_topology->index() >= topology->index()) return;
-    count_probe("log_found_obsolete");
-    LOG_INFO("the log is obsolete: this server is no log member in the topology of index {}", topology->index());
-    state_.set_has_lost_state(true);
-    save_state();
+void LogReplica::detect_obsolete_log() {
+  if (is_verified_ || is_verifying_ || state_.has_lost_state() || !is_safeguard_enabled("obsolete_log")) return;
+  const proto::Topology& topology = *announced_topology_;
+  // A record that is not yet committed may have made the learner a member.
+  if (contains_name(topology.log_members(), identity_.name) || topology.log_learner() == identity_.name) return;
+  const TopologyPtr stored_topology = index_.find_topology(index_.get_last().index);
+  if (stored_topology && stored_topology->index() >= topology.index()) return;
+  count_probe("log_found_obsolete");
+  LOG_INFO("the log is obsolete: this server is no log member in the topology of index {}", topology.index());
+  state_.set_has_lost_state(true);
+  save_state();
+}
+
+void LogReplica::update_lag() {
+  const bool is_member = announced_topology_ && contains_name(announced_topology_->log_members(), identity_.name);
+  lag_.add_sample(announced_point_, loop_.get_time(), [&](const CommitPoint& point) {
+    return !is_member || point.index <= commit_index_ || index_.contains_position(point.epoch, point.index);
   });
 }
 
@@ -381,6 +396,7 @@ void LogReplica::describe_replica(proto::LogStatus& status) const {
   status.set_is_verified(is_verified_);
   status.set_has_lost_state(state_.has_lost_state());
   status.set_commit_index(commit_index_);
+  status.set_lag_ms(to_milliseconds(lag_.get_lag(loop_.get_time())));
   status.set_sync_pending_ms(to_milliseconds(disk_.get_pending_duration()));
   if (disk_.get_error()) encode_error(*disk_.get_error(), *status.mutable_disk_error());
 }

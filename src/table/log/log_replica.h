@@ -8,6 +8,7 @@
 #include "table/log/log_publisher.h"
 #include "table/log/log_recovery.h"
 #include "table/log/notice_broadcaster.h"
+#include "table/log/replication_lag.h"
 
 namespace tillerkv {
 
@@ -19,8 +20,9 @@ class LogReplica {
 
   // Calls `handle_status` on the replica's loop. Thread-safe.
   void collect_status(std::function<void(proto::LogStatus)> handle_status);
-  // Lets a replica that is no log member, and so receives no appends, detect that its log is obsolete. Thread-safe.
-  void report_committed_topology(TopologyPtr topology);
+  // Passes what other log replicas announce, so that a replica that receives no appends detects that its log lags or
+  // is obsolete. `topology` may be null. Thread-safe.
+  void report_committed_state(TopologyPtr topology, const CommitPoint& point);
 
  private:
   // What the replica knows of the log of its promised epoch's holder.
@@ -52,6 +54,8 @@ class LogReplica {
   Result<void> handle_initialize(ChannelId id, const proto::Topology& topology);
   void verify_if_caught_up();
   void become_verified();
+  void detect_obsolete_log();
+  void update_lag();
 
   void describe_replica(proto::LogStatus& status) const;
   void send_status(ChannelId id, std::uint64_t request_id, bool is_granted, bool needs_shards);
@@ -70,6 +74,9 @@ class LogReplica {
   bool is_verifying_ = false;
   Alignment alignment_;
   LeaseState lease_;
+  TopologyPtr announced_topology_;
+  CommitPoint announced_point_;  // Its epoch is 0 if only its index is known.
+  ReplicationLag lag_;
 
   LogDisk disk_;
   ChannelServer channels_;

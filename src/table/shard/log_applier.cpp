@@ -22,7 +22,7 @@ constexpr Duration kReleasePollInterval = 10ms;
 LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Identity& identity,
                        const std::vector<std::string>& table_addresses, const ShardOptions& options,
                        RowStoreFactory open_store, std::function<void()> notify_readers, WatchNotifier& watches,
-                       std::function<void(TopologyPtr)> handle_topology)
+                       std::function<void(TopologyPtr, const CommitPoint&)> handle_notice)
     : loop_(loop),
       flush_loop_(host.create_loop("shard-flush")),
       state_(state),
@@ -30,7 +30,7 @@ LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Ide
       open_store_(std::move(open_store)),
       notify_readers_(std::move(notify_readers)),
       watches_(watches),
-      handle_topology_(std::move(handle_topology)),
+      handle_notice_(std::move(handle_notice)),
       directory_(loop, identity, /*is_node=*/false, table_addresses,
                  {.handle_change = [this] { handle_directory_change(); }}),
       copier_(loop, directory_, options,
@@ -45,9 +45,7 @@ LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Ide
 
 void LogApplier::handle_directory_change() {
   state_.announced_point.store_point(directory_.get_commit_point());
-  if (reported_topology_ == directory_.get_topology()) return;
-  reported_topology_ = directory_.get_topology();
-  handle_topology_(reported_topology_);
+  handle_notice_(directory_.get_topology(), directory_.get_commit_point());
 }
 
 void LogApplier::add_commit_hint(const CommitPoint& point) {

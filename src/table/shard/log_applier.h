@@ -20,7 +20,7 @@ class LogApplier {
   LogApplier(Host& host, EventLoop& loop, ShardState& state, const Identity& identity,
              const std::vector<std::string>& table_addresses, const ShardOptions& options, RowStoreFactory open_store,
              std::function<void()> notify_readers, WatchNotifier& watches,
-             std::function<void(TopologyPtr)> handle_topology);
+             std::function<void(TopologyPtr, const CommitPoint&)> handle_notice);
 
   void add_commit_hint(const CommitPoint& point);
   void handle_store_error(std::uint64_t store_generation, const Error& error);
@@ -46,8 +46,7 @@ class LogApplier {
   RowStoreFactory open_store_;
   std::function<void()> notify_readers_;
   WatchNotifier& watches_;
-  std::function<void(TopologyPtr)> handle_topology_;
-  TopologyPtr reported_topology_;
+  std::function<void(TopologyPtr, const CommitPoint&)> handle_notice_;
   LogDirectory directory_;
   std::shared_ptr<RowStore> store_;
   std::uint64_t store_generation_ = 0;

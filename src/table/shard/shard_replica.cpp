@@ -12,7 +12,7 @@ namespace tillerkv {
 class ShardReplica::Implementation {
  public:
   Implementation(Host& host, Identity identity, std::vector<std::string> table_addresses, const ShardOptions& options,
-                 RowStoreFactory open_store, std::function<void(TopologyPtr)> handle_topology)
+                 RowStoreFactory open_store, std::function<void(TopologyPtr, const CommitPoint&)> handle_notice)
       : identity_(std::move(identity)),
         table_addresses_(std::move(table_addresses)),
         apply_loop_(host.create_loop("shard-apply")),
@@ -23,7 +23,7 @@ class ShardReplica::Implementation {
               for (const auto& reader : readers_) reader->notify_change();
               watches_.notify_change();
             },
-            watches_, std::move(handle_topology)),
+            watches_, std::move(handle_notice)),
         monitor_(host.create_loop("shard-monitor"), state_, identity_.name) {
     const ShardReader::Handlers handlers{
         .handle_commit_hint = [this](const CommitPoint& point) { post_commit_hint(point); },
@@ -69,11 +69,11 @@ class ShardReplica::Implementation {
 
 ShardReplica::ShardReplica(Host& host, Identity identity, std::vector<std::string> table_addresses,
                            ShardOptions options, RowStoreFactory open_store,
-                           std::function<void(TopologyPtr)> handle_topology) {
+                           std::function<void(TopologyPtr, const CommitPoint&)> handle_notice) {
   CHECK(options.read_thread_count > 0 && options.parallel_copy_count > 0 && options.copy_bytes_per_second > 0 &&
         options.copy_rows_per_second > 0);
   implementation_ = std::make_unique<Implementation>(host, std::move(identity), std::move(table_addresses), options,
-                                                     std::move(open_store), std::move(handle_topology));
+                                                     std::move(open_store), std::move(handle_notice));
 }
 
 ShardReplica::~ShardReplica() = default;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/channel.h"
+#include "protocol/conversions.h"
 #include "protocol/topology.h"
 #include "runtime/host.h"
 #include "table/rows/row_store.h"
@@ -17,9 +18,9 @@ namespace tillerkv {
 // reported in ShardStatus, and it is reopened until it works.
 class ShardReplica {
  public:
-  // Calls `handle_topology` on the apply loop with each newer committed topology that a log replica announces.
+  // Calls `handle_notice` on the apply loop with the newest topology, or null, and commit point that were announced.
   ShardReplica(Host& host, Identity identity, std::vector<std::string> table_addresses, ShardOptions options,
-               RowStoreFactory open_store, std::function<void(TopologyPtr)> handle_topology);
+               RowStoreFactory open_store, std::function<void(TopologyPtr, const CommitPoint&)> handle_notice);
   ~ShardReplica();
 
   // Calls `handle_status` on a read loop, without a status while a range is being removed. Thread-safe.

@@ -45,6 +45,15 @@ TEST(DiagnosisTest, DoesNotCountStalledLogReplica) {
   EXPECT_EQ(get_failure_tolerance(state).log_replica_count, 0);
 }
 
+TEST(DiagnosisTest, DoesNotCountLaggingLogReplica) {
+  ClusterState state = make_healthy_state();
+  state.tables["b"].log->set_lag_ms(kMaxLogLagMs - 1);
+  EXPECT_THAT(list_problems(state), testing::IsEmpty());
+  state.tables["b"].log->set_lag_ms(kMaxLogLagMs);
+  EXPECT_THAT(list_problems(state), testing::ElementsAre(HasSubstr("table b has a lagging log")));
+  EXPECT_EQ(get_failure_tolerance(state).log_replica_count, 0);
+}
+
 TEST(DiagnosisTest, SuggestsTrustingIntactDiskWithoutQuorum) {
   ClusterState state = make_healthy_state();
   state.tables["a"].log->set_is_verified(false);

@@ -49,6 +49,18 @@ TEST(MonitorTest, HistogramBucketsAreCumulativeAndIncludeTheirLimit) {
   }
 }
 
+TEST(MonitorTest, LaggingLogIsUnreadyAndCountsInNoQuorum) {
+  proto::LogStatus status;
+  status.mutable_topology()->add_log_members("a");
+  status.set_is_verified(true);
+  EXPECT_EQ(create_log_report(status, "a").unready_reason, "");
+  status.set_lag_ms(2500);
+  const auto [metrics, unready_reason] = create_log_report(status, "a");
+  EXPECT_THAT(unready_reason, HasSubstr("2500 ms behind"));
+  EXPECT_THAT(metrics, HasSubstr("tillerkv_log_lag_seconds 2.5\n"));
+  EXPECT_THAT(metrics, HasSubstr("tillerkv_log_counts_in_quorum 0\n"));
+}
+
 TEST(MonitorTest, UnverifiedLogIsUnreadyOnlyOnMember) {
   proto::LogStatus status;
   status.mutable_topology()->add_log_members("a");

@@ -72,7 +72,7 @@ void ShardCluster::start_server(char name) {
   server.replica = std::make_unique<ShardReplica>(*server.host, Identity{.name = {name}, .address = get_address(name)},
                                                   std::vector<std::string>{ScriptedLog::kAddress}, options_,
                                                   make_memory_row_store_factory(server.disk, store_options),
-                                                  [](const TopologyPtr&) {});
+                                                  [](const TopologyPtr&, const CommitPoint&) {});
 }
 
 void ShardCluster::stop_server(char name, CrashMode mode) {
