@@ -14,15 +14,22 @@ namespace tillerkv {
 class LoadSampler {
  public:
   static constexpr std::uint64_t kSampleInterval = 64;
+  // A write counts as one more operation for each this many bytes.
+  static constexpr std::size_t kBytesPerOperation = 1024;
 
   // Selects one operation in kSampleInterval, at random, on one loop.
   class Selector {
    public:
     explicit Selector(EventLoop& loop) : loop_(loop) {}
-    bool should_sample() {
-      if (--countdown_ > 0) return false;
-      countdown_ = 1 + loop_.draw_random() % (2 * kSampleInterval - 1);
-      return true;
+    bool should_sample() { return count_samples(1) > 0; }
+    // Returns how many of the next `operation_count` operations are selected.
+    int count_samples(std::uint64_t operation_count) {
+      int sample_count = 0;
+      for (; operation_count >= countdown_; ++sample_count) {
+        operation_count -= std::exchange(countdown_, 1 + loop_.draw_random() % (2 * kSampleInterval - 1));
+      }
+      countdown_ -= operation_count;
+      return sample_count;
     }
 
    private:

@@ -52,9 +52,11 @@ void ShardWriter::publish_view() {
 void ShardWriter::add_entries(const LogRecord& record) {
   record.visit_entries([this](Version version, std::string_view mutations) {
     entries_.push_back({version, mutations});
-    if (!load_selector_.should_sample()) return;
     visit_mutations(mutations, [this](const Mutation& mutation) {
-      state_.load_sampler.add_key(mutation.key, loop_.draw_random());
+      const std::uint64_t operation_count = 1 + mutation.operand.size() / LoadSampler::kBytesPerOperation;
+      for (int count = load_selector_.count_samples(operation_count); count > 0; --count) {
+        state_.load_sampler.add_key(mutation.key, loop_.draw_random());
+      }
     });
   });
 }

@@ -23,13 +23,31 @@ std::string find_load_split_key(std::span<const std::string> keys) {
   return lower_count >= upper_count ? *first : *last;
 }
 
-// Each part of a split shard starts with half of its load: one round has too few samples to replace that average.
-std::optional<double> find_previous_load(const ShardMeasurements& previous, const KeyRange& range) {
+std::span<const std::string> select_keys(std::span<const std::string> keys, std::string_view begin,
+                                         std::string_view end) {
+  return {std::ranges::lower_bound(keys, begin), std::ranges::lower_bound(keys, end)};
+}
+
+// False for the split key of an earlier round if the load has moved on, as at the end of a queue or of a bulk load in
+// key order. A split there would leave all the load in one part.
+bool is_load_divided(std::span<const std::string> keys, std::string_view split_key) {
+  const auto lower_count = std::ranges::lower_bound(keys, split_key) - keys.begin();
+  return std::min(lower_count, std::ssize(keys) - lower_count) > std::ssize(keys) / 20;
+}
+
+// The parts of a split shard divide its load as they divide the sorted `keys`: one round has too few samples to replace
+// that average.
+std::optional<double> find_previous_load(const ShardMeasurements& previous, const KeyRange& range,
+                                         std::span<const std::string> keys) {
   const auto next = previous.upper_bound(range.begin);
   if (next == previous.begin()) return std::nullopt;
   const auto& [begin, report] = *std::prev(next);
   if (report.end() < range.end) return std::nullopt;
-  return report.sustained_load() / (begin == range.begin && report.end() == range.end ? 1 : 2);
+  if (begin == range.begin && report.end() == range.end) return report.sustained_load();
+  const std::size_t total_count = select_keys(keys, begin, report.end()).size();
+  if (total_count == 0) return report.sustained_load() / 2;
+  return report.sustained_load() * static_cast<double>(select_keys(keys, range.begin, range.end).size()) /
+         static_cast<double>(total_count);
 }
 
 }  // namespace
@@ -62,6 +80,7 @@ void StoreMonitor::measure_shards(RowStore& store, const proto::Topology& topolo
   const double rate_per_key =
       static_cast<double>(sample.operation_count) / seconds / std::max(1.0, static_cast<double>(sample.keys.size()));
   const ShardMeasurements previous = std::exchange(shards_, {});
+  auto previous_split_keys = std::exchange(load_split_keys_, {});
   const std::size_t split_key_period = previous.size() / kSplitKeysPerRound + 1;
   ++round_;
   for (int index = 0; index < topology.shards_size(); ++index) {
@@ -75,12 +94,13 @@ void StoreMonitor::measure_shards(RowStore& store, const proto::Topology& topolo
     const bool is_unchanged = old != previous.end() && old->second.end() == range.end;
     const bool is_reusable = is_unchanged && (round_ + shards_.size()) % split_key_period != 0;
     report.set_size_split_key(is_reusable ? old->second.size_split_key() : store.find_split_key(range));
-    const std::span keys(std::ranges::lower_bound(sample.keys, range.begin),
-                         std::ranges::lower_bound(sample.keys, range.end));
+    const std::span keys = select_keys(sample.keys, range.begin, range.end);
     const double rate = rate_per_key * static_cast<double>(keys.size());
     report.set_operations_per_second(static_cast<std::uint64_t>(rate));
-    report.set_sustained_load(std::lerp(find_previous_load(previous, range).value_or(rate), rate, kLoadSmoothing));
-    report.set_load_split_key(find_load_split_key(keys));
+    report.set_sustained_load(
+        std::lerp(find_previous_load(previous, range, sample.keys).value_or(rate), rate, kLoadSmoothing));
+    const std::string& split_key = load_split_keys_[range.begin] = find_load_split_key(keys);
+    if (is_load_divided(keys, previous_split_keys[range.begin])) report.set_load_split_key(split_key);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 
@@ -21,6 +22,7 @@ class StoreMonitor {
   ShardState& state_;
   std::string server_name_;
   ShardMeasurements shards_;
+  std::map<std::string, std::string> load_split_keys_;  // Of the last round, by `begin`, whether reported or not.
   Instant sample_time_;
   std::uint64_t round_ = 0;
   std::unique_ptr<Timer> timer_;

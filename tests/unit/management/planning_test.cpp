@@ -144,7 +144,7 @@ TEST(ShardPlacementTest, IgnoresLoadNoiseOfManyServers) {
   SimulatedRandom random(1);
   const int move_count = count_moves(cluster, 50, [&] {
     for (auto first = cluster.key_loads.begin(); first != cluster.key_loads.end(); first += 32) {
-      std::fill_n(first, 32, random.draw_integer(70, 130));
+      std::fill_n(first, 32, random.draw_integer(50, 150));
     }
   });
   EXPECT_EQ(move_count, 0);
