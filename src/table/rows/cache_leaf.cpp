@@ -30,7 +30,7 @@ SegmentContent merge_writes(SegmentContent content, std::span<const CacheLeaf::W
       if (order > 0) break;
       if (order < 0) rows.push_back(*old_row);
     }
-    if (row.value) rows.push_back({key_suffix, *row.value});
+    if (row.value) rows.push_back({key_suffix, *row.value, row.version});
     content.version = std::max(content.version, row.version);
   }
   rows.insert(rows.end(), old_row, content.rows.end());

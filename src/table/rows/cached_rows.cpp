@@ -33,6 +33,7 @@ Result<std::optional<std::string>> read_packed_rows(const RowLayer& layer, std::
       return std::nullopt;
     }
     append_row(packed_rows, position.key, *position.row->value);
+    append_varint(packed_rows, position.row->version);
     RETURN_IF_ERROR(cursor->advance_key());
   }
   return packed_rows;
@@ -107,7 +108,7 @@ class CachedRows::Cursor final : public LayerCursor {
     row_key_.assign(segment_.get_prefix()).append(row.key_suffix);
     position_.is_at_end = false;
     position_.key = row_key_;
-    position_.row = RowVersion{remaining_.version, row.value};
+    position_.row = RowVersion{row.version, row.value};
     return true;
   }
 
@@ -143,7 +144,7 @@ Result<void> CachedRows::find_segment(const ReadView& view, std::string_view key
 }
 
 void CachedRows::fill_row(const ReadView& view, const HashedKey& key, const RowVersion& row) {
-  const SegmentRow segment_row{key.bytes, row.value.value_or("")};
+  const SegmentRow segment_row{key.bytes, row.value.value_or(""), row.version};
   if (segment_row.is_too_large()) return;
   const std::uint64_t last_flush = view.find_last_valid_flush(
       [&](const WriteBuffer& buffer) { return buffer.find_row(key, kNewestVersion).has_value(); });
@@ -169,7 +170,7 @@ Result<RowSegment> CachedRows::load_range(const ReadView& view, std::string_view
   if (old_count > 0) failure_count.store(old_count - 1, std::memory_order_relaxed);
   std::vector<SegmentRow> rows;
   for (ByteReader reader(**packed_rows); !reader.is_at_end();)
-    rows.push_back({reader.read_string(), reader.read_string()});
+    rows.push_back({reader.read_string(), reader.read_string(), reader.read_varint()});
   const SegmentContent content{begin, end, view.flushed->version, 0, rows};
   cache_.fill_segment(content, view.find_last_valid_flush(
                                    [&](const WriteBuffer& buffer) { return buffer.may_affect_range(begin, end); }));

@@ -219,9 +219,11 @@ Result<void> RowDatabase::check_compactions() const { return listener_->get_resu
 Result<void> RowDatabase::append_value(const ReadView& view, const HashedKey& key, Version version, KeyGroup& group,
                                        std::string& values) {
   RETURN_IF_ERROR(cached_rows_.find_segment(view, key.bytes, version, group));
-  if (group.segment && group.segment.get_version() <= version) {
-    append_optional_value(values, group.segment.find_value(key.bytes));
-    return {};
+  if (group.segment) {
+    if (const RowVersion row = group.segment.find_row(key.bytes); row.version <= version) {
+      append_optional_value(values, row.value);
+      return {};
+    }
   }
   const FlushedState& state = *view.flushed;
   rocksdb::ReadOptions options;

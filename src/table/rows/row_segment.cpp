@@ -16,14 +16,16 @@ constexpr std::size_t kChargePerRow = 24;
 struct RowHeader {
   std::uint16_t key_size;
   std::uint16_t value_size;
+  // The version of the segment less that of the row; saturating.
+  std::uint32_t age;
 };
 
-SegmentRow take_row(std::string_view& packed_rows) {
+SegmentRow take_row(std::string_view& packed_rows, Version segment_version) {
   RowHeader header{};
   std::memcpy(&header, packed_rows.data(), sizeof(header));
   const char* key = packed_rows.data() + sizeof(header);
   packed_rows.remove_prefix(sizeof(header) + header.key_size + header.value_size);
-  return {{key, header.key_size}, {key + header.key_size, header.value_size}};
+  return {{key, header.key_size}, {key + header.key_size, header.value_size}, segment_version - header.age};
 }
 
 // Returns the number of rows for the first segment. It ends where adjacent keys have the shortest common prefix, which
@@ -79,7 +81,8 @@ RowSegment::RowSegment(const SegmentContent& content) {
   append_bytes(content.end);
   for (const SegmentRow& row : content.rows) {
     const std::string_view key_suffix = row.key_suffix.substr(omitted_size);
-    const RowHeader header{static_cast<std::uint16_t>(key_suffix.size()), static_cast<std::uint16_t>(row.value.size())};
+    const RowHeader header{static_cast<std::uint16_t>(key_suffix.size()), static_cast<std::uint16_t>(row.value.size()),
+ static_cast<std::uint32_t>(std::min<Version>(content.version - row.version, UINT32_MAX))};
     append_bytes({reinterpret_cast<const char*>(&header), sizeof(header)});
     append_bytes(key_suffix);
     append_bytes(row.value);
@@ -121,18 +124,18 @@ RowSegment RowSegment::copy_segment() const {
   return copy;
 }
 
-std::optional<std::string_view> RowSegment::find_value(std::string_view key) const {
+RowVersion RowSegment::find_row(std::string_view key) const {
   key.remove_prefix(get_header().prefix_size);
   for (std::string_view packed_rows = get_packed_rows(); !packed_rows.empty();) {
-    if (const SegmentRow row = take_row(packed_rows); row.key_suffix == key) return row.value;
+    if (const SegmentRow row = take_row(packed_rows, get_version()); row.key_suffix == key) return {row.version, row.value};
   }
-  return std::nullopt;
+  return {get_version(), std::nullopt};
 }
 
 SegmentContent RowSegment::decode_content(std::vector<SegmentRow>& rows) const {
   rows.clear();
   rows.reserve(kMaxSegmentBytes / kChargePerRow);
-  for (std::string_view packed_rows = get_packed_rows(); !packed_rows.empty();) rows.push_back(take_row(packed_rows));
+  for (std::string_view packed_rows = get_packed_rows(); !packed_rows.empty();) rows.push_back(take_row(packed_rows, get_version()));
   return {get_begin(), get_end(), get_version(), get_header().prefix_size, rows};
 }
 

@@ -2,12 +2,11 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
 
-#include "tillerkv/error.h"
+#include "table/rows/row_layer.h"
 
 namespace tillerkv {
 
@@ -19,6 +18,8 @@ struct SegmentRow {
 
   std::string_view key_suffix;
   std::string_view value;
+  // The row has not changed after this version.
+  Version version = 0;
 };
 
 // All rows of the non-empty range [begin, end), in ascending order. None has changed after `version`.
@@ -57,7 +58,7 @@ class RowSegment {
   std::string_view get_prefix() const { return get_begin().substr(0, get_header().prefix_size); }
   bool contains_key(std::string_view key) const { return bytes_ && key >= get_begin() && key < get_end(); }
   // Requires: contains_key(key).
-  std::optional<std::string_view> find_value(std::string_view key) const;
+  RowVersion find_row(std::string_view key) const;
   // Replaces `rows`, to which the result refers.
   SegmentContent decode_content(std::vector<SegmentRow>& rows) const;
 

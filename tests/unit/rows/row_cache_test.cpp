@@ -111,7 +111,7 @@ class RowCacheTest : public RandomKeyTest {
     Rows rows;
     for (const SegmentRow& row : segment.decode_content(segment_rows).rows) {
       rows.emplace_back(std::string(segment.get_prefix()).append(row.key_suffix), row.value);
-      EXPECT_EQ(segment.find_value(rows.back().first), row.value);
+      EXPECT_EQ(segment.find_row(rows.back().first).value, row.value);
     }
     EXPECT_EQ(rows, Rows(rows_.lower_bound(segment.get_begin()), rows_.lower_bound(segment.get_end())));
     return true;
