@@ -42,8 +42,15 @@ SegmentContent merge_writes(SegmentContent content, std::span<const CacheLeaf::W
 
 CacheLeaf::CacheLeaf(std::string begin, std::string end) : begin_(std::move(begin)) { set_end(std::move(end)); }
 
+void CacheLeaf::prefetch_slots() const { prefetch_bytes(slots_.data(), slots_.size() * sizeof(Slot)); }
+
+void CacheLeaf::prefetch_segment(std::string_view key) const {
+  const auto above = std::ranges::upper_bound(slots_, load_key_word(key), {}, &Slot::key_word);
+  if (above != slots_.begin()) prefetch_bytes(above[-1].segment.get_address(), above[-1].segment_size);
+}
+
 RowSegment CacheLeaf::find_segment(std::string_view key, bool is_below_key, bool counts_as_use) {
-  prefetch_bytes(slots_.data(), slots_.size() * sizeof(Slot));
+  prefetch_slots();
   const std::size_t count = count_segments_below(key, /*is_inclusive=*/!is_below_key);
   if (count == 0) return {};
   Slot& slot = slots_[count - 1];
@@ -60,7 +67,7 @@ void CacheLeaf::apply_writes(std::span<const Write> writes) {
     std::size_t write_index;
   };
   absl::InlinedVector<Group, 64> groups;
-  prefetch_bytes(slots_.data(), slots_.size() * sizeof(Slot));
+  prefetch_slots();
   for (std::size_t index = 0; index < writes.size(); ++index) {
     const std::size_t count = count_segments_below(writes[index].key, /*is_inclusive=*/true);
     if (count == 0 || (!groups.empty() && groups.back().slot_index == count - 1)) continue;
@@ -135,11 +142,14 @@ std::uint64_t CacheLeaf::load_key_word(std::string_view key) const {
 
 std::size_t CacheLeaf::count_segments_below(std::string_view key, bool is_inclusive) const {
   const std::uint64_t key_word = load_key_word(key);
+  // Only segments with an equal word are loaded, all at once.
+  const auto first = std::ranges::lower_bound(slots_, key_word, {}, &Slot::key_word);
+  auto last = first;
+  for (; last != slots_.end() && last->key_word == key_word; ++last) __builtin_prefetch(last->segment.get_address());
   const auto is_below = [&](const Slot& slot) {
-    if (slot.key_word != key_word) return slot.key_word < key_word;
     return is_inclusive ? slot.segment.get_begin() <= key : slot.segment.get_begin() < key;
   };
-  return std::ranges::partition_point(slots_, is_below) - slots_.begin();
+  return std::partition_point(first, last, is_below) - slots_.begin();
 }
 
 void CacheLeaf::replace_slots(std::size_t first_index, std::size_t end_index, std::vector<RowSegment>& segments,

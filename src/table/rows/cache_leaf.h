@@ -26,6 +26,8 @@ class CacheLeaf {
   // Estimates the memory of the leaf and its segments.
   std::size_t get_charged_bytes() const { return charged_bytes_; }
 
+  void prefetch_slots() const;
+  void prefetch_segment(std::string_view key) const;
   // See RowCache::Lookup.
   RowSegment find_segment(std::string_view key, bool is_below_key, bool counts_as_use);
   // Ignores the keys that no segment contains. Requires: the keys are distinct and ascending.

@@ -129,20 +129,6 @@ std::unique_ptr<LayerCursor> CachedRows::Layer::create_cursor(const Scan& scan) 
   return std::make_unique<Cursor>(rows_, view_, scan);
 }
 
-Result<void> CachedRows::find_segment(const ReadView& view, std::string_view key, Version version, KeyGroup& group) {
-  if (group.segment.contains_key(key)) return {};
-  group.segment = cache_.find_segment({key});
-  if (group.segment || group.keys.size() < 2 || version < view.flushed->version) return {};
-  std::string_view prefix = key;
-  for (const HashedKey& other : group.keys) prefix = prefix.substr(0, get_common_prefix_size(prefix, other.bytes));
-  const KeyRange range = get_prefix_range(std::string(prefix));
-  if (key >= range.end) return {};
-  auto loaded = load_range(view, range.begin, range.end);
-  RETURN_IF_ERROR(loaded);
-  group.segment = std::move(*loaded);
-  return {};
-}
-
 void CachedRows::fill_row(const ReadView& view, const HashedKey& key, const RowVersion& row) {
   const SegmentRow segment_row{key.bytes, row.value.value_or(""), row.version};
   if (segment_row.is_too_large()) return;

@@ -8,23 +8,14 @@
 
 namespace tillerkv {
 
-// Point reads that one request issues together.
-struct KeyGroup {
-  std::span<const HashedKey> keys;
-  // The segment of the last key, which often holds the next one too.
-  RowSegment segment;
-};
-
-// Reads the newest flushed rows through a RowCache. After a miss it loads a whole range if that is likely to be small:
-// the range of the scan, or all keys with the common prefix of a KeyGroup. Thread-safe.
+// Reads the newest flushed rows through a RowCache. After a miss, a scan loads its whole range if that is likely to be
+// small. Thread-safe.
 class CachedRows {
  public:
   explicit CachedRows(std::size_t capacity_bytes) : cache_(capacity_bytes) {}
 
   RowCache& get_cache() { return cache_; }
 
-  // Sets `group.segment` to a segment that contains `key`, or to null. Its version may be above `version`.
-  Result<void> find_segment(const ReadView& view, std::string_view key, Version version, KeyGroup& group);
   // Stores the state of `key` in the flushed rows of `view`.
   void fill_row(const ReadView& view, const HashedKey& key, const RowVersion& row);
 

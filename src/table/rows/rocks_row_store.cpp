@@ -23,6 +23,8 @@ constexpr std::size_t kFullDiskExtraBytes = std::size_t{128} << 20;
 constexpr std::int64_t kMaxScannedKeys = 100'000;
 // Keys whose cache misses overlap.
 constexpr std::size_t kPrefetchBatchSize = 32;
+// Fewer keys are usually close together.
+constexpr std::size_t kMinCachePrefetchCount = 8;
 // A flushed buffer stays readable for this long, so that short transactions do not need the history.
 constexpr Duration kBufferRetention = 200ms;
 constexpr Duration kPollInterval = 1s;
@@ -191,7 +193,7 @@ class RocksRowStore final : public RowStore {
     state_changed_.notify_all();
   }
 
-  Result<void> append_value(const ReadView& view, const HashedKey& key, Version version, KeyGroup& group,
+  Result<void> append_value(const ReadView& view, const HashedKey& key, Version version, RowSegment& segment,
                             std::string& values) {
     for (const auto& buffer : view.buffers) {
       if (const auto row = buffer->find_row(key, version)) {
@@ -199,13 +201,14 @@ class RocksRowStore final : public RowStore {
         return {};
       }
     }
-    if (key.bytes < kRowKeyLimit) return database_.append_value(view, key, version, group, values);
+    if (key.bytes < kRowKeyLimit) return database_.append_value(view, key, version, segment, values);
     append_optional_value(values, std::nullopt);
     return {};
   }
 
   Result<void> read_keys(const ReadView& view, std::string_view packed_keys, Version version, std::string& values) {
     absl::InlinedVector<HashedKey, kPrefetchBatchSize> keys;
+    RowSegment segment;
     for (ByteReader reader(packed_keys); !reader.is_at_end(); keys.clear()) {
       while (!reader.is_at_end() && keys.size() < kPrefetchBatchSize) {
         const HashedKey& key = keys.emplace_back(reader.read_string());
@@ -214,10 +217,10 @@ class RocksRowStore final : public RowStore {
       for (const HashedKey& key : keys) {
         for (const auto& buffer : view.buffers) buffer->prefetch_node(key);
       }
-      KeyGroup group{keys};
+      if (keys.size() >= kMinCachePrefetchCount) database_.get_cache().prefetch_segments(keys);
       for (const HashedKey& key : keys) {
         if (values.size() > kReadReplyBytes) return {};
-        RETURN_IF_ERROR(append_value(view, key, version, group, values));
+        RETURN_IF_ERROR(append_value(view, key, version, segment, values));
       }
     }
     return {};
@@ -287,8 +290,8 @@ class RocksRowStore final : public RowStore {
                         static_cast<int>(type), quote_key(key.bytes), version);
     } else if (type == MutationType::add) {
       std::string old_value;
-      KeyGroup group;
-      RETURN_IF_ERROR(append_value(*get_view(), key, kNewestVersion, group, old_value));
+      RowSegment segment;
+      RETURN_IF_ERROR(append_value(*get_view(), key, kNewestVersion, segment, old_value));
       ByteReader reader(old_value);
       active_buffer_->write_row(key, {version, apply_add(read_optional_value(reader).value_or(""), operand)});
     } else {

@@ -1,5 +1,7 @@
 #include "table/rows/row_cache.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <shared_mutex>
 
 #include "table/rows/row_store.h"
@@ -30,6 +32,25 @@ RowCache::RowCache(std::size_t capacity_bytes) : capacity_bytes_(std::max(capaci
 RowSegment RowCache::find_segment(const Lookup& lookup) {
   return lock_leaf(lookup.key, lookup.is_below_key)
       .leaf.find_segment(lookup.key, lookup.is_below_key, lookup.counts_as_use);
+}
+
+void RowCache::prefetch_segments(std::span<const HashedKey> keys) {
+  absl::InlinedVector<std::pair<CacheLeaf*, std::string_view>, 32> lookups;
+  const std::shared_lock lock(leaves_mutex_);
+  for (const HashedKey& key : keys) {
+    CacheLeaf* leaf = find_leaf(key.bytes)->leaf.get();
+    if (!lookups.empty() && lookups.back().first == leaf) continue;
+    lookups.emplace_back(leaf, key.bytes);
+    prefetch_bytes(leaf, sizeof(CacheLeaf));
+  }
+  for (const auto& [leaf, key] : lookups) {
+    const std::lock_guard leaf_lock(leaf->mutex);
+    leaf->prefetch_slots();
+  }
+  for (const auto& [leaf, key] : lookups) {
+    const std::lock_guard leaf_lock(leaf->mutex);
+    leaf->prefetch_segment(key);
+  }
 }
 
 void RowCache::fill_segment(const SegmentContent& content, std::uint64_t last_flush) {

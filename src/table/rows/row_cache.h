@@ -29,6 +29,8 @@ class RowCache {
 
   // Returns a copy of the segment, or null.
   RowSegment find_segment(const Lookup& lookup);
+  // Overlaps the processor's cache misses of later lookups of `keys`.
+  void prefetch_segments(std::span<const HashedKey> keys);
   // Stores rows that are known to be current through flush number `last_flush`, unless a later flush has started or
   // there is no room.
   void fill_segment(const SegmentContent& content, std::uint64_t last_flush);

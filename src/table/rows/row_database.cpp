@@ -141,7 +141,7 @@ Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
   state.history = std::move(*history);
   take_snapshot(state);
   // The flushes keep this range complete until the cache is full.
-  if (state.generation == 0) cached_rows_.get_cache().fill_segment({"", kRowKeyLimit}, state.flush_count);
+  if (state.generation == 0) get_cache().fill_segment({"", kRowKeyLimit}, state.flush_count);
   return state;
 }
 
@@ -165,7 +165,7 @@ Result<FlushedState> RowDatabase::flush_buffer(const FlushedState& state, const 
   const auto cleared_bytes = measure_cleared_rows(state, buffer.get_cleared_ranges());
   RETURN_IF_ERROR(cleared_bytes);
   auto versions_task = std::async(std::launch::async, [&]() -> Result<std::uint64_t> {
-    cached_rows_.get_cache().apply_flush(next.flush_count, buffer, nodes);
+    get_cache().apply_flush(next.flush_count, buffer, nodes);
     if (buffer.is_empty()) return 0;
     return write_versions_file(rows_options_, versions_file->path, nodes, buffer.get_cleared_ranges());
   });
@@ -216,11 +216,11 @@ bool RowDatabase::is_compaction_behind() const { return get_property(rocksdb::DB
 
 Result<void> RowDatabase::check_compactions() const { return listener_->get_result(); }
 
-Result<void> RowDatabase::append_value(const ReadView& view, const HashedKey& key, Version version, KeyGroup& group,
+Result<void> RowDatabase::append_value(const ReadView& view, const HashedKey& key, Version version, RowSegment& segment,
                                        std::string& values) {
-  RETURN_IF_ERROR(cached_rows_.find_segment(view, key.bytes, version, group));
-  if (group.segment) {
-    if (const RowVersion row = group.segment.find_row(key.bytes); row.version <= version) {
+  if (!segment.contains_key(key.bytes)) segment = get_cache().find_segment({key.bytes});
+  if (segment) {
+    if (const RowVersion row = segment.find_row(key.bytes); row.version <= version) {
       append_optional_value(values, row.value);
       return {};
     }
@@ -236,7 +236,7 @@ Result<void> RowDatabase::append_value(const ReadView& view, const HashedKey& ke
     row = decode_row(encoded_row.ToStringView());
   }
   if (row.version <= version) {
-    if (!group.segment) cached_rows_.fill_row(view, key, row);
+    if (!segment) cached_rows_.fill_row(view, key, row);
     append_optional_value(values, row.value);
     return {};
   }

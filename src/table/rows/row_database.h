@@ -35,8 +35,10 @@ class RowDatabase {
   // Returns the first error of any compaction.
   Result<void> check_compactions() const;
 
-  // Appends the optional value of `key` at `version` in the flushed state of `view` to `values`.
-  Result<void> append_value(const ReadView& view, const HashedKey& key, Version version, KeyGroup& group,
+  RowCache& get_cache() { return cached_rows_.get_cache(); }
+  // Appends the optional value of `key` at `version` in the flushed state of `view` to `values`. `segment` is null, or
+  // as the previous call for `view` left it: it often holds the next key too.
+  Result<void> append_value(const ReadView& view, const HashedKey& key, Version version, RowSegment& segment,
                             std::string& values);
   // Calls scan_layers with all layers of `view`.
   Result<void> scan_rows(const ReadView& view, const Scan& scan, std::uint32_t limit, ReadBudget& budget,

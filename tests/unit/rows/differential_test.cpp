@@ -106,7 +106,7 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
     const Version version = draw_below(3) == 0 ? newest : horizon + draw_below(newest - horizon + 1);
     const KeyRange all_keys{"", std::string(kKeySpaceEnd)};
     std::vector<std::string> keys(1 + draw_below(40));
-    // The cache loads all rows with the common prefix of the keys.
+    // Keys with a common prefix often share a cached segment.
     const KeyRange key_bounds = draw_below(2) == 0 ? all_keys : get_prefix_range(draw_key({"", "c"}).substr(0, 2));
     for (std::string& key : keys) key = draw_key(key_bounds);
     ASSERT_TRUE(read_values(*store_, keys, version) == read_values(*reference_, keys, version)) << version;
