@@ -2,7 +2,9 @@
 
 import argparse
 import collections
+import contextlib
 import json
+import os
 import re
 import shlex
 import tempfile
@@ -16,14 +18,18 @@ REPORTED_FIELDS = ("commits_per_second", "p50_ms", "p99_ms", "p999_ms", "max_sta
 
 
 def read_thread_seconds(cluster: LocalCluster, leader_address: str) -> collections.Counter[str]:
-    """Returns the CPU time of the servers by thread name, with the leader apart."""
+    """Returns the CPU time of the servers by thread name, with the leader and the exited threads apart."""
     seconds: dict[str, float] = collections.defaultdict(float)
+    process_ticks = 0
     for server in cluster.servers:
+        process_ticks += sum(map(int, Path(f"/proc/{server.pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
         for task in Path(f"/proc/{server.pid}/task").iterdir():
-            name = re.sub(r"[-\d]+$", "", (task / "comm").read_text().strip())
-            seconds["leader" if (server.address, name) == (leader_address, "lease") else name] += (
-                int((task / "schedstat").read_text().split()[0]) / 1e9
-            )
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                name = re.sub(r"[-\d]+$", "", (task / "comm").read_text().strip())
+                seconds["leader" if (server.address, name) == (leader_address, "lease") else name] += (
+                    int((task / "schedstat").read_text().split()[0]) / 1e9
+                )
+    seconds["exited"] = process_ticks / os.sysconf("SC_CLK_TCK") - sum(seconds.values())
     return collections.Counter(seconds)
 
 
