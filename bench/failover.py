@@ -108,8 +108,8 @@ def measure_fault(cluster: LocalCluster, name: str, options: argparse.Namespace,
         report = read_report(bench)
     faults = report["faults"]
     summary = {"fault": name, "count": len(faults)}
-    for field in ("stall_ms", "recovery_ms", "p99_before_ms", "snapshot_p99_before_ms", "snapshot_p99_after_ms"):
-        if field in faults[0]:
+    for field in faults[0]:
+        if field in ("stall_ms", "recovery_ms", "p99_before_ms") or "snapshot" in field:
             summary[field] = summarize_values([fault[field] for fault in faults])
     return summary | {field: value for field, value in report.items() if "error" in field}
 

@@ -77,7 +77,8 @@ Json build_report(const BenchOptions& options, const TrafficResult& traffic) {
   if (options.snapshot_rate > 0) {
     report["snapshot_count"] = observed.snapshot_count;
     report["snapshot_error_count"] = observed.snapshot_error_count;
-    report["snapshot_p99_ms"] = to_report_milliseconds(observed.snapshot_latencies.compute_p99({}, Duration::max()));
+    report["snapshot_p99_ms"] =
+        to_report_milliseconds(observed.collect_snapshot_latencies().compute_p99({}, Duration::max()));
   }
   if (options.long_transaction_count > 0) {
     report["long_transaction_count"] = traffic.long_transaction_count;
@@ -91,6 +92,7 @@ Json build_fault_report(const BenchOptions& options, const TrafficResult& traffi
   const std::vector<FaultResult> results =
       analyze_faults(faults, observed.latencies, observed.commits, convert_seconds(options.duration_seconds),
                      get_run_end(options, observed));
+  const LatencyRecording snapshots = observed.collect_snapshot_latencies();
   Json report = Json::array();
   for (std::size_t index = 0; index < faults.size(); ++index) {
     const Duration time = faults[index].time;
@@ -110,10 +112,11 @@ Json build_fault_report(const BenchOptions& options, const TrafficResult& traffi
         {"worst_second_p99_ms", to_report_milliseconds(worst_p99)},
     };
     if (options.snapshot_rate > 0) {
-      const LatencyRecording& latencies = observed.snapshot_latencies;
       entry["snapshot_p99_before_ms"] =
-          to_report_milliseconds(latencies.compute_p99(std::max(Duration(), time - 1s), time));
-      entry["snapshot_p99_after_ms"] = to_report_milliseconds(latencies.compute_p99(time, time + 1s));
+          to_report_milliseconds(snapshots.compute_p99(std::max(Duration(), time - 1s), time));
+      entry["snapshot_p99_after_ms"] = to_report_milliseconds(snapshots.compute_p99(time, time + 1s));
+      entry["surviving_snapshot_p99_after_ms"] = to_report_milliseconds(
+          observed.collect_snapshot_latencies(faults[index].failed_nodes).compute_p99(time, time + 1s));
     }
     report.push_back(std::move(entry));
   }
@@ -122,6 +125,7 @@ Json build_fault_report(const BenchOptions& options, const TrafficResult& traffi
 
 void write_timeline(std::ostream& output, const TrafficResult& traffic) {
   const Observations& observed = traffic.observations;
+  const LatencyRecording snapshots = observed.collect_snapshot_latencies();
   output << "time_ms,unix_time,arrivals,commits,p50_ms,p99_ms,max_ms,snapshot_p99_ms\n";
   for (Duration time{}; time <= observed.end_time; time += kTimelineStep) {
     const std::size_t step = time / kTimelineStep;
@@ -131,7 +135,7 @@ void write_timeline(std::ostream& output, const TrafficResult& traffic) {
                           traffic.start_unix_seconds + to_seconds(time), observed.latencies.get_arrival_count(step),
                           observed.commits.get_commit_count(step), to_report_milliseconds(quantiles[0]),
                           to_report_milliseconds(quantiles[1]), to_report_milliseconds(quantiles[2]),
-                          to_report_milliseconds(observed.snapshot_latencies.compute_p99(time, time + kTimelineStep)));
+                          to_report_milliseconds(snapshots.compute_p99(time, time + kTimelineStep)));
   }
 }
 
