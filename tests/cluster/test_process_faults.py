@@ -1,6 +1,9 @@
 """Signals, restarts and clock steps under load."""
 
+import os
+import select
 import signal
+import subprocess
 
 from local_cluster import wait_until
 
@@ -22,6 +25,16 @@ def test_commits_resume_after_leader_is_killed_or_paused(cluster):
         cluster.write_row(timeout=FAILOVER_TIMEOUT)
         leader.send_signal(signal.SIGCONT)
     cluster.check_recovery()
+
+
+def test_memory_holder_keeps_no_socket_and_exits_with_its_server(cluster):
+    node = cluster.nodes[0]
+    holder_pid = int(subprocess.check_output(["pgrep", "--parent", str(node.pid), "--exact", "memory-holder"]))
+    assert os.listdir(f"/proc/{holder_pid}/fd") == ["0"]
+    with open(os.pidfd_open(holder_pid)) as holder:
+        assert not select.select([holder], [], [], 0)[0]
+        node.stop_process()
+        assert select.select([holder], [], [], 60)[0]
 
 
 def test_commits_continue_while_each_table_is_killed(cluster):
