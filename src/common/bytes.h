@@ -11,7 +11,16 @@ namespace tillerkv {
 
 static_assert(std::endian::native == std::endian::little);
 
-// Appends an unsigned LEB128 integer.
+inline constexpr std::size_t kMaxVarintBytes = 10;
+
+// Writes an unsigned LEB128 integer of at most kMaxVarintBytes, and returns its end.
+inline char* write_varint(char* target, std::uint64_t value) {
+  for (; value >= 0x80; value >>= 7) *target++ = static_cast<char>(value | 0x80);
+  *target++ = static_cast<char>(value);
+  return target;
+}
+
+// Appends what write_varint writes.
 inline void append_varint(std::string& output, std::uint64_t value) {
   for (; value >= 0x80; value >>= 7) output += static_cast<char>(value | 0x80);
   output += static_cast<char>(value);
@@ -37,13 +46,17 @@ class ByteReader {
   bool is_valid() const { return is_valid_; }
   std::string_view get_remaining() const { return remaining_; }
 
-  std::uint64_t read_varint() {
+  // Inlining keeps the reader in registers.
+  [[gnu::always_inline]] std::uint64_t read_varint() {
     std::uint64_t value = 0;
+#pragma GCC unroll 1
     for (int shift = 0; shift < 64 && !remaining_.empty(); shift += 7) {
       const auto byte = static_cast<unsigned char>(remaining_.front());
       remaining_.remove_prefix(1);
       value |= std::uint64_t{byte & 0x7fU} << shift;
-      if (byte < 0x80) return value;
+      if (byte < 0x80) [[likely]] {
+        return value;
+      }
     }
     invalidate();
     return 0;

@@ -21,9 +21,14 @@ ClientCache::ClientCache(std::size_t max_client_count)
 ClientCache::HashedId::HashedId(std::string_view client_id)
     : text(client_id), hash(XXH3_64bits(client_id.data(), client_id.size())) {}
 
-void ClientCache::prefetch_entry(std::string_view client_id) const {
+void ClientCache::prefetch_index(std::string_view client_id) const {
   const HashedId id(client_id);
   partitions_[find_partition_index(id)].entries.prefetch(id);
+}
+
+void ClientCache::prefetch_entry(std::string_view client_id) const {
+  const PrefetchedId id{HashedId(client_id)};
+  partitions_[find_partition_index(id)].entries.contains(id);
 }
 
 std::optional<ClientCache::Entry> ClientCache::find_entry(std::string_view client_id) const {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/cache_line.h"
 #include "tillerkv/error.h"
 
 namespace tillerkv {
@@ -24,6 +25,8 @@ class ClientCache {
 
   explicit ClientCache(std::size_t max_client_count);
 
+  // Two steps that start to load an entry. The second reads what the first loads.
+  void prefetch_index(std::string_view client_id) const;
   void prefetch_entry(std::string_view client_id) const;
   // The row is valid until the cache changes. An unused client ID has an empty row.
   std::optional<Entry> find_entry(std::string_view client_id) const;
@@ -53,6 +56,8 @@ class ClientCache {
     std::string_view text;
     std::uint64_t hash;
   };
+  // Equals the first slot with the same hash byte, and prefetches that slot instead of reading it.
+  struct PrefetchedId : HashedId {};
   struct IdHash {
     using is_transparent = void;
     std::size_t operator()(const HashedId& id) const { return id.hash; }
@@ -61,6 +66,10 @@ class ClientCache {
   struct IdEqual {
     using is_transparent = void;
     bool operator()(const auto& left, const auto& right) const { return left.get_text() == right.get_text(); }
+    bool operator()(const StoredId& stored, const PrefetchedId& /*id*/) const {
+      prefetch_bytes(&stored, sizeof(StoredId) + sizeof(StoredRow) + kCacheLineBytes);
+      return true;
+    }
   };
   using Entries = absl::flat_hash_map<StoredId, StoredRow, IdHash, IdEqual>;
   struct Partition {

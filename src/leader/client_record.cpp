@@ -1,6 +1,7 @@
 #include "leader/client_record.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/test_hooks.h"
 #include "protocol/operations.h"
@@ -13,6 +14,7 @@ constexpr std::uint64_t kFormatVersion = 1;
 constexpr std::string_view kOverflowPrefix = "\xff/o/";
 // Up to this many overflow rows are cleared one by one, which costs later reads less than a cleared range does.
 constexpr std::uint64_t kMaxPointClears = 256;
+constexpr std::size_t kMaxOutcomeBytes = 3 * kMaxVarintBytes + sizeof(std::uint64_t);
 
 std::string make_overflow_key(std::string_view client_id, std::uint64_t sequence) {
   std::string key(kOverflowPrefix);
@@ -21,11 +23,13 @@ std::string make_overflow_key(std::string_view client_id, std::uint64_t sequence
   return key;
 }
 
-void append_outcome(std::string& output, const Outcome& outcome) {
-  append_varint(output, outcome.sequence);
-  append_varint(output, outcome.error_code ? static_cast<std::uint64_t>(*outcome.error_code) : 0);
-  append_varint(output, outcome.version);
-  append_fixed64(output, outcome.mutation_hash);
+// Writes at most kMaxOutcomeBytes, and returns their end.
+char* write_outcome(char* target, const Outcome& outcome) {
+  target = write_varint(target, outcome.sequence);
+  target = write_varint(target, outcome.error_code ? static_cast<std::uint64_t>(*outcome.error_code) : 0);
+  target = write_varint(target, outcome.version);
+  std::memcpy(target, &outcome.mutation_hash, sizeof(outcome.mutation_hash));
+  return target + sizeof(outcome.mutation_hash);
 }
 
 Outcome read_outcome(ByteReader& reader) {
@@ -60,14 +64,15 @@ Result<ClientRecord> ClientRecord::decode_row(std::string_view row) {
 }
 
 std::string_view ClientRecord::encode_row(std::string& buffer) const {
-  buffer.clear();
-  for (const std::uint64_t field :
-       {kFormatVersion, generation_, session_token_, first_sequence_, watermark_, discarded_first_, discarded_last_,
-        last_decided_sequence_, last_committed_sequence_, last_overflow_sequence_}) {
-    append_varint(buffer, field);
-  }
-  for (const Outcome& outcome : outcomes_) append_outcome(buffer, outcome);
-  return buffer;
+  const std::array fields{
+      kFormatVersion,   generation_,     session_token_,         first_sequence_,          watermark_,
+      discarded_first_, discarded_last_, last_decided_sequence_, last_committed_sequence_, last_overflow_sequence_};
+  const std::size_t max_size = fields.size() * kMaxVarintBytes + outcomes_.size() * kMaxOutcomeBytes;
+  if (buffer.size() < max_size) buffer.resize(max_size);
+  char* end = buffer.data();
+  for (const std::uint64_t field : fields) end = write_varint(end, field);
+  for (const Outcome& outcome : outcomes_) end = write_outcome(end, outcome);
+  return {buffer.data(), end};
 }
 
 bool ClientRecord::is_discarded(std::uint64_t sequence) const {
@@ -101,9 +106,8 @@ Result<std::optional<Outcome>> ClientRecord::find_outcome(std::uint64_t sequence
 // The row covers outcome.sequence through `last_sequence`, and is keyed by the latter.
 void ClientRecord::write_overflow_row(std::string_view client_id, const Outcome& outcome, std::uint64_t last_sequence,
                                       std::string& mutations) {
-  std::string row;
-  append_varint(row, kFormatVersion);
-  append_outcome(row, outcome);
+  std::array<char, kMaxVarintBytes + kMaxOutcomeBytes> buffer{};
+  const std::string_view row(buffer.data(), write_outcome(write_varint(buffer.data(), kFormatVersion), outcome));
   append_mutation(mutations, {MutationType::set, make_overflow_key(client_id, last_sequence), row});
   last_overflow_sequence_ = std::max(last_overflow_sequence_, last_sequence);
 }

@@ -141,14 +141,19 @@ void CommitPipeline::form_batches() {
 void CommitPipeline::prefetch_requests() const {
   constexpr std::size_t kStageDistance = 2;
   constexpr std::size_t kMaxPrefetchBytes = 1024;
-  if (queue_.size() <= 2 * kStageDistance) return;
-  const PendingRequest& later = queue_[2 * kStageDistance];
+  if (queue_.size() <= 4 * kStageDistance) return;
+  const auto get_pending = [&](std::size_t stage) -> const PendingRequest& { return queue_[stage * kStageDistance]; };
+  prefetch_bytes(&get_pending(4), sizeof(PendingRequest) + kCacheLineBytes);
   // The fields of a packed request are adjacent.
-  if (later.is_storage_shared) {
-    prefetch_bytes(later.request.client_id.data(),
-                   std::min(later.request.client_id.size() + later.count_bytes() + kCacheLineBytes, kMaxPrefetchBytes));
+  if (const PendingRequest& pending = get_pending(3); pending.is_storage_shared) {
+    const std::string_view client_id = pending.request.client_id;
+    prefetch_bytes(client_id.data(),
+                   std::min(client_id.size() + pending.count_bytes() + kCacheLineBytes, kMaxPrefetchBytes));
   }
-  resolver_.get_client_cache().prefetch_entry(queue_[kStageDistance].request.client_id);
+  resolver_.get_client_cache().prefetch_index(get_pending(2).request.client_id);
+  const RequestView& request = get_pending(1).request;
+  resolver_.get_client_cache().prefetch_entry(request.client_id);
+  if (request.reads.size() <= kMaxPrefetchBytes) resolver_.get_conflict_index().prefetch_reads(request.reads);
 }
 
 bool CommitPipeline::can_form_batch() const {

@@ -24,13 +24,16 @@ class ConflictIndex::Implementation {
     std::optional<Conflict> conflict;
     if (snapshot_version >= last_version_) return conflict;
     const RecentWrites::Sequence first_sequence = recent_writes_->find_first_sequence(snapshot_version);
-    // Also serves add_writes, because most written keys were read.
-    visit_read_ranges(reads, [&](const ReadRange& range) { recent_writes_->prefetch_slots(range.begin); });
     visit_read_ranges(reads, [&](const ReadRange& range) {
       if (conflict || (!range.end.empty() && range.begin >= range.end)) return;
       if (const Version version = find_write(range, snapshot_version, first_sequence)) conflict = {range, version};
     });
     return conflict;
+  }
+
+  void prefetch_reads(std::string_view reads) const {
+    if (!recent_writes_) return;
+    visit_read_ranges(reads, [&](const ReadRange& range) { recent_writes_->prefetch_slots(range.begin); });
   }
 
   void add_writes(std::string_view mutations, Version version) {
@@ -151,6 +154,8 @@ std::optional<ConflictIndex::Conflict> ConflictIndex::find_conflict(std::string_
                                                                     Version snapshot_version) const {
   return implementation_->find_conflict(reads, snapshot_version);
 }
+
+void ConflictIndex::prefetch_reads(std::string_view reads) const { implementation_->prefetch_reads(reads); }
 
 void ConflictIndex::add_writes(std::string_view mutations, Version version) {
   implementation_->add_writes(mutations, version);

@@ -27,6 +27,8 @@ class ConflictIndex {
   // Returns one of the packed `reads` that was written after `snapshot_version`.
   // The answer is incomplete if snapshot_version < get_floor().
   std::optional<Conflict> find_conflict(std::string_view reads, Version snapshot_version) const;
+  // Starts to load what find_conflict needs for `reads`, and add_writes for the same keys.
+  void prefetch_reads(std::string_view reads) const;
   // Records the packed `mutations`, and does a bounded step of pruning. `version` must not decrease.
   void add_writes(std::string_view mutations, Version version);
   // Allows the writes through `version` to be pruned.

@@ -17,6 +17,8 @@ constexpr std::size_t kPrefetchEntryCount = 16;
 constexpr int kMaxChainLength = 128;
 static_assert(RecentWrites::kMinCapacity / 2 * kKeyBytesPerEntry >= kMaxIndexedKeyBytes + kKeyPaddingBytes);
 
+std::uint16_t make_tag(std::uint64_t hash) { return hash >> 48; }
+
 }  // namespace
 
 RecentWrites::RecentWrites(Buffer buffer, Version last_version)
@@ -55,7 +57,7 @@ void RecentWrites::add_write(std::string_view key, Version version) {
   last_version_ = version;
 
   Entry& entry = entries_[next_sequence_++ & (capacity_ - 1)];
-  entry = {version, static_cast<std::uint32_t>(next_key_offset_), static_cast<std::uint32_t>(key.size())};
+  entry = {version, static_cast<std::uint32_t>(next_key_offset_), static_cast<std::uint16_t>(key.size())};
   std::memset(keys_ + next_key_offset_, 0, sizeof(SortPrefix));
   key.copy(keys_ + next_key_offset_, key.size());
   __builtin_prefetch(&get_entry(next_sequence_ + kPrefetchEntryCount), /*rw=*/1);
@@ -65,7 +67,9 @@ void RecentWrites::add_write(std::string_view key, Version version) {
   const auto link_entry = [&](std::size_t link_index, std::uint64_t hash) {
     entry.links[link_index] = std::exchange(get_slot(hash), sequence * kLinkCount + link_index);
   };
-  link_entry(0, hash_key(key, link_entry));
+  const std::uint64_t hash = hash_key(key, link_entry);
+  link_entry(0, hash);
+  entry.key_tag = make_tag(hash);
 }
 
 UnsortedRun RecentWrites::copy_segment() const {
@@ -117,11 +121,9 @@ std::optional<Version> RecentWrites::search_chain(const ReadRange& range, Versio
       return std::nullopt;
     }
     const Entry& entry = get_entry(link / kLinkCount);
-    // A key is in its own chain by link 0, and in that of a prefix by another.
-    if ((link % kLinkCount == 0) == range.end.empty() && entry.version > snapshot_version &&
-        contains_key(range, get_key(entry))) {
-      return entry.version;
-    }
+    // A key is in the chain of a prefix by a link other than 0.
+    const bool is_candidate = range.end.empty() ? entry.key_tag == make_tag(*hash) : link % kLinkCount != 0;
+    if (is_candidate && entry.version > snapshot_version && contains_key(range, get_key(entry))) return entry.version;
     link = entry.links[link % kLinkCount];
   }
   return 0;
