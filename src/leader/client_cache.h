@@ -67,7 +67,7 @@ class ClientCache {
     using is_transparent = void;
     bool operator()(const auto& left, const auto& right) const { return left.get_text() == right.get_text(); }
     bool operator()(const StoredId& stored, const PrefetchedId& /*id*/) const {
-      prefetch_bytes(&stored, sizeof(StoredId) + sizeof(StoredRow) + kCacheLineBytes);
+      prefetch_bytes(&stored, sizeof(StoredId) + sizeof(StoredRow));
       return true;
     }
   };

@@ -1,6 +1,5 @@
 #include "leader/commit_pipeline.h"
 
-#include "common/cache_line.h"
 #include "common/test_hooks.h"
 #include "leader/restore.h"
 #include "protocol/restore_state.h"
@@ -136,26 +135,6 @@ void CommitPipeline::form_batches() {
   }
 }
 
-// Another thread parsed the requests, so their bytes are not in this core's cache. Each stage loads what the next
-// needs.
-void CommitPipeline::prefetch_requests() const {
-  constexpr std::size_t kStageDistance = 2;
-  constexpr std::size_t kMaxPrefetchBytes = 1024;
-  if (queue_.size() <= 4 * kStageDistance) return;
-  const auto get_pending = [&](std::size_t stage) -> const PendingRequest& { return queue_[stage * kStageDistance]; };
-  prefetch_bytes(&get_pending(4), sizeof(PendingRequest) + kCacheLineBytes);
-  // The fields of a packed request are adjacent.
-  if (const PendingRequest& pending = get_pending(3); pending.is_storage_shared) {
-    const std::string_view client_id = pending.request.client_id;
-    prefetch_bytes(client_id.data(),
-                   std::min(client_id.size() + pending.count_bytes() + kCacheLineBytes, kMaxPrefetchBytes));
-  }
-  resolver_.get_client_cache().prefetch_index(get_pending(2).request.client_id);
-  const RequestView& request = get_pending(1).request;
-  resolver_.get_client_cache().prefetch_entry(request.client_id);
-  if (request.reads.size() <= kMaxPrefetchBytes) resolver_.get_conflict_index().prefetch_reads(request.reads);
-}
-
 bool CommitPipeline::can_form_batch() const {
   // More batches in flight than the log can sync only make each batch smaller, unless they are full anyway.
   const bool is_full = waiting_bytes_ >= options_.max_batch_bytes;
@@ -171,7 +150,7 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
                   std::move_iterator(client->requests.end()));
   }
   if (queue_.empty()) return false;
-  prefetch_requests();
+  prefetcher_.prefetch_requests();
   PendingRequest pending = std::move(queue_.front());
   queue_.pop_front();
   const RequestView& request = pending.request;

@@ -6,6 +6,7 @@
 
 #include "leader/client_loader.h"
 #include "leader/hot_keys.h"
+#include "leader/request_prefetcher.h"
 #include "leader/reservations.h"
 #include "leader/resolver.h"
 #include "protocol/latency_histogram.h"
@@ -53,7 +54,6 @@ class CommitPipeline {
   void schedule_batch();
   void form_batches();
   bool can_form_batch() const;
-  void prefetch_requests() const;
   void advance_history_time();
   // Returns false if no request is waiting.
   bool decide_next_request(std::vector<HeldReply>& replies);
@@ -76,6 +76,7 @@ class CommitPipeline {
 
   std::deque<PendingRequest> membership_requests_;  // They do not wait behind queue_.
   std::deque<PendingRequest> queue_;
+  RequestPrefetcher prefetcher_{queue_, resolver_};
   // Of the requests in the queue, the loader and the reservations.
   std::size_t waiting_count_ = 0;
   std::size_t waiting_bytes_ = 0;
