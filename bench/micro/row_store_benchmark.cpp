@@ -72,6 +72,9 @@ class MeasuredStore {
     CHECK(store_->read_rows(request, version_ - lag, reply));
   }
 
+  void set_retained_versions(Version count) { retained_versions_ = count; }
+  RowStoreStatistics get_statistics() const { return store_->get_statistics(); }
+
   void reset_counters() {
     flush_store();
     start_ = {version_, read_clock_us(CLOCK_MONOTONIC), read_background_us(), store_->get_statistics().written_bytes};
@@ -101,7 +104,7 @@ class MeasuredStore {
     entries.reserve(pending_.size());
     for (const std::string& mutations : pending_) entries.push_back({++version_, mutations});
     write_us_ += measure_thread_us([&] { CHECK(store_->write_mutations(entries, "metadata")); });
-    if (version_ > kRetainedVersions) CHECK(store_->raise_horizon(version_ - kRetainedVersions));
+    if (version_ > retained_versions_) CHECK(store_->raise_horizon(version_ - retained_versions_));
     pending_.clear();
   }
 
@@ -110,6 +113,7 @@ class MeasuredStore {
   std::unique_ptr<RowStore> store_;
   std::vector<std::string> pending_;
   Version version_ = 0;
+  Version retained_versions_ = kRetainedVersions;
   Counters start_;
   double write_us_ = 0;
 };
@@ -342,6 +346,76 @@ void read_cold_rows(benchmark::State& state) {
   state.counters["reverse_row_us"] = measure_thread_us([&] { scan_rows(true); }) / row_count;
 }
 
+// One of 45 servers with 200 GB, at 1/8 of its size and 8 times its byte rate: 1.7 GB of cold rows between the hot ones.
+// Loads them, runs arcade, and then clears a shard and copies in another at regular intervals. Give $TMPDIR a file
+// system of its own: the peaks are its use divided by the size of the rows.
+void run_large_store(benchmark::State& state) {
+  constexpr std::uint32_t kShardCount = 48;
+  constexpr std::uint32_t kActorsPerShard = 350;
+  constexpr std::uint32_t kActorCount = kShardCount * kActorsPerShard;
+  constexpr std::uint32_t kRowsPerActor = 25;
+  constexpr std::uint32_t kActionCount = 4'000'000;
+  constexpr std::uint32_t kMoveCount = 24;
+  constexpr double kRowBytes = kActorCount * (kRowsPerActor * 4130.0 + 4200);
+  const std::string value(4096, 'v');
+  MeasuredStore store({.cache_bytes = std::size_t{32} << 20, .write_buffer_bytes = std::size_t{8} << 20});
+  const std::uint64_t initial_free_bytes = store.get_statistics().free_disk_bytes;
+  const auto make_archive_key = [](ActorId actor, std::uint32_t index) {
+    return make_key(make_key("actor/", actor) + "/archive/", index);
+  };
+  const auto write_archive = [&](std::uint32_t actor) {
+    std::string mutations;
+    for (std::uint32_t index = 0; index < kRowsPerActor; ++index) {
+      append_mutation(mutations, {MutationType::set, make_archive_key(actor, index), value});
+    }
+    store.add_commit(std::move(mutations));
+  };
+  // Calls `run_step` `count` times, evenly over `duration`.
+  const auto run_phase = [&](const std::string& name, std::uint32_t count, std::chrono::microseconds duration,
+                             const auto& run_step) {
+    const RowStoreStatistics start = store.get_statistics();
+    const auto start_time = std::chrono::steady_clock::now();
+    const double start_us = read_background_us();
+    std::uint64_t min_free_bytes = start.free_disk_bytes;
+    double max_step_us = 0;
+    for (std::uint32_t index = 0; index < count; ++index) {
+      const double step_start_us = read_clock_us(CLOCK_MONOTONIC);
+      run_step(index);
+      max_step_us = std::max(max_step_us, read_clock_us(CLOCK_MONOTONIC) - step_start_us);
+      if (index % (count / 2000) != 0) continue;
+      min_free_bytes = std::min(min_free_bytes, store.get_statistics().free_disk_bytes);
+      std::this_thread::sleep_until(start_time + duration * index / count);
+    }
+    state.counters[name + "_peak"] = static_cast<double>(initial_free_bytes - min_free_bytes) / kRowBytes;
+    state.counters[name + "_written_mb"] =
+        static_cast<double>(store.get_statistics().written_bytes - start.written_bytes) / 1e6;
+    state.counters[name + "_background_s"] = (read_background_us() - start_us) / 1e6;
+    state.counters[name + "_stall_ms"] = max_step_us / 1000;
+  };
+  while (state.KeepRunning()) {
+    // A retention of 60 s is 1/35 of the load, and 30,000 actions.
+    store.set_retained_versions(kActorCount / 35);
+    run_phase("load", kActorCount, std::chrono::seconds(33),
+              [&](std::uint32_t index) { write_archive(index / 25 * 277 % (kActorCount / 25) * 25 + index % 25); });
+    store.set_retained_versions(30'000);
+    ArcadeModel model(store, kActorCount);
+    run_phase("arcade", kActionCount, std::chrono::seconds(20), [&](std::uint32_t) { model.run_action(); });
+    model.report_reads(state);
+    // The shards have no hot rows, so that the model's reads stay valid.
+    constexpr std::uint32_t kActionsPerMove = 15'000;
+    run_phase("move", kMoveCount * kActionsPerMove, std::chrono::seconds(20), [&](std::uint32_t index) {
+      model.run_action();
+      const std::uint32_t step = index % kActionsPerMove;
+      const ActorId first_actor = kActorCount + index / kActionsPerMove * kActorsPerShard;
+      if (step < kActorsPerShard) write_archive(first_actor + step);
+      if (step != kActorsPerShard || index < 3 * kActionsPerMove) return;
+      store.add_commit(pack_mutation({MutationType::clear_range, make_archive_key(first_actor - 3 * kActorsPerShard, 0),
+                                      make_archive_key(first_actor - 2 * kActorsPerShard, 0)}));
+    });
+  }
+}
+
+BENCHMARK(run_large_store)->Iterations(1);
 BENCHMARK(run_arcade)->Arg(200'000)->Arg(2'000'000)->Iterations(5'000'000);
 BENCHMARK_CAPTURE(write_hot_key, set, MutationType::set)->Iterations(5'000'000);
 BENCHMARK_CAPTURE(write_hot_key, add, MutationType::add)->Iterations(5'000'000);
