@@ -131,7 +131,9 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
   // No memtable is used, but RocksDB pins the index and filter of a level 0 file only up to 1.5 times this size.
   options.write_buffer_size = write_buffer_bytes;
   options.compression = rocksdb::kNoCompression;
-  options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  options.compaction_style = rocksdb::kCompactionStyleLevel;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.max_bytes_for_level_base = 8 * write_buffer_bytes;
   options.level0_file_num_compaction_trigger = 8;
   options.level0_slowdown_writes_trigger = 24;
   options.level0_stop_writes_trigger = 24;
@@ -139,7 +141,7 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
   options.compaction_options_universal.min_merge_width = 4;
   // A sorted run outside level 0 is split into files of target_file_size_base.
   options.num_levels = 32;
-  options.target_file_size_base = write_buffer_bytes;
+  options.target_file_size_base = write_buffer_bytes / 4;
   // Reclaims the space that no estimate detects, such as that of large values replaced by small ones.
   options.periodic_compaction_seconds = 7 * 24 * 3600;
   options.max_background_jobs = 5;
