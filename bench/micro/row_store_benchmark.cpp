@@ -346,9 +346,9 @@ void read_cold_rows(benchmark::State& state) {
   state.counters["reverse_row_us"] = measure_thread_us([&] { scan_rows(true); }) / row_count;
 }
 
-// One of 45 servers with 200 GB, at 1/8 of its size and 8 times its byte rate: 1.7 GB of cold rows between the hot ones.
-// Loads them, runs arcade, and then clears a shard and copies in another at regular intervals. Give $TMPDIR a file
-// system of its own: the peaks are its use divided by the size of the rows.
+// One of 45 servers with 200 GB, at 1/8 of its size and 8 times its byte rate: 1.7 GB of cold rows between the hot
+// ones. Loads them, runs arcade, and then clears a shard and copies in another at regular intervals. Give $TMPDIR a
+// file system of its own: the peaks are its use divided by the size of the rows.
 void run_large_store(benchmark::State& state) {
   constexpr std::uint32_t kShardCount = 48;
   constexpr std::uint32_t kActorsPerShard = 350;

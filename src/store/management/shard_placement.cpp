@@ -37,10 +37,10 @@ double compute_scatter_factor(int shard_index, std::string_view source, std::str
   return 1 + static_cast<double>(XXH3_64bits_withSeed(target.data(), target.size(), seed) % 1024) / 2048;
 }
 
-// A full compaction needs as much free space as the rows occupy.
+// Compaction and the history need free space of about half of the rows.
 bool has_spare_disk(const ServerView& server) {
   return !server.status || server.status->free_disk_bytes() == 0 ||
-         server.status->free_disk_bytes() > server.status->disk_bytes();
+         server.status->free_disk_bytes() > server.status->disk_bytes() / 2;
 }
 
 // Returns the outgoing replicas that are least (`min`) and most (`max`) useful to keep. Requires an outgoing replica.

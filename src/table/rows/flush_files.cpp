@@ -157,7 +157,15 @@ Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, cons
                                       std::string_view state_record) {
   TableWriter writer(make_ingested_options(rows_options), path);
   std::string encoded_row;
+  // Compaction can end a file only at a key. Without one at each range, a file of range tombstones could span all rows.
+  auto next_range = cleared_ranges.begin();
+  const auto mark_ranges_below = [&](std::string_view key) {
+    for (; next_range != cleared_ranges.end() && next_range->begin <= key; ++next_range) {
+      if (next_range->begin != key) writer.delete_key(next_range->begin);
+    }
+  };
   visit_key_nodes(nodes, [&](const WriteBuffer::KeyNode& node) {
+    mark_ranges_below(node.get_key());
     if (const RowVersion row = node.get_newest()->get_row(); row.value) {
       encode_row(row, encoded_row);
       writer.put_value(node.get_key(), encoded_row);
@@ -165,6 +173,7 @@ Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, cons
       writer.delete_key(node.get_key());
     }
   });
+  mark_ranges_below(kReservedKey);
   writer.put_value(kReservedKey, state_record);
   for (const KeyRange& range : cleared_ranges) writer.delete_range(range);
   return writer.finish_file();

@@ -28,6 +28,7 @@ constexpr std::size_t kMinCachePrefetchCount = 8;
 // A flushed buffer stays readable for this long, so that short transactions do not need the history.
 constexpr Duration kBufferRetention = 200ms;
 constexpr Duration kPollInterval = 1s;
+constexpr Duration kCompactionPollInterval = 10ms;
 
 class RocksRowStore final : public RowStore {
  public:
@@ -335,24 +336,30 @@ class RocksRowStore final : public RowStore {
 
   void run_background_thread() {
     pthread_setname_np(pthread_self(), "row-flush");
-    while (!is_closing_ && !has_failed_ && !is_out_of_space_) {
-      if (const auto result = run_background_step(); !result) record_failure(result.error());
+    while (!is_closing_ && !has_failed_) {
+      const auto result = is_out_of_space_ ? run_full_disk_step() : run_background_step();
+      if (!result) record_failure(result.error());
     }
+  }
+
+  // Expired history is the only space that can be freed without a write.
+  Result<void> run_full_disk_step() {
+    {
+      std::unique_lock lock(mutex_);
+      state_changed_.wait_for(lock, kPollInterval, [&] { return is_closing_.load(); });
+    }
+    RETURN_IF_ERROR(delete_obsolete_history());
+    disk_bytes_ = database_.measure_disk_bytes();
+    return {};
   }
 
   Result<void> run_background_step() {
     RETURN_IF_ERROR(delete_obsolete_history());
     if (are_erased_rows_released_.exchange(false)) RETURN_IF_ERROR(database_.delete_damaged_database());
-    database_.reclaim_space();
+    RETURN_IF_ERROR(database_.advance_compaction(*get_view()->flushed));
     disk_bytes_ = database_.measure_disk_bytes();
-    RETURN_IF_ERROR(database_.check_compactions());
     const auto sealed = wait_for_sealed_buffer();
     if (!sealed) return {};
-    while (database_.is_compaction_behind()) {
-      if (is_closing_) return {};
-      RETURN_IF_ERROR(database_.check_compactions());
-      std::this_thread::sleep_for(10ms);
-    }
     const auto retention_deadline = std::chrono::steady_clock::now() + kBufferRetention;
     auto state = database_.flush_buffer(*get_view()->flushed, *sealed->buffer, sealed->metadata, horizon_);
     RETURN_IF_ERROR(state);
@@ -372,11 +379,16 @@ class RocksRowStore final : public RowStore {
 
   // Returns nullopt when other work may be due.
   std::optional<SealedBuffer> wait_for_sealed_buffer() {
+    const Compactor& compactor = database_.get_compactor();
+    const auto deadline = std::chrono::steady_clock::now() + kPollInterval;
     std::unique_lock lock(mutex_);
-    state_changed_.wait_for(lock, kPollInterval,
-                            [&] { return is_closing_ || !sealed_buffers_.empty() || horizon_ >= collection_horizon_; });
-    if (is_closing_ || sealed_buffers_.empty()) return std::nullopt;
-    return sealed_buffers_.front();
+    while (!is_closing_) {
+      if (!sealed_buffers_.empty() && !compactor.is_behind()) return sealed_buffers_.front();
+      const bool has_other_work = horizon_ >= collection_horizon_ || compactor.has_finished_step();
+      if (has_other_work || std::chrono::steady_clock::now() >= deadline) break;
+      state_changed_.wait_for(lock, compactor.has_running_step() ? kCompactionPollInterval : kPollInterval);
+    }
+    return std::nullopt;
   }
 
   Result<void> delete_obsolete_history() {

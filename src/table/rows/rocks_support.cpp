@@ -6,6 +6,7 @@
 #include <rocksdb/table.h>
 
 #include "common/bytes.h"
+#include "table/rows/compactor.h"
 #include "table/rows/read_errors.h"
 #include "table/rows/rocks_environment.h"
 
@@ -131,20 +132,9 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
   // No memtable is used, but RocksDB pins the index and filter of a level 0 file only up to 1.5 times this size.
   options.write_buffer_size = write_buffer_bytes;
   options.compression = rocksdb::kNoCompression;
-  options.compaction_style = rocksdb::kCompactionStyleLevel;
-  options.level_compaction_dynamic_level_bytes = true;
-  options.max_bytes_for_level_base = 8 * write_buffer_bytes;
-  options.level0_file_num_compaction_trigger = 8;
-  options.level0_slowdown_writes_trigger = 24;
-  options.level0_stop_writes_trigger = 24;
-  options.compaction_options_universal.size_ratio = 20;
-  options.compaction_options_universal.min_merge_width = 4;
-  // A sorted run outside level 0 is split into files of target_file_size_base.
+  // One for each sorted run outside level 0.
   options.num_levels = 32;
-  options.target_file_size_base = write_buffer_bytes / 4;
-  // Reclaims the space that no estimate detects, such as that of large values replaced by small ones.
-  options.periodic_compaction_seconds = 7 * 24 * 3600;
-  options.max_background_jobs = 5;
+  Compactor::configure_database(options);
   options.compaction_readahead_size = std::size_t{2} << 20;
   // Steady writeback keeps the syncs of a commit log on the same disk short.
   options.bytes_per_sync = std::size_t{1} << 20;

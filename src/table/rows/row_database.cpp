@@ -4,6 +4,9 @@
 #include <rocksdb/utilities/checkpoint.h>
 #include <sys/stat.h>
 
+#include <atomic>
+#include <future>
+
 #include "protocol/rows.h"
 
 namespace tillerkv {
@@ -17,11 +20,9 @@ constexpr std::string_view kDamagedName = "damaged";
 constexpr std::string_view kHistoryName = "history";
 // The block cache gets this fraction of cache_bytes, and the row cache the rest.
 constexpr std::size_t kBlockCacheDivisor = 4;
-// A full compaction starts when this fraction of the database is deleted rows.
-constexpr std::uint64_t kDeletedBytesDivisor = 4;
-// Beyond this many cleared rows, their size is estimated.
+// Beyond this many cleared rows or bytes, their size is estimated. Reading them delays the flush.
 constexpr std::size_t kMaxEnumeratedRows = 500'000;
-constexpr std::uint64_t kMaxEnumeratedBytes = std::uint64_t{256} << 20;
+constexpr std::uint64_t kMaxEnumeratedBytes = std::uint64_t{8} << 20;
 constexpr std::size_t kMaxSplitKeyBytes = 256;
 constexpr std::size_t kDeletionSampleCount = 1024;
 constexpr std::uint64_t kMinFreeBytes = std::uint64_t{4} << 20;
@@ -53,9 +54,7 @@ Result<void> sync_manifest(const fs::path& directory) {
 
 class RowDatabase::Listener final : public rocksdb::EventListener {
  public:
-  void OnCompactionCompleted(rocksdb::DB* /*database*/, const rocksdb::CompactionJobInfo& job) override {
-    written_bytes += job.stats.total_output_bytes;
-  }
+  void OnTableFileCreated(const rocksdb::TableFileCreationInfo& file) override { written_bytes += file.file_size; }
 
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
     const std::lock_guard lock(mutex_);
@@ -77,16 +76,10 @@ class RowDatabase::Listener final : public rocksdb::EventListener {
 RowDatabase::RowDatabase(const RocksRowStoreOptions& options)
     : directory_(options.directory),
       history_directory_(directory_ / kHistoryName),
-
+      write_buffer_bytes_(options.write_buffer_bytes),
       listener_(std::make_shared<Listener>()),
       rows_options_(make_rows_options(options.cache_bytes / kBlockCacheDivisor, options.write_buffer_bytes)),
       cached_rows_(options.cache_bytes - options.cache_bytes / kBlockCacheDivisor) {}
-
-RowDatabase::~RowDatabase() {
-  if (!full_compaction_.valid()) return;
-  database_->DisableManualCompaction();
-  full_compaction_.wait();
-}
 
 // Recovery then deletes the history, which leads to no state.
 Result<void> RowDatabase::erase_directory(const fs::path& directory) {
@@ -114,6 +107,7 @@ Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
   rocksdb::Options options = rows_options_;
   options.listeners.push_back(listener_);
   options.create_if_missing = !is_read_only;
+  compactor_.reset();
   database_.reset();
   auto database = open_database(options, directory_ / kDatabaseName, is_read_only);
   RETURN_IF_ERROR(database);
@@ -123,6 +117,7 @@ Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
   RETURN_IF_ERROR(sync_directory(directory_ / ".."));
 
   FlushedState state;
+  std::uint64_t deleted_bytes = 0;
   std::string record;
   if (const auto status = database_->Get({}, kReservedKey, &record); !status.IsNotFound()) {
     RETURN_IF_ERROR(convert_status(status));
@@ -133,7 +128,7 @@ Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
     }
     state.generation = reader.read_varint();
     state.version = reader.read_varint();
-    deleted_bytes_ = reader.read_varint();
+    deleted_bytes = reader.read_varint();
     state.metadata = reader.get_remaining();
   }
   auto history = RowHistory::recover_files(history_directory_, state.generation);
@@ -142,6 +137,7 @@ Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
   take_snapshot(state);
   // The flushes keep this range complete until the cache is full.
   if (state.generation == 0) get_cache().fill_segment({"", kRowKeyLimit}, state.flush_count);
+  compactor_.emplace(*database_, write_buffer_bytes_, deleted_bytes);
   return state;
 }
 
@@ -171,14 +167,15 @@ Result<FlushedState> RowDatabase::flush_buffer(const FlushedState& state, const 
   });
   const auto tombstone_bytes = estimate_deleted_bytes(nodes);
   RETURN_IF_ERROR(tombstone_bytes);
-  const std::uint64_t deleted_bytes = deleted_bytes_ += *cleared_bytes + *tombstone_bytes;
+  const std::vector<KeyRange> cleared_ranges = buffer.get_cleared_ranges().list_ranges();
+  compactor_->record_deletions(*cleared_bytes + *tombstone_bytes, cleared_ranges);
+  const std::uint64_t deleted_bytes = compactor_->get_deleted_bytes();
 
   std::string record;
   for (const auto field : {kFormatVersion, next.generation, next.version, deleted_bytes}) append_varint(record, field);
   record += metadata;
   const fs::path ingested_path = history_directory_ / "ingested.tmp";
-  const auto rows_bytes =
-      write_rows_file(rows_options_, ingested_path, nodes, buffer.get_cleared_ranges().list_ranges(), record);
+  const auto rows_bytes = write_rows_file(rows_options_, ingested_path, nodes, cleared_ranges, record);
   const auto versions_bytes = versions_task.get();
   RETURN_IF_ERROR(rows_bytes);
   RETURN_IF_ERROR(versions_bytes);
@@ -198,23 +195,13 @@ Result<FlushedState> RowDatabase::flush_buffer(const FlushedState& state, const 
   return next;
 }
 
-void RowDatabase::reclaim_space() {
-  if (full_compaction_.valid() && full_compaction_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
-    return;
-  }
-  const std::uint64_t deleted_bytes = deleted_bytes_;
-  if (deleted_bytes * kDeletedBytesDivisor <= get_property(rocksdb::DB::Properties::kLiveSstFilesSize)) return;
-  full_compaction_ = std::async(std::launch::async, [this, deleted_bytes] {
-    rocksdb::CompactRangeOptions options;
-    options.exclusive_manual_compaction = false;
-    // The listener records a failure.
-    if (database_->CompactRange(options, nullptr, nullptr).ok()) deleted_bytes_ -= deleted_bytes;
-  });
+Result<void> RowDatabase::advance_compaction(const FlushedState& state) {
+  RETURN_IF_ERROR(listener_->get_result());
+  return compactor_->advance_merges(
+      {.free_bytes = measure_free_disk_bytes(),
+       .generation = state.generation,
+       .oldest_generation = state.history.get_oldest_generation().value_or(state.generation)});
 }
-
-bool RowDatabase::is_compaction_behind() const { return get_property(rocksdb::DB::Properties::kIsWriteStopped) != 0; }
-
-Result<void> RowDatabase::check_compactions() const { return listener_->get_result(); }
 
 Result<void> RowDatabase::append_value(const ReadView& view, const HashedKey& key, Version version, RowSegment& segment,
                                        std::string& values) {
@@ -372,12 +359,6 @@ Result<std::uint64_t> RowDatabase::estimate_deleted_bytes(KeyNodes nodes) const 
     sampled_bytes += 2 * nodes[index]->key_size + row.size();
   }
   return sampled_bytes * stride;
-}
-
-std::uint64_t RowDatabase::get_property(const std::string& name) const {
-  std::uint64_t value = 0;
-  database_->GetIntProperty(name, &value);
-  return value;
 }
 
 }  // namespace tillerkv

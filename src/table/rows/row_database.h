@@ -1,9 +1,7 @@
 #pragma once
 
-#include <atomic>
-#include <future>
-
 #include "table/rows/cached_rows.h"
+#include "table/rows/compactor.h"
 #include "table/rows/flush_files.h"
 #include "table/rows/layered_scan.h"
 #include "table/rows/rocks_row_store.h"
@@ -11,29 +9,26 @@
 namespace tillerkv {
 
 // Everything below the write buffers: the newest version of each row in RocksDB, its cache, and the history.
-// One thread calls flush_buffer and reclaim_space. The other methods are thread-safe.
+// One thread calls flush_buffer, advance_compaction and get_compactor. The other methods are thread-safe.
 class RowDatabase {
  public:
   explicit RowDatabase(const RocksRowStoreOptions& options);
-  ~RowDatabase();
 
   // Moves the database aside. Requires: no RowDatabase uses `directory`.
   static Result<void> erase_directory(const std::filesystem::path& directory);
   // Deletes the database that erase_directory has kept, if there is one.
   Result<void> delete_damaged_database() const;
   // Must succeed once, before any other method is called.
-  // With `is_read_only` it needs no free space, and flush_buffer and reclaim_space must not be called.
+  // With `is_read_only` it needs no free space, and flush_buffer and advance_compaction must not be called.
   Result<FlushedState> recover_state(bool is_read_only);
 
   // Makes `buffer` and `metadata` durable atomically, and updates the cache. `state` is the newest.
   Result<FlushedState> flush_buffer(const FlushedState& state, const WriteBuffer& buffer, std::string_view metadata,
                                     Version horizon);
-  // Starts a full compaction if much of the database is deleted rows. Requires: only the newest state exists.
-  void reclaim_space();
-  // True while compaction is too far behind for another flush.
-  bool is_compaction_behind() const;
-  // Returns the first error of any compaction.
-  Result<void> check_compactions() const;
+  // Must be called between any two flushes, and after a compaction step ends. Returns any error of a compaction.
+  // Requires: `state` is the newest, and no other exists.
+  Result<void> advance_compaction(const FlushedState& state);
+  const Compactor& get_compactor() const { return *compactor_; }
 
   RowCache& get_cache() { return cached_rows_.get_cache(); }
   // Appends the optional value of `key` at `version` in the flushed state of `view` to `values`. `segment` is null, or
@@ -59,18 +54,15 @@ class RowDatabase {
   Result<void> add_checkpoint(FlushedState& state) const;
   Result<std::uint64_t> measure_cleared_rows(const FlushedState& state, const ClearedRanges& cleared_ranges);
   Result<std::uint64_t> estimate_deleted_bytes(KeyNodes nodes) const;
-  std::uint64_t get_property(const std::string& name) const;
 
   const std::filesystem::path directory_;
   const std::filesystem::path history_directory_;
-
+  const std::uint64_t write_buffer_bytes_;
   const std::shared_ptr<Listener> listener_;
   const rocksdb::Options rows_options_;
   std::unique_ptr<rocksdb::DB> database_;
   CachedRows cached_rows_;
-  // The estimated size of the deleted rows that are still in the database.
-  std::atomic<std::uint64_t> deleted_bytes_ = 0;
-  std::future<void> full_compaction_;
+  std::optional<Compactor> compactor_;
 };
 
 }  // namespace tillerkv

@@ -140,6 +140,11 @@ std::optional<Version> RowHistory::get_oldest_version() const {
   return files_.front()->version;
 }
 
+std::optional<std::uint64_t> RowHistory::get_oldest_generation() const {
+  if (files_.empty()) return std::nullopt;
+  return files_.front()->generation;
+}
+
 bool RowHistory::needs_checkpoint(Version horizon) const {
   if (files_.empty()) return true;
   const HistoryFile& checkpoint = *files_[list_checkpoint_indexes().back()];

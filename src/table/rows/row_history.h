@@ -42,6 +42,8 @@ class RowHistory {
   Result<void> append_layers(const rocksdb::Options& rows_options, Version version, RowLayers& layers) const;
   // The version of the oldest checkpoint, or nullopt for an empty history.
   std::optional<Version> get_oldest_version() const;
+  // The generation of the oldest checkpoint, likewise.
+  std::optional<std::uint64_t> get_oldest_generation() const;
 
   // Whether the next flush must be preceded by a checkpoint.
   bool needs_checkpoint(Version horizon) const;

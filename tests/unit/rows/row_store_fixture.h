@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <thread>
 #include <vector>
@@ -25,6 +26,15 @@ inline void require_success(const auto& result) {
 inline int get_seed_count() {
   const char* text = std::getenv("TILLERKV_ROW_SEEDS");
   return text == nullptr ? 4 : std::stoi(text);
+}
+
+inline bool wait_until(const std::function<bool()>& is_satisfied) {
+  const auto deadline = std::chrono::steady_clock::now() + 120s;
+  while (!is_satisfied()) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(10ms);
+  }
+  return true;
 }
 
 inline std::string pack_mutations(std::initializer_list<Mutation> mutations) {

@@ -25,15 +25,6 @@ std::string pack_rows(int first_index, int end_index, MutationType type, std::st
   return mutations;
 }
 
-bool wait_until(const std::function<bool()>& is_satisfied) {
-  const auto deadline = std::chrono::steady_clock::now() + 120s;
-  while (!is_satisfied()) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
-    std::this_thread::sleep_for(10ms);
-  }
-  return true;
-}
-
 TEST_F(RowStoreTest, KeepsFlushedHistoryAndLosesUnflushedWrites) {
   reopen_store();
   write_version(1, pack_mutations({{MutationType::set, "a", "1"}}));

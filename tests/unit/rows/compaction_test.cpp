@@ -1,0 +1,204 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <cstdio>
+
+#include "row_store_fixture.h"
+#include "table/rows/merge_planner.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr int kRowCount = 4000;
+constexpr std::size_t kValueBytes = 4096;
+constexpr std::uint64_t kRowsBytes = kRowCount * kValueBytes;
+
+std::string make_row_key(int index) { return fmt::format("key/{:06}", index); }
+
+class CompactionTest : public RowStoreTest {
+ protected:
+  CompactionTest() { options_.write_buffer_bytes = std::size_t{1} << 20; }
+
+  // Writes every `stride`-th row, in a scattered order.
+  void write_rows(int stride, char filler) {
+    const int count = kRowCount / stride;
+    for (int index = 0; index < count; ++index) {
+      const std::string key = make_row_key(index * 1009 % count * stride);
+      write_version(++version_, pack_mutations({{MutationType::set, key, std::string(kValueBytes, filler)}}));
+    }
+    flush_and_expire_history();
+  }
+
+  void flush_and_expire_history() {
+    require_success(store_->flush_writes());
+    require_success(store_->raise_horizon(version_));
+  }
+
+  std::uint64_t estimate_total_size() { return store_->estimate_size({"", "z"}); }
+
+  Version version_ = 0;
+};
+
+TEST_F(CompactionTest, FreesClearedRangeAndKeepsHistoryAndLaterWrites) {
+  reopen_store();
+  write_rows(/*stride=*/1, 'a');
+  // This many deletions cause a full merge, after which all rows are in files of disjoint ranges.
+  for (int index = kRowCount * 6 / 10; index < kRowCount; ++index) {
+    write_version(++version_, pack_mutations({{MutationType::clear, make_row_key(index), ""}}));
+  }
+  flush_and_expire_history();
+  ASSERT_TRUE(wait_until([&] { return store_->get_statistics().disk_bytes < kRowsBytes * 63 / 100; }));
+  const std::uint64_t written_bytes = store_->get_statistics().written_bytes;
+
+  // The range is a fifth of the rows, which is too little for another full merge.
+  const KeyRange range{make_row_key(1000), make_row_key(1480)};
+  write_version(++version_, pack_mutations({{MutationType::clear_range, range.begin, range.end},
+                                            {MutationType::set, make_row_key(1200), "later"}}));
+  require_success(store_->flush_writes());
+  ASSERT_TRUE(wait_until([&] { return estimate_total_size() < kRowsBytes * 56 / 100; }));
+  EXPECT_LT(store_->get_statistics().written_bytes - written_bytes, kRowsBytes / 100);
+
+  reopen_store();
+  EXPECT_EQ(scan_range(*store_, range, version_ - 1).rows.size(), 480);
+  EXPECT_EQ(scan_range(*store_, range, version_).rows, (Rows{{make_row_key(1200), "later"}}));
+  EXPECT_EQ(scan_range(*store_, {"", "z"}, version_).rows.size(), kRowCount * 6 / 10 - 479);
+  require_success(store_->raise_horizon(version_));
+  EXPECT_TRUE(wait_until([&] { return store_->get_statistics().disk_bytes < kRowsBytes * 56 / 100; }));
+}
+
+// The store is on a tmpfs in the mount namespace of another process. The rows take 55% of it.
+class SmallDiskTest : public CompactionTest {
+ protected:
+  void SetUp() override {
+    const std::string command = fmt::format(
+        "exec unshare --map-root-user --mount sh -c 'mount -t tmpfs -o size={} none {} && echo $$ && exec sleep 600'",
+        kRowsBytes * 100 / 55, directory_);
+    holder_.reset(popen(command.c_str(), "r"));
+    std::array<char, 32> line{};
+    if (std::fgets(line.data(), line.size(), holder_.get()) == nullptr) GTEST_SKIP() << "cannot mount a tmpfs";
+    holder_pid_ = std::stoi(line.data());
+    options_.directory = fmt::format("/proc/{}/root{}/rows", holder_pid_, directory_);
+    reopen_store();
+  }
+
+  void TearDown() override {
+    store_.reset();
+    if (holder_pid_ != 0) kill(holder_pid_, SIGKILL);
+  }
+
+  // Writes every kPartCount-th row, once the disk has room for them.
+  void write_part(int part, char filler) {
+    ASSERT_TRUE(wait_until([&] { return store_->get_statistics().free_disk_bytes > kRowsBytes / 8; }));
+    const std::string value(kValueBytes, filler);
+    for (int index = part; index < kRowCount; index += kPartCount) {
+      write_version(++version_, pack_mutations({{MutationType::set, make_row_key(index), value}}));
+    }
+    const Result<void> result = store_->flush_writes();
+    ASSERT_TRUE(result) << result.error().message;
+    require_success(store_->raise_horizon(version_));
+  }
+
+  static constexpr int kPartCount = 20;
+  std::unique_ptr<FILE, int (*)(FILE*)> holder_{nullptr, pclose};
+  pid_t holder_pid_ = 0;
+};
+
+TEST_F(SmallDiskTest, OverwritesAllRowsAndFreesClearedRange) {
+  for (const char filler : {'a', 'b'}) {
+    for (int part = 0; part < kPartCount; ++part) ASSERT_NO_FATAL_FAILURE(write_part(part, filler));
+  }
+  const Rows rows = scan_range(*store_, {"", "z"}, version_).rows;
+  EXPECT_EQ(std::ranges::count(rows, std::string(kValueBytes, 'b'), &Rows::value_type::second), kRowCount);
+
+  write_version(++version_, pack_mutations({{MutationType::clear_range, "", make_row_key(kRowCount / 2)}}));
+  flush_and_expire_history();
+  EXPECT_TRUE(wait_until([&] { return store_->get_statistics().free_disk_bytes > kRowsBytes; }));
+}
+
+TEST_F(SmallDiskTest, DeletesExpiredHistoryAfterDiskIsFull) {
+  // With a horizon of 0, every version stays in the history.
+  const std::string mutations = pack_mutations({{MutationType::set, "key", std::string(kValueBytes * 8, 'v')}});
+  Result<void> result;
+  while (result) {
+    for (int count = 0; count < 25; ++count) write_version(++version_, mutations);
+    result = store_->flush_writes();
+  }
+  ASSERT_EQ(result.error().code, ErrorCode::out_of_space);
+  require_success(store_->raise_horizon(version_));
+  EXPECT_TRUE(wait_until([&] { return store_->get_statistics().free_disk_bytes > kRowsBytes; }));
+}
+
+class MergePlannerTest : public testing::Test {
+ protected:
+  MergePlannerTest() {
+    for (int level = 0; level < 32; ++level) levels_.emplace_back(level, 0, std::vector<rocksdb::SstFileMetaData>());
+  }
+
+  // Adds a run of `file_count` files that together span all keys.
+  void add_run(int level, std::uint64_t bytes, int file_count = 1) {
+    std::vector<rocksdb::SstFileMetaData> files = levels_[level].files;
+    for (int index = 0; index < file_count; ++index) {
+      rocksdb::SstFileMetaData& file = files.emplace_back();
+      file.name = fmt::format("{}/{}", level, files.size() - 1);
+      file.size = bytes / file_count;
+      file.smallestkey = make_row_key(kRowCount / file_count * index);
+      file.largestkey = make_row_key(kRowCount / file_count * (index + 1) - 1);
+    }
+    Levels levels;
+    for (const rocksdb::LevelMetaData& old : levels_) {
+      levels.push_back(old.level == level ? rocksdb::LevelMetaData(level, old.size + bytes, std::vector(files)) : old);
+    }
+    levels_ = std::move(levels);
+  }
+
+  MergeLimits compute_limits(std::uint64_t spare_bytes) const {
+    return compute_merge_limits(levels_, /*write_buffer_bytes=*/100, spare_bytes);
+  }
+
+  Levels levels_;
+};
+
+TEST_F(MergePlannerTest, DividesFullMergeIntoBoundedSteps) {
+  add_run(31, 100'000, 200);
+  add_run(30, 50'000, 200);
+  const MergeLimits limits = compute_limits(/*spare_bytes=*/10'000);
+  const Merge merge = pick_merge(levels_, {}, limits, /*is_full_merge_due=*/false).value_or(Merge{});
+  EXPECT_TRUE(merge.is_full);
+  const MergeStep step = plan_step(levels_, merge, limits).value_or(MergeStep{});
+  EXPECT_THAT(step.input_files, testing::ElementsAre("30/0", "30/1", "30/2", "31/0", "31/1", "31/2"));
+  EXPECT_LE(step.input_bytes, limits.spare_bytes / 4);
+}
+
+TEST_F(MergePlannerTest, MergesOverwritesWithoutOldestRun) {
+  add_run(31, 100'000, 200);
+  for (const int level : {30, 29, 28, 27, 26}) add_run(level, 4000, 200);
+  EXPECT_FALSE(pick_merge(levels_, {}, compute_limits(/*spare_bytes=*/1'000'000), /*is_full_merge_due=*/false));
+  const MergeLimits limits = compute_limits(/*spare_bytes=*/30'000);
+  const Merge merge = pick_merge(levels_, {}, limits, /*is_full_merge_due=*/false).value_or(Merge{});
+  EXPECT_EQ(merge.first_level, 26);
+  EXPECT_EQ(merge.output_level, 30);
+  EXPECT_EQ(plan_step(levels_, merge, limits).value_or(MergeStep{}).boundary_keys.size(), 100'000 / 512);
+}
+
+TEST_F(MergePlannerTest, MergesLevel0AboveActiveMerge) {
+  add_run(31, 100'000, 200);
+  for (int count = 0; count < 8; ++count) add_run(0, 100);
+  const std::vector<Merge> active_merges = {{.first_level = 25, .output_level = 31}};
+  const Merge merge =
+      pick_merge(levels_, active_merges, compute_limits(1'000'000), /*is_full_merge_due=*/true).value_or(Merge{});
+  EXPECT_EQ(merge.level0_file_count, 8);
+  EXPECT_EQ(merge.output_level, 24);
+}
+
+TEST_F(MergePlannerTest, FreesLevel1BeforeMergingLevel0) {
+  add_run(31, 100'000, 200);
+  add_run(1, 5000, 200);
+  for (int count = 0; count < 8; ++count) add_run(0, 100);
+  const Merge merge = pick_merge(levels_, {}, compute_limits(1'000'000), /*is_full_merge_due=*/false).value_or(Merge{});
+  EXPECT_EQ(merge.level0_file_count, 0);
+  EXPECT_EQ(merge.first_level, 1);
+  EXPECT_EQ(merge.output_level, 30);
+}
+
+}  // namespace
+}  // namespace tillerkv
