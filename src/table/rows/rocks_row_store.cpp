@@ -56,6 +56,7 @@ class RocksRowStore final : public RowStore {
     RETURN_IF_ERROR(state);
     horizon_ = state->history.get_oldest_version().value_or(state->version);
     highest_version_ = state->version;
+    if (state->generation != 0) database_.get_cached_rows().start_preload(database_.estimate_size("", kRowKeyLimit));
     durable_metadata_ = active_metadata_ = state->metadata;
     active_buffer_ = std::make_shared<WriteBuffer>(mapping_pool_, write_buffer_bytes_);
     view_ = std::make_shared<ReadView>(ReadView{{active_buffer_}, std::make_shared<FlushedState>(std::move(*state))});
@@ -354,6 +355,7 @@ class RocksRowStore final : public RowStore {
   }
 
   Result<void> run_background_step() {
+    preload_cache();
     RETURN_IF_ERROR(delete_obsolete_history());
     if (are_erased_rows_released_.exchange(false)) RETURN_IF_ERROR(database_.delete_damaged_database());
     RETURN_IF_ERROR(database_.advance_compaction(*get_view()->flushed));
@@ -398,6 +400,13 @@ class RocksRowStore final : public RowStore {
     if (files.empty()) return {};
     publish_state(std::move(state), /*has_flushed_buffer=*/false);
     return RowHistory::delete_files(files);
+  }
+
+  // Returns when a buffer needs a flush.
+  void preload_cache() {
+    for (auto view = get_view(); !is_closing_ && view->buffers.size() == 1; view = get_view()) {
+      if (!database_.get_cached_rows().preload_rows(*view->flushed)) return;
+    }
   }
 
   // Returns after the last read of the previous state, so that its files and its snapshot are unused, and so that no

@@ -53,9 +53,9 @@ void RowCache::prefetch_segments(std::span<const HashedKey> keys) {
   }
 }
 
-void RowCache::fill_segment(const SegmentContent& content, std::uint64_t last_flush) {
+void RowCache::fill_segment(const SegmentContent& content, std::uint64_t last_flush, bool counts_as_use) {
   if (const std::unique_lock lock(eviction_mutex_, std::try_to_lock); lock) evict_segments(kMaxEvictedLeavesPerFill);
-  if (used_bytes_ < capacity_bytes_) replace_range(content, last_flush, /*use_count=*/1);
+  if (used_bytes_ < capacity_bytes_) replace_range(content, last_flush, /*use_count=*/counts_as_use ? 1 : 0);
 }
 
 void RowCache::apply_flush(std::uint64_t flush_number, const WriteBuffer& buffer, KeyNodes nodes) {

@@ -5,6 +5,7 @@
 #include <random>
 #include <set>
 
+#include "table/rows/row_database.h"
 #include "tests/unit/rows/row_store_fixture.h"
 
 namespace tillerkv {
@@ -238,7 +239,11 @@ TEST_P(EntityWorkloadTest, ServesExactReadsDuringFlushesFillsAndEvictions) {
   options_.write_buffer_bytes = 160'000;
   options_.cache_bytes = GetParam();
   reopen_store();
-  std::atomic<Version> written_version = 0;
+  for (Version version = 1; version <= kEntityCount; ++version) write_entity(version);
+  require_success(store_->flush_writes());
+  // The larger cache is preloaded during the reads and writes.
+  reopen_store();
+  std::atomic<Version> written_version = kEntityCount;
   std::atomic<Version> read_count = 0;
   std::vector<std::jthread> threads;
   for (const Version lag : {0, 1, 150}) {
@@ -249,14 +254,38 @@ TEST_P(EntityWorkloadTest, ServesExactReadsDuringFlushesFillsAndEvictions) {
       }
     });
   }
-  for (Version version = 1; version <= 2500 && !HasFailure(); ++version) {
+  for (Version version = kEntityCount + 1; version <= 3000 && !HasFailure(); ++version) {
     write_entity(version);
     written_version = version;
-    while (read_count < version && !HasFailure()) std::this_thread::yield();
+    while (read_count + kEntityCount < version && !HasFailure()) std::this_thread::yield();
   }
 }
 
 INSTANTIATE_TEST_SUITE_P(CacheBytes, EntityWorkloadTest, testing::Values(200'000, 4'000'000));
+
+TEST_F(RowStoreTest, PreloadsRowsThatFitInCache) {
+  reopen_store();
+  std::string mutations;
+  for (int index = 0; index < 3000; ++index) {
+    append_mutation(mutations, {MutationType::set, fmt::format("key/{:04}", index), std::string(100, 'v')});
+  }
+  write_version(1, mutations);
+  require_success(store_->flush_writes());
+  store_.reset();
+  for (const bool do_rows_fit : {false, true}) {
+    options_.cache_bytes = do_rows_fit ? 4'000'000 : 100'000;
+    RowDatabase database(options_);
+    const auto state = database.recover_state(/*is_read_only=*/false);
+    require_success(state);
+    database.get_cached_rows().start_preload(database.estimate_size("", kRowKeyLimit));
+    while (database.get_cached_rows().preload_rows(*state)) continue;
+    for (const std::string_view key : {"", "key/0000", "key/1500/absent", "key/2999", "z"}) {
+      const RowSegment segment = database.get_cache().find_segment({key});
+      ASSERT_EQ(static_cast<bool>(segment), do_rows_fit) << key;
+      if (segment) EXPECT_EQ(segment.find_row(key).value.has_value(), key.size() == 8) << key;
+    }
+  }
+}
 
 TEST_F(RowStoreTest, BoundsScanOverCachedSegmentsWithoutRows) {
   options_.min_empty_range_cost = std::numeric_limits<std::int64_t>::max();
