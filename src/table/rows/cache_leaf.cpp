@@ -1,21 +1,16 @@
 #include "table/rows/cache_leaf.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include "table/rows/key_prefix.h"
 
 namespace tillerkv {
 namespace {
 
 constexpr int kMaxUseCount = 3;
-// For the slot, and the unused capacity of the vector.
-constexpr std::size_t kChargePerSegment = 40;
-constexpr std::size_t kChargePerLeaf = 256;
 
 // Allocators round a size up to one of four classes for each power of two.
-std::size_t estimate_memory(std::size_t segment_size) {
-  const std::size_t step = std::max<std::size_t>(16, std::bit_floor(segment_size) / 4);
-  return kChargePerSegment + ((segment_size + step - 1) & ~(step - 1));
+std::size_t estimate_memory(std::size_t size) {
+  const std::size_t step = std::max<std::size_t>(16, std::bit_floor(size) / 4);
+  return (size + step - 1) & ~(step - 1);
 }
 
 // Returns `content` after `writes`. The result refers to `rows`.
@@ -42,15 +37,12 @@ SegmentContent merge_writes(SegmentContent content, std::span<const CacheLeaf::W
 
 CacheLeaf::CacheLeaf(std::string begin, std::string end) : begin_(std::move(begin)) { set_end(std::move(end)); }
 
-void CacheLeaf::prefetch_slots() const { prefetch_bytes(slots_.data(), slots_.size() * sizeof(Slot)); }
-
 void CacheLeaf::prefetch_segment(std::string_view key) const {
   const auto above = std::ranges::upper_bound(slots_, load_key_word(key), {}, &Slot::key_word);
   if (above != slots_.begin()) prefetch_bytes(above[-1].segment.get_address(), above[-1].segment_size);
 }
 
 RowSegment CacheLeaf::find_segment(std::string_view key, bool is_below_key, bool counts_as_use) {
-  prefetch_slots();
   const std::size_t count = count_segments_below(key, /*is_inclusive=*/!is_below_key);
   if (count == 0) return {};
   Slot& slot = slots_[count - 1];
@@ -67,7 +59,6 @@ void CacheLeaf::apply_writes(std::span<const Write> writes) {
     std::size_t write_index;
   };
   absl::InlinedVector<Group, 64> groups;
-  prefetch_slots();
   for (std::size_t index = 0; index < writes.size(); ++index) {
     const std::size_t count = count_segments_below(writes[index].key, /*is_inclusive=*/true);
     if (count == 0 || (!groups.empty() && groups.back().slot_index == count - 1)) continue;
@@ -114,9 +105,8 @@ void CacheLeaf::evict_unused_segments() {
   for (const Slot& slot : slots_) {
     if (slot.use_count == 0) charged_bytes_ -= estimate_memory(slot.segment_size);
   }
-  std::erase_if(slots_, [](const Slot& slot) { return slot.use_count == 0; });
+  slots_.erase(std::ranges::remove(slots_, 0, &Slot::use_count).begin(), slots_.end());
   for (Slot& slot : slots_) --slot.use_count;
-  if (slots_.size() < slots_.capacity() / 4) slots_.shrink_to_fit();
 }
 
 std::unique_ptr<CacheLeaf> CacheLeaf::split_segments(std::size_t segment_count) {
@@ -180,7 +170,7 @@ void CacheLeaf::replace_slots(std::size_t first_index, std::size_t end_index, st
 void CacheLeaf::set_end(std::string end) {
   end_ = std::move(end);
   prefix_size_ = get_common_prefix_size(begin_, end_);
-  charged_bytes_ = kChargePerLeaf + begin_.size() + end_.size();
+  charged_bytes_ = estimate_memory(sizeof(CacheLeaf)) + begin_.size() + end_.size();
   for (const Slot& slot : slots_) __builtin_prefetch(slot.segment.get_address());
   for (Slot& slot : slots_) {
     slot.key_word = load_key_word(slot.segment.get_begin());

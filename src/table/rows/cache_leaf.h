@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <string>
 #include <vector>
 
@@ -13,6 +15,9 @@ namespace tillerkv {
 // The caller holds `mutex`, except to read the first key, which never changes.
 class CacheLeaf {
  public:
+  // The owner splits a leaf that has more.
+  static constexpr std::size_t kMaxSegmentCount = 48;
+
   struct Write {
     std::string_view key;
     RowVersion row;
@@ -20,13 +25,13 @@ class CacheLeaf {
 
   CacheLeaf(std::string begin, std::string end);
 
-  const std::string& get_begin() const { return begin_; }
+  // The first key of the range.
+  std::string_view get_key() const { return begin_; }
   const std::string& get_end() const { return end_; }
   std::size_t get_segment_count() const { return slots_.size(); }
   // Estimates the memory of the leaf and its segments.
   std::size_t get_charged_bytes() const { return charged_bytes_; }
 
-  void prefetch_slots() const;
   void prefetch_segment(std::string_view key) const;
   // See RowCache::Lookup.
   RowSegment find_segment(std::string_view key, bool is_below_key, bool counts_as_use);
@@ -60,11 +65,11 @@ class CacheLeaf {
   void replace_slots(std::size_t first_index, std::size_t end_index, std::vector<RowSegment>& segments, int use_count);
   void set_end(std::string end);
 
-  std::vector<Slot> slots_;
   std::size_t prefix_size_ = 0;
   std::size_t charged_bytes_ = 0;
   const std::string begin_;
   std::string end_;
+  absl::InlinedVector<Slot, kMaxSegmentCount> slots_;
 };
 
 }  // namespace tillerkv

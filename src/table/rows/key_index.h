@@ -3,7 +3,9 @@
 #include <array>
 #include <mutex>
 #include <span>
+#include <tuple>
 #include <utility>
+#include <vector>
 
 #include "table/rows/adaptive_mutex.h"
 #include "table/rows/arena.h"
@@ -11,8 +13,8 @@
 
 namespace tillerkv {
 
-// An insert-only B+ tree of pointers to nodes that have `get_key()`. It searches for a batch of keys one level at a
-// time, so that their cache misses overlap. One thread inserts; other threads hold its mutex while they read.
+// A B+ tree of pointers to nodes that have `get_key()`. It searches for a batch of keys one level at a
+// time, so that their cache misses overlap. Not thread-safe, except as insert_entries describes.
 template <typename Node>
 class KeyIndex {
  public:
@@ -29,7 +31,8 @@ class KeyIndex {
 
   std::size_t get_entry_count() const { return entry_count_; }
 
-  // Requires: the keys are new and distinct, and there are at most kMaxBatchSize. Holds `mutex` only while it writes.
+  // Requires: the keys are new and distinct, and there are at most kMaxBatchSize. Other threads may read under
+  // `mutex`, which this call holds only while it writes.
   void insert_entries(std::span<const Entry> entries, AdaptiveMutex& mutex) {
     std::array<Page*, kMaxBatchSize> pages;
     std::ranges::fill_n(pages.begin(), std::ssize(entries), root_);
@@ -52,6 +55,30 @@ class KeyIndex {
     }
     entry_count_ += entries.size();
     ++batch_count_;
+  }
+
+  // Requires: the key is new.
+  void insert_node(Node* node) {
+    insert_from_root({PrefixedKey(node->get_key()).prefix, node});
+    ++entry_count_;
+  }
+
+  // Reuses empty pages, but merges none. Requires: `node` is in the index, and is not the only one.
+  void erase_node(const Node& node) {
+    erase_below(*root_, height_, PrefixedKey(node.get_key()));
+    --entry_count_;
+  }
+
+  // Returns the last node below `key`, or with `is_inclusive`, at or below it. Requires: one exists.
+  Node* find_last_node(const PrefixedKey& key, bool is_inclusive) const {
+    const Page* page = root_;
+    for (std::size_t level = height_;; --level) {
+      std::size_t position = count_entries_below(*page, key);
+      if (is_inclusive && has_key_at(*page, position, key)) ++position;
+      if (level == 0) return page->entries[position - 1].node;
+      page = static_cast<const Branch*>(page)->children[position];
+      prefetch_bytes(page, level > 1 ? sizeof(Branch) : sizeof(Leaf));
+    }
   }
 
   // Calls `visit(const Entry&)` until it returns false: ascending from `bound`, or descending from below it.
@@ -99,7 +126,11 @@ class KeyIndex {
 
   template <typename Type>
   Type* create_page() {
-    return new (arena_.allocate_bytes(sizeof(Type))) Type;
+    auto& free_pages = std::get<std::vector<Type*>>(free_pages_);
+    if (free_pages.empty()) return new (arena_.allocate_bytes(sizeof(Type))) Type;
+    Type* page = new (free_pages.back()) Type;
+    free_pages.pop_back();
+    return page;
   }
 
   // Has no unpredictable branch unless the prefixes are equal.
@@ -122,6 +153,11 @@ class KeyIndex {
       first += count / 2 * static_cast<std::size_t>(is_below(page.entries[first + count / 2 - 1], key));
     }
     return first + static_cast<std::size_t>(is_below(page.entries[first], key));
+  }
+
+  // Requires: `position` is count_entries_below(page, key).
+  static bool has_key_at(const Page& page, std::size_t position, const PrefixedKey& key) {
+    return position < page.entry_count && !PrefixedKeyOrder()(key, page.entries[position]);
   }
 
   // For a key that equals an entry, returns the child before it, whose entries are all below the key.
@@ -160,6 +196,37 @@ class KeyIndex {
     insert_at(*page, count_entries_below(*page, entry), entry);
   }
 
+  // Returns true if `page` became empty, and was freed.
+  bool erase_below(Page& page, std::size_t level, const PrefixedKey& key) {
+    const std::size_t position = count_entries_below(page, key);
+    if (level == 0) {
+      auto& leaf = static_cast<Leaf&>(page);
+      std::shift_left(leaf.entries.begin() + position, leaf.entries.begin() + leaf.entry_count--, 1);
+      if (leaf.entry_count > 0) return false;
+      if (leaf.previous != nullptr) leaf.previous->next = leaf.next;
+      if (leaf.next != nullptr) leaf.next->previous = leaf.previous;
+      std::get<std::vector<Leaf*>>(free_pages_).push_back(&leaf);
+      return true;
+    }
+    auto& branch = static_cast<Branch&>(page);
+    const std::size_t child_index = position + (has_key_at(branch, position, key) ? 1 : 0);
+    if (!erase_below(*branch.children[child_index], level - 1, key)) {
+      if (child_index == position) return false;
+      const Page* first_page = branch.children[child_index];
+      while (--level > 0) first_page = static_cast<const Branch*>(first_page)->children[0];
+      branch.entries[position] = first_page->entries[0];
+      return false;
+    }
+    if (branch.entry_count == 0) {
+      std::get<std::vector<Branch*>>(free_pages_).push_back(&branch);
+      return true;
+    }
+    std::shift_left(branch.children.begin() + child_index, branch.children.begin() + branch.entry_count + 1, 1);
+    const std::size_t entry_index = std::max<std::size_t>(child_index, 1) - 1;
+    std::shift_left(branch.entries.begin() + entry_index, branch.entries.begin() + branch.entry_count--, 1);
+    return false;
+  }
+
   Split split_leaf(Leaf& leaf) {
     auto* upper = create_page<Leaf>();
     leaf.entry_count = kCapacity / 2 + 1;
@@ -182,6 +249,7 @@ class KeyIndex {
   }
 
   Arena& arena_;
+  std::tuple<std::vector<Leaf*>, std::vector<Branch*>> free_pages_;
   Page* root_;
   // Levels of branches.
   std::size_t height_ = 0;

@@ -9,8 +9,7 @@
 namespace tillerkv {
 namespace {
 
-constexpr std::size_t kMaxSegmentsPerLeaf = 48;
-constexpr std::size_t kMinSegmentsPerLeaf = kMaxSegmentsPerLeaf / 4;
+constexpr std::size_t kMinSegmentsPerLeaf = CacheLeaf::kMaxSegmentCount / 4;
 // Bounds the time for which a flush holds the mutex of a leaf.
 constexpr std::size_t kWriteBatchSize = 256;
 // Bounds the time that a read spends on eviction.
@@ -18,7 +17,7 @@ constexpr std::size_t kMaxEvictedLeavesPerFill = 4;
 // Eviction keeps this fraction of the capacity free for fills.
 constexpr std::size_t kFreeSpaceDivisor = 64;
 // Above the first leaf without segments, which cannot be evicted.
-constexpr std::size_t kMinCapacityBytes = 1024;
+constexpr std::size_t kMinCapacityBytes = 2 * sizeof(CacheLeaf);
 constexpr std::uint64_t kAnyFlush = ~std::uint64_t{0};
 
 }  // namespace
@@ -26,7 +25,14 @@ constexpr std::uint64_t kAnyFlush = ~std::uint64_t{0};
 RowCache::RowCache(std::size_t capacity_bytes) : capacity_bytes_(std::max(capacity_bytes, kMinCapacityBytes)) {
   auto leaf = std::make_unique<CacheLeaf>("", std::string(kRowKeyLimit));
   used_bytes_ = leaf->get_charged_bytes();
-  leaves_.insert({KeyPrefix{}, std::move(leaf)});
+  leaves_.insert_node(leaf.release());
+}
+
+RowCache::~RowCache() {
+  leaves_.visit_entries(PrefixedKey(""), /*is_reverse=*/false, [](const auto& entry) {
+    delete entry.node;
+    return true;
+  });
 }
 
 RowSegment RowCache::find_segment(const Lookup& lookup) {
@@ -38,14 +44,8 @@ void RowCache::prefetch_segments(std::span<const HashedKey> keys) {
   absl::InlinedVector<std::pair<CacheLeaf*, std::string_view>, 32> lookups;
   const std::shared_lock lock(leaves_mutex_);
   for (const HashedKey& key : keys) {
-    CacheLeaf* leaf = find_leaf(key.bytes)->leaf.get();
-    if (!lookups.empty() && lookups.back().first == leaf) continue;
-    lookups.emplace_back(leaf, key.bytes);
-    prefetch_bytes(leaf, sizeof(CacheLeaf));
-  }
-  for (const auto& [leaf, key] : lookups) {
-    const std::lock_guard leaf_lock(leaf->mutex);
-    leaf->prefetch_slots();
+    CacheLeaf* leaf = &find_leaf(key.bytes);
+    if (lookups.empty() || lookups.back().first != leaf) lookups.emplace_back(leaf, key.bytes);
   }
   for (const auto& [leaf, key] : lookups) {
     const std::lock_guard leaf_lock(leaf->mutex);
@@ -89,14 +89,15 @@ void RowCache::apply_flush(std::uint64_t flush_number, const WriteBuffer& buffer
   apply_batch();
 }
 
-RowCache::Leaves::iterator RowCache::find_leaf(std::string_view key, bool is_below_key) {
-  const PrefixedKey bound(key);
-  return std::prev(is_below_key ? leaves_.lower_bound(bound) : leaves_.upper_bound(bound));
+CacheLeaf& RowCache::find_leaf(std::string_view key, bool is_below_key) const {
+  CacheLeaf* leaf = leaves_.find_last_node(PrefixedKey(key), /*is_inclusive=*/!is_below_key);
+  prefetch_bytes(leaf, sizeof(CacheLeaf));
+  return *leaf;
 }
 
 RowCache::LockedLeaf RowCache::lock_leaf(std::string_view key, bool is_below_key) {
   const std::shared_lock lock(leaves_mutex_);
-  CacheLeaf& leaf = *find_leaf(key, is_below_key)->leaf;
+  CacheLeaf& leaf = find_leaf(key, is_below_key);
   return {leaf, std::unique_lock(leaf.mutex)};
 }
 
@@ -106,7 +107,7 @@ void RowCache::modify_leaf(std::string_view key, const auto& modify) {
     const std::size_t old_bytes = leaf.get_charged_bytes();
     modify(leaf);
     used_bytes_ += leaf.get_charged_bytes() - old_bytes;
-    if (leaf.get_segment_count() <= kMaxSegmentsPerLeaf) return;
+    if (leaf.get_segment_count() <= CacheLeaf::kMaxSegmentCount) return;
   }
   split_leaf(key);
 }
@@ -123,13 +124,13 @@ void RowCache::replace_range(const SegmentContent& content, std::uint64_t last_f
 
 void RowCache::split_leaf(std::string_view key) {
   const std::lock_guard lock(leaves_mutex_);
-  CacheLeaf& leaf = *find_leaf(key)->leaf;
+  CacheLeaf& leaf = find_leaf(key);
   const std::lock_guard leaf_lock(leaf.mutex);
-  while (leaf.get_segment_count() > kMaxSegmentsPerLeaf) {
+  while (leaf.get_segment_count() > CacheLeaf::kMaxSegmentCount) {
     const std::size_t old_bytes = leaf.get_charged_bytes();
-    std::unique_ptr<CacheLeaf> next = leaf.split_segments(kMaxSegmentsPerLeaf / 2);
+    std::unique_ptr<CacheLeaf> next = leaf.split_segments(CacheLeaf::kMaxSegmentCount / 2);
     used_bytes_ += leaf.get_charged_bytes() + next->get_charged_bytes() - old_bytes;
-    leaves_.insert({PrefixedKey(next->get_begin()).prefix, std::move(next)});
+    leaves_.insert_node(next.release());
   }
 }
 
@@ -137,17 +138,15 @@ void RowCache::split_leaf(std::string_view key) {
 void RowCache::merge_leaf(std::string_view key) {
   {
     const std::lock_guard lock(leaves_mutex_);
-    const auto entry = find_leaf(key);
-    CacheLeaf& previous = *std::prev(entry)->leaf;
-    {
-      const std::lock_guard previous_lock(previous.mutex);
-      const std::lock_guard leaf_lock(entry->leaf->mutex);
-      const std::size_t old_bytes = previous.get_charged_bytes() + entry->leaf->get_charged_bytes();
-      previous.merge_segments(*entry->leaf);
-      used_bytes_ += previous.get_charged_bytes() - old_bytes;
-    }
-    leaves_.erase(entry);
-    if (std::lock_guard previous_lock(previous.mutex); previous.get_segment_count() <= kMaxSegmentsPerLeaf) return;
+    const std::unique_ptr<CacheLeaf> leaf(&find_leaf(key));
+    leaves_.erase_node(*leaf);
+    CacheLeaf& previous = find_leaf(key);
+    const std::lock_guard previous_lock(previous.mutex);
+    const std::lock_guard leaf_lock(leaf->mutex);
+    const std::size_t old_bytes = previous.get_charged_bytes() + leaf->get_charged_bytes();
+    previous.merge_segments(*leaf);
+    used_bytes_ += previous.get_charged_bytes() - old_bytes;
+    if (previous.get_segment_count() <= CacheLeaf::kMaxSegmentCount) return;
   }
   split_leaf(key);
 }
@@ -160,7 +159,7 @@ void RowCache::evict_segments(std::size_t max_leaf_count) {
     bool should_merge = false;
     modify_leaf(key, [&](CacheLeaf& leaf) {
       leaf.evict_unused_segments();
-      should_merge = leaf.get_segment_count() < kMinSegmentsPerLeaf && !leaf.get_begin().empty();
+      should_merge = leaf.get_segment_count() < kMinSegmentsPerLeaf && !leaf.get_key().empty();
       clock_key_ = leaf.get_end() == kRowKeyLimit ? "" : leaf.get_end();
     });
     if (should_merge) merge_leaf(key);

@@ -1,13 +1,11 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <atomic>
 #include <mutex>
 #include <string>
 
 #include "table/rows/cache_leaf.h"
-#include "table/rows/key_prefix.h"
+#include "table/rows/key_index.h"
 #include "table/rows/write_buffer.h"
 
 namespace tillerkv {
@@ -26,6 +24,7 @@ class RowCache {
   };
 
   explicit RowCache(std::size_t capacity_bytes);
+  ~RowCache();
 
   // Returns a copy of the segment, or null.
   RowSegment find_segment(const Lookup& lookup);
@@ -40,19 +39,12 @@ class RowCache {
   std::size_t get_used_bytes() const { return used_bytes_; }
 
  private:
-  struct LeafEntry {
-    std::string_view get_key() const { return leaf->get_begin(); }
-
-    KeyPrefix prefix;
-    std::unique_ptr<CacheLeaf> leaf;
-  };
   struct LockedLeaf {
     CacheLeaf& leaf;
     std::unique_lock<AdaptiveMutex> lock;
   };
-  using Leaves = absl::btree_set<LeafEntry, PrefixedKeyOrder>;
 
-  Leaves::iterator find_leaf(std::string_view key, bool is_below_key = false);
+  CacheLeaf& find_leaf(std::string_view key, bool is_below_key = false) const;
   LockedLeaf lock_leaf(std::string_view key, bool is_below_key = false);
   // Calls `modify(CacheLeaf&)` for the leaf of `key`, under its mutex.
   void modify_leaf(std::string_view key, const auto& modify);
@@ -69,8 +61,10 @@ class RowCache {
   std::mutex eviction_mutex_;
   std::string clock_key_;
   StripedMutex leaves_mutex_;
-  // They partition the key space, and no segment crosses their bounds.
-  Leaves leaves_;
+  MappingPool mapping_pool_{0};
+  Arena index_arena_{mapping_pool_};
+  // Owns the leaves. They partition the key space, and no segment crosses their bounds.
+  KeyIndex<CacheLeaf> leaves_{index_arena_};
 };
 
 }  // namespace tillerkv

@@ -60,6 +60,40 @@ TEST_P(KeyIndexTest, VisitsSameKeysAsOrderedSet) {
   EXPECT_TRUE(std::ranges::equal(buffer.list_keys(), expected_keys, {}, &WriteBuffer::KeyNode::get_key));
 }
 
+TEST_P(KeyIndexTest, FindsSameNodesAsOrderedMapWhileGrowingAndShrinking) {
+  struct Node {
+    std::string_view get_key() const { return key; }
+
+    std::string key;
+  };
+  Arena arena(pool_);
+  KeyIndex<Node> index(arena);
+  std::map<std::string, Node> nodes{{"", {}}};
+  index.insert_node(&nodes.begin()->second);
+  for (int step = 0; step < 80'000; ++step) {
+    const std::string key = draw_key();
+    if (const bool is_growing = step / 20'000 % 2 == 0; is_growing == (draw_below(8) != 0)) {
+      if (const auto [node, is_new] = nodes.emplace(key, Node{key}); is_new) index.insert_node(&node->second);
+    } else if (const auto node = nodes.upper_bound(key); node != nodes.end()) {
+      index.erase_node(node->second);
+      nodes.erase(node);
+    }
+    const std::string bound = draw_key();
+    const bool is_inclusive = bound.empty() || draw_below(2) == 0;
+    const Node* expected = &std::prev(is_inclusive ? nodes.upper_bound(bound) : nodes.lower_bound(bound))->second;
+    ASSERT_EQ(index.find_last_node(PrefixedKey(bound), is_inclusive), expected);
+  }
+  for (const bool is_reverse : {false, true}) {
+    std::vector<std::string_view> keys;
+    index.visit_entries(PrefixedKey(is_reverse ? kRowKeyLimit : ""), is_reverse, [&](const auto& entry) {
+      keys.push_back(entry.get_key());
+      return true;
+    });
+    if (is_reverse) std::ranges::reverse(keys);
+    EXPECT_TRUE(std::ranges::equal(keys, nodes, {}, {}, [](const auto& node) { return node.second.get_key(); }));
+  }
+}
+
 class RowCacheTest : public RandomKeyTest {
  protected:
   KeyRange draw_range() {
