@@ -34,6 +34,11 @@ def test_promises_hold_across_table_faults(tmp_path, kinds):
     assert set(report["faults"]) <= set(kinds.split(","))
 
 
+def test_promises_hold_across_rebuilds_on_other_servers(tmp_path):
+    faults = ["--faults", "lose-table", "--seed", 3, "--duration", 6]
+    assert run_chaos(tmp_path, *faults, "--tables", 5, *LOAD_ARGUMENTS)["completed_drains"] > 0
+
+
 def test_merged_recordings_pass_and_a_partial_history_fails(tmp_path):
     cluster = Cluster(tmp_path / "cluster")
     cluster.start_servers()

@@ -34,6 +34,7 @@ std::span<const FaultInjector::Kind> FaultInjector::get_kinds() {
       {"restore-table", Target::table, 1, &FaultInjector::restore_table, SIGKILL},
       {"restart-all", Target::table, 1, &FaultInjector::restart_everything, SIGKILL},
       {"drain-table", Target::table, 1, &FaultInjector::drain_table, 0},
+      {"lose-table", Target::table, 1, &FaultInjector::lose_table, SIGKILL},
   });
   return kKinds;
 }
@@ -183,12 +184,28 @@ Result<void> FaultInjector::drain_table(int /*signal*/) {
   return {};
 }
 
+// The drain starts the rebuild on other servers without the wait for the server to count as dead. If a drain is in
+// progress already, its server is the one that is lost.
+Result<void> FaultInjector::lose_table(int signal) {
+  if (!draining_table_) RETURN_IF_ERROR(drain_table(signal));
+  const std::size_t table = draining_table_.value();
+  RETURN_IF_ERROR(cluster_.suspend_servers({table}, signal));
+  fs::remove_all(cluster_.get_server(table).data_directory);
+  RETURN_IF_ERROR(continue_under_load());
+  RETURN_IF_ERROR(cluster_.wait_until("the rebuild of a lost table server", [&] { return is_retired(table); }));
+  return replace_drained_table();
+}
+
+bool FaultInjector::is_retired(std::size_t table) const {
+  return contains_name(cluster_.collect_state().topology.retired_names(), table_names_.at(table));
+}
+
 // An empty server with a new name takes over the address, so that shards move back to it.
 Result<void> FaultInjector::replace_drained_table() {
   if (!draining_table_) return {};
   const std::size_t table = *draining_table_;
   std::string& name = table_names_[table];
-  if (!contains_name(cluster_.collect_state().topology.retired_names(), name)) return {};
+  if (!is_retired(table)) return {};
   draining_table_.reset();
   RETURN_IF_ERROR(cluster_.suspend_servers({table}, SIGTERM));
   fs::remove_all(cluster_.get_server(table).data_directory);

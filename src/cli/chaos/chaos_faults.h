@@ -63,7 +63,9 @@ class FaultInjector {
   Result<void> restore_table(int signal);
   Result<void> restart_everything(int signal);
   Result<void> drain_table(int signal);
+  Result<void> lose_table(int signal);
 
+  bool is_retired(std::size_t table) const;
   Result<void> replace_drained_table();
   Result<void> replace_leader(const std::vector<std::size_t>& nodes, int signal);
   // Lets time pass, sometimes with a leader fault.

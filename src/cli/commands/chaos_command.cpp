@@ -79,9 +79,11 @@ Result<void> save_history(const checker::History& history, const std::string& pa
 
 Result<std::vector<std::string>> select_fault_kinds(const RunArguments& arguments) {
   std::vector<std::string> kinds = arguments.fault_kinds.empty() ? FaultInjector::list_kinds() : arguments.fault_kinds;
-  if (arguments.cluster.table_count <= std::max(kShardReplicaCount, arguments.cluster.log_replica_count) &&
-      std::erase(kinds, "drain-table") > 0 && !arguments.fault_kinds.empty()) {
-    return make_error(ErrorCode::invalid_argument, "drain-table needs a spare table server: raise --tables");
+  if (arguments.cluster.table_count <= std::max(kShardReplicaCount, arguments.cluster.log_replica_count)) {
+    for (const std::string_view kind : {"drain-table", "lose-table"}) {
+      if (std::erase(kinds, kind) == 0 || arguments.fault_kinds.empty()) continue;
+      return make_error(ErrorCode::invalid_argument, "{} needs a spare table server: raise --tables", kind);
+    }
   }
   const auto causes_failover = [](const std::string& kind) { return kind.contains("leader"); };
   if (arguments.failover_count > 0 && std::ranges::none_of(kinds, causes_failover)) {
