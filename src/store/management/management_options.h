@@ -45,6 +45,9 @@ struct ManagementOptions {
   int max_copies_per_server = 4;
   // No move for balance starts while the whole cluster has this many copies in progress.
   int max_copies_for_balance = 12;
+  // The same for the shards of draining servers whose replicas are all healthy. Copies to every server at once would
+  // leave no replica of a shard undisturbed.
+  int max_copies_for_drain = 2;
 };
 
 }  // namespace tillerkv

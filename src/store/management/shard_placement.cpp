@@ -165,11 +165,19 @@ class MovePlanner {
     }
   }
 
+  // True if the shard must leave a draining server, and nothing makes that urgent.
+  bool is_routine_drain(int index) const {
+    const NameList& replicas = next_.shards(index).replicas();
+    return std::ranges::any_of(replicas, [&](auto& name) { return servers_.at(name).is_leaving; }) &&
+           std::ranges::all_of(replicas, [&](auto& name) { return view_.get_server(name).is_healthy; });
+  }
+
   void add_incoming(int index, const std::string& name) {
     servers_[name].weight = servers_[name].weight + weights_[index];
     // A complete copy that only waits for its history to fill causes no copy traffic.
     if (view_.has_durable_copy(name, index) || view_.is_down(name)) return;
     ++copy_count_;
+    drain_copy_count_ += is_routine_drain(index);
     ++servers_[name].inbound_copy_count;
     servers_[name].inbound_bytes += usage_[index].size_bytes;
     for (const std::string& replica : next_.shards(index).replicas()) ++servers_[replica].shared_copy_count;
@@ -209,6 +217,7 @@ class MovePlanner {
 
   void start_repair(int index, const std::string& source) {
     if (!can_serve_copy(index)) return;
+    if (drain_copy_count_ >= view_.options.max_copies_for_drain && is_routine_drain(index)) return;
     const auto get_rank = [](const Server& server) {
       return std::pair(!server.has_spare_disk, server.weight.get_sum());
     };
@@ -282,6 +291,7 @@ class MovePlanner {
   double mean_shard_weight_ = 0;
   double mean_shard_size_ = 0;
   int copy_count_ = 0;
+  int drain_copy_count_ = 0;
   std::map<std::string, Server> servers_;
 };
 

@@ -226,6 +226,21 @@ TEST(ShardPlacementTest, BoundsConcurrentCopies) {
             cluster.options.max_copies_per_server);
 }
 
+TEST(ShardPlacementTest, LimitsCopiesOfDrainUntilItsServerFails) {
+  ModelCluster cluster(9);
+  cluster.set_total_bytes(20'000 * kMebibyte);
+  cluster.run_until_stable();
+  for (auto& [name, server] : cluster.servers) server.has_durable_copies = false;
+  const auto count_copies = [&] {
+    cluster.run_until_stable();
+    return std::ranges::count(cluster.topology.shards(), 1, &proto::Shard::incoming_size);
+  };
+  ASSERT_TRUE(cluster.drain_server("t0"));
+  EXPECT_EQ(count_copies(), cluster.options.max_copies_for_drain);
+  cluster.servers["t0"].outage_duration = 10s;
+  EXPECT_GE(count_copies(), 8);
+}
+
 TEST(ShardPlacementTest, RebuildsReplicaOfDeadServerWithoutWaitingForHistory) {
   ModelCluster cluster(4);
   cluster.servers["t3"].has_full_history = false;
