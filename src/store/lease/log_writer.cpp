@@ -18,6 +18,10 @@ constexpr Duration kFetchTimeout = 1s;
 constexpr std::uint64_t kMaxCurrentLag = 256;
 // The log is saturated while the uncommitted records fill this part of a replica's window.
 constexpr std::size_t kSaturatedWindowDivisor = 8;
+// While the member that it replaces still works, a learner is refilled at this rate plus twice that of the log. At full
+// speed, its refill would compete with commits for this thread and for the members' disks.
+constexpr std::int64_t kLearnerBytesPerSecond = std::int64_t{16} << 20;
+constexpr std::int64_t kMaxLearnerAllowanceBytes = std::int64_t{1} << 20;
 
 }  // namespace
 
@@ -101,8 +105,13 @@ void LogWriter::append_record(LogRecordPtr record) {
   const bool is_saturated =
       appended_bytes_ - committed_bytes_ >= options_.replica_window_bytes / kSaturatedWindowDivisor;
   pacer_.record_append(bytes, is_saturated, loop_.get_time());
+  raise_learner_allowance(2 * static_cast<std::int64_t>(bytes));
   tail_.push_back(std::move(record));
   schedule_flush();
+}
+
+void LogWriter::raise_learner_allowance(std::int64_t bytes) {
+  learner_allowance_bytes_ = std::min(learner_allowance_bytes_, kMaxLearnerAllowanceBytes) + bytes;
 }
 
 std::uint64_t LogWriter::request_round() {
@@ -142,13 +151,18 @@ void LogWriter::send_records(const std::string& name, ReplicaProgress& progress)
     }
     return;
   }
-  const LogRecord* record = find_next_record(progress);
+  const bool is_paced = name == topology_->log_learner() && is_replica_current(topology_->log_outgoing());
+  const auto find_record = [&] {
+    return is_paced && learner_allowance_bytes_ <= 0 ? nullptr : find_next_record(progress);
+  };
+  const LogRecord* record = find_record();
   while (record || progress.sent_commit_index < std::min(commit_index_, progress.sent_index)) {
     proto::Message message;
     proto::AppendRequest& request = start_request(progress, message);
     const std::size_t limit = progress.unacknowledged_bytes + kMaxRequestBytes;
-    for (; record && progress.unacknowledged_bytes < limit; record = find_next_record(progress)) {
+    for (; record && progress.unacknowledged_bytes < limit; record = find_record()) {
       progress.add_record(*record, request);
+      if (is_paced) learner_allowance_bytes_ -= std::ssize(record->get_bytes());
     }
     progress.sent_commit_index = std::min(commit_index_, progress.sent_index);
     directory_.send_message(name, message);
@@ -386,6 +400,8 @@ void LogWriter::handle_tick() {
   for (auto& [name, progress] : replicas_) {
     if (now - progress.fetch_time > kFetchTimeout) progress.fetch_id = 0;
   }
+  raise_learner_allowance(kLearnerBytesPerSecond * to_milliseconds(options_.lease_duration) / kHeartbeatsPerLease /
+                          1000);
   if (pacer_.is_period_over(now)) update_pacer();
   start_round();
   schedule_flush();

@@ -58,6 +58,7 @@ class LogWriter : public LogControl {
 
   void append_record(LogRecordPtr record);
   void update_replica_set();
+  void raise_learner_allowance(std::int64_t bytes);
   void schedule_flush();
   void flush_messages();
   proto::AppendRequest& start_request(const ReplicaProgress& progress, proto::Message& message) const;
@@ -95,6 +96,7 @@ class LogWriter : public LogControl {
   std::uint64_t appended_bytes_ = 0;
   std::uint64_t committed_bytes_ = 0;
   std::uint64_t trim_index_ = 0;
+  std::int64_t learner_allowance_bytes_ = 0;
   std::uint64_t learner_change_index_ = 0;  // 0 if the learner has not changed in this epoch.
   std::uint64_t last_fetch_id_;
   CommitPacer pacer_;

@@ -116,6 +116,30 @@ TEST_F(MembershipTest, DrainEndsThrottlingByStalledReplicas) {
   expect_commit();
 }
 
+TEST_F(MembershipTest, LearnerIsPacedOnlyWhileOutgoingMemberWorks) {
+  start_cluster(get_options(), /*has_workload=*/false);
+  add_spare_tables();
+  // The log is kept for the stalled replica.
+  get_table(2).row_faults.is_write_stalled = true;
+  const Database database = connect_client(get_follower());
+  for (int count = 0; count < 240; ++count) {
+    require_value(wait_for(set_value(database, "item", std::string(100'000, 'x'))));
+  }
+  proto::AdminRequest request;
+  request.mutable_replace_log()->set_old_name(get_table(0).name);
+  request.mutable_replace_log()->set_new_name(get_table(3).name);
+  const auto get_learner_index = [&] { return get_monitor().get_log_status(get_table(3)).last_index(); };
+
+  ASSERT_TRUE(is_success(send_admin_request(request)));
+  run_for(500ms);
+
+  EXPECT_GT(get_learner_index(), 0);
+  EXPECT_LT(get_learner_index(), get_monitor().get_commit_index() * 2 / 3);
+  get_cluster().kill_process(get_table(0));
+  run_for(300ms);
+  EXPECT_GE(get_learner_index() + 2, get_monitor().get_commit_index());
+}
+
 TEST_F(MembershipTest, CanceledDrainKeepsReplicaAcrossLeaderChange) {
   start_cluster(get_options());
   add_spare_tables();
