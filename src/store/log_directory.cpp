@@ -2,21 +2,53 @@
 
 #include <set>
 
+#include "common/test_hooks.h"
+
 namespace tillerkv {
 namespace {
 
 constexpr Duration kIdleTimeout = 1s;
+constexpr Duration kSeedUpdateInterval = 1s;
 
 }  // namespace
 
 LogDirectory::LogDirectory(EventLoop& loop, Identity identity, bool is_node,
                            const std::vector<std::string>& seed_addresses, Handlers handlers)
-    : loop_(loop), identity_(std::move(identity)), is_node_(is_node), handlers_(std::move(handlers)) {
-  for (const std::string& address : seed_addresses) add_replica(address);
+    : loop_(loop),
+      identity_(std::move(identity)),
+      is_node_(is_node),
+      handlers_(std::move(handlers)),
+      seed_addresses_(seed_addresses),
+      seed_timer_(loop.create_timer([this] { update_seed_links(); })) {
+  for (const std::string& address : seed_addresses) add_replica(address, /*is_only_seed=*/true);
+  // Table servers keep their links: a new server may know only one that holds no log, and finds the others through it.
+  if (is_node) seed_timer_->start(kSeedUpdateInterval);
 }
 
-void LogDirectory::add_replica(const std::string& address) {
+void LogDirectory::update_seed_links() {
+  seed_timer_->start(kSeedUpdateInterval);
+  if (!topology_) return;
+  const auto renewed_count = std::ranges::count_if(topology_->log_members(), [this](const std::string& name) {
+    const Replica* replica = find_replica(name);
+    return replica && replica->has_notice && replica->notice.is_member() && !replica->notice.is_vacant();
+  });
+  const bool is_lease_held = renewed_count >= get_quorum_size(*topology_);
+  const bool was_lease_held = std::exchange(was_lease_held_, is_lease_held);
+  if (is_lease_held) {
+    std::erase_if(replicas_, [](const auto& entry) {
+      const Replica& replica = entry.second;
+      return replica.is_only_seed && replica.has_notice && replica.notice.last_index() == 0;
+    });
+  } else if (!was_lease_held) {
+    // This is no ordinary failover: the log may have moved to other servers.
+    count_probe("seed_links_reopened");
+    for (const std::string& address : seed_addresses_) add_replica(address, /*is_only_seed=*/true);
+  }
+}
+
+void LogDirectory::add_replica(const std::string& address, bool is_only_seed) {
   Replica& replica = replicas_[address];
+  replica.is_only_seed = is_only_seed && (!replica.link || replica.is_only_seed);
   if (replica.link) return;
   Channel::Handlers handlers;
   handlers.handle_open = [this, &replica] {
@@ -63,7 +95,6 @@ void LogDirectory::handle_notice(Replica& replica, proto::LogNotice& notice) {
 void LogDirectory::connect_members(const proto::Topology& topology) {
   for (const proto::Server& server : topology.servers()) {
     if (!contains_name(topology.log_members(), server.name()) && server.name() != topology.log_learner()) continue;
-    if (find_replica(server.name())) continue;
     const std::string address = find_address(server.name());
     add_replica(address.empty() ? server.address() : address);
   }
@@ -71,7 +102,7 @@ void LogDirectory::connect_members(const proto::Topology& topology) {
 
 void LogDirectory::connect_present_servers() {
   for (const proto::Server& server : get_present_servers()) {
-    if (!find_replica(server.name())) add_replica(server.address());
+    add_replica(find_replica(server.name()) ? find_address(server.name()) : server.address());
   }
 }
 

@@ -27,12 +27,14 @@ class LogDirectory {
 
   struct Replica {
     std::unique_ptr<Link> link;
-    std::string name;         // Empty until the first handshake.
-    bool has_notice = false;  // False while the link is closed.
-    proto::LogNotice notice;  // Without topology; with the latest presence.
+    std::string name;           // Empty until the first handshake.
+    bool has_notice = false;    // False while the link is closed.
+    proto::LogNotice notice;    // Without topology; with the latest presence.
+    bool is_only_seed = false;  // No topology or election has asked for this link.
   };
 
-  // `seed_addresses` are table servers. The other log replicas are found from the topology.
+  // `seed_addresses` are table servers. The other log replicas are found from the topology. While the lease is
+  // held, a node closes its links to the seeds that hold no log, whose traffic would grow with nodes times servers.
   LogDirectory(EventLoop& loop, Identity identity, bool is_node, const std::vector<std::string>& seed_addresses,
                Handlers handlers);
 
@@ -62,7 +64,8 @@ class LogDirectory {
   const Identity& get_identity() const { return identity_; }
 
  private:
-  void add_replica(const std::string& address);
+  void add_replica(const std::string& address, bool is_only_seed = false);
+  void update_seed_links();
   void handle_notice(Replica& replica, proto::LogNotice& notice);
 
   EventLoop& loop_;
@@ -72,6 +75,9 @@ class LogDirectory {
   std::map<std::string, Replica> replicas_;
   TopologyPtr topology_;
   CommitPoint commit_point_;
+  std::vector<std::string> seed_addresses_;
+  bool was_lease_held_ = true;  // At the last update_seed_links.
+  std::unique_ptr<Timer> seed_timer_;
 };
 
 }  // namespace tillerkv

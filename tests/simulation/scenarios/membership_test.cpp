@@ -140,6 +140,35 @@ TEST_F(MembershipTest, LearnerIsPacedOnlyWhileOutgoingMemberWorks) {
   EXPECT_GE(get_learner_index() + 2, get_monitor().get_commit_index());
 }
 
+TEST_F(MembershipTest, NodeClosesLinksToSeedsWithoutLogUntilLogHasMoved) {
+  ClusterOptions options = get_options();
+  options.table_count = 6;
+  options.spare_table_count = 0;
+  start_cluster(options, /*has_workload=*/false);
+  run_for(3s);
+  const auto notice_count = std::make_shared<int>();
+  intercept_frames(FrameAction::drop, [this, notice_count](const SimulatedFrame& frame) {
+    *notice_count += frame.get_type() == proto::Message::kLogNotice && frame.source_address == get_table(5).address &&
+                     frame.target_address.starts_with("node");
+    return false;
+  });
+  run_for(1s);
+  EXPECT_EQ(*notice_count, 0);
+
+  const Machine& isolated_node = get_follower(1);
+  get_network().set_isolated(isolated_node.address, true);
+  for (const int index : {0, 1, 2}) {
+    require_value(drain_table(index));
+    wait_for_retirement(index);
+    get_cluster().kill_process(get_table(index));
+  }
+  get_network().heal_partitions();
+  run_for(3s);
+
+  EXPECT_TRUE(is_success(wait_for(set_value(connect_client(isolated_node), "item", "value"))));
+  EXPECT_EQ(get_node_status(isolated_node).topology().index(), get_monitor().get_topology().index());
+}
+
 TEST_F(MembershipTest, CanceledDrainKeepsReplicaAcrossLeaderChange) {
   start_cluster(get_options());
   add_spare_tables();
