@@ -10,14 +10,20 @@ constexpr Duration kTickInterval = 25ms;
 constexpr Duration kHintDelay = 2ms;
 constexpr Duration kIdleTimeout = 3s;
 // A source that delivers nothing for this long, although a newer record is committed, is replaced.
-// The timeout doubles until a record arrives, since one large record can take longer.
-constexpr Duration kMinStallTimeout = 50ms;
-constexpr Duration kMaxStallTimeout = 1600ms;
+constexpr Duration kStallTimeout = 50ms;
+// The same while a read waits for a remote source, unless connecting takes longer than half of it.
+constexpr Duration kUrgentStallTimeout = 9ms;
+constexpr Duration kUrgentTickInterval = 3ms;
+// Both timeouts double until a record arrives, since one large record can take longer.
+constexpr int kMaxStallFactor = 32;
 // A source that sends this much in one tick is in the middle of a batch. Heartbeats stay far below it.
 constexpr std::uint64_t kMinTransferBytes = 4096;
 // How long to wait for the notice of a replica that may still hold the records, before accepting a gap.
 constexpr Duration kGapDelay = 1s;
-constexpr Duration kPreferredRetryInterval = 5s;
+// A replica is current if it announces what was committed this long ago. Notices come every 100 ms.
+constexpr Duration kReviewInterval = 250ms;
+// After leaving a source, the follower does not return to its preferred one for this long.
+constexpr Duration kReturnDelay = 2s;
 constexpr Duration kHintLifetime = 1s;
 constexpr std::uint64_t kProgressIntervalBytes = std::uint64_t{1} << 20;
 
@@ -68,35 +74,73 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   using Replica = LogDirectory::Replica;
 
   void handle_tick() {
-    tick_timer_->start(kTickInterval);
     const Instant now = loop_.get_time();
     if (now - hint_time_ > kHintLifetime) lowest_hint_ = {};
-    const bool is_behind = std::max(directory_.get_commit_point().index, lowest_hint_.index) >= next_index_;
-    const std::uint64_t received_bytes = channel_ ? channel_->get_received_bytes() : 0;
+    if (channel_ && detect_stall()) {
+      count_probe("follower_source_stalled");
+      stall_factor_ = std::min(2 * stall_factor_, kMaxStallFactor);
+      return_time_ = now + kReturnDelay;
+      channel_.reset();
+    }
+    tick_interval_ = is_record_awaited() && !is_source_local() ? kUrgentTickInterval : kTickInterval;
+    tick_timer_->start(tick_interval_);
+    if (channel_ && now >= review_time_) review_source(now);
+    // Each connection adds a window to the buffer.
+    if (channel_ || is_paused_) return;
+    if (const Replica* source = select_source()) connect_source(*source);
+  }
+
+  bool is_record_awaited() const { return lowest_hint_.index >= next_index_; }
+  bool is_source_local() const { return source_name_ == options_.server_name; }
+
+  // Counts ticks and not the clock, so that a pause of this process is not attributed to the source.
+  bool detect_stall() {
+    const bool is_behind = directory_.get_commit_point().index >= next_index_ || is_record_awaited();
+    const std::uint64_t received_bytes = channel_->get_received_bytes();
     const bool is_receiving = received_bytes >= received_bytes_at_tick_ + kMinTransferBytes;
     const bool is_stalled =
         std::exchange(was_behind_, is_behind) && next_index_ == next_index_at_tick_ && !is_receiving && !is_paused_;
     received_bytes_at_tick_ = received_bytes;
     next_index_at_tick_ = next_index_;
-    stall_duration_ = is_stalled ? stall_duration_ + kTickInterval : Duration::zero();
-    if (channel_ && stall_duration_ >= stall_timeout_) {
-      count_probe("follower_source_stalled");
-      stall_timeout_ = std::min(2 * stall_timeout_, kMaxStallTimeout);
-      channel_.reset();
+    stall_duration_ = is_stalled ? stall_duration_ + tick_interval_ : Duration::zero();
+    const bool is_urgent = tick_interval_ == kUrgentTickInterval && channel_->is_open();
+    const Duration urgent_timeout = std::clamp(2 * connect_duration_, kUrgentStallTimeout, kStallTimeout);
+    return stall_duration_ >= stall_factor_ * (is_urgent ? urgent_timeout : kStallTimeout);
+  }
+
+  // A log member follows its own log, and the other table servers are divided among the members.
+  std::string_view get_preferred_name() const {
+    const TopologyPtr& topology = directory_.get_topology();
+    if (!topology || contains_name(topology->log_members(), options_.server_name)) return options_.server_name;
+    const auto server = std::ranges::find(topology->servers(), options_.server_name, &proto::Server::name);
+    if (server == topology->servers().end()) return {};
+    const auto index = server - topology->servers().begin();
+    return topology->log_members(static_cast<int>(index % topology->log_members_size()));
+  }
+
+  // Returns to the preferred replica, or leaves a remote one that delivers records but lags.
+  void review_source(Instant now) {
+    const auto is_current = [&](const Replica* replica) {
+      return replica && directory_.is_log_member(*replica) && !has_trimmed(*replica) &&
+             replica->notice.commit_point().index() >= commit_index_at_review_;
+    };
+    const Replica* preferred = directory_.find_replica(get_preferred_name());
+    const Replica* source = directory_.find_replica(source_name_);
+    if (preferred != source && now >= return_time_ && is_current(preferred)) {
+      count_probe("follower_returned_to_preferred_source");
+      connect_source(*preferred);
+    } else if (source && !is_source_local() && !is_current(source) &&
+               source->notice.commit_point().index() < next_index_) {
+      count_probe("follower_source_lagged");
+      return_time_ = now + kReturnDelay;
+      if (const Replica* other = select_source(); is_current(other)) connect_source(*other);
     }
-    if (!channel_) {
-      // Each connection adds a window to the buffer.
-      if (is_paused_) return;
-      if (const Replica* source = select_source()) connect_source(*source);
-    } else if (source_name_ != options_.preferred_replica && now - source_time_ >= kPreferredRetryInterval) {
-      const Replica* preferred = directory_.find_replica(options_.preferred_replica);
-      // The preferred replica must have passed the point that was committed one interval ago.
-      const bool is_current = preferred && directory_.is_log_member(*preferred) && !has_trimmed(*preferred) &&
-                              preferred->notice.commit_point().index() >= commit_index_at_source_time_;
-      if (is_current) connect_source(*preferred);
-      source_time_ = now;
-      commit_index_at_source_time_ = directory_.get_commit_point().index;
-    }
+    schedule_review();
+  }
+
+  void schedule_review() {
+    review_time_ = loop_.get_time() + kReviewInterval;
+    commit_index_at_review_ = directory_.get_commit_point().index;
   }
 
   bool has_trimmed(const Replica& replica) const {
@@ -130,19 +174,23 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     }
     if (best.size() > 1) std::erase_if(best, [&](const Replica* replica) { return replica->name == source_name_; });
     if (best.empty()) return nullptr;
-    const auto preferred = std::ranges::find(best, options_.preferred_replica, &Replica::name);
+    const auto preferred = std::ranges::find(best, get_preferred_name(), &Replica::name);
     return preferred != best.end() && source_name_.empty() ? *preferred : best[loop_.draw_random() % best.size()];
   }
 
   void connect_source(const Replica& replica) {
-    source_time_ = loop_.get_time();
-    commit_index_at_source_time_ = directory_.get_commit_point().index;
+    schedule_review();
     source_name_ = replica.name;
     stall_duration_ = Duration::zero();
     consumed_bytes_ = reported_bytes_ = pending_bytes_ = received_bytes_at_tick_ = 0;
     channel_ = std::make_unique<Channel>(loop_, loop_.connect(replica.link->get_address(), Service::log),
                                          directory_.get_identity(), kIdleTimeout, Role::server,
                                          Channel::Handlers{
+                                             .handle_open =
+                                                 [this, start_time = loop_.get_time()] {
+                                                   connect_duration_ = loop_.get_time() - start_time;
+                                                   stall_duration_ = Duration::zero();
+                                                 },
                                              .handle_message = std::bind_front(&Implementation::handle_message, this),
                                              .handle_close = [this](const Error&) { handle_close(); },
                                          });
@@ -189,7 +237,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
       ++next_index_;
       pending_bytes_ += size;
       pending_records_.push_back(std::move(*record));
-      stall_timeout_ = kMinStallTimeout;
+      stall_factor_ = 1;
       if (!delivery_timer_->is_pending()) delivery_timer_->start(Duration::zero());
     }
     return {};
@@ -208,6 +256,10 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   void handle_hint_timer() {
     if (timed_hint_index_ < next_index_ && newest_hint_.index >= next_index_) return add_commit_hint(newest_hint_);
     send_hints();
+    if (channel_ && is_record_awaited() && !is_source_local() && tick_interval_ != kUrgentTickInterval) {
+      tick_interval_ = kUrgentTickInterval;
+      tick_timer_->start(tick_interval_);
+    }
   }
 
   void send_hints() {
@@ -234,8 +286,10 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
 
   std::unique_ptr<Channel> channel_;
   std::string source_name_;
-  Instant source_time_;
-  std::uint64_t commit_index_at_source_time_ = 0;
+  Duration connect_duration_{};
+  Instant review_time_;
+  std::uint64_t commit_index_at_review_ = 0;
+  Instant return_time_;
   Instant delivery_time_;
   std::uint64_t pending_bytes_ = 0;
   std::uint64_t consumed_bytes_ = 0;
@@ -245,7 +299,8 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   std::uint64_t received_bytes_at_tick_ = 0;
   bool was_behind_ = false;
   Duration stall_duration_{};
-  Duration stall_timeout_ = kMinStallTimeout;
+  Duration tick_interval_ = kTickInterval;
+  int stall_factor_ = 1;
 
   CommitPoint lowest_hint_;
   CommitPoint newest_hint_;

@@ -40,25 +40,27 @@ void CommitPacer::end_period(const Samples& samples, Instant now) {
   if (!was_limited) unlimited_rate_ = append_rate;
   appended_bytes_ = saturated_bytes_ = 0;
   const std::map<std::string, double> previous_rates = std::exchange(previous_rates_, {});
+  const std::string previous_name = std::exchange(limiting_name_, {});
   rate_limit_ = 0;
   reason_.clear();
   if (!is_saturated && !is_limit_binding) return;
 
   for (const auto& [name, sample] : samples) {
-    const auto previous = previous_rates.find(name);
-    // A replica that has caught up keeps a growing limit, so that it does not fall behind again at once.
-    if (!sample.is_lagging && (!is_limit_binding || previous == previous_rates.end())) continue;
     const double rate = static_cast<double>(sample.acknowledged_bytes) / seconds;
     // The limit itself may have lowered the rate of a replica that has caught up.
     const double min_rate = (was_limited ? kCatchUpRatio : 1) * kMinReplicaRateRatio * unlimited_rate_;
     if (rate < min_rate) continue;
     previous_rates_[name] = rate;
+    // A replica that has caught up keeps a growing limit, so that it does not fall behind again at once.
+    if (!sample.is_lagging && !(is_limit_binding && name == previous_name)) continue;
     // The higher rate of two periods: a short pause of the replica then lowers no limit.
+    const auto previous = previous_rates.find(name);
     if (previous == previous_rates.end()) continue;
     const double limit = std::max(rate, previous->second) * (sample.is_lagging ? kCatchUpRatio : kGrowthRatio);
     if (rate_limit_ > 0 && limit >= rate_limit_) continue;
     count_probe("commits_paced");
     rate_limit_ = limit;
+    limiting_name_ = name;
     reason_ = fmt::format("the log is limited to {:.1f} MB/s, so that log replica {} keeps up", limit / 1e6, name);
   }
 }

@@ -37,10 +37,11 @@ class CommitPacer {
   std::uint64_t appended_bytes_ = 0;
   std::uint64_t saturated_bytes_ = 0;
   // Rates are in bytes per second.
-  std::map<std::string, double> previous_rates_;  // Of the replicas that qualified in the previous period.
+  std::map<std::string, double> previous_rates_;  // Of the replicas that were fast enough in the previous period.
   double unlimited_rate_ = 0;                     // Of the last period without a limit.
   double rate_limit_ = 0;                         // 0: none.
   Instant next_append_time_;
+  std::string limiting_name_;
   std::string reason_;
 };
 

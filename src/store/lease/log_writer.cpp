@@ -11,11 +11,14 @@ namespace tillerkv {
 namespace {
 
 constexpr int kHeartbeatsPerLease = 8;
+// Replicas that run let the lease expire after one duration. If they were all paused, no other node can win either.
+constexpr std::uint64_t kMaxSilentTickCount = 2 * std::uint64_t{kHeartbeatsPerLease};
 constexpr std::size_t kMaxRequestBytes = std::size_t{1} << 20;
 constexpr Duration kRecoveryTimeout = 5s;
 constexpr Duration kFetchTimeout = 1s;
 // A replica that lacks at most this many committed records is current.
 constexpr std::uint64_t kMaxCurrentLag = 256;
+constexpr double kWindowGrowthPerTick = 1.05;
 // The log is saturated while the uncommitted records fill this part of a replica's window.
 constexpr std::size_t kSaturatedWindowDivisor = 8;
 // While the member that it replaces still works, a learner is refilled at this rate plus twice that of the log. At full
@@ -102,8 +105,7 @@ void LogWriter::append_record(LogRecordPtr record) {
   const std::size_t bytes = record->get_bytes().size();
   tail_bytes_ += bytes;
   appended_bytes_ += bytes;
-  const bool is_saturated =
-      appended_bytes_ - committed_bytes_ >= options_.replica_window_bytes / kSaturatedWindowDivisor;
+  const bool is_saturated = get_uncommitted_bytes() >= options_.replica_window_bytes / kSaturatedWindowDivisor;
   pacer_.record_append(bytes, is_saturated, loop_.get_time());
   raise_learner_allowance(2 * static_cast<std::int64_t>(bytes));
   tail_.push_back(std::move(record));
@@ -137,7 +139,7 @@ proto::AppendRequest& LogWriter::start_request(const ReplicaProgress& progress, 
   request.set_previous_index(progress.sent_index);
   request.set_previous_epoch(progress.sent_epoch);
   request.set_commit_index(commit_index_);
-  const int missed_round_count = std::max(0, silent_tick_count_ - 1);
+  const int missed_round_count = std::max(0, static_cast<int>(tick_count_ - contact_tick_) - 1);
   request.set_silence_ms(to_milliseconds(missed_round_count * options_.lease_duration / kHeartbeatsPerLease));
   return request;
 }
@@ -169,13 +171,29 @@ void LogWriter::send_records(const std::string& name, ReplicaProgress& progress)
   }
 }
 
-const LogRecord* LogWriter::find_next_record(const ReplicaProgress& progress) const {
+const LogRecord* LogWriter::find_next_record(ReplicaProgress& progress) const {
   const std::uint64_t index = progress.sent_index + 1;
-  if (progress.unacknowledged_bytes >= options_.replica_window_bytes || index > tail_.back()->get_header().index) {
+  if (index > tail_.back()->get_header().index) return nullptr;
+  const auto catch_up_bytes =
+      static_cast<std::size_t>(progress.catch_up_window_factor * static_cast<double>(options_.catch_up_window_bytes));
+  const std::size_t window_bytes =
+      is_serving() ? get_uncommitted_bytes() + catch_up_bytes : options_.replica_window_bytes;
+  if (progress.unacknowledged_bytes >= std::min(window_bytes, options_.replica_window_bytes)) {
+    progress.was_window_full = true;
     return nullptr;
   }
   if (index >= get_tail_start()) return tail_[index - get_tail_start()].get();
   return progress.refill ? progress.refill->find_record(index) : nullptr;
+}
+
+void LogWriter::resize_window(ReplicaProgress& progress) const {
+  const bool is_limiting = std::exchange(progress.was_window_full, false) &&
+                           loop_.get_time() - progress.reply_time < options_.lease_duration;
+  const double factor =
+      progress.catch_up_window_factor * (is_limiting ? kWindowGrowthPerTick : 1 / kWindowGrowthPerTick);
+  const double max_factor =
+      static_cast<double>(options_.replica_window_bytes) / static_cast<double>(options_.catch_up_window_bytes);
+  progress.catch_up_window_factor = std::max(1.0, std::min(factor, max_factor));
 }
 
 void LogWriter::update_refill(const std::string& name, ReplicaProgress& progress) {
@@ -304,6 +322,7 @@ void LogWriter::handle_append_reply(const std::string& name, const proto::Append
   progress.acknowledge_records(reply.durable_index());
   progress.acknowledged_round = std::max(progress.acknowledged_round, reply.round());
   progress.reply_time = loop_.get_time();
+  progress.reply_tick = tick_count_;
   progress.is_verified = reply.is_verified();
   progress.disk_error = reply.has_disk_error() ? std::optional(decode_error(reply.disk_error())) : std::nullopt;
   if (!progress.is_verified && progress.verify_index == 0 && progress.verify_round == 0) {
@@ -318,10 +337,11 @@ void LogWriter::update_confirmation() {
   const std::uint64_t answered_round = find_quorum_value([](const ReplicaProgress& progress) {
     return progress.is_verified || progress.is_verified_by_election ? progress.acknowledged_round : 0;
   });
-  if (answered_round > answered_round_) {
-    answered_round_ = answered_round;
-    silent_tick_count_ = 0;
-  }
+  answered_round_ = std::max(answered_round_, answered_round);
+  // Any reply counts: a heartbeat can wait behind a whole window of appends.
+  contact_tick_ = std::max(contact_tick_, find_quorum_value([](const ReplicaProgress& progress) {
+                             return progress.is_verified || progress.is_verified_by_election ? progress.reply_tick : 0;
+                           }));
   const std::uint64_t confirmed_round = find_quorum_value(
       [](const ReplicaProgress& progress) { return progress.is_verified ? progress.acknowledged_round : 0; });
   if (confirmed_round > confirmed_round_) {
@@ -386,8 +406,8 @@ void LogWriter::update_pacer() {
 void LogWriter::handle_tick() {
   tick_timer_->start(options_.lease_duration / kHeartbeatsPerLease);
   const Instant now = loop_.get_time();
-  if (++silent_tick_count_ > kHeartbeatsPerLease) {
-    return report_failure("no verified quorum of log replicas answered for one lease duration");
+  if (++tick_count_ - contact_tick_ > kMaxSilentTickCount) {
+    return report_failure("no verified quorum of log replicas answered for two lease durations");
   }
   if (!is_serving()) {
     const bool has_source = std::ranges::any_of(replicas_, [&](const auto& entry) {
@@ -399,6 +419,7 @@ void LogWriter::handle_tick() {
   }
   for (auto& [name, progress] : replicas_) {
     if (now - progress.fetch_time > kFetchTimeout) progress.fetch_id = 0;
+    resize_window(progress);
   }
   raise_learner_allowance(kLearnerBytesPerSecond * to_milliseconds(options_.lease_duration) / kHeartbeatsPerLease /
                           1000);

@@ -39,6 +39,7 @@ class LogWriter : public LogControl {
   std::uint64_t get_confirmed_round() const { return confirmed_round_; }
   // Returns a replica's error if too few can write for a quorum.
   std::optional<Error> find_write_error() const;
+  std::uint64_t get_uncommitted_bytes() const { return appended_bytes_ - committed_bytes_; }
   const CommitPacer& get_pacer() const { return pacer_; }
 
   const TopologyPtr& get_topology() const override { return topology_; }
@@ -66,7 +67,8 @@ class LogWriter : public LogControl {
   void update_refill(const std::string& name, ReplicaProgress& progress);
   void send_base(const std::string& name, ReplicaProgress& progress, proto::LogBase base);
   // Returns null unless the record after the replica's sent position is in memory and fits into its window.
-  const LogRecord* find_next_record(const ReplicaProgress& progress) const;
+  const LogRecord* find_next_record(ReplicaProgress& progress) const;
+  void resize_window(ReplicaProgress& progress) const;
   void request_fetch(const std::string& name, ReplicaProgress& progress);
   void send_heartbeat(const std::string& name, ReplicaProgress& progress);
   void start_round();
@@ -105,7 +107,9 @@ class LogWriter : public LogControl {
   std::uint64_t requested_round_ = 0;
   std::uint64_t answered_round_ = 0;  // Also counts voters whose verification is pending.
   std::uint64_t confirmed_round_ = 0;
-  int silent_tick_count_ = 0;
+  // Ticks and not the clock, so that a pause of this process is not attributed to the replicas.
+  std::uint64_t tick_count_ = 0;
+  std::uint64_t contact_tick_ = 0;  // Since this tick, a quorum has replied.
   Instant recovery_progress_time_;
   std::string failure_reason_;
 

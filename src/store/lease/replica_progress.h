@@ -35,9 +35,12 @@ struct ReplicaProgress {
   std::uint64_t durable_index = 0;
   std::deque<SentRecord> unacknowledged;
   std::size_t unacknowledged_bytes = 0;
+  double catch_up_window_factor = 1;
+  bool was_window_full = false;          // Since the last tick.
   std::uint64_t acknowledged_bytes = 0;  // In the present period of the CommitPacer.
   std::uint64_t acknowledged_round = 0;
   Instant reply_time;
+  std::uint64_t reply_tick = 0;  // The writer's tick count at reply_time.
   std::optional<Error> disk_error;
 
   bool is_verified = false;

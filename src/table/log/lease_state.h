@@ -15,18 +15,37 @@ class LeaseState {
  public:
   explicit LeaseState(Duration duration) : duration_(duration) {}
 
-  bool is_vacant(Instant now) const { return is_released_ || channel_id_ == 0 || now >= expiry_; }
-  Instant get_expiry() const { return expiry_; }
+  bool is_vacant() const { return is_released_ || channel_id_ == 0 || is_expired_; }
+  bool is_expired() const { return is_expired_; }
   // The channel on which the holder last renewed; 0 if it has closed.
   ChannelId get_channel_id() const { return channel_id_; }
   const std::vector<std::string>& get_standbys() const { return standbys_; }
 
   void start_epoch() { is_released_ = false; }
 
-  // `contact_time` is when the holder last heard from a quorum.
-  void renew_lease(ChannelId channel_id, Instant contact_time) {
+  // `silence` is for how long the holder has not heard from a quorum.
+  void renew_lease(ChannelId channel_id, Instant now, Duration silence) {
     channel_id_ = channel_id;
-    expiry_ = std::max(expiry_, contact_time + duration_);
+    renewal_time_ = now;
+    silence_ = silence;
+    expiry_ = std::max(expiry_, now - silence + duration_);
+    is_expired_ = is_expired_ && now >= expiry_;
+  }
+
+  // Renews the lease as the last renewal did, while the holder's next message is still arriving.
+  void repeat_renewal(Instant now) { renew_lease(channel_id_, now, silence_); }
+
+  // Returns the delay until the next call of check_expiry.
+  Duration schedule_check(Instant now) {
+    check_time_ = std::clamp(expiry_, now, now + duration_ / kChecksPerLease);
+    return check_time_ - now;
+  }
+
+  // A check that is late shows that this process did not run, and so could not receive. That time does not count.
+  void check_expiry(Instant now) {
+    const Duration delay = now - std::max(check_time_, renewal_time_);
+    if (delay > duration_ / kChecksPerLease) expiry_ += delay;
+    is_expired_ = now >= expiry_;
   }
 
   // `successor` may be empty.
@@ -50,8 +69,14 @@ class LeaseState {
   }
 
  private:
+  static constexpr int kChecksPerLease = 8;
+
   Duration duration_;
   Instant expiry_;
+  Instant renewal_time_;
+  Instant check_time_;
+  Duration silence_{};
+  bool is_expired_ = true;
   ChannelId channel_id_ = 0;
   bool is_released_ = false;
   std::vector<std::string> standbys_;

@@ -8,8 +8,11 @@ namespace {
 
 constexpr Duration kIdleTimeout = 3s;
 constexpr Duration kTickInterval = 100ms;
+constexpr Duration kObsoleteCheckDelay = 20ms;
 // The standbys hear of a change first: waking every other node would delay the election that they run.
 constexpr Duration kNoticeDelay = 10ms;
+// A holder that sends this much between two checks of the lease is in the middle of an append.
+constexpr std::uint64_t kMinTransferBytes = 4096;
 // One lease holder's window is far smaller; this bounds what successive holders queue on a stalled disk.
 constexpr std::size_t kMaxPendingBytes = std::size_t{128} << 20;
 // Far above any epoch, index or version that a cluster reaches, and far below an overflow.
@@ -46,12 +49,10 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
       publisher_(loop, channels_, index_, disk_, commit_index_),
       broadcaster_(channels_),
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
-      lease_timer_(loop.create_timer([this] {
-        const Instant now = loop_.get_time();
-        lease_.is_vacant(now) ? schedule_notice() : lease_timer_->start(lease_.get_expiry() - now);
-      })),
+      lease_timer_(loop.create_timer([this] { check_lease(); })),
       standby_notice_timer_(loop.create_timer([this] { send_notice(false); })),
       notice_timer_(loop.create_timer([this] { send_notice(true); })),
+      obsolete_check_timer_(loop.create_timer([this] { detect_obsolete_log(); })),
       reply_timer_(loop.create_timer(
           [this] { channels_.send_message(lease_.get_channel_id(), create_append_reply(state_.promised_epoch())); })) {
   tick_timer_->start(kTickInterval);
@@ -133,8 +134,7 @@ bool LogReplica::is_granted_to(std::uint64_t epoch, const proto::Holder& holder)
 void LogReplica::handle_vote(ChannelId id, const proto::VoteRequest& request) {
   switch (request.phase()) {
     case proto::VoteRequest::PRE_VOTE: {
-      const bool is_available =
-          lease_.is_vacant(loop_.get_time()) || is_granted_to(state_.promised_epoch(), request.holder());
+      const bool is_available = lease_.is_vacant() || is_granted_to(state_.promised_epoch(), request.holder());
       return send_status(id, request.request_id(), is_available && !disk_.get_error(), false);
     }
     case proto::VoteRequest::GRANT:
@@ -171,10 +171,28 @@ void LogReplica::promise_epoch(std::uint64_t epoch, const proto::Holder& holder)
 
 void LogReplica::renew_lease(ChannelId id, Duration silence) {
   const Instant now = loop_.get_time();
-  const bool was_vacant = lease_.is_vacant(now);
-  lease_.renew_lease(id, now - silence);
-  if (was_vacant != lease_.is_vacant(now)) schedule_notice();
-  if (!lease_timer_->is_pending() && !lease_.is_vacant(now)) lease_timer_->start(lease_.get_expiry() - now);
+  const bool was_vacant = lease_.is_vacant();
+  lease_.renew_lease(id, now, silence);
+  holder_bytes_ = count_holder_bytes();
+  if (was_vacant != lease_.is_vacant()) schedule_notice();
+  if (!lease_timer_->is_pending()) lease_timer_->start(lease_.schedule_check(now));
+}
+
+std::uint64_t LogReplica::count_holder_bytes() const {
+  const Channel* channel = channels_.find_channel(lease_.get_channel_id());
+  return channel ? channel->get_received_bytes() : 0;
+}
+
+void LogReplica::check_lease() {
+  const Instant now = loop_.get_time();
+  // One large append can take longer than the lease. The reply tells the holder that it is arriving.
+  if (const std::uint64_t bytes = count_holder_bytes();
+      bytes >= std::exchange(holder_bytes_, bytes) + kMinTransferBytes) {
+    lease_.repeat_renewal(now);
+    reply_timer_->start(Duration::zero());
+  }
+  lease_.check_expiry(now);
+  lease_.is_expired() ? schedule_notice() : lease_timer_->start(lease_.schedule_check(now));
 }
 
 Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& request) {
@@ -363,7 +381,10 @@ void LogReplica::become_verified() {
 void LogReplica::report_committed_state(TopologyPtr topology, const CommitPoint& point) {
   loop_.post([this, topology = std::move(topology), point] {
     if (point.index >= announced_point_.index) announced_point_ = point;
-    if (std::exchange(announced_topology_, topology) != topology) detect_obsolete_log();
+    // The first notice may come from a former member, whose topology is old.
+    if (std::exchange(announced_topology_, topology) != topology && !obsolete_check_timer_->is_pending()) {
+      obsolete_check_timer_->start(kObsoleteCheckDelay);
+    }
   });
 }
 
@@ -429,7 +450,7 @@ void LogReplica::send_notice(bool is_for_all) {
   proto::LogNotice notice;
   notice.set_promised_epoch(state_.promised_epoch());
   notice.set_holder_address(state_.holder().address());
-  notice.set_is_vacant(lease_.is_vacant(loop_.get_time()));
+  notice.set_is_vacant(lease_.is_vacant());
   for (const std::string& address : lease_.get_standbys()) notice.add_standbys(address);
   encode_point(index_.get_header(commit_index_).get_point(), *notice.mutable_commit_point());
   notice.set_base_index(index_.get_base().index);

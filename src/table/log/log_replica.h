@@ -41,6 +41,8 @@ class LogReplica {
   bool is_granted_to(std::uint64_t epoch, const proto::Holder& holder) const;
   void promise_epoch(std::uint64_t epoch, const proto::Holder& holder);
   void renew_lease(ChannelId id, Duration silence = {});
+  std::uint64_t count_holder_bytes() const;
+  void check_lease();
 
   Result<void> handle_append(ChannelId id, proto::AppendRequest& request);
   Result<void> install_base(const proto::LogBase& base);
@@ -74,6 +76,7 @@ class LogReplica {
   bool is_verifying_ = false;
   Alignment alignment_;
   LeaseState lease_;
+  std::uint64_t holder_bytes_ = 0;  // Received on the holder's channel, at the last renewal or check.
   TopologyPtr announced_topology_;
   CommitPoint announced_point_;  // Its epoch is 0 if only its index is known.
   ReplicationLag lag_;
@@ -86,6 +89,7 @@ class LogReplica {
   std::unique_ptr<Timer> lease_timer_;
   std::unique_ptr<Timer> standby_notice_timer_;
   std::unique_ptr<Timer> notice_timer_;
+  std::unique_ptr<Timer> obsolete_check_timer_;
   std::unique_ptr<Timer> reply_timer_;
 };
 

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "common/test_hooks.h"
 #include "protocol/topology.h"
 #include "tests/simulation/scenarios/scenario.h"
@@ -8,7 +10,7 @@ namespace {
 constexpr double kQuorumBytesPerSecond = 1'000'000;
 constexpr std::size_t kValueBytes = 4'000;
 
-class LogCatchUpTest : public Scenario {
+class LogReplicationTest : public Scenario {
  protected:
   struct BulkLoad {
     Database database;
@@ -36,14 +38,46 @@ class LogCatchUpTest : public Scenario {
     ClusterOptions options = get_default_options();
     options.node.store.retained_log_bytes = 256'000;
     options.node.store.replica_window_bytes = 64'000;
+    options.node.store.catch_up_window_bytes = 4'000;
     options.node.leader.max_batch_bytes = kValueBytes;
     start_cluster(options, /*has_workload=*/false);
     for (int index = 0; index < 3; ++index) {
       get_network().set_bandwidth(get_leader().address, get_table(index).address,
                                   (index == 2 ? bandwidth_ratio : 1) * kQuorumBytesPerSecond);
     }
+    start_clients(16);
+  }
+
+  void start_clients(int concurrency) {
     load_ = std::make_shared<BulkLoad>(connect_client(get_follower()));
-    for (int key_index = 0; key_index < 16; ++key_index) commit_repeatedly(load_, key_index);
+    for (int key_index = 0; key_index < concurrency; ++key_index) commit_repeatedly(load_, key_index);
+  }
+
+  // Keeps the leader's links full, so that each of its messages waits for about `queue_duration`.
+  void start_queued_load(Duration queue_duration) {
+    constexpr int kConcurrency = 64;
+    start_cluster(get_default_options(), /*has_workload=*/false);
+    const double bytes_per_second = kConcurrency * kValueBytes / std::chrono::duration<double>(queue_duration).count();
+    for (const Machine& table : get_cluster().get_tables()) {
+      get_network().set_bandwidth(get_leader().address, table.address, bytes_per_second);
+    }
+    start_clients(kConcurrency);
+  }
+
+  // Returns the number of table servers that have received records from each source, in `duration`.
+  std::map<std::string, std::size_t> count_followers(Duration duration) {
+    std::map<std::string, std::set<std::string>> followers;
+    intercept_frames(FrameAction::drop, [&](const SimulatedFrame& frame) {
+      if (frame.get_type() == proto::Message::kFollowBatch && frame.target_address.starts_with("table")) {
+        followers[frame.source_address].insert(frame.target_address);
+      }
+      return false;
+    });
+    run_for(duration);
+    release_frames();
+    std::map<std::string, std::size_t> counts;
+    for (const auto& [source, targets] : followers) counts[source] = targets.size();
+    return counts;
   }
 
   // Returns the committed value bytes, as a fraction of what the quorum's links carry in `duration`.
@@ -65,7 +99,7 @@ class LogCatchUpTest : public Scenario {
   std::shared_ptr<BulkLoad> load_;
 };
 
-TEST_F(LogCatchUpTest, SlowerReplicaKeepsUpWithSaturatingLoad) {
+TEST_F(LogReplicationTest, SlowerReplicaKeepsUpWithSaturatingLoad) {
   start_bulk_load(0.7);
   const std::uint64_t epoch = get_monitor().get_leader_epoch();
   run_for(5s);
@@ -76,7 +110,7 @@ TEST_F(LogCatchUpTest, SlowerReplicaKeepsUpWithSaturatingLoad) {
   EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
 }
 
-TEST_F(LogCatchUpTest, ReplicaWithEqualBandwidthCatchesUpAfterPause) {
+TEST_F(LogReplicationTest, ReplicaWithEqualBandwidthCatchesUpAfterPause) {
   start_bulk_load(1);
   run_for(1s);
   get_table(2).host->set_paused(true);
@@ -89,16 +123,16 @@ TEST_F(LogCatchUpTest, ReplicaWithEqualBandwidthCatchesUpAfterPause) {
   EXPECT_EQ(get_node_status(get_leader()).throttle_reason(), "");
 }
 
-TEST_F(LogCatchUpTest, PauseOfLimitingReplicaRemovesLimit) {
+TEST_F(LogReplicationTest, PauseOfLimitingReplicaRemovesLimit) {
   start_bulk_load(0.7);
-  run_for(5s);
+  wait_until([] { return probe_counts["commits_paced"] > 0; });
   ASSERT_THAT(get_node_status(get_leader()).throttle_reason(), testing::HasSubstr(get_table(2).name));
   get_table(2).host->set_paused(true);
   for (int step = 0; step < 10; ++step) EXPECT_GT(measure_throughput_ratio(100ms), 0.4);
   EXPECT_GT(measure_throughput_ratio(1s), 0.85);
 }
 
-TEST_F(LogCatchUpTest, MuchSlowerReplicaSetsNoLimitAndReportsLag) {
+TEST_F(LogReplicationTest, MuchSlowerReplicaSetsNoLimitAndReportsLag) {
   start_bulk_load(0.25);
   EXPECT_GT(measure_throughput_ratio(5s), 0.85);
   EXPECT_EQ(probe_counts["commits_paced"], 0);
@@ -106,7 +140,7 @@ TEST_F(LogCatchUpTest, MuchSlowerReplicaSetsNoLimitAndReportsLag) {
   EXPECT_GE(get_log_status(2).lag_ms(), kMaxLogLagMs);
 }
 
-TEST_F(LogCatchUpTest, ReplicaWithoutRouteToLeaderReportsLag) {
+TEST_F(LogReplicationTest, ReplicaWithoutRouteToLeaderReportsLag) {
   start_cluster();
   get_network().set_partitioned(get_leader().address, get_table(2).address, true);
   run_for(3s);
@@ -115,10 +149,11 @@ TEST_F(LogCatchUpTest, ReplicaWithoutRouteToLeaderReportsLag) {
   wait_until([&] { return get_log_status(2).lag_ms() == 0; });
 }
 
-TEST_F(LogCatchUpTest, RefillTransfersSeveralMebibytesPerRoundTrip) {
+TEST_F(LogReplicationTest, RefillTransfersSeveralMebibytesPerRoundTrip) {
   constexpr Duration kRoundTrip = 40ms;
   ClusterOptions options = get_default_options();
   options.node.store.retained_log_bytes = 100'000;
+  options.node.store.catch_up_window_bytes = options.node.store.replica_window_bytes;
   start_cluster(options, /*has_workload=*/false);
   const Database database = connect_client(get_follower());
   get_table(2).row_faults.is_write_stalled = true;
@@ -134,6 +169,64 @@ TEST_F(LogCatchUpTest, RefillTransfersSeveralMebibytesPerRoundTrip) {
   // 21 MiB.
   EXPECT_LT(get_time() - start_time, 10 * kRoundTrip);
   get_network().get_options().latency = options.network_latency;
+}
+
+TEST_F(LogReplicationTest, LeaderKeepsLeaseWhileItsOwnAppendsDelayItsPings) {
+  start_queued_load(200ms);
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+  EXPECT_GT(measure_throughput_ratio(10s), 1);
+  EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
+}
+
+TEST_F(LogReplicationTest, LeaderWithTooLittleBandwidthIsReplaced) {
+  start_queued_load(1s);
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+  wait_until([&] { return get_monitor().get_leader_epoch() > epoch; });
+}
+
+TEST_F(LogReplicationTest, LoadedLeaderWithSlowLoopIsReplaced) {
+  start_queued_load(50ms);
+  const Machine& leader = get_leader();
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+  for (int round = 0; round < 50 && get_monitor().get_leader_epoch() == epoch; ++round, run_for(5ms)) {
+    leader.host->set_paused(true);
+    run_for(240ms);
+    leader.host->set_paused(false);
+  }
+  EXPECT_GT(get_monitor().get_leader_epoch(), epoch);
+}
+
+TEST_F(LogReplicationTest, PauseOfAllReplicasCausesNoElection) {
+  start_cluster();
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+  // The network stops with the machines, and delivers the waiting renewals only after they run again.
+  for (const Machine& table : get_cluster().get_tables()) {
+    table.host->set_paused(true);
+    get_network().set_blocked(get_leader().address, table.address, true);
+  }
+  run_for(450ms);
+  for (const Machine& table : get_cluster().get_tables()) table.host->set_paused(false);
+  run_for(20ms);
+  get_network().heal_partitions();
+  expect_commit();
+  run_for(1s);
+  EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
+}
+
+TEST_F(LogReplicationTest, FollowersSpreadOverMembersAgainAfterPauses) {
+  ClusterOptions options = get_default_options();
+  options.table_count = 9;
+  start_cluster(options);
+  for (const int index : {0, 1}) {
+    get_table(index).host->set_paused(true);
+    run_for(500ms);
+    get_table(index).host->set_paused(false);
+    run_for(100ms);
+  }
+  run_for(3s);
+  const auto counts = count_followers(200ms);
+  EXPECT_EQ(counts.size(), 3);
+  EXPECT_THAT(counts, testing::Each(testing::Pair(testing::_, 3)));
 }
 
 }  // namespace
