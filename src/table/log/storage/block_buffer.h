@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -22,10 +23,18 @@ class BlockBuffer {
   // Returns up to `block_count` blocks from `first_block`: fewer only at the end of the file.
   static Result<BlockBuffer> read_blocks(File& file, std::uint64_t first_block, std::size_t block_count) {
     BlockBuffer buffer(block_count);
-    if (block_count == 0) return buffer;
-    auto read_bytes = file.read_at(first_block * kBlockBytes, buffer.get_span());
-    RETURN_IF_ERROR(read_bytes);
-    buffer.block_count_ = *read_bytes / kBlockBytes;
+    // One read of a whole segment would fill the device's queue, and delay the syncs of every process that shares it.
+    constexpr std::size_t kMaxReadBytes = std::size_t{1} << 20;
+    std::size_t total_bytes = 0;
+    for (std::span<char> rest = buffer.get_span(); !rest.empty();) {
+      const std::span<char> part = rest.first(std::min(rest.size(), kMaxReadBytes));
+      auto read_bytes = file.read_at(first_block * kBlockBytes + total_bytes, part);
+      RETURN_IF_ERROR(read_bytes);
+      total_bytes += *read_bytes;
+      if (*read_bytes < part.size()) break;
+      rest = rest.subspan(part.size());
+    }
+    buffer.block_count_ = total_bytes / kBlockBytes;
     return buffer;
   }
 
