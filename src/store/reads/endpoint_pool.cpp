@@ -57,7 +57,8 @@ void EndpointPool::refresh_addresses() {
   }
 }
 
-ShardEndpoint* EndpointPool::select_endpoint(std::size_t group_index, std::span<ShardEndpoint* const> excluded) const {
+ShardEndpoint* EndpointPool::select_endpoint(std::size_t group_index, std::span<ShardEndpoint* const> excluded,
+                                             Instant now) const {
   const Group& group = groups_[group_index];
   const std::size_t preferred_index = (rank_ + group_index) % group.replica_count;
   ShardEndpoint* selected = nullptr;
@@ -65,7 +66,7 @@ ShardEndpoint* EndpointPool::select_endpoint(std::size_t group_index, std::span<
   for (std::size_t index = 0; index < group.endpoints.size(); ++index) {
     ShardEndpoint* endpoint = group.endpoints[index];
     if (!endpoint->is_open() || std::ranges::find(excluded, endpoint) != excluded.end()) continue;
-    Duration cost = endpoint->estimate_delay();
+    Duration cost = endpoint->estimate_delay(now);
     if (index != preferred_index) cost += options_.affinity_margin;
     if (index >= group.replica_count) cost += kIncomingPenalty;
     if (endpoint->is_suspect()) cost += kSuspectPenalty;

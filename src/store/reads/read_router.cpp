@@ -206,7 +206,7 @@ class ReadRouter::Implementation {
 
   // Returns false if every open endpoint was tried in this round.
   bool send_read(Read& read, Instant now) {
-    ShardEndpoint* endpoint = pool_.select_endpoint(read.group_index, read.tried);
+    ShardEndpoint* endpoint = pool_.select_endpoint(read.group_index, read.tried, now);
     if (!endpoint) return false;
     proto::ReadRequest& request = *read.message.mutable_read_request();
     if (request.version() > request.known_point().version()) advance_known_point(request);
@@ -298,7 +298,7 @@ class ReadRouter::Implementation {
     if (!read.awaited.empty()) {
       // Every replica delays a version that is not known to exist.
       if (is_version_committed(read)) read.awaited.back()->mark_suspect(now);
-      if (pool_.select_endpoint(read.group_index, read.tried)) {
+      if (pool_.select_endpoint(read.group_index, read.tried, now)) {
         if (!hedge_budget_.take_token()) return schedule_retry(read, now);
         count_probe("read_hedged");
       }

@@ -72,6 +72,7 @@ ShardEndpoint::Lane& ShardEndpoint::select_lane(Instant now) {
 
 void ShardEndpoint::send_read(const proto::Message& message, Instant now) {
   Lane& lane = select_lane(now);
+  if (in_flight_count_ == 0) success_time_ = now;
   if (lane.send_times.empty()) lane.progress_time = now;
   if (lane.send_times.emplace(message.read_request().id(), now).second) ++in_flight_count_;
   lane.link->send_message(message);
@@ -90,7 +91,10 @@ void ShardEndpoint::handle_reply(Lane& lane, proto::ReadReply& reply) {
   lane.progress_time = reply_time_ = now;
   if (reply.id() != kProbeId) {
     --in_flight_count_;
-    if (!reply.has_error()) latency_ += (latency - latency_) / kLatencySampleCount;
+    if (!reply.has_error()) {
+      latency_ += (latency - latency_) / kLatencySampleCount;
+      success_time_ = now;
+    }
     return handlers_.handle_reply(*this, reply);
   }
   if (reply.has_error() || latency > timely_latency_) return mark_suspect(now);
@@ -119,8 +123,8 @@ void ShardEndpoint::send_probe(const CommitPoint& point, Duration timely_latency
   send_message(message);
 }
 
-Duration ShardEndpoint::estimate_delay() const {
-  return latency_ + (kServiceTime + latency_ / kBusyReadCount) * in_flight_count_;
+Duration ShardEndpoint::estimate_delay(Instant now) const {
+  return std::max(latency_, get_silence(now)) + (kServiceTime + latency_ / kBusyReadCount) * in_flight_count_;
 }
 
 }  // namespace tillerkv

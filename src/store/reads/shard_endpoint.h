@@ -41,7 +41,10 @@ class ShardEndpoint {
   Duration get_latency() const { return latency_; }
   // The smoothed latency, plus a cost for each read in flight that grows with the latency. The latency alone changes
   // too late: all reads would move together to the replica that was fastest a moment ago.
-  Duration estimate_delay() const;
+  // A longer silence replaces the latency, since the latency of a paused replica keeps its last value.
+  Duration estimate_delay(Instant now) const;
+  // For how long reads have been in flight without a successful reply to any of them.
+  Duration get_silence(Instant now) const { return in_flight_count_ > 0 ? now - success_time_ : Duration::zero(); }
 
  private:
   // One connection. The server assigns each to one of its reader threads.
@@ -65,6 +68,7 @@ class ShardEndpoint {
   Duration latency_{};
   Duration timely_latency_{};
   Instant reply_time_;
+  Instant success_time_;  // Of the last successful read, or the first send after it.
   bool is_suspect_ = false;
   Duration avoidance_duration_{};
   Instant probe_time_;  // The earliest for the next probe of a suspect replica.
