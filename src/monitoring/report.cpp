@@ -10,8 +10,6 @@ namespace tillerkv {
 namespace {
 
 constexpr std::uint64_t kStalledSyncMs = 1000;
-// A replica that keeps up is behind by a few batches, and one that catches up by far more.
-constexpr std::uint64_t kMaxReadyLagRecords = 10'000;
 
 std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
@@ -137,7 +135,7 @@ Report create_shard_report(const proto::ShardStatus& status) {
     report.unready_reason = "the shard replica does not follow the log yet";
   } else if (missing_count > 0) {
     report.unready_reason = fmt::format("{} of {} shards are being copied", missing_count, status.shards_size());
-  } else if (lag_records > kMaxReadyLagRecords) {
+  } else if (lag_records > kMaxApplyLagRecords) {
     report.unready_reason = fmt::format("the shard replica is {} records behind the log", lag_records);
   }
   return report;

@@ -19,6 +19,10 @@ bool counts_in_quorum(const TableState& table) {
          table.log->sync_pending_ms() < kStalledSyncMs && table.log->lag_ms() < kMaxLogLagMs;
 }
 
+std::uint64_t count_unapplied_records(const proto::ShardStatus& status) {
+  return std::max(status.announced_point().index(), status.applied_point().index()) - status.applied_point().index();
+}
+
 bool can_read_shard(const TableState& table, const proto::Shard& shard) {
   if (!table.shard) return false;
   // A replica with a full disk applies records in memory, and serves reads for as long as they fit.
@@ -66,6 +70,9 @@ void add_table_problems(const std::string& name, const TableState& table, bool i
   }
   if (!table.shard) return add_problem("does not report its shards: " + table.shard.error().message);
   if (table.shard->has_error()) add_problem("cannot apply records: " + describe_error(table.shard->error()));
+  if (const std::uint64_t record_count = count_unapplied_records(*table.shard); record_count > kMaxApplyLagRecords) {
+    add_problem(fmt::format("serves no current reads: its rows are {} records behind the log", record_count));
+  }
   if (table.shard->is_write_stalled()) add_problem("has stalled row writes: compaction is behind");
 }
 

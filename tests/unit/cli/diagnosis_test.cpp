@@ -54,6 +54,12 @@ TEST(DiagnosisTest, DoesNotCountLaggingLogReplica) {
   EXPECT_EQ(get_failure_tolerance(state).log_replica_count, 0);
 }
 
+TEST(DiagnosisTest, ReportsShardReplicaThatCatchesUp) {
+  ClusterState state = make_healthy_state();
+  state.tables["b"].shard->mutable_announced_point()->set_index(kMaxApplyLagRecords + 1);
+  EXPECT_THAT(list_problems(state), testing::ElementsAre(HasSubstr("table b serves no current reads")));
+}
+
 TEST(DiagnosisTest, SuggestsTrustingIntactDiskWithoutQuorum) {
   ClusterState state = make_healthy_state();
   state.tables["a"].log->set_is_verified(false);
