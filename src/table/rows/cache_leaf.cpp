@@ -1,5 +1,6 @@
 #include "table/rows/cache_leaf.h"
 
+#include "common/cache_line.h"
 #include "table/rows/key_prefix.h"
 
 namespace tillerkv {

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/cache_line.h"
 #include "table/rows/adaptive_mutex.h"
 #include "table/rows/arena.h"
 #include "table/rows/key_prefix.h"

@@ -44,11 +44,4 @@ struct PrefixedKeyOrder {
   }
 };
 
-inline void prefetch_bytes(const void* memory, std::size_t size) {
-  const auto address = std::bit_cast<std::uintptr_t>(memory);
-  for (std::uintptr_t line = address & ~std::uintptr_t{63}; line < address + size; line += 64) {
-    __builtin_prefetch(std::bit_cast<const void*>(line));
-  }
-}
-
 }  // namespace tillerkv

@@ -4,6 +4,7 @@
 
 #include <shared_mutex>
 
+#include "common/cache_line.h"
 #include "table/rows/row_store.h"
 
 namespace tillerkv {

@@ -82,7 +82,7 @@ RowSegment::RowSegment(const SegmentContent& content) {
   for (const SegmentRow& row : content.rows) {
     const std::string_view key_suffix = row.key_suffix.substr(omitted_size);
     const RowHeader header{static_cast<std::uint16_t>(key_suffix.size()), static_cast<std::uint16_t>(row.value.size()),
- static_cast<std::uint32_t>(std::min<Version>(content.version - row.version, UINT32_MAX))};
+                           static_cast<std::uint32_t>(std::min<Version>(content.version - row.version, UINT32_MAX))};
     append_bytes({reinterpret_cast<const char*>(&header), sizeof(header)});
     append_bytes(key_suffix);
     append_bytes(row.value);
@@ -127,7 +127,8 @@ RowSegment RowSegment::copy_segment() const {
 RowVersion RowSegment::find_row(std::string_view key) const {
   key.remove_prefix(get_header().prefix_size);
   for (std::string_view packed_rows = get_packed_rows(); !packed_rows.empty();) {
-    if (const SegmentRow row = take_row(packed_rows, get_version()); row.key_suffix == key) return {row.version, row.value};
+    if (const SegmentRow row = take_row(packed_rows, get_version()); row.key_suffix == key)
+      return {row.version, row.value};
   }
   return {get_version(), std::nullopt};
 }
@@ -135,7 +136,8 @@ RowVersion RowSegment::find_row(std::string_view key) const {
 SegmentContent RowSegment::decode_content(std::vector<SegmentRow>& rows) const {
   rows.clear();
   rows.reserve(kMaxSegmentBytes / kChargePerRow);
-  for (std::string_view packed_rows = get_packed_rows(); !packed_rows.empty();) rows.push_back(take_row(packed_rows, get_version()));
+  for (std::string_view packed_rows = get_packed_rows(); !packed_rows.empty();)
+    rows.push_back(take_row(packed_rows, get_version()));
   return {get_begin(), get_end(), get_version(), get_header().prefix_size, rows};
 }
 
