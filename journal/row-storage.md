@@ -108,9 +108,7 @@ Tried and not kept:
 
 ## What remains
 
-- The ordered index is about 1 µs of the writer's 2.2. Batched descents in a purpose-built tree could overlap its misses.
-- An uncached absent key probes the filter of each sorted run, and an uncached scan seeks in each. That is the likely cause of
-  the read cost with 2,000,000 actors.
+- [read-path.md](read-path.md) continues with the writer's ordered index and the cost of uncached reads.
 - A scan passes every point tombstone in its range until compaction removes it. The work per request is bounded; the total
   is not.
 - Nothing larger than a few GB, or larger than the page cache, has been measured.
