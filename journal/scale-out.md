@@ -29,7 +29,7 @@ The loader writes guilds in a scattered order since d8cd5c1. A load in key order
   The leader's links were the limit.
 - **Not built: finishing a move without history.** It would end the first phase sooner, but leaves old snapshots with fewer
   replicas, and the last of three moves would still wait.
-- **Open: a log replica that falls behind a saturating load stays behind.** It is refilled through the leader, 1 MiB per round
+- **Fixed since ([log-catch-up.md](log-catch-up.md)): a log replica that falls behind a saturating load stays behind.** It is refilled through the leader, 1 MiB per round
   trip, and the log is trimmed faster than that. For most of the load, new records were on two of three replicas, and `status`
   listed no problem.
 

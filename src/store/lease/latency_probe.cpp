@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kMeanInterval = 100ms;
 constexpr std::size_t kSampleCount = 21;
 // A ping is loaded if it follows this many uncommitted bytes.
-constexpr std::uint64_t kMinLoadedBytes = std::uint64_t{128} << 10;
+constexpr std::uint64_t kMinLoadedBytes = std::uint64_t{16} << 10;
 // A shorter round trip causes no handover, and so needs no drain.
 constexpr Duration kSlowRoundTrip = 20ms;
 // A drain leaves the links idle for about one round trip.

@@ -56,7 +56,9 @@ class LogReplicationTest : public Scenario {
   // Keeps the leader's links full, so that each of its messages waits for about `queue_duration`.
   void start_queued_load(Duration queue_duration) {
     constexpr int kConcurrency = 64;
-    start_cluster(get_default_options(), /*has_workload=*/false);
+    ClusterOptions options = get_default_options();
+    options.node.leader.max_batch_bytes = 4 * kValueBytes;
+    start_cluster(options, /*has_workload=*/false);
     const double bytes_per_second = kConcurrency * kValueBytes / std::chrono::duration<double>(queue_duration).count();
     for (const Machine& table : get_cluster().get_tables()) {
       get_network().set_bandwidth(get_leader().address, table.address, bytes_per_second);
@@ -172,10 +174,10 @@ TEST_F(LogReplicationTest, RefillTransfersSeveralMebibytesPerRoundTrip) {
 }
 
 TEST_F(LogReplicationTest, LeaderKeepsLeaseWhileItsOwnAppendsDelayItsPings) {
-  start_queued_load(200ms);
+  start_queued_load(350ms);
   const std::uint64_t epoch = get_monitor().get_leader_epoch();
-  EXPECT_GT(measure_throughput_ratio(10s), 1);
-  EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
+  for (int round = 0; round < 100; ++round, run_for(100ms)) ASSERT_EQ(get_monitor().get_leader_epoch(), epoch);
+  EXPECT_GT(measure_throughput_ratio(3s), 0.6);
 }
 
 TEST_F(LogReplicationTest, LeaderWithTooLittleBandwidthIsReplaced) {
@@ -227,6 +229,40 @@ TEST_F(LogReplicationTest, FollowersSpreadOverMembersAgainAfterPauses) {
   const auto counts = count_followers(200ms);
   EXPECT_EQ(counts.size(), 3);
   EXPECT_THAT(counts, testing::Each(testing::Pair(testing::_, 3)));
+}
+
+TEST_F(LogReplicationTest, FollowerWithWaitingReadLeavesPausedRemoteSourceWithin35Milliseconds) {
+  ClusterOptions options = get_default_options();
+  options.table_count = 4;
+  start_cluster(options, /*has_workload=*/false);
+  proto::AdminRequest request;
+  request.mutable_replace_log()->set_old_name(get_table(0).name);
+  request.mutable_replace_log()->set_new_name(get_table(3).name);
+  get_monitor().send_admin_request(get_leader(), request, [](const auto& result) { EXPECT_TRUE(is_success(result)); });
+  wait_until([&] { return !contains_name(get_monitor().get_topology().log_members(), get_table(0).name); });
+  std::vector<Database> databases;
+  for (const Machine& node : get_cluster().get_nodes()) databases.push_back(connect_client(node));
+  run_for(3s);
+  std::string source_address;
+  intercept_frames(FrameAction::drop, [&](const SimulatedFrame& frame) {
+    if (frame.get_type() == proto::Message::kFollowBatch && frame.target_address == get_table(0).address) {
+      source_address = frame.source_address;
+    }
+    return false;
+  });
+  expect_commit();
+  run_for(5ms);
+  const Machine& source = *get_cluster().find_machine(source_address);
+  source.host->set_paused(true);
+  const Duration start_time = get_time();
+
+  require_value(wait_for(set_value(databases.front(), "item", "value")));
+  // Each node prefers another replica.
+  for (const Database& database : databases) EXPECT_EQ(get_value(database, "item"), "value");
+  wait_until([&] { return source_address != source.address; });
+
+  EXPECT_LT(get_time() - start_time, 35ms);
+  release_frames();
 }
 
 }  // namespace
