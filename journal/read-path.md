@@ -138,3 +138,12 @@ are per commit; the variants were not committed.
 - Routing by key was expected to be needed. The nodes' preferred replicas already divide the reads; only the cache's admission of every
   written row hid that.
 - The index above the segments was assumed to stay in the processor's cache. It was half of the cost of a hit.
+
+### Costs and what remains
+
+- A point read that misses also searches and fills the ordered cache, which adds 9% to its RocksDB lookup (`read_cold_rows/64`).
+- `get_many` of 100,000 scattered cached keys took 168 ms against 125 in a later pair of runs on a loaded machine. A scan of 200,000
+  cached rows took 187 ms against 286.
+- Five of the six idle runs above stalled for 0.17 to 1.3 s at 150,000/s, with no election, and those stalls set their p99. The cause
+  was not found. On the shared machine, writing 3 GB delayed another file's sync by up to 368 ms, so the disk is the first suspect.
+- Flushes and compactions, about 16 µs per commit at peak, now cost more than reads. A flush walks the buffer's keys four times.
