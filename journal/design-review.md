@@ -39,3 +39,29 @@ or proto field, and no copied block in the product beyond lists of constants and
 | `rocks_row_store.cpp` and `log_replica.cpp` exceed 400 lines | Each is one class with shared state |
 | `chaos_command.cpp` holds three subcommands and the local run | The run could move to `src/cli/chaos` |
 | One-word names in the public API (`get`, `run`, `snapshot`), and `create` and `open` on factories | They are conventional, and the class supplies the noun |
+
+## Second review: the changes after 9446ae9
+
+Another model that wrote none of the code read the changes to the product, the fault tests and the benchmark scripts, for
+correctness as well as design. It did not read the micro-benchmarks, or most new unit tests. It found no wrong answer, lost data,
+deadlock or unbounded queue, no dependency that points upward, no unused function and no copied block.
+
+| Run | Result |
+| --- | --- |
+| The randomized row tests with 150 seeds | 900 tests pass |
+| A temporary test against `std::map`: 20,000 keys, cleared ranges of up to 8,192, buffers of 32 to 128 KiB, old versions, reopening | 12 seeds pass |
+| `arcade` with 20,000 actors and 2 MiB buffers on 9446ae9, then on ffe717f, then on 9446ae9 again, in one data directory | Verified after each step |
+
+| Finding | Change |
+| --- | --- |
+| Two headers defined `prefetch_bytes` inline with different bodies, which violates the one-definition rule | One definition (ffe717f) |
+
+| Finding | Reason to leave it |
+| --- | --- |
+| `LogWriter` also sizes the catch-up windows, paces the learner and chooses the base of a refill, in 465 lines | These belong in `ReplicaProgress` and `ReplicaRefill`. The move needs its own simulator runs |
+| `append_varint` repeats the loop of `write_varint` | It is two lines on the commit path |
+| "Drain" means both the removal of a table server and the latency probe's wait for an empty queue | The second meaning is private to `LatencyProbe` and `QuorumStore` |
+| Flushes wait only for a merge step that is running. If no step fits on the disk, level 0 grows until the disk is full | Waiting would stop the replica earlier. By reading only |
+| A restarted former log member waits 20 ms before it marks its log obsolete, which extends the interval in which its old disk can vote | The interval existed before, until the first notice; `docs/guarantees.md` excludes the case |
+| With a round trip of 20 ms or more to the log, a loaded leader holds back commits for about one round trip in 30, at most once a second | It is how the probe tells a slow leader from a busy one |
+| `memory-holder` is reaped by the init process | In a container whose first process reaps no orphans, each exit of a server leaves a zombie |

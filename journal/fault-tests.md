@@ -81,3 +81,21 @@ These verdicts are model-labelled. A model that did not write the changes read t
   with that latency for 28 s longer. This is a documented policy change with no effect on safety, not a hidden defect.
   Its gain is not isolated: the run with 9 handovers began with 8 busy loops on each table machine, and the run with none
   had 2. No test checks the 100 ms threshold itself.
+
+## Review of the test changes after 9446ae9
+
+These verdicts are model-labelled. A model that did not write the changes read the diffs. No test or check was removed, and none of
+those at 9446ae9 lost an assertion, a fault or a time limit.
+
+| Change | Verdict |
+| --- | --- |
+| `test_full_disks_refuse_commits_and_keep_serving_reads`, `create_server`, the leader's unit tests | As strict. Only set-up code and types moved. |
+| `test_drain_is_refused_until_another_server_can_take_over` | Stricter: it also cancels a drain. The cancellation must arrive within the 10 s for which a move waits for its history. |
+| The simulator's new options, `fault_drain_server_briefly`, `complete_client_cache`; `lose-table` in `chaos` | Stricter. They change what each seed runs, and every safeguard test must still find its failure. |
+| The conflict index's oracle tests run with three executors | Stricter. The long history and the memory bound no longer run without an executor, but an irregular or stalled one reaches the same merges on the caller's thread. |
+| `DifferentialTest` draws half of its key sets from one prefix | As strict, and reaches shared cache segments. |
+| `ModelCluster` reports 1 PiB of free space, not 2 MiB | As strict. The planner now checks that a copy fits, and the old value was smaller than the shards. A new test covers that check. |
+| `ConvergesAfterRandomFaultsAndOperations` also cancels drains | As strict in its assertions. Fewer of its drains finish. |
+| `PauseOfLimitingReplicaRemovesLimit` waits for the first limit, not for 5 s (3893d00) | As strict. It still asserts that the paused replica set the limit. |
+| `RefillTransfersSeveralMebibytesPerRoundTrip` sets the catch-up window to the whole window (3893d00) | As strict for the refill stream. It no longer describes the defaults, whose window starts at 512 KiB. |
+| `LeaderKeepsLeaseWhileItsOwnAppendsDelayItsPings` (8b4d57f) | Stricter. The queue is longer, and the lower threshold is 82% of the slower link; the old one was 78%. |

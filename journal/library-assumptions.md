@@ -67,6 +67,28 @@ Read without finding a defect. No sanitizer was run for this review.
 | Roles, tags | The role check of each service; points from clients and from admins |
 | Exactly once | `is_retryable` after refusals, lost connections and timeouts; reuse of generated IDs; delivered runs of sessions |
 
+## Own compaction, deferred writes and the memory holder
+
+A later model review, of the changes after 9446ae9. It found no mismatch. It opened RocksDB v7.8.3 and the later `HISTORY.md`,
+the installed Abseil headers, and pidfd_open(2).
+
+| Subject | Assumption | Checked against |
+| --- | --- | --- |
+| `CompactFiles` | It works in the calling thread, and creates the partitioner there, so a thread-local variable can pass the boundary keys. | `CompactFilesImpl`, the `CompactionOutputs` constructor |
+| | It adds the older files of level 0 and the overlapping files of lower levels, and never a newer file of level 0. A step that starts late therefore cannot take the file of a later flush. | `SanitizeCompactionInputFilesForAllLevels` |
+| | An input that was deleted gives `InvalidArgument` with "does not exist", and one that is being deleted gives `Aborted`. Neither sets a background error. **The code matches that text**; with another wording, the race would reopen the store. | `SanitizeCompactionInputFiles` |
+| | It returns any other error as well as reporting it to the listener. | `CompactFilesImpl` |
+| `SstPartitioner` | It is asked only at point keys, which is why a flush writes a tombstone at the start of each cleared range. 8.1.0 also asks at range tombstones. | `ShouldStopBefore`, `HISTORY.md` |
+| `DeleteFilesInRanges` | It skips level 0, files that are being compacted, and with `include_end` false those that end at the limit. It ignores snapshots, so no older `FlushedState` may exist. | `db_impl.cc` |
+| `disable_auto_compactions` | It also turns off the write stalls for level 0, so only `Compactor::is_behind` bounds the runs. Ingestion still goes to level 0. | `GetWriteStallConditionAndCause`, `AssignLevelAndSeqnoForIngestedFile` |
+| Later fixes | Those that name `CompactFiles` or `DeleteFilesInRanges` need options that the store does not set. | `HISTORY.md` |
+| Abseil | `find` calls the equality with the stored key first, and only for slots with a matching hash byte. This version does not assert that equal keys have equal hashes; `ClientCache::PrefetchedId` would fail such an assertion in a debug build. | `raw_hash_set.h` |
+| | A table of 8,191 slots holds 7,168 entries. | `CapacityToGrowth` |
+| OpenSSL | A deferred write carries only ciphertext, so one thread still makes every call for a session. | `socket_connection.cpp` |
+| `send` | The descriptor is not closed, and so not reused, while the other thread may write: `close_socket` first ends the write under its mutex. | `deferred_write.h` |
+| `pidfd_open` | The descriptor becomes readable when the process terminates. | pidfd_open(2) |
+| `clone` | With `CLONE_VM` alone, the holder has its own descriptors and signal dispositions. It starts before the directory locks are taken, and the servers map no data file, so it keeps no lock alive. | *Reasoned*; `prepare_server` |
+
 ## Remaining
 
 - No command repairs a shard from several `damaged/` directories. If every replica is damaged, the shard is unavailable until
