@@ -24,9 +24,7 @@ class NodeServer::Implementation : private Store::Listener {
                  std::bind_front(&Implementation::collect_status, this)),
         lease_host_(host, lease_loop_, identity_, options_, [this](const proto::PeerReport& report) {
           loop_.post([this, report] { locator_.send_report(report); });
-        }) {
-    host.add_write_thread(lease_loop_, "lease-write");
-  }
+        }) {}
 
   // Clients resend their unanswered requests through another node, so only the handover must finish.
   void shut_down(Task handle_done) {

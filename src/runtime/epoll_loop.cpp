@@ -10,9 +10,6 @@
 namespace tillerkv {
 namespace {
 
-// Handing the writes to another thread delays them by a wake-up, which is small beside an iteration of this length.
-constexpr Duration kBusyIterationDuration = 200us;
-
 Descriptor require_descriptor(int number) {
   if (number < 0) throw std::system_error(errno, std::system_category(), "cannot create an event loop");
   return Descriptor(number);
@@ -114,22 +111,9 @@ void EpollLoop::run() {
     ready_events_ = {};
     run_posted_tasks();
     run_timers();
-    flush_connections();
+    for (SocketConnection* connection : flush_queue_) connection->flush_output();
+    flush_queue_.clear();
   }
-}
-
-void EpollLoop::flush_connections() {
-  if (flush_queue_.empty()) return;
-  const bool is_busy = write_loop_ != nullptr && get_time() - iteration_time_ >= kBusyIterationDuration;
-  std::vector<Task> writes;
-  for (SocketConnection* connection : flush_queue_) {
-    if (Task write = connection->flush_output(/*should_defer=*/is_busy)) writes.push_back(std::move(write));
-  }
-  flush_queue_.clear();
-  if (writes.empty()) return;
-  write_loop_->post([writes = std::move(writes)]() mutable {
-    for (Task& write : writes) write();
-  });
 }
 
 void EpollLoop::request_stop() {

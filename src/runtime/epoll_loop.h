@@ -32,8 +32,6 @@ class EpollLoop final : public EventLoop {
   std::unique_ptr<Timer> create_timer(Task task) override;
   std::unique_ptr<Connection> connect(const std::string& address, Service service) override;
 
-  // Must precede `run`. After a long iteration, `write_loop` makes the system calls that write to the sockets.
-  void set_write_loop(EventLoop& write_loop) { write_loop_ = &write_loop; }
   // Blocks until `request_stop`, which is thread-safe.
   void run();
   void request_stop();
@@ -60,10 +58,8 @@ class EpollLoop final : public EventLoop {
   bool prepare_to_block();
   void run_posted_tasks();
   void run_timers();
-  void flush_connections();
 
   Connector& connector_;
-  EventLoop* write_loop_ = nullptr;
   Duration busy_poll_duration_;
   Instant busy_poll_end_;
   Descriptor epoll_;

@@ -18,8 +18,6 @@ class Host {
   virtual ~Host() = default;
   // Returns a new loop that the host owns. A loop that calls the file system must serve no latency-critical traffic.
   virtual EventLoop& create_loop(std::string_view name) = 0;
-  // Adds a thread that writes to the connections of `loop` while that loop is busy. It changes only the timing.
-  virtual void add_write_thread(EventLoop& /*loop*/, std::string_view /*name*/) {}
   // Passes connections for `service` on the host's listening address to `acceptor`, on `loop`.
   // Several acceptors of one service receive connections in rotation.
   virtual void add_acceptor(Service service, EventLoop& loop, Acceptor acceptor) = 0;

@@ -46,10 +46,6 @@ EventLoop& PosixHost::create_loop(std::string_view name) {
   return *loops_.emplace_back(std::string(name), std::make_unique<EpollLoop>(*connector_, busy_poll_duration_)).loop;
 }
 
-void PosixHost::add_write_thread(EventLoop& loop, std::string_view name) {
-  dynamic_cast<EpollLoop&>(loop).set_write_loop(create_loop(name));
-}
-
 void PosixHost::add_acceptor(Service service, EventLoop& loop, Acceptor acceptor) {
   CHECK(threads_.empty());
   connector_->add_accept_handler(service, [&loop = dynamic_cast<EpollLoop&>(loop),

@@ -23,9 +23,8 @@ class PosixHost final : public Host {
   static Result<std::unique_ptr<PosixHost>> create(const HostOptions& options);
   ~PosixHost() override;
 
-  // These must precede `start`. `create_loop` throws std::system_error if the process has no free descriptor.
+  // Both must precede `start`. `create_loop` throws std::system_error if the process has no free descriptor.
   EventLoop& create_loop(std::string_view name) override;
-  void add_write_thread(EventLoop& loop, std::string_view name) override;
   void add_acceptor(Service service, EventLoop& loop, Acceptor acceptor) override;
   FileSystem& get_file_system() override { return file_system_; }
   std::uint16_t get_listen_port() const;

@@ -129,51 +129,19 @@ void SocketConnection::schedule_flush() {
   if (!std::exchange(is_flush_scheduled_, true)) loop_.schedule_flush(*this);
 }
 
-Task SocketConnection::flush_output(bool should_defer) {
+void SocketConnection::flush_output() {
   is_flush_scheduled_ = false;
-  // Its task schedules another flush.
-  if (deferred_bytes_ > 0 && !deferred_write_->is_executed()) return nullptr;
-  const bool is_socket_full = end_deferred_write() || is_write_blocked_;
-  encrypt_output();
-  if (should_defer && !is_socket_full && written_bytes_ == 0 && !output_.empty() &&
-      output_.capacity() <= kRetainedBufferBytes) {
-    return defer_write();
-  }
   write_output();
-  if (is_write_blocked_ == (get_queued_bytes() > 0)) return nullptr;
+  if (is_write_blocked_ == (get_queued_bytes() > 0)) return;
   is_write_blocked_ = !is_write_blocked_;
   CHECK(loop_.watch_socket(EPOLL_CTL_MOD, socket_, is_write_blocked_ ? EPOLLIN | EPOLLOUT : EPOLLIN, *this));
-  return nullptr;
-}
-
-Task SocketConnection::defer_write() {
-  if (!deferred_write_) deferred_write_ = std::make_shared<DeferredWrite>();
-  deferred_bytes_ = output_.size();
-  deferred_write_->start_write(socket_.get_number(), output_);
-  return [&loop = loop_, self = self_, write = deferred_write_] {
-    write->execute_write();
-    loop.post([self] {
-      if (*self != nullptr && (*self)->deferred_bytes_ > 0) (*self)->schedule_flush();
-    });
-  };
-}
-
-bool SocketConnection::end_deferred_write() {
-  if (std::exchange(deferred_bytes_, 0) == 0) return false;
-  const std::size_t later_bytes = output_.size();
-  deferred_write_->end_write(output_);
-  return output_.size() > later_bytes;
-}
-
-void SocketConnection::encrypt_output() {
-  if (plaintext_output_.empty()) return;
-  if (!tls_->encrypt_bytes(plaintext_output_, output_)) abort_output();
-  erase_prefix(plaintext_output_, plaintext_output_.size());
 }
 
 void SocketConnection::write_output() {
-  end_deferred_write();
-  encrypt_output();
+  if (!plaintext_output_.empty()) {
+    if (!tls_->encrypt_bytes(plaintext_output_, output_)) abort_output();
+    erase_prefix(plaintext_output_, plaintext_output_.size());
+  }
   if (get_queued_bytes() == 0) return;
   const ssize_t sent_bytes =
       ::send(socket_.get_number(), output_.data() + written_bytes_, get_queued_bytes(), MSG_NOSIGNAL);
@@ -194,7 +162,6 @@ void SocketConnection::abort_output() {
 }
 
 void SocketConnection::close_socket() {
-  end_deferred_write();
   admission_.reset();
   is_output_closed_ = true;
   if (std::exchange(is_flush_scheduled_, false)) loop_.cancel_flush(*this);

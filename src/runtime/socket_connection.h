@@ -4,7 +4,6 @@
 #include <string>
 
 #include "runtime/connector.h"
-#include "runtime/deferred_write.h"
 #include "runtime/epoll_loop.h"
 
 namespace tillerkv {
@@ -21,28 +20,21 @@ class SocketConnection final : public Connection {
 
   void set_handler(ConnectionHandler& handler) override { handler_ = &handler; }
   void send_frame(const google::protobuf::MessageLite& message) override;
-  std::size_t get_queued_bytes() const override {
-    return plaintext_output_.size() + output_.size() - written_bytes_ + deferred_bytes_;
-  }
+  std::size_t get_queued_bytes() const override { return plaintext_output_.size() + output_.size() - written_bytes_; }
   std::uint64_t get_received_bytes() const override { return received_bytes_; }
   Role get_peer_role() const override { return peer_role_; }
   bool is_tls_handshake_pending() const override { return is_tls_handshake_pending_; }
   void set_max_frame_bytes(std::size_t max_frame_bytes) override { max_frame_bytes_ = max_frame_bytes; }
 
-  // For EpollLoop.
+  // For EpollLoop. `flush_output` calls no handler.
   void handle_events(std::uint32_t events);
-  // Calls no handler. With `should_defer`, it may return the write as a task for another thread instead.
-  Task flush_output(bool should_defer);
+  void flush_output();
 
  private:
   void handle_connect_result(Result<Stream> stream);
   void read_input();
   void deliver_frames(std::string_view input);
   void schedule_flush();
-  void encrypt_output();
-  Task defer_write();
-  // Returns whether it left bytes unsent.
-  bool end_deferred_write();
   void write_output();
   void abort_output();
   void close_socket();
@@ -61,9 +53,7 @@ class SocketConnection final : public Connection {
   std::string partial_frame_;
   std::string plaintext_output_;  // With TLS: the frames that the next write encrypts into output_.
   std::string output_;
-  std::size_t written_bytes_ = 0;                  // The prefix of output_ that the socket has taken.
-  std::shared_ptr<DeferredWrite> deferred_write_;  // Created by the first one.
-  std::size_t deferred_bytes_ = 0;                 // Not 0 until the deferred write has ended. They precede output_.
+  std::size_t written_bytes_ = 0;  // The prefix of output_ that the socket has taken.
   std::uint64_t received_bytes_ = 0;
   bool is_tls_handshake_pending_ = false;
   bool is_flush_scheduled_ = false;
