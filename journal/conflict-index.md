@@ -79,10 +79,11 @@ transactions per second just fits the default budget of 1 GiB.
 
 ## What remains
 
-- **The goal of 300 to 400 ns was not reached**, and the index has not been measured on an idle machine. Sorting and merging took a
-  little under half of its time, and cache misses on the hash table most of the rest.
+- **The goal of 300 to 400 ns was not reached on one thread.** Sorting and merging took a little under half of the time, and cache
+  misses on the hash table most of the rest. The servers now sort and merge on another thread, which `conflict_index_benchmark` does
+  not; [leader-thread.md](leader-thread.md) has the figures.
 - A snapshot that is older than the ring (about 100,000 `arcade` commits) costs 10 to 40 µs per read, where the radix tree needs 1 to 2 µs. A
   transaction with hundreds of such reads pauses the leader for several milliseconds. A Bloom filter per run would help point reads.
-- A range whose bounds share fewer than 8 bytes, or only a prefix that many writes have, scans up to one segment and searches each
+- A range whose bounds share fewer than 8 bytes, or only a prefix that many writes have, scans the unsorted segments and searches each
   run since its snapshot. It was measured only at ages 10 and 1,000,000.
 - Cleared ranges are small allocations. Their benchmark had one batch of 9 ms, whose cause was not found.

@@ -41,8 +41,22 @@ double in width, over the 10 s in which the long transactions commit. All 101 co
 The first pairs suggested a rise of 50% or more. In that series the virtual CPUs waited 211 s for the host, and the baseline
 itself varied fourfold. With 15 s of waiting and the order reversed, the runs with long transactions were the faster ones.
 
+On cee6a23 without its write thread, on an idle machine: three clusters, each with the steps long, baseline, baseline, long. Each
+cell has the two steps of its kind. All 101 committed in every run, and verification passed.
+
+| Cluster | Leader's queue, without | With | Log replication, without | With | Action, without | With |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1.4, 1.8 | 1.9, 7.9 | 3.4, 3.9 | 3.8, 12.5 | 9.6, 12.6 | 7.4, 159.9 |
+| 2 | 1.0, 1.5 | 1.6, 5.6 | 2.0, 3.3 | 2.9, 4.8 | 5.4, 5.4 | 5.0, 17.5 |
+| 3 | 2.0, 1.2 | 3.9, 1.7 | 3.3, 2.9 | 3.9, 3.7 | 7.7, 6.2 | 10.0, 15.0 |
+
+The median p99 of a batch's replication rose by 17%, and that of the queue doubled. The last step was mostly the worst, and the
+order was the same in all three, so a cause that depends on the cluster's age, such as a compaction, is not excluded.
+
+The checks are too short to explain it. In a profile of 7 s in which long transactions committed (136b771, a loaded machine), the
+searches of old runs took about 25 ms: 0.35 ms for each transaction, and 0.35% of the leader's time. The cause was not found.
+
 ## Choice
 
-The conflict index with standby history. **The limit of 10% held on the quiet host, but the variation between runs is larger
-than 10%**, so these runs cannot exclude a small rise. By the microbenchmark in [conflict-index.md](conflict-index.md), a check of
-33 old ranges takes 0.3 to 1.3 ms. Ten per second occupy about 1% of the leader's time, which is where a p99 starts to move.
+The conflict index with standby history. **The limit of 10% is not shown**: it held in two pairs of runs on 31ea22a and was exceeded
+on cee6a23, and runs of one kind differ by more than 10%. The next step is a run with the steps in random order and finer histograms.

@@ -40,5 +40,4 @@ the replica subtracts that from the renewal (72ad173): 395 ms (10 faults).
 
 ## Next
 
-Merge the conflict index's runs on another thread (about 20% of the leader's thread), move the log's sends to the I/O threads (15%),
-and cut the cost of uncached reads, which is half of all CPU with 2,000,000 actors.
+[leader-thread.md](leader-thread.md) continues with the leader's thread. Uncached reads were half of all CPU with 2,000,000 actors.
