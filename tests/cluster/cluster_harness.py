@@ -36,6 +36,17 @@ def reserve_ports():
     raise RuntimeError(f"no range of {PORT_COUNT} ports is free")
 
 
+@contextlib.contextmanager
+def enable_fault(directories, name):
+    for directory in directories:
+        (directory / name).touch()
+    try:
+        yield
+    finally:
+        for directory in directories:
+            (directory / name).unlink()
+
+
 def get_option(server, name):
     return server.get_option(name)
 

@@ -1,6 +1,5 @@
 """Full, failing and stalled disks (F09, F10, F11 and F16)."""
 
-import contextlib
 import errno
 import shutil
 import subprocess
@@ -8,7 +7,7 @@ from pathlib import Path
 
 import pytest
 import tillerkv
-from cluster_harness import MEBIBYTE, get_option, set_option
+from cluster_harness import MEBIBYTE, enable_fault, get_option, set_option
 from local_cluster import wait_until
 
 DISK_MEBIBYTES = 256
@@ -113,17 +112,6 @@ def test_full_disks_refuse_commits_and_keep_serving_reads(small_disks, cluster):
     cluster.wait_until_healthy()
     cluster.write_row()
     cluster.check_recovery()
-
-
-@contextlib.contextmanager
-def enable_fault(directories, name):
-    for directory in directories:
-        (directory / name).touch()
-    try:
-        yield
-    finally:
-        for directory in directories:
-            (directory / name).unlink()
 
 
 @pytest.mark.parametrize("fault", ["sync-error", "write-error"])

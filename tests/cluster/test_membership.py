@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 import tillerkv
-from cluster_harness import TIMEOUT, get_option
+from cluster_harness import TIMEOUT, enable_fault, get_option
 from local_cluster import wait_until
 
 
@@ -51,11 +51,18 @@ def test_drain_is_refused_until_another_server_can_take_over(cluster):
         other_table.start_if_stopped()
         cluster.wait_until_healthy()
 
-        with subprocess.Popen(cluster.build_command("drain", old_name), stdout=subprocess.PIPE, text=True) as drain:
-            wait_until(lambda: cluster.get_table_status(new_table)["incoming_shard_count"], "the start of a move")
+        # The drain cannot complete while the log's only possible new member cannot sync.
+        with (
+            enable_fault([cluster.load_shim(new_table)], "log-sync-stall"),
+            subprocess.Popen(cluster.build_command("drain", old_name), stdout=subprocess.PIPE, text=True) as drain,
+        ):
+            wait_until(lambda: cluster.get_table_status(old_table)["state"] == "draining", "the start of the drain")
+            fields = ("incoming_shard_count", "shard_count")
+            wait_until(lambda: any(map(cluster.get_table_status(new_table).get, fields)), "the start of a move")
             assert cluster.run_command("drain", old_name, "--cancel").returncode == 0
             assert "was canceled" in drain.communicate(timeout=TIMEOUT)[0] and drain.returncode == 3
         assert cluster.get_table_status(old_table)["state"] == "serving"
+        cluster.wait_until_healthy()
 
         process = cluster.run_command("drain", old_name)
         assert process.returncode == 0, process.stderr
