@@ -175,7 +175,9 @@ TEST_F(ShardReplicaTest, ReportsSizeLoadAndSplitKeys) {
   EXPECT_EQ(report.size_bytes(), kRowCount * 9);
   EXPECT_EQ(report.size_split_key(), "k150");
   EXPECT_NEAR(report.operations_per_second(), 10'000, 6000);
-  EXPECT_EQ(report.load_split_key(), "k005");
+  // The median of about 150 samples of 10 keys has a standard error of 0.4 keys.
+  EXPECT_GE(report.load_split_key(), "k004");
+  EXPECT_LE(report.load_split_key(), "k006");
 }
 
 class RateLimitedCopyTest : public ShardReplicaTest {
