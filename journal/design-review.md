@@ -42,9 +42,9 @@ or proto field, and no copied block in the product beyond lists of constants and
 
 ## Second review: the changes after 9446ae9
 
-Another model that wrote none of the code read the changes to the product, the fault tests and the benchmark scripts, for
-correctness as well as design. It did not read the micro-benchmarks, or most new unit tests. It found no wrong answer, lost data,
-deadlock or unbounded queue, no dependency that points upward, no unused function and no copied block.
+Another model that wrote none of the code read the changes through 0517f1e to the product, the fault tests and the benchmark
+scripts, for correctness as well as design. It did not read the micro-benchmarks, or most new unit tests. It found no wrong
+answer, lost data, deadlock or unbounded queue, no dependency that points upward, no unused function and no copied block.
 
 | Run | Result |
 | --- | --- |

@@ -84,13 +84,14 @@ These verdicts are model-labelled. A model that did not write the changes read t
 
 ## Review of the test changes after 9446ae9
 
-These verdicts are model-labelled. A model that did not write the changes read the diffs. No test or check was removed, and none of
-those at 9446ae9 lost an assertion, a fault or a time limit.
+These verdicts are model-labelled. A model that did not write the changes read the diffs. No test or check of 9446ae9 was removed,
+or lost an assertion, a fault or a time limit.
 
 | Change | Verdict |
 | --- | --- |
 | `test_full_disks_refuse_commits_and_keep_serving_reads`, `create_server`, the leader's unit tests | As strict. Only set-up code and types moved. |
-| `test_drain_is_refused_until_another_server_can_take_over` | Stricter: it also cancels a drain. The cancellation must arrive within the 10 s for which a move waits for its history. |
+| `test_drain_is_refused_until_another_server_can_take_over` | Stricter: it also cancels a drain. That step first depended on timing; since 0517f1e a stalled log sync holds the drain open. |
+| The two tests of deferred socket writes were removed (fd44d0a) | They left with that design. The socket code is again that of 9446ae9. |
 | The simulator's new options, `fault_drain_server_briefly`, `complete_client_cache`; `lose-table` in `chaos` | Stricter. They change what each seed runs, and every safeguard test must still find its failure. |
 | The conflict index's oracle tests run with three executors | Stricter. The long history and the memory bound no longer run without an executor, but an irregular or stalled one reaches the same merges on the caller's thread. |
 | `DifferentialTest` draws half of its key sets from one prefix | As strict, and reaches shared cache segments. |

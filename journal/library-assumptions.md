@@ -67,7 +67,7 @@ Read without finding a defect. No sanitizer was run for this review.
 | Roles, tags | The role check of each service; points from clients and from admins |
 | Exactly once | `is_retryable` after refusals, lost connections and timeouts; reuse of generated IDs; delivered runs of sessions |
 
-## Own compaction, deferred writes and the memory holder
+## Compaction, the client cache and the memory holder
 
 A later model review, of the changes after 9446ae9. It found no mismatch. It opened RocksDB v7.8.3 and the later `HISTORY.md`,
 the installed Abseil headers, and pidfd_open(2).
@@ -84,8 +84,6 @@ the installed Abseil headers, and pidfd_open(2).
 | Later fixes | Those that name `CompactFiles` or `DeleteFilesInRanges` need options that the store does not set. | `HISTORY.md` |
 | Abseil | `find` calls the equality with the stored key first, and only for slots with a matching hash byte. This version does not assert that equal keys have equal hashes; `ClientCache::PrefetchedId` would fail such an assertion in a debug build. | `raw_hash_set.h` |
 | | A table of 8,191 slots holds 7,168 entries. | `CapacityToGrowth` |
-| OpenSSL | A deferred write carries only ciphertext, so one thread still makes every call for a session. | `socket_connection.cpp` |
-| `send` | The descriptor is not closed, and so not reused, while the other thread may write: `close_socket` first ends the write under its mutex. | `deferred_write.h` |
 | `pidfd_open` | The descriptor becomes readable when the process terminates. | pidfd_open(2) |
 | `clone` | With `CLONE_VM` alone, the holder has its own descriptors and signal dispositions. It starts before the directory locks are taken, and the servers map no data file, so it keeps no lock alive. | *Reasoned*; `prepare_server` |
 
