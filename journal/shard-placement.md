@@ -48,6 +48,93 @@ its shards within 5 s of declaring it dead. The workload verified, with no error
 
 The backlog from earlier leases does not count against the window, so a new leader commits at once.
 
+## Full disks
+
+In the run of [scale-out.md](scale-out.md), a drain was refused with `out_of_space`. Four rules stood in its way, all changed in 8fb9b37.
+
+| Obstacle | Change |
+| --- | --- |
+| A node refused every request but a validation while the leader announced a write error | Membership requests pass |
+| Under throttling, the request waited for a credit and behind the queued commits, and timed out | It bypasses both |
+| A throttled leader formed no batch, so history time stood still and no move could end | Empty batches are not throttled |
+| A full server counted as down, so the drain looked unsafe | It counts as a source |
+
+A rebuild also ignored its target's free space, so one full server could fill the next. Rebuilds from full servers already worked
+without an operator, after the 60 s. On tmpfs, two drains ended the refusal with the log on its own disk, and in one run with the
+log on the full disk, where it still had preallocated segments. If a log quorum cannot write, no topology can change.
+
+**"A shard has no readable replica" was a wrong report** (4bed56a). `status` counted every replica with an error as unreadable,
+although one with a full disk serves reads from memory; the unit test reproduces the message, and on tmpfs all rows are readable in
+that state. The original reports were not kept, so this is the likely cause, not a proven one. A move cannot drop the last copy: it
+exchanges one replica for a healthy, flushed copy that is not behind the trimmed log. The message now names the shard and its servers.
+
+## Moves without a cause
+
+Over 100 moves were pending under an even load, and were attributed to noise in the load. **That guess was probably wrong**: the log
+gave no reason for a move, as it does now. Each change by itself, in the model cluster (8fb9b37):
+
+| Disturbance | Moves before | Change | After |
+| --- | --- | --- | --- |
+| Each shard's load varies by 30% in each of 50 rounds; 48 servers | 0 | | 0 |
+| By 50% | 12 | Load moves need a source with 1.4 times the mean | 0 |
+| One of 12 servers after another reports 3 times its size, as before a compaction | 51 | The median of the replicas instead of their mean | 0 |
+
+Space amplification of 3 on single servers was observed in that run.
+
+## Load in key order
+
+A simulated cluster of 12 servers took 200 s of writes, with 20 s of retention. The least possible copying is 2.25 times the data.
+
+| Version | Copied, per byte of data | Peak of one server, per final share |
+| --- | --- | --- |
+| Scattered keys, for comparison | 0.10 | 1.12 |
+| Key order, 8fb9b37 | 4.38 | 2.08 |
+| The same, with a load too low to count | 3.66 | 2.33 |
+| Key order, eebaab5 | 2.18, within the balance tolerance | 1.47, the moves that wait for history |
+
+The planner moved the last shard, and every shard that was split off it inherited that move: the target received all writes for the
+retention period, and then had to pass them on. A shard with all the load should not move, but its load was understated: a split reset
+or halved it, and a large row counted as one operation. Now the parts divide the load as the current sample does, and bytes count. A
+hot spot that has moved on since the last second is not split for load. These three were not measured separately.
+
+Not built: handing the empty end of the key space to other servers. It would spread the writes over time, but the old servers would
+still take each retention period in full, and every log member takes all writes anyway.
+
+## Latency during topology changes
+
+`bench/topology.py`, at 60,000 commits/s on one machine. The goal, a p99 within 2x, is met only by the drain; `docs/sizing.md` has the
+final runs. The comparisons are single runs, not alternated, and other changes landed between them, so the gains are indications.
+
+| Machine | Version | Add | Drain | Rebuild |
+| --- | --- | --- | --- | --- |
+| Saturated by other work | Chunks of 1 MiB, four at once (54dde11) | 3.9 | 12.9 | 6.0 |
+| Saturated | Chunks of 1,024 rows, evenly spaced, at most 250,000 rows/s (fbe2ea5) | 1.7; 1.0 | 2.0; 2.1 | |
+| Saturated | Two copies per drain (b95a30e) | | 4.0 | 11.9 |
+| Saturated | A paced log learner (74cc13c) | | 1.0 | 78, with four servers left |
+| Idle | eebaab5; the server is a log member | | 6.8 | 1.9 |
+| Idle | The same; it is not | | 2.9 | 1.2 |
+| Idle | A log member, at 80,000 rows/s | | 1.0, from a disturbed baseline of 19 ms | 2.0 |
+| Idle | 8b4d57f, with both of the above limits | 3.1; 2.4; 1.0 | 1.7; 2.0; 1.6 | 3.9; 3.0; 2.6 |
+
+- **A drain copied to every other server at once,** so no replica was undisturbed and hedged reads had nowhere to go. It now runs two
+  copies, unless a replica is unhealthy. On the idle machine it takes 13 s instead of 5 s.
+- **The drain of a log member sent the whole retained log through the commit thread in under 2 s:** the difference between 6.8 and
+  2.9. The learner is now paced while the outgoing member works. These two changes were not measured separately on the idle machine.
+- **A rebuild is not slowed,** because it restores redundancy. It adds about one core on each server, and until the learner is
+  current every commit needs the sync of both remaining log members, on the disk that the copies are flushed to.
+- **Not diagnosed: the addition.** Candidates are the shared disk, the new replica's empty cache, and the sources' removal of rows,
+  which occupied their flush threads for 3 to 5 s at fbe2ea5. No cache is warmed before a move ends.
+- Not built: pacing copies by their measured time, so that they yield on a busy server.
+
+## Many nodes and servers
+
+Each node kept two connections to every address in `--tables`, with 10 notices and 8 keepalives a second on each. It now closes those
+to servers without a log (74e0748). An idle cluster of 200 nodes and 9 table servers, alternately on a loaded machine, used 9.8, 10.0
+and 9.7 cores before, and 5.5, 5.6 and 6.0 after.
+
+The log threads' time per commit grows by about 0.45 µs for each table server, probably because each follower's copy of a record is
+filtered separately. Routing each mutation once per record is not built, and would be needed near 100 servers.
+
 ## Open
 
 - Small neighbors on different servers are never merged.
