@@ -111,6 +111,7 @@ final runs. The comparisons are single runs, not alternated, and other changes l
 | Saturated | Chunks of 1,024 rows, evenly spaced, at most 250,000 rows/s (fbe2ea5) | 1.7; 1.0 | 2.0; 2.1 | |
 | Saturated | Two copies per drain (b95a30e) | | 4.0 | 11.9 |
 | Saturated | A paced log learner (74cc13c) | | 1.0 | 78, with four servers left |
+| Saturated | feece6c, with 7 servers and no archive rows | | 3.2 | 0.8 |
 | Idle | eebaab5; the server is a log member | | 6.8 | 1.9 |
 | Idle | The same; it is not | | 2.9 | 1.2 |
 | Idle | A log member, at 80,000 rows/s | | 1.0, from a disturbed baseline of 19 ms | 2.0 |
