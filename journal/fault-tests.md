@@ -85,7 +85,7 @@ These verdicts are model-labelled. A model that did not write the changes read t
 ## Review of the test changes after 9446ae9
 
 These verdicts are model-labelled. A model that did not write the changes read the diffs. No test or check of 9446ae9 was removed,
-or lost an assertion, a fault or a time limit.
+and only the one in the last row became weaker.
 
 | Change | Verdict |
 | --- | --- |
@@ -100,3 +100,4 @@ or lost an assertion, a fault or a time limit.
 | `PauseOfLimitingReplicaRemovesLimit` waits for the first limit, not for 5 s (3893d00) | As strict. It still asserts that the paused replica set the limit. |
 | `RefillTransfersSeveralMebibytesPerRoundTrip` sets the catch-up window to the whole window (3893d00) | As strict for the refill stream. It no longer describes the defaults, whose window starts at 512 KiB. |
 | `LeaderKeepsLeaseWhileItsOwnAppendsDelayItsPings` (8b4d57f) | Stricter. The queue is longer, and the lower threshold is 82% of the slower link; the old one was 78%. |
+| `ReportsSizeLoadAndSplitKeys` accepts three load split keys, not one (e99adab) | **Weaker.** The sampler now selects mutations, not whole commits, so the old result was no longer certain. `ReportsExactLoadSplitKeyFromLargeSample` restores the exact assertion, with ten times the samples. |

@@ -180,6 +180,14 @@ TEST_F(ShardReplicaTest, ReportsSizeLoadAndSplitKeys) {
   EXPECT_LE(report.load_split_key(), "k006");
 }
 
+TEST_F(ShardReplicaTest, ReportsExactLoadSplitKeyFromLargeSample) {
+  for (int index = 0; index < 22'000; ++index) {
+    cluster.commit_rows(10, "value");
+    cluster.scheduler.run_for(100us);
+  }
+  EXPECT_EQ(get_status('a').shards(0).load_split_key(), "k005");
+}
+
 class RateLimitedCopyTest : public ShardReplicaTest {
  protected:
   static constexpr int kCopiedBytes = kRowCount * 12;
