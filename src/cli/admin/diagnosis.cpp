@@ -74,6 +74,8 @@ void add_table_problems(const std::string& name, const TableState& table, bool i
     add_problem(fmt::format("serves no current reads: its rows are {} records behind the log", record_count));
   }
   if (table.shard->is_write_stalled()) add_problem("has stalled row writes: compaction is behind");
+  if (table.shard->is_preloading_cache())
+    add_problem("is preloading its row cache, and serves reads slowly until then");
 }
 
 std::string describe_missing_quorum(const ClusterState& state, int missing_count) {

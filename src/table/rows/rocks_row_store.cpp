@@ -151,6 +151,7 @@ class RocksRowStore final : public RowStore {
             .written_bytes = database_.get_written_bytes(),
             .is_flush_behind = is_flush_behind(),
             .is_write_stalled = is_write_stalled_,
+            .is_preloading_cache = is_preloading_cache_,
             .is_out_of_space = is_out_of_space_};
   }
 
@@ -405,7 +406,8 @@ class RocksRowStore final : public RowStore {
   // Returns when a buffer needs a flush.
   void preload_cache() {
     for (auto view = get_view(); !is_closing_ && view->buffers.size() == 1; view = get_view()) {
-      if (!database_.get_cached_rows().preload_rows(*view->flushed)) return;
+      is_preloading_cache_ = database_.get_cached_rows().preload_rows(*view->flushed);
+      if (!is_preloading_cache_) return;
     }
   }
 
@@ -430,6 +432,7 @@ class RocksRowStore final : public RowStore {
   // Nothing more is flushed. Reads and the buffers still work, so that the newest version stays readable.
   std::atomic<bool> is_out_of_space_ = false;
   std::atomic<bool> is_write_stalled_ = false;
+  std::atomic<bool> is_preloading_cache_ = false;
   std::atomic<bool> are_erased_rows_released_ = false;
   std::atomic<std::uint64_t> disk_bytes_ = 0;
   std::atomic<Version> horizon_ = 0;

@@ -26,7 +26,8 @@ struct RowStoreStatistics {
   std::uint64_t written_bytes = 0;    // By flushes and compactions, since the store was opened.
   bool is_flush_behind = false;       // Writes will stall once they fill the last buffer.
   bool is_write_stalled = false;
-  bool is_out_of_space = false;  // flush_writes would fail without waiting.
+  bool is_preloading_cache = false;  // Reads cost several times as much until the preload ends.
+  bool is_out_of_space = false;      // flush_writes would fail without waiting.
 };
 
 // Multi-version rows of one table server. All calls may block.

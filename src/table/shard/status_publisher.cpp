@@ -60,6 +60,7 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
   status.set_horizon(state_.horizon);
   status.set_topology_index(view->layout.topology ? view->layout.topology->index() : 0);
   if (const std::optional<Error> error = state_.store_error.get_value()) encode_error(*error, *status.mutable_error());
+  status.set_is_preloading_cache(statistics.is_preloading_cache);
   status.set_is_write_stalled(statistics.is_write_stalled ||
                               state_.write_start_time.load() < now - kStalledWriteDuration);
   status.set_copied_bytes(state_.copied_bytes);
