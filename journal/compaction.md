@@ -58,8 +58,12 @@ Small data, per commit:
 | 2,000,000, later read path | U, three runs | 842, 841, 835 | 8.5, 8.7, 11.1 | 11.8, 11.5, 11.5 |
 | | S, three runs | 985, 917, 958 | 8.9, 8.8, 11.4 | 12.8, 10.2, 11.3 |
 
+A whole cluster with 200,000 actors (`bench.throughput --steps concurrency:4096:25`, alternating, on the loaded machine) committed
+172,300, 200,300 and 164,200 per second with U, and 171,700, 171,000 and 170,800 with S. CPU per commit was 71.8, 69.0 and 70.1 µs,
+against 73.7, 74.4 and 69.6. The p99.9 was 88 to 90 ms against 84 to 115.
+
 S is chosen. L is a change of four lines and as good for a static large store, but it writes 24 to 45% more with small data, leaves
-cleared ranges in place for long, and cannot follow the free space. S costs about 450 lines. Against U it writes about a quarter more
+cleared ranges in place for long, and cannot follow the free space. S costs about 590 lines. Against U it writes about a quarter more
 during a load, and 9 to 17% more with 2,000,000 actors. The likely cause is that a merge larger than one step moves level 0 separately first.
 
 The parts of S were not measured separately. `CompactionTest` shows the deletion of files by itself: clearing a fifth of the rows
@@ -89,6 +93,8 @@ The stalls of seconds in the first 200 GB run were not reproduced, so their caus
 - The flush after a shard moved away read up to 256 MiB of its cold rows to count them. It now reads 8 MiB and estimates the rest.
 - Every copied range causes a small flush, and flushes stop at 24 runs. RocksDB uses one compaction thread until it has 12 runs, so small
   merges queued behind a full one. Level 0 is now merged beside larger merges.
+
+The second 200 GB run, with S, reported no stalled writes. Its one stall of a second was on machines without idle CPU.
 
 ## What remains
 

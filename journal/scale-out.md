@@ -33,7 +33,7 @@ The loader writes guilds in a scattered order since d8cd5c1. A load in key order
   trip, and the log is trimmed faster than that. For most of the load, new records were on two of three replicas, and `status`
   listed no problem.
 
-## 60,000 commits/s on 200 GB
+## 200 GB, first attempt
 
 The goal was missed. Each server had 8.5 GB of rows on 25.7 GB of disk, which was too little.
 
@@ -60,14 +60,37 @@ because 13 interrupted or failed parts had not recorded their increments. The ar
 
 These three came after the disks were full, so their gain is not measured, nor was the bulk load repeated with them.
 
+The root cause was universal compaction's need for free space; [compaction.md](compaction.md) replaces it.
+
+## 200 GB, second attempt
+
+Commit 99eec51, on 47 table servers instead of 73, with the same disks. Links among the leader and the log members carried 100 to
+230 MB/s, and links from them to the first client machines 45 to 80. All traffic used `--zipf 0.4`. `docs/sizing.md` has the figures.
+
+| Run | Result |
+| --- | --- |
+| Small data, 60,000/s for 80 s | Held. The 1-core machines were 51% busy (median), of which the server took 14 points; the rest is mostly the tunnel |
+| Small data, 9 leader faults at 20,000/s | One machine's schedule was 5 s early by a mistake in the script, so only the first six faults count. The last three showed 63, 451 and 443 ms. Verified |
+| Load | 2,057 s, with 28 GB of moves. The first three servers fell to 9.8 GB free. `status` showed a lagging log member in 51 of 412 samples, up to 22 s behind, on machines with up to 39% stolen time |
+| 60,000/s for 240 s, starting 34 s after the load | Held. Moves for load copied 17 GB in the first 100 s, and the median window p99 fell from 77 to 36 ms once they ended |
+| 60,000/s for 520 s, with a rebuild, a drain and an addition | Held; one of five clients started 20 s late. The worst 10 s averaged 57,500/s, and the longest stall was 974 ms. The clients' p99 over the run was 0.2 to 1.4 s |
+| 9 leader faults at 20,000/s | No difference from small data. Recovery took at most 700 ms |
+| Verification of these three runs | Passed in 270 s, with 83,278,844 increments. The archive rows are not verified |
+| A second, concurrent verification with 18 threads | **Failed** with `transaction_too_old`; see below |
+| 67 GB of memory, 60,000/s for 150 s | Held, at 83% CPU (median). The median window p99 was 1,168 ms in the first 10 s, about 120 until 60 s, and 49 at the end. Not verified |
+
+No disk filled, and no sample of `status`, taken every 5 s, showed stalled row writes or a shard without a readable replica. In the
+first attempt `status` counted a replica with a full disk as unreadable, which 4bed56a changed; that is the likely cause of its reports.
+The destroyed server was a SIGKILL and the deletion of its directory.
+
 Open:
 
-- Universal compaction over one database needs the server's whole size as free space. A server without it fails, reopens and starts
-  the same compaction again, and rows that moved away are never reclaimed. A database per shard, or leveled compaction, would bound
-  that space. This is the main obstacle to terabytes per server.
-- A drain should be possible while disks are full.
-- No run with a small data set on the same machines, so failover and restart have no direct comparison. Write amplification was
-  measured only for the load.
+- **A rebuild has no cluster-wide limit.** It started 38 copies at once. The machines were already about 70% busy, and the two that were
+  examined had no idle time for 50 s. One did not answer `status` for 2 s. A drain runs 12 copies and stayed within twice the latency.
+- **A pinned snapshot can fail during a move.** An incoming replica refuses a version from before its copy with `transaction_too_old`. The
+  read router waits 1 s for the other replicas and then returns that error. The second verification probably delayed them for longer.
+  The refusal needs its own error code, so that the router waits until the read's deadline.
+- Moves start when the traffic starts or stops: 17 GB and 11 GB here.
 
 ## Peak throughput
 
