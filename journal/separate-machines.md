@@ -77,8 +77,22 @@ No call and none of 335,200 snapshot reads returned an error, and 2.3 million se
 between most faults: the p99 before one had a median of 4 s. The likely cause, not profiled, is that each fault moves 50,000
 actors away and back, and that reloading their rows exceeds what the table servers have left. The data was not verified.
 
-**Run 4** (5c305b8): 20,000/s, for headroom; 8 faults of each kind, 3.5 s apart. [docs/failover.md](../docs/failover.md) has
-the figures. The data was not verified.
+**Run 4** (5c305b8): 20,000/s, for headroom; 8 faults of each kind, 3.5 s apart. No call returned an error. The data was
+not verified.
+
+| Fault | Stall | Recovery |
+| --- | --- | --- |
+| Leader SIGTERM | 74 / 128 | 0 / none |
+| Leader SIGKILL | 98 / 145 | 50 / 700 |
+| Leader paused | 410 / 485 | 400 / 500 |
+| Leader cut off | 414 / 1,331 | 450 / 1,800 |
+| One-way partition | 498 / 726 | 450 / 1,000 |
+| Machine gone | 414 / 471 | 400 / 1,000 |
+| Leader and standbys killed | 267 / 330 | 200 / 300 |
+| Successor killed | 120 / 380 | 0 / none |
+| Table killed | 61 / 345 | 0 / 2,300 |
+| Table paused | 78 / 147 | 0 / 0 |
+| Table slow | 59 / 130 | 0 / 0 |
 
 A one-way partition that drops only the leader's input takes longer than a cut: its renewals keep arriving until it gives up.
 
@@ -88,6 +102,60 @@ In run 1, a winner without standby state needed 180 and 1,108 ms from the lease 
 source after 50 ms without a complete record, which is less than a 1 MiB batch takes on a new connection here. It now
 counts received bytes as progress. In run 2 the same interval had a median of 142 ms, and was at most 229 ms in 19 of 20
 cases; one took 3.4 s under overload. The cause was found by reading the code, and the two runs do not isolate the gain.
+
+## Failover with nodes of 2 vCPUs (8e8d428)
+
+The budget of machines allowed only 2 vCPUs for each of the 40 nodes. There were 6 table servers (the log members with 8 vCPUs, the others
+with 6) and 4 load machines with 4. Each machine tracked its offset to one reference clock. Partitions were firewall rules for the
+product's ports on the leader's machine; adding them took 15 ms, which counts as part of the takeover. The kinds of fault
+alternated, so that a killed table server had 13 s before the next table fault. The shards were split and moved throughout: 78 moves.
+
+| Run | Rate | Result |
+| --- | --- | --- |
+| Trial: the leader alone on 2 vCPUs, 4 more nodes on the load machines | 60,000 | p50 22 ms, p99 71 ms; the leader's machine 23% idle |
+| The same, 10 s | 90,000 | Held: p50 51 ms, p99 136 ms |
+| 40 nodes, the same leader, 20 s | 60,000 | p50 126 ms, p99 364 ms, stall 215 ms; its machine 4% idle, with 23% stolen |
+| 2 faults of each kind, 3.4 s apart | 60,000 | **Not held.** p50 1.6 to 2.6 s, p99 9.8 s, stalls up to 1.8 s. Stopped |
+| Another leader, 20 s | 40,000 | p50 198 ms, p99 461 ms, stall 253 ms; its machine 12% idle, with 20% stolen |
+| 11 faults of each kind | 40,000 | Held on average, with p50 0.25 to 0.38 s and p99 up to 2.4 s. The rate was lowered again |
+| 9 faults of each kind | 20,000 | p50 51 ms, p99 751 ms, faults included |
+| 20 SIGKILLs with `--sessions` | 20,000 | p50 166 ms, p99 9.4 s; 1.06 million sessions reopened; 5 recoveries |
+
+[docs/failover.md](../docs/failover.md) has the stalls. No call returned an error in 30 million commits and 1.8 million snapshot reads. The
+logs show one election for each leader fault, two for a killed successor, and no other. The data was verified at the end.
+
+- **Wrong guess: a leader that holds 90,000/s for 4 nodes holds 60,000/s for 40.** The bytes are the same, but the packets are more. The
+  two tunnel threads took 85 to 93% of a vCPU on the leader's machine, and the busier one 78 to 81% on the log members, against 53 to
+  62% in the trial. The `lease` thread was 15 to 17% busy, and the table machines half idle. Leaders also differ: with a backlog, one
+  committed about 37,000/s, and another 90,000/s. Stolen time varied between the runs, so its share of the loss is unknown.
+- **Wrong guess: BBR's congestion window limits the log.** In two samples, no node had 100 kB queued for a table server.
+- **The stalls at 20,000/s are longer than run 4's**, by 15 to 210 ms in the median. The node machines had half the vCPUs, and no run
+  compared the two commits on the same machines, so a regression is not excluded. The takeover is shorter than run 2's: 30 against 72 ms
+  after a SIGKILL, at a third of the rate.
+
+### Open: requests without a read starve a node's transactions
+
+With `--sessions`, the successor served within 94 ms every time. Yet in 5 of the 20 faults, the actors of some surviving node had no
+commit for 1.9 s or more, once for 8.4 s across two further elections. The other nodes kept committing, and snapshot reads were not delayed.
+
+A node delays the first read of a transaction while it holds as many requests as it has credits, 409 with 40 nodes
+(`CommitForwarder::count_free_slots`). `open_session` and blind writes have no first read, so nothing delays them. While they alone keep 409
+requests at the node, no transaction starts there. A node that takes over a dead node's actors receives such opens at the rate of their actions,
+and at a commit latency of 400 ms its credits pass only 1,000 requests/s.
+
+The nodes' queues were not sampled during the stalls, so that is an inference. The mechanism itself was reproduced on one machine, with 40
+nodes and two of three table servers running for 2 ms in every 100. Python tasks repeated one request for 6 s through one node, beside
+one task that repeated a read-modify-write from the second second on.
+
+| Other requests | Read-modify-writes | The longest |
+| --- | --- | --- |
+| 200 concurrent blind writes | 17 | 0.55 s |
+| 4,000 concurrent blind writes | 1 | 7.4 s: until the writes had ended |
+| 200 concurrent `open_session` | 17 | 0.57 s |
+| 4,000 concurrent `open_session` | 1 | 8.2 s |
+
+Not built: starting one delayed transaction for every two answered requests, even without a free slot. That cannot grow the backlog by
+itself, but it changes the drain after an election, which [retry-storm.md](retry-storm.md) would have to measure again.
 
 ## False elections
 
@@ -116,6 +184,34 @@ unexplained. The bulk load before the run caused another election of this kind.
 - The benchmark was still draining when its machines were removed, so there is no figure for latency or long transactions.
 
 Afterwards the leader was pinned to one core beside 15 busy loops. Its lease expired, and a standby served 0.73 s later (one trial).
+
+**Run 3** (280d401, 30 minutes, default settings). 40 nodes on 7 machines of 4 vCPUs, and 3 load machines. The 720 freezes lasted 148 ms
+at the median and 242 ms at most, including the sync that precedes them. There was **no election and no handover**, in the bulk load either.
+
+The machines did not hold 60,000/s. A 15 s trial with 4 busy loops on each node machine had a p50 of 330 ms, so the run started with 3, and
+loops were removed as it fell behind. That did not restore the rate, because the bottleneck moved.
+
+| Minutes | Busy loops: node machine, table machine | Bottleneck |
+| --- | --- | --- |
+| 0 to 6 | 3, 2 | The leader's machine, which also ran 5 other nodes: 3% idle |
+| 6 to 9 | 2, 2 | That, and the table machines: two were 10% idle |
+| 9 to 26 | 2, 1 | The same; the read threads took 3.5 cores on each table machine |
+| 26 to 30 | 1, 0 | In half of the samples, the leader limited the log to let one lagging replica keep up. One server stalled its row writes once |
+
+| Minute | 1 | 5 | 10 | 15 | 20 | 25 | 28 | 30 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Thousand commits/s | 58 | 46 | 61 | 65 | 51 | 54 | 48 | 52 |
+| Leader's resident MiB | 327 | 334 | 337 | 350 | 344 | 362 | 363 | 372 |
+| Largest row store during the minute, GiB | 3.4 | 13.2 | 18.8 | 19.0 | 20.6 | 21.2 | 22.5 | 19.4 |
+
+- The mean was 55,600/s. The backlog of 8 million actions outlasted the drain timeout of 120 s: 801,000 actions were abandoned, none failed, and
+  106,000 calls returned an error. The first of each part was `overloaded`. Four node machines were removed during the drain to save
+  budget, which may have caused some of them. With a p50 of 31 to 62 s, the run says nothing about the cost of long transactions; all 17,901 committed.
+- The leader's memory rose by 14%, within 323 to 383 MiB. The run does not show whether that growth ends.
+- **No disk filled, but the margin was 854 MiB.** In minute 25, one server had 14.2 GiB of current files and 5.4 GiB of history, for at most 9 GB
+  of rows. 24 GiB is too little for this workload to run with slack.
+- The verification began before the last part had recorded its increments, so the command reported an unfinished run and a wrong
+  counter sum. It found no other violation, and its sum, 187,575,341, equals the increments in the parts' reports.
 
 ## 150,000 commits/s (d3b45da)
 
