@@ -83,13 +83,14 @@ No disk filled, and no sample of `status`, taken every 5 s, showed stalled row w
 first attempt `status` counted a replica with a full disk as unreadable, which 4bed56a changed; that is the likely cause of its reports.
 The destroyed server was a SIGKILL and the deletion of its directory.
 
+A pinned snapshot could fail during a move. An incoming replica refuses a version from before its copy with `transaction_too_old`, and
+the read router waited only 1 s for the other replicas before it returned that error. The second verification probably delayed them for
+longer. That refusal is now final only when every replica has given it. A unit test shows the fix; this run was not repeated.
+
 Open:
 
 - **A rebuild has no cluster-wide limit.** It started 38 copies at once. The machines were already about 70% busy, and the two that were
   examined had no idle time for 50 s. One did not answer `status` for 2 s. A drain runs 12 copies and stayed within twice the latency.
-- **A pinned snapshot can fail during a move.** An incoming replica refuses a version from before its copy with `transaction_too_old`. The
-  read router waits 1 s for the other replicas and then returns that error. The second verification probably delayed them for longer.
-  The refusal needs its own error code, so that the router waits until the read's deadline.
 - Moves start when the traffic starts or stops: 17 GB and 11 GB here.
 
 ## Peak throughput

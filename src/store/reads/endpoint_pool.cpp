@@ -78,6 +78,13 @@ ShardEndpoint* EndpointPool::select_endpoint(std::size_t group_index, std::span<
   return selected;
 }
 
+bool EndpointPool::contains_all_replicas(std::size_t group_index, std::span<ShardEndpoint* const> endpoints) const {
+  const Group& group = groups_[group_index];
+  return std::ranges::all_of(std::span(group.endpoints).first(group.replica_count), [&](const ShardEndpoint* replica) {
+    return std::ranges::find(endpoints, replica) != endpoints.end();
+  });
+}
+
 void EndpointPool::send_probes(const CommitPoint& point, Instant now) {
   Duration lowest_latency = kMaxAdaptiveHedgeDelay / kHedgeLatencyFactor;
   for (const auto& [name, endpoint] : endpoints_) {

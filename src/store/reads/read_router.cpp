@@ -19,7 +19,7 @@ constexpr int kTicksPerAddressRefresh = 10;
 constexpr Duration kMaxRetryDelay = 100ms;
 // How long a definite refusal by some replicas waits for the reply of a silent one.
 constexpr Duration kRefusalDelay = 100ms;
-// The same for transaction_too_old, which a replica that has just copied the shard returns for versions that the others
+// The same for transaction_too_old, which a replica that has restarted can return for versions that the others
 // hold. It exceeds the time for which a replica that is behind delays its reply.
 constexpr Duration kTooOldDelay = 1s;
 
@@ -103,8 +103,9 @@ class ReadRouter::Implementation {
     // group_index is valid for this topology.
     std::uint64_t topology_index = 0;
     std::size_t group_index = 0;
-    Endpoints awaited;  // They have the request and have not replied.
-    Endpoints tried;    // Those, and the ones that refused it in this round.
+    Endpoints awaited;                            // They have the request and have not replied.
+    Endpoints tried;                              // Those, and the ones that refused it in this round.
+    std::vector<ShardEndpoint*> without_version;  // They have replied transaction_too_old.
     Duration retry_delay = kCheckInterval;
     std::unique_ptr<Error> refusal;  // The most definite one so far.
     Instant refusal_time;
@@ -244,6 +245,8 @@ class ReadRouter::Implementation {
     count_probe("read_refused");
     const Instant now = loop_.get_time();
     const Error error = decode_error(reply.error());
+    if (error.code == ErrorCode::transaction_too_old) add_endpoint_without_version(*read, source);
+    if (reply.is_before_copy()) return handle_refusal_before_copy(*read, source, error, now);
     if (error.code != ErrorCode::transaction_too_old && error.code != ErrorCode::future_version) {
       source.mark_suspect(now);
     }
@@ -257,6 +260,18 @@ class ReadRouter::Implementation {
       read->refusal_time = now;
     }
     replace_attempt(*read, source, now);
+  }
+
+  static void add_endpoint_without_version(Read& read, ShardEndpoint& source) {
+    if (std::ranges::find(read.without_version, &source) == read.without_version.end())
+      read.without_version.push_back(&source);
+  }
+
+  // The refusal says nothing about the other replicas, however long they stay silent.
+  void handle_refusal_before_copy(Read& read, ShardEndpoint& source, const Error& error, Instant now) {
+    if (!route_read(read, now)) return;
+    if (pool_.contains_all_replicas(read.group_index, read.without_version)) return fail_read(read, error);
+    replace_attempt(read, source, now);
   }
 
   void handle_loss(ShardEndpoint& source, std::uint64_t id) {

@@ -143,6 +143,7 @@ void ShardReader::send_error(Channel& channel, const proto::ReadRequest& request
   proto::ReadReply& reply = *message.mutable_read_reply();
   reply.set_id(request.id());
   encode_error(error, *reply.mutable_error());
+  reply.set_is_before_copy(error.code == ErrorCode::transaction_too_old && request.version() >= state_.horizon);
   CommitPoint point = state_.applied_point.load_point();
   point.advance_to(state_.announced_point.load_point());
   encode_point(point, *reply.mutable_known_point());

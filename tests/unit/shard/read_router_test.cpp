@@ -45,6 +45,19 @@ class ReadRouterTest : public testing::Test {
     };
   }
 
+  // Copies the shard to "d" and assigns it to `replicas`. Returns a retained version from before the copy.
+  Version copy_shard_without_history(const std::string& replicas) {
+    const Version version = cluster.commit_rows(1, "new") - 1;
+    cluster.change_shards({{"", "abc", "d"}});
+    cluster.commit_rows(1, "newer");
+    EXPECT_TRUE(cluster.wait_until_durable('d'));
+    cluster.change_shards({{"", replicas}});
+    cluster.scheduler.run_for(200ms);
+    EXPECT_EQ(get_error_code(cluster.read_direct('d', request_keys({"k000"}, version))),
+              ErrorCode::transaction_too_old);
+    return version;
+  }
+
   // The only node has rank 0, so it prefers "a".
   ShardCluster cluster{{{"", "abc"}}};
 };
@@ -133,19 +146,29 @@ TEST_F(ReadRouterTest, ReturnsTransactionTooOldBelowEveryHorizon) {
 }
 
 TEST_F(ReadRouterTest, WaitsForSlowReplicaWhenAnotherLacksTheHistory) {
-  const Version version = cluster.commit_rows(1, "new");
-  cluster.change_shards({{"", "abc", "d"}});
-  cluster.commit_rows(1, "newer");
-  ASSERT_TRUE(cluster.wait_until_durable('d'));
-  cluster.change_shards({{"", "abd"}});
-  cluster.scheduler.run_for(200ms);
-  ASSERT_EQ(get_error_code(cluster.read_direct('d', request_keys({"k000"}, version - 1))),
-            ErrorCode::transaction_too_old);
+  const Version version = copy_shard_without_history("abd");
   for (const char name : {'a', 'b'}) slow_down_reads(name, 250ms);
 
-  const proto::ReadReply reply = cluster.read_routed(request_keys({"k000"}, version - 1));
+  const proto::ReadReply reply = cluster.read_routed(request_keys({"k000"}, version));
 
   EXPECT_FALSE(reply.has_error()) << reply.error().message();
+}
+
+TEST_F(ReadRouterTest, WaitsForUnreachableReplicasWhenAnotherLacksTheHistory) {
+  const Version version = copy_shard_without_history("abd");
+  for (const char* address : {"a:1", "b:1"}) cluster.network.set_partitioned("node:1", address, true);
+  cluster.scheduler.schedule_task(5s, [&] { cluster.network.heal_partitions(); });
+  proto::ReadRequest request = request_keys({"k000"}, version);
+  request.set_timeout_ms(10'000);
+
+  const proto::ReadReply reply = cluster.read_routed(request);
+
+  EXPECT_FALSE(reply.has_error()) << reply.error().message();
+}
+
+TEST_F(ReadRouterTest, ReturnsTransactionTooOldWhenEveryReplicaLacksTheHistory) {
+  const Version version = copy_shard_without_history("d");
+  EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, version))), ErrorCode::transaction_too_old);
 }
 
 TEST_F(ReadRouterTest, WaitsForLaggingReplicaWhenAnotherLacksTheHistory) {
