@@ -133,7 +133,7 @@ logs show one election for each leader fault, two for a killed successor, and no
   compared the two commits on the same machines, so a regression is not excluded. The takeover is shorter than run 2's: 30 against 72 ms
   after a SIGKILL, at a third of the rate.
 
-### Open: requests without a read starve a node's transactions
+### Requests without a read starved a node's transactions
 
 With `--sessions`, the successor served within 94 ms every time. Yet in 5 of the 20 faults, the actors of some surviving node had no
 commit for 1.9 s or more, once for 8.4 s across two further elections. The other nodes kept committing, and snapshot reads were not delayed.
@@ -154,8 +154,9 @@ one task that repeated a read-modify-write from the second second on.
 | 200 concurrent `open_session` | 17 | 0.57 s |
 | 4,000 concurrent `open_session` | 1 | 8.2 s |
 
-Not built: starting one delayed transaction for every two answered requests, even without a free slot. That cannot grow the backlog by
-itself, but it changes the drain after an election, which [retry-storm.md](retry-storm.md) would have to measure again.
+Admission now counts only held requests that have reads, so all kinds share the node's queue in arrival order. Every `arcade` commit has
+reads, so the drain after an election is unchanged. A scenario shows the fix; the runs on separate machines were not repeated.
+Starting one delayed transaction for every two answered requests was not built, because it would change that drain.
 
 ## False elections
 

@@ -30,9 +30,10 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
   const std::size_t bytes = request.reads().size() + request.mutations().size();
   const bool is_membership = is_membership_request(request);
   const bool is_write = request.kind() != proto::CommitRequest::VALIDATE && !is_membership;
+  const bool has_reads = !request.reads().empty();
   const Instant now = loop_.get_time();
   auto entry = std::make_unique<Entry>(&channels, id, original_id, std::move(message), bytes, now,
-                                       now + std::min(timeout, kMaxCommitHold));
+                                       now + std::min(timeout, kMaxCommitHold), has_reads);
   ++submitted_count_;
   if (write_error_ && is_write) return refuse_request(*entry, *write_error_);
   if (held_count_ >= kMaxHeldCount || held_bytes_ >= kMaxHeldBytes) {
@@ -47,6 +48,7 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
   }
   entries_.push_back(std::move(entry));
   ++held_count_;
+  held_with_reads_count_ += has_reads;
   held_bytes_ += bytes;
   if (!send_timer_->is_pending()) send_timer_->start(Duration::zero());
   if (!expiry_timer_->is_pending()) expiry_timer_->start(kExpiryInterval);
@@ -89,6 +91,7 @@ std::unique_ptr<CommitForwarder::Entry> CommitForwarder::take_entry(std::uint64_
   if (id < first_id_ || id - first_id_ >= entries_.size() || !entries_[id - first_id_]) return nullptr;
   std::unique_ptr<Entry> entry = std::move(entries_[id - first_id_]);
   --held_count_;
+  held_with_reads_count_ -= entry->has_reads;
   held_bytes_ -= entry->bytes;
   if (id < next_unsent_id_) {
     --in_flight_count_;
@@ -146,7 +149,7 @@ void CommitForwarder::send_reply(const Entry& entry, proto::Message& message) {
 std::size_t CommitForwarder::count_free_slots() const {
   const std::size_t limit = sender_ ? backlog_limit_ : std::max(backlog_limit_, kElectionBacklogCount);
   if (write_error_) return kMaxHeldCount;
-  return held_bytes_ >= kMaxHeldBytes / 2 ? 0 : limit - std::min(limit, held_count_);
+  return held_bytes_ >= kMaxHeldBytes / 2 ? 0 : limit - std::min(limit, held_with_reads_count_);
 }
 
 void CommitForwarder::describe_forwarder(proto::NodeStatus& status) const {

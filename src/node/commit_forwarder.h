@@ -43,6 +43,7 @@ class CommitForwarder {
     std::size_t bytes;
     Instant arrival_time;
     Instant deadline;
+    bool has_reads;
     bool was_forwarded = false;
   };
 
@@ -66,6 +67,8 @@ class CommitForwarder {
   std::uint64_t first_id_ = 1;
   std::uint64_t next_unsent_id_ = 1;
   std::size_t held_count_ = 0;
+  // Other requests never waited for admission, so counting them could starve the transactions that do.
+  std::size_t held_with_reads_count_ = 0;
   std::size_t held_bytes_ = 0;
   std::size_t in_flight_count_ = 0;
   std::size_t in_flight_bytes_ = 0;

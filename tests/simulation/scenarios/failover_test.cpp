@@ -78,6 +78,30 @@ TEST_F(FailoverTest, ResumedLeaderNeverReportsItselfAsLeaderOfNewEpoch) {
   release_frames();
 }
 
+TEST_F(FailoverTest, HeldBlindWritesDoNotDelayStartOfTransaction) {
+  ClusterOptions options = get_default_options();
+  options.node.leader.total_credit_count = 300;
+  start_cluster(options);
+  const Database database = connect_client(get_follower());
+  require_value(wait_for(set_value(database, "item", "value")));
+  intercept_frames(FrameAction::hold, [](const SimulatedFrame& frame) {
+    return frame.source_address.starts_with("node") && frame.target_address.starts_with("node") &&
+           frame.get_type() == Message::kCommitRequest;
+  });
+  std::vector<Future<Version>> writes;
+  std::generate_n(std::back_inserter(writes), 300, [&] { return set_value(database, "other", "value"); });
+  run_for(20ms);
+
+  bool is_read = false;
+  const Transaction transaction = database.begin();
+  transaction.get("item").then([&](const auto& value) { is_read = value.has_value(); });
+  run_for(100ms);
+
+  EXPECT_TRUE(is_read);
+  release_frames();
+  for (Future<Version>& write : writes) require_value(wait_for(std::move(write)));
+}
+
 TEST_F(FailoverTest, PartitionBetweenTwoReplicasKeepsLeader) {
   start_cluster();
   get_network().set_partitioned(get_table(0).address, get_table(1).address, true);
