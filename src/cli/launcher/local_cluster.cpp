@@ -74,7 +74,7 @@ Result<void> LocalCluster::start_cluster(Instant deadline) {
     ::setenv(kTlsDirectoryVariable, (arguments_.get_tls_directory() + "/admin").c_str(), 1);
   }
   for (int index = 0; index < record_.table_count; ++index) RETURN_IF_ERROR(start_server("table", index));
-  if (!record_.is_initialized) RETURN_IF_ERROR(initialize_tables());
+  if (!record_.is_initialized) RETURN_IF_ERROR(initialize_tables(deadline));
   if (is_terminating_) return {};
   for (int index = 0; index < arguments_.node_count; ++index) RETURN_IF_ERROR(start_server("node", index));
   RETURN_IF_ERROR(save_process_list(arguments_.directory, children_.get_children()));
@@ -112,7 +112,7 @@ Result<void> LocalCluster::start_server(const std::string& role, int index) {
   return children_.start_child(std::move(child));
 }
 
-Result<void> LocalCluster::initialize_tables() {
+Result<void> LocalCluster::initialize_tables(Instant deadline) {
   for (; !is_terminating_; wait_for_next_poll()) {
     if (children_.count_running("table") < record_.table_count)
       return make_error(ErrorCode::io_error, "a table server failed to start");
@@ -122,7 +122,8 @@ Result<void> LocalCluster::initialize_tables() {
       return save_cluster_record(arguments_.directory, record_);
     }
     const ErrorCode code = topology.error().code;
-    if (code != ErrorCode::unavailable && code != ErrorCode::timeout) return std::unexpected(topology.error());
+    const bool is_transient = code == ErrorCode::unavailable || code == ErrorCode::timeout;
+    if (!is_transient || std::chrono::steady_clock::now() >= deadline) return std::unexpected(topology.error());
   }
   return {};
 }

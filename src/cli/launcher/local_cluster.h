@@ -39,7 +39,7 @@ class LocalCluster {
 
  private:
   Result<void> start_server(const std::string& role, int index);
-  Result<void> initialize_tables();
+  Result<void> initialize_tables(Instant deadline);
   Result<void> wait_until_ready(Instant deadline);
 
   const ClusterArguments& arguments_;
