@@ -101,3 +101,99 @@ and only the one in the last row became weaker.
 | `RefillTransfersSeveralMebibytesPerRoundTrip` sets the catch-up window to the whole window (3893d00) | As strict for the refill stream. It no longer describes the defaults, whose window starts at 512 KiB. |
 | `LeaderKeepsLeaseWhileItsOwnAppendsDelayItsPings` (8b4d57f) | Stricter. The queue is longer, and the lower threshold is 82% of the slower link; the old one was 78%. |
 | `ReportsSizeLoadAndSplitKeys` accepts three load split keys, not one (e99adab) | **Weaker.** The sampler now selects mutations, not whole commits, so the old result was no longer certain. `ReportsExactLoadSplitKeyFromLargeSample` restores the exact assertion, with ten times the samples. |
+
+## Promise checks on 16 machines
+
+These checks are model-labelled. Each was run by a model that wrote none of the system. Both used 6 table machines (8 vCPUs),
+5 node machines with two nodes each (6 vCPUs) and 5 load machines (4 or 6 vCPUs). The VMs' traffic passes through tunnels, and their
+processors can differ by a factor of 2. The load was 17 `tillerkv chaos record` processes with separate keys, and `tillerkv bench --sessions
+--snapshot-rate 200 --long-transactions 10` at 2,000 commits/s. An unmodified `tillerkv chaos check` checked each history by itself.
+
+| | Run 1 | Run 2 |
+| --- | --- | --- |
+| Commit; duration | cd11b73; 430 s | 837d762; 330 s |
+| Recorded commits | 23,023,343 | 18,466,935 |
+| Unknown outcomes, all resolved | 104,193 | 83,903 |
+| Recorded commits/s before the total power loss | 56,000 | 58,600; 65,300 in the first 145 s, 55,900 over the whole run |
+| Shard splits; moves | 8; 34 | 24; 76 |
+| P1 to P4 | Held | Held |
+| P5 | **Violated** in 5 of 17 histories | Held in all 17 |
+| Longest commit outage of one recorder | 7,055 ms | 5,251 ms |
+| Slowest snapshot read during partitions | 14.5 s | 12.5 s |
+| `bench` | Verified; 1,673 of 84,988 snapshot reads failed | Verified; 1,019 of 64,941 snapshot reads failed |
+| Five corrupted copies of a history, one for each promise | Rejected | Rejected, each for its own promise only |
+
+### Faults
+
+| Second of run 2 | Faults |
+| --- | --- |
+| 12 to 104 | A table server added. The leader killed, paused, terminated, and killed with its standbys. A standby killed and paused. Two table servers killed, one paused. |
+| 106 to 136 | Power loss of each node machine in turn, then of a log replica that was cut off first |
+| 149 to 169 | Each node machine cut off from all other servers for 4 s, but not from the clients |
+| 172 to 209 | A log replica's directory erased; its rebuild lasted until about 198. The leader killed and paused. From 186, each node machine for 4 s could send to no table server but the erased one. |
+| 214 to 252 | A drain of a log member. The leader killed and paused, a table server paused, a log replica cut off for 10 s. |
+| 256 to 290 | Each node machine cut off from everything for 4 s. A log majority cut off for 4 s. The leader killed. |
+| 300 | Power loss of all 11 server machines; restart at 302.5 |
+
+Run 2 shortens run 1's schedule to fit the remaining machine time. Run 1's list of partitions and power losses was not saved, so it was
+reconstructed from the logs, and the sides of the partitions may differ. Run 2 isolates each node machine for 4 s instead of about 11 s,
+and omits the power loss of the added server. Its drain replaced the log member, but 19 of 23 shards remained at the end; run 1's finished.
+A second recording on run 1's cluster ended early and has no verdict.
+
+### P5 violations of run 1
+
+| Violation | Cause | State |
+| --- | --- | --- |
+| Five snapshot reads of versions at most 3 s old returned `transaction_too_old`. | The erased server was rebuilding, and one-way partitions cut the node off from the other replicas. The read router made the rebuilt replica's refusal final after 1 s. | Fixed in c05e760. In run 2 the partitions overlapped the rebuild for about 12 s. None of its 2.7 million leaderless snapshots returned that error; three timed out across the total power loss. Five failures in run 1 make this weak evidence; the unit test is the direct one. |
+| One recorder completed no write and no snapshot read for 2,029 ms, 12 s after the restart from the total power loss. | Unconfirmed. The row caches were preloading. | **Open.** No change addresses it. Run 2 stayed within the check, but recovered as slowly: below 5,000 commits/s for about 9 s, the full rate after 20 s, and up to 6.0 s for snapshot reads that began 7 to 12 s after the restart. |
+
+### Other findings
+
+- **Short call timeouts moved 80% of the load to the slowest node** before run 1. The probable cause is that
+  `RequestDispatcher::handle_error_reply` reports a node as unhealthy for a `timeout` reply. Not fixed; the recorder patch avoids it.
+- **A node that is cut off from the table servers delays its clients' snapshot reads**, in both runs. The recorders' timeout is 15 s, so
+  theirs succeeded. That of `bench` is 5 s, which probably explains its failed reads, together with the power loss. It records neither their
+  errors nor their times.
+- **The simulator never runs the P5 part of the history check**: it does not set `checks_availability`. No seed could therefore fail on the
+  first violation. `docs/guarantees.md` claimed that it did, and is corrected.
+
+### Recorder patch
+
+The recorders, but not the servers or the checker, were built with two uncommitted changes:
+
+- `run_record` takes the table servers to observe from an environment variable. One recorder follows the logs, so only its history checks P3.
+  That covers the cluster's one log: 256,502 checks over 21 epochs in run 2.
+- Another variable makes `draw_commit_timeout` always return the full timeout. Twelve recorders, with 92% of the commits, set it.
+  The other five keep the short timeouts that leave outcomes unknown.
+
+### Not checked
+
+- Real-time order between machines within their clock offsets, which reached about 100 ms. The recorders' versions were compared in
+  intervals of 20 ms: beyond 100 to 140 ms neither run has an inversion, and the smaller ones fit a constant offset for each machine.
+  No version was acknowledged twice.
+- Clock steps, slow or full disks, packet loss, a destroyed machine, TLS, backups, watches and the language bindings.
+- Run 2 ran once, so it does not exclude a rare violation. Neither check has a simulator result.
+
+### Tests of c05e760 and 837d762
+
+No test became weaker. The model of run 2 read the diffs and did not run these tests.
+
+- `WaitsForSlowReplicaWhenAnotherLacksTheHistory` moved its set-up into a function, with the same version, replicas and delays. Two
+  `ASSERT`s became `EXPECT`s, which still fail the test.
+- Three tests are new: a read waits 5 s for unreachable replicas, a read fails when the only replica lacks the version, and held blind
+  writes do not delay the first read of a transaction. The second has one replica, so no new test covers several that all lack the version.
+- By the code, `transaction_too_old` from a restarted replica, for a version below its horizon, is still final after 1 s of silence
+  from the others. Neither run showed that case.
+
+## Promise check at 5c305b8
+
+A model that did not write the system ran this check at commit 5c305b8, on 6 table machines and 6 node machines (VMs with 4
+vCPUs). Three further machines ran `tillerkv chaos record --rate 20000 --threads 6 --players 200000`, and reached about 30,000
+commits/s together. `tillerkv chaos check --clock-uncertainty-ms 5` found no violation.
+
+| Faults | Commits | Unknown outcomes, all resolved | Result |
+| --- | --- | --- | --- |
+| Leader: power loss, killed alone and with its standbys, paused, cut off. A log replica: power loss, a disk limited to 20 operations/s, machine destroyed and replaced by an empty one. Full, partial and one-way partitions. Clock steps of +1 hour and -1 day. Meanwhile 24 shard splits and 57 moves. | 5,053,553 | 303,669 | P1 to P5 held. The longest outage was 695 ms. |
+| Power loss of all 12 machines at once, twice | 1,590,840 | 94,449 | P1 to P4 held. P5 does not apply. |
+
+A power loss drops the unsynced writes and the restart marker.

@@ -230,6 +230,6 @@ sampled were 42 to 66% idle. The lease was handed over once, and lost twice duri
 
 ## The promise check
 
-[docs/guarantees.md](../docs/guarantees.md) has the two runs at 5c305b8. An earlier one at d3b45da, with three power losses of all
+[fault-tests.md](fault-tests.md#promise-check-at-5c305b8) has the two runs at 5c305b8. An earlier one at d3b45da, with three power losses of all
 machines and one of a log replica, checked 3,080,233 commits: P1 to P4 held. The recorders reached half of the 60,000 actions/s
 that they were given. The check takes 35 to 60 µs for each commit, in one thread.
