@@ -85,11 +85,12 @@ A transaction that waits before its snapshot has neither cost. C makes four chan
 3. A batch closes after 1,024 requests. Cache misses add no bytes, so the first batch had waited for all 16,384 requests.
 4. The loader uses a hash map, not an ordered one.
 
-## What remains
+## Later changes
 
-- **The drain (75%) and the goodput (80%) miss 90%, and the first commit (median 51 ms) is at its limit.**
-- The first three seconds of the drain are the slow ones. They hold the 80,000 new client IDs, and the two resumed table servers
-  reconnect. A client that could declare its ID as never used would save the store read, but a resent commit could not say so.
-- The bottleneck under overload was not isolated at 40 nodes. The machine ran at about 27 of 32 cores, with a generator that
-  queues millions of arrivals. At 24 nodes and 1,000,000 actors the leader's thread was saturated, and goodput over 5 s was
-  above the closed-loop peak. A run with the generator on another machine would separate the two.
+With D, the drain (75%) and the goodput (80%) missed 90%. The first three seconds of the drain were the slow ones, because they hold 80,000
+new client IDs. A preloaded client cache needs no store read for them, which raised the drain from 78% of the peak to between 82 and 90%
+([client-cache.md](client-cache.md)).
+
+At cd11b73, twice the peak for 60 s gave 126,700 commits/s, between peaks of 142,600 before it and 130,900 after it: 89% and 97%. That was
+one run, not verified. The peak falls as the data grows, so the earlier shares, all against the preceding peak, probably overstated the loss.
+The generator shares the machine and queues millions of arrivals; its part in the rest was not isolated.

@@ -40,3 +40,14 @@ three ways to them, and in the first two `status` listed no problem, so a test w
 | The previous fault's log replica still lags, and the next kill makes it part of the quorum | A faster refill, and `status` reports the lag ([log-catch-up.md](log-catch-up.md)) |
 | Restarted shard replicas replay up to 30 s of log, and the only current one is killed | `status` reports a replica that is 10,000 records behind (1f1a571). The replay is as long as before |
 | A fetch whose source died was repeated only after 1 s | It is repeated when a link closes |
+
+## Two cold replicas
+
+With a kill every 4 s at e99adab, the stalls of seconds returned: 4,441 ms in one run, with snapshot reads that failed, and 1,502 ms in
+another. Killing the three servers in turn reproduced a collapse from the third kill on. Both survivors had restarted within 8 s and were
+still preloading their caches, their 10 read threads were about 70% busy, mostly in RocksDB, and together they served less than 60,000 actions/s.
+
+`status` and `tillerkv wait` now report the preload (cd11b73), so a rolling restart waits for it. That does not add capacity: a cluster that
+must survive this sequence needs enough read threads for uncached reads.
+
+With 16 s between kills, 10 kills stalled for 18 to 46 ms, except for two of 205 and 301 ms. Those were not examined.

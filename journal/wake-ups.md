@@ -38,6 +38,4 @@ A leader that could send but not receive renewed its lease for 300 ms before it 
 unacknowledged TCP data: the median stall was 591 ms (21 faults). Each append now says how long the leader has heard nothing, and
 the replica subtracts that from the renewal (72ad173): 395 ms (10 faults).
 
-## Next
-
-[leader-thread.md](leader-thread.md) continues with the leader's thread. Uncached reads were half of all CPU with 2,000,000 actors.
+The next steps are in [leader-thread.md](leader-thread.md) and [read-path.md](read-path.md).
