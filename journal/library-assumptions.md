@@ -98,3 +98,9 @@ the installed Abseil headers, and pidfd_open(2).
 - On a restored cluster, `snapshot(version=V)` for a version from before the end of the restore can return the new cluster's
   empty or partial rows at V, not an error. By reading only.
 - An `EMFILE` or `EIO` that RocksDB wraps as `Corruption` during an open also causes a rebuild.
+
+## A damaged properties block
+
+The row file fuzzer aborted in `DataBlockHashIndex::Initialize`. `ReadTablePropertiesHelper` constructs the block before it verifies the
+checksum, and Debian's build has assertions, so one flipped bit in the block's footer would have stopped the server at every open. No file
+uses a hash index, so a link-time wrapper makes such a block corrupt. The rest of that function checks its bounds.

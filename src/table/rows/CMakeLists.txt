@@ -10,3 +10,6 @@ set(error_iterator _ZN7rocksdb24NewErrorInternalIteratorINS_5SliceEEEPNS_20Inter
 set_source_files_properties(read_errors.cpp PROPERTIES COMPILE_DEFINITIONS
                             "ROCKSDB_READ_BLOCK=\"${read_block}\";ROCKSDB_ERROR_ITERATOR=\"${error_iterator}\"")
 target_link_options(tillerkv_rows INTERFACE LINKER:--wrap=${read_block} LINKER:--wrap=${error_iterator})
+set(hash_index _ZN7rocksdb18DataBlockHashIndex10InitializeEPKctPt)
+target_compile_definitions(tillerkv_rows PRIVATE ROCKSDB_HASH_INDEX="${hash_index}")
+target_link_options(tillerkv_rows INTERFACE LINKER:--wrap=${hash_index})

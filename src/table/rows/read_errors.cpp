@@ -2,6 +2,7 @@
 
 #include <rocksdb/io_status.h>
 
+#include <cstdint>
 #include <utility>
 
 namespace tillerkv {
@@ -23,6 +24,8 @@ rocksdb::IOStatus read_block(void* fetcher) asm("__real_" ROCKSDB_READ_BLOCK);
 rocksdb::IOStatus intercept_read_block(void* fetcher) asm("__wrap_" ROCKSDB_READ_BLOCK);
 void* create_error_iterator(const rocksdb::Status& status, void* arena) asm("__real_" ROCKSDB_ERROR_ITERATOR);
 void* intercept_error_iterator(const rocksdb::Status& status, void* arena) asm("__wrap_" ROCKSDB_ERROR_ITERATOR);
+void reject_hash_index(void* index, const char* data, std::uint16_t size,
+                       std::uint16_t* map_offset) asm("__wrap_" ROCKSDB_HASH_INDEX);
 // NOLINTEND(misc-use-internal-linkage)
 
 rocksdb::IOStatus intercept_read_block(void* fetcher) {
@@ -34,6 +37,12 @@ rocksdb::IOStatus intercept_read_block(void* fetcher) {
 void* intercept_error_iterator(const rocksdb::Status& status, void* arena) {
   record_status(status);
   return create_error_iterator(status, arena);
+}
+
+// No row file has a hash index. RocksDB parses a properties block before it verifies the checksum, and aborts if damage
+// makes the block claim one. With this offset, it reports the block as corrupt.
+void reject_hash_index(void* /*index*/, const char* /*data*/, std::uint16_t /*size*/, std::uint16_t* map_offset) {
+  *map_offset = 0;
 }
 
 }  // namespace tillerkv
