@@ -1,6 +1,7 @@
 """Measures failover stall and recovery under `arcade` load on one machine.
 
-Run it as `unshare --map-root-user --net python3 -m bench.failover`: partitions need a private network namespace.
+Run it as `unshare --map-root-user --net python3 -m bench.failover`: partitions need a private network namespace,
+and the packages iproute2 and nftables.
 """
 
 import argparse
