@@ -56,6 +56,9 @@ order was the same in all three, so a cause that depends on the cluster's age, s
 The checks are too short to explain it. In a profile of 7 s in which long transactions committed (136b771, a loaded machine), the
 searches of old runs took about 25 ms: 0.35 ms for each transaction, and 0.35% of the leader's time. The cause was not found.
 
+One more pair at 837d762, on a slower VM with the baseline first: the replication p99 rose from 7.7 to 13.7 ms. All 101 committed, and did so
+again with the leader killed.
+
 ## Choice
 
 The conflict index with standby history. **The limit of 10% is not shown**: it held in two pairs of runs on 31ea22a and was exceeded

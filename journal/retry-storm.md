@@ -91,6 +91,9 @@ With D, the drain (75%) and the goodput (80%) missed 90%. The first three second
 new client IDs. A preloaded client cache needs no store read for them, which raised the drain from 78% of the peak to between 82 and 90%
 ([client-cache.md](client-cache.md)).
 
+On a slower VM at 837d762, one verified run drained at 104,900 commits/s, 65% of the peak that followed it, with a first commit after 48 ms
+and 1.00 copies. The share therefore depends on the machine, and 90% is not reached reliably.
+
 At cd11b73, twice the peak for 60 s gave 126,700 commits/s, between peaks of 142,600 before it and 130,900 after it: 89% and 97%. That was
 one run, not verified. The peak falls as the data grows, so the earlier shares, all against the preceding peak, probably overstated the loss.
 The generator shares the machine and queues millions of arrivals; its part in the rest was not isolated.
