@@ -4,12 +4,14 @@ foreach(name rocksdb snappy lz4 zstd bz2 z)
 endforeach()
 tillerkv_add_library(rows tillerkv_protocol ${rocksdb_libraries})
 
-# See read_errors.h. The symbols are BlockFetcher::ReadBlockContents and NewErrorInternalIterator<Slice>.
-set(read_block _ZN7rocksdb12BlockFetcher17ReadBlockContentsEv)
-set(error_iterator _ZN7rocksdb24NewErrorInternalIteratorINS_5SliceEEEPNS_20InternalIteratorBaseIT_EERKNS_6StatusEPNS_5ArenaE)
-set_source_files_properties(read_errors.cpp PROPERTIES COMPILE_DEFINITIONS
-                            "ROCKSDB_READ_BLOCK=\"${read_block}\";ROCKSDB_ERROR_ITERATOR=\"${error_iterator}\"")
-target_link_options(tillerkv_rows INTERFACE LINKER:--wrap=${read_block} LINKER:--wrap=${error_iterator})
-set(hash_index _ZN7rocksdb18DataBlockHashIndex10InitializeEPKctPt)
-target_compile_definitions(tillerkv_rows PRIVATE ROCKSDB_HASH_INDEX="${hash_index}")
-target_link_options(tillerkv_rows INTERFACE LINKER:--wrap=${hash_index})
+# See read_errors.cpp. The symbols are BlockFetcher::ReadBlockContents, NewErrorInternalIterator<Slice> and
+# DataBlockHashIndex::Initialize.
+function(wrap_rocksdb_symbol macro symbol)
+  set_property(SOURCE read_errors.cpp APPEND PROPERTY COMPILE_DEFINITIONS "${macro}=\"${symbol}\"")
+  target_link_options(tillerkv_rows INTERFACE LINKER:--wrap=${symbol})
+endfunction()
+
+wrap_rocksdb_symbol(ROCKSDB_READ_BLOCK _ZN7rocksdb12BlockFetcher17ReadBlockContentsEv)
+wrap_rocksdb_symbol(ROCKSDB_ERROR_ITERATOR
+                    _ZN7rocksdb24NewErrorInternalIteratorINS_5SliceEEEPNS_20InternalIteratorBaseIT_EERKNS_6StatusEPNS_5ArenaE)
+wrap_rocksdb_symbol(ROCKSDB_HASH_INDEX _ZN7rocksdb18DataBlockHashIndex10InitializeEPKctPt)
