@@ -58,6 +58,35 @@ def test_merged_recordings_pass_and_a_partial_history_fails(tmp_path):
     assert any(process.returncode == 3 and "VIOLATED" in process.stdout for process in partial)
 
 
+def test_recorder_observes_only_the_selected_tables(tmp_path):
+    cluster = Cluster(tmp_path / "cluster")
+    cluster.start_servers()
+
+    def record_history(name, *arguments):
+        options = ["--duration", 0.5, "--output", tmp_path / name, *LOAD_ARGUMENTS]
+        return cluster.run_command("chaos", "record", *options, *arguments)
+
+    try:
+        assert record_history("all").returncode == 0
+        assert record_history("two", "--observe-tables", "table-0,table-2").returncode == 0
+        assert record_history("none", "--observe-tables", "none").returncode == 0
+        refused = record_history("unknown", "--observe-tables", "table-0,table-9")
+    finally:
+        cluster.stop_servers()
+
+    assert refused.returncode == 2
+    assert b"table-9" in refused.stderr and b"table-0,table-1,table-2" in refused.stderr
+    assert not (tmp_path / "unknown").exists()
+    for name, expected_tables, expected_verdict in [
+        ("all", ["table-0", "table-1", "table-2"], "held"),
+        ("two", ["table-0", "table-2"], "held"),
+        ("none", [], "not_checked"),
+    ]:
+        report = json.loads(run_binary("chaos", "check", "--json", tmp_path / name).stdout)
+        assert report["observed_tables"] == expected_tables
+        assert report["promises"]["P3"]["verdict"] == expected_verdict
+
+
 @pytest.mark.parametrize(
     "arguments, message",
     [

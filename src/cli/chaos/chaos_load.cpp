@@ -3,9 +3,12 @@
 #include <fmt/ranges.h>
 
 #include <cmath>
+#include <fstream>
 #include <future>
 
+#include "checker/history/history_file.h"
 #include "client/client_factory.h"
+#include "runtime/descriptor.h"
 
 namespace tillerkv::cli {
 namespace {
@@ -13,6 +16,8 @@ namespace {
 constexpr double kActionsPerSecondPerThread = 10'000;
 constexpr std::size_t kMaxDatabasesPerThread = 5;
 constexpr Duration kFinishTimeout = 60s;
+// An action that is in progress for this long still does not reduce the rate.
+constexpr Duration kActionDurationAllowance = 200ms;
 
 }  // namespace
 
@@ -20,6 +25,14 @@ checker::Time get_history_time() {
   const auto get_monotonic_time = [] { return Duration(std::chrono::steady_clock::now().time_since_epoch()); };
   static const Duration offset = std::chrono::system_clock::now().time_since_epoch() - get_monotonic_time();
   return (get_monotonic_time() + offset).count();
+}
+
+Result<void> save_history(const checker::History& history, const std::string& path) {
+  std::ofstream file(path, std::ios::binary);
+  checker::write_history(history, file);
+  file.close();
+  if (!file) return make_error(ErrorCode::io_error, "cannot write {}: {}", path, describe_errno());
+  return {};
 }
 
 Result<std::unique_ptr<RecordedLoad>> RecordedLoad::start_load(const LoadArguments& arguments,
@@ -45,6 +58,8 @@ Result<std::unique_ptr<RecordedLoad>> RecordedLoad::start_load(const LoadArgumen
     }
     checker::WorkloadOptions options = arguments.workload;
     options.name += fmt::format("-{}", index);
+    const double concurrency = arguments.workload.actions_per_second * to_seconds(kActionDurationAllowance);
+    options.max_concurrency = static_cast<std::size_t>(std::clamp(concurrency, 64.0, 2000.0));
     options.actions_per_second /= thread_count;
     options.leaderless_snapshots_per_second /= thread_count;
     options.get_time = get_history_time;

@@ -12,8 +12,10 @@ namespace tillerkv::cli {
 // Returns the wall-clock time of the first call plus the monotonic time since, so that a clock step changes nothing.
 checker::Time get_history_time();
 
+Result<void> save_history(const checker::History& history, const std::string& path);
+
 struct LoadArguments {
-  // Its rates are totals over all threads.
+  // Its rates are totals over all threads. Its max_concurrency is derived from them.
   checker::WorkloadOptions workload;
   int thread_count = 0;  // 0: as many as the rate needs.
 };

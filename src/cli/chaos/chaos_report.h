@@ -7,6 +7,9 @@
 
 namespace tillerkv::cli {
 
+// The shortest interval without an acknowledged write that is reported as an outage.
+constexpr Duration kMinOutage = 5ms;
+
 struct ChaosResult {
   checker::Report report;
   std::vector<InjectedFault> faults;  // Ascending by time.

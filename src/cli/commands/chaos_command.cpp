@@ -1,11 +1,15 @@
+#include <fmt/ranges.h>
+
 #include <filesystem>
 #include <fstream>
+#include <set>
 
 #include "checker/history/history_file.h"
-#include "cli/chaos/chaos_report.h"
+#include "cli/chaos/chaos_run.h"
 #include "cli/commands/commands.h"
 #include "cli/support/options.h"
 #include "cli/support/process.h"
+#include "common/keys.h"
 #include "protocol/topology.h"
 
 namespace tillerkv::cli {
@@ -13,28 +17,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration kDefaultDuration = 30s;
-constexpr Duration kStartTimeout = 60s;
-constexpr Duration kProgressInterval = 10s;
-constexpr Duration kMinOutage = 5ms;
-// An action that is in progress for this long still does not reduce the rate.
-constexpr Duration kActionDurationAllowance = 200ms;
-
-struct RunArguments {
-  LoadArguments load;
-  ClusterArguments cluster{.node_count = 5, .table_count = 3, .base_port = 7200};
-  std::string parent_directory;  // Empty: the temporary directory.
-  std::vector<std::string> fault_kinds;
-  std::uint64_t seed = 0;
-  std::uint64_t failover_count = 0;
-  Duration duration{};
-};
-
 struct RecordArguments {
   LoadArguments load;
   std::vector<std::string> node_addresses;
+  std::vector<std::string> observed_tables;  // Names, or only "none". Empty: all.
   std::string output_path;
-  Duration duration = kDefaultDuration;
+  Duration duration = kDefaultChaosDuration;
 };
 
 struct CheckArguments {
@@ -60,139 +48,38 @@ void add_load_options(CLI::App& command, LoadArguments& arguments) {
       ->default_str("");
 }
 
-Result<std::unique_ptr<RecordedLoad>> start_load(LoadArguments arguments,
-                                                 const std::vector<std::string>& node_addresses,
-                                                 const std::vector<std::string>& table_addresses) {
-  checker::WorkloadOptions& workload = arguments.workload;
-  const double concurrency = workload.actions_per_second * to_seconds(kActionDurationAllowance);
-  workload.max_concurrency = static_cast<std::size_t>(std::clamp(concurrency, 64.0, 2000.0));
-  return RecordedLoad::start_load(arguments, node_addresses, table_addresses);
-}
-
-Result<void> save_history(const checker::History& history, const std::string& path) {
-  std::ofstream file(path, std::ios::binary);
-  checker::write_history(history, file);
-  file.close();
-  if (!file) return make_error(ErrorCode::io_error, "cannot write {}: {}", path, describe_errno());
-  return {};
-}
-
-Result<std::vector<std::string>> select_fault_kinds(const RunArguments& arguments) {
-  std::vector<std::string> kinds = arguments.fault_kinds.empty() ? FaultInjector::list_kinds() : arguments.fault_kinds;
-  if (arguments.cluster.table_count <= std::max(kShardReplicaCount, arguments.cluster.log_replica_count)) {
-    for (const std::string_view kind : {"drain-table", "lose-table"}) {
-      if (std::erase(kinds, kind) == 0 || arguments.fault_kinds.empty()) continue;
-      return make_error(ErrorCode::invalid_argument, "{} needs a spare table server: raise --tables", kind);
-    }
+Result<std::vector<std::string>> select_observed_addresses(const ClusterState& state,
+                                                           const std::vector<std::string>& names) {
+  if (names == std::vector<std::string>{"none"}) return {};
+  std::vector<std::string> known_names;
+  std::vector<std::string> addresses;
+  for (const auto& [name, table] : state.tables) {
+    if (table.address.empty()) continue;
+    known_names.push_back(name);
+    if (names.empty() || contains_name(names, name)) addresses.push_back(table.address);
   }
-  const auto causes_failover = [](const std::string& kind) { return kind.contains("leader"); };
-  if (arguments.failover_count > 0 && std::ranges::none_of(kinds, causes_failover)) {
-    return make_error(ErrorCode::invalid_argument, "--failovers needs a leader fault in --faults");
+  for (const std::string& name : names) {
+    if (contains_name(known_names, name)) continue;
+    return make_error(ErrorCode::invalid_argument,
+                      "--observe-tables {} is not a table server with a known address; expected none, or some of {}",
+                      quote_key(name), fmt::join(known_names, ","));
   }
-  return kinds;
-}
-
-Result<void> inject_faults(const RunArguments& arguments, FaultInjector& injector) {
-  const Instant start_time = std::chrono::steady_clock::now();
-  Duration duration = arguments.duration;
-  if (duration == Duration::zero()) duration = arguments.failover_count > 0 ? Duration::max() : kDefaultDuration;
-  for (Duration progress_time = kProgressInterval; !wait_for_termination_signal(0s);) {
-    const Duration elapsed = std::chrono::steady_clock::now() - start_time;
-    if (elapsed >= duration) break;
-    if (arguments.failover_count > 0 && injector.get_failover_count() >= arguments.failover_count) break;
-    if (elapsed >= progress_time) {
-      progress_time = elapsed + kProgressInterval;
-      print_diagnostic(fmt::format("{} s: {} faults, {} failovers", elapsed / 1s, injector.get_faults().size(),
-                                   injector.get_failover_count()));
-    }
-    RETURN_IF_ERROR(injector.inject_fault());
-  }
-  return {};
-}
-
-// The servers have stopped when it returns.
-Result<void> record_local_run(const RunArguments& arguments, checker::History& history, ChaosResult& result) {
-  Result<ClusterRecord> record = load_cluster_record(arguments.cluster.directory);
-  RETURN_IF_ERROR(record);
-  record->table_count = arguments.cluster.table_count;
-  LocalCluster local_cluster(arguments.cluster, std::move(*record));
-  RETURN_IF_ERROR(local_cluster.start_cluster(std::chrono::steady_clock::now() + kStartTimeout));
-  if (local_cluster.is_terminating()) return make_error(ErrorCode::closed, "interrupted before the load started");
-  auto load = start_load(arguments.load, local_cluster.get_node_addresses(), local_cluster.get_table_addresses());
-  RETURN_IF_ERROR(load);
-  ChaosCluster cluster(local_cluster, **load);
-  FaultInjector injector(cluster,
-                         {.kinds = arguments.fault_kinds,
-                          .seed = arguments.seed,
-                          .prefers_failovers = arguments.failover_count > 0,
-                          .directory = arguments.cluster.directory},
-                         history);
-  const auto note_error = [&](const Result<void>& step) {
-    if (!step) result.errors.push_back(step.error().message);
-  };
-  note_error(inject_faults(arguments, injector));
-  note_error(cluster.resume_all_servers());
-  if (result.errors.empty()) note_error(cluster.wait_for_redundancy());
-  note_error((*load)->finish_load(history));
-  note_error(cluster.sleep_for(0s));
-  result.faults = injector.get_faults();
-  result.details["failovers"] = injector.get_failover_count();
-  result.details["completed_drains"] = injector.get_completed_drain_count();
-  result.details["shards"] = cluster.collect_state().topology.shards_size();
-  return {};
-}
-
-Result<ExitCode> run_chaos(RunArguments arguments, bool is_json) {
-  prepare_process();
-  Result<std::vector<std::string>> kinds = select_fault_kinds(arguments);
-  RETURN_IF_ERROR(kinds);
-  arguments.fault_kinds = std::move(*kinds);
-  if (arguments.seed == 0) arguments.seed = draw_random_number();
-  const fs::path parent =
-      arguments.parent_directory.empty() ? fs::temp_directory_path() : fs::path(arguments.parent_directory);
-  fs::create_directories(parent);
-  std::string& directory = arguments.cluster.directory = fs::canonical(parent) / "tillerkv-chaos-XXXXXX";
-  if (::mkdtemp(directory.data()) == nullptr) {
-    return make_error(ErrorCode::io_error, "cannot create {}: {}", directory, describe_errno());
-  }
-  // The short retention makes garbage collection run within a short run.
-  std::vector<std::string>& table_arguments = arguments.cluster.table_arguments;
-  table_arguments.insert(table_arguments.begin(), {"--marker-dir", directory, "--version-retention", "20"});
-  print_diagnostic(fmt::format("--seed {}; data and logs are in {}", arguments.seed, directory));
-
-  checker::History history;
-  ChaosResult result{.details = {{"seed", arguments.seed}}};
-  if (const Result<void> run = record_local_run(arguments, history, result); !run) {
-    // Without a server's log there is nothing to examine.
-    if (!fs::exists(directory + "/table-0.log")) fs::remove_all(directory);
-    return std::unexpected(run.error());
-  }
-  result.report = checker::check_history(history, {.checks_availability = true, .min_outage = kMinOutage.count()});
-  if (result.has_passed()) {
-    fs::remove_all(directory);
-  } else {
-    result.details["kept_directory"] = directory;
-    if (const auto saved = save_history(history, directory + "/history"); !saved)
-      print_diagnostic(saved.error().message);
-  }
-  return print_chaos_result(result, is_json);
+  return addresses;
 }
 
 Result<ExitCode> run_record(const RecordArguments& arguments, bool is_json) {
   prepare_process();
   const ClusterState state = collect_cluster_state(arguments.node_addresses, {}, 5s);
   if (state.cluster_id.empty()) return make_error(ErrorCode::unavailable, "no node in --addresses replied");
+  const Result<std::vector<std::string>> table_addresses = select_observed_addresses(state, arguments.observed_tables);
+  RETURN_IF_ERROR(table_addresses);
   if (fs::exists(arguments.output_path)) {
     return make_error(ErrorCode::invalid_argument, "--output {} exists", arguments.output_path);
   }
   checker::History history;
   // An unwritable path fails now, and not after the run.
   RETURN_IF_ERROR(save_history(history, arguments.output_path));
-  std::vector<std::string> table_addresses;
-  for (const auto& [name, table] : state.tables) {
-    if (!table.address.empty()) table_addresses.push_back(table.address);
-  }
-  auto load = start_load(arguments.load, arguments.node_addresses, table_addresses);
+  auto load = RecordedLoad::start_load(arguments.load, arguments.node_addresses, *table_addresses);
   RETURN_IF_ERROR(load);
   wait_for_termination_signal(arguments.duration);
   const Result<void> finished = (*load)->finish_load(history);
@@ -219,8 +106,11 @@ Result<ExitCode> run_check(const CheckArguments& arguments, bool is_json) {
   }
   const checker::CheckOptions options{.checks_availability = !arguments.skips_availability,
                                       .min_outage = kMinOutage.count()};
+  std::set<std::string> observed_tables;
+  for (const checker::CommittedRecord& record : history.records) observed_tables.insert(record.replica);
   return print_chaos_result({.report = checker::check_history(history, options),
-                             .details = {{"clock_uncertainty_ms", to_milliseconds(arguments.clock_uncertainty)}}},
+                             .details = {{"clock_uncertainty_ms", to_milliseconds(arguments.clock_uncertainty)},
+                                         {"observed_tables", observed_tables}}},
                             is_json);
 }
 
@@ -231,6 +121,13 @@ void add_record_command(CLI::App& parent) {
   add_addresses_option(command, "--addresses", arguments->node_addresses, "Nodes")->required();
   command.add_option("--output", arguments->output_path, "The history file to create")->required();
   add_duration_option(command, "--duration", arguments->duration, 1s, "How long the load runs");
+  command
+      .add_option(
+          "--observe-tables", arguments->observed_tables,
+          "Names of the table servers whose logs are recorded for P3, separated by commas, or none; by default all")
+      ->delimiter(',')
+      ->take_all()
+      ->default_str("");
   add_load_options(command, arguments->load);
   const auto run_name = std::make_shared<std::string>(arguments->load.workload.name);
   add_identifier_option(command, "--run", *run_name,
@@ -257,7 +154,7 @@ void add_check_command(CLI::App& parent) {
 void add_chaos_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("chaos", "Run a new local cluster under load and faults, and check its promises");
-  const auto arguments = std::make_shared<RunArguments>();
+  const auto arguments = std::make_shared<LocalRunArguments>();
   ClusterArguments& cluster = arguments->cluster;
   add_duration_option(command, "--duration", arguments->duration, 1s, "Stop after this long; 30 without --failovers")
       ->default_str("");
@@ -291,7 +188,11 @@ void add_chaos_command(CLI::App& app) {
   add_check_command(command);
   set_action(command, [arguments, &command](bool is_json) -> Result<ExitCode> {
     if (!command.get_subcommands().empty()) return ExitCode::success;
-    return run_chaos(*arguments, is_json);
+    prepare_process();
+    if (arguments->seed == 0) arguments->seed = draw_random_number();
+    const Result<ChaosResult> result = run_local_chaos(*arguments);
+    RETURN_IF_ERROR(result);
+    return print_chaos_result(*result, is_json);
   });
 }
 
