@@ -4,6 +4,7 @@
 #include <bit>
 #include <cstdint>
 #include <cstring>
+#include <iterator>
 #include <string>
 #include <string_view>
 
@@ -14,17 +15,14 @@ static_assert(std::endian::native == std::endian::little);
 inline constexpr std::size_t kMaxVarintBytes = 10;
 
 // Writes an unsigned LEB128 integer of at most kMaxVarintBytes, and returns its end.
-inline char* write_varint(char* target, std::uint64_t value) {
+template <std::output_iterator<char> Iterator>
+Iterator write_varint(Iterator target, std::uint64_t value) {
   for (; value >= 0x80; value >>= 7) *target++ = static_cast<char>(value | 0x80);
   *target++ = static_cast<char>(value);
   return target;
 }
 
-// Appends what write_varint writes.
-inline void append_varint(std::string& output, std::uint64_t value) {
-  for (; value >= 0x80; value >>= 7) output += static_cast<char>(value | 0x80);
-  output += static_cast<char>(value);
-}
+inline void append_varint(std::string& output, std::uint64_t value) { write_varint(std::back_inserter(output), value); }
 
 inline void append_fixed64(std::string& output, std::uint64_t value) {
   output.append(reinterpret_cast<const char*>(&value), sizeof(value));
