@@ -1,5 +1,5 @@
 // The interfaces through which protocol logic reaches time, threads and the network.
-// Production implements them with Asio, the simulator with a seeded scheduler.
+// Production implements them with epoll, the simulator with a seeded scheduler.
 #pragma once
 
 #include <cstdint>
