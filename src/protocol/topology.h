@@ -30,6 +30,11 @@ inline bool is_shard_assigned(const proto::Shard& shard, std::string_view server
   return contains_name(shard.replicas(), server_name) || contains_name(shard.incoming(), server_name);
 }
 
+// Returns whether `server_name` is a log member or the learner.
+inline bool is_log_assigned(const proto::Topology& topology, std::string_view server_name) {
+  return contains_name(topology.log_members(), server_name) || topology.log_learner() == server_name;
+}
+
 inline int get_quorum_size(const proto::Topology& topology) { return topology.log_members_size() / 2 + 1; }
 
 // Returns null if there is no server with `name`.

@@ -94,9 +94,7 @@ void LogDirectory::handle_notice(Replica& replica, proto::LogNotice& notice) {
 
 void LogDirectory::connect_members(const proto::Topology& topology) {
   for (const proto::Server& server : topology.servers()) {
-    if (!contains_name(topology.log_members(), server.name()) && server.name() != topology.log_learner()) continue;
-    const std::string address = find_address(server.name());
-    add_replica(address.empty() ? server.address() : address);
+    if (is_log_assigned(topology, server.name())) add_replica(resolve_address(server));
   }
 }
 
@@ -134,6 +132,17 @@ std::string LogDirectory::find_address(std::string_view name) const {
   }
   const proto::Server* server = topology_ ? find_server(*topology_, name) : nullptr;
   return server ? server->address() : "";
+}
+
+std::string LogDirectory::resolve_address(const proto::Server& server) const {
+  const std::string address = find_address(server.name());
+  return address.empty() ? server.address() : address;
+}
+
+std::uint64_t LogDirectory::get_highest_base_index() const {
+  std::uint64_t index = 0;
+  for (const auto& [address, replica] : replicas_) index = std::max(index, replica.notice.base_index());
+  return index;
 }
 
 std::vector<proto::Server> LogDirectory::get_present_servers() const {

@@ -43,6 +43,10 @@ class LogDirectory {
   const CommitPoint& get_commit_point() const { return commit_point_; }
   // Returns the address at which table server `name` listens now, or an empty string.
   std::string find_address(std::string_view name) const;
+  // The same, or else the address in `server`.
+  std::string resolve_address(const proto::Server& server) const;
+  // The highest index through which a connected log replica has discarded records.
+  std::uint64_t get_highest_base_index() const;
   // The table servers, in the topology or not, that are connected to some log replica. Sorted by name.
   std::vector<proto::Server> get_present_servers() const;
   // The nodes that are connected to some log replica. Sorted.

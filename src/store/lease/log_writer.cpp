@@ -18,13 +18,8 @@ constexpr Duration kRecoveryTimeout = 5s;
 constexpr Duration kFetchTimeout = 1s;
 // A replica that lacks at most this many committed records is current.
 constexpr std::uint64_t kMaxCurrentLag = 256;
-constexpr double kWindowGrowthPerTick = 1.05;
 // The log is saturated while the uncommitted records fill this part of a replica's window.
 constexpr std::size_t kSaturatedWindowDivisor = 8;
-// While the member that it replaces still works, a learner is refilled at this rate plus twice that of the log. At full
-// speed, its refill would compete with commits for this thread and for the members' disks.
-constexpr std::int64_t kLearnerBytesPerSecond = std::int64_t{16} << 20;
-constexpr std::int64_t kMaxLearnerAllowanceBytes = std::int64_t{1} << 20;
 
 }  // namespace
 
@@ -60,8 +55,10 @@ LogWriter::LogWriter(EventLoop& loop, LogDirectory& directory, proto::Holder hol
   update_replica_set();
   append_record(LogRecord::create(epoch_start_, "", nullptr));
   request_round();
-  tick_timer_->start(options_.lease_duration / kHeartbeatsPerLease);
+  tick_timer_->start(get_tick_interval());
 }
+
+Duration LogWriter::get_tick_interval() const { return options_.lease_duration / kHeartbeatsPerLease; }
 
 template <typename Function>
 std::uint64_t LogWriter::find_quorum_value(Function get_value) const {
@@ -76,13 +73,11 @@ void LogWriter::update_replica_set() {
   for (const std::string& name : topology_->log_members()) replicas_.try_emplace(name);
   if (!topology_->log_learner().empty()) replicas_.try_emplace(topology_->log_learner());
   if (!is_serving()) return;
-  std::erase_if(replicas_, [&](const auto& entry) {
-    return !contains_name(topology_->log_members(), entry.first) && entry.first != topology_->log_learner();
-  });
+  std::erase_if(replicas_, [&](const auto& entry) { return !is_log_assigned(*topology_, entry.first); });
 }
 
 void LogWriter::append_batch(std::string_view entries, Version last_version, std::uint64_t history_time_ms) {
-  const RecordHeader& last = tail_.back()->get_header();
+  const RecordHeader& last = tail_.get_last();
   CHECK_LT(last.last_version, last_version);
   append_record(LogRecord::create({last.epoch, last.index + 1, last_version, history_time_ms}, entries, nullptr));
 }
@@ -92,28 +87,23 @@ bool LogWriter::can_change_topology() const { return is_serving() && topology_->
 void LogWriter::append_topology(proto::Topology topology) {
   CHECK(can_change_topology());
   CHECK(validate_topology(topology).has_value());
-  RecordHeader header = tail_.back()->get_header();
+  RecordHeader header = tail_.get_last();
   topology.set_index(++header.index);
   if (topology.log_learner() != topology_->log_learner()) learner_change_index_ = header.index;
   append_record(LogRecord::create(header, "", &topology));
   // A membership is in force as soon as it is in the log.
-  topology_ = tail_.back()->get_topology();
+  topology_ = tail_.get_record(header.index).get_topology();
   update_replica_set();
 }
 
 void LogWriter::append_record(LogRecordPtr record) {
   const std::size_t bytes = record->get_bytes().size();
-  tail_bytes_ += bytes;
   appended_bytes_ += bytes;
   const bool is_saturated = get_uncommitted_bytes() >= options_.replica_window_bytes / kSaturatedWindowDivisor;
   pacer_.record_append(bytes, is_saturated, loop_.get_time());
-  raise_learner_allowance(2 * static_cast<std::int64_t>(bytes));
-  tail_.push_back(std::move(record));
+  learner_pacer_.record_append(bytes);
+  tail_.append_record(std::move(record));
   schedule_flush();
-}
-
-void LogWriter::raise_learner_allowance(std::int64_t bytes) {
-  learner_allowance_bytes_ = std::min(learner_allowance_bytes_, kMaxLearnerAllowanceBytes) + bytes;
 }
 
 std::uint64_t LogWriter::request_round() {
@@ -140,22 +130,23 @@ proto::AppendRequest& LogWriter::start_request(const ReplicaProgress& progress, 
   request.set_previous_epoch(progress.sent_epoch);
   request.set_commit_index(commit_index_);
   const int missed_round_count = std::max(0, static_cast<int>(tick_count_ - contact_tick_) - 1);
-  request.set_silence_ms(to_milliseconds(missed_round_count * options_.lease_duration / kHeartbeatsPerLease));
+  request.set_silence_ms(to_milliseconds(missed_round_count * get_tick_interval()));
   return request;
 }
 
 void LogWriter::send_records(const std::string& name, ReplicaProgress& progress) {
   if (is_serving()) {
     update_refill(name, progress);
-  } else if (progress.sent_index + 1 < get_tail_start()) {
+  } else if (progress.sent_index + 1 < tail_.get_first_index()) {
     if (progress.unacknowledged_bytes < options_.replica_window_bytes && progress.fetch_id == 0) {
       request_fetch(name, progress);
     }
     return;
   }
+  // A learner is paced only while the member that it replaces still works.
   const bool is_paced = name == topology_->log_learner() && is_replica_current(topology_->log_outgoing());
   const auto find_record = [&] {
-    return is_paced && learner_allowance_bytes_ <= 0 ? nullptr : find_next_record(progress);
+    return is_paced && !learner_pacer_.has_credit() ? nullptr : find_next_record(progress);
   };
   const LogRecord* record = find_record();
   while (record || progress.sent_commit_index < std::min(commit_index_, progress.sent_index)) {
@@ -164,7 +155,7 @@ void LogWriter::send_records(const std::string& name, ReplicaProgress& progress)
     const std::size_t limit = progress.unacknowledged_bytes + kMaxRequestBytes;
     for (; record && progress.unacknowledged_bytes < limit; record = find_record()) {
       progress.add_record(*record, request);
-      if (is_paced) learner_allowance_bytes_ -= std::ssize(record->get_bytes());
+      if (is_paced) learner_pacer_.record_send(record->get_bytes().size());
     }
     progress.sent_commit_index = std::min(commit_index_, progress.sent_index);
     directory_.send_message(name, message);
@@ -173,49 +164,29 @@ void LogWriter::send_records(const std::string& name, ReplicaProgress& progress)
 
 const LogRecord* LogWriter::find_next_record(ReplicaProgress& progress) const {
   const std::uint64_t index = progress.sent_index + 1;
-  if (index > tail_.back()->get_header().index) return nullptr;
-  const auto catch_up_bytes =
-      static_cast<std::size_t>(progress.catch_up_window_factor * static_cast<double>(options_.catch_up_window_bytes));
-  const std::size_t window_bytes =
-      is_serving() ? get_uncommitted_bytes() + catch_up_bytes : options_.replica_window_bytes;
-  if (progress.unacknowledged_bytes >= std::min(window_bytes, options_.replica_window_bytes)) {
-    progress.was_window_full = true;
-    return nullptr;
-  }
-  if (index >= get_tail_start()) return tail_[index - get_tail_start()].get();
+  if (index > tail_.get_last().index) return nullptr;
+  // Until `epoch_start` is committed, every record that a replica lacks may be uncommitted.
+  const std::size_t uncommitted_bytes = is_serving() ? get_uncommitted_bytes() : options_.replica_window_bytes;
+  if (!progress.check_window(uncommitted_bytes, options_)) return nullptr;
+  if (index >= tail_.get_first_index()) return &tail_.get_record(index);
   return progress.refill ? progress.refill->find_record(index) : nullptr;
-}
-
-void LogWriter::resize_window(ReplicaProgress& progress) const {
-  const bool is_limiting = std::exchange(progress.was_window_full, false) &&
-                           loop_.get_time() - progress.reply_time < options_.lease_duration;
-  const double factor =
-      progress.catch_up_window_factor * (is_limiting ? kWindowGrowthPerTick : 1 / kWindowGrowthPerTick);
-  const double max_factor =
-      static_cast<double>(options_.replica_window_bytes) / static_cast<double>(options_.catch_up_window_bytes);
-  progress.catch_up_window_factor = std::max(1.0, std::min(factor, max_factor));
 }
 
 void LogWriter::update_refill(const std::string& name, ReplicaProgress& progress) {
   const std::uint64_t next_index = progress.sent_index + 1;
-  if (next_index >= get_tail_start()) {
+  if (next_index >= tail_.get_first_index()) {
     // A replica at the start of the tail may leave it again.
-    if (next_index >= std::midpoint(get_tail_start(), commit_index_)) progress.refill.reset();
+    if (next_index >= std::midpoint(tail_.get_first_index(), commit_index_)) progress.refill.reset();
   } else if (!progress.refill) {
     count_probe("log_refill_started");
     progress.fetch_id = 0;
     progress.refill =
         std::make_unique<ReplicaRefill>(loop_, directory_, next_index, commit_point_, [this] { schedule_flush(); });
   }
-  std::optional<proto::LogBase> base = progress.refill ? progress.refill->take_base() : std::nullopt;
-  if (!base || base->point().index() <= progress.sent_index) return;
-  // A source also skips the records that it cannot read, but only trimmed ones are stored in the shard replicas.
-  std::uint64_t trimmed_index = std::max(trim_index_, kGenesisPoint.index);
-  for (const auto& [address, replica] : directory_.get_replicas()) {
-    trimmed_index = std::max(trimmed_index, replica.notice.base_index());
-  }
-  if (base->point().index() > std::min(trimmed_index, commit_index_)) return progress.refill.reset();
-  send_base(name, progress, std::move(*base));
+  if (!progress.refill) return;
+  auto base = progress.refill->take_base(progress.sent_index, trim_index_, commit_index_);
+  if (!base) return progress.refill.reset();
+  if (*base) send_base(name, progress, std::move(**base));
 }
 
 void LogWriter::send_base(const std::string& name, ReplicaProgress& progress, proto::LogBase base) {
@@ -230,7 +201,7 @@ void LogWriter::request_fetch(const std::string& name, ReplicaProgress& progress
   std::vector<const std::string*> sources;
   for (const auto& [source_name, source] : replicas_) {
     if (source_name != name && source.is_aligned && source.get_held_index() > progress.sent_index &&
-        loop_.get_time() - source.reply_time < options_.lease_duration) {
+        source.is_responsive(options_, loop_.get_time())) {
       sources.push_back(&source_name);
     }
   }
@@ -319,12 +290,7 @@ void LogWriter::handle_append_reply(const std::string& name, const proto::Append
     send_heartbeat(name, progress);
   }
   if (reply.durable_index() > progress.durable_index) recovery_progress_time_ = loop_.get_time();
-  progress.acknowledge_records(reply.durable_index());
-  progress.acknowledged_round = std::max(progress.acknowledged_round, reply.round());
-  progress.reply_time = loop_.get_time();
-  progress.reply_tick = tick_count_;
-  progress.is_verified = reply.is_verified();
-  progress.disk_error = reply.has_disk_error() ? std::optional(decode_error(reply.disk_error())) : std::nullopt;
+  progress.record_reply(reply, loop_.get_time(), tick_count_);
   if (!progress.is_verified && progress.verify_index == 0 && progress.verify_round == 0) {
     progress.verify_round = request_round();
   }
@@ -334,13 +300,12 @@ void LogWriter::handle_append_reply(const std::string& name, const proto::Append
 }
 
 void LogWriter::update_confirmation() {
-  const std::uint64_t answered_round = find_quorum_value([](const ReplicaProgress& progress) {
-    return progress.is_verified || progress.is_verified_by_election ? progress.acknowledged_round : 0;
-  });
+  const std::uint64_t answered_round = find_quorum_value(
+      [](const ReplicaProgress& progress) { return progress.is_voter() ? progress.acknowledged_round : 0; });
   answered_round_ = std::max(answered_round_, answered_round);
   // Any reply counts: a heartbeat can wait behind a whole window of appends.
   contact_tick_ = std::max(contact_tick_, find_quorum_value([](const ReplicaProgress& progress) {
-                             return progress.is_verified || progress.is_verified_by_election ? progress.reply_tick : 0;
+                             return progress.is_voter() ? progress.reply_tick : 0;
                            }));
   const std::uint64_t confirmed_round = find_quorum_value(
       [](const ReplicaProgress& progress) { return progress.is_verified ? progress.acknowledged_round : 0; });
@@ -353,7 +318,7 @@ void LogWriter::update_confirmation() {
     if (confirmed_round_ < progress.verify_round && is_safeguard_enabled("verify_confirmation")) continue;
     count_probe("verification_by_catch_up");
     // The records in flight are included: an acknowledgement from before the restart may have been counted for them.
-    progress.verify_index = is_safeguard_enabled("verify_whole_log") ? tail_.back()->get_header().index
+    progress.verify_index = is_safeguard_enabled("verify_whole_log") ? tail_.get_last().index
                                                                      : std::max(commit_index_, kGenesisPoint.index);
     send_heartbeat(name, progress);
   }
@@ -369,15 +334,10 @@ void LogWriter::update_commit() {
     return;
   }
   const bool was_serving = is_serving();
-  for (std::uint64_t next = std::max(commit_index_ + 1, epoch_start_.index); next <= index; ++next) {
-    committed_bytes_ += tail_.at(next - get_tail_start())->get_bytes().size();
-  }
+  committed_bytes_ += tail_.count_bytes(std::max(commit_index_ + 1, epoch_start_.index), index);
   commit_index_ = index;
-  commit_point_ = tail_.at(index - get_tail_start())->get_header().get_point();
-  while (tail_bytes_ > options_.retained_log_bytes && get_tail_start() < commit_index_) {
-    tail_bytes_ -= tail_.front()->get_bytes().size();
-    tail_.pop_front();
-  }
+  commit_point_ = tail_.get_record(index).get_header().get_point();
+  tail_.evict_records(commit_index_, options_.retained_log_bytes);
   if (!was_serving) update_replica_set();
   // The replicas learn of the commit before the clients do, since the clients' next reads wait for them.
   schedule_flush();
@@ -386,12 +346,9 @@ void LogWriter::update_commit() {
 
 // A replica lags if it lacks half of the committed records that stay in memory.
 bool LogWriter::is_lagging(const ReplicaProgress& progress) const {
-  if (progress.durable_index + 1 < get_tail_start()) return true;
-  std::size_t missing_bytes = 0;
-  for (std::uint64_t index = progress.durable_index + 1; index <= commit_index_; ++index) {
-    missing_bytes += tail_[index - get_tail_start()]->get_bytes().size();
-  }
-  return missing_bytes > options_.retained_log_bytes / 2;
+  const std::uint64_t next_index = progress.durable_index + 1;
+  return next_index < tail_.get_first_index() ||
+         tail_.count_bytes(next_index, commit_index_) > options_.retained_log_bytes / 2;
 }
 
 void LogWriter::update_pacer() {
@@ -404,7 +361,7 @@ void LogWriter::update_pacer() {
 }
 
 void LogWriter::handle_tick() {
-  tick_timer_->start(options_.lease_duration / kHeartbeatsPerLease);
+  tick_timer_->start(get_tick_interval());
   const Instant now = loop_.get_time();
   if (++tick_count_ - contact_tick_ > kMaxSilentTickCount) {
     return report_failure("no verified quorum of log replicas answered for two lease durations");
@@ -419,10 +376,9 @@ void LogWriter::handle_tick() {
   }
   for (auto& [name, progress] : replicas_) {
     if (now - progress.fetch_time > kFetchTimeout) progress.fetch_id = 0;
-    resize_window(progress);
+    progress.resize_window(options_, now);
   }
-  raise_learner_allowance(kLearnerBytesPerSecond * to_milliseconds(options_.lease_duration) / kHeartbeatsPerLease /
-                          1000);
+  learner_pacer_.record_tick(get_tick_interval());
   if (pacer_.is_period_over(now)) update_pacer();
   start_round();
   schedule_flush();
@@ -446,8 +402,7 @@ bool LogWriter::is_replica_current(std::string_view name) const {
   // Without the record that names it, a learner could restart as a member and take its log for a former member's.
   if (name == topology_->log_learner() && progress.durable_index < learner_change_index_) return false;
   return progress.is_verified && !progress.disk_error && progress.durable_index >= epoch_start_.index &&
-         progress.durable_index + kMaxCurrentLag >= commit_index_ &&
-         loop_.get_time() - progress.reply_time < options_.lease_duration;
+         progress.durable_index + kMaxCurrentLag >= commit_index_ && progress.is_responsive(options_, loop_.get_time());
 }
 
 std::optional<Error> LogWriter::find_write_error() const {

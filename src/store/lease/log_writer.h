@@ -1,11 +1,12 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 
 #include "store/lease/commit_pacer.h"
 #include "store/lease/election.h"
+#include "store/lease/learner_pacer.h"
+#include "store/lease/log_tail.h"
 #include "store/lease/replica_progress.h"
 #include "store/log_control.h"
 #include "store/store_options.h"
@@ -52,14 +53,13 @@ class LogWriter : public LogControl {
 
  private:
   bool is_serving() const { return commit_index_ >= epoch_start_.index; }
-  std::uint64_t get_tail_start() const { return tail_.front()->get_header().index; }
+  Duration get_tick_interval() const;
   // Returns the highest value that `get_value` reaches on a quorum of the log members.
   template <typename Function>
   std::uint64_t find_quorum_value(Function get_value) const;
 
   void append_record(LogRecordPtr record);
   void update_replica_set();
-  void raise_learner_allowance(std::int64_t bytes);
   void schedule_flush();
   void flush_messages();
   proto::AppendRequest& start_request(const ReplicaProgress& progress, proto::Message& message) const;
@@ -68,7 +68,6 @@ class LogWriter : public LogControl {
   void send_base(const std::string& name, ReplicaProgress& progress, proto::LogBase base);
   // Returns null unless the record after the replica's sent position is in memory and fits into its window.
   const LogRecord* find_next_record(ReplicaProgress& progress) const;
-  void resize_window(ReplicaProgress& progress) const;
   void request_fetch(const std::string& name, ReplicaProgress& progress);
   void send_heartbeat(const std::string& name, ReplicaProgress& progress);
   void start_round();
@@ -91,17 +90,16 @@ class LogWriter : public LogControl {
   std::vector<std::string> standbys_;
   std::map<std::string, ReplicaProgress, std::less<>> replicas_;  // The members and the learner.
 
-  std::deque<LogRecordPtr> tail_;  // Never empty. Holds every uncommitted record of this epoch.
-  std::size_t tail_bytes_ = 0;
+  LogTail tail_;  // Never empty. Holds every uncommitted record of this epoch.
   std::uint64_t commit_index_ = 0;
   CommitPoint commit_point_;
   std::uint64_t appended_bytes_ = 0;
   std::uint64_t committed_bytes_ = 0;
   std::uint64_t trim_index_ = 0;
-  std::int64_t learner_allowance_bytes_ = 0;
   std::uint64_t learner_change_index_ = 0;  // 0 if the learner has not changed in this epoch.
   std::uint64_t last_fetch_id_;
   CommitPacer pacer_;
+  LearnerPacer learner_pacer_;
 
   std::uint64_t started_round_ = 0;
   std::uint64_t requested_round_ = 0;

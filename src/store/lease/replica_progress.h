@@ -8,6 +8,7 @@
 #include "log.pb.h"
 #include "protocol/log_record.h"
 #include "store/lease/replica_refill.h"
+#include "store/store_options.h"
 
 namespace tillerkv {
 
@@ -22,7 +23,19 @@ struct ReplicaProgress {
   void align_with(const proto::LogStatus& status, std::span<const proto::EpochSpan> epochs);
   // Adds `record`, which follows the sent position, to `request`.
   void add_record(const LogRecord& record, proto::AppendRequest& request);
-  void acknowledge_records(std::uint64_t index);
+  // `tick_count` is the writer's.
+  void record_reply(const proto::AppendReply& reply, Instant now, std::uint64_t tick_count);
+
+  // Returns whether another record may be sent. The window is `uncommitted_bytes` plus a catch-up window.
+  bool check_window(std::size_t uncommitted_bytes, const StoreOptions& options);
+  // Call once per tick. Grows the catch-up window if check_window has failed since the last call, or else shrinks it.
+  void resize_window(const StoreOptions& options, Instant now);
+
+  bool is_responsive(const StoreOptions& options, Instant now) const {
+    return now - reply_time < options.lease_duration;
+  }
+  // Whether its replies keep the lease. Commits and confirmations require is_verified.
+  bool is_voter() const { return is_verified || is_verified_by_election; }
   // The replica's log is known to match through this index.
   std::uint64_t get_held_index() const { return std::max(aligned_index, durable_index); }
 

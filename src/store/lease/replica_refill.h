@@ -14,12 +14,16 @@ class ReplicaRefill {
   ReplicaRefill(EventLoop& loop, const LogDirectory& directory, std::uint64_t next_index,
                 const CommitPoint& commit_point, std::function<void()> handle_input);
 
-  // Returns the base that precedes the buffered records, if the records before them were trimmed.
-  std::optional<proto::LogBase> take_base() { return std::exchange(base_, std::nullopt); }
+  // Returns, once, the base that precedes the buffered records, if it is after `sent_index`. Fails if the records
+  // before it are not known to be trimmed; the refill is then unusable. `trim_index` and `commit_index` are the lease
+  // holder's.
+  Result<std::optional<proto::LogBase>> take_base(std::uint64_t sent_index, std::uint64_t trim_index,
+                                                  std::uint64_t commit_index);
   // Discards the records before `index`. Returns null unless record `index` has arrived.
   const LogRecord* find_record(std::uint64_t index);
 
  private:
+  const LogDirectory& directory_;
   std::function<void()> handle_input_;
   std::optional<proto::LogBase> base_;
   std::deque<LogRecordPtr> records_;

@@ -13,9 +13,9 @@ namespace {
 constexpr int kMaxRetiredNames = 1000;
 
 bool has_role(const proto::Topology& topology, const std::string& name) {
-  return contains_name(topology.log_members(), name) || topology.log_learner() == name ||
-         std::ranges::any_of(topology.shards(),
-                             [&](const proto::Shard& shard) { return is_shard_assigned(shard, name); });
+  return is_log_assigned(topology, name) || std::ranges::any_of(topology.shards(), [&](const proto::Shard& shard) {
+           return is_shard_assigned(shard, name);
+         });
 }
 
 // Returns the eligible server other than a log member that has the fewest shards, or an empty name.

@@ -113,8 +113,7 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
     history_.add_sample(get_commit_sample());
     adopt_topology();
     for (const proto::Server& server : topology_->servers()) {
-      const std::string address = directory_.find_address(server.name());
-      monitors_.at(server.name()).update_address(address.empty() ? server.address() : address);
+      monitors_.at(server.name()).update_address(directory_.resolve_address(server));
     }
     if (is_planning_ || !log_.can_change_topology()) return;
     is_planning_ = true;
@@ -170,7 +169,7 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
     ClusterView view{.options = options_,
                      .topology = topology_,
                      .present_servers = directory_.get_present_servers(),
-                     .trim_index = trim_index_};
+                     .trim_index = std::max(trim_index_, directory_.get_highest_base_index())};
     for (const auto& [name, monitor] : monitors_) {
       ServerView& server = view.servers[name] = monitor.create_view();
       server.is_log_current = log_.is_replica_current(name);
@@ -180,9 +179,6 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
     }
     const Instant now = loop_.get_time();
     for (const Instant time : shard_creation_times_) view.shard_ages.push_back(now - time);
-    for (const auto& [address, replica] : directory_.get_replicas()) {
-      view.trim_index = std::max(view.trim_index, replica.notice.base_index());
-    }
     return view;
   }
 

@@ -394,7 +394,7 @@ void LogReplica::detect_obsolete_log() {
   if (is_verified_ || is_verifying_ || state_.has_lost_state() || !is_safeguard_enabled("obsolete_log")) return;
   const proto::Topology& topology = *announced_topology_;
   // A record that is not yet committed may have made the learner a member.
-  if (contains_name(topology.log_members(), identity_.name) || topology.log_learner() == identity_.name) return;
+  if (is_log_assigned(topology, identity_.name)) return;
   const TopologyPtr stored_topology = index_.find_topology(index_.get_last().index);
   if (stored_topology && stored_topology->index() >= topology.index()) return;
   count_probe("log_found_obsolete");

@@ -53,8 +53,7 @@ class ModelCluster {
       if (server.outage_duration > 0s) continue;
       state.is_connected = true;
       state.is_healthy = !server.is_lagging;
-      state.is_log_current =
-          server.is_log_current && (contains_name(topology.log_members(), name) || topology.log_learner() == name);
+      state.is_log_current = server.is_log_current && is_log_assigned(topology, name);
       state.address = name + ":1";
       state.status = create_status(name, server);
       proto::Server& present = view.present_servers.emplace_back();
