@@ -1,10 +1,10 @@
 #pragma once
 
-#include <algorithm>
+#include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
-#include "common/time.h"
 #include "protocol/channel_server.h"
 
 namespace tillerkv {
@@ -13,73 +13,48 @@ namespace tillerkv {
 // election may start; safety rests on the promised epoch alone.
 class LeaseState {
  public:
-  explicit LeaseState(Duration duration) : duration_(duration) {}
+  struct Handlers {
+    // is_vacant or get_standbys may have changed.
+    std::function<void()> handle_change;
+    // An append that is still arriving has renewed the lease.
+    std::function<void()> handle_partial_append;
+  };
+
+  LeaseState(EventLoop& loop, const ChannelServer& channels, Duration duration, Handlers handlers);
 
   bool is_vacant() const { return is_released_ || channel_id_ == 0 || is_expired_; }
-  bool is_expired() const { return is_expired_; }
   // The channel on which the holder last renewed; 0 if it has closed.
   ChannelId get_channel_id() const { return channel_id_; }
   const std::vector<std::string>& get_standbys() const { return standbys_; }
 
-  void start_epoch() { is_released_ = false; }
-
-  // `silence` is for how long the holder has not heard from a quorum.
-  void renew_lease(ChannelId channel_id, Instant now, Duration silence) {
-    channel_id_ = channel_id;
-    renewal_time_ = now;
-    silence_ = silence;
-    expiry_ = std::max(expiry_, now - silence + duration_);
-    is_expired_ = is_expired_ && now >= expiry_;
-  }
-
-  // Renews the lease as the last renewal did, while the holder's next message is still arriving.
-  void repeat_renewal(Instant now) { renew_lease(channel_id_, now, silence_); }
-
-  // Returns the delay until the next call of check_expiry.
-  Duration schedule_check(Instant now) {
-    check_time_ = std::clamp(expiry_, now, now + duration_ / kChecksPerLease);
-    return check_time_ - now;
-  }
-
-  // A check that is late shows that this process did not run, and so could not receive. That time does not count.
-  void check_expiry(Instant now) {
-    const Duration delay = now - std::max(check_time_, renewal_time_);
-    if (delay > duration_ / kChecksPerLease) expiry_ += delay;
-    is_expired_ = now >= expiry_;
-  }
-
+  void start_epoch();
+  // `silence` is for how long the holder has received no reply from a quorum.
+  void renew_lease(ChannelId channel_id, Duration silence = {});
   // `successor` may be empty.
-  void release_lease(const std::string& successor) {
-    is_released_ = true;
-    if (successor.empty()) return;
-    std::erase(standbys_, successor);
-    standbys_.insert(standbys_.begin(), successor);
-  }
-
-  void handle_channel_close(ChannelId channel_id) {
-    if (channel_id == channel_id_) channel_id_ = 0;
-  }
-
-  // Returns true if the list changed.
-  template <typename Addresses>
-  bool set_standbys(const Addresses& addresses) {
-    if (std::equal(addresses.begin(), addresses.end(), standbys_.begin(), standbys_.end())) return false;
-    standbys_.assign(addresses.begin(), addresses.end());
-    return true;
-  }
+  void release_lease(const std::string& successor);
+  void set_standbys(const google::protobuf::RepeatedPtrField<std::string>& addresses);
+  void handle_channel_close(ChannelId channel_id);
 
  private:
-  static constexpr int kChecksPerLease = 8;
+  void extend_lease(Instant now);
+  std::uint64_t count_received_bytes() const;
+  void schedule_check(Instant now);
+  void check_expiry();
 
+  EventLoop& loop_;
+  const ChannelServer& channels_;
   Duration duration_;
+  Handlers handlers_;
   Instant expiry_;
   Instant renewal_time_;
   Instant check_time_;
   Duration silence_{};
   bool is_expired_ = true;
-  ChannelId channel_id_ = 0;
   bool is_released_ = false;
+  ChannelId channel_id_ = 0;
+  std::uint64_t received_bytes_ = 0;  // On that channel, at the last renewal or check.
   std::vector<std::string> standbys_;
+  std::unique_ptr<Timer> check_timer_;
 };
 
 }  // namespace tillerkv

@@ -7,6 +7,14 @@
 
 namespace tillerkv {
 
+proto::LogBase create_base(const RecordHeader& header, const proto::Topology* topology) {
+  proto::LogBase base;
+  encode_point(header.get_point(), *base.mutable_point());
+  base.set_history_time_ms(header.history_time_ms);
+  if (topology) *base.mutable_topology() = *topology;
+  return base;
+}
+
 const RecordHeader& LogIndex::get_header(std::uint64_t index) const {
   return index == base_.index ? base_ : get_entry(index).header;
 }
@@ -25,11 +33,7 @@ TopologyPtr LogIndex::find_topology(std::uint64_t index) const {
 }
 
 proto::LogBase LogIndex::describe_base(std::uint64_t index) const {
-  proto::LogBase base;
-  encode_point(get_header(index).get_point(), *base.mutable_point());
-  base.set_history_time_ms(get_header(index).history_time_ms);
-  *base.mutable_topology() = *find_topology(index);
-  return base;
+  return create_base(get_header(index), find_topology(index).get());
 }
 
 void LogIndex::describe_log(proto::LogStatus& status) const {

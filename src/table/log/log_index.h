@@ -9,6 +9,9 @@
 
 namespace tillerkv {
 
+// Returns the state after the record of `header`. `topology` may be null.
+proto::LogBase create_base(const RecordHeader& header, const proto::Topology* topology);
+
 // A replica's log as it will be once all queued writes are durable: every header, and the newest records.
 // It holds the records after get_base().index, through get_last().index.
 class LogIndex {

@@ -18,14 +18,6 @@ bool is_base_record(const LogRecord& record) {
   return is_base;
 }
 
-proto::LogBase create_base(const RecordHeader& header, const proto::Topology* topology) {
-  proto::LogBase base;
-  encode_point(header.get_point(), *base.mutable_point());
-  base.set_history_time_ms(header.history_time_ms);
-  if (topology) *base.mutable_topology() = *topology;
-  return base;
-}
-
 // Builds the index from the stored records. Until the state's base is known, a log that does not start with a base
 // record or the first record has a provisional base without an epoch or a topology.
 void replay_record(LogIndex& index, const LogRecordPtr& record, std::size_t cache_bytes) {

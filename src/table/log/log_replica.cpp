@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "table/log/request_validation.h"
 
 namespace tillerkv {
 namespace {
@@ -9,26 +10,8 @@ namespace {
 constexpr Duration kIdleTimeout = 3s;
 constexpr Duration kTickInterval = 100ms;
 constexpr Duration kObsoleteCheckDelay = 20ms;
-// The standbys hear of a change first: waking every other node would delay the election that they run.
-constexpr Duration kNoticeDelay = 10ms;
-// A holder that sends this much between two checks of the lease is in the middle of an append.
-constexpr std::uint64_t kMinTransferBytes = 4096;
 // One lease holder's window is far smaller; this bounds what successive holders queue on a stalled disk.
 constexpr std::size_t kMaxPendingBytes = std::size_t{128} << 20;
-// Far above any epoch, index or version that a cluster reaches, and far below an overflow.
-constexpr std::uint64_t kMaxPosition = std::uint64_t{1} << 62;
-
-bool is_admin_message(const proto::Message& message) {
-  return message.has_initialize_request() || message.has_trust_request() || message.has_follow_request() ||
-         (message.has_vote_request() && message.vote_request().phase() == proto::VoteRequest::STATUS);
-}
-
-// A promise of the highest epoch would prevent every later election, so from 2^62 on epochs grow only in small steps.
-Result<void> validate_epoch(std::uint64_t epoch, std::uint64_t promised_epoch) {
-  const std::uint64_t max_epoch = std::max(kMaxPosition, promised_epoch + (std::uint64_t{1} << 20));
-  if (epoch <= max_epoch) return {};
-  return make_error(ErrorCode::protocol_error, "epoch {} exceeds the limit of {}", epoch, max_epoch);
-}
 
 }  // namespace
 
@@ -41,17 +24,17 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
       index_(std::move(log.index)),
       commit_index_(std::max(index_.get_base().index, std::min(index_.get_last().index, kGenesisPoint.index))),
       is_verified_(log.is_verified),
-      lease_(options.lease_duration),
       disk_(host, loop, std::move(log.storage), std::move(log.marker), identity.incarnation, log.is_verified),
       channels_(host, loop, Service::log, identity, kIdleTimeout, Role::admin,
                 {.handle_message = std::bind_front(&LogReplica::handle_message, this),
                  .handle_close = std::bind_front(&LogReplica::handle_close, this)}),
       publisher_(loop, channels_, index_, disk_, commit_index_),
-      broadcaster_(channels_),
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
-      lease_timer_(loop.create_timer([this] { check_lease(); })),
-      standby_notice_timer_(loop.create_timer([this] { send_notice(false); })),
-      notice_timer_(loop.create_timer([this] { send_notice(true); })),
+      lease_(loop, channels_, options.lease_duration,
+             {.handle_change = [this] { broadcaster_.schedule_notice(); },
+              // The reply tells the holder that its append is arriving.
+              .handle_partial_append = [this] { reply_timer_->start(Duration::zero()); }}),
+      broadcaster_(loop, channels_, [this](proto::LogNotice& notice) { return describe_notice(notice); }),
       obsolete_check_timer_(loop.create_timer([this] { detect_obsolete_log(); })),
       reply_timer_(loop.create_timer(
           [this] { channels_.send_message(lease_.get_channel_id(), create_append_reply(state_.promised_epoch())); })) {
@@ -59,32 +42,16 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
 }
 
 Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::Message& message) {
-  if (message.has_follow_progress()) {
-    const CommitPoint hint = decode_point(message.follow_progress().commit_hint());
-    if (channel.get_peer_role() == Role::server && index_.contains_position(hint.epoch, hint.index)) {
-      if (hint.index > commit_index_) count_probe("commit_advanced_by_read");
-      advance_commit(hint.index);
-    }
-    publisher_.handle_progress(id, message.follow_progress().consumed_bytes());
-    return {};
-  }
-  if (!is_admin_message(message) &&
-      (channel.get_peer_role() != Role::server || channel.get_peer().cluster_id().empty())) {
-    return make_error(ErrorCode::permission_denied, "only a server of cluster {} may use the lease and the log",
-                      quote_key(identity_.cluster_id));
-  }
+  RETURN_IF_ERROR(validate_log_request(message, channel, identity_.cluster_id, state_.promised_epoch()));
   switch (message.body_case()) {
     case proto::Message::kAppendRequest:
-      RETURN_IF_ERROR(validate_epoch(message.append_request().epoch(), state_.promised_epoch()));
       return handle_append(id, *message.mutable_append_request());
     case proto::Message::kVoteRequest:
-      RETURN_IF_ERROR(validate_epoch(message.vote_request().epoch(), state_.promised_epoch()));
       handle_vote(id, message.vote_request());
       return {};
     case proto::Message::kReleaseRequest:
       if (is_granted_to(message.release_request().epoch(), message.release_request().holder())) {
         lease_.release_lease(message.release_request().successor());
-        schedule_notice();
       }
       return {};
     case proto::Message::kFetchRequest:
@@ -92,9 +59,12 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
       return {};
     case proto::Message::kFollowRequest:
       return publisher_.add_follower(id, message.follow_request());
+    case proto::Message::kFollowProgress:
+      if (channel.get_peer_role() == Role::server) handle_commit_hint(message.follow_progress().commit_hint());
+      publisher_.handle_progress(id, message.follow_progress().consumed_bytes());
+      return {};
     case proto::Message::kNoticeRequest:
       broadcaster_.add_subscriber(id, channel.get_peer(), message.notice_request().is_node());
-      standby_notice_timer_->start(Duration::zero());
       return {};
     case proto::Message::kPing:
       channel.send_message(message);
@@ -103,7 +73,7 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
       return handle_initialize(id, message.initialize_request().topology());
     case proto::Message::kTrustRequest:
       LOG_WARNING("an operator declared the disk trusted at last_index={}", index_.get_last().index);
-      become_verified();
+      mark_verified();
       disk_.wait_until_durable([this, id] { send_status(id, 0, true, true); });
       return {};
     default:
@@ -114,7 +84,6 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
 void LogReplica::handle_close(ChannelId id) {
   publisher_.remove_follower(id);
   broadcaster_.remove_subscriber(id);
-  if (id == lease_.get_channel_id()) schedule_notice();
   lease_.handle_channel_close(id);
 }
 
@@ -122,9 +91,8 @@ void LogReplica::handle_tick() {
   tick_timer_->start(kTickInterval);
   trim_log();
   update_lag();
-  broadcaster_.update_presence();
   publisher_.schedule_publication();
-  send_notice(true);
+  broadcaster_.send_periodic_notice();
 }
 
 bool LogReplica::is_granted_to(std::uint64_t epoch, const proto::Holder& holder) const {
@@ -141,7 +109,7 @@ void LogReplica::handle_vote(ChannelId id, const proto::VoteRequest& request) {
       return handle_grant(id, request);
     case proto::VoteRequest::RECHECK: {
       const bool is_granted = is_granted_to(request.epoch(), request.holder());
-      if (is_granted) renew_lease(id);
+      if (is_granted) lease_.renew_lease(id);
       return send_status(id, request.request_id(), is_granted, false);
     }
     default:
@@ -154,7 +122,7 @@ void LogReplica::handle_grant(ChannelId id, const proto::VoteRequest& request) {
     promise_epoch(request.epoch(), request.holder());
   }
   if (!is_granted_to(request.epoch(), request.holder())) return send_status(id, request.request_id(), false, false);
-  renew_lease(id);
+  lease_.renew_lease(id);
   disk_.wait_until_durable([this, id, request] {
     send_status(id, request.request_id(), is_granted_to(request.epoch(), request.holder()), true);
   });
@@ -166,33 +134,6 @@ void LogReplica::promise_epoch(std::uint64_t epoch, const proto::Holder& holder)
   save_state();
   alignment_ = {};
   lease_.start_epoch();
-  schedule_notice();
-}
-
-void LogReplica::renew_lease(ChannelId id, Duration silence) {
-  const Instant now = loop_.get_time();
-  const bool was_vacant = lease_.is_vacant();
-  lease_.renew_lease(id, now, silence);
-  holder_bytes_ = count_holder_bytes();
-  if (was_vacant != lease_.is_vacant()) schedule_notice();
-  if (!lease_timer_->is_pending()) lease_timer_->start(lease_.schedule_check(now));
-}
-
-std::uint64_t LogReplica::count_holder_bytes() const {
-  const Channel* channel = channels_.find_channel(lease_.get_channel_id());
-  return channel ? channel->get_received_bytes() : 0;
-}
-
-void LogReplica::check_lease() {
-  const Instant now = loop_.get_time();
-  // One large append can take longer than the lease. The reply tells the holder that it is arriving.
-  if (const std::uint64_t bytes = count_holder_bytes();
-      bytes >= std::exchange(holder_bytes_, bytes) + kMinTransferBytes) {
-    lease_.repeat_renewal(now);
-    reply_timer_->start(Duration::zero());
-  }
-  lease_.check_expiry(now);
-  lease_.is_expired() ? schedule_notice() : lease_timer_->start(lease_.schedule_check(now));
 }
 
 Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& request) {
@@ -209,8 +150,8 @@ Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& reque
   if (epoch > state_.promised_epoch() || (request.has_holder() && !is_granted_to(epoch, request.holder()))) {
     promise_epoch(epoch, request.holder());
   }
-  renew_lease(id, std::chrono::milliseconds(request.silence_ms()));
-  if (request.has_holder() && lease_.set_standbys(request.standbys())) schedule_notice();
+  lease_.renew_lease(id, std::chrono::milliseconds(request.silence_ms()));
+  if (request.has_holder()) lease_.set_standbys(request.standbys());
 
   bool is_refused = false;
   if (!request.needs_status()) {
@@ -238,11 +179,8 @@ Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& reque
 }
 
 Result<void> LogReplica::install_base(const proto::LogBase& base) {
+  RETURN_IF_ERROR(validate_base_position(base, state_.promised_epoch()));
   const CommitPoint point = decode_point(base.point());
-  if (point.epoch > state_.promised_epoch() || std::max(point.index, point.version) > kMaxPosition) {
-    return make_error(ErrorCode::protocol_error, "base ({}, {}) with version {} is invalid in epoch {}", point.epoch,
-                      point.index, point.version, state_.promised_epoch());
-  }
   if (point.index <= commit_index_ || index_.contains_position(point.epoch, point.index)) return {};
   RETURN_IF_ERROR(validate_topology(base.topology()));
   count_probe("log_reset_to_base");
@@ -301,9 +239,15 @@ void LogReplica::record_match(std::uint64_t index) {
   });
 }
 
+void LogReplica::handle_commit_hint(const proto::CommitPoint& hint) {
+  if (!index_.contains_position(hint.epoch(), hint.index())) return;
+  if (hint.index() > commit_index_) count_probe("commit_advanced_by_read");
+  advance_commit(hint.index());
+}
+
 void LogReplica::advance_commit(std::uint64_t index) {
   if (index <= commit_index_) return;
-  if (index_.find_topology(index) != index_.find_topology(commit_index_)) schedule_notice();
+  if (index_.find_topology(index) != index_.find_topology(commit_index_)) broadcaster_.schedule_notice();
   commit_index_ = index;
   publisher_.schedule_publication();
 }
@@ -361,10 +305,10 @@ Result<void> LogReplica::handle_initialize(ChannelId id, const proto::Topology& 
 }
 
 void LogReplica::verify_if_caught_up() {
-  if (alignment_.verify_index != 0 && alignment_.durable_index >= alignment_.verify_index) become_verified();
+  if (alignment_.verify_index != 0 && alignment_.durable_index >= alignment_.verify_index) mark_verified();
 }
 
-void LogReplica::become_verified() {
+void LogReplica::mark_verified() {
   if (is_verified_ || std::exchange(is_verifying_, true)) return;
   if (state_.has_lost_state()) {
     state_.set_has_lost_state(false);
@@ -441,13 +385,7 @@ void LogReplica::send_status(ChannelId id, std::uint64_t request_id, bool is_gra
   channels_.send_message(id, message);
 }
 
-void LogReplica::schedule_notice() {
-  if (!standby_notice_timer_->is_pending()) standby_notice_timer_->start(Duration::zero());
-  if (!notice_timer_->is_pending()) notice_timer_->start(kNoticeDelay);
-}
-
-void LogReplica::send_notice(bool is_for_all) {
-  proto::LogNotice notice;
+TopologyPtr LogReplica::describe_notice(proto::LogNotice& notice) const {
   notice.set_promised_epoch(state_.promised_epoch());
   notice.set_holder_address(state_.holder().address());
   notice.set_is_vacant(lease_.is_vacant());
@@ -459,7 +397,7 @@ void LogReplica::send_notice(bool is_for_all) {
   const TopologyPtr newest_topology = index_.find_topology(index_.get_last().index);
   if (newest_topology) notice.set_newest_topology_index(newest_topology->index());
   notice.set_is_member(newest_topology && contains_name(newest_topology->log_members(), identity_.name));
-  broadcaster_.send_notice(notice, index_.find_topology(commit_index_), is_for_all);
+  return index_.find_topology(commit_index_);
 }
 
 }  // namespace tillerkv

@@ -40,14 +40,12 @@ class LogReplica {
   void handle_grant(ChannelId id, const proto::VoteRequest& request);
   bool is_granted_to(std::uint64_t epoch, const proto::Holder& holder) const;
   void promise_epoch(std::uint64_t epoch, const proto::Holder& holder);
-  void renew_lease(ChannelId id, Duration silence = {});
-  std::uint64_t count_holder_bytes() const;
-  void check_lease();
 
   Result<void> handle_append(ChannelId id, proto::AppendRequest& request);
   Result<void> install_base(const proto::LogBase& base);
   Result<bool> store_records(proto::AppendRequest& request);
   void record_match(std::uint64_t index);
+  void handle_commit_hint(const proto::CommitPoint& hint);
   void advance_commit(std::uint64_t index);
   proto::Message create_append_reply(std::uint64_t epoch) const;
   void handle_fetch(ChannelId id, const proto::FetchRequest& request);
@@ -55,14 +53,13 @@ class LogReplica {
 
   Result<void> handle_initialize(ChannelId id, const proto::Topology& topology);
   void verify_if_caught_up();
-  void become_verified();
+  void mark_verified();
   void detect_obsolete_log();
   void update_lag();
 
   void describe_replica(proto::LogStatus& status) const;
   void send_status(ChannelId id, std::uint64_t request_id, bool is_granted, bool needs_shards);
-  void schedule_notice();
-  void send_notice(bool is_for_all);
+  TopologyPtr describe_notice(proto::LogNotice& notice) const;
   void save_state() { disk_.save_state(state_.SerializeAsString()); }
 
   EventLoop& loop_;
@@ -75,8 +72,6 @@ class LogReplica {
   bool is_verified_;
   bool is_verifying_ = false;
   Alignment alignment_;
-  LeaseState lease_;
-  std::uint64_t holder_bytes_ = 0;  // Received on the holder's channel, at the last renewal or check.
   TopologyPtr announced_topology_;
   CommitPoint announced_point_;  // Its epoch is 0 if only its index is known.
   ReplicationLag lag_;
@@ -84,11 +79,9 @@ class LogReplica {
   LogDisk disk_;
   ChannelServer channels_;
   LogPublisher publisher_;
-  NoticeBroadcaster broadcaster_;
   std::unique_ptr<Timer> tick_timer_;
-  std::unique_ptr<Timer> lease_timer_;
-  std::unique_ptr<Timer> standby_notice_timer_;
-  std::unique_ptr<Timer> notice_timer_;
+  LeaseState lease_;
+  NoticeBroadcaster broadcaster_;
   std::unique_ptr<Timer> obsolete_check_timer_;
   std::unique_ptr<Timer> reply_timer_;
 };

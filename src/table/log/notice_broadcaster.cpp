@@ -4,15 +4,38 @@
 #include <set>
 
 namespace tillerkv {
+namespace {
+
+// The standbys receive a change first: waking every other node would delay the election that they run.
+constexpr Duration kBroadcastDelay = 10ms;
+
+}  // namespace
+
+NoticeBroadcaster::NoticeBroadcaster(EventLoop& loop, const ChannelServer& channels, NoticeSource describe_notice)
+    : channels_(channels),
+      describe_notice_(std::move(describe_notice)),
+      standby_timer_(loop.create_timer([this] { send_notice(/*is_for_all=*/false); })),
+      broadcast_timer_(loop.create_timer([this] { send_notice(/*is_for_all=*/true); })) {}
 
 void NoticeBroadcaster::add_subscriber(ChannelId id, const proto::Hello& peer, bool is_node) {
   Subscriber& subscriber = subscribers_[id] = {.is_node = is_node};
   subscriber.server.set_name(peer.name());
   subscriber.server.set_address(peer.address());
   is_presence_stale_ = true;
+  standby_timer_->start(Duration::zero());
 }
 
 void NoticeBroadcaster::remove_subscriber(ChannelId id) { is_presence_stale_ |= subscribers_.erase(id) > 0; }
+
+void NoticeBroadcaster::schedule_notice() {
+  if (!standby_timer_->is_pending()) standby_timer_->start(Duration::zero());
+  if (!broadcast_timer_->is_pending()) broadcast_timer_->start(kBroadcastDelay);
+}
+
+void NoticeBroadcaster::send_periodic_notice() {
+  update_presence();
+  send_notice(/*is_for_all=*/true);
+}
 
 void NoticeBroadcaster::update_presence() {
   if (!std::exchange(is_presence_stale_, false)) return;
@@ -32,7 +55,9 @@ void NoticeBroadcaster::update_presence() {
   }
 }
 
-void NoticeBroadcaster::send_notice(const proto::LogNotice& notice, const TopologyPtr& topology, bool is_for_all) {
+void NoticeBroadcaster::send_notice(bool is_for_all) {
+  proto::LogNotice notice;
+  const TopologyPtr topology = describe_notice_(notice);
   std::string topology_bytes;
   for (auto& [id, subscriber] : subscribers_) {
     const bool is_new = subscriber.presence_generation == 0;

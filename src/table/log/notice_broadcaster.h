@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <map>
+#include <memory>
 
 #include "protocol/channel_server.h"
 #include "protocol/topology.h"
@@ -10,14 +12,17 @@ namespace tillerkv {
 // Sends a replica's notices to its subscribers, with the topology and the presence list only when they changed.
 class NoticeBroadcaster {
  public:
-  explicit NoticeBroadcaster(const ChannelServer& channels) : channels_(channels) {}
+  // Sets the fields of a notice other than its topology and presence. Returns the committed topology, or null.
+  using NoticeSource = std::function<TopologyPtr(proto::LogNotice&)>;
+
+  NoticeBroadcaster(EventLoop& loop, const ChannelServer& channels, NoticeSource describe_notice);
 
   void add_subscriber(ChannelId id, const proto::Hello& peer, bool is_node);
   void remove_subscriber(ChannelId id);
-  // `topology` may be null. Without `is_for_all`, it goes only to the standbys and to new subscribers.
-  void send_notice(const proto::LogNotice& notice, const TopologyPtr& topology, bool is_for_all);
-  // Lets the next notice carry the present subscribers. Calling it periodically limits the cost of mass reconnects.
-  void update_presence();
+  // Announces a change to the standbys in this loop iteration, and shortly afterwards to all subscribers.
+  void schedule_notice();
+  // Sends a notice to all subscribers. Only these update the presence list, which limits the cost of mass reconnects.
+  void send_periodic_notice();
 
  private:
   struct Subscriber {
@@ -27,11 +32,18 @@ class NoticeBroadcaster {
     std::uint64_t presence_generation = 0;  // 0 before the first notice.
   };
 
+  void update_presence();
+  // Without `is_for_all`, it goes only to the standbys and to new subscribers.
+  void send_notice(bool is_for_all);
+
   const ChannelServer& channels_;
+  NoticeSource describe_notice_;
   std::map<ChannelId, Subscriber> subscribers_;
   proto::Presence presence_;
   std::uint64_t presence_generation_ = 1;
   bool is_presence_stale_ = false;
+  std::unique_ptr<Timer> standby_timer_;
+  std::unique_ptr<Timer> broadcast_timer_;
 };
 
 }  // namespace tillerkv
