@@ -14,7 +14,7 @@ constexpr Duration kRetryDelay = 20ms;
 
 ClientLoader::ClientLoader(EventLoop& loop, Store& store, const CommitPoint& commit_point,
                            std::function<void()> handle_loaded)
-    : store_(store),
+    : reader_(store),
       commit_point_(commit_point),
       handle_loaded_(std::move(handle_loaded)),
       read_timer_(loop.create_timer([this] { start_reads(); })),
@@ -121,10 +121,7 @@ void ClientLoader::read_overflow_range(const std::string& client_id, const KeyRa
 void ClientLoader::send_read(proto::ReadRequest request, Store::ReadCallback callback) {
   encode_point(commit_point_, *request.mutable_known_point());
   request.set_timeout_ms(to_milliseconds(kReadTimeout));
-  store_.read_rows(std::move(request), [lifetime = std::weak_ptr(lifetime_),
-                                        callback = std::move(callback)](proto::ReadReply& reply) mutable {
-    if (!lifetime.expired()) callback(reply);
-  });
+  reader_.read_rows(std::move(request), std::move(callback));
 }
 
 void ClientLoader::retry_later(const std::string& client_id) {

@@ -9,7 +9,7 @@
 
 #include "leader/pending_request.h"
 #include "leader/resolver.h"
-#include "store/store.h"
+#include "leader/scoped_reader.h"
 
 namespace tillerkv {
 
@@ -45,7 +45,7 @@ class ClientLoader {
   void retry_later(const std::string& client_id);
   void finish_client(const std::string& client_id);
 
-  Store& store_;
+  ScopedReader reader_;
   const CommitPoint& commit_point_;
   std::function<void()> handle_loaded_;
   absl::node_hash_map<std::string, LoadedClient> clients_;
@@ -54,8 +54,6 @@ class ClientLoader {
   std::unique_ptr<Timer> read_timer_;
   std::unique_ptr<Timer> retry_timer_;
   std::vector<std::string> failed_ids_;
-  // Expires with the loader, which reads in flight may outlive.
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 
 }  // namespace tillerkv

@@ -13,7 +13,7 @@ constexpr Duration kRetryDelay = 100ms;
 
 ClientPreloader::ClientPreloader(EventLoop& loop, Store& store, const LeaderOptions& options, ClientCache& cache,
                                  const CommitPoint& base)
-    : store_(store),
+    : reader_(store),
       cache_(cache),
       base_(base),
       remaining_row_count_(options.max_cached_clients),
@@ -29,9 +29,7 @@ void ClientPreloader::read_rows() {
   range.set_begin(remaining_range_.begin);
   range.set_end(remaining_range_.end);
   range.set_limit(kRowsPerRead);
-  store_.read_rows(std::move(request), [this, lifetime = std::weak_ptr(lifetime_)](proto::ReadReply& reply) {
-    if (!lifetime.expired()) handle_reply(reply);
-  });
+  reader_.read_rows(std::move(request), [this](const proto::ReadReply& reply) { handle_reply(reply); });
 }
 
 void ClientPreloader::handle_reply(const proto::ReadReply& reply) {

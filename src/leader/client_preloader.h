@@ -4,7 +4,7 @@
 
 #include "leader/client_cache.h"
 #include "leader/leader_options.h"
-#include "store/store.h"
+#include "leader/scoped_reader.h"
 
 namespace tillerkv {
 
@@ -20,14 +20,12 @@ class ClientPreloader {
   void read_rows();
   void handle_reply(const proto::ReadReply& reply);
 
-  Store& store_;
+  ScopedReader reader_;
   ClientCache& cache_;
   CommitPoint base_;
   std::size_t remaining_row_count_;
   KeyRange remaining_range_;
   std::unique_ptr<Timer> read_timer_;
-  // Expires with the preloader, which a read in flight may outlive.
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 
 }  // namespace tillerkv
