@@ -9,8 +9,8 @@
 
 #include "protocol/latency_histogram.h"
 #include "runtime/host.h"
-#include "table/log/log_storage.h"
 #include "table/log/restart_marker.h"
+#include "table/log/storage/log_storage.h"
 
 namespace tillerkv {
 

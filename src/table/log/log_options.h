@@ -3,7 +3,7 @@
 #include <string>
 
 #include "common/time.h"
-#include "table/log/log_storage.h"
+#include "table/log/storage/log_storage.h"
 
 namespace tillerkv {
 

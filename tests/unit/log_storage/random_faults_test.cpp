@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "table/log/log_storage.h"
+#include "table/log/storage/log_storage.h"
 #include "tests/support/simulated_host.h"
 #include "tests/unit/log_storage/test_log.h"
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "table/log/log_storage.h"
+#include "table/log/storage/log_storage.h"
 
 namespace tillerkv {
 

@@ -4,7 +4,7 @@
 #include <deque>
 #include <set>
 
-#include "table/log/log_storage.h"
+#include "table/log/storage/log_storage.h"
 #include "table/log/storage/manifest.h"
 #include "table/log/storage/record_index.h"
 #include "table/log/storage/segment_pool.h"

@@ -1,4 +1,4 @@
-#include "table/log/log_storage.h"
+#include "table/log/storage/log_storage.h"
 
 #include "table/log/storage/segmented_log.h"
 
