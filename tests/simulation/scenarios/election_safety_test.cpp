@@ -210,11 +210,7 @@ TEST_F(MemberDiscoveryTest, ElectionFindsMemberThatOnlyLostLogsNamed) {
   intercept_frames(FrameAction::postpone, [this](const SimulatedFrame& frame) {
     return has_records(frame) && frame.target_address == get_table(0).address;
   });
-  proto::AdminRequest request;
-  request.mutable_replace_log()->set_old_name(get_table(1).name);
-  request.mutable_replace_log()->set_new_name(get_table(3).name);
-  get_monitor().send_admin_request(get_leader(), request, [](const auto& result) { EXPECT_TRUE(is_success(result)); });
-  wait_until([&] { return !contains_name(get_monitor().get_topology().log_members(), get_table(1).name); });
+  replace_log_member(get_table(1), get_table(3));
   require_value(wait_for(set_value(connect_client(get_follower()), "item", "confirmed")));
 
   // The nodes are configured with tables 0 to 2, and the log of table 0 ends before the replacement.
@@ -236,12 +232,7 @@ class MembershipSafetyTest : public Scenario {
     start_cluster(options, /*has_workload=*/false);
     for (const Machine& table : get_cluster().get_tables()) copies_.push_back(SimulatedCluster::copy_disk(table));
     for (const int index : {0, 1}) {
-      proto::AdminRequest request;
-      request.mutable_replace_log()->set_old_name(get_table(index).name);
-      request.mutable_replace_log()->set_new_name(get_table(index + 3).name);
-      get_monitor().send_admin_request(get_leader(), request,
-                                       [](const auto& result) { EXPECT_TRUE(is_success(result)); });
-      wait_until([&] { return !contains_name(get_monitor().get_topology().log_members(), get_table(index).name); });
+      replace_log_member(get_table(index), get_table(index + 3));
       run_for(500ms);
     }
   }
@@ -282,10 +273,7 @@ TEST_F(MembershipSafetyTest, LearnerThatLagsAfterPowerLossKeepsItsIntactDisk) {
   intercept_frames(FrameAction::postpone, [this](const SimulatedFrame& frame) {
     return has_records(frame) && frame.target_address == get_table(0).address;
   });
-  proto::AdminRequest request;
-  request.mutable_replace_log()->set_old_name(get_table(2).name);
-  request.mutable_replace_log()->set_new_name(get_table(0).name);
-  get_monitor().send_admin_request(get_leader(), request, [](const auto& result) { EXPECT_TRUE(is_success(result)); });
+  start_log_replacement(get_table(2), get_table(0));
   wait_until([&] { return get_monitor().get_topology().log_learner() == get_table(0).name; });
   run_for(1s);
   EXPECT_EQ(get_monitor().get_topology().log_learner(), get_table(0).name);

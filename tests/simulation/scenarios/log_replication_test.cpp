@@ -235,11 +235,7 @@ TEST_F(LogReplicationTest, FollowerWithWaitingReadLeavesPausedRemoteSourceWithin
   ClusterOptions options = get_default_options();
   options.table_count = 4;
   start_cluster(options, /*has_workload=*/false);
-  proto::AdminRequest request;
-  request.mutable_replace_log()->set_old_name(get_table(0).name);
-  request.mutable_replace_log()->set_new_name(get_table(3).name);
-  get_monitor().send_admin_request(get_leader(), request, [](const auto& result) { EXPECT_TRUE(is_success(result)); });
-  wait_until([&] { return !contains_name(get_monitor().get_topology().log_members(), get_table(0).name); });
+  replace_log_member(get_table(0), get_table(3));
   std::vector<Database> databases;
   for (const Machine& node : get_cluster().get_nodes()) databases.push_back(connect_client(node));
   run_for(3s);

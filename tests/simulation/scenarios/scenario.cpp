@@ -4,6 +4,7 @@
 
 #include "common/bytes.h"
 #include "common/test_hooks.h"
+#include "protocol/topology.h"
 
 namespace tillerkv::simulation {
 namespace {
@@ -91,6 +92,18 @@ proto::NodeStatus Scenario::get_node_status(const Machine& node) {
   proto::Message request;
   request.mutable_node_status_request();
   return require_value(wait_for(send_request(node, std::move(request)))).node_status();
+}
+
+void Scenario::start_log_replacement(const Machine& old_table, const Machine& new_table) {
+  proto::AdminRequest request;
+  request.mutable_replace_log()->set_old_name(old_table.name);
+  request.mutable_replace_log()->set_new_name(new_table.name);
+  get_monitor().send_admin_request(get_leader(), request, [](const auto& result) { EXPECT_TRUE(is_success(result)); });
+}
+
+void Scenario::replace_log_member(const Machine& old_table, const Machine& new_table) {
+  start_log_replacement(old_table, new_table);
+  wait_until([&] { return !contains_name(get_monitor().get_topology().log_members(), old_table.name); });
 }
 
 Future<Version> Scenario::set_value(const Database& database, std::string_view key, std::string_view value) {
