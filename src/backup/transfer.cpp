@@ -49,7 +49,7 @@ Result<void> Transfer::add_progress(const TransferTotals& added) {
       const std::string share =
           expected_bytes_ == 0 ? "" : fmt::format(" ({}%)", 100 * totals_.byte_count / expected_bytes_);
       options_.report_progress(fmt::format("{} {} rows, {:.0f} MiB{}, {:.0f} MiB/s", verb_, totals_.row_count,
-                                           mebibytes, share, mebibytes / Seconds(now - start_time_).count()));
+                                           mebibytes, share, mebibytes / to_seconds(now - start_time_)));
     }
     if (options_.max_bytes_per_second == 0) return {};
     const Seconds cost(static_cast<double>(added.byte_count) / static_cast<double>(options_.max_bytes_per_second));

@@ -30,7 +30,10 @@ Candidacy::Candidacy(EventLoop& loop, EventLoop& index_loop, std::string address
       handlers_(std::move(handlers)),
       state_timer_(loop.create_timer([this] { handle_state_timer(); })),
       demotion_timer_(loop.create_timer([this] {
-        if (state_ == State::idle) discard_resolver();
+        if (state_ == State::idle) {
+          stop_following();
+          discard_resolver();
+        }
         update_following();
       })) {}
 
@@ -88,7 +91,7 @@ void Candidacy::handle_lease_acquired(const RecordHeader& epoch_start) {
 }
 
 void Candidacy::handle_log_gap(const RecordHeader& base) {
-  index_loop_.post([resolver = std::move(resolver_)] {});
+  discard_resolver();
   resolver_ = std::make_unique<Resolver>(options_, base, make_executor(index_loop_));
   preloader_.emplace(loop_, store_, options_, resolver_->get_client_cache(), base.get_point());
   serve_if_recovered();
@@ -107,8 +110,7 @@ void Candidacy::serve_if_recovered() {
   state_timer_->cancel();
   failure_count_ = 0;
   ++lease_count_;
-  store_.stop_following();
-  is_following_ = false;
+  stop_following();
   pipeline_ = std::make_unique<CommitPipeline>(loop_, store_, options_, *resolver_, handlers_.send_reply);
   handlers_.handle_leadership_change();
 }
@@ -145,6 +147,7 @@ void Candidacy::end_lease(const std::string& successor) {
   state_ = State::idle;
   if (pipeline_) {
     pipeline_.reset();
+    stop_following();
     discard_resolver();
     handlers_.handle_leadership_change();
   }
@@ -152,9 +155,12 @@ void Candidacy::end_lease(const std::string& successor) {
   schedule_election();
 }
 
-void Candidacy::discard_resolver() {
+void Candidacy::stop_following() {
   store_.stop_following();
   is_following_ = false;
+}
+
+void Candidacy::discard_resolver() {
   preloader_.reset();
   index_loop_.post([resolver = std::move(resolver_)] {});
 }

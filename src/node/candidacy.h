@@ -49,6 +49,7 @@ class Candidacy {
   void update_following();
   void serve_if_recovered();
   void end_lease(const std::string& successor);
+  void stop_following();
   void discard_resolver();
 
   EventLoop& loop_;

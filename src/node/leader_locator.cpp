@@ -28,12 +28,16 @@ LeaderLocator::LeaderLocator(EventLoop& loop, const Identity& identity, Store& s
   tick_timer_->start(kTickInterval);
 }
 
-void LeaderLocator::handle_view_change() {
+void LeaderLocator::connect_holders_and_standbys() {
   const LeaseView& view = store_.get_lease_view();
   for (const auto* addresses : {&view.holder_addresses, &view.standbys}) {
     for (const std::string& address : *addresses) connect_peer(address);
   }
-  for (const std::string& address : view.holder_addresses) {
+}
+
+void LeaderLocator::handle_view_change() {
+  connect_holders_and_standbys();
+  for (const std::string& address : store_.get_lease_view().holder_addresses) {
     if (const auto peer = peers_.find(address); peer != peers_.end()) peer->second.link->connect_now();
   }
 }
@@ -80,12 +84,9 @@ void LeaderLocator::send_report(const proto::PeerReport& report) {
 void LeaderLocator::handle_tick() {
   tick_timer_->start(kTickInterval);
   const Instant now = loop_.get_time();
-  const LeaseView& view = store_.get_lease_view();
-  for (const auto* addresses : {&view.holder_addresses, &view.standbys}) {
-    for (const std::string& address : *addresses) connect_peer(address);
-  }
+  connect_holders_and_standbys();
   connect_peer(route_.address);
-  if (!route_.address.empty() || view.is_vacant) routed_time_ = now;
+  if (!route_.address.empty() || store_.get_lease_view().is_vacant) routed_time_ = now;
   if (now - routed_time_ >= kRelaySearchInterval) {
     routed_time_ = now;
     const std::vector<std::string> addresses = store_.get_node_addresses();

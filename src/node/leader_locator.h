@@ -36,6 +36,7 @@ class LeaderLocator {
     bool operator==(const Route&) const = default;
   };
 
+  void connect_holders_and_standbys();
   void connect_peer(const std::string& address);
   Result<void> handle_message(Peer& peer, proto::Message& message);
   void handle_tick();

@@ -32,7 +32,7 @@ void CommitPacer::record_append(std::size_t bytes, bool is_saturated, Instant no
 }
 
 void CommitPacer::end_period(const Samples& samples, Instant now) {
-  const double seconds = Seconds(now - std::exchange(period_start_, now)).count();
+  const double seconds = to_seconds(now - std::exchange(period_start_, now));
   const double append_rate = static_cast<double>(appended_bytes_) / seconds;
   const bool was_limited = rate_limit_ > 0;
   const bool is_saturated = 2 * saturated_bytes_ > appended_bytes_;

@@ -124,9 +124,7 @@ void Election::handle_pre_vote(const std::string& name) {
   phase_ = Request::GRANT;
   deadline_ = loop_.get_time() + kGrantTimeout;
   for (const auto& [voter, status] : pre_votes_) epoch_ = std::max(epoch_, status.promised_epoch() + 1);
-  for (const auto& [voter, status] : pre_votes_) {
-    if (status.is_granted()) send_request(voter, Request::GRANT);
-  }
+  request_grants();
 }
 
 void Election::handle_grant(const std::string& name) {
@@ -199,8 +197,11 @@ void Election::handle_tick() {
     return handle_done(std::move(result_));
   }
   timer_->start(std::min(lease_duration_ / kRenewalsPerLease, deadline_ - loop_.get_time()));
-  if (phase_ != Request::GRANT) return;
   // A repeated request renews the grant.
+  if (phase_ == Request::GRANT) request_grants();
+}
+
+void Election::request_grants() {
   for (const auto& [voter, status] : pre_votes_) {
     if (status.is_granted()) send_request(voter, Request::GRANT);
   }

@@ -42,6 +42,7 @@ class Election {
   void handle_grant(const std::string& name);
   void handle_recheck(const std::string& name, const proto::LogStatus& status);
   void handle_tick();
+  void request_grants();
   void send_request(const std::string& name, Phase phase);
   void finish_election(Result<ElectionResult> result);
   void shorten_deadline();

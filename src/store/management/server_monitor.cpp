@@ -75,11 +75,15 @@ void ServerMonitor::handle_close() {
   handle_change_(*this);
 }
 
+bool ServerMonitor::is_disk_full() const {
+  return status_ && decode_error(status_->error()).code == ErrorCode::out_of_space;
+}
+
 ServerView ServerMonitor::create_view() const {
   const std::uint64_t free_bytes = status_ ? status_->free_disk_bytes() : 0;
   return {.is_connected = status_.has_value(),
           .is_healthy = !outage_start_,
-          .is_disk_full = status_ && decode_error(status_->error()).code == ErrorCode::out_of_space,
+          .is_disk_full = is_disk_full(),
           .is_disk_filling = free_bytes != 0 && free_bytes < std::ranges::max(max_free_bytes_) / 2,
           .outage_duration = outage_start_ ? loop_.get_time() - *outage_start_ : Duration(),
           .flushed_index = flushed_index_,

@@ -24,6 +24,7 @@ class ServerMonitor {
   const std::string& get_name() const { return name_; }
   // The newest status from the open connection, without shards; otherwise null.
   const proto::ShardStatus* get_status() const { return status_ ? &*status_ : nullptr; }
+  bool is_disk_full() const;
   // Leaves is_log_current false. is_healthy does not consider the apply lag.
   ServerView create_view() const;
 

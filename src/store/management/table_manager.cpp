@@ -68,10 +68,7 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
   }
 
   std::optional<Error> find_write_error() const {
-    const auto is_full = [this](const std::string& name) {
-      const proto::ShardStatus* status = monitors_.at(name).get_status();
-      return status && decode_error(status->error()).code == ErrorCode::out_of_space;
-    };
+    const auto is_full = [this](const std::string& name) { return monitors_.at(name).is_disk_full(); };
     if (std::ranges::none_of(monitors_, is_full, [](const auto& entry) { return entry.first; })) return std::nullopt;
     for (const proto::Shard& shard : topology_->shards()) {
       const auto full_count = std::ranges::count_if(shard.replicas(), is_full);
