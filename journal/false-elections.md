@@ -27,8 +27,8 @@ Disk work was not a cause: renewals never wait for a sync. A log message can blo
 | --- | --- |
 | A connection of its own | Not built. It still waits in the queue of the network interface |
 | Ignore loaded pings | Not built. A network that becomes slow at peak would never be noticed |
-| Drain for every ping | Not built. It would idle a link with a round trip of 100 ms for half of the time |
-| Drain once a second, or once in 30 round trips, and only if pings take 20 ms | Chosen |
+| Hold batches for every ping | Not built. It would idle a link with a round trip of 100 ms for half of the time |
+| Hold batches once a second, or once in 30 round trips, and only if pings take 20 ms | Chosen |
 
 The delay of the timer still counts in full, so a leader without CPU is replaced. So do pings of 500 ms and more, and unanswered ones.
 

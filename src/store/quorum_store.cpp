@@ -86,7 +86,7 @@ class QuorumStore : public Store {
   std::uint64_t confirm_lease() override { return writer_->request_round(); }
   void set_standbys(std::vector<std::string> addresses) override { writer_->set_standbys(std::move(addresses)); }
   const std::string& get_throttle_reason() const override {
-    if (probe_->is_draining()) return drain_reason_;
+    if (probe_->is_holding_batches()) return probe_throttle_reason_;
     const CommitPacer& pacer = writer_->get_pacer();
     return pacer.should_wait(loop_.get_time()) ? pacer.get_reason() : manager_->get_throttle_reason();
   }
@@ -235,7 +235,7 @@ class QuorumStore : public Store {
   WatchRouter watches_{loop_, directory_};
   LeaseView view_;
   std::string election_obstacle_;
-  const std::string drain_reason_ = "the leader measures its round trip to the log replicas";
+  const std::string probe_throttle_reason_ = "the leader measures its round trip to the log replicas";
   std::unique_ptr<Election> election_;
   std::unique_ptr<LogWriter> writer_;
   std::unique_ptr<TableManager> manager_;

@@ -9,12 +9,12 @@ constexpr Duration kMeanInterval = 100ms;
 constexpr std::size_t kSampleCount = 21;
 // A ping is loaded if it follows this many uncommitted bytes.
 constexpr std::uint64_t kMinLoadedBytes = std::uint64_t{16} << 10;
-// A shorter round trip causes no handover, and so needs no drain.
+// A shorter round trip causes no handover, and so needs no hold of the batches.
 constexpr Duration kSlowRoundTrip = 20ms;
-// A drain leaves the links idle for about one round trip.
-constexpr Duration kMinDrainInterval = 1s;
-constexpr int kRoundTripsPerDrain = 30;
-constexpr Duration kDrainPollInterval = 1ms;
+// A hold leaves the links idle for about one round trip.
+constexpr Duration kMinHoldInterval = 1s;
+constexpr int kRoundTripsPerHold = 30;
+constexpr Duration kHoldPollInterval = 1ms;
 // A holder whose batches in flight take longer has too little bandwidth, and its pings count in full.
 constexpr Duration kMaxQueueDuration = 500ms;
 
@@ -32,22 +32,22 @@ LatencyProbe::LatencyProbe(EventLoop& loop, const LogDirectory& directory,
 }
 
 bool LatencyProbe::needs_unloaded_sample(Instant now) const {
-  const Duration interval = std::max(kMinDrainInterval, kRoundTripsPerDrain * get_unloaded_round_trip());
+  const Duration interval = std::max(kMinHoldInterval, kRoundTripsPerHold * get_unloaded_round_trip());
   return last_round_trip_ >= kSlowRoundTrip && now - unloaded_time_ >= interval;
 }
 
 void LatencyProbe::handle_timer() {
   const Instant now = loop_.get_time();
   const bool is_loaded = get_uncommitted_bytes_() >= kMinLoadedBytes;
-  if (is_loaded && (is_draining_ ? now - unloaded_time_ < kMaxQueueDuration : needs_unloaded_sample(now))) {
-    if (!std::exchange(is_draining_, true)) {
-      count_probe("latency_probe_drained_log");
+  if (is_loaded && (is_holding_batches_ ? now - unloaded_time_ < kMaxQueueDuration : needs_unloaded_sample(now))) {
+    if (!std::exchange(is_holding_batches_, true)) {
+      count_probe("latency_probe_held_batches");
       unloaded_time_ = now;
     }
-    due_time_ = now + kDrainPollInterval;
-    return timer_->start(kDrainPollInterval);
+    due_time_ = now + kHoldPollInterval;
+    return timer_->start(kHoldPollInterval);
   }
-  is_draining_ = false;
+  is_holding_batches_ = false;
   if (!is_loaded) unloaded_time_ = now;
   pending_.push_back({++last_id_, now, now - due_time_, is_loaded});
   if (pending_.size() > kSampleCount) {

@@ -16,7 +16,7 @@ class LatencyProbe {
   LatencyProbe(EventLoop& loop, const LogDirectory& directory, std::function<std::uint64_t()> get_uncommitted_bytes);
 
   // True while new batches must wait, so that one ping can be sent without a queue before it.
-  bool is_draining() const { return is_draining_; }
+  bool is_holding_batches() const { return is_holding_batches_; }
 
   void handle_reply(const proto::Ping& ping);
   // The median of the last few seconds, which one long pause does not move. Zero until there are enough samples.
@@ -47,8 +47,8 @@ class LatencyProbe {
   std::deque<Duration> samples_;
   Duration last_round_trip_{};
   std::array<Duration, 2> unloaded_round_trips_{};  // The newest two.
-  Instant unloaded_time_;                           // When the last ping without a queue, or a drain, started.
-  bool is_draining_ = false;
+  Instant unloaded_time_;                           // When the last ping without a queue, or a hold, started.
+  bool is_holding_batches_ = false;
 };
 
 }  // namespace tillerkv
