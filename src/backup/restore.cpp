@@ -154,11 +154,11 @@ Result<RestoreResult> restore_prefix(const Database& database, const std::string
                       quote_key(prefix), kMaxKeyBytes);
   }
   KeyRange remaining = get_prefix_range(prefix);
-  proto::BackupManifest needed;
+  proto::BackupManifest selected;
   for (const proto::BackupFile& file : manifest.files()) {
-    if (file.begin() < remaining.end && remaining.begin < file.end()) *needed.add_files() = file;
+    if (file.begin() < remaining.end && remaining.begin < file.end()) *selected.add_files() = file;
   }
-  RETURN_IF_ERROR(verify_backup(directory, needed, options));
+  RETURN_IF_ERROR(verify_backup(directory, selected, options));
 
   RestoreResult result;
   Transfer transfer(options, "restored", /*expected_bytes=*/0);
@@ -169,7 +169,7 @@ Result<RestoreResult> restore_prefix(const Database& database, const std::string
     remaining.begin = std::move(end);
     return transfer.add_progress({std::exchange(rows, {}).size(), std::exchange(row_bytes, 0)});
   };
-  for (const proto::BackupFile& file : needed.files()) {
+  for (const proto::BackupFile& file : selected.files()) {
     RETURN_IF_ERROR(directory.read_rows(file, [&](std::string_view key, std::string_view value) -> Result<void> {
       if (!key.starts_with(prefix)) return {};
       if (row_bytes + key.size() + value.size() > kMaxPrefixRowBytes) RETURN_IF_ERROR(commit_rows(std::string(key)));

@@ -83,7 +83,7 @@ void ClientLoader::read_client_rows(std::vector<std::string> client_ids) {
     ByteReader values(reply.values());
     for (const std::string& client_id : client_ids) {
       if (reply.has_error() || values.is_at_end()) {
-        retry_later(client_id);
+        schedule_retry(client_id);
         continue;
       }
       clients_.at(client_id).row = read_optional_value(values).value_or("");
@@ -105,7 +105,7 @@ void ClientLoader::read_overflow_range(const std::string& client_id, const KeyRa
   scan.set_end(range.end);
   scan.set_limit(1);
   send_read(std::move(request), [this, client_id, end = range.end](proto::ReadReply& reply) {
-    if (reply.has_error() || reply.ranges().empty()) return retry_later(client_id);
+    if (reply.has_error() || reply.ranges().empty()) return schedule_retry(client_id);
     const proto::RangeReply& result = reply.ranges(0);
     if (result.row_count() == 0 && result.has_resume_key()) {
       return read_overflow_range(client_id, {result.resume_key(), end});
@@ -124,7 +124,7 @@ void ClientLoader::send_read(proto::ReadRequest request, Store::ReadCallback cal
   reader_.read_rows(std::move(request), std::move(callback));
 }
 
-void ClientLoader::retry_later(const std::string& client_id) {
+void ClientLoader::schedule_retry(const std::string& client_id) {
   failed_ids_.push_back(client_id);
   if (!retry_timer_->is_pending()) retry_timer_->start(kRetryDelay);
 }

@@ -42,7 +42,7 @@ class ClientLoader {
   void read_overflow_row(const LoadedClient& client);
   void read_overflow_range(const std::string& client_id, const KeyRange& range);
   void send_read(proto::ReadRequest request, Store::ReadCallback callback);
-  void retry_later(const std::string& client_id);
+  void schedule_retry(const std::string& client_id);
   void finish_client(const std::string& client_id);
 
   ScopedReader reader_;

@@ -11,7 +11,7 @@ namespace {
 using Request = proto::CommitRequest;
 
 constexpr Duration kThrottlePollInterval = 2ms;
-// Credits normally keep the queue far shorter; it grows when nodes give up on requests during a long stall.
+// Credits normally keep the queue far shorter; it grows when requests time out on their nodes during a long stall.
 constexpr std::size_t kQueueLimitPerCredit = 4;
 constexpr std::size_t kMinQueueCount = 1024;
 constexpr std::size_t kMinQueueBytes = std::size_t{256} << 20;

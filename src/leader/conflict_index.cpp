@@ -88,8 +88,8 @@ class ConflictIndex::Implementation {
 
   void seal_segment() {
     // Two, because a run of the last level may be as small as a segment's.
-    runs_.prune(floor_);
-    runs_.prune(floor_);
+    runs_.remove_expired_run(floor_);
+    runs_.remove_expired_run(floor_);
     runs_.add_run(recent_writes_->copy_segment());
     if (recent_writes_->is_in_last_segment() && next_ring_buffer_) {
       grow_ring();

@@ -142,8 +142,8 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
       check_generation(request, *record, reply);
       break;
   }
-  // A generation from the future may mean that this leader is deposed. Rewriting the row makes the reply depend on a
-  // new batch, which a deposed leader cannot commit.
+  // A generation above the stored one may mean that this leader is deposed. Rewriting the row makes the reply depend on
+  // a new batch, which a deposed leader cannot commit.
   if (is_changed || request.generation > record->get_generation()) {
     const std::string_view row = record->encode_row(row_buffer_);
     append_mutation(system_mutations_, {MutationType::set, key_buffer_.assign(kClientRecordPrefix) += client_id, row});

@@ -121,7 +121,7 @@ void Candidacy::handle_commit(const CommitPoint& point) {
   if (state_ == State::handing_over && !pipeline_->has_batches_in_flight()) state_timer_->start(Duration::zero());
 }
 
-void Candidacy::hand_over(std::string successor) {
+void Candidacy::hand_over_lease(std::string successor) {
   if (state_ != State::serving) return;
   count_probe("handover");
   LOG_INFO("handing epoch {} over to {}", epoch_start_.epoch, successor.empty() ? "any node" : successor);

@@ -31,8 +31,8 @@ class Candidacy {
   void handle_log_records(std::span<const LogRecordPtr> records);
 
   // Releases the lease to `successor` once the batches in flight are committed, or after a short timeout.
-  void hand_over(std::string successor);
-  // The node never stands again.
+  void hand_over_lease(std::string successor);
+  // The node starts no further election.
   void withdraw_candidacy();
 
   // Null unless the node serves as the leader.
@@ -62,7 +62,7 @@ class Candidacy {
   bool is_withdrawn_ = false;
   bool is_following_ = false;
   int failure_count_ = 0;
-  Instant deferred_until_;  // After a handover, the others stand first.
+  Instant deferred_until_;  // After a handover, the other nodes start their elections first.
   RecordHeader epoch_start_;
   std::string successor_;
   std::unique_ptr<Resolver> resolver_;

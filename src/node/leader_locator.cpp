@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kTickInterval = 100ms;
 constexpr Duration kUnusedLinkLifetime = 1500ms;
-// After a failover, another node may hear from the new leader slightly earlier; that is no reason to relay.
+// After a failover, another node may reach the new leader slightly earlier; that is no reason to relay.
 constexpr Duration kRelayDelay = 100ms;
 // Without a route for this long although the lease is not vacant, the node tries another peer as a relay.
 constexpr Duration kRelaySearchInterval = 400ms;
@@ -45,7 +45,7 @@ void LeaderLocator::handle_view_change() {
 void LeaderLocator::connect_peer(const std::string& address) {
   if (address.empty()) return;
   Peer& peer = peers_[address];
-  peer.needed_time = loop_.get_time();
+  peer.last_use_time = loop_.get_time();
   if (peer.link) return;
   peer.link = std::make_unique<Link>(
       loop_, identity_, address, Service::peer, kIdleTimeout,
@@ -92,8 +92,8 @@ void LeaderLocator::handle_tick() {
     const std::vector<std::string> addresses = store_.get_node_addresses();
     if (!addresses.empty()) connect_peer(addresses[loop_.draw_random() % addresses.size()]);
   }
-  std::erase_if(peers_, [&](const auto& entry) { return now - entry.second.needed_time > kUnusedLinkLifetime; });
-  if (relay_needed_time_) update_route();
+  std::erase_if(peers_, [&](const auto& entry) { return now - entry.second.last_use_time > kUnusedLinkLifetime; });
+  if (relay_wait_start_) update_route();
 }
 
 const proto::Announcement& LeaderLocator::get_announcement(const std::string& address) const {
@@ -114,11 +114,11 @@ LeaderLocator::Route LeaderLocator::select_route() {
     }
   }
   if (relay.epoch <= direct.epoch) {
-    relay_needed_time_.reset();
+    relay_wait_start_.reset();
     return direct;
   }
-  if (!relay_needed_time_) relay_needed_time_ = loop_.get_time();
-  return loop_.get_time() - *relay_needed_time_ >= kRelayDelay ? relay : direct;
+  if (!relay_wait_start_) relay_wait_start_ = loop_.get_time();
+  return loop_.get_time() - *relay_wait_start_ >= kRelayDelay ? relay : direct;
 }
 
 void LeaderLocator::connect_relay() {

@@ -26,7 +26,7 @@ class LeaderLocator {
   struct Peer {
     std::unique_ptr<Link> link;
     proto::Announcement announcement;  // Empty while the link is closed.
-    Instant needed_time;
+    Instant last_use_time;
   };
   struct Route {
     std::string address;  // Empty if there is no route.
@@ -55,7 +55,7 @@ class LeaderLocator {
   std::map<std::string, Peer> peers_;
   std::unique_ptr<Link> relay_link_;
   Route route_;
-  std::optional<Instant> relay_needed_time_;
+  std::optional<Instant> relay_wait_start_;
   Instant routed_time_;
   std::unique_ptr<Timer> tick_timer_;
 };

@@ -136,7 +136,7 @@ void PeerService::update_succession() {
   succession_->update_standbys(reports, loop_.get_time(), loop_.draw_random());
   store_.set_standbys(succession_->get_standbys());
   if (auto successor = succession_->find_better_leader(reports, create_report(), loop_.get_time())) {
-    candidacy_.hand_over(std::move(*successor));
+    candidacy_.hand_over_lease(std::move(*successor));
   }
 }
 
@@ -144,7 +144,7 @@ void PeerService::shut_down() {
   candidacy_.withdraw_candidacy();
   if (!succession_) return send_report_(create_report());
   update_succession();
-  candidacy_.hand_over(succession_->get_standbys().empty() ? "" : succession_->get_standbys().front());
+  candidacy_.hand_over_lease(succession_->get_standbys().empty() ? "" : succession_->get_standbys().front());
 }
 
 }  // namespace tillerkv

@@ -16,18 +16,18 @@ constexpr std::uint64_t kSlowLatencyRatio = 5;
 constexpr std::uint64_t kSevereLatencyUs = 100'000;
 constexpr Duration kModerateDuration = 30s;
 
-bool reaches_more(const proto::PeerReport& left, const proto::PeerReport& right) {
+bool reaches_more_peers(const proto::PeerReport& left, const proto::PeerReport& right) {
   return 2 * left.peer_count() >= 3 * right.peer_count() + 4;
 }
 
-bool is_clearly_better(const proto::PeerReport& standby, const proto::PeerReport& own) {
+bool is_better_leader(const proto::PeerReport& standby, const proto::PeerReport& own) {
   // Each condition excludes its reverse, so that the lease does not alternate between two nodes.
   const auto is_faster = [](const auto& left, const auto& right) {
     return left.store_latency_us() != 0 && right.store_latency_us() >= kSlowLatencyUs &&
            right.store_latency_us() >= kSlowLatencyRatio * left.store_latency_us();
   };
-  return standby.is_eligible() && (reaches_more(standby, own) || is_faster(standby, own)) &&
-         !reaches_more(own, standby) && !is_faster(own, standby);
+  return standby.is_eligible() && (reaches_more_peers(standby, own) || is_faster(standby, own)) &&
+         !reaches_more_peers(own, standby) && !is_faster(own, standby);
 }
 
 }  // namespace
@@ -59,11 +59,11 @@ std::optional<std::string> Succession::find_better_leader(const Reports& reports
                                                           Instant now) {
   const auto better = std::ranges::find_if(standbys_, [&](const std::string& address) {
     const auto entry = reports.find(address);
-    return entry != reports.end() && entry->second && is_clearly_better(*entry->second, own);
+    return entry != reports.end() && entry->second && is_better_leader(*entry->second, own);
   });
   if (better == standbys_.end()) {
     last_adequate_time_ = last_moderate_time_ = now;
-  } else if (own.store_latency_us() < kSevereLatencyUs && !reaches_more(*reports.at(*better), own)) {
+  } else if (own.store_latency_us() < kSevereLatencyUs && !reaches_more_peers(*reports.at(*better), own)) {
     last_moderate_time_ = now;
   }
   if (now - last_moderate_time_ < kSevereDuration && now - last_adequate_time_ < kModerateDuration) return std::nullopt;

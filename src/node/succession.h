@@ -18,9 +18,10 @@ class Succession {
 
   Succession(std::vector<std::string> inherited_standbys, Instant start_time);
 
-  // Keeps the standbys that are still eligible, since their state is warm, and fills the list from the other nodes.
+  // Keeps the standbys that are still eligible, since they have replayed the log, and fills the list from the other
+  // nodes.
   void update_standbys(const Reports& reports, Instant now, std::uint64_t random_value);
-  // Returns a standby that has been clearly better than `own` for a while.
+  // Returns a standby whose report has been better than `own` for kSevereDuration or kModerateDuration.
   std::optional<std::string> find_better_leader(const Reports& reports, const proto::PeerReport& own, Instant now);
 
   const std::vector<std::string>& get_standbys() const { return standbys_; }

@@ -64,7 +64,7 @@ void LogDirectory::add_replica(const std::string& address, bool is_only_seed) {
       return {};
     }
     if (!handlers_.handle_message) return reject_message(message);
-    // Two addresses may lead to one name; only the link that send_message uses speaks for it.
+    // Two addresses may lead to one name; only messages on the link that send_message uses are accepted.
     if (find_replica(replica.name) != &replica) return {};
     return handlers_.handle_message(replica.name, message);
   };

@@ -21,7 +21,7 @@ constexpr std::uint64_t kMinTransferBytes = 4096;
 // How long to wait for the notice of a replica that may still hold the records, before accepting a gap.
 constexpr Duration kGapDelay = 1s;
 // A replica is current if it announces what was committed this long ago. Notices come every 100 ms.
-constexpr Duration kReviewInterval = 250ms;
+constexpr Duration kSourceCheckInterval = 250ms;
 // After leaving a source, the follower does not return to its preferred one for this long.
 constexpr Duration kReturnDelay = 2s;
 constexpr Duration kHintLifetime = 1s;
@@ -84,7 +84,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     }
     tick_interval_ = is_record_awaited() && !is_source_local() ? kUrgentTickInterval : kTickInterval;
     tick_timer_->start(tick_interval_);
-    if (channel_ && now >= review_time_) review_source(now);
+    if (channel_ && now >= source_check_time_) check_source(now);
     // Each connection adds a window to the buffer.
     if (channel_ || is_paused_) return;
     if (const Replica* source = select_source()) connect_source(*source);
@@ -119,10 +119,10 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   }
 
   // Returns to the preferred replica, or leaves a remote one that delivers records but lags.
-  void review_source(Instant now) {
+  void check_source(Instant now) {
     const auto is_current = [&](const Replica* replica) {
       return replica && directory_.is_log_member(*replica) && !has_trimmed(*replica) &&
-             replica->notice.commit_point().index() >= commit_index_at_review_;
+             replica->notice.commit_point().index() >= commit_index_at_check_;
     };
     const Replica* preferred = directory_.find_replica(get_preferred_name());
     const Replica* source = directory_.find_replica(source_name_);
@@ -135,12 +135,12 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
       return_time_ = now + kReturnDelay;
       if (const Replica* other = select_source(); is_current(other)) connect_source(*other);
     }
-    schedule_review();
+    schedule_source_check();
   }
 
-  void schedule_review() {
-    review_time_ = loop_.get_time() + kReviewInterval;
-    commit_index_at_review_ = directory_.get_commit_point().index;
+  void schedule_source_check() {
+    source_check_time_ = loop_.get_time() + kSourceCheckInterval;
+    commit_index_at_check_ = directory_.get_commit_point().index;
   }
 
   bool has_trimmed(const Replica& replica) const {
@@ -179,7 +179,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   }
 
   void connect_source(const Replica& replica) {
-    schedule_review();
+    schedule_source_check();
     source_name_ = replica.name;
     stall_duration_ = Duration::zero();
     consumed_bytes_ = reported_bytes_ = pending_bytes_ = received_bytes_at_tick_ = 0;
@@ -287,8 +287,8 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   std::unique_ptr<Channel> channel_;
   std::string source_name_;
   Duration connect_duration_{};
-  Instant review_time_;
-  std::uint64_t commit_index_at_review_ = 0;
+  Instant source_check_time_;
+  std::uint64_t commit_index_at_check_ = 0;
   Instant return_time_;
   Instant delivery_time_;
   std::uint64_t pending_bytes_ = 0;

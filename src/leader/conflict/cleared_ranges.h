@@ -51,7 +51,7 @@ class ClearedRanges {
   IntervalList intervals_;
   // A range that would replace many intervals of one layer goes into the next, which bounds the work of one call.
   std::array<Layer, 4> layers_;
-  // Spares most reads the search of the layers: by the hash of the prefix that its keys share, the last version of a
+  // Lets most reads skip the search of the layers: by the hash of the prefix that its keys share, the last version of a
   // range. Ranges without such a prefix set `last_wide_version_`.
   std::vector<Version> filter_;
   Version last_wide_version_ = 0;

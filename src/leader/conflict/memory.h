@@ -34,7 +34,7 @@ class Buffer {
 
 inline constexpr std::size_t kPageBytes = std::size_t{32} << 10;
 
-// Hands out blocks of kPageBytes. It reuses released ones, and frees memory only on destruction. Thread-safe.
+// Allocates blocks of kPageBytes. It reuses released ones, and frees memory only on destruction. Thread-safe.
 class PagePool {
  public:
   char* acquire_page();

@@ -64,7 +64,7 @@ class RecentWrites {
     Version version;
     std::uint32_t key_offset;
     std::uint16_t key_size;
-    std::uint16_t key_tag;  // The top bits of the hash of the key. A mismatch spares the load of the key.
+    std::uint16_t key_tag;  // The top bits of the hash of the key. A mismatch avoids the load of the key.
     // Link 0 is for the whole key, and link i for its first i words.
     std::array<Link, kLinkCount> links;
   };

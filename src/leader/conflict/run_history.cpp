@@ -92,7 +92,7 @@ void RunHistory::remove_oldest_run() {
   remove_first_run(level);
 }
 
-void RunHistory::prune(Version floor) {
+void RunHistory::remove_expired_run(Version floor) {
   const std::size_t index = find_oldest_level();
   if (index == levels_.size()) return;
   Level& level = levels_[index];

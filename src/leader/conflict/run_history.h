@@ -33,7 +33,7 @@ class RunHistory {
   // Requires that there is one. Cancels the job that reads it.
   void remove_oldest_run();
   // Removes one run whose writes are all at or below `floor`, unless a merge reads it.
-  void prune(Version floor);
+  void remove_expired_run(Version floor);
   // Counts the output of a merge in progress at the size of its input. Omits a cancelled job that is in its last step.
   std::size_t get_memory_bytes() const { return memory_bytes_; }
 

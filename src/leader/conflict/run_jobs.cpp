@@ -28,7 +28,7 @@ RunPointer MergeJob::run_step(std::int64_t work) {
     for (const RunPointer& input : inputs_) sources.emplace_back(*input, 0, 0);
     merger_ = std::make_unique<Merger>(std::move(sources), *partial_output_);
   }
-  return merger_->advance(work) ? partial_output_ : nullptr;
+  return merger_->advance_merge(work) ? partial_output_ : nullptr;
 }
 
 bool JobRunner::try_start_job(const std::shared_ptr<RunJob>& job) {

@@ -34,7 +34,7 @@ class RunMerger {
   }
 
   // Does about `work` of the merge, and returns whether the output is complete.
-  bool advance(std::int64_t work) {
+  bool advance_merge(std::int64_t work) {
     const std::size_t count = sources_.size();
     Code* const losers = losers_.data();
     Code code = winner_;

@@ -36,7 +36,7 @@ Version UnsortedRun::find_write(const ReadRange& range, Version snapshot_version
 RunPointer UnsortedRun::sort_writes(std::shared_ptr<PagePool> pool) const {
   auto run = std::make_shared<SortedRun>(std::move(pool), get_min_version(), get_max_version());
   RunMerger(std::vector<SingleWrite>(writes.begin(), writes.end()), *run)
-      .advance(std::numeric_limits<std::int64_t>::max());
+      .advance_merge(std::numeric_limits<std::int64_t>::max());
   return run;
 }
 

@@ -81,7 +81,7 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
 
   const int quorum_size = get_quorum_size(topology);
   if (verified_count >= quorum_size) return result;
-  // Any committed record is on a quorum, so with every member heard, one that holds it is among the intact ones.
+  // Any committed record is on a quorum, so with a reply from every member, one that holds it is among the intact ones.
   result.verifies_voters = true;
   if (granted_count == topology.log_members_size() && intact_count >= quorum_size) {
     // Replaced members and old disks can make up all of an earlier membership, which looks like a power loss.
@@ -139,7 +139,7 @@ void Election::handle_grant(const std::string& name) {
   result_->epoch = epoch_;
   if (result_->verifies_voters) count_probe("election_heard_all_replicas");
   if (!is_safeguard_enabled("voter_recheck")) return finish_election(std::move(result_));
-  // A voter that restarts from an old disk forgets its grant. If it still holds the grant after all grants were
+  // A voter that restarts from an old disk loses its grant. If it still holds the grant after all grants were
   // made, then the whole quorum was fenced at one instant.
   phase_ = Request::RECHECK;
   deadline_ = loop_.get_time() + lease_duration_;

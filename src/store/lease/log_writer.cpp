@@ -12,7 +12,7 @@ namespace {
 
 constexpr int kHeartbeatsPerLease = 8;
 // Replicas that run let the lease expire after one duration. If they were all paused, no other node can win either.
-constexpr std::uint64_t kMaxSilentTickCount = 2 * std::uint64_t{kHeartbeatsPerLease};
+constexpr std::uint64_t kMaxTicksWithoutQuorum = 2 * std::uint64_t{kHeartbeatsPerLease};
 constexpr std::size_t kMaxRequestBytes = std::size_t{1} << 20;
 constexpr Duration kRecoveryTimeout = 5s;
 constexpr Duration kFetchTimeout = 1s;
@@ -339,7 +339,7 @@ void LogWriter::update_commit() {
   commit_point_ = tail_.get_record(index).get_header().get_point();
   tail_.evict_records(commit_index_, options_.retained_log_bytes);
   if (!was_serving) update_replica_set();
-  // The replicas learn of the commit before the clients do, since the clients' next reads wait for them.
+  // The replicas receive the commit point before the clients do, since the clients' next reads wait for them.
   schedule_flush();
   event_timer_->start(Duration::zero());
 }
@@ -363,7 +363,7 @@ void LogWriter::update_pacer() {
 void LogWriter::handle_tick() {
   tick_timer_->start(get_tick_interval());
   const Instant now = loop_.get_time();
-  if (++tick_count_ - contact_tick_ > kMaxSilentTickCount) {
+  if (++tick_count_ - contact_tick_ > kMaxTicksWithoutQuorum) {
     return report_failure("no verified quorum of log replicas answered for two lease durations");
   }
   if (!is_serving()) {
@@ -399,7 +399,7 @@ bool LogWriter::is_replica_current(std::string_view name) const {
   const auto entry = replicas_.find(name);
   if (entry == replicas_.end()) return false;
   const ReplicaProgress& progress = entry->second;
-  // Without the record that names it, a learner could restart as a member and take its log for a former member's.
+  // Without the record that names it, a learner could restart as a member and mark its log as obsolete.
   if (name == topology_->log_learner() && progress.durable_index < learner_change_index_) return false;
   return progress.is_verified && !progress.disk_error && progress.durable_index >= epoch_start_.index &&
          progress.durable_index + kMaxCurrentLag >= commit_index_ && progress.is_responsive(options_, loop_.get_time());

@@ -66,7 +66,7 @@ struct ClusterView {
   bool is_dead(std::string_view name) const { return get_server(name).outage_duration >= options.dead_server_timeout; }
   bool can_serve_reads(std::string_view name) const { return !is_down(name) || get_server(name).is_disk_full; }
   bool is_draining(std::string_view name) const;
-  // True if the server must give up its shards and must not receive any.
+  // True if the server must transfer its shards to others and must not receive any.
   bool is_leaving(std::string_view name) const { return is_dead(name) || is_draining(name); }
   // True if the server can receive a shard or the log now.
   bool is_eligible(std::string_view name) const { return get_server(name).is_healthy && !is_draining(name); }

@@ -10,7 +10,7 @@ namespace tillerkv {
 struct ManagementOptions {
   // The period of trimming and planning. Each period appends at most one topology.
   Duration planning_interval = 250ms;
-  // A server is disconnected after this long without a message. An outage of this length is not a mere reconnect.
+  // A server is disconnected after this long without a message. An outage of this length is longer than a reconnect.
   Duration connection_timeout = 2s;
   // After an outage of this length, other servers take over a server's shards and its log membership.
   Duration dead_server_timeout = 60s;

@@ -65,7 +65,7 @@ void start_automatic_replacement(const ClusterView& view, proto::Topology& next)
   }
 }
 
-// A new lease holder has not yet heard from the servers, which is no reason to refuse an operation.
+// A new lease holder has not yet received the status of the servers, which is no reason to refuse an operation.
 Result<void> check_servers_known(const ClusterView& view) {
   for (const proto::Server& server : view.topology->servers()) {
     const ServerView& state = view.get_server(server.name());

@@ -66,7 +66,7 @@ std::string_view choose_split_key(const ClusterView& view, const Thresholds& thr
 bool can_merge_with_next(const ClusterView& view, const Thresholds& thresholds, const proto::Topology& next,
                          std::span<const ShardUsage> usage, int index) {
   if (index + 1 >= next.shards_size()) return false;
-  const auto is_settled = [&](int shard_index) {
+  const auto is_mergeable = [&](int shard_index) {
     const proto::Shard& shard = next.shards(shard_index);
     return usage[shard_index].is_known && view.shard_ages[shard_index] >= view.options.merge_delay &&
            shard.incoming().empty() && shard.outgoing().empty() &&
@@ -75,7 +75,7 @@ bool can_merge_with_next(const ClusterView& view, const Thresholds& thresholds, 
   return usage[index].size_bytes + usage[index + 1].size_bytes <= thresholds.size_bytes / kMergeDivisor &&
          usage[index].load + usage[index + 1].load <= thresholds.load / kMergeDivisor &&
          std::ranges::is_permutation(next.shards(index).replicas(), next.shards(index + 1).replicas()) &&
-         is_settled(index) && is_settled(index + 1);
+         is_mergeable(index) && is_mergeable(index + 1);
 }
 
 }  // namespace

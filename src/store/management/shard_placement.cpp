@@ -17,7 +17,7 @@ constexpr double kMinRelativeWeight = 0.1;
 // Free bytes that a server needs for each byte that it copies: the rows, and their first compaction.
 constexpr std::uint64_t kCopySpaceFactor = 2;
 
-// Shares of the total size and of the total load. They are balanced separately, so that a server cannot make up for
+// Shares of the total size and of the total load. They are balanced separately, so that a server cannot offset
 // a high load with little data.
 struct Weight {
   double size = 0;
@@ -32,7 +32,7 @@ double compute_dot_product(Weight left, Weight right) { return left.size * right
 
 // Returns a deterministic pseudo-random factor in [1, 1.5). Equally loaded servers would otherwise make equal choices
 // and form fixed groups of three, and a lost server would be rebuilt from only two peers.
-double compute_scatter_factor(int shard_index, std::string_view source, std::string_view target) {
+double compute_jitter_factor(int shard_index, std::string_view source, std::string_view target) {
   const std::uint64_t seed = XXH3_64bits_withSeed(source.data(), source.size(), shard_index);
   return 1 + static_cast<double>(XXH3_64bits_withSeed(target.data(), target.size(), seed) % 1024) / 2048;
 }
@@ -195,7 +195,7 @@ class MovePlanner {
   }
 
   // A copy that fills its target's disk would take all of that server's shards out of service.
-  bool has_space_for(const NamedServer& target, int index) const {
+  bool has_disk_space(const NamedServer& target, int index) const {
     const auto& status = view_.get_server(target.first).status;
     if (!status || status->free_disk_bytes() == 0) return true;
     return status->free_disk_bytes() > kCopySpaceFactor * (target.second.inbound_bytes + usage_[index].size_bytes);
@@ -224,7 +224,7 @@ class MovePlanner {
     const NamedServer* target = nullptr;
     for (const NamedServer& candidate : servers_) {
       if (!can_receive_copy(candidate.second) || is_assigned(index, candidate.first)) continue;
-      if (!has_space_for(candidate, index)) continue;
+      if (!has_disk_space(candidate, index)) continue;
       if (!target || get_rank(candidate.second) < get_rank(target->second)) target = &candidate;
     }
     if (target) start_move(index, source, target->first, "redundancy");
@@ -247,14 +247,14 @@ class MovePlanner {
       const double projection = compute_dot_product(weight, difference);
       const double gain = projection - compute_dot_product(weight, weight);
       if (gain < projection / 2 || projection <= tolerance * weight.get_sum() || usage_[index].is_oversized) continue;
-      const double score = gain * compute_scatter_factor(index, source.first, target.first);
+      const double score = gain * compute_jitter_factor(index, source.first, target.first);
       if (score <= best.score) continue;
       // Waiting for a server below the mean avoids moving the shard twice.
       if (weight.get_sum() < kMinRelativeWeight * mean_shard_weight_ ||
           compute_dot_product(weight, target.second.weight - mean) > 0)
         continue;
       if (contains_name(next_.shards(index).outgoing(), source.first) || is_assigned(index, target.first)) continue;
-      if (can_serve_copy(index) && has_space_for(target, index)) best = {score, index, &target.first, is_for_size};
+      if (can_serve_copy(index) && has_disk_space(target, index)) best = {score, index, &target.first, is_for_size};
     }
   }
 

@@ -58,7 +58,7 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
         throttle_(history_, options.max_apply_lag_bytes),
         planning_timer_(loop.create_timer([this] { run_planning(); })),
         throttle_timer_(loop.create_timer([this] { update_throttle(); })) {
-    // Connecting is left to the timer, so that it does not delay the first commits of the lease.
+    // Connecting is deferred to the timer, so that it does not delay the first commits of the lease.
     planning_timer_->start(std::min<Duration>(options_.planning_interval, 10ms));
   }
 

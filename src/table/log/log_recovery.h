@@ -21,7 +21,7 @@ struct RecoveredLog {
 // Opens the directory of a log replica, and claims it for `identity.incarnation`.
 Result<RecoveredLog> recover_log(FileSystem& file_system, const Identity& identity, const LogOptions& options);
 
-// Returns a stored record that stands for `base`: it replaces the whole log in one atomic write.
+// Returns a stored record that represents `base`: it replaces the whole log in one atomic write.
 LogRecordPtr create_base_record(const proto::LogBase& base);
 
 }  // namespace tillerkv

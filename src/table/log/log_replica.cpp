@@ -277,7 +277,7 @@ void LogReplica::handle_fetch(ChannelId id, const proto::FetchRequest& request) 
 }
 
 void LogReplica::trim_log() {
-  // The records in memory stay, so that a node that takes over without a warm standby finds a tail to replay.
+  // The records in memory stay, so that a node that takes over without having been a standby finds a tail to replay.
   const std::uint64_t index = std::min({trim_index_, commit_index_, index_.get_first_cached_index() - 1});
   if (index <= index_.get_base().index || disk_.get_error()) return;
   count_probe("log_trimmed");

@@ -52,7 +52,7 @@ class ElectionSafetyTest : public Scenario {
     return copy;
   }
 
-  // Lets a leader talk to all replicas without giving them a record. Then replicas 1 and 2 alone must not elect one.
+  // Lets a leader reach all replicas without sending them a record. Then replicas 1 and 2 alone must not elect one.
   void expect_no_verification_without_records() {
     intercept_frames(FrameAction::drop, has_records);
     start_nodes();
@@ -143,7 +143,7 @@ TEST_F(ElectionSafetyTest, CandidateDoesNotCountVoterThatForgotItsGrant) {
   wait_until([&] { return get_monitor().get_log_status(get_table(1)).promised_epoch() > epoch; });
   run_for(10ms);
 
-  // Replica 1 forgets its grant, and the old leader verifies it and commits with it.
+  // Replica 1 loses its grant, and the old leader verifies it and commits with it.
   get_network().set_partitioned(candidate.address, get_table(1).address, true);
   restore_disk(get_table(1), copy);
   run_for(50ms);

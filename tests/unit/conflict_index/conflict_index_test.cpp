@@ -112,29 +112,32 @@ class RandomizedConflictIndexTest : public testing::TestWithParam<std::tuple<Sce
  protected:
   static const Scenario& get_scenario() { return std::get<Scenario>(GetParam()); }
   void advance_tasks(TestExecutor& executor) { executor.advance_tasks(random_); }
-  std::uint64_t draw(std::uint64_t limit) { return random_() % limit; }
+  std::uint64_t draw_integer(std::uint64_t limit) { return random_() % limit; }
 
   std::string draw_key() {
     constexpr std::string_view kAlphabet("\0\1ab\x80\xff", 6);
-    std::string key(draw(4) == 0 ? draw(get_scenario().prefix_bytes + 1) : get_scenario().prefix_bytes, 'a');
-    for (auto count = draw(get_scenario().max_suffix_bytes + 1); count > 0; --count) key += kAlphabet[draw(6)];
+    std::string key(draw_integer(4) == 0 ? draw_integer(get_scenario().prefix_bytes + 1) : get_scenario().prefix_bytes,
+                    'a');
+    for (auto count = draw_integer(get_scenario().max_suffix_bytes + 1); count > 0; --count)
+      key += kAlphabet[draw_integer(6)];
     return key;
   }
 
   // Most ranges are narrow, because a wide one always conflicts. Some are inverted.
   std::string draw_range_end(const std::string& begin) {
-    if (draw(50) == 0) return draw_key();
-    return draw(2) == 0 ? begin + static_cast<char>(draw(256)) : begin.substr(0, begin.size() - draw(2)) + "b";
+    if (draw_integer(50) == 0) return draw_key();
+    return draw_integer(2) == 0 ? begin + static_cast<char>(draw_integer(256))
+                                : begin.substr(0, begin.size() - draw_integer(2)) + "b";
   }
 
   std::string draw_mutations() {
     std::string mutations;
-    for (auto count = draw(get_scenario().max_mutation_count + 1); count > 0; --count) {
+    for (auto count = draw_integer(get_scenario().max_mutation_count + 1); count > 0; --count) {
       const std::string key = draw_key();
-      if (static_cast<int>(draw(100)) < get_scenario().clear_range_percent) {
+      if (static_cast<int>(draw_integer(100)) < get_scenario().clear_range_percent) {
         append_mutation(mutations, {MutationType::clear_range, key, draw_range_end(key)});
       } else {
-        append_mutation(mutations, {draw(2) == 0 ? MutationType::set : MutationType::add, key, "12345678"});
+        append_mutation(mutations, {draw_integer(2) == 0 ? MutationType::set : MutationType::add, key, "12345678"});
       }
     }
     return mutations;
@@ -142,9 +145,9 @@ class RandomizedConflictIndexTest : public testing::TestWithParam<std::tuple<Sce
 
   std::string draw_reads() {
     std::string reads;
-    for (auto count = 1 + draw(2); count > 0; --count) {
+    for (auto count = 1 + draw_integer(2); count > 0; --count) {
       const std::string key = draw_key();
-      append_read_range(reads, {key, draw(2) == 0 ? "" : draw_range_end(key)});
+      append_read_range(reads, {key, draw_integer(2) == 0 ? "" : draw_range_end(key)});
     }
     return reads;
   }
@@ -162,8 +165,8 @@ TEST_P(RandomizedConflictIndexTest, AgreesWithOracle) {
   Oracle oracle;
   int conflict_count = 0;
   for (int transaction = 0; transaction < scenario.transaction_count; ++transaction) {
-    version += transaction == 0 ? 1 : draw(3);
-    if (draw(20'000) == 0) version += Version{1} << 33;
+    version += transaction == 0 ? 1 : draw_integer(3);
+    if (draw_integer(20'000) == 0) version += Version{1} << 33;
     const std::string mutations = draw_mutations();
     const Version previous_floor = index.get_floor();
     index.add_writes(mutations, version);
@@ -173,9 +176,10 @@ TEST_P(RandomizedConflictIndexTest, AgreesWithOracle) {
     ASSERT_GE(index.get_floor(), previous_floor);
     ASSERT_LE(index.get_floor(), version);
     if (scenario.max_memory_bytes == kLargeBudget) ASSERT_EQ(index.get_floor(), previous_floor);
-    if (draw(100) == 0 && version > scenario.retained_versions) index.raise_floor(version - scenario.retained_versions);
+    if (draw_integer(100) == 0 && version > scenario.retained_versions)
+      index.raise_floor(version - scenario.retained_versions);
 
-    const Version age = draw(Version{1} << draw(draw(10) == 0 ? 18 : 9));
+    const Version age = draw_integer(Version{1} << draw_integer(draw_integer(10) == 0 ? 18 : 9));
     const Version snapshot_version = version - std::min(age, version - index.get_floor());
     const std::string reads = draw_reads();
     if (const auto conflict = index.find_conflict(reads, snapshot_version)) {

@@ -104,7 +104,7 @@ TEST(ClientRecordTest, MatchesModelUnderRandomOperations) {
     std::set<std::uint64_t> discarded;
     std::uint64_t run_first = 1;
     std::uint64_t run_last = 0;
-    const auto discard = [&](std::uint64_t first, std::uint64_t last) {
+    const auto discard_range = [&](std::uint64_t first, std::uint64_t last) {
       client.discard_sequences(first, last);
       for (std::uint64_t sequence = first; sequence <= last; ++sequence) discarded.insert(sequence);
     };
@@ -112,12 +112,12 @@ TEST(ClientRecordTest, MatchesModelUnderRandomOperations) {
       const std::uint64_t sequence = 1 + random() % 120;
       const std::uint64_t choice = random() % 20;
       if (choice == 0) {
-        discard(1, sequence / 3);
+        discard_range(1, sequence / 3);
       } else if (choice == 1) {
         run_last += 1 + random() % 3;
         run_first = run_last + 1;
       } else if (choice < 8) {
-        discard(run_first, ++run_last);
+        discard_range(run_first, ++run_last);
       } else if (!client.find_outcome(sequence)) {
         client.commit_sequence(sequence);
         committed.insert(sequence);

@@ -39,7 +39,7 @@ proto::CommitReply decide_request(Resolver& resolver, const Request& request) {
   return reply;
 }
 
-ErrorCode get_code(const proto::CommitReply& reply) { return static_cast<ErrorCode>(reply.error().code()); }
+ErrorCode get_error_code(const proto::CommitReply& reply) { return static_cast<ErrorCode>(reply.error().code()); }
 
 class ResolverTest : public testing::Test {
  protected:
@@ -63,7 +63,7 @@ TEST_F(ResolverTest, CacheMissIsNeverUndecided) {
 TEST_F(ResolverTest, ConflictsWithWriteInSameBatch) {
   EXPECT_EQ(decide_request(resolver, make_commit("a", 1, 100, "key")).version(), 101);
   const auto reply = decide_request(resolver, make_commit("b", 1, 100, "key"));
-  EXPECT_EQ(get_code(reply), ErrorCode::conflict);
+  EXPECT_EQ(get_error_code(reply), ErrorCode::conflict);
   EXPECT_EQ(reply.version(), 101);
   EXPECT_EQ(reply.conflict_range().begin(), "key");
 }
@@ -81,13 +81,13 @@ TEST_F(ResolverTest, CopyInSameBatchReturnsOriginalOutcome) {
 TEST_F(ResolverTest, OtherMutationsUnderSameSequenceAreRefused) {
   decide_request(resolver, make_commit("a", 1, 100, "key"));
   const auto reply = decide_request(resolver, make_commit("a", 1, 100, "key", "other"));
-  EXPECT_EQ(get_code(reply), ErrorCode::sequence_reused);
+  EXPECT_EQ(get_error_code(reply), ErrorCode::sequence_reused);
   EXPECT_EQ(reply.version(), 101);
 }
 
-TEST_F(ResolverTest, LateCopyCannotLandAfterGetOutcome) {
-  EXPECT_EQ(get_code(decide_request(resolver, make_request(Request::GET_OUTCOME, "a", 1))), ErrorCode::aborted);
-  EXPECT_EQ(get_code(decide_request(resolver, make_commit("a", 1, 100, "key"))), ErrorCode::aborted);
+TEST_F(ResolverTest, DelayedCopyCannotCommitAfterGetOutcome) {
+  EXPECT_EQ(get_error_code(decide_request(resolver, make_request(Request::GET_OUTCOME, "a", 1))), ErrorCode::aborted);
+  EXPECT_EQ(get_error_code(decide_request(resolver, make_commit("a", 1, 100, "key"))), ErrorCode::aborted);
 }
 
 TEST_F(ResolverTest, DeduplicationPrecedesAgeCheck) {
@@ -96,7 +96,8 @@ TEST_F(ResolverTest, DeduplicationPrecedesAgeCheck) {
   commit_batch();
   commit_batch(to_milliseconds(options.conflict_retention) + 1);
   EXPECT_EQ(decide_request(resolver, request).version(), 101);
-  EXPECT_EQ(get_code(decide_request(resolver, make_commit("b", 1, 100, "other"))), ErrorCode::transaction_too_old);
+  EXPECT_EQ(get_error_code(decide_request(resolver, make_commit("b", 1, 100, "other"))),
+            ErrorCode::transaction_too_old);
 }
 
 TEST_F(ResolverTest, StandbyHasSameHistoryAndOutcomes) {
@@ -108,7 +109,7 @@ TEST_F(ResolverTest, StandbyHasSameHistoryAndOutcomes) {
   proto::CommitReply reply;
   ASSERT_FALSE(standby.decide_request(view_request(request), nullptr, reply));
   EXPECT_EQ(reply.version(), 101);
-  EXPECT_EQ(get_code(decide_request(standby, make_commit("b", 1, 100, "key"))), ErrorCode::conflict);
+  EXPECT_EQ(get_error_code(decide_request(standby, make_commit("b", 1, 100, "key"))), ErrorCode::conflict);
   EXPECT_FALSE(decide_request(standby, make_commit("c", 1, 100, "other")).has_error());
 }
 
@@ -122,17 +123,17 @@ TEST_F(ResolverTest, DelayedOpenDoesNotFenceNewerSession) {
   EXPECT_EQ(decide_request(resolver, second).generation(), 2);
 
   const auto reply = decide_request(resolver, first);
-  EXPECT_EQ(get_code(reply), ErrorCode::conflict);
+  EXPECT_EQ(get_error_code(reply), ErrorCode::conflict);
   EXPECT_EQ(reply.generation(), 2);
   Request stale = make_commit("a", 1, 100, "key");
   stale.set_generation(1);
-  EXPECT_EQ(get_code(decide_request(resolver, stale)), ErrorCode::session_fenced);
+  EXPECT_EQ(get_error_code(decide_request(resolver, stale)), ErrorCode::session_fenced);
 }
 
 TEST_F(ResolverTest, UnknownGenerationIsRefusedOnlyWithNewBatch) {
   Request request = make_commit("a", 1, 100, "key");
   request.set_generation(1);
-  EXPECT_EQ(get_code(decide_request(resolver, request)), ErrorCode::session_fenced);
+  EXPECT_EQ(get_error_code(decide_request(resolver, request)), ErrorCode::session_fenced);
   EXPECT_GT(resolver.get_batch_bytes(), 0);
 }
 

@@ -17,14 +17,14 @@ proto::PeerReport make_report(std::uint32_t peer_count, std::uint64_t store_late
   return report;
 }
 
-TEST(SuccessionTest, KeepsWarmStandbyAndReplacesAbsentOne) {
-  Succession succession({"dead", "warm"}, kStart);
-  const Succession::Reports reports{{"cold", make_report(0, 0)}, {"warm", std::nullopt}};
+TEST(SuccessionTest, KeepsInheritedStandbyAndReplacesAbsentOne) {
+  Succession succession({"absent", "inherited"}, kStart);
+  const Succession::Reports reports{{"follower", make_report(0, 0)}, {"inherited", std::nullopt}};
   succession.update_standbys(reports, kStart + 1s, 0);
-  EXPECT_THAT(succession.get_standbys(), ElementsAre("warm", "cold"));
+  EXPECT_THAT(succession.get_standbys(), ElementsAre("inherited", "follower"));
 }
 
-TEST(SuccessionTest, HandsOverOnlyAfterSustainedSlowness) {
+TEST(SuccessionTest, HandsOverOnlyAfterSustainedHighLatency) {
   Succession succession({"standby"}, kStart);
   const Succession::Reports reports{{"standby", make_report(39, 300)}};
   EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 300), kStart + 10s), std::nullopt);

@@ -26,7 +26,7 @@ class RecordIndex {
 
   // Adds the records of one frame, with the replacement rules of LogStorage::append_records.
   void add_records(Run frame);
-  // Forgets the segments below `segment_generation`.
+  // Removes the segments below `segment_generation`.
   void remove_segments_before(std::uint64_t segment_generation);
 
   // Returns the generation of the first segment that has a record after `index`, if any.
