@@ -13,6 +13,7 @@ SplitRead::SplitRead(const RouteTable& routes, const proto::ReadRequest& request
     if (is_new) {
       proto::ReadRequest& part = parts_.emplace_back();
       part.set_version(request.version());
+      part.set_starts_transaction(request.starts_transaction());
       *part.mutable_known_point() = request.known_point();
     }
     return entry->second;

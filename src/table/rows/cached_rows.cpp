@@ -1,16 +1,12 @@
 #include "table/rows/cached_rows.h"
 
 #include "common/bytes.h"
-#include "protocol/rows.h"
+#include "table/rows/row_loader.h"
 
 namespace tillerkv {
 namespace {
 
 constexpr std::size_t kMaxLoadedBytes = 8192;
-constexpr std::size_t kPreloadStepBytes = std::size_t{64} << 10;
-// Counted for each loaded row in addition to its bytes.
-constexpr std::size_t kChargePerRow = 64;
-constexpr std::size_t kMaxSkippedTombstones = 20'000;
 // At this failure count, only one miss in kRetryInterval attempts a load.
 constexpr int kMaxFailureCount = 4;
 constexpr int kRetryInterval = 256;
@@ -19,43 +15,6 @@ constexpr std::size_t kMaxUsedSegmentsPerScan = 8;
 constexpr std::size_t kMaxSkippedSegments = 1024;
 // The cost of a segment without rows, in tombstones.
 constexpr std::size_t kSkippedSegmentCost = 16;
-
-// The first rows of a range of a layer.
-class LoadedRows {
- public:
-  // Stops after about `max_bytes`, or many tombstones. Requires: begin < end.
-  Result<void> read_rows(const FlushedState& state, std::string_view begin, std::string_view end,
-                         std::size_t max_bytes) {
-    const auto cursor = state.newest_rows->create_cursor({.begin = begin, .end = end, .version = kNewestVersion});
-    RETURN_IF_ERROR(cursor->seek_key(begin));
-    std::size_t skipped_count = 0;
-    const LayerCursor::Position& position = cursor->get_position();
-    for (std::size_t bytes = 0; !position.is_at_end;) {
-      skipped_count += position.skipped_count;
-      if (position.is_suspended || (bytes > 0 && (bytes > max_bytes || skipped_count > kMaxSkippedTombstones))) break;
-      const std::string_view value = *position.row->value;
-      bytes += kChargePerRow + position.key.size() + value.size();
-      // The cache needs to see only that a larger value is too large.
-      append_row(packed_rows_, position.key, value.substr(0, SegmentRow::kMaxBytes + 1));
-      append_varint(packed_rows_, position.row->version);
-      RETURN_IF_ERROR(cursor->advance_key());
-    }
-    end_ = position.is_at_end ? end : std::min(end, position.key);
-    for (ByteReader reader(packed_rows_); !reader.is_at_end();) {
-      rows_.push_back({reader.read_string(), reader.read_string(), reader.read_varint()});
-    }
-    content_ = {begin, end_, state.version, 0, rows_};
-    return {};
-  }
-
-  const SegmentContent& get_content() const { return content_; }
-
- private:
-  std::string packed_rows_;
-  std::string end_;
-  std::vector<SegmentRow> rows_;
-  SegmentContent content_;
-};
 
 }  // namespace
 
@@ -156,24 +115,6 @@ void CachedRows::fill_row(const ReadView& view, const HashedKey& key, const RowV
                       last_flush);
 }
 
-void CachedRows::start_preload(std::uint64_t database_bytes) {
-  // The database also holds overwritten rows.
-  if (database_bytes / 2 < cache_.get_capacity_bytes()) preload_key_ = "";
-}
-
-bool CachedRows::preload_rows(const FlushedState& state) {
-  if (!preload_key_) return false;
-  const std::string begin = *std::exchange(preload_key_, std::nullopt);
-  LoadedRows loaded;
-  // An error is left to the read or compaction that needs those rows.
-  if (!loaded.read_rows(state, begin, kRowKeyLimit, kPreloadStepBytes)) return false;
-  const SegmentContent& content = loaded.get_content();
-  cache_.fill_segment(content, state.flush_count, /*counts_as_use=*/false);
-  const bool has_room = cache_.get_used_bytes() < cache_.get_capacity_bytes() / 8 * 7;
-  if (has_room && begin < content.end && content.end < kRowKeyLimit) preload_key_ = content.end;
-  return true;
-}
-
 Result<RowSegment> CachedRows::load_range(const ReadView& view, std::string_view begin, std::string_view end) {
   // Concurrent updates of the count may be lost, which is harmless.
   std::atomic<int>& failure_count =
@@ -183,9 +124,9 @@ Result<RowSegment> CachedRows::load_range(const ReadView& view, std::string_view
     failure_count.store(old_count - 1, std::memory_order_relaxed);
     return RowSegment();
   }
-  LoadedRows loaded;
-  RETURN_IF_ERROR(loaded.read_rows(*view.flushed, begin, end, kMaxLoadedBytes));
-  const SegmentContent& content = loaded.get_content();
+  RowLoader loader(*view.flushed, begin, end);
+  RETURN_IF_ERROR(loader.load_rows(kMaxLoadedBytes));
+  const SegmentContent& content = loader.get_content();
   if (content.end != end || std::ranges::any_of(content.rows, &SegmentRow::is_too_large)) {
     failure_count.store(old_count + (old_count == kMaxFailureCount ? kRetryInterval : 1), std::memory_order_relaxed);
     return RowSegment();

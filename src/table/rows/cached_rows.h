@@ -9,7 +9,7 @@
 namespace tillerkv {
 
 // Reads the newest flushed rows through a RowCache. After a miss, a scan loads its whole range if that is likely to be
-// small. Thread-safe, except that one thread preloads.
+// small. Thread-safe.
 class CachedRows {
  public:
   explicit CachedRows(std::size_t capacity_bytes) : cache_(capacity_bytes) {}
@@ -18,11 +18,6 @@ class CachedRows {
 
   // Stores the state of `key` in the flushed rows of `view`.
   void fill_row(const ReadView& view, const HashedKey& key, const RowVersion& row);
-
-  // Makes preload_rows load all rows in key order, unless `database_bytes` shows that they cannot fit.
-  void start_preload(std::uint64_t database_bytes);
-  // Loads a few rows of the newest state, between flushes. Returns false, and loads nothing, when it has finished.
-  bool preload_rows(const FlushedState& state);
 
   // The flushed rows of a view, for scans at or above its flushed version.
   class Layer final : public RowLayer {
@@ -43,8 +38,6 @@ class CachedRows {
   Result<RowSegment> load_range(const ReadView& view, std::string_view begin, std::string_view end);
 
   RowCache cache_;
-  // Where preload_rows continues.
-  std::optional<std::string> preload_key_;
   // By the size of the common prefix of the bounds: recent loads that failed, less those that succeeded.
   std::array<std::atomic<int>, 64> failure_counts_{};
 };

@@ -10,6 +10,7 @@
 #include "common/time.h"
 #include "protocol/operations.h"
 #include "protocol/rows.h"
+#include "table/rows/cache_preloader.h"
 #include "table/rows/empty_ranges.h"
 #include "table/rows/layered_scan.h"
 #include "table/rows/row_database.h"
@@ -56,7 +57,7 @@ class RocksRowStore final : public RowStore {
     RETURN_IF_ERROR(state);
     horizon_ = state->history.get_oldest_version().value_or(state->version);
     highest_version_ = state->version;
-    if (state->generation != 0) database_.get_cached_rows().start_preload(database_.estimate_size("", kRowKeyLimit));
+    is_preloading_cache_ = state->generation != 0 && !is_out_of_space_;
     durable_metadata_ = active_metadata_ = state->metadata;
     active_buffer_ = std::make_shared<WriteBuffer>(mapping_pool_, write_buffer_bytes_);
     view_ = std::make_shared<ReadView>(ReadView{{active_buffer_}, std::make_shared<FlushedState>(std::move(*state))});
@@ -405,10 +406,12 @@ class RocksRowStore final : public RowStore {
 
   // Returns when a buffer needs a flush.
   void preload_cache() {
-    for (auto view = get_view(); !is_closing_ && view->buffers.size() == 1; view = get_view()) {
-      is_preloading_cache_ = database_.get_cached_rows().preload_rows(*view->flushed);
-      if (!is_preloading_cache_) return;
+    if (!is_preloading_cache_) return;
+    if (!preloader_) preloader_.emplace(database_);
+    while (!is_closing_ && !preloader_->is_finished() && get_view()->buffers.size() == 1) {
+      preloader_->load_rows(*get_view()->flushed);
     }
+    is_preloading_cache_ = !preloader_->is_finished();
   }
 
   // Returns after the last read of the previous state, so that its files and its snapshot are unused, and so that no
@@ -426,6 +429,7 @@ class RocksRowStore final : public RowStore {
   const std::int64_t min_empty_range_cost_;
   MappingPool mapping_pool_;
   RowDatabase database_;
+  std::optional<CachePreloader> preloader_;  // Used only by the background thread.
   EmptyRanges empty_ranges_;
   std::atomic<bool> is_closing_ = false;
   std::atomic<bool> has_failed_ = false;

@@ -30,7 +30,6 @@ class RowDatabase {
   Result<void> advance_compaction(const FlushedState& state);
   const Compactor& get_compactor() const { return *compactor_; }
 
-  CachedRows& get_cached_rows() { return cached_rows_; }
   RowCache& get_cache() { return cached_rows_.get_cache(); }
   // Appends the optional value of `key` at `version` in the flushed state of `view` to `values`. `segment` is null, or
   // as the previous call for `view` left it: it often holds the next key too.

@@ -9,6 +9,10 @@ namespace {
 
 constexpr Duration kIdleTimeout = 10s;
 constexpr Duration kMinExpiryInterval = 5ms;
+constexpr Duration kTimeSlice = 1ms;
+// A read stays queued for 3/4 of its timeout, within these bounds. A short timeout says nothing about the replica.
+constexpr Duration kMinQueueWait = 20ms;
+constexpr Duration kMaxQueueWait = 10s;
 constexpr Duration kCommittedWait = 500ms;
 // The wait for a version that no commit point proves: time for a record that is on its way.
 constexpr Duration kUnprovenWait = 20ms;
@@ -18,6 +22,11 @@ constexpr std::size_t kMaxQueuedReplyBytes = std::size_t{64} << 20;
 
 Version get_required_version(const proto::ReadRequest& request) {
   return request.version() != 0 ? request.version() : std::max(request.known_point().version(), kGenesisPoint.version);
+}
+
+Duration get_max_queue_wait(const proto::ReadRequest& request) {
+  if (request.timeout_ms() == 0) return kMaxQueueWait;
+  return std::clamp<Duration>(std::chrono::milliseconds(request.timeout_ms()) * 3 / 4, kMinQueueWait, kMaxQueueWait);
 }
 
 }  // namespace
@@ -34,7 +43,8 @@ ShardReader::ShardReader(Host& host, EventLoop& loop, ShardState& state, const I
       status_publisher_(loop, state, server_, identity.name),
       load_selector_(loop),
       view_(state.view.get_value()),
-      expiry_timer_(loop.create_timer([this] { expire_reads(); })) {}
+      expiry_timer_(loop.create_timer([this] { expire_reads(); })),
+      queue_timer_(loop.create_timer([this] { serve_queued_reads(); })) {}
 
 Result<void> ShardReader::handle_message(ChannelId id, Channel& channel, proto::Message& message) {
   if (message.has_shard_status_request()) {
@@ -57,7 +67,47 @@ void ShardReader::handle_read(ChannelId id, Channel& channel, proto::ReadRequest
     return send_error(channel, request, result.error());
   }
   if (load_selector_.should_sample()) sample_load(request);
-  if (try_read(channel, request)) return;
+  const Instant now = loop_.get_time();
+  schedule_read(id, channel, request, now + get_max_queue_wait(request), now);
+}
+
+void ShardReader::schedule_read(ChannelId id, Channel& channel, proto::ReadRequest& request, Instant deadline,
+                                Instant now) {
+  if (!queue_timer_->is_pending()) {
+    queue_timer_->start(Duration::zero());
+    inline_end_time_ = now + kTimeSlice;
+  }
+  if (queue_.is_empty() && now < inline_end_time_) {
+    if (!try_read(channel, request)) wait_for_version(id, channel, request, deadline, now);
+  } else if (queue_.has_room(request)) {
+    count_probe("shard_read_queued");
+    queue_.push_read({id, deadline, request.ByteSizeLong(), std::move(request)});
+  } else {
+    send_error(channel, request, format_error(ErrorCode::overloaded, "the read queue of the shard replica is full"));
+  }
+}
+
+void ShardReader::serve_queued_reads() {
+  if (queue_.is_empty()) return;
+  Instant now = loop_.get_time();
+  for (const Instant end_time = now + kTimeSlice; !queue_.is_empty() && now < end_time; now = loop_.get_time()) {
+    ReadQueue::Read read = queue_.pop_read(now);
+    Channel* channel = server_.find_channel(read.channel_id);
+    if (!channel) continue;
+    if (read.deadline <= now) {
+      count_probe("shard_queued_read_expired");
+      send_error(*channel, read.request,
+                 format_error(ErrorCode::overloaded, "the read was queued for most of timeout_ms={}",
+                              read.request.timeout_ms()));
+    } else if (!try_read(*channel, read.request)) {
+      wait_for_version(read.channel_id, *channel, read.request, read.deadline, now);
+    }
+  }
+  if (!queue_.is_empty()) queue_timer_->start(Duration::zero());
+}
+
+void ShardReader::wait_for_version(ChannelId id, Channel& channel, proto::ReadRequest& request, Instant deadline,
+                                   Instant now) {
   if (waiting_reads_.size() >= kMaxWaitingCount || waiting_bytes_ >= kMaxWaitingBytes) {
     count_probe("shard_waiting_reads_full");
     return send_error(channel, request,
@@ -72,8 +122,8 @@ void ShardReader::handle_read(ChannelId id, Channel& channel, proto::ReadRequest
   const Version version = get_required_version(request);
   const std::size_t request_bytes = request.ByteSizeLong();
   waiting_bytes_ += request_bytes;
-  const Instant now = loop_.get_time();
-  const auto entry = waiting_reads_.emplace(version, WaitingRead{id, now + wait, request_bytes, std::move(request)});
+  const auto entry =
+      waiting_reads_.emplace(version, WaitingRead{now + wait, {id, deadline, request_bytes, std::move(request)}});
   schedule_expiry(now + wait, now);
   if (entry == waiting_reads_.begin()) resume_reads();
 }
@@ -175,9 +225,9 @@ void ShardReader::notify_change() {
   loop_.post([this] { resume_reads(); });
 }
 
-ShardReader::WaitingReads::iterator ShardReader::remove_waiting(WaitingReads::iterator entry) {
-  waiting_bytes_ -= entry->second.request_bytes;
-  return waiting_reads_.erase(entry);
+ReadQueue::Read ShardReader::remove_waiting(WaitingReads::iterator entry) {
+  waiting_bytes_ -= entry->second.read.request_bytes;
+  return std::move(waiting_reads_.extract(entry).mapped().read);
 }
 
 void ShardReader::resume_reads() {
@@ -190,8 +240,10 @@ void ShardReader::resume_reads() {
       wake_version_ = entry->first;
       if (entry->first > state_.applied_point.load_point().version) return;
     }
-    Channel* channel = server_.find_channel(entry->second.channel_id);
-    if (!channel || try_read(*channel, entry->second.request)) remove_waiting(entry);
+    ReadQueue::Read read = remove_waiting(entry);
+    if (Channel* channel = server_.find_channel(read.channel_id)) {
+      schedule_read(read.channel_id, *channel, read.request, read.deadline, loop_.get_time());
+    }
   }
   wake_version_ = kNoVersion;
 }
@@ -208,20 +260,19 @@ void ShardReader::expire_reads() {
   resume_reads();
   const Instant now = loop_.get_time();
   for (auto entry = waiting_reads_.begin(); entry != waiting_reads_.end();) {
-    const WaitingRead& read = entry->second;
-    if (read.deadline > now) {
-      schedule_expiry(read.deadline, now);
+    if (entry->second.deadline > now) {
+      schedule_expiry(entry->second.deadline, now);
       ++entry;
       continue;
     }
     count_probe("shard_waiting_read_expired");
+    const ReadQueue::Read read = remove_waiting(entry++);
     if (Channel* channel = server_.find_channel(read.channel_id)) {
       send_error(*channel, read.request,
                  format_error(is_committed(read.request) ? ErrorCode::unavailable : ErrorCode::future_version,
-                              "version {} is above the applied version {}", entry->first,
+                              "version {} is above the applied version {}", get_required_version(read.request),
                               state_.applied_point.load_point().version));
     }
-    entry = remove_waiting(entry);
   }
 }
 

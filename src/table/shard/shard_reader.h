@@ -5,12 +5,15 @@
 #include <map>
 
 #include "protocol/channel_server.h"
+#include "table/shard/read_queue.h"
 #include "table/shard/shard_options.h"
 #include "table/shard/status_publisher.h"
 
 namespace tillerkv {
 
-// Serves the connections of one reader loop. Reads run inline; one that is ahead of the applied version waits.
+// Serves the connections of one reader loop. A read that is ahead of the applied version waits.
+// Reads run inline for one time slice in each loop iteration, and the rest are queued. However slow the reads are, the
+// loop therefore keeps sending replies, keepalives and its status.
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): wake_version_ has its own cache line.
 class ShardReader {
  public:
@@ -30,15 +33,17 @@ class ShardReader {
 
  private:
   struct WaitingRead {
-    ChannelId channel_id;
     Instant deadline;
-    std::size_t request_bytes;
-    proto::ReadRequest request;
+    ReadQueue::Read read;
   };
   using WaitingReads = std::multimap<Version, WaitingRead>;
 
   Result<void> handle_message(ChannelId id, Channel& channel, proto::Message& message);
   void handle_read(ChannelId id, Channel& channel, proto::ReadRequest& request);
+  // The `deadline` of these functions is that of a ReadQueue::Read.
+  void schedule_read(ChannelId id, Channel& channel, proto::ReadRequest& request, Instant deadline, Instant now);
+  void serve_queued_reads();
+  void wait_for_version(ChannelId id, Channel& channel, proto::ReadRequest& request, Instant deadline, Instant now);
   // Replies and returns true, unless the version of `request` is not applied yet.
   bool try_read(Channel& channel, const proto::ReadRequest& request);
   Result<void> read_version(const proto::ReadRequest& request, const CommitPoint& applied_point,
@@ -50,7 +55,7 @@ class ShardReader {
   void resume_reads();
   void schedule_expiry(Instant deadline, Instant now);
   void expire_reads();
-  WaitingReads::iterator remove_waiting(WaitingReads::iterator entry);
+  ReadQueue::Read remove_waiting(WaitingReads::iterator entry);
 
   static constexpr Version kNoVersion = ~Version{0};
 
@@ -68,6 +73,10 @@ class ShardReader {
   std::size_t waiting_bytes_ = 0;
   Instant expiry_time_ = Instant::max();  // Of expiry_timer_.
   std::unique_ptr<Timer> expiry_timer_;
+  ReadQueue queue_;
+  Instant inline_end_time_;
+  // Runs at the end of each loop iteration that had a read.
+  std::unique_ptr<Timer> queue_timer_;
 
   // The lowest version that a read waits for. The apply loop resets it when it posts resume_reads.
   alignas(ShardState::kCacheLineBytes) std::atomic<Version> wake_version_ = kNoVersion;

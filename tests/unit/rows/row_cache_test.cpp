@@ -5,7 +5,7 @@
 #include <random>
 #include <set>
 
-#include "table/rows/row_database.h"
+#include "table/rows/cache_preloader.h"
 #include "tests/unit/rows/row_store_fixture.h"
 
 namespace tillerkv {
@@ -311,13 +311,40 @@ TEST_F(RowStoreTest, PreloadsRowsThatFitInCache) {
     RowDatabase database(options_);
     const auto state = database.recover_state(/*is_read_only=*/false);
     require_success(state);
-    database.get_cached_rows().start_preload(database.estimate_size("", kRowKeyLimit));
-    while (database.get_cached_rows().preload_rows(*state)) continue;
+    for (CachePreloader preloader(database); !preloader.is_finished();) preloader.load_rows(*state);
     for (const std::string_view key : {"", "key/0000", "key/1500/absent", "key/2999", "z"}) {
       const RowSegment segment = database.get_cache().find_segment({key});
       ASSERT_EQ(static_cast<bool>(segment), do_rows_fit) << key;
       if (segment) EXPECT_EQ(segment.find_row(key).value.has_value(), key.size() == 8) << key;
     }
+  }
+}
+
+TEST_F(RowStoreTest, PreloadsEveryRangeInSeveralSteps) {
+  constexpr int kRowCount = 100'000;
+  options_.cache_bytes = std::size_t{1} << 30;
+  options_.write_buffer_bytes = std::size_t{256} << 20;
+  reopen_store();
+  std::string mutations;
+  for (int index = 0; index < kRowCount; ++index) {
+    append_mutation(mutations, {MutationType::set, fmt::format("key/{:06}", index), fmt::format("{:700}", index)});
+  }
+  write_version(1, mutations);
+  require_success(store_->flush_writes());
+  store_.reset();
+  RowDatabase database(options_);
+  const auto state = database.recover_state(/*is_read_only=*/false);
+  require_success(state);
+
+  int step_count = 0;
+  for (CachePreloader preloader(database); !preloader.is_finished(); ++step_count) preloader.load_rows(*state);
+
+  EXPECT_EQ(step_count, 2);
+  for (int index = 0; index < kRowCount; ++index) {
+    const std::string key = fmt::format("key/{:06}", index);
+    const RowSegment segment = database.get_cache().find_segment({key});
+    ASSERT_TRUE(segment) << key;
+    ASSERT_EQ(segment.find_row(key).value, fmt::format("{:700}", index));
   }
 }
 

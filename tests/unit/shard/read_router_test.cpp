@@ -39,8 +39,11 @@ class ReadRouterTest : public testing::Test {
   }
 
   void slow_down_reads(char name, Duration delay) {
-    cluster.get_server(name).inject_error = [delay](RowStoreOperation operation) {
-      if (operation == RowStoreOperation::read) block_running_loop(delay);
+    cluster.get_server(name).inject_error = [this, delay](RowStoreOperation operation) {
+      if (operation == RowStoreOperation::read) {
+        ++slow_read_count;
+        block_running_loop(delay);
+      }
       return Result<void>();
     };
   }
@@ -58,6 +61,7 @@ class ReadRouterTest : public testing::Test {
     return version;
   }
 
+  int slow_read_count = 0;
   // The only node has rank 0, so it prefers "a".
   ShardCluster cluster{{{"", "abc"}}};
 };
@@ -195,6 +199,29 @@ TEST_F(ReadRouterTest, TimesOutWithoutReplicasAndBoundsPendingReads) {
   }
   cluster.scheduler.run_for(2100ms);
   EXPECT_THAT(codes, testing::ElementsAre(ErrorCode::overloaded, ErrorCode::timeout, ErrorCode::timeout));
+}
+
+// Every replica has 20 s of work, as after a restart with cold caches.
+TEST_F(ReadRouterTest, ServesSnapshotsAndKeepsGoodputBehindBacklogOfSlowReads) {
+  constexpr int kReadCount = 20'000;
+  for (const char name : {'a', 'b', 'c'}) slow_down_reads(name, 3ms);
+  proto::ReadRequest first_read = request_keys({"k000"});
+  first_read.set_starts_transaction(true);
+  first_read.set_timeout_ms(2000);
+  int success_count = 0;
+  for (int index = 0; index < kReadCount; ++index) {
+    cluster.start_read(first_read, [&](proto::ReadReply& reply) { success_count += !reply.has_error(); });
+  }
+  cluster.scheduler.run_for(100ms);
+
+  const Duration start_time = cluster.scheduler.get_time();
+  EXPECT_FALSE(cluster.read_routed(request_keys({"k001"})).has_error());
+  EXPECT_LT(cluster.scheduler.get_time() - start_time, 50ms);
+
+  cluster.scheduler.run_for(30s);
+  EXPECT_GT(success_count, 1000);
+  // Six reader threads execute 4,000 reads within the timeout, and later only probes. The other reads expire.
+  EXPECT_LT(slow_read_count, kReadCount / 4);
 }
 
 TEST_F(ReadRouterTest, ReadsFromIncomingServerWhenReplicasAreDown) {
