@@ -4,7 +4,6 @@
 #include <set>
 
 #include "common/keys.h"
-#include "common/test_hooks.h"
 #include "runtime/address.h"
 
 namespace tillerkv::client {
@@ -13,11 +12,8 @@ namespace {
 constexpr Duration kMinBackoff = 4ms;
 constexpr std::size_t kMaxBackoffDoublings = 6;
 constexpr std::size_t kMaxIdleTimeoutDoublings = 3;
-// A connection must last this long to reset the backoff, or to be replaced as unhealthy.
+// A connection must last this long to reset the backoff.
 constexpr Duration kStableDuration = 1s;
-// How long the client stays away from the first address after it failed to answer, and after it was unhealthy.
-constexpr Duration kReturnInterval = 2s;
-constexpr Duration kUnhealthyReturnInterval = 60s;
 constexpr std::size_t kMaxAddressCount = 4096;
 constexpr std::size_t kMaxDescribedFailures = 3;
 
@@ -52,19 +48,17 @@ NodeConnections::NodeConnections(EventLoop& loop, std::weak_ptr<void> owner, std
       idle_timeout_(options.idle_timeout),
       addresses_(std::move(addresses)),
       given_address_count_(addresses_.size()),
-      reconnect_timer_(loop.create_timer([this] { open_candidate(); })),
-      return_timer_(loop.create_timer([this] {
-        if (!active_ || candidate_id_ != 0) return;
-        next_address_index_ = 0;
-        remaining_candidate_count_ = 1;
-        open_candidate();
-      })) {
+      reconnect_timer_(loop.create_timer([this] { open_candidate(); })) {
   open_candidate();
+}
+
+void NodeConnections::send_message(ConnectionId id, const proto::Message& message) {
+  if (const auto entry = entries_.find(id); entry != entries_.end()) entry->second.channel->send_message(message);
 }
 
 void NodeConnections::send_request(const proto::Message& message) {
   ++active_->request_count;
-  send_message(message);
+  active_->channel->send_message(message);
 }
 
 void NodeConnections::finish_request(ConnectionId id) {
@@ -73,18 +67,8 @@ void NodeConnections::finish_request(ConnectionId id) {
 }
 
 void NodeConnections::cancel_request(ConnectionId id, const proto::Message& cancellation) {
-  if (const auto entry = entries_.find(id); entry != entries_.end()) entry->second.channel->send_message(cancellation);
+  send_message(id, cancellation);
   finish_request(id);
-}
-
-void NodeConnections::report_unhealthy(ConnectionId id) {
-  if (!active_ || id != active_id_ || candidate_id_ != 0 || addresses_.size() == 1) return;
-  const Instant now = loop_.get_time();
-  if (now - active_->start_time < kStableDuration) return;
-  count_probe("client_leaves_unhealthy_node");
-  if (active_->address == addresses_.front()) earliest_return_time_ = now + kUnhealthyReturnInterval;
-  remaining_candidate_count_ = addresses_.size() - 1;
-  open_candidate();
 }
 
 std::string NodeConnections::describe_failures() const {
@@ -104,19 +88,30 @@ void NodeConnections::close() {
   active_id_ = candidate_id_ = 0;
   entries_.clear();
   reconnect_timer_.reset();
-  return_timer_.reset();
 }
 
-void NodeConnections::open_candidate() {
+const std::string& NodeConnections::select_next_address() {
   if (active_ && addresses_[next_address_index_ % addresses_.size()] == active_->address) ++next_address_index_;
   const std::string& address = addresses_[next_address_index_++ % addresses_.size()];
   next_address_index_ %= addresses_.size();
-  const ConnectionId id = candidate_id_ = ++last_id_;
+  return address;
+}
+
+void NodeConnections::open_candidate() {
+  candidate_id_ = open_spare(select_next_address(), [this] { activate_connection(std::exchange(candidate_id_, 0)); });
+}
+
+ConnectionId NodeConnections::open_spare(const std::string& address, std::function<void()> handle_open) {
+  const ConnectionId id = ++last_id_;
   // If every node times out, the network or the machines are slow, and a short timeout would only add load.
   const Duration idle_timeout =
       idle_timeout_ * (1 << std::min(timeout_count_ / addresses_.size(), kMaxIdleTimeoutDoublings));
   Channel::Handlers handlers{
-      .handle_open = [this, id] { handle_open(id); },
+      .handle_open =
+          [this, handle_open = std::move(handle_open)] {
+            const std::shared_ptr<void> owner = owner_.lock();
+            handle_open();
+          },
       .handle_message = [this, id](proto::Message& message) { return handle_message(id, message); },
       .handle_close = [this, id](const Error& error) { handle_close(id, error); }};
   entries_[id] = {.channel = std::make_unique<Channel>(loop_, loop_.connect(address, Service::client), identity_,
@@ -124,6 +119,22 @@ void NodeConnections::open_candidate() {
                   .address = address,
                   .start_time = loop_.get_time(),
                   .idle_timeout = idle_timeout};
+  return id;
+}
+
+void NodeConnections::close_spare(ConnectionId id) {
+  if (const auto entry = entries_.find(id); entry != entries_.end() && entry->second.is_spare) entries_.erase(entry);
+}
+
+void NodeConnections::activate_spare(ConnectionId id, bool closes_previous) {
+  const ConnectionId previous_id = active_id_;
+  reset_timeouts_if_stable(*active_);
+  if (closes_previous || active_->request_count == 0) entries_.erase(previous_id);
+  active_ = nullptr;
+  active_id_ = 0;
+  // The lost requests are older than the unsent ones, and must be queued before the activation sends any.
+  if (closes_previous) handlers_.handle_loss(previous_id);
+  activate_connection(id);
 }
 
 // Timeouts that a working connection separates are failures of single nodes, and must not add up to a longer timeout.
@@ -131,16 +142,12 @@ void NodeConnections::reset_timeouts_if_stable(const Entry& entry) {
   if (loop_.get_time() - entry.start_time >= kStableDuration + entry.idle_timeout) timeout_count_ = 0;
 }
 
-void NodeConnections::handle_open(ConnectionId id) {
-  const std::shared_ptr<void> owner = owner_.lock();
-  if (active_) reset_timeouts_if_stable(*active_);
-  if (active_ && active_->request_count == 0) entries_.erase(active_id_);
+void NodeConnections::activate_connection(ConnectionId id) {
   active_id_ = id;
   active_ = &entries_.at(id);
-  candidate_id_ = 0;
+  active_->is_spare = false;
   last_errors_.erase(active_->address);
   if (identity_.cluster_id.empty()) identity_.cluster_id = active_->channel->get_peer().cluster_id();
-  schedule_return();
   handlers_.handle_activation();
 }
 
@@ -168,9 +175,7 @@ void NodeConnections::handle_close(ConnectionId id, const Error& error) {
     if (entry.address == addresses_[next_address_index_ % addresses_.size()]) ++next_address_index_;
   }
 
-  if (needs_replacement && active_) {
-    --remaining_candidate_count_ > 0 ? open_candidate() : schedule_return();
-  } else if (needs_replacement && candidate_id_ == 0) {
+  if (needs_replacement) {
     if (error.code == ErrorCode::timeout) ++timeout_count_;
     if (++failure_count_ % addresses_.size() != 0) {
       open_candidate();
@@ -189,9 +194,14 @@ void NodeConnections::handle_close(ConnectionId id, const Error& error) {
 }
 
 void NodeConnections::update_addresses(const proto::NodeList& nodes) {
+  // A node that has never reached a table server lists none. An unchanged list keeps its order, so that a search tries
+  // each address once.
+  std::vector<std::string> listed(nodes.addresses().begin(), nodes.addresses().end());
+  if (listed.empty() || listed == listed_addresses_) return;
+  listed_addresses_ = std::move(listed);
   addresses_.resize(given_address_count_);
   std::set<std::string> known_addresses(addresses_.begin(), addresses_.end());
-  for (const std::string& address : nodes.addresses()) {
+  for (const std::string& address : listed_addresses_) {
     if (addresses_.size() >= kMaxAddressCount) break;
     if (!parse_address(address) || !known_addresses.insert(address).second) continue;
     // A random order spreads the clients of a failed node over the others.
@@ -200,12 +210,6 @@ void NodeConnections::update_addresses(const proto::NodeList& nodes) {
     addresses_.back().swap(addresses_[given_address_count_ + offset]);
   }
   std::erase_if(last_errors_, [&](const auto& entry) { return !known_addresses.contains(entry.first); });
-}
-
-void NodeConnections::schedule_return() {
-  if (active_->address == addresses_.front()) return return_timer_->cancel();
-  return_timer_->start(std::max(kReturnInterval, earliest_return_time_ - loop_.get_time()) +
-                       loop_.draw_jitter(kReturnInterval));
 }
 
 bool NodeConnections::is_refused_everywhere() const {

@@ -18,7 +18,7 @@ using ConnectionId = std::uint64_t;
 Result<std::vector<std::string>> parse_addresses(std::string_view text);
 
 // Keeps one active connection to a node: to the first address if it answers, otherwise to another given or discovered
-// one. A connection that is replaced while it works stays open until its requests have ended.
+// one. A spare is a further connection, which becomes active only on request.
 class NodeConnections {
  public:
   // `close` may be called inside a handler.
@@ -37,15 +37,28 @@ class NodeConnections {
   ConnectionId get_active_id() const { return active_id_; }
   // These two require an active connection.
   std::size_t get_queued_bytes() const { return active_->channel->get_queued_bytes(); }
-  void send_message(const proto::Message& message) { active_->channel->send_message(message); }
+  bool is_first_address_active() const { return active_->address == addresses_.front(); }
+  // Does nothing if connection `id` has closed.
+  void send_message(ConnectionId id, const proto::Message& message);
   // Sends on the active connection, which then stays open until the matching finish_request.
   void send_request(const proto::Message& message);
   void finish_request(ConnectionId id);
   // Sends `cancellation` on connection `id`, if it is open, and finishes one request.
   void cancel_request(ConnectionId id, const proto::Message& cancellation);
 
-  // Looks for another node, if `id` is active and was not activated just now.
-  void report_unhealthy(ConnectionId id);
+  // A connection is active, and another address is known.
+  bool has_alternative() const { return active_ && addresses_.size() > 1; }
+  const std::string& get_first_address() const { return addresses_.front(); }
+  // Returns the addresses in turn, without the active one.
+  const std::string& select_next_address();
+  // Calls `handle_open` after the handshake, and handle_loss if the connection fails.
+  ConnectionId open_spare(const std::string& address, std::function<void()> handle_open);
+  // Calls no handler. Does nothing unless `id` is a spare.
+  void close_spare(ConnectionId id);
+  // Requires an active connection and an open spare. The previous connection is reported as lost if
+  // `closes_previous`, and otherwise stays open until its requests have ended.
+  void activate_spare(ConnectionId id, bool closes_previous);
+
   // Returns why the addresses did not answer.
   std::string describe_failures() const;
   void close();
@@ -57,14 +70,14 @@ class NodeConnections {
     Instant start_time;
     Duration idle_timeout{};
     std::size_t request_count = 0;
+    bool is_spare = true;
   };
 
   void open_candidate();
-  void handle_open(ConnectionId id);
+  void activate_connection(ConnectionId id);
   Result<void> handle_message(ConnectionId id, proto::Message& message);
   void handle_close(ConnectionId id, const Error& error);
   void update_addresses(const proto::NodeList& nodes);
-  void schedule_return();
   void reset_timeouts_if_stable(const Entry& entry);
   bool is_refused_everywhere() const;
 
@@ -76,20 +89,18 @@ class NodeConnections {
   // The given addresses, then the discovered ones in random order.
   std::vector<std::string> addresses_;
   std::size_t given_address_count_;
+  std::vector<std::string> listed_addresses_;  // The last NodeList.
   std::map<std::string, Error> last_errors_;
 
   std::map<ConnectionId, Entry> entries_;
   ConnectionId last_id_ = 0;
   ConnectionId active_id_ = 0;
   Entry* active_ = nullptr;
-  ConnectionId candidate_id_ = 0;  // In its handshake; becomes active when it opens.
+  ConnectionId candidate_id_ = 0;  // In its handshake while none is active; becomes active when it opens.
   std::size_t next_address_index_ = 0;
-  std::size_t remaining_candidate_count_ = 0;  // Limits the search while a connection is active.
   std::size_t failure_count_ = 0;
   std::size_t timeout_count_ = 0;
-  Instant earliest_return_time_;
   std::unique_ptr<Timer> reconnect_timer_;
-  std::unique_ptr<Timer> return_timer_;
 };
 
 }  // namespace tillerkv::client

@@ -22,6 +22,9 @@ constexpr Duration kExpiryGranularity = 5ms;
 constexpr Duration kMinResendDelay = 2ms;
 constexpr std::uint32_t kMaxResendDoublings = 7;
 constexpr Duration kPinInterval = 10s;
+// The interval between scans for late requests grows with their number, which bounds the share of CPU time.
+constexpr Duration kDelayScanInterval = 50ms;
+constexpr Duration kDelayScanIntervalPerRequest = 2us;
 
 }  // namespace
 
@@ -37,15 +40,18 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, const std::weak_ptr<void>&
                    {.handle_activation =
                         [this] {
                           ++counters_.connection_count;
+                          selector_.handle_activation();
                           send_pin();
                           send_queued_requests();
                         },
                     .handle_reply = std::bind_front(&RequestDispatcher::handle_reply, this),
                     .handle_loss = std::bind_front(&RequestDispatcher::handle_loss, this),
                     .handle_refusal = std::bind_front(&RequestDispatcher::fail_requests, this)}),
+      selector_(loop, connections_, known_point_, options.idle_timeout),
       expiry_timer_(loop.create_timer([this] { expire_requests(); })),
       send_timer_(loop.create_timer([this] { send_queued_requests(); })),
-      pin_timer_(loop.create_timer([this] { send_pin(); })) {}
+      pin_timer_(loop.create_timer([this] { send_pin(); })),
+      delay_timer_(loop.create_timer([this] { report_late_requests(); })) {}
 
 template <typename Predicate>
 std::vector<std::uint64_t> RequestDispatcher::select_requests(Predicate predicate) const {
@@ -89,6 +95,8 @@ void RequestDispatcher::set_pinned_version(Version version, bool is_urgent) {
 void RequestDispatcher::close() {
   is_closed_ = true;
   connections_.close();
+  selector_.close();
+  delay_timer_.reset();
   expiry_timer_.reset();
   send_timer_.reset();
   pin_timer_.reset();
@@ -128,7 +136,9 @@ void RequestDispatcher::send_request(std::uint64_t id, Request& request) {
   }
   if (request.send_count++ > 0) ++counters_.resend_count;
   request.connection_id = connections_.get_active_id();
+  request.send_time = now;
   connections_.send_request(request.message);
+  if (!delay_timer_->is_pending()) delay_timer_->start(kDelayScanInterval);
 }
 
 void RequestDispatcher::send_pin() {
@@ -137,7 +147,7 @@ void RequestDispatcher::send_pin() {
   if (connections_.get_active_id() == 0) return;
   proto::Message message;
   message.mutable_pin_request()->set_version(pinned_version_);
-  connections_.send_message(message);
+  connections_.send_message(connections_.get_active_id(), message);
 }
 
 Result<void> RequestDispatcher::handle_reply(ConnectionId connection_id, proto::Message& message) {
@@ -154,13 +164,19 @@ Result<void> RequestDispatcher::handle_reply(ConnectionId connection_id, proto::
   if (point.index() > known_point_.index()) known_point_ = point;
 
   const std::uint64_t id = is_read ? read.id() : commit.id();
+  const bool has_error = is_read ? read.has_error() : commit.has_error();
   const auto entry = requests_.find(id);
-  if (entry == requests_.end() || entry->second.connection_id != connection_id) return {};
+  if (entry == requests_.end()) {
+    selector_.handle_reply(id, /*is_served=*/!has_error);
+    return {};
+  }
+  if (entry->second.connection_id != connection_id) return {};
   Request& request = entry->second;
   if (request.message.has_read_request() != is_read) return reject_message(message);
-  if (is_read ? read.has_error() : commit.has_error()) {
+  if (has_error) {
     handle_error_reply(id, request, message, is_read ? read.error() : commit.error());
   } else {
+    report_success(request, connection_id);
     finish_request(id, &message, std::nullopt);
   }
   return {};
@@ -172,12 +188,12 @@ void RequestDispatcher::handle_error_reply(std::uint64_t id, Request& request, p
   connections_.finish_request(connection_id);
   request.may_have_committed |= reply.commit_reply().was_forwarded();
   Error error = decode_error(wire_error);
-  if (!should_resend(request, error.code)) return finish_request(id, &reply, std::move(error));
-
-  // The other refusals may mean that this node is cut off from the cluster.
-  if (error.code != ErrorCode::overloaded && error.code != ErrorCode::out_of_space) {
-    connections_.report_unhealthy(connection_id);
+  if (!should_resend(request, error.code)) {
+    if (is_decided_rejection(error.code)) report_success(request, connection_id);
+    return finish_request(id, &reply, std::move(error));
   }
+
+  if (connection_id == connections_.get_active_id()) selector_.report_delay(request.message);
   const Duration delay =
       std::max<Duration>(std::chrono::milliseconds(wire_error.retry_delay_ms()),
                          kMinResendDelay * (1 << std::min(request.send_count - 1, kMaxResendDoublings)));
@@ -209,7 +225,35 @@ bool RequestDispatcher::should_resend(const Request& request, ErrorCode code) co
   }
 }
 
+bool RequestDispatcher::is_late(const Request& request, Instant now) const {
+  return now - request.send_time >= selector_.get_delay_threshold();
+}
+
+void RequestDispatcher::report_success(const Request& request, ConnectionId connection_id) {
+  if (connection_id == connections_.get_active_id() && is_late(request, loop_.get_time())) {
+    selector_.report_late_success(request.message);
+  }
+}
+
+void RequestDispatcher::report_late_requests() {
+  const Instant now = loop_.get_time();
+  // Of the commits, the reads, and the first reads of transactions.
+  std::array<std::uint64_t, 3> oldest_ids{};
+  for (const auto& [id, request] : requests_) {
+    if (request.connection_id != connections_.get_active_id() || !is_late(request, now)) continue;
+    const proto::Message& message = request.message;
+    std::uint64_t& oldest_id = oldest_ids[message.has_read_request() + message.read_request().starts_transaction()];
+    if (oldest_id == 0 || id < oldest_id) oldest_id = id;
+  }
+  for (const std::uint64_t id : oldest_ids) {
+    if (id != 0) selector_.report_delay(requests_.at(id).message);
+  }
+  if (!requests_.empty())
+    delay_timer_->start(kDelayScanInterval + kDelayScanIntervalPerRequest * std::ssize(requests_));
+}
+
 void RequestDispatcher::handle_loss(ConnectionId connection_id) {
+  selector_.handle_loss(connection_id);
   watches_.handle_loss(connection_id);
   const std::vector<std::uint64_t> ids =
       select_requests([&](const Request& request) { return request.connection_id == connection_id; });
@@ -236,6 +280,7 @@ void RequestDispatcher::expire_requests() {
     if (is_closed_) return;
     const Request& request = requests_.at(id);
     Error error = format_error(ErrorCode::timeout, "the timeout expired before the node replied");
+    if (request.connection_id == connections_.get_active_id()) selector_.report_delay(request.message);
     if (request.last_refusal) {
       error = *request.last_refusal;
     } else if (request.connection_id == 0 && connections_.get_active_id() == 0) {

@@ -7,7 +7,7 @@
 
 #include "client/counters.h"
 #include "client/delay_queue.h"
-#include "client/node_connections.h"
+#include "client/node_selector.h"
 #include "protocol/conversions.h"
 
 namespace tillerkv::client {
@@ -39,6 +39,7 @@ class RequestDispatcher {
   // Keeps `version` pinned, on whichever node is active, until the next call. 0: none.
   void set_pinned_version(Version version, bool is_urgent);
   NodeConnections& get_connections() { return connections_; }
+  NodeSelector& get_selector() { return selector_; }
   // Ends all requests with ErrorCode::closed.
   void close();
 
@@ -51,6 +52,7 @@ class RequestDispatcher {
     Instant node_deadline;
     std::size_t payload_bytes = 0;
     ConnectionId connection_id = 0;  // Of the copy that awaits a reply.
+    Instant send_time{};             // Of that copy.
     std::uint32_t send_count = 0;
     bool may_have_committed = false;  // By the copies that no longer await a reply.
     std::unique_ptr<Error> last_refusal;
@@ -64,6 +66,9 @@ class RequestDispatcher {
   void handle_error_reply(std::uint64_t id, Request& request, proto::Message& reply, const proto::Error& wire_error);
   bool should_resend(const Request& request, ErrorCode code) const;
   void handle_loss(ConnectionId connection_id);
+  bool is_late(const Request& request, Instant now) const;
+  void report_success(const Request& request, ConnectionId connection_id);
+  void report_late_requests();
   void schedule_expiry(Instant time);
   void expire_requests();
   void fail_requests(const Error& error);
@@ -79,6 +84,7 @@ class RequestDispatcher {
   WatchSet& watches_;
   NodeConnections connections_;
   proto::CommitPoint known_point_;  // As received, with its tag.
+  NodeSelector selector_;
   Version pinned_version_ = 0;
   // Not Abseil's map: Debian's static build of it cannot be linked into a shared library, such as a binding.
   std::unordered_map<std::uint64_t, Request> requests_;
@@ -89,6 +95,7 @@ class RequestDispatcher {
   std::unique_ptr<Timer> expiry_timer_;
   std::unique_ptr<Timer> send_timer_;
   std::unique_ptr<Timer> pin_timer_;
+  std::unique_ptr<Timer> delay_timer_;
   bool is_closed_ = false;
 };
 

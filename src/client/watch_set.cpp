@@ -126,7 +126,9 @@ void WatchSet::handle_reply(const proto::WatchReply& reply) {
   connections.finish_request(connection_id);
   if (!reply.has_error()) return compare_rows(reply.id(), *watch);
   Error error = decode_error(reply.error());
-  if (error.code == ErrorCode::unavailable) connections.report_unhealthy(connection_id);
+  if (error.code == ErrorCode::unavailable && connection_id == connections.get_active_id()) {
+    core_.get_dispatcher().get_selector().report_watch_failure(watch->range.begin);
+  }
   retry_watch(reply.id(), *watch, std::move(error));
 }
 

@@ -196,6 +196,8 @@ void ClientService::update_node_list() {
   const std::vector<std::string> addresses = store_.get_node_addresses();
   auto& listed = *node_list_.mutable_node_list()->mutable_addresses();
   if (addresses.empty() || std::equal(addresses.begin(), addresses.end(), listed.begin(), listed.end())) return;
+  // A node without a quorum may see only the nodes on its side of a partition, and its clients need the others.
+  if (!listed.empty() && !store_.get_lease_view().is_reachable) return;
   listed.Assign(addresses.begin(), addresses.end());
   channels_.broadcast_message(node_list_);
 }

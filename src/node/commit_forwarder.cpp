@@ -31,6 +31,9 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
   const bool is_membership = is_membership_request(request);
   const bool is_write = request.kind() != proto::CommitRequest::VALIDATE && !is_membership;
   const bool has_reads = !request.reads().empty();
+  // A probe that waited for a credit would make a backlogged node look as if it were cut off.
+  const bool is_probe =
+      request.is_probe() && request.kind() == proto::CommitRequest::VALIDATE && bytes == 0 && request.generation() == 0;
   const Instant now = loop_.get_time();
   auto entry = std::make_unique<Entry>(&channels, id, original_id, std::move(message), bytes, now,
                                        now + std::min(timeout, kMaxCommitHold), has_reads);
@@ -42,7 +45,7 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
   }
   entry->message.mutable_commit_request()->set_id(first_id_ + entries_.size());
   // This copy needs no credit. The entry is still sent in its turn, unless the reply arrives first.
-  if (is_membership && sender_ && held_count_ > 0) {
+  if ((is_membership || is_probe) && sender_ && held_count_ > 0) {
     entry->was_forwarded = true;
     sender_(entry->message);
   }

@@ -13,6 +13,7 @@ class FailoverTest : public Scenario {
     const Database database = connect_client(client_node);
     for (int count = 0; count < 10; ++count, run_for(500ms)) require_value(wait_for(set_value(database, "item", "")));
     EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
+    EXPECT_EQ(database.get_statistics().connection_count, 1) << "the client has left " << client_node.name;
   }
 };
 
@@ -113,6 +114,7 @@ TEST_F(FailoverTest, NodeWithoutRouteToLeaderCommitsThroughRelay) {
   const Machine& node = get_follower();
   get_network().set_partitioned(get_leader().address, node.address, true);
   expect_stable_leader(node);
+  EXPECT_TRUE(get_node_status(node).is_relayed());
 }
 
 TEST_F(FailoverTest, LeadershipSettlesUnderEachOneWayPartition) {

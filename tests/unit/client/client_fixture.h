@@ -44,6 +44,7 @@ class ScriptedNode {
   std::deque<std::optional<proto::CommitReply>> script;
   std::vector<proto::ReadRequest> reads;
   std::vector<proto::CommitRequest> commits;
+  std::optional<ErrorCode> probe_error;  // The reply to probes of the leader, which bypass the script.
   std::vector<Version> pins;
   std::size_t returned_row_count = 0;
 
@@ -56,6 +57,10 @@ class ScriptedNode {
     }
     if (message.has_read_request()) {
       answer_read(reads.emplace_back(message.read_request()), *reply.mutable_read_reply());
+    } else if (message.commit_request().is_probe()) {
+      reply.mutable_commit_reply()->set_id(message.commit_request().id());
+      if (probe_error)
+        encode_error({.code = *probe_error, .message = "scripted"}, *reply.mutable_commit_reply()->mutable_error());
     } else {
       commits.push_back(message.commit_request());
       std::optional<proto::CommitReply> scripted = proto::CommitReply();

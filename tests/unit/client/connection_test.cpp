@@ -38,8 +38,46 @@ TEST_F(ConnectionTest, KeepsIdleTimeoutWhenNodesPauseOneAtATime) {
 TEST_F(ConnectionTest, LeavesNodeThatHasNoLeader) {
   first.peers = {"second:1"};
   first.add_error(ErrorCode::no_leader, /*was_forwarded=*/false, 1000);
+  first.probe_error = ErrorCode::no_leader;
   EXPECT_TRUE(commit_write(database));
   EXPECT_EQ(second.commits.size(), 1);
+}
+
+TEST_F(ConnectionTest, KeepsNodeThatRefusesOneRequest) {
+  first.peers = {"second:1"};
+  for (const ErrorCode code : {ErrorCode::timeout, ErrorCode::no_leader}) {
+    scheduler.run_for(2s);
+    first.add_error(code, /*was_forwarded=*/false);
+    EXPECT_TRUE(commit_write(database));
+  }
+  EXPECT_THAT(second.commits, testing::IsEmpty());
+}
+
+TEST_F(ConnectionTest, AvoidsFirstNodeLongerAfterEachFailure) {
+  first.peers = {"second:1"};
+  Duration avoidance_duration{};
+  for (int round = 0; round < 5; ++round) {
+    first.add_error(ErrorCode::no_leader, /*was_forwarded=*/false, 1000);
+    first.probe_error = ErrorCode::no_leader;
+    ASSERT_TRUE(commit_write(database));
+    first.probe_error.reset();
+    const Duration start_time = scheduler.get_time();
+    const std::uint64_t count = database.get_statistics().connection_count;
+    ASSERT_TRUE(scheduler.run_until([&] { return database.get_statistics().connection_count > count; }, 60s));
+    avoidance_duration = scheduler.get_time() - start_time;
+    EXPECT_LT(avoidance_duration, 2s * (1 << round) + 2100ms);
+  }
+  EXPECT_GT(avoidance_duration, 30s);
+}
+
+TEST_F(ConnectionTest, EmptyNodeListKeepsDiscoveredAddresses) {
+  first.peers = {"second:1", "third:1"};
+  ScriptedNode third(network, "third:1");
+  ASSERT_TRUE(commit_write(database));
+  first.host.crash();
+  ASSERT_TRUE(commit_write(database));
+  (second.commits.empty() ? third : second).host.crash();
+  EXPECT_TRUE(commit_write(database));
 }
 
 TEST_F(ConnectionTest, PinsClusterOfFirstNode) {
