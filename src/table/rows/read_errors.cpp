@@ -18,7 +18,7 @@ void record_status(const rocksdb::Status& status) {
 
 rocksdb::Status take_read_error() { return std::exchange(first_read_error, {}); }
 
-// CMakeLists.txt defines the symbol names. Linking fails if RocksDB no longer has these functions.
+// CMakeLists.txt defines the symbol names. If RocksDB loses one, linking fails, or for the last one a unit test.
 // NOLINTBEGIN(misc-use-internal-linkage)
 rocksdb::IOStatus read_block(void* fetcher) asm("__real_" ROCKSDB_READ_BLOCK);
 rocksdb::IOStatus intercept_read_block(void* fetcher) asm("__wrap_" ROCKSDB_READ_BLOCK);

@@ -1,8 +1,10 @@
 // The workarounds for defects of RocksDB 7.8.3; see journal/library-assumptions.md.
 #include <rocksdb/file_system.h>
+#include <rocksdb/sst_file_reader.h>
 
 #include <fstream>
 
+#include "common/bytes.h"
 #include "row_store_fixture.h"
 #include "table/rows/flush_files.h"
 #include "table/rows/layered_scan.h"
@@ -111,6 +113,23 @@ TEST_F(RocksDefectsTest, ScanReportsFileThatCannotBeOpened) {
   for (const auto& file : std::span(files).subspan(1, files.size() - 2)) corrupt_file(file, file.size - 7);
   expect_corruption(/*is_reverse=*/false);
   expect_corruption(/*is_reverse=*/true);
+}
+
+TEST_F(RocksDefectsTest, HashIndexFlagInPropertiesBlockIsCorruption) {
+  const rocksdb::Options options = make_rows_options(/*block_cache_bytes=*/1 << 20, /*write_buffer_bytes=*/1 << 20);
+  const std::string path = directory_ + "/rows";
+  require_success(write_rows_file(options, path, {}, {}, "state"));
+  std::ifstream stream(path);
+  std::string bytes(std::istreambuf_iterator<char>(stream), {});
+  // The last 52 bytes start with the offset of the metaindex block, which follows the properties and a 5-byte trailer.
+  const std::uint64_t block_end = ByteReader(std::string_view(bytes).substr(bytes.size() - 52)).read_varint() - 5;
+  // The block ends with its restart count, whose highest bit declares a hash index.
+  ASSERT_EQ(bytes.substr(block_end - 4, 4), std::string("\1\0\0\0", 4));
+  bytes[block_end - 1] = '\x80';
+  std::ofstream(path) << bytes;
+
+  const rocksdb::Status status = rocksdb::SstFileReader(options).Open(path);
+  EXPECT_TRUE(status.IsCorruption()) << status.ToString();
 }
 
 TEST_F(RocksDefectsTest, DatabaseOpensAfterManifestSyncFailsDuringIngestion) {
