@@ -24,22 +24,6 @@ searched for mechanically in all files. It did not examine the protocol's correc
 No include points upward in the [layout](../docs/architecture.md#source-layout). The searches found no unused function
 or proto field, and no copied block in the product beyond lists of constants and declarations.
 
-## Left
-
-| Finding | Reason |
-| --- | --- |
-| Write, sync and rename appear for the log manifest, the backup manifest, `cluster.json` and certificates | Each differs where it matters: direct I/O with a retained handle, an earlier directory sync, file modes, a whole directory |
-| The backup, the log and the restart marker each frame their own checksum | They are separate stored formats |
-| The checker repeats integer encoding and key successors | It must not share a bug with the product |
-| Two classes are named `ClearedRanges`, and two `FaultInjector` | They are in different namespaces, and share no logic |
-| Exponential backoff is one expression in six places | The limits and the jitter differ |
-| The connector uses standalone Asio, and the metrics endpoint Boost's copy | Beast needs Boost's, and the client must build without Boost |
-| `tests/cli` and `tests/cluster` keep a launcher and a port search of their own | The first tests the launcher's exit, and the second reserves ports across restarts |
-| Tests import `bench/local_cluster.py` | Benchmarks and tests need the same process control |
-| `rocks_row_store.cpp` and `log_replica.cpp` exceed 400 lines | Each is one class with shared state |
-| `chaos_command.cpp` holds three subcommands and the local run | The run could move to `src/cli/chaos` |
-| One-word names in the public API (`get`, `run`, `snapshot`), and `create` and `open` on factories | They are conventional, and the class supplies the noun |
-
 ## Second review: the changes after 9446ae9
 
 Another model that wrote none of the code read the changes through 0517f1e to the product, the fault tests and the benchmark
@@ -56,11 +40,56 @@ answer, lost data, deadlock or unbounded queue, no dependency that points upward
 | --- | --- |
 | Two headers defined `prefetch_bytes` inline with different bodies, which violates the one-definition rule | One definition (ffe717f) |
 
-| Finding | Reason to leave it |
+## Third review: the leader, the store and the log
+
+A model that wrote none of the code read `src/leader`, `src/node`, `src/store`, `src/table/log`, `src/backup` and
+`src/monitoring`, apart from a few files of `src/store/reads`. It found no wrong answer or lost data, no unused function, and
+no include that points upward.
+
+| Finding | Change |
 | --- | --- |
-| `LogWriter` also sizes the catch-up windows, paces the learner and chooses the base of a refill, in 465 lines | These belong in `ReplicaProgress` and `ReplicaRefill`. The move needs its own simulator runs |
-| `append_varint` repeats the loop of `write_varint` | It is two lines on the commit path |
-| "Drain" means both the removal of a table server and the latency probe's wait for an empty queue | The second meaning is private to `LatencyProbe` and `QuorumStore` |
+| `LogWriter` also sized the catch-up windows, paced the learner, chose the base of a refill and kept the records in memory | `ReplicaProgress`, `LearnerPacer`, `ReplicaRefill` and `LogTail`. 465 lines became 420 |
+| `LogReplica` ran the timers of the lease and of the notices, and had to schedule a notice after each change of the lease | `LeaseState` and `NoticeBroadcaster` own their timers, and `request_validation` has the input checks. 465 lines became 403 |
+| `ClientLoader` and `ClientPreloader` each guarded their reads against their own destruction | `ScopedReader` |
+| `src/table/log` and its `storage` directory included each other | `LogStorage` is in `storage` |
+| `append_varint` repeated the loop of `write_varint` | It passes a back inserter. The speed was not measured: both forms call `push_back` for each byte |
+| "Log member or learner" was written four times; the highest trimmed index, a server's fallback address and the construction of a base twice each | `is_log_assigned`, two methods of `LogDirectory`, `create_base` |
+| Four scenarios repeated a log replacement | Two methods of `Scenario`, with the same request, expectation and wait |
+| "Drain" also meant the latency probe's wait for an empty queue | The probe "holds batches" |
+| `prune`, `advance`, `retry_later`, `review_source`, a commit that "lands", a "warm" standby | Technical terms with a verb and a noun |
+
+Simulator seeds 1 to 300 and 7,310,001 to 7,312,000 have the same trace hashes before and after these changes. The hash covers
+the time of every event and the bytes of every frame sent. The first version of the `LogReplica` change altered 35 of the 300. The cause
+was only the order in which it created its timers, which is the order in which the simulator reschedules them after a
+change of the clock.
+
+### Two stores in each node
+
+Each node creates a `QuorumStore` on the `node` thread and another on the `lease` thread. Both stay whole.
+
+| Option | Result |
+| --- | --- |
+| One store for both threads | Not built. Reads and appends would share a thread, or the `LogDirectory` would need locks |
+| A reading store and a lease store | Not built. Both need the directory, the lease view, the node addresses, the restore state and `read_rows`, so one interface and one class would become three of each. No code would be removed |
+| Keep one class | Chosen. The election, the writer, the manager, the follower, the probe and the read router are created on first use, and the watch router connects on first use. An unused part has no connection and no running timer |
+
+## Left
+
+| Finding | Reason |
+| --- | --- |
+| Write, sync and rename appear for the log manifest, the backup manifest, `cluster.json` and certificates | Each differs where it matters: direct I/O with a retained handle, an earlier directory sync, file modes, a whole directory |
+| The backup, the log and the restart marker each frame their own checksum | They are separate stored formats |
+| The checker repeats integer encoding and key successors | It must not share a bug with the product |
+| Two classes are named `ClearedRanges`, and two C++ classes `FaultInjector` | They are in different namespaces, and share no logic |
+| Exponential backoff is one expression in about a dozen places, and a rate limit with a burst in three | The limits, the jitter and the costs differ |
+| The connector uses standalone Asio, and the metrics endpoint Boost's copy | Beast needs Boost's, and the client must build without Boost |
+| `tests/cli` and `tests/cluster` keep a launcher and a port search of their own | The first tests the launcher's exit, and the second reserves ports across restarts |
+| Tests import `bench/local_cluster.py` | Benchmarks and tests need the same process control |
+| `log_writer.cpp` and `log_replica.cpp` exceed 400 lines | What remains is the two sides of the replication protocol, whose rules share the epoch, the commit index and the verification state |
+| `rocks_row_store.cpp` exceeds 400 lines | Its reads, writes and background thread share the view and its locks |
+| The `Store` of the `node` thread has lease methods that nothing calls | See above |
+| `LogStorage` has one implementation | The interface keeps the segment format out of the replica's headers |
+| One-word names in the public API (`get`, `run`, `snapshot`), and `create`, `open`, `parse` and `close` | They are conventional, and the class supplies the noun |
 | Flushes wait only for a merge step that is running. If no step fits on the disk, level 0 grows until the disk is full | Waiting would stop the replica earlier. By reading only |
 | A restarted former log member waits 20 ms before it marks its log obsolete, which extends the interval in which its old disk can vote | The interval existed before, until the first notice; `docs/guarantees.md` excludes the case |
 | With a round trip of 20 ms or more to the log, a loaded leader holds back commits for about one round trip in 30, at most once a second | It is how the probe tells a slow leader from a busy one |
