@@ -87,6 +87,28 @@ the installed Abseil headers, and pidfd_open(2).
 | `pidfd_open` | The descriptor becomes readable when the process terminates. | pidfd_open(2) |
 | `clone` | With `CLONE_VM` alone, the holder has its own descriptors and signal dispositions. It starts before the directory locks are taken, and the servers map no data file, so it keeps no lock alive. | *Reasoned*; `prepare_server` |
 
+## The link wrappers, error text and read refusals
+
+A later model review, of the changes from 0517f1e to f9ee71b. It found no wrong answer and no loss of data. It opened RocksDB v7.8.3
+and listed the symbols of Debian's `librocksdb.a`. Those changes add no call to Asio, OpenSSL, `fdatasync` or `rename`.
+
+| Subject | Assumption | Checked against |
+| --- | --- | --- |
+| `--wrap` | Each wrapped function is called from another object file, so the call was not inlined. | `nm`: undefined in `block_based_table_reader.cc.o` and `meta_blocks.cc.o`; in `table_cache.cc.o`; in `block.cc.o` |
+| `NewErrorInternalIterator` | The overload without an arena has no outside caller. The `IndexValue` instantiation, which is not wrapped, reports a failure to read an index block, and that passes through `ReadBlockContents`. | `nm`, the index readers |
+| Compaction | Its merging iterator has no range tombstone iterators, so defect 1 does not affect it. | `MakeInputIterator` |
+| `DataBlockHashIndex::Initialize` | With a map offset of 0, the restart offset wraps around and the block is marked corrupt. If the restart count is 0 or 2^30 it does not, and the checksum rejects the block. | `Block::Block`, `ReadTablePropertiesHelper` |
+| | That wrapper calls no RocksDB function, so **the link does not fail if its symbol changes**, although a comment said so. It had no test; `HashIndexFlagInPropertiesBlockIsCorruption` now aborts without it. | A link without that `--wrap` |
+| `CompactFiles` | "does not exist" is in one `InvalidArgument` on this path. "Cannot find matched SST files" cannot replace it, because both checks read one version under one lock. | `SanitizeCompactionInputFiles`, `CompactFilesImpl`, the library's strings |
+| | `Aborted` also reports an overlap with a running compaction. Each such return precedes any write, so planning the step again is safe. | `SanitizeCompactionInputFilesForAllLevels` |
+
+The row file fuzzer's store was also opened and read once for each single flipped bit of one live table, one checkpoint table, one `.rows`
+and one `.versions` file, and each `MANIFEST` and `CURRENT`: 43,184 cases. None aborted, returned a wrong row, or gave an error other than
+`corruption` or `transaction_too_old`.
+
+The admission count, the preload status, the launcher's deadline and `is_before_copy` were read for correctness. One delay was found;
+see the last item below.
+
 ## Remaining
 
 - No command repairs a shard from several `damaged/` directories. If every replica is damaged, the shard is unavailable until
@@ -98,6 +120,8 @@ the installed Abseil headers, and pidfd_open(2).
 - On a restored cluster, `snapshot(version=V)` for a version from before the end of the restore can return the new cluster's
   empty or partial rows at V, not an error. By reading only.
 - An `EMFILE` or `EIO` that RocksDB wraps as `Corruption` during an open also causes a rebuild.
+- A replica that rebuilds a shard never asks itself, so `contains_all_replicas` is never true for its copier. If both peers copied
+  the keys after its applied version, each chunk request ends with the 5 s timeout instead of a refusal. By reading only.
 
 ## A damaged properties block
 
