@@ -35,7 +35,8 @@ class NodeConnections {
                   const ConnectOptions& options, Handlers handlers);
 
   ConnectionId get_active_id() const { return active_id_; }
-  // These two require an active connection.
+  // These three require an active connection.
+  std::uint64_t get_received_bytes() const { return active_->channel->get_received_bytes(); }
   std::size_t get_queued_bytes() const { return active_->channel->get_queued_bytes(); }
   bool is_first_address_active() const { return active_->address == addresses_.front(); }
   // Does nothing if connection `id` has closed.

@@ -41,6 +41,7 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, const std::weak_ptr<void>&
                         [this] {
                           ++counters_.connection_count;
                           selector_.handle_activation();
+                          hedge_.handle_activation();
                           send_pin();
                           send_queued_requests();
                         },
@@ -48,6 +49,9 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, const std::weak_ptr<void>&
                     .handle_loss = std::bind_front(&RequestDispatcher::handle_loss, this),
                     .handle_refusal = std::bind_front(&RequestDispatcher::fail_requests, this)}),
       selector_(loop, connections_, known_point_, options.idle_timeout),
+      hedge_(loop, connections_, options.idle_timeout,
+             {.has_pending_read = std::bind_front(&RequestDispatcher::has_pending_read, this),
+              .handle_open = [this] { send_hedges(); }}),
       expiry_timer_(loop.create_timer([this] { expire_requests(); })),
       send_timer_(loop.create_timer([this] { send_queued_requests(); })),
       pin_timer_(loop.create_timer([this] { send_pin(); })),
@@ -96,6 +100,7 @@ void RequestDispatcher::close() {
   is_closed_ = true;
   connections_.close();
   selector_.close();
+  hedge_.close();
   delay_timer_.reset();
   expiry_timer_.reset();
   send_timer_.reset();
@@ -139,6 +144,29 @@ void RequestDispatcher::send_request(std::uint64_t id, Request& request) {
   request.send_time = now;
   connections_.send_request(request.message);
   if (!delay_timer_->is_pending()) delay_timer_->start(kDelayScanInterval);
+  if (!can_hedge(request)) return;
+  hedge_.handle_sent_read();
+  send_hedge(request);
+}
+
+// A copy of a transaction's first read would bypass the node's admission control.
+bool RequestDispatcher::can_hedge(const Request& request) {
+  return request.connection_id != 0 && request.message.has_read_request() &&
+         !request.message.read_request().starts_transaction();
+}
+
+bool RequestDispatcher::has_pending_read(Instant latest_send_time) const {
+  return std::ranges::any_of(requests_, [&](const auto& entry) {
+    return can_hedge(entry.second) && entry.second.send_time <= latest_send_time;
+  });
+}
+
+void RequestDispatcher::send_hedges() {
+  for (const std::uint64_t id : select_requests(can_hedge)) send_hedge(requests_.at(id));
+}
+
+void RequestDispatcher::send_hedge(const Request& request) {
+  if (hedge_.send_copy(request.message)) ++counters_.resend_count;
 }
 
 void RequestDispatcher::send_pin() {
@@ -165,18 +193,20 @@ Result<void> RequestDispatcher::handle_reply(ConnectionId connection_id, proto::
 
   const std::uint64_t id = is_read ? read.id() : commit.id();
   const bool has_error = is_read ? read.has_error() : commit.has_error();
+  if (is_read) hedge_.handle_read_reply(connection_id, has_error);
   const auto entry = requests_.find(id);
   if (entry == requests_.end()) {
     selector_.handle_reply(id, /*is_served=*/!has_error);
     return {};
   }
-  if (entry->second.connection_id != connection_id) return {};
+  const bool is_hedge_success = connection_id == hedge_.get_connection_id() && !has_error;
+  if (entry->second.connection_id != connection_id && !is_hedge_success) return {};
   Request& request = entry->second;
   if (request.message.has_read_request() != is_read) return reject_message(message);
   if (has_error) {
     handle_error_reply(id, request, message, is_read ? read.error() : commit.error());
   } else {
-    report_success(request, connection_id);
+    is_hedge_success ? selector_.report_delay(request.message) : report_success(request, connection_id);
     finish_request(id, &message, std::nullopt);
   }
   return {};
@@ -254,6 +284,7 @@ void RequestDispatcher::report_late_requests() {
 
 void RequestDispatcher::handle_loss(ConnectionId connection_id) {
   selector_.handle_loss(connection_id);
+  hedge_.handle_loss(connection_id);
   watches_.handle_loss(connection_id);
   const std::vector<std::uint64_t> ids =
       select_requests([&](const Request& request) { return request.connection_id == connection_id; });

@@ -8,6 +8,7 @@
 #include "client/counters.h"
 #include "client/delay_queue.h"
 #include "client/node_selector.h"
+#include "client/read_hedge.h"
 #include "protocol/conversions.h"
 
 namespace tillerkv::client {
@@ -61,6 +62,10 @@ class RequestDispatcher {
   void enqueue_request(std::uint64_t id);
   void send_queued_requests();
   void send_request(std::uint64_t id, Request& request);
+  static bool can_hedge(const Request& request);
+  bool has_pending_read(Instant latest_send_time) const;
+  void send_hedges();
+  void send_hedge(const Request& request);
   void send_pin();
   Result<void> handle_reply(ConnectionId connection_id, proto::Message& message);
   void handle_error_reply(std::uint64_t id, Request& request, proto::Message& reply, const proto::Error& wire_error);
@@ -85,6 +90,7 @@ class RequestDispatcher {
   NodeConnections connections_;
   proto::CommitPoint known_point_;  // As received, with its tag.
   NodeSelector selector_;
+  ReadHedge hedge_;
   Version pinned_version_ = 0;
   // Not Abseil's map: Debian's static build of it cannot be linked into a shared library, such as a binding.
   std::unordered_map<std::uint64_t, Request> requests_;

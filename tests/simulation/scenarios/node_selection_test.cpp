@@ -38,6 +38,11 @@ class NodeSelectionTest : public Scenario {
     return database_->snapshot({.allow_stale = true, .timeout = timeout});
   }
 
+  // Unlike a snapshot's read, it is never hedged.
+  Future<std::optional<std::string>> start_transaction(Duration timeout = 30s) {
+    return database_->begin(timeout).get("item");
+  }
+
   template <typename T>
   void expect_success_within(Duration limit, Future<T> future) {
     const Duration start_time = get_time();
@@ -56,7 +61,16 @@ class NodeSelectionTest : public Scenario {
 TEST_F(NodeSelectionTest, ReadLeavesNodeThatIsCutOffFromTables) {
   start_client();
   cut_from_tables(*node_);
-  expect_success_within(750ms, read_stale_snapshot());
+  expect_success_within(750ms, start_transaction());
+}
+
+TEST_F(NodeSelectionTest, SnapshotsContinueWhileClientLeavesNodeThatIsCutOff) {
+  start_client();
+  cut_from_tables(*node_);
+  for (int count = 0; count < 200; ++count, run_for(5ms)) {
+    expect_success_within(750ms, read_stale_snapshot());
+  }
+  EXPECT_EQ(get_move_count(), 1);
 }
 
 TEST_F(NodeSelectionTest, CommitLeavesNodeThatIsCutOffFromNodes) {
@@ -78,7 +92,7 @@ TEST_F(NodeSelectionTest, ReadSkipsOtherNodesThatAreCutOff) {
   for (const Machine& node : get_cluster().get_nodes()) {
     if (&node != &get_leader()) cut_from_tables(node);
   }
-  expect_success_within(1200ms, read_stale_snapshot());
+  expect_success_within(1200ms, start_transaction());
   EXPECT_EQ(get_move_count(), 1);
 }
 
@@ -86,7 +100,7 @@ TEST_F(NodeSelectionTest, CallsWithShortTimeoutsLeaveNodeThatIsCutOff) {
   start_client();
   cut_from_tables(*node_);
   const Duration deadline = get_time() + 1s;
-  while (!wait_for(read_stale_snapshot(50ms))) ASSERT_LT(get_time(), deadline);
+  while (!wait_for(start_transaction(50ms))) ASSERT_LT(get_time(), deadline);
 }
 
 TEST_F(NodeSelectionTest, ReadLeavesNodeThatIsCutOffDuringLeaderOutage) {
@@ -95,14 +109,14 @@ TEST_F(NodeSelectionTest, ReadLeavesNodeThatIsCutOffDuringLeaderOutage) {
   const Future<Version> commit = set_value(*database_, "item", "other");
   run_for(8s);
   cut_from_tables(*node_);
-  expect_success_within(750ms, read_stale_snapshot());
+  expect_success_within(750ms, start_transaction());
 }
 
 TEST_F(NodeSelectionTest, ReturnsToFirstNodeOnlyAfterItsPartitionEnds) {
   start_client();
   cut_from_tables(*node_);
-  require_value(wait_for(read_stale_snapshot()));
-  for (int count = 0; count < 700; ++count, run_for(100ms)) expect_success_within(50ms, read_stale_snapshot());
+  require_value(wait_for(start_transaction()));
+  for (int count = 0; count < 700; ++count, run_for(100ms)) expect_success_within(50ms, start_transaction());
   EXPECT_EQ(get_move_count(), 1);
 
   get_network().heal_partitions();
@@ -139,9 +153,10 @@ TEST_F(NodeSelectionTest, StaysAndLimitsTrafficWhileAllNodesAreCutOff) {
   run_for(20s);
 
   EXPECT_EQ(get_move_count(), 0);
-  // Each of the two checks has 4 fast rounds, and then slows to one in 1.6 s. A node holds a read for 2 s.
-  EXPECT_LE(frame_counts_[Message::kHello], 2 * 17);
-  EXPECT_LE(frame_counts_[Message::kReadRequest], 10 * kRequestCount + 2 * 17);
+  // Each of the two checks has 4 fast rounds, and then slows to one in 1.6 s. A node holds a read for 2 s. Up to 3
+  // hedges occur before the silence that they need exceeds the interval of the keepalives, and then one in 10 s.
+  EXPECT_LE(frame_counts_[Message::kHello], 2 * 17 + 5);
+  EXPECT_LE(frame_counts_[Message::kReadRequest], (10 + 5) * kRequestCount + 2 * 17);
   EXPECT_LE(frame_counts_[Message::kCommitRequest], 2 * kRequestCount + 2 * 17);
   get_network().heal_partitions();
   for (Future<Snapshot>& snapshot : snapshots) require_value(wait_for(std::move(snapshot)));

@@ -80,6 +80,62 @@ TEST_F(ConnectionTest, EmptyNodeListKeepsDiscoveredAddresses) {
   EXPECT_TRUE(commit_write(database));
 }
 
+TEST_F(ConnectionTest, HedgesSnapshotReadsWhileNodeIsPaused) {
+  first.peers = {"second:1"};
+  first.rows = second.rows = {{"key", "value"}};
+  const Snapshot snapshot = *wait_for(database.snapshot());
+  first.host.set_paused(true);
+  for (const Duration limit : {25ms, 2ms, 2ms}) {
+    const Duration start_time = scheduler.get_time();
+    EXPECT_EQ(wait_for(snapshot.get("key")).value(), "value");
+    EXPECT_LT(scheduler.get_time() - start_time, limit);
+  }
+
+  first.host.set_paused(false);
+  scheduler.run_for(10ms);
+  second.reads.clear();
+  ASSERT_TRUE(wait_for(snapshot.get("key")));
+  EXPECT_THAT(second.reads, testing::IsEmpty());
+  EXPECT_EQ(database.get_statistics().connection_count, 1);
+}
+
+TEST_F(ConnectionTest, LimitsUnansweredHedges) {
+  first.peers = {"second:1"};
+  const Snapshot snapshot = *wait_for(database.snapshot());
+  first.host.set_paused(true);
+  std::vector<Future<std::optional<std::string>>> values;
+  std::generate_n(std::back_inserter(values), 2000, [&] { return snapshot.get("key"); });
+  scheduler.run_for(200ms);
+  EXPECT_EQ(second.reads.size(), 1024);
+  for (auto& value : values) EXPECT_TRUE(wait_for(std::move(value)));
+}
+
+TEST_F(ConnectionTest, DoesNotHedgeTimelyReadsOrFirstReadOfTransaction) {
+  first.peers = {"second:1"};
+  for (int count = 0; count < 100; ++count, scheduler.run_for(7ms)) {
+    ASSERT_TRUE(wait_for(database.snapshot({.allow_stale = true})));
+  }
+  first.host.set_paused(true);
+  const auto value = database.begin().get("key");
+  scheduler.run_for(200ms);
+  EXPECT_THAT(second.reads, testing::IsEmpty());
+}
+
+TEST_F(ConnectionTest, RarelyHedgesOverLongRoundTrip) {
+  network.get_options().latency = {.minimum = 30ms, .maximum = 30ms};
+  database = *create_database(loop, "first:1,second:1");
+  int hedge_count = 0;
+  network.set_filter([&](const SimulatedFrame& frame) {
+    hedge_count += frame.target_address == "second:1" && frame.get_type() == proto::Message::kHello;
+    return FrameAction::deliver;
+  });
+  for (const Duration end_time = scheduler.get_time() + 60s; scheduler.get_time() < end_time;) {
+    ASSERT_TRUE(wait_for(database.snapshot({.allow_stale = true})));
+  }
+  network.set_filter(nullptr);
+  EXPECT_LE(hedge_count, 3 + 60 / 10);
+}
+
 TEST_F(ConnectionTest, PinsClusterOfFirstNode) {
   const ScriptedNode foreign(network, "foreign:1", "other-cluster");
   database = *create_database(loop, "first:1,foreign:1");
