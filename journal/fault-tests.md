@@ -150,7 +150,7 @@ A second recording on run 1's cluster ended early and has no verdict.
 ### Other findings
 
 - **Short call timeouts moved 80% of the load to the slowest node** before run 1. The probable cause is that
-  `RequestDispatcher::handle_error_reply` reports a node as unhealthy for a `timeout` reply. Not fixed; the recorder patch avoids it.
+  `RequestDispatcher::handle_error_reply` reports a node as unhealthy for a `timeout` reply. The recorder patch avoided it. [node-selection.md](node-selection.md) has the fix of this and the next finding.
 - **A node that is cut off from the table servers delays its clients' snapshot reads**, in both runs. The recorders' timeout is 15 s, so
   theirs succeeded. That of `bench` is 5 s, which probably explains its failed reads, together with the power loss. It records neither their
   errors nor their times.
@@ -165,6 +165,8 @@ The recorders, but not the servers or the checker, were built with two uncommitt
   That covers the cluster's one log: 256,502 checks over 21 epochs in run 2.
 - Another variable makes `draw_commit_timeout` always return the full timeout. Twelve recorders, with 92% of the commits, set it.
   The other five keep the short timeouts that leave outcomes unknown.
+
+`--observe-tables` (ede6c1b) replaces the first change, and c00c168 removes the reason for the second.
 
 ### Not checked
 

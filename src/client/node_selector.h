@@ -20,6 +20,8 @@ class NodeSelector {
 
   // A request is late after this long. It is also the initial timeout of a probe.
   Duration get_delay_threshold() const { return delay_threshold_; }
+  // False while report_delay would have no effect.
+  bool needs_reports() const { return can_start_check(read_check_) || can_start_check(leader_check_); }
   // On the active connection, `request` is late, was refused or has expired.
   void report_delay(const proto::Message& request);
   // The active node has served `request` although it was late, so the node is backlogged and not cut off.

@@ -266,6 +266,9 @@ void RequestDispatcher::report_success(const Request& request, ConnectionId conn
 }
 
 void RequestDispatcher::report_late_requests() {
+  if (requests_.empty()) return;
+  delay_timer_->start(kDelayScanInterval + kDelayScanIntervalPerRequest * std::ssize(requests_));
+  if (!selector_.needs_reports()) return;
   const Instant now = loop_.get_time();
   // Of the commits, the reads, and the first reads of transactions.
   std::array<std::uint64_t, 3> oldest_ids{};
@@ -278,8 +281,6 @@ void RequestDispatcher::report_late_requests() {
   for (const std::uint64_t id : oldest_ids) {
     if (id != 0) selector_.report_delay(requests_.at(id).message);
   }
-  if (!requests_.empty())
-    delay_timer_->start(kDelayScanInterval + kDelayScanIntervalPerRequest * std::ssize(requests_));
 }
 
 void RequestDispatcher::handle_loss(ConnectionId connection_id) {
