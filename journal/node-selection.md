@@ -68,7 +68,7 @@ unshare --map-root-user --net python3 -m bench.failover --faults leader_paused -
   --rate 30000 --threads 4 --snapshot-rate 4000
 ```
 
-| Snapshot p99, ms | Without the hedge (c00c168) | With it |
+| Snapshot p99, ms | Without the hedge (c00c168) | With it (4c0bcf1) |
 | --- | --- | --- |
 | Second before the pause, median | 7.4; 7.4; 7.2 | 8.3; 7.1; 6.4 |
 | Second after, median | 12.7; 12.0; 13.1 | 10.7; 9.5; 7.8 |
