@@ -28,6 +28,7 @@ class DeferringFile final : public rocksdb::FSWritableFileOwnerWrapper {
                   IODebugContext* context) override {
     return Append(data, options, context);
   }
+  // A range sync that waits consumes a writeback error, which a later fsync would then not report.
   IOStatus RangeSync(std::uint64_t offset, std::uint64_t size, const IOOptions& options,
                      IODebugContext* context) override {
     if (status_.ok()) status_ = target()->RangeSync(offset, size, options, context);

@@ -136,8 +136,9 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
   options.num_levels = 32;
   Compactor::configure_database(options);
   options.compaction_readahead_size = std::size_t{2} << 20;
-  // Steady writeback keeps the syncs of a commit log on the same disk short.
+  // A write of a commit log on the same disk waits behind at most this much of each file. See journal/compaction.md.
   options.bytes_per_sync = std::size_t{1} << 20;
+  options.strict_bytes_per_sync = true;
   // Opening reads few files, whatever the size of the database.
   options.max_open_files = 4096;
   // It reads at most 16. Several threads would also share a static of RocksDB's, whose guard ThreadSanitizer cannot
