@@ -102,3 +102,24 @@ The second 200 GB run, with S, reported no stalled writes. Its one stall of a se
 - Files of a directory written by U have no common boundaries, so its first full merge can have larger steps.
 - Files that share a range tombstone are one unit for RocksDB. A shard that leaves and returns can make one step as large as itself.
 - A full merge rewrites every key range that has any newer row, even if the deleted rows are elsewhere.
+
+## Stalls behind writeback
+
+At peak, commits stopped for up to 1 s in most runs. **Wrong guesses:** a write stall behind a flush, and the discards after large deletions. Samples of the kernel
+stacks, every 40 ms, showed neither. The apply threads were idle, the log's write threads waited for the device, and the disk wrote 200 to 470 MB during each stall, at
+a constant 550 to 580 MB/s. The load needs about 900 MB/s for three replicas, which that disk sustains only for a while.
+
+`bytes_per_sync` starts writeback and does not wait for it. Once the disk was the limit, whole row files were queued in front of the log's writes.
+`strict_bytes_per_sync` makes each writer wait for its previous range, so the queue holds a few MiB for each file.
+
+Alternating runs on an idle 32-vCPU VM: 60 s of closed loop with 200,000 actors, then 40 s at 125,000/s with 2,000,000. Not verified.
+
+| | Without | With |
+| --- | --- | --- |
+| Longest stall at peak, ms | 475; 862; 840 | 229; 271; 226 |
+| p99.9 at peak, ms | 309; 528; 477 | 175; 131; 187 |
+| p99 at peak, ms | 49; 50; 53 | 63; 71; 82 |
+| Peak, commits/s | 262,300; 268,100; 273,000 | 288,300; 280,200; 270,700 |
+| p99 at 125,000/s, ms | 6.1; 6.6; 11.4 | 5.8; 7.5; 6.8 |
+
+The wait is spread over more commits, so the p99 at peak rose. In the remaining stalls the log waits for the device's cache flush. A log on its own disk avoids both.
