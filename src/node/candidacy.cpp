@@ -17,6 +17,9 @@ constexpr Duration kHandoverTimeout = 20ms;
 constexpr Duration kHandoverDeferral = 300ms;
 // A standby keeps its state this long after it was last named, since a new leader may name it again.
 constexpr Duration kDemotionDelay = 2s;
+// A standby lags if it is behind by this many times replay_tail_bytes. See journal/standby-lag.md.
+constexpr double kMaxLagRatio = 4;
+constexpr double kRecordSampleCount = 64;
 
 }  // namespace
 
@@ -53,9 +56,16 @@ void Candidacy::update_following() {
   }
 }
 
+bool Candidacy::is_lagging(std::uint64_t index) const {
+  if (!resolver_ || index <= resolver_->get_last_replayed().index) return false;
+  const auto record_count = static_cast<double>(index - resolver_->get_last_replayed().index);
+  return record_count * mean_record_bytes_ > kMaxLagRatio * static_cast<double>(options_.replay_tail_bytes);
+}
+
 Duration Candidacy::draw_election_delay() {
   const std::vector<std::string>& standbys = store_.get_lease_view().standbys;
-  const auto rank = std::ranges::find(standbys, address_);
+  const auto rank =
+      is_lagging(store_.get_commit_point().index) ? standbys.end() : std::ranges::find(standbys, address_);
   Duration delay = kRankDelay * (rank - standbys.begin());
   if (rank == standbys.end()) delay += loop_.draw_jitter(kFollowerJitter);
   if (failure_count_ > 0) {
@@ -84,6 +94,13 @@ void Candidacy::handle_lease_acquired(const RecordHeader& epoch_start) {
   LOG_INFO("acquired the lease of epoch {}", epoch_start.epoch);
   state_ = State::recovering;
   epoch_start_ = epoch_start;
+  if (is_lagging(epoch_start.index - 1)) {
+    count_probe("takeover_by_lagging_standby");
+    LOG_WARNING("replay is at index {} of {}; skipping to the tail of the log, without the conflict history",
+                resolver_->get_last_replayed().index, epoch_start.index);
+    stop_following();
+    discard_resolver();
+  }
   count_probe(resolver_ ? "takeover_by_standby" : "takeover_without_standby");
   state_timer_->start(kRecoveryTimeout);
   update_following();
@@ -98,7 +115,10 @@ void Candidacy::handle_log_gap(const RecordHeader& base) {
 }
 
 void Candidacy::handle_log_records(std::span<const LogRecordPtr> records) {
-  for (const LogRecordPtr& record : records) resolver_->replay_record(*record);
+  for (const LogRecordPtr& record : records) {
+    resolver_->replay_record(*record);
+    mean_record_bytes_ += (static_cast<double>(record->get_bytes().size()) - mean_record_bytes_) / kRecordSampleCount;
+  }
   serve_if_recovered();
 }
 

@@ -43,6 +43,8 @@ class Candidacy {
  private:
   enum class State { idle, electing, recovering, serving, handing_over };
 
+  // Whether the replay through `index` would take much longer than a takeover without a standby.
+  bool is_lagging(std::uint64_t index) const;
   Duration draw_election_delay();
   void schedule_election();
   void handle_state_timer();
@@ -64,6 +66,7 @@ class Candidacy {
   int failure_count_ = 0;
   Instant deferred_until_;  // After a handover, the other nodes start their elections first.
   RecordHeader epoch_start_;
+  double mean_record_bytes_ = 0;  // Of the recently replayed records.
   std::string successor_;
   std::unique_ptr<Resolver> resolver_;
   std::optional<ClientPreloader> preloader_;

@@ -103,6 +103,62 @@ TEST_F(FailoverTest, HeldBlindWritesDoNotDelayStartOfTransaction) {
   for (Future<Version>& write : writes) require_value(wait_for(std::move(write)));
 }
 
+class StandbyLagTest : public Scenario {
+ protected:
+  void SetUp() override {
+    ClusterOptions options = get_default_options();
+    options.node.leader.replay_tail_bytes = 2048;
+    start_cluster(options, /*has_workload=*/false);
+  }
+
+  Machine& get_standby(int rank) { return *get_cluster().find_machine(get_node_status(get_leader()).standbys(rank)); }
+
+  // The standbys of the first `count` ranks never receive one record, which many others follow.
+  void create_lag(int count) {
+    for (int rank = 0; rank < count; ++rank) {
+      intercept_frames(FrameAction::hold, [address = get_standby(rank).address](const SimulatedFrame& frame) {
+        return frame.target_address == address && frame.get_type() == Message::kFollowBatch &&
+               frame.payload.contains("other/100");
+      });
+    }
+    const Database database = connect_client(get_leader());
+    for (int index = 0; index < 300; ++index, run_for(1ms)) {
+      require_value(wait_for(set_value(database, fmt::format("other/{}", index), std::string(1000, 'v'))));
+    }
+  }
+};
+
+TEST_F(StandbyLagTest, CurrentStandbyTakesOverBeforeLaggingOne) {
+  const Machine& current_standby = get_standby(1);
+  const Database database = connect_client(current_standby);
+  const Transaction transaction = database.begin();
+  require_value(wait_for(transaction.get("item")));
+  create_lag(1);
+
+  const Duration start_time = get_time();
+  get_cluster().kill_process(get_leader());
+
+  require_value(transaction.set("item", "value"));
+  EXPECT_TRUE(is_success(wait_for(transaction.commit())));
+  EXPECT_LT(get_time() - start_time, 1s);
+  EXPECT_EQ(&get_leader(), &current_standby);
+}
+
+TEST_F(StandbyLagTest, LaggingStandbySkipsToTailAndRejectsOlderSnapshots) {
+  const Database database = connect_client(get_standby(0));
+  const Transaction transaction = database.begin();
+  require_value(wait_for(transaction.get("other/150")));
+  create_lag(2);
+
+  const Duration start_time = get_time();
+  get_cluster().kill_process(get_leader());
+
+  require_value(wait_for(set_value(database, "item", "value")));
+  EXPECT_LT(get_time() - start_time, 1s);
+  require_value(transaction.set("item", "stale"));
+  EXPECT_EQ(get_result_name(wait_for(transaction.commit())), "transaction_too_old");
+}
+
 TEST_F(FailoverTest, PartitionBetweenTwoReplicasKeepsLeader) {
   start_cluster();
   get_network().set_partitioned(get_table(0).address, get_table(1).address, true);
