@@ -161,9 +161,9 @@ void NodeSelector::leave_active_node(Check& check) {
   count_probe("client_leaves_unhealthy_node");
   if (connections_.is_first_address_active()) {
     const Instant now = loop_.get_time();
-    const bool is_relapse = now - earliest_return_time_ < kMaxAvoidanceDuration;
-    avoidance_duration_ =
-        std::clamp(is_relapse ? 2 * avoidance_duration_ : Duration::zero(), kReturnInterval, kMaxAvoidanceDuration);
+    const bool is_repeated_failure = now - earliest_return_time_ < kMaxAvoidanceDuration;
+    avoidance_duration_ = std::clamp(is_repeated_failure ? 2 * avoidance_duration_ : Duration::zero(), kReturnInterval,
+                                     kMaxAvoidanceDuration);
     earliest_return_time_ = now + avoidance_duration_;
     return_request_ = check.request;
     return_probe_timeout_ = get_probe_timeout(check) / 2;

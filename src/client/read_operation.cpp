@@ -19,7 +19,7 @@ ReadOperation::ReadOperation(ReadSet reads) : keys_(std::move(reads.packed_keys_
   }
 }
 
-void ReadOperation::start(const ReadContext& context) {
+void ReadOperation::start_read(const ReadContext& context) {
   context_ = context;
   if (!context.writes) return;
   const std::string all_keys = std::exchange(keys_, {});

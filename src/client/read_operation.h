@@ -17,7 +17,7 @@ class ReadOperation {
   explicit ReadOperation(ReadSet reads);
 
   // Answers what the transaction's own writes determine.
-  void start(const ReadContext& context);
+  void start_read(const ReadContext& context);
   // Adds the next keys and ranges to `request`. Returns false if the result is complete.
   bool fill_request(proto::ReadRequest& request);
   Result<void> merge_reply(const proto::ReadReply& reply);

@@ -141,7 +141,7 @@ Future<Version> Transaction::commit(CommitOptions options) const {
   }
   Result<std::optional<CommitId>> caller_id = parse_caller_id(options);
   if (!caller_id) return make_failed_future<Version>(std::move(caller_id.error()));
-  state.seal();
+  state.seal_transaction();
   return state.get_core().start_operation<Version>([state = state.shared_from_this(), caller_id = std::move(*caller_id),
                                                     deadline = state.compute_deadline(options.timeout)](
                                                        Promise<Version> promise) mutable {
@@ -157,7 +157,7 @@ std::optional<Result<Version>> Transaction::get_commit_result() const { return g
 
 Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function_failed) const {
   TransactionState& state = get_state();
-  if (!state.is_run_attempt() || (!state.seal() && !state.get_core().is_lost_by_fork())) {
+  if (!state.is_run_attempt() || (!state.seal_transaction() && !state.get_core().is_lost_by_fork())) {
     return make_failed_future<std::optional<Transaction>>(
         format_error(ErrorCode::invalid_argument, "finish_attempt requires an unfinished transaction from begin_run"));
   }

@@ -61,7 +61,7 @@ Result<std::size_t> TransactionState::prepare_read(const ReadSet& reads) {
   return mutations_.size();
 }
 
-bool TransactionState::seal() {
+bool TransactionState::seal_transaction() {
   const auto lock = lock_unsealed();
   if (lock) is_sealed_ = true;
   return lock.has_value();
@@ -103,7 +103,7 @@ void TransactionState::activate_read(std::unique_ptr<PendingRead> read) {
     indexed_offset_ = read->mutation_offset;
   }
   ++active_read_count_;
-  read->operation.start({.writes = writes_.get(), .read_ranges = is_snapshot_ ? nullptr : &read_ranges_});
+  read->operation.start_read({.writes = writes_.get(), .read_ranges = is_snapshot_ ? nullptr : &read_ranges_});
   continue_read(std::move(read));
 }
 

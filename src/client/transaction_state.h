@@ -55,7 +55,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   // Returns the size of the packed mutations that a read starting now must see, or why it cannot start.
   Result<std::size_t> prepare_read(const ReadSet& reads);
   // Refuses further reads and writes. Returns false if they were refused already.
-  bool seal();
+  bool seal_transaction();
   Version get_snapshot_version() const { return snapshot_version_.load(std::memory_order_relaxed); }
   std::optional<CommitId> get_commit_id() const;
   std::optional<Result<Version>> get_commit_result() const;
@@ -63,7 +63,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   // Callable only on the loop.
 
   void start_read(ReadSet reads, std::size_t mutation_offset, Instant deadline, ReadCallback callback);
-  // Requires seal(). `caller_id` has been validated.
+  // Requires seal_transaction(). `caller_id` has been validated.
   void start_commit(std::optional<CommitId> caller_id, Instant deadline, CommitCallback callback);
   // Passes the result of the commit to WatchSet::handle_commit_result.
   void defer_watch(std::uint64_t id) { deferred_watch_ids_.push_back(id); }

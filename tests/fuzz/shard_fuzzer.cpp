@@ -16,9 +16,10 @@ void check_metadata(const std::string& bytes) {
   if (const auto cleared = ClearedRanges::decode_ranges(bytes)) {
     if (const auto range = cleared->find_range("m", 5)) CHECK(range->begin <= "m" && "m" < range->end);
   }
-  std::optional<AvailableRanges> available = AvailableRanges::parse(bytes);
+  std::optional<AvailableRanges> available = AvailableRanges::decode_ranges(bytes);
   if (!available) return;
-  CHECK(AvailableRanges::parse(available->serialize()).value().serialize() == available->serialize());
+  CHECK(AvailableRanges::decode_ranges(available->encode_ranges()).value().encode_ranges() ==
+        available->encode_ranges());
   while (const std::optional<KeyRange> missing = available->find_missing("b", "x")) {
     CHECK(!available->find_range("b", "x"));
     available->add_range(*missing, {3, 3}, bytes.size() % 2 == 0);

@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration kQueryTimeout = 2s;
 constexpr Duration kPollInterval = 100ms;
-constexpr Duration kReportInterval = 5s;
 
 struct WaitArguments {
   std::vector<std::string> node_addresses;
@@ -32,19 +31,16 @@ Result<ExitCode> run_wait(const WaitArguments& arguments, bool is_json) {
   const Instant start_time = std::chrono::steady_clock::now();
   // The committed version at the previous poll, so that success proves a lag of less than one poll.
   std::optional<Version> required_version;
-  for (Instant report_time = start_time + kReportInterval;; std::this_thread::sleep_for(kPollInterval)) {
+  for (WaitReporter reporter;; std::this_thread::sleep_for(kPollInterval)) {
     const ClusterState state = collect_cluster_state(arguments.node_addresses, {}, kQueryTimeout);
     std::vector<std::string> problems = list_problems(state);
     if (required_version) add_lagging_replicas(state, *required_version, problems);
     if (problems.empty() && required_version) break;
     if (const auto leader = find_leader(state)) required_version = state.nodes.at(*leader)->known_point().version();
-    const Instant now = std::chrono::steady_clock::now();
-    if (!problems.empty() && now >= start_time + arguments.timeout) {
+    if (!problems.empty() && std::chrono::steady_clock::now() >= start_time + arguments.timeout) {
       return make_error(ErrorCode::timeout, "the cluster is not healthy: {}", fmt::join(problems, "; "));
     }
-    if (now < report_time) continue;
-    report_time = now + kReportInterval;
-    for (const std::string& problem : problems) print_diagnostic("waiting: " + problem);
+    reporter.report_problems(problems);
   }
   print_result(is_json, {{"state", "healthy"}}, "healthy");
   return ExitCode::success;

@@ -16,7 +16,6 @@ namespace tillerkv::cli {
 namespace {
 
 constexpr Duration kPollInterval = 50ms;
-constexpr Duration kReportInterval = 5s;
 // How long a cluster that works with some servers waits for the others before it is declared ready.
 constexpr Duration kDegradedStartDelay = 10s;
 
@@ -130,7 +129,7 @@ Result<void> LocalCluster::initialize_tables(Instant deadline) {
 
 Result<void> LocalCluster::wait_until_ready(Instant deadline) {
   const Instant start_time = std::chrono::steady_clock::now();
-  for (Instant report_time = start_time + kReportInterval; !is_terminating_; wait_for_next_poll()) {
+  for (WaitReporter reporter; !is_terminating_; wait_for_next_poll()) {
     for (const std::string_view role : {"node", "table"}) {
       if (children_.count_running(role) == 0) return make_error(ErrorCode::io_error, "every {} failed to start", role);
     }
@@ -145,9 +144,7 @@ Result<void> LocalCluster::wait_until_ready(Instant deadline) {
     }
     if (now >= deadline)
       return make_error(ErrorCode::timeout, "the cluster is not ready: {}", fmt::join(problems, "; "));
-    if (now < report_time) continue;
-    report_time = now + kReportInterval;
-    for (const std::string& problem : problems) print_diagnostic("waiting: " + problem);
+    reporter.report_problems(problems);
   }
   return {};
 }

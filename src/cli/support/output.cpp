@@ -52,4 +52,12 @@ ExitCode report_error(const Error& error, bool is_json) {
   return get_exit_code(error.code);
 }
 
+void WaitReporter::report_problems(const std::vector<std::string>& problems) {
+  constexpr Duration kReportInterval = 5s;
+  const Instant now = std::chrono::steady_clock::now();
+  if (now < last_report_time_ + kReportInterval) return;
+  last_report_time_ = now;
+  for (const std::string& problem : problems) print_diagnostic("waiting: " + problem);
+}
+
 }  // namespace tillerkv::cli

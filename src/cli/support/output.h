@@ -3,8 +3,10 @@
 
 #include <nlohmann/json.hpp>
 #include <string_view>
+#include <vector>
 
 #include "common/result.h"
+#include "common/time.h"
 
 namespace tillerkv::cli {
 
@@ -27,5 +29,14 @@ void print_result(bool is_json, const Json& json, std::string_view text);
 void print_diagnostic(std::string_view message);
 // Prints `error` to standard error, and with `is_json` also to standard output.
 ExitCode report_error(const Error& error, bool is_json);
+
+// Tells the user, every few seconds, what a command waits for.
+class WaitReporter {
+ public:
+  void report_problems(const std::vector<std::string>& problems);
+
+ private:
+  Instant last_report_time_ = std::chrono::steady_clock::now();
+};
 
 }  // namespace tillerkv::cli

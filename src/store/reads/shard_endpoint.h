@@ -27,7 +27,7 @@ class ShardEndpoint {
 
   // Reconnects if `address` changed, and reports the reads in flight as lost. An empty address disconnects.
   void set_address(const std::string& address);
-  bool is_open() const { return !lanes_.empty() && lanes_.front().link->is_open(); }
+  bool is_open() const { return !connections_.empty() && connections_.front().link->is_open(); }
   // Requires is_open(). `message` holds a ReadRequest whose id is not 0.
   void send_read(const proto::Message& message, Instant now);
   // Drops `message` unless is_open().
@@ -47,23 +47,23 @@ class ShardEndpoint {
   Duration get_silence(Instant now) const { return in_flight_count_ > 0 ? now - success_time_ : Duration::zero(); }
 
  private:
-  // One connection. The server assigns each to one of its reader threads.
-  struct Lane {
+  // The server assigns each connection to one of its reader threads.
+  struct ReadConnection {
     std::unique_ptr<Link> link;
     absl::flat_hash_map<std::uint64_t, Instant> send_times;  // By read ID.
     Instant progress_time;                                   // Of the last reply, or the first send after it.
   };
 
-  void add_lane();
-  Lane& select_lane(Instant now);
-  void handle_reply(Lane& lane, proto::ReadReply& reply);
-  void report_losses(Lane& lane);
+  void add_connection();
+  ReadConnection& select_connection(Instant now);
+  void handle_reply(ReadConnection& connection, proto::ReadReply& reply);
+  void report_losses(ReadConnection& connection);
 
   EventLoop& loop_;
   const Identity& identity_;
   const Handlers& handlers_;
   std::string address_;
-  std::list<Lane> lanes_;
+  std::list<ReadConnection> connections_;
   std::int64_t in_flight_count_ = 0;
   Duration latency_{};
   Duration timely_latency_{};

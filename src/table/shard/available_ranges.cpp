@@ -36,7 +36,7 @@ AvailableRanges AvailableRanges::create_whole() {
   return ranges;
 }
 
-std::optional<AvailableRanges> AvailableRanges::parse(std::string_view bytes) {
+std::optional<AvailableRanges> AvailableRanges::decode_ranges(std::string_view bytes) {
   AvailableRanges ranges;
   ByteReader reader(bytes);
   while (!reader.is_at_end()) {
@@ -51,7 +51,7 @@ std::optional<AvailableRanges> AvailableRanges::parse(std::string_view bytes) {
   return ranges;
 }
 
-std::string AvailableRanges::serialize() const {
+std::string AvailableRanges::encode_ranges() const {
   std::string bytes;
   for (const Entry& entry : entries_) {
     append_string(bytes, entry.begin);

@@ -31,8 +31,8 @@ struct Availability {
 class AvailableRanges {
  public:
   static AvailableRanges create_whole();
-  static std::optional<AvailableRanges> parse(std::string_view bytes);
-  std::string serialize() const;
+  static std::optional<AvailableRanges> decode_ranges(std::string_view bytes);
+  std::string encode_ranges() const;
 
   // Both return nothing if a part is missing.
   std::optional<Availability> find_range(std::string_view begin, std::string_view end) const;

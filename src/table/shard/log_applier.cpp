@@ -202,7 +202,7 @@ void LogApplier::flush_if_due(const std::string& durable_metadata) {
   }
   const Duration interval =
       needs_prompt_flush_ ? std::min(kPromptFlushInterval, options_.flush_interval) : options_.flush_interval;
-  // Shard sizes count only flushed rows, so a young store is flushed each time it has doubled.
+  // Shard sizes count only flushed rows, so a newly opened store is flushed each time it has doubled.
   const std::uint64_t max_bytes = std::min(options_.flush_bytes, std::max(flushed_bytes_, kFirstFlushBytes));
   const bool has_unreported_error = !has_reported_error_ && state_.statistics.get_value().is_out_of_space;
   if (now - flush_time_ < interval && writer_->get_written_bytes() - flushed_bytes_ < max_bytes &&

@@ -14,7 +14,7 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr std::uint32_t kMaxChunkRows = 1024;
 // The rate limit lets this much unused time be made up for.
 constexpr Duration kBurstDuration = 5ms;
-constexpr std::size_t kMaxKeptBytes = std::size_t{256} << 20;
+constexpr std::size_t kMaxRetainedBytes = std::size_t{256} << 20;
 
 }  // namespace
 
@@ -60,9 +60,9 @@ void RangeCopier::keep_records(std::span<const LogRecordPtr> records) {
     if (transfer.chunk.version == 0) continue;
     for (const LogRecordPtr& record : records) {
       transfer.chunk.later_records.push_back(record);
-      transfer.kept_bytes += record->get_bytes().size();
+      transfer.retained_bytes += record->get_bytes().size();
     }
-    if (transfer.kept_bytes > kMaxKeptBytes) abandon_transfer(transfer);
+    if (transfer.retained_bytes > kMaxRetainedBytes) abandon_transfer(transfer);
   }
 }
 

@@ -39,7 +39,7 @@ class RangeCopier {
   struct Transfer {
     Chunk chunk;  // `range` is all that remains. `version` is 0 unless a read is in flight.
     std::uint64_t read_id = 0;
-    std::size_t kept_bytes = 0;
+    std::size_t retained_bytes = 0;
     Duration charged_cost{};  // What the request added to next_request_time_.
     // Set after a failure. Until then the transfer occupies its slot; then another range may take it.
     std::optional<Instant> release_time;

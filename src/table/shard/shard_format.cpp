@@ -53,7 +53,7 @@ void append_topology_row(std::string& mutations, const proto::Topology& topology
 }
 
 void append_available_row(std::string& mutations, const AvailableRanges& available) {
-  append_mutation(mutations, {MutationType::set, kAvailableKey, available.serialize()});
+  append_mutation(mutations, {MutationType::set, kAvailableKey, available.encode_ranges()});
 }
 
 Result<ShardLayout> read_layout(RowStore& store, const ShardPosition& position) {
@@ -63,7 +63,7 @@ Result<ShardLayout> read_layout(RowStore& store, const ShardPosition& position) 
   Result<std::string> available_bytes = read_row(store, kAvailableKey, position.point.version);
   RETURN_IF_ERROR(available_bytes);
   auto topology = std::make_shared<proto::Topology>();
-  std::optional<AvailableRanges> available = AvailableRanges::parse(*available_bytes);
+  std::optional<AvailableRanges> available = AvailableRanges::decode_ranges(*available_bytes);
   if (!available || !topology->ParseFromString(*topology_bytes) || !validate_topology(*topology)) {
     return make_error(ErrorCode::corruption, "the stored topology or list of available ranges is malformed");
   }
