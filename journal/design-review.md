@@ -73,6 +73,36 @@ Each node creates a `QuorumStore` on the `node` thread and another on the `lease
 | A reading store and a lease store | Not built. Both need the directory, the lease view, the node addresses, the restore state and `read_rows`, so one interface and one class would become three of each. No code would be removed |
 | Keep one class | Chosen. The election, the writer, the manager, the follower, the probe and the read router are created on first use, and the watch router connects on first use. An unused part has no connection and no running timer |
 
+## Fourth review: the changes after f9ee71b
+
+A model that wrote none of the code read the changes through 40d2d05 to the client, the read queue, the election of a lagging
+standby, the cache preloader, the log writer and the log replica, and every change to an existing test. It did not read the
+reorganized `chaos` command or the manuals. It found no wrong answer, lost data, deadlock, lost wake-up or unbounded queue, and
+changed no code. Each run below was made once.
+
+| Run | Result |
+| --- | --- |
+| Simulator seeds 91,530,001 to 91,550,000 | No violation, and none without progress. A lagging standby takes over in 1,404 seeds, a client leaves its node in 230, and a shard replica queues a read in 740 |
+| The client and shard tests and the failover, standby lag and node selection scenarios under ASan; the preload tests under TSan | Pass |
+| `arcade` with 50,000 actors on f9ee71b, SIGKILL of every server, then a start on 40d2d05 | A scan returns the same 312,169 rows, and the data verifies. After more commits, f9ee71b reads the same rows as 40d2d05 |
+| The client of each commit against the servers of the other, at 4,000 actions/s | Verified, with no error |
+| A rolling restart of 3 nodes and 3 table servers from f9ee71b to 40d2d05, under both clients at 4,000 actions/s in all | Verified by both, with no error or unknown outcome. The longest stall was 153 ms, on a shared machine |
+| A preloaded library fails one `sync_file_range` of a flush on every table server | With `EIO` the store reopens and the run verifies. With `ENOSPC` the load is refused with that reason, and verifies when it is run again |
+
+`strict_bytes_per_sync` makes RocksDB 7.8.3 pass `SYNC_FILE_RANGE_WAIT_BEFORE` (`PosixWritableFile::RangeSync`), which returns
+writeback errors according to sync_file_range(2). `DeferringFile` keeps such an error and returns it from the sync that ends
+`SstFileWriter::Finish`, so the file is never ingested. Where `sync_file_range` is unsupported, RocksDB syncs each MiB instead.
+
+No assertion was removed, and no limit, timing, seed or workload was relaxed:
+
+| Changed test | Strictness |
+| --- | --- |
+| Four scenarios that replace a log member | Equal: the helpers send the same request, with the same expectation and wait |
+| `expect_stable_leader`, `NodeWithoutRouteToLeaderCommitsThroughRelay` | Higher: the client must keep its node, and the node must use a relay |
+| `LeavesNodeThatHasNoLeader` | Equal. The scripted node now refuses probes too, as a real node without a leader does |
+| `PreloadsRowsThatFitInCache`, `slow_down_reads`, the management model | Equal: a new interface, an added counter and a shared predicate |
+| The resolver, succession, conflict index, client record and log storage tests, and the shard fuzzer | Equal: names and include paths only |
+
 ## Left
 
 | Finding | Reason |
@@ -94,3 +124,5 @@ Each node creates a `QuorumStore` on the `node` thread and another on the `lease
 | A restarted former log member waits 20 ms before it marks its log obsolete, which extends the interval in which its old disk can vote | The interval existed before, until the first notice; `docs/guarantees.md` excludes the case |
 | With a round trip of 20 ms or more to the log, a loaded leader holds back commits for about one round trip in 30, at most once a second | It is how the probe tells a slow leader from a busy one |
 | `memory-holder` is reaped by the init process | In a container whose first process reaps no orphans, each exit of a server leaves a zombie |
+| A read probe repeats all keys of the late request, so a `get_many` that takes over 200 ms on a healthy node is executed again | The same keys select the same shards, and a client starts at most one such round in 200 ms. By reading only |
+| A read gets no hedge if the node sends anything after it and then pauses, unless another read follows | The idle timeout still moves the client. By reading only |
