@@ -121,7 +121,22 @@ alternated, so that a killed table server had 13 s before the next table fault. 
 | 9 faults of each kind | 20,000 | p50 51 ms, p99 751 ms, faults included |
 | 20 SIGKILLs with `--sessions` | 20,000 | p50 166 ms, p99 9.4 s; 1.06 million sessions reopened; 5 recoveries |
 
-[docs/failover.md](../docs/failover.md) has the stalls. No call returned an error in 30 million commits and 1.8 million snapshot reads. The
+| Fault; median / worst in ms | Takeover at 20,000/s | Stall at 20,000/s | Takeover at 40,000/s | Stall at 40,000/s |
+| --- | --- | --- | --- | --- |
+| Leader SIGTERM | 39 / 130 | 147 / 284 | 73 / 166 | 289 / 582 |
+| Leader SIGKILL | 30 / 74 | 124 / 217 | 56 / 170 | 227 / 512 |
+| Leader paused | 328 / 343 | 622 / 705 | 368 / 550 | 549 / 880 |
+| Leader cut off | 354 / 419 | 551 / 906 | 396 / 511 | 567 / 674 |
+| One-way partition | 469 / 523 | 513 / 635 | 522 / 772 | 702 / 805 |
+| Machine gone | 358 / 538 | 535 / 710 | 392 / 521 | 558 / 629 |
+| Leader and standbys killed | 213 / 331 | 406 / 892 | 294 / 634 | 615 / 1,021 |
+| Successor killed | 59 / 85 | 179 / 249 | 78 / 157 | 343 / 614 |
+| Table killed | | 98 / 304 | | 178 / 328 |
+| Table paused | | 130 / 191 | | 240 / 348 |
+| Table slow | | 102 / 197 | | 266 / 346 |
+| Leader SIGKILL with `--sessions` | 50 / 94 | 416 / 4,001 | | |
+
+No call returned an error in 30 million commits and 1.8 million snapshot reads. The
 logs show one election for each leader fault, two for a killed successor, and no other. The data was verified at the end.
 
 - **Wrong guess: a leader that holds 90,000/s for 4 nodes holds 60,000/s for 40.** The bytes are the same, but the packets are more. The
@@ -155,8 +170,82 @@ one task that repeated a read-modify-write from the second second on.
 | 4,000 concurrent `open_session` | 1 | 8.2 s |
 
 Admission now counts only held requests that have reads, so all kinds share the node's queue in arrival order. Every `arcade` commit has
-reads, so the drain after an election is unchanged. A scenario shows the fix; the runs on separate machines were not repeated.
+reads, so the drain after an election is unchanged. A scenario shows the fix, and the next section measures it.
 Starting one delayed transaction for every two answered requests was not built, because it would change that drain.
+
+## Failover with nodes of 4 vCPUs (1c5711c)
+
+40 node machines with 4 vCPUs, 6 table machines and 6 load machines with 8, and the previous section's method. One data set served all runs,
+in this order. [docs/failover.md](../docs/failover.md#separate-machines) has the figures of each fault.
+
+| Run | Rate | Result |
+| --- | --- | --- |
+| No fault, 20 s, twice; the first with shard moves | 60,000 | p50 55 and 65 ms, p99 199 and 169 ms. The other five parts had a p50 of 37 to 48 ms |
+| No fault, 20 s | 30,000 | p50 43 ms, p99 85 ms, stall 81 ms |
+| No fault, 10 s | 90,000 | 86,300/s, p50 210 ms |
+| 20 faults of each of 11 kinds, in four runs | 60,000 | Held on average: p50 0.10 to 0.40 s, p99 1.5 to 2.8 s |
+| 20 SIGKILLs with `--sessions`, 4 s apart | 60,000 | **Not held:** 55,200/s, p99 19 s, 4 errors (three `overloaded`, one timeout) |
+| No fault, 20 s | 20,000 | p50 24 ms, p99 54 ms, stall 77 ms |
+| 20 faults of each of 11 kinds, in two runs | 20,000 | p50 25 and 28 ms, p99 357 and 379 ms |
+| 20 SIGKILLs with `--sessions`, 4 s apart | 20,000 | p50 31 ms, p99 480 ms; 2.0 million sessions reopened |
+| 8 SIGKILLs with `--sessions`, 12 s apart | 60,000 | Held: p50 76 ms, p99 2.4 s |
+| A seventh table server, 240 s | 60,000 | Held: p50 178 ms, p99 531 ms |
+
+The logs show 409 elections: the first, one for each of 368 leader faults, and one more for each of 40 killed successors. The data was
+verified at the end, after 102.6 million commits and 4.4 million snapshot reads.
+
+**The suspected regression did not appear.** At 20,000/s, each median stall is between 26 ms below and 47 ms above run 4's, and each leader
+fault's is 32 to 165 ms below that with 2 vCPUs. The two commits still never ran on the same machines, so a difference of some tens of ms
+is not excluded. Much of the resolution is the method's: one part has 167 arrivals/s for each of its home nodes, whose random gaps alone reach
+about 65 ms between two faults (computed).
+
+**The admission fix holds.** With `--sessions` at 20,000/s, the stall went from 416 / 4,001 ms to 112 / 214 ms, and the longest across faults
+from 8.4 s to 0.32 s. The larger machines contribute to that.
+
+### Open: a standby's lag is unbounded
+
+At 60,000/s, 9 of 160 takeovers took 1.0 to 2.6 s. Each successor acquired the lease on time, and then needed 0.8 to 2.2 s to replay through
+its `epoch_start`. From the fourth of them on, every machine's interface counters were sampled each 200 ms. The log grew by 28 MB/s.
+
+| Replay | Received during the replay | Received in each of the 5 s before the lease, MB |
+| --- | --- | --- |
+| 1,095 ms | 53 MB | 18, 14, 18, 13, 37 |
+| 1,222 ms | 61 MB | 23, 31, 26, 21, 33 |
+| 1,545 ms | 53 MB | 28, 9, 17, 15, 26 |
+| 2,224 ms | 227 MB | 14, 22, 21, 19, 17 |
+| 952 ms | 80 MB | 2, 1, 1, 16, 32 |
+| 782 ms | 31 MB | 24, 19, 31, 23, 32 |
+
+So these standbys were seconds behind: their streams were slower than the log, or than the burst that drained the previous fault's backlog.
+In samples of the log members' sockets, such streams had up to 4 MB queued and round trips of up to 58 ms. Nothing reacts to this:
+`PeerReport` carries no lag, so a lagging standby keeps its rank and receives a handover, and `LogFollower` leaves only a source that is
+silent or lags itself. A node without standby state, which replays 8 MiB, took at most 752 ms from the fault. At 20,000/s, no takeover
+exceeded 460 ms.
+
+Two remedies were not built, because each has a cost that needs a measurement. A winner that is far behind could restart at the tail, but it
+would discard the conflict history that open transactions need. The leader could replace a lagging standby, but each new one fetches another
+8 MiB from the same saturated log members.
+
+A lagging log replica has a similar effect. The three longest stalls with a paused table server, 447 to 613 ms, all paused a log member.
+During each, one other member received almost nothing, while the third received 35 to 50 MB/s: it was behind, and the quorum had to wait for it.
+
+### Open: a restarted node queues its returning sessions
+
+With `--sessions` at 60,000/s and 4 s between kills, the successor served within 268 ms, yet the actors of some node had no commit for up to
+4.1 s. The nodes that sent least in those seconds had been killed and restarted within the previous 20 s. `held_commits` was sampled in the two later runs.
+With 12 s between kills, each restarted node held 3,000 to 5,800 requests at its peak, and over 1,000 for up to 24 s, while no other node held
+more than about 700. At 20,000/s, a restarted node held up to 3,000.
+
+A returning actor needs an `open_session` and then its commit, so the node receives up to 3,000 requests/s. Its 409 credits pass that many only
+while a commit takes less than 136 ms, and the opens of all waiting actors precede their commits. The run with the stalls of seconds was
+not sampled, so this cause is an inference. A node's credits are a fixed share of the leader's, however long its queue is.
+
+### Adding a table server
+
+The seventh server started 25 s into a run at 60,000/s, beside 64 shards. It received 14 shards of 5.4 GB in all, at about 45 MB/s including
+the log. The first moved after 77 s, the thirteenth after 153 s, and the last after 212 s. Each move took 72 to 135 s.
+No further move began in the 20 s that followed. The p99 was 288 ms in the 5 s before, 549 ms from then to the end of the run, and 1,127 ms
+in the worst second. The longest stall was 178 ms.
 
 ## False elections
 
