@@ -80,8 +80,10 @@ ShardEndpoint* EndpointPool::select_endpoint(std::size_t group_index, std::span<
 
 bool EndpointPool::contains_all_replicas(std::size_t group_index, std::span<ShardEndpoint* const> endpoints) const {
   const Group& group = groups_[group_index];
+  const auto own_entry = endpoints_.find(options_.excluded_server);
+  const ShardEndpoint* own_endpoint = own_entry == endpoints_.end() ? nullptr : &own_entry->second;
   return std::ranges::all_of(std::span(group.endpoints).first(group.replica_count), [&](const ShardEndpoint* replica) {
-    return std::ranges::find(endpoints, replica) != endpoints.end();
+    return replica == own_endpoint || std::ranges::find(endpoints, replica) != endpoints.end();
   });
 }
 

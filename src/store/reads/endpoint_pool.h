@@ -28,6 +28,7 @@ class EndpointPool {
 
   // Returns the open endpoint of the group that should answer first and is not in `excluded`, or null.
   ShardEndpoint* select_endpoint(std::size_t group_index, std::span<ShardEndpoint* const> excluded, Instant now) const;
+  // Ignores excluded_server.
   bool contains_all_replicas(std::size_t group_index, std::span<ShardEndpoint* const> endpoints) const;
   void send_probes(const CommitPoint& point, Instant now);
   Duration get_hedge_delay() const { return hedge_delay_; }

@@ -175,6 +175,15 @@ TEST_F(ReadRouterTest, ReturnsTransactionTooOldWhenEveryReplicaLacksTheHistory) 
   EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, version))), ErrorCode::transaction_too_old);
 }
 
+TEST_F(ReadRouterTest, DoesNotWaitForExcludedServerWhenTheOthersLackTheHistory) {
+  TestNode copier(cluster.network, "node:2", {.excluded_server = "a"});
+  const Version version = copy_shard_without_history("ad");
+  std::optional<ErrorCode> code;
+  cluster.start_read(request_keys({"k000"}, version), [&](auto& reply) { code = get_error_code(reply); }, &copier);
+  ASSERT_TRUE(cluster.scheduler.run_until([&] { return code.has_value(); }));
+  EXPECT_EQ(code, ErrorCode::transaction_too_old);
+}
+
 TEST_F(ReadRouterTest, WaitsForLaggingReplicaWhenAnotherLacksTheHistory) {
   cluster.network.set_partitioned("a:1", ScriptedLog::kAddress, true);
   const Version version = cluster.commit_rows(1, "new");
