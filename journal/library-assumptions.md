@@ -106,8 +106,8 @@ The row file fuzzer's store was also opened and read once for each single flippe
 and one `.versions` file, and each `MANIFEST` and `CURRENT`: 43,184 cases. None aborted, returned a wrong row, or gave an error other than
 `corruption` or `transaction_too_old`.
 
-The admission count, the preload status, the launcher's deadline and `is_before_copy` were read for correctness. One delay was found;
-see the last item below.
+The admission count, the preload status, the launcher's deadline and `is_before_copy` were read for correctness. One delay was found:
+a replica that rebuilds a shard waited 5 s for its own refusal when both peers lacked the version. f147ec3 fixes it.
 
 ## Remaining
 
@@ -117,11 +117,7 @@ see the last item below.
   and causes a rebuild that was not needed.
 - Upstream fixed in 9.5.0 an assertion failure in a race between an ingestion and the recovery from a manifest error. Debian's
   build has assertions, so a table server can abort then. Not reproduced.
-- On a restored cluster, `snapshot(version=V)` for a version from before the end of the restore can return the new cluster's
-  empty or partial rows at V, not an error. By reading only.
 - An `EMFILE` or `EIO` that RocksDB wraps as `Corruption` during an open also causes a rebuild.
-- A replica that rebuilds a shard never asks itself, so `contains_all_replicas` is never true for its copier. If both peers copied
-  the keys after its applied version, each chunk request ends with the 5 s timeout instead of a refusal. By reading only.
 
 ## A damaged properties block
 

@@ -202,7 +202,9 @@ about 65 ms between two faults (computed).
 **The admission fix holds.** With `--sessions` at 20,000/s, the stall went from 416 / 4,001 ms to 112 / 214 ms, and the longest across faults
 from 8.4 s to 0.32 s. The larger machines contribute to that.
 
-### Open: a standby's lag is unbounded
+### A standby's lag was unbounded
+
+[standby-lag.md](standby-lag.md) has the later fix.
 
 At 60,000/s, 9 of 160 takeovers took 1.0 to 2.6 s. Each successor acquired the lease on time, and then needed 0.8 to 2.2 s to replay through
 its `epoch_start`. From the fourth of them on, every machine's interface counters were sampled each 200 ms. The log grew by 28 MB/s.
