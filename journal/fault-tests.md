@@ -145,13 +145,13 @@ A second recording on run 1's cluster ended early and has no verdict.
 | Violation | Cause | State |
 | --- | --- | --- |
 | Five snapshot reads of versions at most 3 s old returned `transaction_too_old`. | The erased server was rebuilding, and one-way partitions cut the node off from the other replicas. The read router made the rebuilt replica's refusal final after 1 s. | Fixed in c05e760. In run 2 the partitions overlapped the rebuild for about 12 s. None of its 2.7 million leaderless snapshots returned that error; three timed out across the total power loss. Five failures in run 1 make this weak evidence; the unit test is the direct one. |
-| One recorder completed no write and no snapshot read for 2,029 ms, 12 s after the restart from the total power loss. | Unconfirmed. The row caches were preloading. | **Open.** No change addresses it. Run 2 stayed within the check, but recovered as slowly: below 5,000 commits/s for about 9 s, the full rate after 20 s, and up to 6.0 s for snapshot reads that began 7 to 12 s after the restart. |
+| One recorder completed no write and no snapshot read for 2,029 ms, 12 s after the restart from the total power loss. | The row caches were preloading. A reproduction on one machine showed readers that did not return to their event loop for seconds. | Fixed in 379cb12 ([cold-start.md](cold-start.md)); it did not recur after the two total power losses of [run 3](#promise-check-on-21-machines). Run 2, before the fix, stayed within the check, but recovered as slowly as run 1: below 5,000 commits/s for about 9 s, the full rate after 20 s, and up to 6.0 s for snapshot reads that began 7 to 12 s after the restart. |
 
 ### Other findings
 
 - **Short call timeouts moved 80% of the load to the slowest node** before run 1. The probable cause is that
-  `RequestDispatcher::handle_error_reply` reports a node as unhealthy for a `timeout` reply. The recorder patch avoided it. [node-selection.md](node-selection.md) has the fix of this and the next finding.
-- **A node that is cut off from the table servers delays its clients' snapshot reads**, in both runs. The recorders' timeout is 15 s, so
+  `RequestDispatcher::handle_error_reply` reports a node as unhealthy for a `timeout` reply. The recorder patch avoided it. Fixed in c00c168, like the next finding ([node-selection.md](node-selection.md)).
+- **A node that was cut off from the table servers delayed its clients' snapshot reads**, in both runs. The recorders' timeout is 15 s, so
   theirs succeeded. That of `bench` is 5 s, which probably explains its failed reads, together with the power loss. It records neither their
   errors nor their times.
 - **The simulator never runs the P5 part of the history check**: it does not set `checks_availability`. No seed could therefore fail on the
@@ -186,6 +186,78 @@ No test became weaker. The model of run 2 read the diffs and did not run these t
   writes do not delay the first read of a transaction. The second has one replica, so no new test covers several that all lack the version.
 - By the code, `transaction_too_old` from a restarted replica, for a version below its horizon, is still final after 1 s of silence
   from the others. Neither run showed that case.
+
+## Promise check on 21 machines
+
+This check, run 3, is model-labelled. A model that wrote none of the system ran it once, at commit 18c2e1c. Servers, recorders and checker were the
+same unmodified binary, so every recorder used short commit timeouts. The VMs had 8 vCPUs each: 6 table machines (`--write-buffer-mib 64`), 5 node
+machines with two nodes each, 9 load machines and one for `bench` and the log observers. Their traffic passes through tunnels, and their processors can
+differ by a factor of 2. `bench` ran as in runs 1 and 2. A warm-up of 40 s without faults came first; it passed its check and is not counted below.
+
+```sh
+tillerkv chaos record --run NAME --duration 600 --rate 5100 --players 36000 --threads 2 --observe-tables none ...  # 18 of these
+tillerkv chaos record --run NAME --duration 600 --rate 700 --players 2000 --observe-tables t0,t1,t2,t3,t4 ...      # and one from 26 s for t5
+```
+
+| Promise | Checks | Result | Corruption that the checker rejected, for this promise only |
+| --- | --- | --- | --- |
+| P1; reads at a version during splits and moves | 104,056,858 | Held | A row removed from the final read |
+| P2 | 91,849,759 | Held | A strict snapshot made 1 s stale |
+| P3 | 234,262, over 30 epochs and all 4 servers that held the log | Held, also with both observers' files merged | One bit of a record's hash |
+| P4; fenced sessions; no expiry of outcomes | 59,246,722 | Held | `get_outcome` denies an acknowledged commit |
+| P5 | 6,376,362 | Held | A gap of 11 s; separately, one failed snapshot read |
+
+The 20 histories hold 40,051,352 commits and 2,416,421 unknown outcomes, all resolved. The mean is 66,700 commits/s over the 600 s, and 76,200 over the
+first 100 s. No server exited by itself. `bench` verified its data after 1,190,604 commits. The simulator passed 20,000 seeds from 730,000,001.
+
+### Faults of run 3
+
+Up to second 388 this is run 1's schedule, with its partitions reconstructed from its logs, plus clock steps.
+
+| Second | Faults |
+| --- | --- |
+| 12 to 104 | A table server added. The leader killed, paused for 12 s, terminated, and killed with its standbys. A standby killed and paused. Two table servers killed, one paused. |
+| 28, 65, 244, 258 | The clock of every server machine stepped by 1 hour or 1 day, neighbors in opposite directions, and back |
+| 112 to 145 | Power loss of each node machine in turn, then of a log replica that was cut off first |
+| 160 to 182 | Each node machine cut off from all other servers for 4.5 s, but not from the clients |
+| 184 to 236 | A log replica's directory erased. The leader killed and paused. From 214, just after the rebuild, each node machine for 4.5 s could send to no table server but that one. |
+| 238 to 285 | A drain of a log member, which finished at 421. The leader killed and paused, a table server paused, a log replica cut off for 13 s. |
+| 294 to 351 | Each node machine cut off from everything for 11.5 s |
+| 353 to 388 | Power loss of the added server, by then a log replica. A log majority cut off for 4.5 s. The leader killed. |
+| 394 to 421 | Another log replica's directory erased, and the same one-way partitions, all during its rebuild |
+| 440 to 480 | 2% packet loss on all server machines for 15 s, then a log replica's disk limited to 20 operations/s for 15 s. The leader killed during each. |
+| 506, 554 | Power loss of all 11 server machines; restart 3 s later |
+
+### Recovery and latency
+
+| | Run 2 | Run 3 |
+| --- | --- | --- |
+| Restart after a total power loss to the full rate | 20 s | 9 s and 8 s to 60,000 commits/s; 9 s both times to 70,000 |
+| Slowest snapshot read that began about 7 to 12 s after that restart | 6.0 s | 1.4 s; 1.9 s |
+| Slowest one that began 2 s or more after it | | 3.2 s; 2.3 s |
+| Slowest one that began during the downtime | Three timed out at 15 s | 11.8 s; 11.3 s |
+| Slowest snapshot read during partitions | 12.5 s | 5.3 s |
+| Longest commit outage of one recorder | 5,251 ms | 5,144 ms, with the log majority cut off |
+| Failed snapshot reads of `bench` | 1,019 of 64,941 | 1,573 of 118,828 |
+
+By kind of partition, the slowest snapshot read took 5.3 s with one-way partitions during the rebuild, 3.5 s with those after a rebuild, 2.2 s with a
+node machine cut off from the servers, and 1.3 s with one cut off from everything. None of the 5.9 million leaderless snapshots failed.
+
+Two delays remain. Neither violates the check, and neither has a confirmed cause.
+
+- **Snapshot reads stall for up to 6.5 s after the restart from a total power loss**, although the log replicas were verified within 1 s. With the
+  downtime, one recorder completed none for 9.8 s and 9.9 s. The checker accepts that for 10 s after the restart. Meanwhile the one table machine that
+  was examined read about 300 MiB/s from its disk, with its apply and read threads running. The probable cause is that reads of recent versions wait
+  while the shard replicas apply the log again with cold caches. The stall is longer than the 5 s timeout of `bench`, and fits the number of its failed reads.
+- **The slowest read in a one-way partition lasted as long as that partition**, 4.5 s or more, so some client may not have left its node. The client
+  that was examined had no read above 2 s. The limit of 750 ms in `node_selection_test` does not carry over to this load.
+
+### Not checked in run 3
+
+- Real-time order between machines within their clock offsets. Beyond 60 to 100 ms the recorders' versions have no inversion. No version was acknowledged
+  twice, among the 99.8% that were compared. The recorders share no keys, so conflicts occur only among the up to 10 connections of one recorder.
+- Full disks, old disks, a destroyed machine, TLS, backups, watches and the language bindings.
+- One run does not exclude a rare violation.
 
 ## Promise check at 5c305b8
 
