@@ -97,7 +97,7 @@ No assertion was removed, and no limit, timing, seed or workload was relaxed:
 
 | Changed test | Strictness |
 | --- | --- |
-| Four scenarios that replace a log member | Equal: the helpers send the same request, with the same expectation and wait |
+| Four scenarios that replace a log member | Equal: the shared functions send the same request, with the same expectation and wait |
 | `expect_stable_leader`, `NodeWithoutRouteToLeaderCommitsThroughRelay` | Higher: the client must keep its node, and the node must use a relay |
 | `LeavesNodeThatHasNoLeader` | Equal. The scripted node now refuses probes too, as a real node without a leader does |
 | `PreloadsRowsThatFitInCache`, `slow_down_reads`, the management model | Equal: a new interface, an added counter and a shared predicate |

@@ -59,7 +59,18 @@ searches of old runs took about 25 ms: 0.35 ms for each transaction, and 0.35% o
 One more pair at 837d762, on a slower VM with the baseline first: the replication p99 rose from 7.7 to 13.7 ms. All 101 committed, and did so
 again with the leader killed.
 
+On 18c2e1c, on an idle machine, with the order reversed: baseline, long, long, baseline. All 101 committed in every run; the data was not verified.
+
+| Cluster | Log replication, without | With | Action, without | With |
+| --- | --- | --- | --- | --- |
+| 1 | 2.0, 3.0 | 3.6, 2.9 | 5.8, 6.7 | 8.4, 6.5 |
+| 2 | 2.0, 2.0 | 2.4, 2.0 | 4.5, 4.3 | 5.9, 4.2 |
+| 3 | 2.3, 2.0 | 3.1, 2.0 | 4.7, 4.4 | 6.0, 4.3 |
+
+The first step with long transactions was 20 to 79% above the baseline before it, and the second no higher than the baseline after it. That fits a cause that
+depends on the cluster's age, but does not prove one.
+
 ## Choice
 
-The conflict index with standby history. **The limit of 10% is not shown**: it held in two pairs of runs on 31ea22a and was exceeded
+The conflict index with standby history. **The limit of 10% is not shown**: it held in two pairs of runs on 31ea22a and three of six on 18c2e1c, and was exceeded
 on cee6a23, and runs of one kind differ by more than 10%. The next step is a run with the steps in random order and finer histograms.
