@@ -23,6 +23,10 @@ which `run` retries. The limit is four times that tail, because a few transactio
 In the simulated scenarios (`StandbyLagTest`), one record never reaches the lagging standbys. Commits resume within 1 s. Before the change, they waited for
 the recovery timeout of 5 s of each such standby.
 
+**The first version of that scenario failed, and its fault was replaced.** It limited the links from the table servers to both remaining nodes to 100 kB/s, a tenth
+of the log's rate. Commits resume after 4,772 ms there, with the change and without it. The time passes before the election: the vacancy notices arrive after 1.2 to
+4.8 s, probably behind log data of connections that the followers had abandoned. The change bounds the replay, and does nothing for a node whose links are congested.
+
 ## Result on separate machines (18c2e1c)
 
 The series at 60,000/s was repeated with the same method and machine sizes, on new VMs: 20 faults of each of 11 kinds, in four runs.
