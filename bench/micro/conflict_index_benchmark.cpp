@@ -7,7 +7,7 @@
 #include <random>
 
 #include "bench/arcade/action.h"
-#include "leader/conflict_index.h"
+#include "leader/conflict/conflict_index.h"
 
 namespace tillerkv::bench {
 namespace {

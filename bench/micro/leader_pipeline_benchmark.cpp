@@ -9,8 +9,8 @@
 
 #include "bench/arcade/action.h"
 #include "common/logging.h"
-#include "leader/commit_pipeline.h"
-#include "leader/peer_codec.h"
+#include "leader/pipeline/commit_pipeline.h"
+#include "leader/pipeline/peer_codec.h"
 #include "protocol/channel_hub.h"
 #include "runtime/posix_host.h"
 

@@ -5,10 +5,10 @@
 
 #include "common/logging.h"
 #include "protocol/log_record.h"
-#include "store/management/commit_throttle.h"
-#include "store/management/log_trimming.h"
-#include "store/management/topology_planner.h"
-#include "store/reads/route_table.h"
+#include "table/client/reads/route_table.h"
+#include "table/placement/commit_throttle.h"
+#include "table/placement/log_trimming.h"
+#include "table/placement/topology_planner.h"
 
 namespace tillerkv {
 namespace {

@@ -6,11 +6,11 @@
 #include <optional>
 #include <set>
 
-#include "client/client_id_pool.h"
+#include "client/connection/request_dispatcher.h"
 #include "client/error_classes.h"
-#include "client/hot_key_queues.h"
-#include "client/request_dispatcher.h"
-#include "client/watch_set.h"
+#include "client/session/client_id_pool.h"
+#include "client/subscription/watch_set.h"
+#include "client/transaction/hot_key_queues.h"
 
 namespace tillerkv::client {
 

@@ -1,7 +1,7 @@
 // The public handles Database and Session.
 #include "tillerkv/database.h"
 
-#include "client/transaction_state.h"
+#include "client/transaction/transaction_state.h"
 #include "protocol/validation.h"
 
 namespace tillerkv {

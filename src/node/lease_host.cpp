@@ -1,6 +1,6 @@
 #include "node/lease_host.h"
 
-#include "store/quorum_store.h"
+#include "table/client/quorum_store.h"
 
 namespace tillerkv {
 namespace {

@@ -3,8 +3,8 @@
 #include <functional>
 #include <memory>
 
+#include "leader/role/peer_service.h"
 #include "node/node_options.h"
-#include "node/peer_service.h"
 
 namespace tillerkv {
 

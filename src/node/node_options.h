@@ -5,7 +5,7 @@
 
 #include "leader/leader_options.h"
 #include "node/point_authenticator.h"
-#include "store/store_options.h"
+#include "table/client/store_options.h"
 
 namespace tillerkv {
 

@@ -3,7 +3,7 @@
 #include "node/client_service.h"
 #include "node/leader_locator.h"
 #include "node/lease_host.h"
-#include "store/quorum_store.h"
+#include "table/client/quorum_store.h"
 
 namespace tillerkv {
 

@@ -1,1 +1,2 @@
-tillerkv_add_library(store tillerkv_protocol)
+add_library(tillerkv_store INTERFACE)
+target_link_libraries(tillerkv_store INTERFACE tillerkv_protocol)

@@ -1,3 +1,4 @@
+add_subdirectory(client)
 add_subdirectory(rows)
 add_subdirectory(log)
 add_subdirectory(shard)

@@ -1,6 +1,6 @@
 // The system rows of a client ID. A row that decodes must survive encoding, and store a new outcome.
 #include "common/logging.h"
-#include "leader/client_record.h"
+#include "leader/outcomes/client_record.h"
 #include "protocol/validation.h"
 #include "tests/fuzz/fuzz_input.h"
 

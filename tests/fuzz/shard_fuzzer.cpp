@@ -1,7 +1,7 @@
 // The metadata of a shard replica, and the reply from which it copies a range.
 #include "common/logging.h"
 #include "protocol/operations.h"
-#include "table/rows/cleared_ranges.h"
+#include "table/rows/buffer/cleared_ranges.h"
 #include "table/shard/range_copier.h"
 #include "table/shard/shard_format.h"
 #include "tests/fuzz/fuzz_input.h"

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/launcher/cluster_directory.h"
-#include "store/store_options.h"
+#include "table/client/store_options.h"
 
 namespace tillerkv::cli {
 

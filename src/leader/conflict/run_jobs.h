@@ -6,9 +6,9 @@
 #include <memory>
 #include <vector>
 
+#include "leader/conflict/executor.h"
 #include "leader/conflict/run_merger.h"
 #include "leader/conflict/unsorted_run.h"
-#include "leader/executor.h"
 
 namespace tillerkv::conflict {
 

@@ -9,7 +9,7 @@
 
 #include "common/cache_line.h"
 #include "table/rows/adaptive_mutex.h"
-#include "table/rows/arena.h"
+#include "table/rows/buffer/arena.h"
 #include "table/rows/key_prefix.h"
 
 namespace tillerkv {

@@ -3,7 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "protocol/rows.h"
-#include "table/rows/empty_ranges.h"
+#include "table/rows/buffer/empty_ranges.h"
 
 namespace tillerkv {
 namespace {

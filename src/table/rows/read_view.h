@@ -1,7 +1,7 @@
 #pragma once
 
-#include "table/rows/row_history.h"
-#include "table/rows/write_buffer.h"
+#include "table/rows/buffer/write_buffer.h"
+#include "table/rows/history/row_history.h"
 
 namespace tillerkv {
 

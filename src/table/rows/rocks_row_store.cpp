@@ -10,10 +10,10 @@
 #include "common/time.h"
 #include "protocol/operations.h"
 #include "protocol/rows.h"
-#include "table/rows/cache_preloader.h"
-#include "table/rows/empty_ranges.h"
+#include "table/rows/buffer/empty_ranges.h"
+#include "table/rows/cache/cache_preloader.h"
 #include "table/rows/layered_scan.h"
-#include "table/rows/row_database.h"
+#include "table/rows/rocksdb/row_database.h"
 
 namespace tillerkv {
 namespace {

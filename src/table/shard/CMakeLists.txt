@@ -1,1 +1,1 @@
-tillerkv_add_library(shard tillerkv_store)
+tillerkv_add_library(shard tillerkv_table_client)

@@ -6,7 +6,7 @@
 
 #include "common/version_timeline.h"
 #include "runtime/host.h"
-#include "store/log_follower.h"
+#include "table/client/log_follower.h"
 #include "table/shard/range_copier.h"
 
 namespace tillerkv {

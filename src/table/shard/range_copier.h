@@ -3,7 +3,7 @@
 #include <functional>
 #include <memory>
 
-#include "store/reads/read_router.h"
+#include "table/client/reads/read_router.h"
 #include "table/shard/shard_options.h"
 #include "table/shard/shard_writer.h"
 

@@ -1,4 +1,4 @@
-#include "leader/conflict_index.h"
+#include "leader/conflict/conflict_index.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "leader/client_cache.h"
+#include "leader/outcomes/client_cache.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "leader/client_record.h"
+#include "leader/outcomes/client_record.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "leader/peer_codec.h"
+#include "leader/pipeline/peer_codec.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "leader/reservations.h"
+#include "leader/pipeline/reservations.h"
 
 #include <gmock/gmock.h>
 

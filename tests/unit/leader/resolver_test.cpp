@@ -1,4 +1,4 @@
-#include "leader/resolver.h"
+#include "leader/pipeline/resolver.h"
 
 #include <gtest/gtest.h>
 

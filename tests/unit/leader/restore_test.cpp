@@ -1,4 +1,4 @@
-#include "leader/restore.h"
+#include "leader/pipeline/restore.h"
 
 #include <gtest/gtest.h>
 

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "store/management/membership.h"
-#include "store/management/topology_planner.h"
+#include "table/placement/membership.h"
+#include "table/placement/topology_planner.h"
 
 namespace tillerkv {
 

@@ -3,8 +3,8 @@
 #include <functional>
 #include <set>
 
-#include "store/management/log_trimming.h"
-#include "store/management/shard_placement.h"
+#include "table/placement/log_trimming.h"
+#include "table/placement/shard_placement.h"
 #include "tests/support/simulated_scheduler.h"
 #include "tests/unit/management/model_cluster.h"
 

@@ -1,4 +1,4 @@
-#include "store/management/table_manager.h"
+#include "table/placement/table_manager.h"
 
 #include <gmock/gmock.h>
 

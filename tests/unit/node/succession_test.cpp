@@ -1,4 +1,4 @@
-#include "node/succession.h"
+#include "leader/role/succession.h"
 
 #include <gmock/gmock.h>
 

@@ -4,7 +4,7 @@
 #include <cstdio>
 
 #include "row_store_fixture.h"
-#include "table/rows/merge_planner.h"
+#include "table/rows/compaction/merge_planner.h"
 
 namespace tillerkv {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "common/bytes.h"
 #include "row_store_fixture.h"
-#include "table/rows/flush_files.h"
 #include "table/rows/layered_scan.h"
+#include "table/rows/rocksdb/flush_files.h"
 
 namespace tillerkv {
 namespace {

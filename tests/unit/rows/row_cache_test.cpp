@@ -1,11 +1,11 @@
 // Compares the row cache and the write buffer's index with ordered maps, and checks cached reads during flushes.
-#include "table/rows/row_cache.h"
+#include "table/rows/cache/row_cache.h"
 
 #include <map>
 #include <random>
 #include <set>
 
-#include "table/rows/cache_preloader.h"
+#include "table/rows/cache/cache_preloader.h"
 #include "tests/unit/rows/row_store_fixture.h"
 
 namespace tillerkv {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "protocol/operations.h"
-#include "store/reads/read_router.h"
+#include "table/client/reads/read_router.h"
 #include "table/shard/shard_replica.h"
 #include "tests/support/memory_row_store.h"
 #include "tests/unit/shard/scripted_log.h"

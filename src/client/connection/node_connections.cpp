@@ -1,0 +1,222 @@
+#include "client/connection/node_connections.h"
+
+#include <algorithm>
+#include <set>
+
+#include "common/keys.h"
+#include "runtime/address.h"
+
+namespace tillerkv::client {
+namespace {
+
+constexpr Duration kMinBackoff = 4ms;
+constexpr std::size_t kMaxBackoffDoublings = 6;
+constexpr std::size_t kMaxIdleTimeoutDoublings = 3;
+// A connection must last this long to reset the backoff.
+constexpr Duration kStableDuration = 1s;
+constexpr std::size_t kMaxAddressCount = 4096;
+constexpr std::size_t kMaxDescribedFailures = 3;
+
+bool is_permanent_refusal(ErrorCode code) {
+  return code == ErrorCode::wrong_cluster || code == ErrorCode::protocol_error || code == ErrorCode::permission_denied;
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> parse_addresses(std::string_view text) {
+  std::vector<std::string> addresses;
+  for (std::size_t begin = 0; begin <= text.size();) {
+    const std::size_t end = std::min(text.find(',', begin), text.size());
+    std::string_view address = text.substr(begin, end - begin);
+    while (address.starts_with(' ')) address.remove_prefix(1);
+    while (address.ends_with(' ')) address.remove_suffix(1);
+    const Result<Address> parsed = parse_address(address);
+    if (!parsed) return std::unexpected(parsed.error());
+    if (parsed->port == 0) return make_error(ErrorCode::invalid_argument, "address {} has port 0", quote_key(address));
+    if (std::ranges::find(addresses, address) == addresses.end()) addresses.emplace_back(address);
+    begin = end + 1;
+  }
+  return addresses;
+}
+
+NodeConnections::NodeConnections(EventLoop& loop, std::weak_ptr<void> owner, std::vector<std::string> addresses,
+                                 const ConnectOptions& options, Handlers handlers)
+    : loop_(loop),
+      owner_(std::move(owner)),
+      handlers_(std::move(handlers)),
+      identity_{.cluster_id = options.cluster_id},
+      idle_timeout_(options.idle_timeout),
+      addresses_(std::move(addresses)),
+      given_address_count_(addresses_.size()),
+      reconnect_timer_(loop.create_timer([this] { open_candidate(); })) {
+  open_candidate();
+}
+
+void NodeConnections::send_message(ConnectionId id, const proto::Message& message) {
+  if (const auto entry = entries_.find(id); entry != entries_.end()) entry->second.channel->send_message(message);
+}
+
+void NodeConnections::send_request(const proto::Message& message) {
+  ++active_->request_count;
+  active_->channel->send_message(message);
+}
+
+void NodeConnections::finish_request(ConnectionId id) {
+  const auto entry = entries_.find(id);
+  if (entry != entries_.end() && --entry->second.request_count == 0 && id != active_id_) entries_.erase(entry);
+}
+
+void NodeConnections::cancel_request(ConnectionId id, const proto::Message& cancellation) {
+  send_message(id, cancellation);
+  finish_request(id);
+}
+
+std::string NodeConnections::describe_failures() const {
+  std::string text;
+  std::size_t described_count = 0;
+  for (const std::string& address : addresses_) {
+    const auto error = last_errors_.find(address);
+    text += fmt::format("{}{}: {}", text.empty() ? "" : "; ", address,
+                        error == last_errors_.end() ? "no answer yet" : escape_bytes(error->second.message));
+    if (++described_count == kMaxDescribedFailures) break;
+  }
+  return text;
+}
+
+void NodeConnections::close() {
+  active_ = nullptr;
+  active_id_ = candidate_id_ = 0;
+  entries_.clear();
+  reconnect_timer_.reset();
+}
+
+const std::string& NodeConnections::select_next_address() {
+  if (active_ && addresses_[next_address_index_ % addresses_.size()] == active_->address) ++next_address_index_;
+  const std::string& address = addresses_[next_address_index_++ % addresses_.size()];
+  next_address_index_ %= addresses_.size();
+  return address;
+}
+
+void NodeConnections::open_candidate() {
+  candidate_id_ = open_spare(select_next_address(), [this] { activate_connection(std::exchange(candidate_id_, 0)); });
+}
+
+ConnectionId NodeConnections::open_spare(const std::string& address, std::function<void()> handle_open) {
+  const ConnectionId id = ++last_id_;
+  // If every node times out, the network or the machines are slow, and a short timeout would only add load.
+  const Duration idle_timeout =
+      idle_timeout_ * (1 << std::min(timeout_count_ / addresses_.size(), kMaxIdleTimeoutDoublings));
+  Channel::Handlers handlers{
+      .handle_open =
+          [this, handle_open = std::move(handle_open)] {
+            const std::shared_ptr<void> owner = owner_.lock();
+            handle_open();
+          },
+      .handle_message = [this, id](proto::Message& message) { return handle_message(id, message); },
+      .handle_close = [this, id](const Error& error) { handle_close(id, error); }};
+  entries_[id] = {.channel = std::make_unique<Channel>(loop_, loop_.connect(address, Service::client), identity_,
+                                                       idle_timeout, Role::server, std::move(handlers)),
+                  .address = address,
+                  .start_time = loop_.get_time(),
+                  .idle_timeout = idle_timeout};
+  return id;
+}
+
+void NodeConnections::close_spare(ConnectionId id) {
+  if (const auto entry = entries_.find(id); entry != entries_.end() && entry->second.is_spare) entries_.erase(entry);
+}
+
+void NodeConnections::activate_spare(ConnectionId id, bool closes_previous) {
+  const ConnectionId previous_id = active_id_;
+  reset_timeouts_if_stable(*active_);
+  if (closes_previous || active_->request_count == 0) entries_.erase(previous_id);
+  active_ = nullptr;
+  active_id_ = 0;
+  // The lost requests are older than the unsent ones, and must be queued before the activation sends any.
+  if (closes_previous) handlers_.handle_loss(previous_id);
+  activate_connection(id);
+}
+
+// Timeouts that a working connection separates are failures of single nodes, and must not add up to a longer timeout.
+void NodeConnections::reset_timeouts_if_stable(const Entry& entry) {
+  if (loop_.get_time() - entry.start_time >= kStableDuration + entry.idle_timeout) timeout_count_ = 0;
+}
+
+void NodeConnections::activate_connection(ConnectionId id) {
+  active_id_ = id;
+  active_ = &entries_.at(id);
+  active_->is_spare = false;
+  last_errors_.erase(active_->address);
+  if (identity_.cluster_id.empty()) identity_.cluster_id = active_->channel->get_peer().cluster_id();
+  handlers_.handle_activation();
+}
+
+Result<void> NodeConnections::handle_message(ConnectionId id, proto::Message& message) {
+  if (message.has_node_list()) {
+    update_addresses(message.node_list());
+    return {};
+  }
+  const std::shared_ptr<void> owner = owner_.lock();
+  return handlers_.handle_reply(id, message);
+}
+
+void NodeConnections::handle_close(ConnectionId id, const Error& error) {
+  const std::shared_ptr<void> owner = owner_.lock();
+  const Entry entry = std::move(entries_.extract(id).mapped());
+  last_errors_[entry.address] = error;
+  const bool needs_replacement = id == active_id_ || id == candidate_id_;
+  if (id == candidate_id_) candidate_id_ = 0;
+  if (id == active_id_) {
+    active_id_ = 0;
+    active_ = nullptr;
+    const Duration lifetime = loop_.get_time() - entry.start_time;
+    if (lifetime >= kStableDuration) failure_count_ = 0;
+    reset_timeouts_if_stable(entry);
+    if (entry.address == addresses_[next_address_index_ % addresses_.size()]) ++next_address_index_;
+  }
+
+  if (needs_replacement) {
+    if (error.code == ErrorCode::timeout) ++timeout_count_;
+    if (++failure_count_ % addresses_.size() != 0) {
+      open_candidate();
+    } else {
+      const Duration backoff =
+          kMinBackoff * (1 << std::min(failure_count_ / addresses_.size() - 1, kMaxBackoffDoublings));
+      reconnect_timer_->start(backoff / 2 + loop_.draw_jitter(backoff / 2));
+    }
+  }
+
+  handlers_.handle_loss(id);
+  if (!active_ && is_refused_everywhere()) {
+    handlers_.handle_refusal(format_error(last_errors_.at(addresses_.front()).code, "no node accepts this client ({})",
+                                          describe_failures()));
+  }
+}
+
+void NodeConnections::update_addresses(const proto::NodeList& nodes) {
+  // A node that has never reached a table server lists none. An unchanged list keeps its order, so that a search tries
+  // each address once.
+  std::vector<std::string> listed(nodes.addresses().begin(), nodes.addresses().end());
+  if (listed.empty() || listed == listed_addresses_) return;
+  listed_addresses_ = std::move(listed);
+  addresses_.resize(given_address_count_);
+  std::set<std::string> known_addresses(addresses_.begin(), addresses_.end());
+  for (const std::string& address : listed_addresses_) {
+    if (addresses_.size() >= kMaxAddressCount) break;
+    if (!parse_address(address) || !known_addresses.insert(address).second) continue;
+    // A random order spreads the clients of a failed node over the others.
+    addresses_.push_back(address);
+    const std::size_t offset = loop_.draw_random() % (addresses_.size() - given_address_count_);
+    addresses_.back().swap(addresses_[given_address_count_ + offset]);
+  }
+  std::erase_if(last_errors_, [&](const auto& entry) { return !known_addresses.contains(entry.first); });
+}
+
+bool NodeConnections::is_refused_everywhere() const {
+  return std::ranges::all_of(addresses_, [this](const std::string& address) {
+    const auto error = last_errors_.find(address);
+    return error != last_errors_.end() && is_permanent_refusal(error->second.code);
+  });
+}
+
+}  // namespace tillerkv::client

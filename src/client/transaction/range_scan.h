@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client.pb.h"
+#include "client/transaction/read_ranges.h"
+#include "client/transaction/write_index.h"
+#include "tillerkv/reader.h"
+
+namespace tillerkv::client {
+
+// What a read consults and updates in its transaction.
+struct ReadContext {
+  WriteIndex* writes = nullptr;       // Null if nothing has been written.
+  ReadRanges* read_ranges = nullptr;  // Null for a snapshot.
+};
+
+// One range read: merges stored rows with the transaction's writes, and records exactly the scanned part.
+class RangeScan {
+ public:
+  RangeScan(std::string begin, std::string end, std::uint32_t limit, bool is_reverse)
+      : begin_(std::move(begin)), end_(std::move(end)), limit_(limit), is_reverse_(is_reverse) {}
+
+  // Scans as far as possible without stored rows. Returns true if a request is needed.
+  bool advance_locally(const ReadContext& context);
+  void fill_request(proto::RangeRequest& request);
+  // Returns false if `reply` is malformed.
+  bool merge_reply(const proto::RangeReply& reply, const ReadContext& context);
+  std::vector<KeyValue> take_rows() { return std::move(rows_); }
+
+ private:
+  bool is_full() const { return limit_ != 0 && rows_.size() >= limit_; }
+  // Returns the bound between `key` and the keys that follow it in scan order.
+  std::string get_bound_after(std::string_view key) const;
+  // Scans up to `bound`, given all the stored rows up to there.
+  void scan_segment(std::string_view packed_rows, std::string bound, const ReadContext& context);
+  // Returns the first stored key that is not masked.
+  template <typename WriteIterator>
+  std::optional<std::string_view> merge_rows(std::string_view packed_rows, WriteIterator write,
+                                             const WriteIterator& last_write, const WriteIndex& index);
+
+  // The part that has not been scanned.
+  std::string begin_;
+  std::string end_;
+  std::uint32_t limit_;
+  bool is_reverse_;
+  std::uint32_t request_limit_ = 0;
+  std::vector<KeyValue> rows_;
+};
+
+}  // namespace tillerkv::client

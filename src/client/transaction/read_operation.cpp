@@ -1,0 +1,90 @@
+#include "client/transaction/read_operation.h"
+
+#include "protocol/rows.h"
+#include "protocol/validation.h"
+
+namespace tillerkv::client {
+
+Result<void> ReadOperation::validate_reads(const ReadSet& reads) {
+  for (ByteReader keys(reads.packed_keys_); !keys.is_at_end();) RETURN_IF_ERROR(validate_key(keys.read_string()));
+  for (const ReadSet::Range& range : reads.ranges_) RETURN_IF_ERROR(validate_range(range.begin, range.end));
+  return {};
+}
+
+ReadOperation::ReadOperation(ReadSet reads) : keys_(std::move(reads.packed_keys_)) {
+  result_.values.resize(reads.key_count_);
+  scans_.reserve(reads.ranges_.size());
+  for (ReadSet::Range& range : reads.ranges_) {
+    scans_.emplace_back(std::move(range.begin), std::move(range.end), range.limit, range.is_reverse);
+  }
+}
+
+void ReadOperation::start_read(const ReadContext& context) {
+  context_ = context;
+  if (!context.writes) return;
+  const std::string all_keys = std::exchange(keys_, {});
+  ByteReader reader(all_keys);
+  for (std::size_t index = 0; !reader.is_at_end(); ++index) {
+    const std::string_view key = reader.read_string();
+    const WriteIndex::Write* write = context.writes->find_write(key);
+    if ((write && !write->is_delta) || context.writes->find_mask(key)) {
+      if (write) result_.values[index] = write->resolve_value({});
+    } else {
+      append_string(keys_, key);
+      value_indexes_.push_back(index);
+    }
+  }
+}
+
+bool ReadOperation::fill_request(proto::ReadRequest& request) {
+  const std::string_view remaining_keys = std::string_view(keys_).substr(answered_key_bytes_);
+  ByteReader reader(remaining_keys);
+  for (std::size_t count = 0; count < kMaxKeysPerRead && !reader.is_at_end(); ++count) reader.read_string();
+  request.mutable_keys()->assign(remaining_keys.substr(0, remaining_keys.size() - reader.get_remaining().size()));
+
+  requested_scans_.clear();
+  for (std::size_t index = finished_scan_count_; index < scans_.size(); ++index) {
+    if (requested_scans_.size() == kMaxRangesPerRead) break;
+    if (scans_[index].advance_locally(context_)) {
+      scans_[index].fill_request(*request.add_ranges());
+      requested_scans_.push_back(&scans_[index]);
+    } else if (index == finished_scan_count_) {
+      ++finished_scan_count_;
+    }
+  }
+  return !remaining_keys.empty() || !requested_scans_.empty();
+}
+
+Result<void> ReadOperation::merge_reply(const proto::ReadReply& reply) {
+  ByteReader keys(std::string_view(keys_).substr(answered_key_bytes_));
+  ByteReader values(reply.values());
+  for (; !values.is_at_end() && !keys.is_at_end(); ++answered_key_count_) {
+    const std::string_view key = keys.read_string();
+    const std::optional<std::string_view> value = read_optional_value(values);
+    std::optional<std::string>& output =
+        result_.values[value_indexes_.empty() ? answered_key_count_ : value_indexes_[answered_key_count_]];
+    if (const WriteIndex::Write* write = context_.writes ? context_.writes->find_write(key) : nullptr) {
+      output = write->resolve_value(value.value_or(""));
+    } else {
+      output = value;
+    }
+    if (context_.read_ranges) context_.read_ranges->add_range({key});
+  }
+  answered_key_bytes_ = keys_.size() - keys.get_remaining().size();
+
+  bool is_valid =
+      values.is_valid() && values.is_at_end() && std::cmp_less_equal(reply.ranges_size(), requested_scans_.size());
+  for (int index = 0; is_valid && index < reply.ranges_size(); ++index) {
+    is_valid = requested_scans_[index]->merge_reply(reply.ranges(index), context_);
+  }
+  if (!is_valid) return make_error(ErrorCode::protocol_error, "the node's read reply does not match the request");
+  return {};
+}
+
+ReadResult ReadOperation::take_result() {
+  result_.ranges.reserve(scans_.size());
+  for (RangeScan& scan : scans_) result_.ranges.push_back(scan.take_rows());
+  return std::move(result_);
+}
+
+}  // namespace tillerkv::client

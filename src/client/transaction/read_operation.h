@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/transaction/range_scan.h"
+#include "common/result.h"
+
+namespace tillerkv::client {
+
+// Turns one ReadSet into requests, and their possibly partial replies into its result. Performs no I/O.
+// The context's writes must not change between start and the last reply, except by other reads.
+class ReadOperation {
+ public:
+  static Result<void> validate_reads(const ReadSet& reads);
+
+  explicit ReadOperation(ReadSet reads);
+
+  // Answers what the transaction's own writes determine.
+  void start_read(const ReadContext& context);
+  // Adds the next keys and ranges to `request`. Returns false if the result is complete.
+  bool fill_request(proto::ReadRequest& request);
+  Result<void> merge_reply(const proto::ReadReply& reply);
+  ReadResult take_result();
+
+ private:
+  ReadContext context_;
+  ReadResult result_;
+  // The packed keys that need their stored value, and their indexes in the result (empty: 0, 1, ...).
+  std::string keys_;
+  std::vector<std::size_t> value_indexes_;
+  std::size_t answered_key_bytes_ = 0;
+  std::size_t answered_key_count_ = 0;
+  std::vector<RangeScan> scans_;
+  std::size_t finished_scan_count_ = 0;  // Of the scans at the front.
+  std::vector<RangeScan*> requested_scans_;
+};
+
+}  // namespace tillerkv::client

@@ -1,0 +1,165 @@
+#include "client/transaction/run_step.h"
+
+#include <set>
+
+#include "common/keys.h"
+#include "common/test_hooks.h"
+
+namespace tillerkv::client {
+namespace {
+
+constexpr std::uint32_t kMaxBackoffRejections = 5;
+constexpr Duration kBaseBackoff = 500us;
+constexpr std::uint32_t kMaxBackoffDoublings = 8;
+constexpr std::uint32_t kRejectionsBeforeReservation = 2;
+// The leader reserves a range for at most 500 ms, in which the rejection must arrive and the next attempt must end.
+constexpr Duration kMaxReservedAttemptDuration = 400ms;
+constexpr Duration kReservationMargin = 100ms;
+
+void plan_reservation(EventLoop& loop, RunProgress& run) {
+  const Duration attempt_duration = loop.get_time() - run.attempt_start_time;
+  if (run.reservation_token == 0) run.reservation_token = loop.draw_random();
+  run.reservation_duration =
+      attempt_duration <= kMaxReservedAttemptDuration ? 2 * attempt_duration + kReservationMargin : Duration::zero();
+}
+
+// The limit doubles for a few conflicts and then falls again. If it kept growing, the callers that have waited longest
+// would try least often.
+Duration draw_conflict_backoff(EventLoop& loop, std::uint32_t rejection_count) {
+  if (rejection_count == 1) return Duration::zero();
+  if (rejection_count <= kMaxBackoffRejections) return loop.draw_jitter(kBaseBackoff * (1 << (rejection_count - 1)));
+  return rejection_count % 2 == 0 ? Duration::zero() : loop.draw_jitter(2 * kBaseBackoff);
+}
+
+}  // namespace
+
+void RunStep::finish_attempt(std::shared_ptr<TransactionState> attempt, bool has_function_failed, StepPromise promise) {
+  TransactionState& state = *attempt;
+  RunStep step(std::move(attempt), std::move(promise));
+  if (!state.has_pending_reads()) return step.submit_attempt(has_function_failed);
+  state.wait_for_reads(state.run_->deadline, [step = std::move(step), has_function_failed]() mutable {
+    step.submit_attempt(has_function_failed);
+  });
+}
+
+template <typename Predicate>
+std::optional<std::string> RunStep::find_modified_key(Predicate predicate) const {
+  std::set<std::string_view> read_keys;
+  visit_read_ranges(attempt_->read_ranges_.get_packed(), [&](const ReadRange& range) {
+    if (range.end.empty() && predicate(range.begin)) read_keys.insert(range.begin);
+  });
+  std::optional<std::string> key;
+  if (read_keys.empty()) return key;
+  visit_mutations(attempt_->mutations_, [&](const Mutation& mutation) {
+    if (!key && read_keys.contains(mutation.key)) key = mutation.key;
+  });
+  return key;
+}
+
+void RunStep::submit_attempt(bool has_function_failed) {
+  TransactionState& attempt = *attempt_;
+  ClientCore& core = attempt.get_core();
+  // Whatever the function made of a failed read, it did not see the data that it asked for.
+  if (attempt.read_error_) return handle_failure(Error(*attempt.read_error_));
+  if (core.is_closed()) return finish_run(std::unexpected(make_closed_error()));
+  if (attempt.has_pending_reads()) {
+    return handle_failure(
+        classify_unapplied_error(format_error(ErrorCode::timeout, "the timeout expired while reads were in progress")));
+  }
+  if (has_function_failed || (attempt.mutations_.empty() && !attempt.write_error_)) return validate_attempt();
+
+  HotKeyQueues& hot_keys = core.get_hot_keys();
+  if (!hot_keys.is_empty() && !attempt.run_->is_reserved && !hot_keys.has_ticket(attempt.run_->ticket)) {
+    if (const auto key = find_modified_key([&](std::string_view read_key) { return hot_keys.has_queue(read_key); })) {
+      count_probe("client_defers_to_hot_key_queue");
+      Error error =
+          format_error(ErrorCode::conflict, "earlier transactions are waiting to modify key {}", quote_key(*key));
+      error.conflict_begin = *key;
+      error.conflict_end = get_successor_key(*key);
+      return schedule_attempt(classify_unapplied_error(std::move(error)), Duration::zero(), key);
+    }
+  }
+  if (attempt.run_->rejection_count >= kRejectionsBeforeReservation) plan_reservation(core.get_loop(), *attempt.run_);
+  attempt.start_commit(std::nullopt, attempt.run_->deadline, [step = *this](const Result<Version>& result) mutable {
+    result ? step.finish_run(std::nullopt) : step.handle_failure(result.error());
+  });
+}
+
+void RunStep::validate_attempt() {
+  TransactionState& attempt = *attempt_;
+  if (attempt.run_->is_snapshot_confirmed || attempt.get_snapshot_version() == 0) {
+    if (attempt.run_->is_snapshot_confirmed) attempt.record_commit_result(attempt.get_snapshot_version());
+    return finish_run(std::nullopt);
+  }
+  // Reads that are too large to validate are repeated at a confirmed version.
+  const bool has_reads = attempt.check_size(0).has_value();
+  attempt.send_validation(has_reads, attempt.run_->deadline, [step = *this, has_reads](Response& response) mutable {
+    step.handle_validation(response, has_reads);
+  });
+}
+
+void RunStep::handle_validation(Response& response, bool has_reads) {
+  const Result<Version> result = TransactionState::decode_commit_result(response);
+  if (has_reads || !result) attempt_->record_commit_result(result);
+  if (result && (has_reads || *result == attempt_->get_snapshot_version())) return finish_run(std::nullopt);
+  if (result) return begin_attempt(*result);
+  if (result.error().code != ErrorCode::conflict && result.error().code != ErrorCode::transaction_too_old) {
+    return handle_failure(result.error());
+  }
+  count_probe("client_reruns_at_confirmed_version");
+  begin_attempt(response.reply->commit_reply().known_point().version());
+}
+
+void RunStep::handle_failure(const Error& error) {
+  ClientCore& core = attempt_->get_core();
+  // The dispatcher has resent a refused request for as long as the deadline allows.
+  if (!is_decided_rejection(error.code) || core.is_closed()) return finish_run(std::unexpected(error));
+  RunProgress& run = *attempt_->run_;
+  ++run.rejection_count;
+  if (error.code != ErrorCode::conflict) {
+    const Duration limit = kBaseBackoff * (1 << std::min(run.rejection_count, kMaxBackoffDoublings));
+    return schedule_attempt(error, core.get_loop().draw_jitter(limit), std::nullopt);
+  }
+  // Other writers are waiting for the next attempt.
+  if (run.is_reserved) return schedule_attempt(error, Duration::zero(), std::nullopt);
+  std::optional<std::string> hot_key;
+  if (run.rejection_count > 1 && !core.get_hot_keys().has_ticket(run.ticket)) {
+    hot_key = find_modified_key([&](std::string_view key) { return key == error.conflict_begin; });
+  }
+  schedule_attempt(error, draw_conflict_backoff(core.get_loop(), run.rejection_count), hot_key);
+}
+
+void RunStep::schedule_attempt(const Error& error, Duration delay, const std::optional<std::string>& hot_key) {
+  ClientCore& core = attempt_->get_core();
+  RunProgress& run = *attempt_->run_;
+  const Instant start_time = core.get_loop().get_time() + delay;
+  if (start_time >= run.deadline) return finish_run(std::unexpected(error));
+  if (delay == Duration::zero() && !hot_key) return begin_attempt(0);
+  Task task = [step = *this, &core, &run, error = Error(error)]() mutable {
+    if (core.is_closed()) return step.finish_run(std::unexpected(make_closed_error()));
+    if (core.get_loop().get_time() >= run.deadline) return step.finish_run(std::unexpected(std::move(error)));
+    step.begin_attempt(0);
+  };
+  if (hot_key) {
+    run.ticket = core.get_hot_keys().enqueue_task(*hot_key, start_time, run.deadline, std::move(task));
+  } else {
+    core.get_delays().schedule_task(start_time, std::move(task));
+  }
+}
+
+void RunStep::begin_attempt(Version confirmed_version) {
+  RunProgress run = *attempt_->run_;
+  run.is_snapshot_confirmed = confirmed_version != 0;
+  run.attempt_start_time = attempt_->get_core().get_loop().get_time();
+  auto next =
+      std::make_shared<TransactionState>(attempt_->core_, attempt_->session_, attempt_->timeout_, std::move(run));
+  next->snapshot_version_ = confirmed_version;
+  promise_.set_result(Transaction(std::move(next)));
+}
+
+void RunStep::finish_run(Result<std::optional<Transaction>>&& result) {
+  if (attempt_->run_->ticket.number != 0) attempt_->get_core().get_hot_keys().remove_ticket(attempt_->run_->ticket);
+  promise_.set_result(std::move(result));
+}
+
+}  // namespace tillerkv::client

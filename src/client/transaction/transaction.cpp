@@ -1,0 +1,170 @@
+// The public handles Reader, Snapshot and Transaction.
+#include "tillerkv/transaction.h"
+
+#include <bit>
+
+#include "client/transaction/run_step.h"
+#include "protocol/validation.h"
+
+namespace tillerkv {
+namespace {
+
+using client::make_failed_future;
+using client::TransactionState;
+
+constexpr std::size_t kInitialKeyListBytes = 160;
+
+// Reads `reads`, and yields `select(ReadResult&)`.
+template <typename T, typename Select>
+Future<T> start_read(TransactionState& state, ReadSet reads, Select select) {
+  Result<std::size_t> mutation_offset = state.prepare_read(reads);
+  if (!mutation_offset) return make_failed_future<T>(std::move(mutation_offset.error()));
+  return state.get_core().start_operation<T>([state = state.shared_from_this(), reads = std::move(reads),
+                                              offset = *mutation_offset, deadline = state.compute_deadline(),
+                                              select](Promise<T> promise) mutable {
+    state->start_read(std::move(reads), offset, deadline,
+                      [promise = std::move(promise), select](Result<ReadResult>&& result) {
+                        if (!result) return promise.set_result(std::unexpected(std::move(result.error())));
+                        promise.set_result(Result<T>(std::in_place, select(*result)));
+                      });
+  });
+}
+
+Result<std::optional<CommitId>> parse_caller_id(const CommitOptions& options) {
+  if (options.client_id.empty() && !options.sequence) return std::nullopt;
+  RETURN_IF_ERROR(client::validate_commit_id(options.client_id, options.sequence.value_or(0)));
+  return CommitId{std::string(options.client_id), *options.sequence};
+}
+
+}  // namespace
+
+Error detail::describe_current_exception() {
+  try {
+    throw;
+  } catch (const std::exception& exception) {
+    return format_error(ErrorCode::application_error, "{}", exception.what());
+  } catch (...) {
+    return format_error(ErrorCode::application_error, "an exception of unknown type was thrown");
+  }
+}
+
+std::string get_prefix_end(std::string_view prefix) {
+  std::string end(prefix.substr(0, prefix.find_last_not_of('\xff') + 1));
+  if (end.empty()) return std::string(kSystemKeyBegin);
+  ++end.back();
+  return end;
+}
+
+ReadSet& ReadSet::add_key(std::string_view key) {
+  if (packed_keys_.empty()) packed_keys_.reserve(kInitialKeyListBytes);
+  append_string(packed_keys_, key);
+  ++key_count_;
+  return *this;
+}
+
+ReadSet& ReadSet::add_range(std::string_view begin, std::string_view end, std::uint32_t limit, bool reverse) {
+  ranges_.push_back({std::string(begin), std::string(end), limit, reverse});
+  return *this;
+}
+
+Future<std::optional<std::string>> Reader::get(std::string_view key) const {
+  return start_read<std::optional<std::string>>(*state_, std::move(ReadSet().add_key(key)),
+                                                [](ReadResult& result) { return std::move(result.values.front()); });
+}
+
+Future<std::vector<std::optional<std::string>>> Reader::get_many(std::span<const std::string> keys) const {
+  ReadSet reads;
+  for (const std::string& key : keys) reads.add_key(key);
+  return start_read<std::vector<std::optional<std::string>>>(
+      *state_, std::move(reads), [](ReadResult& result) { return std::move(result.values); });
+}
+
+Future<std::vector<KeyValue>> Reader::get_range(std::string_view begin, std::string_view end, std::uint32_t limit,
+                                                bool reverse) const {
+  return start_read<std::vector<KeyValue>>(*state_, std::move(ReadSet().add_range(begin, end, limit, reverse)),
+                                           [](ReadResult& result) { return std::move(result.ranges.front()); });
+}
+
+Future<ReadResult> Reader::read(ReadSet reads) const {
+  return start_read<ReadResult>(*state_, std::move(reads), [](ReadResult& result) { return std::move(result); });
+}
+
+Future<Version> Reader::watch(std::string_view key, const WatchOptions& options) const {
+  return client::WatchSet::start_watch(*state_, {std::string(key), get_successor_key(key)}, /*is_single_key=*/true,
+                                       options);
+}
+
+Future<Version> Reader::watch_range(std::string_view begin, std::string_view end, const WatchOptions& options) const {
+  return client::WatchSet::start_watch(*state_, {std::string(begin), std::string(end)}, /*is_single_key=*/false,
+                                       options);
+}
+
+Version Snapshot::get_version() const { return get_state().get_snapshot_version(); }
+
+Result<void> Transaction::set(std::string_view key, std::string_view value) const {
+  return get_state().add_mutation({MutationType::set, key, value});
+}
+
+Result<void> Transaction::clear(std::string_view key) const {
+  return get_state().add_mutation({MutationType::clear, key, {}});
+}
+
+Result<void> Transaction::clear_range(std::string_view begin, std::string_view end) const {
+  return get_state().add_mutation({MutationType::clear_range, begin, end});
+}
+
+Result<void> Transaction::add(std::string_view key, std::int64_t delta) const {
+  std::string operand;
+  append_fixed64(operand, static_cast<std::uint64_t>(delta));
+  return get_state().add_mutation({MutationType::add, key, operand});
+}
+
+Result<void> Transaction::set_versionstamped_key(std::string_view key, std::uint32_t offset,
+                                                 std::string_view value) const {
+  std::string key_with_offset(key);
+  key_with_offset.append(reinterpret_cast<const char*>(&offset), sizeof(offset));
+  return get_state().add_mutation({MutationType::set_versionstamped_key, key_with_offset, value});
+}
+
+Result<void> Transaction::append_row(std::string_view prefix, std::string_view value) const {
+  const std::uint32_t index = std::byteswap(get_state().allocate_append_index());
+  std::string key(prefix);
+  key.append(sizeof(Version), '\0').append(reinterpret_cast<const char*>(&index), sizeof(index));
+  return set_versionstamped_key(key, prefix.size(), value);
+}
+
+Future<Version> Transaction::commit(CommitOptions options) const {
+  TransactionState& state = get_state();
+  if (state.is_run_attempt()) {
+    return make_failed_future<Version>(
+        format_error(ErrorCode::invalid_argument, "commit was called inside run, which commits by itself"));
+  }
+  Result<std::optional<CommitId>> caller_id = parse_caller_id(options);
+  if (!caller_id) return make_failed_future<Version>(std::move(caller_id.error()));
+  state.seal_transaction();
+  return state.get_core().start_operation<Version>([state = state.shared_from_this(), caller_id = std::move(*caller_id),
+                                                    deadline = state.compute_deadline(options.timeout)](
+                                                       Promise<Version> promise) mutable {
+    state->start_commit(std::move(caller_id), deadline, [promise = std::move(promise)](const Result<Version>& result) {
+      promise.set_result(Result<Version>(result));
+    });
+  });
+}
+
+Version Transaction::get_snapshot_version() const { return get_state().get_snapshot_version(); }
+std::optional<CommitId> Transaction::get_commit_id() const { return get_state().get_commit_id(); }
+std::optional<Result<Version>> Transaction::get_commit_result() const { return get_state().get_commit_result(); }
+
+Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function_failed) const {
+  TransactionState& state = get_state();
+  if (!state.is_run_attempt() || (!state.seal_transaction() && !state.get_core().is_lost_by_fork())) {
+    return make_failed_future<std::optional<Transaction>>(
+        format_error(ErrorCode::invalid_argument, "finish_attempt requires an unfinished transaction from begin_run"));
+  }
+  return state.get_core().start_operation<std::optional<Transaction>>(
+      [state = state.shared_from_this(), has_function_failed](client::RunStep::StepPromise promise) mutable {
+        client::RunStep::finish_attempt(std::move(state), has_function_failed, std::move(promise));
+      });
+}
+
+}  // namespace tillerkv

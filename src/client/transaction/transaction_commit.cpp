@@ -1,0 +1,218 @@
+// The commit of a transaction: its identity, and what its result tells the caller.
+#include "client/transaction/transaction_state.h"
+#include "common/keys.h"
+#include "common/test_hooks.h"
+#include "protocol/validation.h"
+#include "tillerkv/limits.h"
+
+namespace tillerkv::client {
+namespace {
+
+std::unexpected<Error> make_unknown_outcome(const CommitId& id, const Error& cause) {
+  Error error = format_error(ErrorCode::unknown_outcome,
+                             "the outcome of client_id {} sequence {} is unknown ({}: {}); commit again with these, or "
+                             "call get_outcome",
+                             quote_key(id.client_id), id.sequence, get_error_name(cause.code), cause.message);
+  error.client_id = id.client_id;
+  error.sequence = id.sequence;
+  return std::unexpected(std::move(error));
+}
+
+void encode_reservation(const RunProgress& run, proto::CommitRequest& request) {
+  if (run.reservation_duration == Duration::zero() && !run.is_reserved) return;
+  request.set_reservation_token(run.reservation_token);
+  request.set_reservation_ms(to_milliseconds(run.reservation_duration));
+}
+
+}  // namespace
+
+Result<void> validate_commit_id(std::string_view client_id, std::uint64_t sequence) {
+  RETURN_IF_ERROR(validate_client_id(client_id));
+  if (sequence >= 1 && sequence <= kMaxSequence) return {};
+  return make_error(ErrorCode::invalid_argument, "sequence {} is outside 1 to {}", sequence, kMaxSequence);
+}
+
+void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant deadline, CommitCallback callback) {
+  if (commit_callback_ && caller_id && caller_id != commit_id_) {
+    return callback(make_error(ErrorCode::invalid_argument, "a commit of this transaction is already in progress"));
+  }
+  if (commit_callback_) {
+    commit_callback_ = [first = std::move(commit_callback_),
+                        second = std::move(callback)](const Result<Version>& result) mutable {
+      first(result);
+      second(result);
+    };
+    return;
+  }
+  if (is_decided_ || is_outcome_unknown_) {
+    if (caller_id && caller_id != commit_id_) {
+      return callback(make_error(ErrorCode::invalid_argument,
+                                 "the transaction was already committed under another client_id or sequence"));
+    }
+    if (is_decided_) return callback(*commit_result_);
+    caller_id = commit_id_;
+  }
+  if (caller_id && session_ && caller_id->client_id != session_->client_id) {
+    return callback(make_error(ErrorCode::invalid_argument, "client_id {} differs from the session's client_id {}",
+                               quote_key(caller_id->client_id), quote_key(session_->client_id)));
+  }
+  commit_callback_ = std::move(callback);
+  if (!has_pending_reads()) return send_commit(std::move(caller_id), deadline);
+  wait_for_reads(deadline, [self = shared_from_this(), caller_id = std::move(caller_id), deadline]() mutable {
+    self->send_commit(std::move(caller_id), deadline);
+  });
+}
+
+Result<void> TransactionState::check_size(std::size_t mutation_bytes) {
+  if (mutation_bytes + read_ranges_.get_counted_bytes() > kMaxTransactionBytes) read_ranges_.remove_duplicates();
+  return validate_transaction_size(mutation_bytes + read_ranges_.get_counted_bytes());
+}
+
+Result<void> TransactionState::check_commit_preconditions() {
+  if (write_error_) return std::unexpected(*write_error_);
+  if (has_pending_reads()) return make_error(ErrorCode::timeout, "the timeout expired while reads were in progress");
+  return check_size(mutation_bytes_);
+}
+
+void TransactionState::send_commit(std::optional<CommitId> caller_id, Instant deadline) {
+  if (Result<void> checked = check_commit_preconditions(); !checked) {
+    if (caller_id && is_refusal(checked.error().code)) {
+      return finish_commit(make_unknown_outcome(*caller_id, checked.error()));
+    }
+    return finish_commit(std::unexpected(classify_unapplied_error(std::move(checked.error()))));
+  }
+  if (!caller_id && mutations_.empty()) {
+    return send_validation(/*has_reads=*/true, deadline, [self = shared_from_this()](Response& response) {
+      self->is_decided_ = !response.error || is_decided_rejection(response.error->code);
+      self->finish_commit(decode_commit_result(response));
+    });
+  }
+
+  proto::Message message;
+  proto::CommitRequest& request = *message.mutable_commit_request();
+  const IdSource source = caller_id ? IdSource::caller : session_ ? IdSource::session : IdSource::pool;
+  CommitId id;
+  if (source == IdSource::caller) {
+    id = std::move(*caller_id);
+  } else if (source == IdSource::session) {
+    if (Result<void> assigned = session_->sequences.assign_sequence(request); !assigned) {
+      return finish_commit(std::unexpected(std::move(assigned.error())));
+    }
+    id = {session_->client_id, request.sequence()};
+  } else {
+    id = core_->get_client_ids().acquire_id();
+    request.set_delivered_first(id.sequence > 1 ? 1 : 0);
+    request.set_delivered_last(id.sequence - 1);
+  }
+  request.set_client_id(id.client_id);
+  request.set_sequence(id.sequence);
+  if (session_) request.set_generation(session_->generation);
+  request.set_snapshot_version(get_snapshot_version());
+  if (run_) encode_reservation(*run_, request);
+  // The response returns both lists.
+  request.mutable_reads()->swap(read_ranges_.get_packed());
+  request.mutable_mutations()->swap(mutations_);
+  has_submitted_ = true;
+  {
+    const std::lock_guard lock(mutex_);
+    commit_id_ = std::move(id);
+  }
+  if (!is_outcome_unknown_) ++core_->get_counters().commit_attempt_count;
+  core_->get_dispatcher().submit_request(
+      std::move(message), deadline,
+      [self = shared_from_this(), source](Response& response) { self->handle_commit_response(source, response); });
+}
+
+void TransactionState::handle_commit_response(IdSource source, Response& response) {
+  proto::CommitRequest& request = *response.request.mutable_commit_request();
+  request.mutable_reads()->swap(read_ranges_.get_packed());
+  request.mutable_mutations()->swap(mutations_);
+
+  Result<Version> result = decode_commit_result(response);
+  if (run_) run_->is_reserved = response.reply && response.reply->commit_reply().is_reserved();
+  is_decided_ = result || is_decided_rejection(result.error().code) || is_identity_error(result.error().code);
+  // A caller-owned ID may have copies that this library did not send. Errors in the request itself are reported as
+  // such unless a copy is known to be outstanding.
+  const auto is_request_error = [&] {
+    const ErrorCode code = result.error().code;
+    return code == ErrorCode::invalid_argument || code == ErrorCode::too_large || code == ErrorCode::permission_denied;
+  };
+  is_outcome_unknown_ = !is_decided_ && (response.may_have_committed || is_outcome_unknown_ ||
+                                         (source == IdSource::caller && !is_request_error()));
+
+  Counters& counters = core_->get_counters();
+  if (result) {
+    ++counters.commit_count;
+    if (session_ && request.sequence() > session_->last_committed_sequence) {
+      session_->last_committed_sequence = request.sequence();
+    }
+  } else if (is_outcome_unknown_) {
+    count_probe("client_reports_unknown_outcome");
+    ++counters.unknown_outcome_count;
+    result = make_unknown_outcome(*commit_id_, result.error());
+  } else {
+    if (is_decided_rejection(result.error().code)) ++counters.abort_count;
+    result.error().client_id = request.client_id();
+    result.error().sequence = request.sequence();
+  }
+
+  if (source == IdSource::session) {
+    session_->sequences.finish_sequence(request.sequence(), !is_outcome_unknown_, is_decided_);
+  } else if (source == IdSource::pool && !is_outcome_unknown_ && (result || !is_identity_error(result.error().code))) {
+    core_->get_client_ids().release_id({std::move(*request.mutable_client_id()), request.sequence()});
+  }
+  finish_commit(result);
+}
+
+void TransactionState::send_validation(bool has_reads, Instant deadline, RequestDispatcher::Callback callback) {
+  has_submitted_ = true;
+  proto::Message message;
+  proto::CommitRequest& request = *message.mutable_commit_request();
+  request.set_kind(proto::CommitRequest::VALIDATE);
+  if (run_ && std::exchange(run_->is_reserved, false)) request.set_reservation_token(run_->reservation_token);
+  if (has_reads) {
+    request.set_snapshot_version(get_snapshot_version());
+    request.set_reads(read_ranges_.get_packed());
+  }
+  if (session_) {
+    request.set_client_id(session_->client_id);
+    request.set_generation(session_->generation);
+  }
+  core_->get_dispatcher().submit_request(std::move(message), deadline, std::move(callback));
+}
+
+Result<Version> TransactionState::decode_commit_result(const Response& response) {
+  if (!response.error) return response.reply->commit_reply().version();
+  Error error = classify_unapplied_error(*response.error);
+  if (response.reply && (error.code == ErrorCode::conflict || error.code == ErrorCode::sequence_reused)) {
+    const proto::CommitReply& reply = response.reply->commit_reply();
+    error.version = reply.version();
+    if (reply.has_conflict_range()) {
+      const proto::KeyRange& range = reply.conflict_range();
+      error.conflict_begin = range.begin();
+      error.conflict_end = range.end().empty() ? get_successor_key(range.begin()) : range.end();
+    }
+  }
+  if (error.message.empty()) error.message = get_error_name(error.code);
+  return std::unexpected(std::move(error));
+}
+
+void TransactionState::record_commit_result(const Result<Version>& result) {
+  const std::lock_guard lock(mutex_);
+  commit_result_ = result;
+}
+
+void TransactionState::release_watches(bool is_committed) {
+  if (deferred_watch_ids_.empty()) return;
+  core_->post_task([core = core_, ids = std::exchange(deferred_watch_ids_, {}), is_committed] {
+    for (const std::uint64_t id : ids) core->get_watches().handle_commit_result(id, is_committed);
+  });
+}
+
+void TransactionState::finish_commit(const Result<Version>& result) {
+  release_watches(result.has_value());
+  record_commit_result(result);
+  std::exchange(commit_callback_, nullptr)(result);
+}
+
+}  // namespace tillerkv::client

@@ -1,0 +1,166 @@
+// The writes and reads of a transaction.
+#include "client/transaction/transaction_state.h"
+
+#include "protocol/validation.h"
+
+namespace tillerkv::client {
+namespace {
+
+constexpr std::size_t kInitialMutationBytes = 512;
+
+}  // namespace
+
+TransactionState::~TransactionState() {
+  release_watches(/*is_committed=*/false);
+  if (!is_snapshot_) return;
+  core_->post_task([core = core_, version = get_snapshot_version()] { core->remove_pin(version); });
+}
+
+std::shared_ptr<TransactionState> TransactionState::create_snapshot(std::shared_ptr<ClientCore> core, Version version,
+                                                                    Timeout timeout, bool may_be_old) {
+  core->add_pin(version, may_be_old);
+  auto snapshot = std::make_shared<TransactionState>(std::move(core), nullptr, timeout);
+  snapshot->is_snapshot_ = true;
+  snapshot->snapshot_version_ = version;
+  return snapshot;
+}
+
+Instant TransactionState::compute_deadline(std::optional<Timeout> timeout) const {
+  return run_ ? run_->deadline : core_->compute_deadline(timeout.value_or(timeout_));
+}
+
+Result<std::unique_lock<std::mutex>> TransactionState::lock_unsealed() {
+  // Another thread may have held the mutex at the time of the fork.
+  if (core_->is_lost_by_fork()) return std::unexpected(core_->get_closed_error());
+  std::unique_lock lock(mutex_);
+  if (is_sealed_) return make_error(ErrorCode::invalid_argument, "the transaction has ended: begin a new one");
+  return lock;
+}
+
+Result<void> TransactionState::add_mutation(const Mutation& mutation) {
+  auto lock = lock_unsealed();
+  RETURN_IF_ERROR(lock);
+  const std::size_t total_bytes =
+      mutation_bytes_ + std::max<std::size_t>(1, mutation.key.size() + mutation.operand.size());
+  Result<void> result = validate_mutation(mutation);
+  if (result) result = validate_transaction_size(total_bytes);
+  if (!result) {
+    if (!write_error_) write_error_ = std::make_unique<Error>(result.error());
+    return result;
+  }
+  if (mutations_.empty()) mutations_.reserve(kInitialMutationBytes);
+  append_mutation(mutations_, mutation);
+  mutation_bytes_ = total_bytes;
+  return {};
+}
+
+Result<std::size_t> TransactionState::prepare_read(const ReadSet& reads) {
+  RETURN_IF_ERROR(ReadOperation::validate_reads(reads));
+  auto lock = lock_unsealed();
+  RETURN_IF_ERROR(lock);
+  return mutations_.size();
+}
+
+bool TransactionState::seal_transaction() {
+  const auto lock = lock_unsealed();
+  if (lock) is_sealed_ = true;
+  return lock.has_value();
+}
+
+std::optional<CommitId> TransactionState::get_commit_id() const {
+  if (core_->is_lost_by_fork()) return std::nullopt;
+  const std::lock_guard lock(mutex_);
+  return commit_id_;
+}
+
+std::optional<Result<Version>> TransactionState::get_commit_result() const {
+  if (core_->is_lost_by_fork()) return std::nullopt;
+  const std::lock_guard lock(mutex_);
+  return commit_result_;
+}
+
+void TransactionState::start_read(ReadSet reads, std::size_t mutation_offset, Instant deadline, ReadCallback callback) {
+  // Another thread's commit overtook this read on the way to the loop.
+  if (has_submitted_)
+    return callback(make_error(ErrorCode::invalid_argument, "the transaction has ended: begin a new one"));
+  auto read = std::make_unique<PendingRead>(shared_from_this(), ReadOperation(std::move(reads)), mutation_offset,
+                                            deadline, std::move(callback));
+  if (waiting_reads_.empty() && can_start_read(*read)) return activate_read(std::move(read));
+  waiting_reads_.push_back(std::move(read));
+}
+
+// The first read chooses the snapshot for the others, and the index must not change under an active read.
+bool TransactionState::can_start_read(const PendingRead& read) const {
+  return active_read_count_ == 0 || (get_snapshot_version() != 0 && read.mutation_offset <= indexed_offset_);
+}
+
+void TransactionState::activate_read(std::unique_ptr<PendingRead> read) {
+  if (read->mutation_offset > indexed_offset_) {
+    if (!writes_) writes_ = std::make_unique<WriteIndex>();
+    const std::lock_guard lock(mutex_);
+    visit_mutations(std::string_view(mutations_).substr(indexed_offset_, read->mutation_offset - indexed_offset_),
+                    [this](const Mutation& mutation) { writes_->apply_mutation(mutation); });
+    indexed_offset_ = read->mutation_offset;
+  }
+  ++active_read_count_;
+  read->operation.start_read({.writes = writes_.get(), .read_ranges = is_snapshot_ ? nullptr : &read_ranges_});
+  continue_read(std::move(read));
+}
+
+void TransactionState::continue_read(std::unique_ptr<PendingRead> read) {
+  proto::Message message;
+  proto::ReadRequest& request = *message.mutable_read_request();
+  if (!read->operation.fill_request(request)) {
+    Result<ReadResult> result = read->operation.take_result();
+    return finish_read(std::move(read), std::move(result));
+  }
+  request.set_version(get_snapshot_version());
+  request.set_starts_transaction(request.version() == 0);
+  const Instant deadline = read->deadline;
+  core_->get_dispatcher().submit_request(
+      std::move(message), deadline,
+      [this, read = std::move(read)](Response& response) mutable { handle_read_response(std::move(read), response); });
+}
+
+void TransactionState::handle_read_response(std::unique_ptr<PendingRead> read, Response& response) {
+  if (response.error) {
+    return finish_read(std::move(read), std::unexpected(classify_unapplied_error(std::move(*response.error))));
+  }
+  const proto::ReadReply& reply = response.reply->read_reply();
+  if (get_snapshot_version() == 0) snapshot_version_.store(reply.version(), std::memory_order_relaxed);
+  if (reply.version() == 0 || reply.version() != get_snapshot_version()) {
+    return finish_read(std::move(read), make_error(ErrorCode::protocol_error, "the node read version {} instead of {}",
+                                                   reply.version(), get_snapshot_version()));
+  }
+  if (Result<void> merged = read->operation.merge_reply(reply); !merged) {
+    return finish_read(std::move(read), std::unexpected(std::move(merged.error())));
+  }
+  continue_read(std::move(read));
+}
+
+void TransactionState::finish_read(std::unique_ptr<PendingRead> read, Result<ReadResult>&& result) {
+  --active_read_count_;
+  if (!result && !read_error_) read_error_ = std::make_unique<Error>(result.error());
+  read->callback(std::move(result));
+  // Reads that end at once would otherwise recurse without bound.
+  if (std::exchange(is_starting_reads_, true)) return;
+  while (!waiting_reads_.empty() && can_start_read(*waiting_reads_.front())) {
+    std::unique_ptr<PendingRead> next = std::move(waiting_reads_.front());
+    waiting_reads_.pop_front();
+    activate_read(std::move(next));
+  }
+  is_starting_reads_ = false;
+  if (reads_finished_task_ && !has_pending_reads()) {
+    core_->get_delays().cancel_task(reads_finished_timeout_);
+    std::exchange(reads_finished_task_, nullptr)();
+  }
+}
+
+void TransactionState::wait_for_reads(Instant deadline, Task task) {
+  if (!has_pending_reads()) return task();
+  reads_finished_task_ = std::move(task);
+  reads_finished_timeout_ =
+      core_->get_delays().schedule_task(deadline, [this] { std::exchange(reads_finished_task_, nullptr)(); });
+}
+
+}  // namespace tillerkv::client

@@ -1,0 +1,143 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "client/client_core.h"
+#include "client/session/session_state.h"
+#include "client/transaction/read_operation.h"
+
+namespace tillerkv::client {
+
+Result<void> validate_commit_id(std::string_view client_id, std::uint64_t sequence);
+
+// What one attempt of `run` passes to the next.
+struct RunProgress {
+  Instant deadline;
+  std::uint32_t rejection_count = 0;
+  // A leader confirmed the attempt's snapshot during this run, so that its reads need no validation.
+  bool is_snapshot_confirmed = false;
+  HotKeyQueues::Ticket ticket;
+  Instant attempt_start_time{};  // Of a repeated attempt.
+  // See CommitRequest.reservation_token.
+  std::uint64_t reservation_token = 0;
+  Duration reservation_duration{};  // Zero: the attempt requests none.
+  bool is_reserved = false;
+};
+
+// A transaction or a snapshot: its writes, its reads and its commit.
+// Writes are appended on the caller's thread. Everything else runs on the loop.
+class TransactionState : public std::enable_shared_from_this<TransactionState> {
+ public:
+  using ReadCallback = std::move_only_function<void(Result<ReadResult>&&)>;
+  using CommitCallback = std::move_only_function<void(const Result<Version>&)>;
+
+  // `session` may be null. `timeout` bounds each call, unless the transaction is an attempt of `run`.
+  TransactionState(std::shared_ptr<ClientCore> core, std::shared_ptr<SessionState> session, Timeout timeout,
+                   std::optional<RunProgress> run = std::nullopt)
+      : core_(std::move(core)), session_(std::move(session)), timeout_(timeout), run_(std::move(run)) {}
+  ~TransactionState();
+
+  // Call on the loop. Pins `version` until the result is destroyed.
+  static std::shared_ptr<TransactionState> create_snapshot(std::shared_ptr<ClientCore> core, Version version,
+                                                           Timeout timeout, bool may_be_old);
+
+  // Callable from any thread.
+
+  ClientCore& get_core() const { return *core_; }
+  bool is_run_attempt() const { return run_.has_value(); }
+  Instant compute_deadline(std::optional<Timeout> timeout = std::nullopt) const;
+  Result<void> add_mutation(const Mutation& mutation);
+  std::uint32_t allocate_append_index() { return append_count_++; }
+  // Returns the size of the packed mutations that a read starting now must see, or why it cannot start.
+  Result<std::size_t> prepare_read(const ReadSet& reads);
+  // Refuses further reads and writes. Returns false if they were refused already.
+  bool seal_transaction();
+  Version get_snapshot_version() const { return snapshot_version_.load(std::memory_order_relaxed); }
+  std::optional<CommitId> get_commit_id() const;
+  std::optional<Result<Version>> get_commit_result() const;
+
+  // Callable only on the loop.
+
+  void start_read(ReadSet reads, std::size_t mutation_offset, Instant deadline, ReadCallback callback);
+  // Requires seal_transaction(). `caller_id` has been validated.
+  void start_commit(std::optional<CommitId> caller_id, Instant deadline, CommitCallback callback);
+  // Passes the result of the commit to WatchSet::handle_commit_result.
+  void defer_watch(std::uint64_t id) { deferred_watch_ids_.push_back(id); }
+
+ private:
+  friend class RunStep;
+
+  struct PendingRead {
+    std::shared_ptr<TransactionState> transaction;
+    ReadOperation operation;
+    std::size_t mutation_offset;
+    Instant deadline;
+    ReadCallback callback;
+  };
+  // Who numbered a commit.
+  enum class IdSource { pool, session, caller };
+
+  // transaction_state.cpp
+  Result<std::unique_lock<std::mutex>> lock_unsealed();
+  bool can_start_read(const PendingRead& read) const;
+  void activate_read(std::unique_ptr<PendingRead> read);
+  void continue_read(std::unique_ptr<PendingRead> read);
+  void handle_read_response(std::unique_ptr<PendingRead> read, Response& response);
+  void finish_read(std::unique_ptr<PendingRead> read, Result<ReadResult>&& result);
+  bool has_pending_reads() const { return active_read_count_ > 0 || !waiting_reads_.empty(); }
+  // Runs `task` when no read is pending, or at `deadline`.
+  void wait_for_reads(Instant deadline, Task task);
+
+  // transaction_commit.cpp
+  Result<void> check_commit_preconditions();
+  Result<void> check_size(std::size_t mutation_bytes);
+  void send_commit(std::optional<CommitId> caller_id, Instant deadline);
+  void handle_commit_response(IdSource source, Response& response);
+  // Sends VALIDATE, with the transaction's reads if `has_reads`, and passes the response to `callback`.
+  void send_validation(bool has_reads, Instant deadline, RequestDispatcher::Callback callback);
+  // Returns the result of a commit or validation, with the details of a rejection.
+  static Result<Version> decode_commit_result(const Response& response);
+  void record_commit_result(const Result<Version>& result);
+  void finish_commit(const Result<Version>& result);
+  void release_watches(bool is_committed);
+
+  const std::shared_ptr<ClientCore> core_;
+  const std::shared_ptr<SessionState> session_;
+  const Timeout timeout_;
+  std::optional<RunProgress> run_;
+  bool is_snapshot_ = false;
+  std::atomic<Version> snapshot_version_ = 0;
+  std::atomic<std::uint32_t> append_count_ = 0;
+
+  // Guards the next group. The loop reads it freely once the transaction is sealed, as only the loop then writes it.
+  mutable std::mutex mutex_;
+  bool is_sealed_ = false;
+  std::string mutations_;
+  std::size_t mutation_bytes_ = 0;  // Their share of kMaxTransactionBytes.
+  std::unique_ptr<Error> write_error_;
+  std::optional<CommitId> commit_id_;
+  std::optional<Result<Version>> commit_result_;
+
+  // Built only when a read follows a write; covers the packed mutations up to indexed_offset_.
+  std::unique_ptr<WriteIndex> writes_;
+  std::size_t indexed_offset_ = 0;
+  ReadRanges read_ranges_;
+  std::size_t active_read_count_ = 0;
+  std::list<std::unique_ptr<PendingRead>> waiting_reads_;
+  bool is_starting_reads_ = false;
+  std::unique_ptr<Error> read_error_;  // The first.
+  Task reads_finished_task_;
+  DelayQueue::Handle reads_finished_timeout_;
+
+  std::vector<std::uint64_t> deferred_watch_ids_;
+  CommitCallback commit_callback_;  // Set while a commit is in progress.
+  bool has_submitted_ = false;      // The reads have been given to a commit or validation.
+  bool is_decided_ = false;
+  bool is_outcome_unknown_ = false;
+};
+
+}  // namespace tillerkv::client

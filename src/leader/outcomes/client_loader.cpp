@@ -1,0 +1,137 @@
+#include "leader/outcomes/client_loader.h"
+
+#include "common/test_hooks.h"
+#include "protocol/rows.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr std::size_t kClientsPerRead = 128;
+constexpr Duration kReadTimeout = 2s;
+constexpr Duration kRetryDelay = 20ms;
+
+}  // namespace
+
+ClientLoader::ClientLoader(EventLoop& loop, Store& store, const CommitPoint& commit_point,
+                           std::function<void()> handle_loaded)
+    : reader_(store),
+      commit_point_(commit_point),
+      handle_loaded_(std::move(handle_loaded)),
+      read_timer_(loop.create_timer([this] { start_reads(); })),
+      retry_timer_(loop.create_timer([this] {
+        std::ranges::move(std::exchange(failed_ids_, {}), std::back_inserter(unread_ids_));
+        start_reads();
+      })) {}
+
+bool ClientLoader::try_hold_request(PendingRequest& pending) {
+  if (clients_.empty()) return false;
+  const auto entry = clients_.find(std::string(pending.request.client_id));
+  if (entry == clients_.end()) return false;
+  pending.unshare_storage();
+  entry->second.requests.push_back(std::move(pending));
+  return true;
+}
+
+void ClientLoader::load_client(PendingRequest pending, const Resolver::MissingRows& missing) {
+  count_probe("client_cache_missed");
+  LoadedClient& client = clients_[std::string(pending.request.client_id)];
+  client.client_id = pending.request.client_id;
+  pending.unshare_storage();
+  client.requests.push_back(std::move(pending));
+  if (missing.entry) {
+    client.row = missing.entry->row;
+    client.write_version = missing.entry->write_version;
+    client.overflow_row.emplace();
+  }
+  unread_ids_.push_back(client.client_id);
+  schedule_reads();
+}
+
+std::optional<ClientLoader::LoadedClient> ClientLoader::take_loaded_client() {
+  if (loaded_ids_.empty()) return std::nullopt;
+  auto node = clients_.extract(loaded_ids_.front());
+  loaded_ids_.pop_front();
+  return std::move(node.mapped());
+}
+
+void ClientLoader::schedule_reads() {
+  if (!unread_ids_.empty() && !read_timer_->is_pending()) read_timer_->start(Duration::zero());
+}
+
+void ClientLoader::start_reads() {
+  std::vector<std::string> client_ids;
+  for (std::string& client_id : std::exchange(unread_ids_, {})) {
+    const LoadedClient& client = clients_.at(client_id);
+    if (client.write_version > commit_point_.version) {
+      // The client's newest overflow rows are still in flight.
+      unread_ids_.push_back(std::move(client_id));
+    } else if (client.overflow_row) {
+      read_overflow_row(client);
+    } else {
+      client_ids.push_back(std::move(client_id));
+      if (client_ids.size() == kClientsPerRead) read_client_rows(std::exchange(client_ids, {}));
+    }
+  }
+  if (!client_ids.empty()) read_client_rows(std::move(client_ids));
+}
+
+void ClientLoader::read_client_rows(std::vector<std::string> client_ids) {
+  proto::ReadRequest request;
+  for (const std::string& id : client_ids)
+    append_string(*request.mutable_keys(), std::string(kClientRecordPrefix) + id);
+  send_read(std::move(request), [this, client_ids = std::move(client_ids)](proto::ReadReply& reply) {
+    ByteReader values(reply.values());
+    for (const std::string& client_id : client_ids) {
+      if (reply.has_error() || values.is_at_end()) {
+        schedule_retry(client_id);
+        continue;
+      }
+      clients_.at(client_id).row = read_optional_value(values).value_or("");
+      finish_client(client_id);
+    }
+  });
+}
+
+void ClientLoader::read_overflow_row(const LoadedClient& client) {
+  count_probe("overflow_row_read");
+  read_overflow_range(client.client_id,
+                      ClientRecord::get_overflow_range(client.client_id, client.requests.front().request.sequence));
+}
+
+void ClientLoader::read_overflow_range(const std::string& client_id, const KeyRange& range) {
+  proto::ReadRequest request;
+  proto::RangeRequest& scan = *request.add_ranges();
+  scan.set_begin(range.begin);
+  scan.set_end(range.end);
+  scan.set_limit(1);
+  send_read(std::move(request), [this, client_id, end = range.end](proto::ReadReply& reply) {
+    if (reply.has_error() || reply.ranges().empty()) return schedule_retry(client_id);
+    const proto::RangeReply& result = reply.ranges(0);
+    if (result.row_count() == 0 && result.has_resume_key()) {
+      return read_overflow_range(client_id, {result.resume_key(), end});
+    }
+    ByteReader row(result.rows());
+    row.read_string();
+    clients_.at(client_id).overflow_row = row.read_string();
+    finish_client(client_id);
+  });
+}
+
+// Any version from the commit point on gives the same rows, since nothing changes them while the client is held.
+void ClientLoader::send_read(proto::ReadRequest request, Store::ReadCallback callback) {
+  encode_point(commit_point_, *request.mutable_known_point());
+  request.set_timeout_ms(to_milliseconds(kReadTimeout));
+  reader_.read_rows(std::move(request), std::move(callback));
+}
+
+void ClientLoader::schedule_retry(const std::string& client_id) {
+  failed_ids_.push_back(client_id);
+  if (!retry_timer_->is_pending()) retry_timer_->start(kRetryDelay);
+}
+
+void ClientLoader::finish_client(const std::string& client_id) {
+  loaded_ids_.push_back(client_id);
+  handle_loaded_();
+}
+
+}  // namespace tillerkv

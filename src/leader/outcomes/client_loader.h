@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "leader/outcomes/scoped_reader.h"
+#include "leader/pipeline/pending_request.h"
+#include "leader/pipeline/resolver.h"
+
+namespace tillerkv {
+
+// Reads the system rows of clients that the cache misses. A client's requests wait here until its rows are taken,
+// so those rows cannot change in the meantime; other clients' requests proceed.
+class ClientLoader {
+ public:
+  struct LoadedClient {
+    std::string client_id;
+    std::string row;
+    Version write_version = 0;
+    std::optional<std::string> overflow_row;  // For the first request.
+    std::vector<PendingRequest> requests;
+  };
+
+  // `commit_point` is the leader's. `handle_loaded` announces that take_loaded_client has a result.
+  ClientLoader(EventLoop& loop, Store& store, const CommitPoint& commit_point, std::function<void()> handle_loaded);
+
+  // Takes `pending` and returns true if its client is being loaded.
+  bool try_hold_request(PendingRequest& pending);
+  void load_client(PendingRequest pending, const Resolver::MissingRows& missing);
+  std::optional<LoadedClient> take_loaded_client();
+  bool is_loading() const { return !clients_.empty(); }
+  // Call when the commit point has advanced.
+  void schedule_reads();
+
+ private:
+  void start_reads();
+  void read_client_rows(std::vector<std::string> client_ids);
+  void read_overflow_row(const LoadedClient& client);
+  void read_overflow_range(const std::string& client_id, const KeyRange& range);
+  void send_read(proto::ReadRequest request, Store::ReadCallback callback);
+  void schedule_retry(const std::string& client_id);
+  void finish_client(const std::string& client_id);
+
+  ScopedReader reader_;
+  const CommitPoint& commit_point_;
+  std::function<void()> handle_loaded_;
+  absl::node_hash_map<std::string, LoadedClient> clients_;
+  std::vector<std::string> unread_ids_;
+  std::deque<std::string> loaded_ids_;
+  std::unique_ptr<Timer> read_timer_;
+  std::unique_ptr<Timer> retry_timer_;
+  std::vector<std::string> failed_ids_;
+};
+
+}  // namespace tillerkv

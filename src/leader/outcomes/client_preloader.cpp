@@ -1,0 +1,51 @@
+#include "leader/outcomes/client_preloader.h"
+
+#include "leader/outcomes/client_record.h"
+
+namespace tillerkv {
+namespace {
+
+// One read occupies a replica's thread, and then this one, for about half a millisecond.
+constexpr std::uint32_t kRowsPerRead = 1024;
+constexpr Duration kRetryDelay = 100ms;
+
+}  // namespace
+
+ClientPreloader::ClientPreloader(EventLoop& loop, Store& store, const LeaderOptions& options, ClientCache& cache,
+                                 const CommitPoint& base)
+    : reader_(store),
+      cache_(cache),
+      base_(base),
+      remaining_row_count_(options.max_cached_clients),
+      remaining_range_(get_prefix_range(std::string(kClientRecordPrefix))),
+      read_timer_(loop.create_timer([this] { read_rows(); })) {
+  read_timer_->start(options.client_preload_delay);
+}
+
+void ClientPreloader::read_rows() {
+  proto::ReadRequest request;
+  encode_point(base_, *request.mutable_known_point());
+  proto::RangeRequest& range = *request.add_ranges();
+  range.set_begin(remaining_range_.begin);
+  range.set_end(remaining_range_.end);
+  range.set_limit(kRowsPerRead);
+  reader_.read_rows(std::move(request), [this](const proto::ReadReply& reply) { handle_reply(reply); });
+}
+
+void ClientPreloader::handle_reply(const proto::ReadReply& reply) {
+  if (reply.has_error() || reply.ranges().empty()) return read_timer_->start(kRetryDelay);
+  const proto::RangeReply& result = reply.ranges(0);
+  std::string_view key;
+  for (ByteReader rows(result.rows()); !rows.is_at_end();) {
+    key = rows.read_string();
+    cache_.preload_row(key.substr(kClientRecordPrefix.size()), rows.read_string());
+  }
+  if (!result.has_resume_key() && result.row_count() < kRowsPerRead) return cache_.finish_preload();
+  // The cache cannot hold the other rows.
+  if (result.row_count() >= remaining_row_count_) return;
+  remaining_row_count_ -= result.row_count();
+  remaining_range_.begin = result.has_resume_key() ? result.resume_key() : get_successor_key(key);
+  read_rows();
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "leader/leader_options.h"
+#include "leader/outcomes/client_cache.h"
+#include "leader/outcomes/scoped_reader.h"
+
+namespace tillerkv {
+
+// Scans the stored client rows into a new cache, in the background. A leader with a preloaded cache reads the store for
+// neither an idle client ID nor a new one. See journal/client-cache.md.
+class ClientPreloader {
+ public:
+  // `cache` receives every client row that is written after `base`.
+  ClientPreloader(EventLoop& loop, Store& store, const LeaderOptions& options, ClientCache& cache,
+                  const CommitPoint& base);
+
+ private:
+  void read_rows();
+  void handle_reply(const proto::ReadReply& reply);
+
+  ScopedReader reader_;
+  ClientCache& cache_;
+  CommitPoint base_;
+  std::size_t remaining_row_count_;
+  KeyRange remaining_range_;
+  std::unique_ptr<Timer> read_timer_;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,251 @@
+#include "leader/pipeline/commit_pipeline.h"
+
+#include "common/test_hooks.h"
+#include "leader/pipeline/restore.h"
+#include "protocol/restore_state.h"
+#include "protocol/validation.h"
+
+namespace tillerkv {
+namespace {
+
+using Request = proto::CommitRequest;
+
+constexpr Duration kThrottlePollInterval = 2ms;
+// Credits normally keep the queue far shorter; it grows when requests time out on their nodes during a long stall.
+constexpr std::size_t kQueueLimitPerCredit = 4;
+constexpr std::size_t kMinQueueCount = 1024;
+constexpr std::size_t kMinQueueBytes = std::size_t{256} << 20;
+constexpr Duration kOverloadRetryDelay = 20ms;
+constexpr Duration kHistoryTimeInterval = 500ms;
+constexpr std::size_t kFullBatchFactor = 4;
+// Requests that miss the client cache add no bytes to a batch, so max_batch_bytes does not bound their time.
+constexpr std::size_t kMaxRequestsPerBatch = 1024;
+constexpr std::size_t kMaxMembershipRequestCount = 64;
+
+}  // namespace
+
+CommitPipeline::CommitPipeline(EventLoop& loop, Store& store, const LeaderOptions& options, Resolver& resolver,
+                               ReplySender send_reply)
+    : loop_(loop),
+      store_(store),
+      options_(options),
+      resolver_(resolver),
+      send_reply_(std::move(send_reply)),
+      commit_point_(resolver.get_last_replayed().get_point()),
+      history_origin_(loop.get_time() - std::chrono::milliseconds(resolver.get_last_replayed().history_time_ms)),
+      loader_(loop, store, commit_point_, [this] { schedule_batch(); }),
+      batch_timer_(loop.create_timer([this] { form_batches(); })),
+      history_timer_(loop.create_timer([this] { advance_history_time(); })) {
+  history_timer_->start(kHistoryTimeInterval);
+}
+
+void CommitPipeline::advance_history_time() {
+  if (is_stopped_) return;
+  history_timer_->start(kHistoryTimeInterval);
+  if (!store_.needs_history_time()) return;
+  needs_batch_ = true;
+  schedule_batch();
+}
+
+void CommitPipeline::submit_request(PendingRequest&& pending) {
+  ++request_count_;
+  // Outside a session, a validation needs no client row, and so never waits behind commits.
+  if (pending.request.kind == Request::VALIDATE && pending.request.generation == 0) return validate_reads(pending);
+  if (pending.request.admin != nullptr && is_membership_request(*pending.request.admin) &&
+      membership_requests_.size() < kMaxMembershipRequestCount) {
+    membership_requests_.push_back(std::move(pending));
+    return schedule_batch();
+  }
+  if (waiting_count_ >= std::max(kMinQueueCount, kQueueLimitPerCredit * options_.total_credit_count) ||
+      waiting_bytes_ >= std::max(kMinQueueBytes, kQueueLimitPerCredit * options_.total_credit_bytes)) {
+    count_probe("leader_queue_full");
+    proto::CommitReply reply;
+    encode_error(
+        format_error(ErrorCode::overloaded, "the leader holds {} requests of {} bytes", waiting_count_, waiting_bytes_),
+        *reply.mutable_error());
+    reply.mutable_error()->set_retry_delay_ms(to_milliseconds(kOverloadRetryDelay));
+    HeldReply held{pending.origin, make_pending_reply(pending.request, reply)};
+    return release_reply(held);
+  }
+  if (is_latency_sample(request_count_)) pending.arrival_time = loop_.get_time();
+  ++waiting_count_;
+  waiting_bytes_ += pending.count_bytes();
+  queue_.push_back(std::move(pending));
+  schedule_batch();
+}
+
+void CommitPipeline::validate_reads(const PendingRequest& pending) {
+  const std::uint64_t round = store_.confirm_lease();
+  proto::CommitReply reply;
+  if (pending.request.reservation_token != 0) update_reservations(pending, reply);
+  if (const proto::RestoreState& restore = store_.get_restore_state(); is_restore_incomplete(restore)) {
+    encode_error(make_restore_refusal(restore), *reply.mutable_error());
+  } else if (resolver_.check_reads(pending.request, reply)) {
+    reply.set_version(commit_point_.version);
+  }
+  validations_.emplace_back(round, HeldReply{pending.origin, make_pending_reply(pending.request, reply)});
+  if (!is_safeguard_enabled("read_only_confirmation")) {
+    validations_.back().round = 0;
+    schedule_batch();
+  }
+}
+
+void CommitPipeline::schedule_batch() {
+  if (!batch_timer_->is_pending()) batch_timer_->start(Duration::zero());
+}
+
+void CommitPipeline::form_batches() {
+  if (!is_safeguard_enabled("read_only_confirmation")) handle_confirmation(0);
+  for (bool has_more = true; has_more && can_form_batch();) {
+    // Empty batches are not throttled: they commit membership changes, and let the moves end that relieve a replica.
+    if (!store_.get_throttle_reason().empty()) {
+      count_probe("commits_throttled");
+      ++throttle_count_;
+      batch_timer_->start(kThrottlePollInterval);
+      has_more = false;
+    }
+    std::vector<HeldReply> replies;
+    replies.reserve(std::min(queue_.size(), kMaxRequestsPerBatch));
+    for (; !membership_requests_.empty(); membership_requests_.pop_front()) {
+      const auto& pending = membership_requests_.front();
+      proto::CommitReply reply;
+      execute_admin(pending.request, reply);
+      replies.emplace_back(pending.origin, make_pending_reply(pending.request, reply));
+    }
+    for (std::size_t count = 0;
+         has_more && count < kMaxRequestsPerBatch && resolver_.get_batch_bytes() < options_.max_batch_bytes; ++count) {
+      has_more = decide_next_request(replies);
+    }
+
+    if (resolver_.get_batch_bytes() > 0 || std::exchange(needs_batch_, false)) {
+      const Instant now = loop_.get_time();
+      const std::uint64_t history_time_ms = to_milliseconds(now - history_origin_);
+      const Resolver::Batch batch = resolver_.seal_batch(history_time_ms);
+      store_.append_batch(batch.entries, batch.last_version, history_time_ms);
+      batches_.push_back({batch.last_version, std::move(replies), now});
+      ++batch_count_;
+    } else if (!batches_.empty()) {
+      // These replies changed nothing, but may repeat outcomes that are still in flight.
+      std::ranges::move(replies, std::back_inserter(batches_.back().replies));
+    } else {
+      for (HeldReply& held : replies) release_reply(held);
+    }
+    // The next batch forms in the next iteration, after this one and the loader's reads were written to the sockets.
+    if (has_more) return schedule_batch();
+  }
+}
+
+bool CommitPipeline::can_form_batch() const {
+  // More batches in flight than the log can sync only make each batch smaller, unless they are full anyway.
+  const bool is_full = waiting_bytes_ >= options_.max_batch_bytes;
+  return !is_stopped_ && batches_.size() < (is_full ? kFullBatchFactor : 1) * options_.max_batches_in_flight;
+}
+
+bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
+  std::optional<std::string> overflow_row;
+  if (auto client = loader_.take_loaded_client()) {
+    resolver_.add_client_row(client->client_id, {client->row, client->write_version});
+    overflow_row = std::move(client->overflow_row);
+    queue_.insert(queue_.begin(), std::move_iterator(client->requests.begin()),
+                  std::move_iterator(client->requests.end()));
+  }
+  if (queue_.empty()) return false;
+  prefetcher_.prefetch_requests();
+  PendingRequest pending = std::move(queue_.front());
+  queue_.pop_front();
+  const RequestView& request = pending.request;
+
+  proto::CommitReply reply;
+  if (request.kind == Request::ADMIN) {
+    execute_admin(request, reply);
+  } else if (const proto::RestoreState& restore = store_.get_restore_state(); is_restore_incomplete(restore)) {
+    encode_error(make_restore_refusal(restore), *reply.mutable_error());
+  } else if (loader_.try_hold_request(pending) ||
+             (!reservations_.is_empty() && reservations_.try_hold_request(pending, loop_.get_time()))) {
+    return true;
+  } else if (auto missing = resolver_.decide_request(request, overflow_row ? &*overflow_row : nullptr, reply)) {
+    loader_.load_client(std::move(pending), *missing);
+    return true;
+  }
+
+  if (pending.arrival_time != Instant()) queue_latency_.add_duration(loop_.get_time() - pending.arrival_time);
+  --waiting_count_;
+  waiting_bytes_ -= pending.count_bytes();
+  if (request.kind == Request::COMMIT) count_outcome(reply);
+  if (request.reservation_token != 0 || pending.has_bypassed_reservation) update_reservations(pending, reply);
+  if (request.kind == Request::VALIDATE && !reply.has_error()) {
+    validate_reads(pending);
+  } else {
+    replies.emplace_back(pending.origin, make_pending_reply(request, reply));
+  }
+  return true;
+}
+
+void CommitPipeline::execute_admin(const RequestView& request, proto::CommitReply& reply) {
+  const auto execute_in_store = [&] { return store_.execute_admin(*request.admin); };
+  const Result<void> result =
+      request.admin->has_restore()
+          ? execute_restore_step(request, store_.get_restore_state(), loader_.is_loading(), resolver_, execute_in_store)
+          : execute_in_store();
+  if (!result) encode_error(result.error(), *reply.mutable_error());
+  needs_batch_ |= result.has_value();
+}
+
+void CommitPipeline::update_reservations(const PendingRequest& pending, proto::CommitReply& reply) {
+  reservations_.handle_decision(pending, reply, loop_.get_time());
+  expire_reservations();
+}
+
+void CommitPipeline::expire_reservations() {
+  const Instant now = loop_.get_time();
+  if (const auto expiry_time = reservations_.expire_reservations(now)) reservation_timer_->start(*expiry_time - now);
+  if (!queue_.empty()) schedule_batch();
+}
+
+void CommitPipeline::count_outcome(const proto::CommitReply& reply) {
+  ++(reply.has_error() ? rejection_counts_[static_cast<ErrorCode>(reply.error().code())] : commit_count_);
+  if (reply.has_conflict_range()) hot_keys_.count_conflict(reply.conflict_range());
+}
+
+void CommitPipeline::handle_commit(const CommitPoint& point) {
+  commit_point_.advance_to(point);
+  resolver_.set_committed_version(commit_point_.version);
+  while (!batches_.empty() && batches_.front().last_version <= commit_point_.version) {
+    replication_latency_.add_duration(loop_.get_time() - batches_.front().append_time);
+    for (HeldReply& held : batches_.front().replies) release_reply(held);
+    batches_.pop_front();
+  }
+  loader_.schedule_reads();
+  if (waiting_count_ > 0 || !membership_requests_.empty()) schedule_batch();
+}
+
+void CommitPipeline::handle_confirmation(std::uint64_t round) {
+  while (!validations_.empty() && validations_.front().round <= round) {
+    release_reply(validations_.front().held);
+    validations_.pop_front();
+  }
+}
+
+void CommitPipeline::release_reply(HeldReply& held) {
+  held.reply.known_point = commit_point_;
+  send_reply_(held.origin, held.reply);
+}
+
+void CommitPipeline::describe_pipeline(proto::NodeStatus& status) const {
+  hot_keys_.describe_keys(status);
+  queue_latency_.encode_histogram((*status.mutable_latencies())["leader_queue"]);
+  replication_latency_.encode_histogram((*status.mutable_latencies())["log_replication"]);
+  auto& counters = *status.mutable_counters();
+  counters["leader_requests_total"] = request_count_;
+  counters["leader_batches_total"] = batch_count_;
+  counters["leader_commits_total"] = commit_count_;
+  counters["leader_reservations_total"] = reservations_.get_grant_count();
+  counters["leader_throttle_waits_total"] = throttle_count_;
+  counters["leader_waiting_requests"] = waiting_count_;
+  counters["leader_batches_in_flight"] = batches_.size();
+  for (const auto& [code, count] : rejection_counts_) {
+    counters[fmt::format("leader_rejections_{}_total", get_error_name(code))] = count;
+  }
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "leader/outcomes/client_loader.h"
+#include "leader/pipeline/hot_keys.h"
+#include "leader/pipeline/request_prefetcher.h"
+#include "leader/pipeline/reservations.h"
+#include "leader/pipeline/resolver.h"
+#include "protocol/latency_histogram.h"
+#include "store/store.h"
+
+namespace tillerkv {
+
+// The serving leader of one epoch. Forms batches from whatever is waiting, keeps several in flight, and releases each
+// reply only when the state that it reveals is durable. Destruction drops all requests; their nodes resend them.
+class CommitPipeline {
+ public:
+  // May move from `reply`. It must not destroy the pipeline.
+  using ReplySender = std::function<void(OriginId origin, PendingReply& reply)>;
+
+  // `resolver` has replayed the log through the `epoch_start` of the lease that `store` holds.
+  CommitPipeline(EventLoop& loop, Store& store, const LeaderOptions& options, Resolver& resolver,
+                 ReplySender send_reply);
+
+  // `pending.request` is valid. Never sends a reply from inside this call, except `overloaded`.
+  void submit_request(PendingRequest&& pending);
+  void handle_commit(const CommitPoint& point);
+  void handle_confirmation(std::uint64_t round);
+  // Forms no further batch.
+  void stop_batches() { is_stopped_ = true; }
+
+  bool has_batches_in_flight() const { return !batches_.empty(); }
+  const CommitPoint& get_commit_point() const { return commit_point_; }
+  void describe_pipeline(proto::NodeStatus& status) const;
+
+ private:
+  struct HeldReply {
+    OriginId origin;
+    PendingReply reply;
+  };
+  struct Batch {
+    Version last_version;
+    std::vector<HeldReply> replies;
+    Instant append_time;
+  };
+  struct Validation {
+    std::uint64_t round;
+    HeldReply held;
+  };
+
+  void schedule_batch();
+  void form_batches();
+  bool can_form_batch() const;
+  void advance_history_time();
+  // Returns false if no request is waiting.
+  bool decide_next_request(std::vector<HeldReply>& replies);
+  void execute_admin(const RequestView& request, proto::CommitReply& reply);
+  void validate_reads(const PendingRequest& pending);
+  void update_reservations(const PendingRequest& pending, proto::CommitReply& reply);
+  void expire_reservations();
+  void count_outcome(const proto::CommitReply& reply);
+  void release_reply(HeldReply& held);
+
+  EventLoop& loop_;
+  Store& store_;
+  const LeaderOptions& options_;
+  Resolver& resolver_;
+  ReplySender send_reply_;
+  CommitPoint commit_point_;
+  Instant history_origin_;  // When history time would have been zero.
+  bool is_stopped_ = false;
+  bool needs_batch_ = false;
+
+  std::deque<PendingRequest> membership_requests_;  // They do not wait behind queue_.
+  std::deque<PendingRequest> queue_;
+  RequestPrefetcher prefetcher_{queue_, resolver_};
+  // Of the requests in the queue, the loader and the reservations.
+  std::size_t waiting_count_ = 0;
+  std::size_t waiting_bytes_ = 0;
+  ClientLoader loader_;
+  Reservations reservations_{queue_};
+  std::unique_ptr<Timer> reservation_timer_ = loop_.create_timer([this] { expire_reservations(); });
+  std::deque<Batch> batches_;
+  std::deque<Validation> validations_;
+  std::unique_ptr<Timer> batch_timer_;
+  std::unique_ptr<Timer> history_timer_;
+
+  HotKeys hot_keys_;
+  LatencyHistogram queue_latency_;
+  LatencyHistogram replication_latency_;
+  std::uint64_t request_count_ = 0;
+  std::uint64_t batch_count_ = 0;
+  std::uint64_t commit_count_ = 0;
+  std::uint64_t throttle_count_ = 0;
+  std::map<ErrorCode, std::uint64_t> rejection_counts_;
+};
+
+}  // namespace tillerkv

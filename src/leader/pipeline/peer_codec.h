@@ -1,0 +1,28 @@
+#pragma once
+
+#include <variant>
+
+#include "common/result.h"
+#include "leader/pipeline/pending_request.h"
+#include "wire.pb.h"
+
+namespace tillerkv {
+
+// The codec of the ChannelHub that serves the nodes. It validates each request.
+class PeerCodec {
+ public:
+  // The origin of a request is unset.
+  using Input = std::variant<PendingRequest, proto::PeerReport>;
+  using Output = std::variant<PendingReply, proto::Message>;
+
+  Result<Input> decode_message(proto::Message& message);
+  const proto::Message& encode_message(Output& output);
+
+ private:
+  RequestPacker packer_;
+  // Reused for the replies without other fields, which then allocate nothing.
+  proto::Message plain_reply_;
+  proto::Message detailed_reply_;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,81 @@
+#include "leader/pipeline/pending_request.h"
+
+#include <xxhash.h>
+
+#include "protocol/operations.h"
+
+namespace tillerkv {
+namespace {
+
+// With its reference count, a block fills jemalloc's largest size class that needs no extent of its own.
+constexpr std::size_t kBlockBytes = (std::size_t{14} << 10) - 64;
+constexpr std::size_t kMaxPackedBytes = kBlockBytes / 4;
+
+// Copies the three byte strings of `request` to `target`, and points `request` to them.
+void relocate_fields(RequestView& request, char* target) {
+  for (std::string_view* field : {&request.client_id, &request.reads, &request.mutations}) {
+    *field = {target, field->copy(target, field->size())};
+    target += field->size();
+  }
+}
+
+}  // namespace
+
+RequestView view_request(const proto::CommitRequest& request) {
+  RequestView view{.id = request.id(),
+                   .sequence = request.sequence(),
+                   .generation = request.generation(),
+                   .snapshot_version = request.snapshot_version(),
+                   .delivered_first = request.delivered_first(),
+                   .delivered_last = request.delivered_last(),
+                   .session_token = request.session_token(),
+                   .reservation_token = request.reservation_token(),
+                   .reservation_ms = request.reservation_ms(),
+                   .kind = request.kind(),
+                   .client_id = request.client_id(),
+                   .reads = request.reads(),
+                   .mutations = request.mutations(),
+                   .admin = request.kind() == proto::CommitRequest::ADMIN ? &request.admin() : nullptr,
+                   .mutation_hash = XXH3_64bits(request.mutations().data(), request.mutations().size())};
+  visit_mutations(view.mutations, [&](const Mutation& mutation) {
+    view.has_versionstamp |= mutation.type == MutationType::set_versionstamped_key;
+  });
+  return view;
+}
+
+void PendingRequest::unshare_storage() {
+  if (!std::exchange(is_storage_shared, false)) return;
+  auto bytes = std::make_shared_for_overwrite<char[]>(request.client_id.size() + count_bytes());
+  relocate_fields(request, bytes.get());
+  storage = std::move(bytes);
+}
+
+PendingRequest make_pending_request(proto::CommitRequest request) {
+  const auto storage = std::make_shared<const proto::CommitRequest>(std::move(request));
+  return {.request = view_request(*storage), .storage = storage};
+}
+
+PendingRequest RequestPacker::pack_request(proto::CommitRequest& request) {
+  const std::size_t size = request.client_id().size() + request.reads().size() + request.mutations().size();
+  if (request.kind() != proto::CommitRequest::COMMIT || size > kMaxPackedBytes) {
+    return make_pending_request(std::move(request));
+  }
+  RequestView view = view_request(request);
+  if (!block_ || used_bytes_ + size > kBlockBytes) {
+    block_ = std::make_shared_for_overwrite<char[]>(kBlockBytes);
+    used_bytes_ = 0;
+  }
+  relocate_fields(view, block_.get() + used_bytes_);
+  used_bytes_ += size;
+  return {.request = view, .storage = block_, .is_storage_shared = true};
+}
+
+PendingReply make_pending_reply(const RequestView& request, proto::CommitReply& reply) {
+  PendingReply pending{.id = request.id, .version = reply.version()};
+  if (reply.has_error() || request.kind == proto::CommitRequest::OPEN_SESSION) {
+    pending.other_fields = std::make_unique<proto::CommitReply>(std::move(reply));
+  }
+  return pending;
+}
+
+}  // namespace tillerkv

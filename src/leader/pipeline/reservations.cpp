@@ -1,0 +1,114 @@
+#include "leader/pipeline/reservations.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+
+bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
+  const Token token = find_blocking_token(pending.request);
+  if (token == 0) return false;
+  if (pending.hold_deadline == Instant()) pending.hold_deadline = now + kMaxHoldDuration;
+  if (now >= pending.hold_deadline || held_count_ >= kMaxHeldCount ||
+      held_bytes_ + pending.count_bytes() > kMaxHeldBytes) {
+    pending.has_bypassed_reservation = true;
+    return false;
+  }
+  count_probe("commit_held_by_reservation");
+  ++held_count_;
+  held_bytes_ += pending.count_bytes();
+  pending.unshare_storage();
+  reservations_.at(token).held_requests.push_back(std::move(pending));
+  return true;
+}
+
+void Reservations::handle_decision(const PendingRequest& pending, proto::CommitReply& reply, Instant now) {
+  const RequestView& request = pending.request;
+  if (pending.has_bypassed_reservation) {
+    // After this write the owner's attempt will conflict, so waiting for it is useless.
+    if (!reply.has_error()) end_reservation(find_blocking_token(request));
+  } else if (request.kind == proto::CommitRequest::COMMIT && request.reservation_ms != 0 &&
+             reply.has_conflict_range() && try_reserve_range(request, reply.conflict_range(), now)) {
+    reply.set_is_reserved(true);
+  } else {
+    end_reservation(request.reservation_token);
+  }
+}
+
+std::optional<Instant> Reservations::expire_reservations(Instant now) {
+  std::optional<Instant> next_time;
+  for (auto entry = reservations_.begin(); entry != reservations_.end();) {
+    const auto& [token, reservation] = *entry++;
+    if (reservation.expiry_time <= now) {
+      end_reservation(token);
+    } else {
+      next_time = std::min(next_time.value_or(Instant::max()), reservation.expiry_time);
+    }
+  }
+  return next_time;
+}
+
+Reservations::Token Reservations::find_blocking_token(const RequestView& request) const {
+  Token token = 0;
+  if (reservations_.contains(request.reservation_token)) return token;
+  visit_mutations(request.mutations, [&](const Mutation& mutation) {
+    if (token == 0) token = find_overlapping_token(mutation);
+  });
+  return token;
+}
+
+Reservations::Token Reservations::find_overlapping_token(const Mutation& mutation) const {
+  const bool is_range = mutation.type == MutationType::clear_range;
+  const auto is_below_end = [&](std::string_view key) {
+    return is_range ? key < mutation.operand : key <= mutation.key;
+  };
+  const auto entry = reserved_keys_.lower_bound(mutation.key);
+  if (entry != reserved_keys_.end() && is_below_end(entry->first)) return entry->second;
+  for (const auto& [range, token] : reserved_ranges_) {
+    if (mutation.key < range.end && is_below_end(range.begin)) return token;
+  }
+  return 0;
+}
+
+bool Reservations::try_reserve_range(const RequestView& request, const proto::KeyRange& range, Instant now) {
+  const Token token = request.reservation_token;
+  const auto entry = reservations_.find(token);
+  if (token == 0) return false;
+  if (entry == reservations_.end() ? reservations_.size() >= kMaxReservationCount
+                                   : entry->second.range_count >= kMaxRangesPerReservation) {
+    return false;
+  }
+  count_probe("range_reserved");
+  ++grant_count_;
+  Reservation& reservation = reservations_[token];
+  reservation.expiry_time = now + std::min<Duration>(std::chrono::milliseconds(request.reservation_ms), kMaxDuration);
+  ++reservation.range_count;
+  if (range.end() == get_successor_key(range.begin())) {
+    reserved_keys_.emplace(range.begin(), token);
+  } else {
+    reserved_ranges_.emplace_back(KeyRange{range.begin(), range.end()}, token);
+  }
+  return true;
+}
+
+void Reservations::end_reservation(Token token) {
+  auto entry = reservations_.extract(token);
+  if (!entry) return;
+  const auto has_token = [&](const auto& indexed) { return indexed.second == token; };
+  std::erase_if(reserved_keys_, has_token);
+  std::erase_if(reserved_ranges_, has_token);
+  std::vector<PendingRequest>& requests = entry.mapped().held_requests;
+  held_count_ -= requests.size();
+  for (const PendingRequest& pending : requests) held_bytes_ -= pending.count_bytes();
+  // Requests without a token go first, and so wait for one reservation only. The others reserve in arrival order.
+  std::vector<PendingRequest> requests_without_token;
+  for (PendingRequest& pending : std::views::reverse(requests)) {
+    pending.request.reservation_token == 0 ? requests_without_token.push_back(std::move(pending))
+                                           : queue_.push_front(std::move(pending));
+  }
+  std::ranges::move(requests_without_token, std::front_inserter(queue_));
+}
+
+}  // namespace tillerkv

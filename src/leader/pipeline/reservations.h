@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/keys.h"
+#include "leader/pipeline/pending_request.h"
+#include "protocol/operations.h"
+
+namespace tillerkv {
+
+// Prevents starvation. When a commit that requests a reservation conflicts, later commits that write to the conflicting
+// range are held until its next attempt is decided. A held commit is only delayed, as a network could delay it, so
+// reservations cannot affect safety. They are lost with the lease. See journal/hot-keys.md.
+class Reservations {
+ public:
+  static constexpr Duration kMaxDuration = 500ms;
+  static constexpr Duration kMaxHoldDuration = 2s;
+  static constexpr std::size_t kMaxReservationCount = 64;
+  // Each further conflict of a reservation's owner adds a range and renews the reservation.
+  static constexpr std::size_t kMaxRangesPerReservation = 4;
+  // Below the default credits of one of 40 nodes, so that held commits do not block unrelated ones.
+  static constexpr std::size_t kMaxHeldCount = 256;
+  static constexpr std::size_t kMaxHeldBytes = std::size_t{1} << 20;
+
+  // Released requests are inserted at the front of `queue`.
+  explicit Reservations(std::deque<PendingRequest>& queue) : queue_(queue) {}
+
+  bool is_empty() const { return reservations_.empty(); }
+  // Takes `pending` and returns true if it must wait.
+  bool try_hold_request(PendingRequest& pending, Instant now);
+  // Call after deciding a request that has a token or has bypassed a reservation. May set `is_reserved` in `reply`.
+  void handle_decision(const PendingRequest& pending, proto::CommitReply& reply, Instant now);
+  // Ends expired reservations, and returns the time of the next expiry.
+  std::optional<Instant> expire_reservations(Instant now);
+
+  std::uint64_t get_grant_count() const { return grant_count_; }
+
+ private:
+  using Token = std::uint64_t;
+  struct Reservation {
+    Instant expiry_time;
+    std::size_t range_count = 0;
+    std::vector<PendingRequest> held_requests;
+  };
+
+  // Returns the token of a reservation that `request` writes to, or 0. An owner is never blocked, so no cycle forms.
+  Token find_blocking_token(const RequestView& request) const;
+  Token find_overlapping_token(const Mutation& mutation) const;
+  bool try_reserve_range(const RequestView& request, const proto::KeyRange& range, Instant now);
+  void end_reservation(Token token);
+
+  std::deque<PendingRequest>& queue_;
+  std::map<Token, Reservation> reservations_;
+  // Indexes of the reserved ranges: those of one key, and all others.
+  std::multimap<std::string, Token, std::less<>> reserved_keys_;
+  std::vector<std::pair<KeyRange, Token>> reserved_ranges_;
+  std::size_t held_count_ = 0;
+  std::size_t held_bytes_ = 0;
+  std::uint64_t grant_count_ = 0;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,259 @@
+#include "leader/pipeline/resolver.h"
+
+#include "common/logging.h"
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+namespace {
+
+using Request = proto::CommitRequest;
+
+// An entry holds either user mutations or system mutations.
+bool is_system_entry(std::string_view mutations) {
+  ByteReader reader(mutations);
+  reader.read_varint();
+  return reader.read_string().starts_with(kSystemRowPrefix);
+}
+
+std::string stamp_keys(std::string_view mutations, Version version) {
+  std::string stamped;
+  visit_mutations(mutations, [&](const Mutation& mutation) {
+    if (mutation.type != MutationType::set_versionstamped_key) return append_mutation(stamped, mutation);
+    std::uint32_t offset = 0;
+    std::string key(mutation.key.substr(0, mutation.key.size() - sizeof(offset)));
+    mutation.key.copy(reinterpret_cast<char*>(&offset), sizeof(offset), key.size());
+    const Version big_endian_version = std::byteswap(version);
+    std::memcpy(key.data() + offset, &big_endian_version, sizeof(version));
+    append_mutation(stamped, {MutationType::set, key, mutation.operand});
+  });
+  return stamped;
+}
+
+template <typename... Args>
+void set_error(proto::CommitReply& reply, ErrorCode code, fmt::format_string<Args...> format, Args&&... args) {
+  encode_error(format_error(code, format, std::forward<Args>(args)...), *reply.mutable_error());
+}
+
+void describe_outcome(const RequestView& request, const Outcome& outcome, proto::CommitReply& reply) {
+  const bool has_hash = outcome.error_code != ErrorCode::aborted && outcome.error_code != ErrorCode::outcome_discarded;
+  const std::string_view name = outcome.error_code ? get_error_name(*outcome.error_code) : "committed";
+  reply.set_version(outcome.version);
+  if (request.kind == Request::COMMIT && has_hash && outcome.mutation_hash != request.mutation_hash) {
+    if (outcome.error_code) reply.set_version(0);
+    set_error(reply, ErrorCode::sequence_reused, "sequence {} of client {} was used with other mutations; outcome: {}",
+              request.sequence, quote_key(request.client_id), name);
+  } else if (outcome.error_code) {
+    set_error(reply, *outcome.error_code, "sequence {} of client {} has the outcome {}", request.sequence,
+              quote_key(request.client_id), name);
+  }
+}
+
+// Returns false, and sets the error, unless the request belongs to the client's newest session.
+bool check_generation(const RequestView& request, const ClientRecord& record, proto::CommitReply& reply) {
+  if (request.generation == record.get_generation()) return true;
+  count_probe("session_fenced");
+  set_error(reply, ErrorCode::session_fenced, "client {} is at session generation {}, and the request at generation {}",
+            quote_key(request.client_id), record.get_generation(), request.generation);
+  return false;
+}
+
+}  // namespace
+
+Resolver::Resolver(const LeaderOptions& options, const RecordHeader& base, Executor executor)
+    : conflict_index_(base.last_version, options.conflict_memory_bytes, std::move(executor)),
+      client_cache_(options.max_cached_clients),
+      timeline_(options.conflict_retention),
+      last_replayed_(base),
+      committed_version_(base.last_version),
+      sealed_version_(base.last_version),
+      assigned_version_(base.last_version),
+      last_write_version_(base.last_version) {}
+
+void Resolver::replay_record(const LogRecord& record) {
+  const RecordHeader& header = record.get_header();
+  CHECK_EQ(header.index, last_replayed_.index + 1);
+  last_replayed_ = header;
+  committed_version_ = sealed_version_ = assigned_version_ = header.last_version;
+  record.visit_entries([&](Version version, std::string_view mutations) {
+    last_write_version_ = version;
+    if (!is_system_entry(mutations)) return conflict_index_.add_writes(mutations, version);
+    cache_client_rows(mutations, version);
+  });
+  advance_history(header.last_version, header.history_time_ms);
+}
+
+void Resolver::cache_client_rows(std::string_view mutations, Version write_version) {
+  visit_mutations(mutations, [&](const Mutation& mutation) {
+    if (!mutation.key.starts_with(kClientRecordPrefix)) return;
+    add_client_row(mutation.key.substr(kClientRecordPrefix.size()), {mutation.operand, write_version});
+  });
+}
+
+void Resolver::restore_rows(std::string_view mutations) {
+  if (is_system_entry(mutations)) {
+    system_mutations_ += mutations;
+    cache_client_rows(mutations, sealed_version_ + 1);
+  } else {
+    commit_mutations(mutations, /*has_versionstamp=*/false);
+  }
+}
+
+void Resolver::advance_history(Version version, std::uint64_t history_time_ms) {
+  timeline_.add_version(version, history_time_ms);
+  conflict_index_.raise_floor(timeline_.get_oldest_retained_version());
+}
+
+void Resolver::add_client_row(std::string_view client_id, const ClientCache::Entry& entry) {
+  client_cache_.put_entry(client_id, entry, committed_version_);
+}
+
+std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView& request,
+                                                              const std::string* overflow_row,
+                                                              proto::CommitReply& reply) {
+  const std::string_view client_id = request.client_id;
+  const std::optional<ClientCache::Entry> entry = client_cache_.find_entry(client_id);
+  if (!entry) return MissingRows{};
+  Result<ClientRecord> record = ClientRecord::decode_row(entry->row);
+  if (!record) {
+    encode_error(record.error(), *reply.mutable_error());
+    return std::nullopt;
+  }
+
+  bool is_changed = false;
+  switch (request.kind) {
+    case Request::COMMIT:
+    case Request::GET_OUTCOME:
+      if (!overflow_row && record->needs_overflow_row(request.sequence)) return MissingRows{entry};
+      if (entry->write_version > sealed_version_ && !is_safeguard_enabled("same_batch_deduplication") &&
+          request.sequence == record->get_last_committed_sequence() && request.kind == Request::COMMIT) {
+        reply.set_version(commit_mutations(request.mutations, request.has_versionstamp));
+        break;
+      }
+      is_changed = decide_sequence(request, overflow_row ? std::string_view(*overflow_row) : "", *record, reply);
+      break;
+    case Request::ACKNOWLEDGE:
+      record->discard_outcomes(client_id, 1, request.sequence, system_mutations_);
+      is_changed = true;
+      break;
+    case Request::OPEN_SESSION:
+      is_changed = open_session(request, *record, reply);
+      break;
+    default:
+      check_generation(request, *record, reply);
+      break;
+  }
+  // A generation above the stored one may mean that this leader is deposed. Rewriting the row makes the reply depend on
+  // a new batch, which a deposed leader cannot commit.
+  if (is_changed || request.generation > record->get_generation()) {
+    const std::string_view row = record->encode_row(row_buffer_);
+    append_mutation(system_mutations_, {MutationType::set, key_buffer_.assign(kClientRecordPrefix) += client_id, row});
+    add_client_row(client_id, {row, sealed_version_ + 1});
+  }
+  return std::nullopt;
+}
+
+bool Resolver::decide_sequence(const RequestView& request, std::string_view overflow_row, ClientRecord& record,
+                               proto::CommitReply& reply) {
+  const auto original = record.find_outcome(request.sequence, overflow_row);
+  if (!original) {
+    encode_error(original.error(), *reply.mutable_error());
+    return false;
+  }
+  if (*original) {
+    count_probe("request_deduplicated");
+    describe_outcome(request, **original, reply);
+    return false;
+  }
+
+  Outcome outcome{.sequence = request.sequence};
+  if (request.kind == Request::GET_OUTCOME) {
+    count_probe("undecided_sequence_aborted");
+    outcome.error_code = ErrorCode::aborted;
+    describe_outcome(request, outcome, reply);
+    if (!is_safeguard_enabled("durable_abort")) return false;
+  } else {
+    if (!check_generation(request, record, reply)) return false;
+    if (check_reads(request, reply)) {
+      reply.set_version(commit_mutations(request.mutations, request.has_versionstamp));
+    } else {
+      outcome.error_code = static_cast<ErrorCode>(reply.error().code());
+    }
+    outcome.version = reply.version();
+    outcome.mutation_hash = request.mutation_hash;
+    record.discard_outcomes(request.client_id, request.delivered_first, request.delivered_last, system_mutations_);
+  }
+  record.add_outcome(request.client_id, outcome, system_mutations_);
+  return true;
+}
+
+bool Resolver::open_session(const RequestView& request, ClientRecord& record, proto::CommitReply& reply) {
+  const bool is_repeated =
+      record.get_generation() == request.generation + 1 && record.get_session_token() == request.session_token;
+  // Opening is conditional, so that a delayed copy cannot fence a session that was opened after it.
+  const bool is_opened = !is_repeated && request.generation == record.get_generation();
+  if (is_opened) record.open_session(request.client_id, request.session_token, system_mutations_);
+  if (!is_opened && !is_repeated) {
+    set_error(reply, ErrorCode::conflict, "the session generation is {}", record.get_generation());
+  }
+  reply.set_generation(record.get_generation());
+  reply.set_first_sequence(record.get_first_sequence());
+  reply.set_last_committed_sequence(record.get_last_committed_sequence());
+  return is_opened;
+}
+
+bool Resolver::check_reads(const RequestView& request, proto::CommitReply& reply) const {
+  if (request.reads.empty()) return true;
+  const Version snapshot_version = request.snapshot_version;
+  if (snapshot_version > committed_version_) {
+    set_error(reply, ErrorCode::future_version, "snapshot version {} is above the committed version {}",
+              snapshot_version, committed_version_);
+    return false;
+  }
+  if (snapshot_version < conflict_index_.get_floor() && is_safeguard_enabled("conflict_floor")) {
+    count_probe("snapshot_below_conflict_floor");
+    set_error(reply, ErrorCode::transaction_too_old, "snapshot version {} is below the conflict history's floor {}",
+              snapshot_version, conflict_index_.get_floor());
+    return false;
+  }
+  const auto conflict = conflict_index_.find_conflict(request.reads, snapshot_version);
+  if (!conflict) return true;
+  const ReadRange& range = conflict->range;
+  reply.mutable_conflict_range()->set_begin(std::string(range.begin));
+  reply.mutable_conflict_range()->set_end(range.end.empty() ? get_successor_key(range.begin) : std::string(range.end));
+  const std::string subject = range.end.empty()
+                                  ? fmt::format("key {}", quote_key(range.begin))
+                                  : fmt::format("range [{}, {})", quote_key(range.begin), quote_key(range.end));
+  // A validation does not wait for the batches in flight, so it must not reveal their versions.
+  if (request.kind == Request::VALIDATE && conflict->version > committed_version_) {
+    set_error(reply, ErrorCode::conflict, "{} is being written after snapshot version {}", subject, snapshot_version);
+    return false;
+  }
+  reply.set_version(conflict->version);
+  set_error(reply, ErrorCode::conflict, "{} was written at version {}, after snapshot version {}", subject,
+            conflict->version, snapshot_version);
+  return false;
+}
+
+Version Resolver::commit_mutations(std::string_view mutations, bool has_versionstamp) {
+  const Version version = ++assigned_version_;
+  if (mutations.empty()) return version;
+  const std::string stamped = has_versionstamp ? stamp_keys(mutations, version) : std::string();
+  if (has_versionstamp) mutations = stamped;
+  conflict_index_.add_writes(mutations, version);
+  append_entry(entries_, version, mutations);
+  return version;
+}
+
+Resolver::Batch Resolver::seal_batch(std::uint64_t history_time_ms) {
+  // The system rows share the version of the batch's last commit.
+  sealed_version_ = assigned_version_ = std::max(assigned_version_, sealed_version_ + 1);
+  if (!system_mutations_.empty()) append_entry(entries_, sealed_version_, system_mutations_);
+  system_mutations_.clear();
+  if (!entries_.empty()) last_write_version_ = sealed_version_;
+  advance_history(sealed_version_, history_time_ms);
+  sealed_entries_.swap(entries_);
+  entries_.clear();
+  return {sealed_entries_, sealed_version_};
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <string>
+
+#include "client.pb.h"
+#include "common/version_timeline.h"
+#include "leader/conflict/conflict_index.h"
+#include "leader/leader_options.h"
+#include "leader/outcomes/client_cache.h"
+#include "leader/outcomes/client_record.h"
+#include "leader/pipeline/pending_request.h"
+#include "protocol/log_record.h"
+
+namespace tillerkv {
+
+// Decides commits: deduplicates, checks conflicts, assigns versions and encodes the batch. Performs no I/O.
+// A standby builds the same state by replaying committed records. Once it has decided a request, its state includes
+// uncommitted writes, so it must be discarded with the lease.
+class Resolver {
+ public:
+  // What must be read from the store before a request can be decided.
+  struct MissingRows {
+    // The cached client row, if only the overflow row is missing. Valid until the resolver changes.
+    std::optional<ClientCache::Entry> entry;
+  };
+
+  struct Batch {
+    std::string_view entries;  // Valid until the next batch is sealed.
+    Version last_version = 0;
+  };
+
+  // The log continues after `base`. `executor` is that of the conflict index.
+  Resolver(const LeaderOptions& options, const RecordHeader& base, Executor executor = {});
+
+  void replay_record(const LogRecord& record);
+  const RecordHeader& get_last_replayed() const { return last_replayed_; }
+
+  // Decides `request`, which is valid and has a client ID, into the open batch. `reply` may be released once every
+  // batch up to and including the open one is committed. Changes nothing if rows are missing.
+  // `overflow_row` is null unless it was read for this request after the client's last change.
+  std::optional<MissingRows> decide_request(const RequestView& request, const std::string* overflow_row,
+                                            proto::CommitReply& reply);
+  // Sets the error of `reply` and returns false if the reads of `request` are not current.
+  bool check_reads(const RequestView& request, proto::CommitReply& reply) const;
+  void add_client_row(std::string_view client_id, const ClientCache::Entry& entry);
+
+  // True unless it is certain that no row is written after `version`, by the open batch included.
+  bool has_writes_after(Version version) const { return last_write_version_ > version || get_batch_bytes() > 0; }
+  // Every later commit and batch gets a version above `version`.
+  void advance_version(Version version) { assigned_version_ = std::max(assigned_version_, version + 1); }
+  // Adds `mutations`, which set either user rows or system rows, to the open batch.
+  void restore_rows(std::string_view mutations);
+
+  std::size_t get_batch_bytes() const { return entries_.size() + system_mutations_.size(); }
+  // Returns the open batch, which always has a new version, and opens the next.
+  Batch seal_batch(std::uint64_t history_time_ms);
+  void set_committed_version(Version version) { committed_version_ = version; }
+  Version get_committed_version() const { return committed_version_; }
+
+  const ConflictIndex& get_conflict_index() const { return conflict_index_; }
+  ClientCache& get_client_cache() { return client_cache_; }
+  const ClientCache& get_client_cache() const { return client_cache_; }
+
+ private:
+  // Each returns true if it changed `record`.
+  bool decide_sequence(const RequestView& request, std::string_view overflow_row, ClientRecord& record,
+                       proto::CommitReply& reply);
+  bool open_session(const RequestView& request, ClientRecord& record, proto::CommitReply& reply);
+
+  Version commit_mutations(std::string_view mutations, bool has_versionstamp);
+  void cache_client_rows(std::string_view mutations, Version write_version);
+  void advance_history(Version version, std::uint64_t history_time_ms);
+
+  ConflictIndex conflict_index_;
+  ClientCache client_cache_;
+  VersionTimeline timeline_;
+  RecordHeader last_replayed_;
+  Version committed_version_;
+  Version sealed_version_;
+  Version assigned_version_;
+  Version last_write_version_;  // No sealed batch above it has an entry.
+  std::string entries_;
+  std::string sealed_entries_;
+  std::string system_mutations_;
+  std::string key_buffer_;
+  std::string row_buffer_;
+};
+
+}  // namespace tillerkv

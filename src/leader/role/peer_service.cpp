@@ -1,0 +1,150 @@
+#include "leader/role/peer_service.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kIdleTimeout = 1s;
+constexpr Duration kTickInterval = 100ms;
+
+}  // namespace
+
+PeerService::PeerService(Host& host, EventLoop& loop, const Identity& identity, const LeaderOptions& options,
+                         Store& store, Candidacy& candidacy, ReportSender send_report)
+    : loop_(loop),
+      address_(identity.address),
+      options_(options),
+      store_(store),
+      candidacy_(candidacy),
+      send_report_(std::move(send_report)),
+      channels_(host, loop, options.io_thread_count, Service::peer, identity, kIdleTimeout, Role::server,
+                {.handle_open = std::bind_front(&PeerService::handle_open, this),
+                 .handle_input = std::bind_front(&PeerService::handle_input, this),
+                 .handle_close = std::bind_front(&PeerService::handle_close, this)}),
+      tick_timer_(loop.create_timer([this] { handle_tick(); })),
+      broadcast_timer_(loop.create_timer([this] { broadcast_version(); })) {
+  tick_timer_->start(kTickInterval);
+}
+
+void PeerService::handle_open(ChannelId id, const proto::Hello& hello) {
+  peers_[id].address = hello.address();
+  channels_.send_output(id, create_announcement());
+}
+
+void PeerService::handle_close(ChannelId id) {
+  peers_.erase(id);
+  if (succession_) update_succession();
+}
+
+void PeerService::handle_input(ChannelId id, PeerCodec::Input& input) {
+  auto* pending = std::get_if<PendingRequest>(&input);
+  if (pending == nullptr) {
+    peers_.at(id).report = std::get<proto::PeerReport>(input);
+  } else if (CommitPipeline* pipeline = candidacy_.get_pipeline()) {
+    pending->origin = id;
+    pipeline->submit_request(std::move(*pending));
+  }
+  // Otherwise the sender is about to receive the announcement that this node no longer leads, and will resend.
+}
+
+void PeerService::send_reply(OriginId origin, PendingReply& reply) {
+  const auto peer = peers_.find(origin);
+  if (peer == peers_.end()) return;
+  peer->second.sent_index = reply.known_point.index;
+  channels_.send_output(origin, std::move(reply));
+}
+
+void PeerService::handle_leadership_change() {
+  succession_.reset();
+  if (candidacy_.get_pipeline()) {
+    succession_.emplace(store_.get_lease_view().list_inherited_standbys(address_), loop_.get_time());
+    broadcast_timer_->start(options_.broadcast_interval);
+  }
+  update_announcement();
+}
+
+void PeerService::set_relay_announcement(proto::Announcement announcement) {
+  // This node's own announcement returns here after a delay, possibly after the lease has ended.
+  relay_announcement_ = announcement.leader_address() == address_ ? proto::Announcement() : std::move(announcement);
+  relay_announcement_.set_is_leader(false);
+  update_announcement();
+}
+
+proto::Announcement PeerService::describe_leadership(const CommitPipeline& pipeline) const {
+  proto::Announcement announcement;
+  announcement.set_epoch(pipeline.get_commit_point().epoch);
+  announcement.set_is_leader(true);
+  announcement.set_leader_address(address_);
+  const std::size_t node_count = std::max({std::size_t{1}, peers_.size(), store_.get_node_addresses().size()});
+  announcement.set_credit_count(std::max<std::size_t>(1, options_.total_credit_count / node_count));
+  announcement.set_credit_bytes(std::max<std::size_t>(1, options_.total_credit_bytes / node_count));
+  if (const auto error = store_.find_write_error()) encode_error(*error, *announcement.mutable_write_error());
+  return announcement;
+}
+
+void PeerService::update_announcement() {
+  const CommitPipeline* pipeline = candidacy_.get_pipeline();
+  proto::Announcement announcement = pipeline ? describe_leadership(*pipeline) : relay_announcement_;
+  if (announcement.SerializeAsString() == announcement_.SerializeAsString()) return;
+  announcement_ = std::move(announcement);
+  for (const auto& [id, peer] : peers_) channels_.send_output(id, create_announcement());
+}
+
+proto::Message PeerService::create_announcement() const {
+  proto::Message message;
+  *message.mutable_announcement() = announcement_;
+  if (const CommitPipeline* pipeline = candidacy_.get_pipeline()) {
+    encode_point(pipeline->get_commit_point(), *message.mutable_announcement()->mutable_known_point());
+  }
+  return message;
+}
+
+// Replies carry the committed version too, so only the nodes that got none since the last broadcast need one.
+void PeerService::broadcast_version() {
+  if (!candidacy_.get_pipeline()) return;
+  broadcast_timer_->start(options_.broadcast_interval);
+  const CommitPoint& point = candidacy_.get_pipeline()->get_commit_point();
+  proto::Message message;
+  message.mutable_announcement()->set_is_broadcast(true);
+  encode_point(point, *message.mutable_announcement()->mutable_known_point());
+  for (auto& [id, peer] : peers_) {
+    if (peer.sent_index > broadcast_index_ || peer.sent_index >= point.index) continue;
+    peer.sent_index = point.index;
+    channels_.send_output(id, message);
+  }
+  broadcast_index_ = point.index;
+}
+
+proto::PeerReport PeerService::create_report() const {
+  proto::PeerReport report;
+  report.set_is_eligible(candidacy_.is_eligible());
+  report.set_peer_count(peers_.size());
+  report.set_store_latency_us(std::chrono::duration_cast<std::chrono::microseconds>(store_.get_latency()).count());
+  return report;
+}
+
+void PeerService::handle_tick() {
+  tick_timer_->start(kTickInterval);
+  if (!succession_) return send_report_(create_report());
+  update_succession();
+  update_announcement();
+}
+
+void PeerService::update_succession() {
+  Succession::Reports reports;
+  for (const auto& [id, peer] : peers_) reports[peer.address] = peer.report;
+  reports.erase(address_);
+  succession_->update_standbys(reports, loop_.get_time(), loop_.draw_random());
+  store_.set_standbys(succession_->get_standbys());
+  if (auto successor = succession_->find_better_leader(reports, create_report(), loop_.get_time())) {
+    candidacy_.hand_over_lease(std::move(*successor));
+  }
+}
+
+void PeerService::shut_down() {
+  candidacy_.withdraw_candidacy();
+  if (!succession_) return send_report_(create_report());
+  update_succession();
+  candidacy_.hand_over_lease(succession_->get_standbys().empty() ? "" : succession_->get_standbys().front());
+}
+
+}  // namespace tillerkv

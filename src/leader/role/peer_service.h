@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "leader/pipeline/peer_codec.h"
+#include "leader/role/candidacy.h"
+#include "leader/role/succession.h"
+#include "protocol/channel_hub.h"
+
+namespace tillerkv {
+
+// Serves the nodes, this one included: as the leader it takes their requests, grants credits, broadcasts the committed
+// version and names the standbys; otherwise it announces whether it can relay.
+class PeerService {
+ public:
+  // Delivers this node's report to the leader.
+  using ReportSender = std::function<void(const proto::PeerReport&)>;
+
+  PeerService(Host& host, EventLoop& loop, const Identity& identity, const LeaderOptions& options, Store& store,
+              Candidacy& candidacy, ReportSender send_report);
+
+  void handle_leadership_change();
+  // Sets what the node announces while it does not lead: the leader that it reaches directly.
+  void set_relay_announcement(proto::Announcement announcement);
+  void send_reply(OriginId origin, PendingReply& reply);
+  // Hands the lease to the first standby, or tells the leader not to rely on this node.
+  void shut_down();
+
+ private:
+  struct Peer {
+    std::string address;
+    std::optional<proto::PeerReport> report;
+    std::uint64_t sent_index = 0;  // Of the newest commit point that the peer was sent.
+  };
+
+  void handle_open(ChannelId id, const proto::Hello& hello);
+  void handle_input(ChannelId id, PeerCodec::Input& input);
+  void handle_close(ChannelId id);
+  void handle_tick();
+  void update_succession();
+  proto::Announcement describe_leadership(const CommitPipeline& pipeline) const;
+  void update_announcement();
+  void broadcast_version();
+  proto::PeerReport create_report() const;
+  proto::Message create_announcement() const;
+
+  EventLoop& loop_;
+  std::string address_;
+  const LeaderOptions& options_;
+  Store& store_;
+  Candidacy& candidacy_;
+  ReportSender send_report_;
+  ChannelHub<PeerCodec> channels_;
+  std::map<ChannelId, Peer> peers_;
+  proto::Announcement relay_announcement_;
+  proto::Announcement announcement_;
+  std::uint64_t broadcast_index_ = 0;
+  std::optional<Succession> succession_;
+  std::unique_ptr<Timer> tick_timer_;
+  std::unique_ptr<Timer> broadcast_timer_;
+};
+
+}  // namespace tillerkv

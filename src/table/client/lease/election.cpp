@@ -1,0 +1,227 @@
+#include "table/client/lease/election.h"
+
+#include <fmt/ranges.h>
+
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+namespace {
+
+using Request = proto::VoteRequest;
+
+// A grant waits for a sync, which a slow disk delays far beyond the lease duration.
+constexpr Duration kGrantTimeout = 5s;
+constexpr int kRenewalsPerLease = 4;
+// After a refusal, another candidate is probably ahead; the remaining replies get this part of a lease duration.
+constexpr int kContestedTimeoutDivisor = 10;
+
+std::pair<std::uint64_t, std::uint64_t> get_position(const proto::LogStatus& status) {
+  return {status.epochs().empty() ? 0 : status.epochs().rbegin()->epoch(), status.last_index()};
+}
+
+std::string describe_member(const proto::LogStatus* status) {
+  if (!status) return "is unreachable";
+  if (status->has_disk_error()) return fmt::format("cannot write: {}", status->disk_error().message());
+  if (!status->is_granted()) return "has granted the lease to another node";
+  if (status->is_verified()) return "is verified";
+  return status->has_lost_state() ? "has an empty, old or damaged disk" : "is unverified after a restart";
+}
+
+// Considers the members according to the log with the highest position.
+bool has_member_with_lost_state(const auto& statuses) {
+  const auto highest =
+      std::ranges::max_element(statuses, {}, [](const auto& entry) { return get_position(entry.second); });
+  return std::ranges::any_of(statuses, [&](const auto& entry) {
+    const auto& members = highest->second.topology().log_members();
+    return entry.second.has_lost_state() && contains_name(members, entry.first);
+  });
+}
+
+}  // namespace
+
+Election::Election(EventLoop& loop, LogDirectory& directory, proto::Holder holder, Duration lease_duration,
+                   Callback handle_done)
+    : loop_(loop),
+      directory_(directory),
+      holder_(std::move(holder)),
+      lease_duration_(lease_duration),
+      handle_done_(std::move(handle_done)),
+      first_request_id_(loop.draw_random() >> 1),
+      deadline_(loop.get_time() + lease_duration),
+      timer_(loop.create_timer([this] { handle_tick(); })) {
+  for (const auto& [address, replica] : directory_.get_replicas()) send_request(replica.name, Request::PRE_VOTE);
+  timer_->start(lease_duration_ / kRenewalsPerLease);
+}
+
+Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
+  const auto highest = std::ranges::max_element(
+      statuses, {}, [](const auto& entry) { return std::pair(entry.second.is_granted(), get_position(entry.second)); });
+  if (highest == statuses.end()) return make_error(ErrorCode::no_leader, "no log replica is reachable");
+  const proto::Topology& topology = highest->second.topology();
+  if (topology.log_members().empty()) {
+    return make_error(ErrorCode::no_leader, "no available log replica holds a log; `tillerkv init` creates a cluster");
+  }
+
+  ElectionResult result{.adopted_name = highest->first};
+  int granted_count = 0;
+  int verified_count = 0;
+  int intact_count = 0;
+  std::vector<std::string> descriptions;
+  for (const std::string& name : topology.log_members()) {
+    const auto entry = statuses.find(name);
+    const proto::LogStatus* status = entry == statuses.end() ? nullptr : &entry->second;
+    descriptions.push_back(fmt::format("{} {}", name, describe_member(status)));
+    if (!status || !status->is_granted()) continue;
+    ++granted_count;
+    verified_count += status->is_verified();
+    intact_count += status->is_verified() || !status->has_lost_state();
+    result.voters.insert(*entry);
+  }
+  result.voters.insert(*highest);
+
+  const int quorum_size = get_quorum_size(topology);
+  if (verified_count >= quorum_size) return result;
+  // Any committed record is on a quorum, so with a reply from every member, one that holds it is among the intact ones.
+  result.verifies_voters = true;
+  if (granted_count == topology.log_members_size() && intact_count >= quorum_size) {
+    // Replaced members and old disks can make up all of an earlier membership, which looks like a power loss.
+    const std::uint64_t commit_index = directory_.get_commit_point().index;
+    if (highest->second.last_index() >= commit_index || !is_safeguard_enabled("known_commit_point")) return result;
+    count_probe("election_refused_old_logs");
+    return make_error(ErrorCode::no_leader, "the unverified logs of {} end at index {}, before the committed index {}",
+                      fmt::join(topology.log_members(), ", "), highest->second.last_index(), commit_index);
+  }
+  if (granted_count >= quorum_size && !is_safeguard_enabled("verify_all_replicas")) return result;
+  return make_error(ErrorCode::no_leader,
+                    "an election needs {0} verified log replicas, or all {1} with at least {0} intact disks: {2}",
+                    quorum_size, topology.log_members_size(), fmt::join(descriptions, "; "));
+}
+
+void Election::handle_status(const std::string& name, proto::LogStatus& status) {
+  if (is_finished_) return;
+  const std::uint64_t phase = status.request_id() - first_request_id_;
+  if (phase == Request::PRE_VOTE && !pre_votes_.contains(name)) {
+    directory_.connect_members(status.topology());
+    pre_votes_[name] = std::move(status);
+    handle_pre_vote(name);
+  } else if (phase == Request::GRANT && phase_ == Request::GRANT) {
+    grants_[name] = std::move(status);
+    handle_grant(name);
+  } else if (phase == Request::RECHECK && phase_ == Request::RECHECK) {
+    handle_recheck(name, status);
+  }
+}
+
+void Election::handle_pre_vote(const std::string& name) {
+  if (phase_ != Request::PRE_VOTE) {
+    if (pre_votes_[name].is_granted()) send_request(name, Request::GRANT);
+    return;
+  }
+  if (!count_votes(pre_votes_)) {
+    if (!pre_votes_[name].is_granted()) shorten_deadline();
+    return;
+  }
+  phase_ = Request::GRANT;
+  deadline_ = loop_.get_time() + kGrantTimeout;
+  for (const auto& [voter, status] : pre_votes_) epoch_ = std::max(epoch_, status.promised_epoch() + 1);
+  request_grants();
+}
+
+void Election::handle_grant(const std::string& name) {
+  result_ = count_votes(grants_);
+  if (!result_) {
+    if (!grants_[name].is_granted()) {
+      count_probe("grant_refused");
+      shorten_deadline();
+    }
+    return;
+  }
+  result_->epoch = epoch_;
+  if (result_->verifies_voters) count_probe("election_heard_all_replicas");
+  if (!is_safeguard_enabled("voter_recheck")) return finish_election(std::move(result_));
+  // A voter that restarts from an old disk loses its grant. If it still holds the grant after all grants were
+  // made, then the whole quorum was fenced at one instant.
+  phase_ = Request::RECHECK;
+  deadline_ = loop_.get_time() + lease_duration_;
+  for (const auto& [voter, status] : result_->voters) {
+    unchecked_names_.push_back(voter);
+    send_request(voter, Request::RECHECK);
+  }
+}
+
+void Election::handle_recheck(const std::string& name, const proto::LogStatus& status) {
+  if (!status.is_granted()) {
+    count_probe("recheck_failed");
+    return finish_election(make_error(ErrorCode::no_leader, "{} no longer holds epoch {}", name, epoch_));
+  }
+  std::erase(unchecked_names_, name);
+  if (unchecked_names_.empty()) finish_election(std::move(result_));
+}
+
+// A channel ends with its process, so replies on one channel come from one incarnation.
+void Election::handle_link_reset(const std::string& name) {
+  if (is_finished_ && !result_) return;
+  if (phase_ == Request::PRE_VOTE) {
+    pre_votes_.erase(name);
+    return send_request(name, Request::PRE_VOTE);
+  }
+  if (!is_safeguard_enabled("voter_recheck")) return;
+  if (phase_ == Request::RECHECK && result_->voters.contains(name)) {
+    count_probe("recheck_lost_voter");
+    return finish_election(make_error(ErrorCode::no_leader, "the connection to {} closed during the election", name));
+  }
+  grants_.erase(name);
+  if (phase_ == Request::GRANT && pre_votes_.erase(name) > 0) shorten_deadline();
+}
+
+void Election::shorten_deadline() {
+  const Duration timeout = lease_duration_ / kContestedTimeoutDivisor;
+  if (deadline_ <= loop_.get_time() + timeout) return;
+  deadline_ = loop_.get_time() + timeout;
+  timer_->start(timeout);
+}
+
+void Election::handle_tick() {
+  if (!is_finished_ && loop_.get_time() >= deadline_) {
+    const auto votes = count_votes(phase_ == Request::PRE_VOTE ? pre_votes_ : grants_);
+    result_ = votes ? make_error(ErrorCode::no_leader, "a voter did not answer the recheck") : votes;
+    is_finished_ = true;
+    // The logs that named the newer members may be the lost ones.
+    if (!votes && phase_ == Request::PRE_VOTE && has_member_with_lost_state(pre_votes_)) {
+      count_probe("election_searched_for_members");
+      directory_.connect_present_servers();
+    }
+  }
+  if (is_finished_) {
+    const Callback handle_done = std::move(handle_done_);
+    return handle_done(std::move(result_));
+  }
+  timer_->start(std::min(lease_duration_ / kRenewalsPerLease, deadline_ - loop_.get_time()));
+  // A repeated request renews the grant.
+  if (phase_ == Request::GRANT) request_grants();
+}
+
+void Election::request_grants() {
+  for (const auto& [voter, status] : pre_votes_) {
+    if (status.is_granted()) send_request(voter, Request::GRANT);
+  }
+}
+
+void Election::send_request(const std::string& name, Phase phase) {
+  proto::Message message;
+  Request& request = *message.mutable_vote_request();
+  request.set_request_id(first_request_id_ + phase);
+  request.set_phase(phase);
+  request.set_epoch(epoch_);
+  if (phase == Request::GRANT) request.set_observed_epoch(pre_votes_.at(name).promised_epoch());
+  *request.mutable_holder() = holder_;
+  directory_.send_message(name, message);
+}
+
+void Election::finish_election(Result<ElectionResult> result) {
+  result_ = std::move(result);
+  is_finished_ = true;
+  timer_->start(Duration::zero());
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "table/client/log_directory.h"
+
+namespace tillerkv {
+
+// What the winner of an epoch starts from.
+struct ElectionResult {
+  std::uint64_t epoch = 0;
+  std::map<std::string, proto::LogStatus> voters;  // By name. Each was fenced at `epoch` and then rechecked.
+  std::string adopted_name;                        // The voter with the highest log position.
+  // The voters are all log members but not a verified quorum; they become verified through `epoch_start`.
+  bool verifies_voters = false;
+};
+
+// One attempt to win an epoch: pre-vote, grant, recheck. Calls `handle_done` once, from a timer; it may destroy this.
+class Election {
+ public:
+  using Callback = std::function<void(Result<ElectionResult>)>;
+
+  Election(EventLoop& loop, LogDirectory& directory, proto::Holder holder, Duration lease_duration,
+           Callback handle_done);
+
+  void handle_status(const std::string& name, proto::LogStatus& status);
+  void handle_link_reset(const std::string& name);
+  // 0 until a grant has been requested.
+  std::uint64_t get_epoch() const { return epoch_; }
+
+ private:
+  using Phase = proto::VoteRequest::Phase;
+  using Statuses = std::map<std::string, proto::LogStatus>;
+
+  // Returns the result that the granting replicas among `statuses` support, or what is missing.
+  Result<ElectionResult> count_votes(const Statuses& statuses) const;
+
+  void handle_pre_vote(const std::string& name);
+  void handle_grant(const std::string& name);
+  void handle_recheck(const std::string& name, const proto::LogStatus& status);
+  void handle_tick();
+  void request_grants();
+  void send_request(const std::string& name, Phase phase);
+  void finish_election(Result<ElectionResult> result);
+  void shorten_deadline();
+
+  EventLoop& loop_;
+  LogDirectory& directory_;
+  proto::Holder holder_;
+  Duration lease_duration_;
+  Callback handle_done_;
+  std::uint64_t first_request_id_;  // Each phase uses first_request_id_ + its number.
+  Phase phase_ = proto::VoteRequest::PRE_VOTE;
+  std::uint64_t epoch_ = 0;
+  Statuses pre_votes_;
+  Statuses grants_;
+  std::vector<std::string> unchecked_names_;
+  Result<ElectionResult> result_;
+  bool is_finished_ = false;
+  Instant deadline_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace tillerkv

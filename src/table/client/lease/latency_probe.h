@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+
+#include "table/client/log_directory.h"
+
+namespace tillerkv {
+
+// Measures the round trip to a quorum of log members from the time at which each ping was due, so that a process
+// that is short of CPU shows the same symptom as a slow network. The time that a ping waits behind the lease holder's
+// own appends is excluded, since any other holder would have it too. See journal/false-elections.md.
+class LatencyProbe {
+ public:
+  LatencyProbe(EventLoop& loop, const LogDirectory& directory, std::function<std::uint64_t()> get_uncommitted_bytes);
+
+  // True while new batches must wait, so that one ping can be sent without a queue before it.
+  bool is_holding_batches() const { return is_holding_batches_; }
+
+  void handle_reply(const proto::Ping& ping);
+  // The median of the last few seconds, which one long pause does not move. Zero until there are enough samples.
+  Duration get_latency() const;
+
+ private:
+  void handle_timer();
+  void add_sample(Duration latency);
+  bool needs_unloaded_sample(Instant now) const;
+  Duration get_unloaded_round_trip() const { return std::ranges::min(unloaded_round_trips_); }
+
+  struct PendingPing {
+    std::uint64_t id;
+    Instant send_time;
+    Duration send_delay;
+    bool is_loaded;
+    int reply_count = 0;
+    bool is_answered = false;  // By a quorum.
+  };
+
+  EventLoop& loop_;
+  const LogDirectory& directory_;
+  std::function<std::uint64_t()> get_uncommitted_bytes_;
+  std::unique_ptr<Timer> timer_;
+  Instant due_time_;
+  std::uint64_t last_id_;
+  std::deque<PendingPing> pending_;
+  std::deque<Duration> samples_;
+  Duration last_round_trip_{};
+  std::array<Duration, 2> unloaded_round_trips_{};  // The newest two.
+  Instant unloaded_time_;                           // When the last ping without a queue, or a hold, started.
+  bool is_holding_batches_ = false;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,420 @@
+#include "table/client/lease/log_writer.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <numeric>
+
+#include "common/logging.h"
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr int kHeartbeatsPerLease = 8;
+// Replicas that run let the lease expire after one duration. If they were all paused, no other node can win either.
+constexpr std::uint64_t kMaxTicksWithoutQuorum = 2 * std::uint64_t{kHeartbeatsPerLease};
+constexpr std::size_t kMaxRequestBytes = std::size_t{1} << 20;
+constexpr Duration kRecoveryTimeout = 5s;
+constexpr Duration kFetchTimeout = 1s;
+// A replica that lacks at most this many committed records is current.
+constexpr std::uint64_t kMaxCurrentLag = 256;
+// The log is saturated while the uncommitted records fill this part of a replica's window.
+constexpr std::size_t kSaturatedWindowDivisor = 8;
+
+}  // namespace
+
+LogWriter::LogWriter(EventLoop& loop, LogDirectory& directory, proto::Holder holder, const StoreOptions& options,
+                     const ElectionResult& election, Handlers handlers)
+    : loop_(loop),
+      directory_(directory),
+      holder_(std::move(holder)),
+      options_(options),
+      handlers_(std::move(handlers)),
+      last_fetch_id_(loop.draw_random() >> 1),
+      pacer_(loop.get_time()),
+      recovery_progress_time_(loop.get_time()),
+      flush_timer_(loop.create_timer([this] { flush_messages(); })),
+      event_timer_(loop.create_timer([this] { report_events(); })),
+      tick_timer_(loop.create_timer([this] { handle_tick(); })) {
+  const proto::LogStatus& adopted = election.voters.at(election.adopted_name);
+  epoch_start_ = {election.epoch, adopted.last_index() + 1, adopted.last_version(), adopted.last_history_time_ms()};
+  epochs_.assign(adopted.epochs().begin(), adopted.epochs().end());
+  epochs_.emplace_back().set_epoch(epoch_start_.epoch);
+  epochs_.back().set_first_index(epoch_start_.index);
+  topology_ = std::make_shared<proto::Topology>(adopted.topology());
+  // The adopted replica is a source of records even if its own newest topology has removed it.
+  for (const auto& [name, status] : election.voters) {
+    ReplicaProgress& progress = replicas_[name];
+    progress.align_with(status, epochs_);
+    progress.reply_time = loop.get_time();
+    progress.is_verified_by_election = election.verifies_voters;
+    if (election.verifies_voters) {
+      progress.verify_index = is_safeguard_enabled("verify_epoch_start") ? epoch_start_.index : kGenesisPoint.index;
+    }
+  }
+  update_replica_set();
+  append_record(LogRecord::create(epoch_start_, "", nullptr));
+  request_round();
+  tick_timer_->start(get_tick_interval());
+}
+
+Duration LogWriter::get_tick_interval() const { return options_.lease_duration / kHeartbeatsPerLease; }
+
+template <typename Function>
+std::uint64_t LogWriter::find_quorum_value(Function get_value) const {
+  absl::InlinedVector<std::uint64_t, 8> values;
+  for (const std::string& name : topology_->log_members()) values.push_back(get_value(replicas_.at(name)));
+  std::ranges::sort(values, std::greater<>());
+  return values[get_quorum_size(*topology_) - 1];
+}
+
+void LogWriter::update_replica_set() {
+  directory_.connect_members(*topology_);
+  for (const std::string& name : topology_->log_members()) replicas_.try_emplace(name);
+  if (!topology_->log_learner().empty()) replicas_.try_emplace(topology_->log_learner());
+  if (!is_serving()) return;
+  std::erase_if(replicas_, [&](const auto& entry) { return !is_log_assigned(*topology_, entry.first); });
+}
+
+void LogWriter::append_batch(std::string_view entries, Version last_version, std::uint64_t history_time_ms) {
+  const RecordHeader& last = tail_.get_last();
+  CHECK_LT(last.last_version, last_version);
+  append_record(LogRecord::create({last.epoch, last.index + 1, last_version, history_time_ms}, entries, nullptr));
+}
+
+bool LogWriter::can_change_topology() const { return is_serving() && topology_->index() <= commit_index_; }
+
+void LogWriter::append_topology(proto::Topology topology) {
+  CHECK(can_change_topology());
+  CHECK(validate_topology(topology).has_value());
+  RecordHeader header = tail_.get_last();
+  topology.set_index(++header.index);
+  if (topology.log_learner() != topology_->log_learner()) learner_change_index_ = header.index;
+  append_record(LogRecord::create(header, "", &topology));
+  // A membership is in force as soon as it is in the log.
+  topology_ = tail_.get_record(header.index).get_topology();
+  update_replica_set();
+}
+
+void LogWriter::append_record(LogRecordPtr record) {
+  const std::size_t bytes = record->get_bytes().size();
+  appended_bytes_ += bytes;
+  const bool is_saturated = get_uncommitted_bytes() >= options_.replica_window_bytes / kSaturatedWindowDivisor;
+  pacer_.record_append(bytes, is_saturated, loop_.get_time());
+  learner_pacer_.record_append(bytes);
+  tail_.append_record(std::move(record));
+  schedule_flush();
+}
+
+std::uint64_t LogWriter::request_round() {
+  requested_round_ = started_round_ + 1;
+  schedule_flush();
+  return requested_round_;
+}
+
+void LogWriter::schedule_flush() {
+  if (!flush_timer_->is_pending()) flush_timer_->start(Duration::zero());
+}
+
+void LogWriter::flush_messages() {
+  if (requested_round_ > started_round_ && answered_round_ == started_round_) start_round();
+  for (auto& [name, progress] : replicas_) {
+    if (progress.is_aligned && directory_.find_replica(name)) send_records(name, progress);
+  }
+}
+
+proto::AppendRequest& LogWriter::start_request(const ReplicaProgress& progress, proto::Message& message) const {
+  proto::AppendRequest& request = *message.mutable_append_request();
+  request.set_epoch(epoch_start_.epoch);
+  request.set_previous_index(progress.sent_index);
+  request.set_previous_epoch(progress.sent_epoch);
+  request.set_commit_index(commit_index_);
+  const int missed_round_count = std::max(0, static_cast<int>(tick_count_ - contact_tick_) - 1);
+  request.set_silence_ms(to_milliseconds(missed_round_count * get_tick_interval()));
+  return request;
+}
+
+void LogWriter::send_records(const std::string& name, ReplicaProgress& progress) {
+  if (is_serving()) {
+    update_refill(name, progress);
+  } else if (progress.sent_index + 1 < tail_.get_first_index()) {
+    if (progress.unacknowledged_bytes < options_.replica_window_bytes && progress.fetch_id == 0) {
+      request_fetch(name, progress);
+    }
+    return;
+  }
+  // A learner is paced only while the member that it replaces still works.
+  const bool is_paced = name == topology_->log_learner() && is_replica_current(topology_->log_outgoing());
+  const auto find_record = [&] {
+    return is_paced && !learner_pacer_.has_credit() ? nullptr : find_next_record(progress);
+  };
+  const LogRecord* record = find_record();
+  while (record || progress.sent_commit_index < std::min(commit_index_, progress.sent_index)) {
+    proto::Message message;
+    proto::AppendRequest& request = start_request(progress, message);
+    const std::size_t limit = progress.unacknowledged_bytes + kMaxRequestBytes;
+    for (; record && progress.unacknowledged_bytes < limit; record = find_record()) {
+      progress.add_record(*record, request);
+      if (is_paced) learner_pacer_.record_send(record->get_bytes().size());
+    }
+    progress.sent_commit_index = std::min(commit_index_, progress.sent_index);
+    directory_.send_message(name, message);
+  }
+}
+
+const LogRecord* LogWriter::find_next_record(ReplicaProgress& progress) const {
+  const std::uint64_t index = progress.sent_index + 1;
+  if (index > tail_.get_last().index) return nullptr;
+  // Until `epoch_start` is committed, every record that a replica lacks may be uncommitted.
+  const std::size_t uncommitted_bytes = is_serving() ? get_uncommitted_bytes() : options_.replica_window_bytes;
+  if (!progress.check_window(uncommitted_bytes, options_)) return nullptr;
+  if (index >= tail_.get_first_index()) return &tail_.get_record(index);
+  return progress.refill ? progress.refill->find_record(index) : nullptr;
+}
+
+void LogWriter::update_refill(const std::string& name, ReplicaProgress& progress) {
+  const std::uint64_t next_index = progress.sent_index + 1;
+  if (next_index >= tail_.get_first_index()) {
+    // A replica at the start of the tail may leave it again.
+    if (next_index >= std::midpoint(tail_.get_first_index(), commit_index_)) progress.refill.reset();
+  } else if (!progress.refill) {
+    count_probe("log_refill_started");
+    progress.fetch_id = 0;
+    progress.refill =
+        std::make_unique<ReplicaRefill>(loop_, directory_, next_index, commit_point_, [this] { schedule_flush(); });
+  }
+  if (!progress.refill) return;
+  auto base = progress.refill->take_base(progress.sent_index, trim_index_, commit_index_);
+  if (!base) return progress.refill.reset();
+  if (*base) send_base(name, progress, std::move(**base));
+}
+
+void LogWriter::send_base(const std::string& name, ReplicaProgress& progress, proto::LogBase base) {
+  progress.sent_index = base.point().index();
+  progress.sent_epoch = base.point().epoch();
+  proto::Message message;
+  *start_request(progress, message).mutable_base() = std::move(base);
+  directory_.send_message(name, message);
+}
+
+void LogWriter::request_fetch(const std::string& name, ReplicaProgress& progress) {
+  std::vector<const std::string*> sources;
+  for (const auto& [source_name, source] : replicas_) {
+    if (source_name != name && source.is_aligned && source.get_held_index() > progress.sent_index &&
+        source.is_responsive(options_, loop_.get_time())) {
+      sources.push_back(&source_name);
+    }
+  }
+  if (sources.empty()) return;
+  count_probe("log_fetch_for_lagging_replica");
+  progress.fetch_id = ++last_fetch_id_;
+  progress.fetch_time = loop_.get_time();
+  proto::Message message;
+  message.mutable_fetch_request()->set_request_id(progress.fetch_id);
+  message.mutable_fetch_request()->set_first_index(progress.sent_index + 1);
+  const std::string& source_name = *sources[loop_.draw_random() % sources.size()];
+  // Beyond this index, the source may hold records that are not in this log.
+  progress.fetch_last_index = replicas_.at(source_name).get_held_index();
+  directory_.send_message(source_name, message);
+}
+
+Result<void> LogWriter::handle_fetch_reply(proto::FetchReply& reply) {
+  const auto entry =
+      std::ranges::find(replicas_, reply.request_id(), [](const auto& replica) { return replica.second.fetch_id; });
+  // After an empty reply, the timeout selects a source again.
+  if (entry == replicas_.end() || reply.promised_epoch() != epoch_start_.epoch ||
+      (reply.records().empty() && !reply.has_base())) {
+    return {};
+  }
+  auto& [name, progress] = *entry;
+  progress.fetch_id = 0;
+  if (reply.has_base()) send_base(name, progress, std::move(*reply.mutable_base()));
+  proto::Message message;
+  proto::AppendRequest& request = start_request(progress, message);
+  for (std::string& bytes : *reply.mutable_records()) {
+    if (progress.sent_index >= progress.fetch_last_index) break;
+    const Result<LogRecordPtr> record = LogRecord::parse(std::move(bytes));
+    RETURN_IF_ERROR(record);
+    CHECK_EQ((*record)->get_header().index, progress.sent_index + 1);
+    progress.add_record(**record, request);
+  }
+  directory_.send_message(name, message);
+  schedule_flush();
+  return {};
+}
+
+void LogWriter::start_round() {
+  ++started_round_;
+  for (auto& [name, progress] : replicas_) send_heartbeat(name, progress);
+}
+
+void LogWriter::send_heartbeat(const std::string& name, ReplicaProgress& progress) {
+  const LogDirectory::Replica* replica = directory_.find_replica(name);
+  if (!replica) return;
+  proto::Message message;
+  proto::AppendRequest& request = start_request(progress, message);
+  *request.mutable_holder() = holder_;
+  request.set_round(started_round_);
+  request.set_trim_index(trim_index_);
+  request.set_needs_status(!progress.is_aligned);
+  for (const std::string& address : standbys_) request.add_standbys(address);
+  if (progress.verify_index != 0) {
+    request.set_verify_incarnation(replica->link->get_peer().incarnation());
+    request.set_verify_index(progress.verify_index);
+  }
+  replica->link->send_message(message);
+}
+
+void LogWriter::handle_link_reset(const std::string& name) {
+  const auto entry = replicas_.find(name);
+  if (entry == replicas_.end()) return;
+  entry->second = {};
+  // The replica may have been the source of a fetch.
+  for (auto& [other_name, progress] : replicas_) progress.fetch_id = 0;
+  request_round();
+}
+
+void LogWriter::handle_append_reply(const std::string& name, const proto::AppendReply& reply) {
+  const auto entry = replicas_.find(name);
+  if (entry == replicas_.end() || reply.epoch() != epoch_start_.epoch) return;
+  if (reply.promised_epoch() > epoch_start_.epoch) {
+    return report_failure(fmt::format("{} has promised epoch {}", name, reply.promised_epoch()));
+  }
+  ReplicaProgress& progress = entry->second;
+  // After a refusal nothing is sent until a heartbeat's status arrives, which follows all other refusals.
+  if (reply.is_refused()) {
+    count_probe("append_refused");
+    progress.is_aligned = false;
+  } else if (reply.has_status() && !progress.is_aligned) {
+    progress.align_with(reply.status(), epochs_);
+    send_heartbeat(name, progress);
+  }
+  if (reply.durable_index() > progress.durable_index) recovery_progress_time_ = loop_.get_time();
+  progress.record_reply(reply, loop_.get_time(), tick_count_);
+  if (!progress.is_verified && progress.verify_index == 0 && progress.verify_round == 0) {
+    progress.verify_round = request_round();
+  }
+  update_confirmation();
+  update_commit();
+  schedule_flush();
+}
+
+void LogWriter::update_confirmation() {
+  const std::uint64_t answered_round = find_quorum_value(
+      [](const ReplicaProgress& progress) { return progress.is_voter() ? progress.acknowledged_round : 0; });
+  answered_round_ = std::max(answered_round_, answered_round);
+  // Any reply counts: a heartbeat can wait behind a whole window of appends.
+  contact_tick_ = std::max(contact_tick_, find_quorum_value([](const ReplicaProgress& progress) {
+                             return progress.is_voter() ? progress.reply_tick : 0;
+                           }));
+  const std::uint64_t confirmed_round = find_quorum_value(
+      [](const ReplicaProgress& progress) { return progress.is_verified ? progress.acknowledged_round : 0; });
+  if (confirmed_round > confirmed_round_) {
+    confirmed_round_ = confirmed_round;
+    event_timer_->start(Duration::zero());
+  }
+  for (auto& [name, progress] : replicas_) {
+    if (progress.verify_round == 0 || progress.verify_index != 0) continue;
+    if (confirmed_round_ < progress.verify_round && is_safeguard_enabled("verify_confirmation")) continue;
+    count_probe("verification_by_catch_up");
+    // The records in flight are included: an acknowledgement from before the restart may have been counted for them.
+    progress.verify_index = is_safeguard_enabled("verify_whole_log") ? tail_.get_last().index
+                                                                     : std::max(commit_index_, kGenesisPoint.index);
+    send_heartbeat(name, progress);
+  }
+}
+
+void LogWriter::update_commit() {
+  const std::uint64_t index = find_quorum_value(
+      [](const ReplicaProgress& progress) { return progress.is_verified ? progress.durable_index : 0; });
+  if (index <= commit_index_) return;
+  if (index < epoch_start_.index) {
+    // A quorum of copies does not commit a record of an earlier epoch: a log with a later epoch can still replace it.
+    if (!is_safeguard_enabled("figure_8")) commit_index_ = index;
+    return;
+  }
+  const bool was_serving = is_serving();
+  committed_bytes_ += tail_.count_bytes(std::max(commit_index_ + 1, epoch_start_.index), index);
+  commit_index_ = index;
+  commit_point_ = tail_.get_record(index).get_header().get_point();
+  tail_.evict_records(commit_index_, options_.retained_log_bytes);
+  if (!was_serving) update_replica_set();
+  // The replicas receive the commit point before the clients do, since the clients' next reads wait for them.
+  schedule_flush();
+  event_timer_->start(Duration::zero());
+}
+
+// A replica lags if it lacks half of the committed records that stay in memory.
+bool LogWriter::is_lagging(const ReplicaProgress& progress) const {
+  const std::uint64_t next_index = progress.durable_index + 1;
+  return next_index < tail_.get_first_index() ||
+         tail_.count_bytes(next_index, commit_index_) > options_.retained_log_bytes / 2;
+}
+
+void LogWriter::update_pacer() {
+  CommitPacer::Samples samples;
+  for (auto& [name, progress] : replicas_) {
+    const std::uint64_t acknowledged_bytes = std::exchange(progress.acknowledged_bytes, 0);
+    if (acknowledged_bytes > 0) samples[name] = {acknowledged_bytes, is_lagging(progress)};
+  }
+  pacer_.end_period(samples, loop_.get_time());
+}
+
+void LogWriter::handle_tick() {
+  tick_timer_->start(get_tick_interval());
+  const Instant now = loop_.get_time();
+  if (++tick_count_ - contact_tick_ > kMaxTicksWithoutQuorum) {
+    return report_failure("no verified quorum of log replicas answered for two lease durations");
+  }
+  if (!is_serving()) {
+    const bool has_source = std::ranges::any_of(replicas_, [&](const auto& entry) {
+      return entry.second.is_aligned && entry.second.get_held_index() + 1 >= epoch_start_.index;
+    });
+    if (now - recovery_progress_time_ > (has_source ? kRecoveryTimeout : options_.lease_duration)) {
+      return report_failure("epoch_start did not reach a quorum of log replicas");
+    }
+  }
+  for (auto& [name, progress] : replicas_) {
+    if (now - progress.fetch_time > kFetchTimeout) progress.fetch_id = 0;
+    progress.resize_window(options_, now);
+  }
+  learner_pacer_.record_tick(get_tick_interval());
+  if (pacer_.is_period_over(now)) update_pacer();
+  start_round();
+  schedule_flush();
+}
+
+void LogWriter::report_failure(std::string reason) {
+  failure_reason_ = std::move(reason);
+  event_timer_->start(Duration::zero());
+}
+
+void LogWriter::report_events() {
+  const Handlers handlers = handlers_;
+  if (!failure_reason_.empty()) return handlers.handle_failure(std::string(failure_reason_));
+  if (is_serving()) handlers.handle_progress();
+}
+
+bool LogWriter::is_replica_current(std::string_view name) const {
+  const auto entry = replicas_.find(name);
+  if (entry == replicas_.end()) return false;
+  const ReplicaProgress& progress = entry->second;
+  // Without the record that names it, a learner could restart as a member and mark its log as obsolete.
+  if (name == topology_->log_learner() && progress.durable_index < learner_change_index_) return false;
+  return progress.is_verified && !progress.disk_error && progress.durable_index >= epoch_start_.index &&
+         progress.durable_index + kMaxCurrentLag >= commit_index_ && progress.is_responsive(options_, loop_.get_time());
+}
+
+std::optional<Error> LogWriter::find_write_error() const {
+  const auto is_writable = [](const ReplicaProgress& progress) { return progress.is_aligned && !progress.disk_error; };
+  if (find_quorum_value(is_writable) != 0) return std::nullopt;
+  for (const auto& [name, progress] : replicas_) {
+    if (progress.disk_error && progress.disk_error->code == ErrorCode::out_of_space) {
+      return format_error(ErrorCode::out_of_space, "no quorum of log replicas can write; {}: {}", name,
+                          progress.disk_error->message);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <span>
+
+#include "common/time.h"
+#include "log.pb.h"
+#include "protocol/log_record.h"
+#include "table/client/lease/replica_refill.h"
+#include "table/client/store_options.h"
+
+namespace tillerkv {
+
+// What the lease holder knows of one log replica, on the present connection and therefore of one incarnation.
+struct ReplicaProgress {
+  struct SentRecord {
+    std::uint64_t index;
+    std::size_t bytes;
+  };
+
+  // Sets the sent position to the end of the prefix that the replica's log shares with the log of `epochs`.
+  void align_with(const proto::LogStatus& status, std::span<const proto::EpochSpan> epochs);
+  // Adds `record`, which follows the sent position, to `request`.
+  void add_record(const LogRecord& record, proto::AppendRequest& request);
+  // `tick_count` is the writer's.
+  void record_reply(const proto::AppendReply& reply, Instant now, std::uint64_t tick_count);
+
+  // Returns whether another record may be sent. The window is `uncommitted_bytes` plus a catch-up window.
+  bool check_window(std::size_t uncommitted_bytes, const StoreOptions& options);
+  // Call once per tick. Grows the catch-up window if check_window has failed since the last call, or else shrinks it.
+  void resize_window(const StoreOptions& options, Instant now);
+
+  bool is_responsive(const StoreOptions& options, Instant now) const {
+    return now - reply_time < options.lease_duration;
+  }
+  // Whether its replies keep the lease. Commits and confirmations require is_verified.
+  bool is_voter() const { return is_verified || is_verified_by_election; }
+  // The replica's log is known to match through this index.
+  std::uint64_t get_held_index() const { return std::max(aligned_index, durable_index); }
+
+  bool is_aligned = false;
+  std::uint64_t aligned_index = 0;
+  // The replica's log matches through this position once it has received what was sent.
+  std::uint64_t sent_index = 0;
+  std::uint64_t sent_epoch = 0;
+  std::uint64_t sent_commit_index = 0;
+  std::uint64_t durable_index = 0;
+  std::deque<SentRecord> unacknowledged;
+  std::size_t unacknowledged_bytes = 0;
+  double catch_up_window_factor = 1;
+  bool was_window_full = false;          // Since the last tick.
+  std::uint64_t acknowledged_bytes = 0;  // In the present period of the CommitPacer.
+  std::uint64_t acknowledged_round = 0;
+  Instant reply_time;
+  std::uint64_t reply_tick = 0;  // The writer's tick count at reply_time.
+  std::optional<Error> disk_error;
+
+  bool is_verified = false;
+  bool is_verified_by_election = false;
+  // A quorum must confirm this round, which starts after the replica's restart, before verify_index is set.
+  std::uint64_t verify_round = 0;
+  std::uint64_t verify_index = 0;
+
+  // Until `epoch_start` is committed, the records that this replica lacks may be uncommitted, and are fetched from an
+  // aligned replica. After that, they are streamed.
+  std::unique_ptr<ReplicaRefill> refill;
+  // 0 if no fetch is outstanding.
+  std::uint64_t fetch_id = 0;
+  std::uint64_t fetch_last_index = 0;
+  Instant fetch_time;
+};
+
+}  // namespace tillerkv

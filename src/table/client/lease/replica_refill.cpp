@@ -1,0 +1,49 @@
+#include "table/client/lease/replica_refill.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace tillerkv {
+
+ReplicaRefill::ReplicaRefill(EventLoop& loop, const LogDirectory& directory, std::uint64_t next_index,
+                             const CommitPoint& commit_point, std::function<void()> handle_input)
+    : directory_(directory),
+      handle_input_(std::move(handle_input)),
+      follower_(loop, directory,
+                {.next_index = next_index,
+                 .tail_bytes = std::numeric_limits<std::uint64_t>::max(),
+                 .awaits_uncommitted_records = false},
+                {.handle_gap =
+                     [this](const proto::LogBase& base) {
+                       base_ = base;
+                       records_.clear();
+                       handle_input_();
+                     },
+                 .handle_records =
+                     [this](std::span<const LogRecordPtr> records) {
+                       records_.insert(records_.end(), records.begin(), records.end());
+                       follower_.set_paused(true);
+                       handle_input_();
+                     }}) {
+  follower_.add_commit_hint(commit_point);
+}
+
+Result<std::optional<proto::LogBase>> ReplicaRefill::take_base(std::uint64_t sent_index, std::uint64_t trim_index,
+                                                               std::uint64_t commit_index) {
+  std::optional<proto::LogBase> base = std::exchange(base_, std::nullopt);
+  if (!base || base->point().index() <= sent_index) return std::nullopt;
+  // A source also skips the records that it cannot read, but only trimmed ones are stored in the shard replicas.
+  const std::uint64_t max_index =
+      std::min(std::max({trim_index, kGenesisPoint.index, directory_.get_highest_base_index()}), commit_index);
+  if (base->point().index() <= max_index) return base;
+  return make_error(ErrorCode::unavailable, "base index {} is above the trimmed index {}", base->point().index(),
+                    max_index);
+}
+
+const LogRecord* ReplicaRefill::find_record(std::uint64_t index) {
+  while (!records_.empty() && records_.front()->get_header().index < index) records_.pop_front();
+  if (records_.empty()) follower_.set_paused(false);
+  return !records_.empty() && records_.front()->get_header().index == index ? records_.front().get() : nullptr;
+}
+
+}  // namespace tillerkv

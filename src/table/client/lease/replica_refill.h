@@ -1,0 +1,33 @@
+#pragma once
+
+#include <deque>
+
+#include "table/client/log_follower.h"
+
+namespace tillerkv {
+
+// Reads ahead, from the other log replicas, the committed records that one replica lacks and the lease holder no longer
+// has in memory. It uses a connection of its own, so it delays no acknowledgement, and buffers two follower windows.
+class ReplicaRefill {
+ public:
+  // Calls `handle_input` when records or a base have arrived.
+  ReplicaRefill(EventLoop& loop, const LogDirectory& directory, std::uint64_t next_index,
+                const CommitPoint& commit_point, std::function<void()> handle_input);
+
+  // Returns, once, the base that precedes the buffered records, if it is after `sent_index`. Fails if the records
+  // before it are not known to be trimmed; the refill is then unusable. `trim_index` and `commit_index` are the lease
+  // holder's.
+  Result<std::optional<proto::LogBase>> take_base(std::uint64_t sent_index, std::uint64_t trim_index,
+                                                  std::uint64_t commit_index);
+  // Discards the records before `index`. Returns null unless record `index` has arrived.
+  const LogRecord* find_record(std::uint64_t index);
+
+ private:
+  const LogDirectory& directory_;
+  std::function<void()> handle_input_;
+  std::optional<proto::LogBase> base_;
+  std::deque<LogRecordPtr> records_;
+  LogFollower follower_;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,324 @@
+#include "table/client/log_follower.h"
+
+#include "common/logging.h"
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kTickInterval = 25ms;
+constexpr Duration kHintDelay = 2ms;
+constexpr Duration kIdleTimeout = 3s;
+// A source that delivers nothing for this long, although a newer record is committed, is replaced.
+constexpr Duration kStallTimeout = 50ms;
+// The same while a read waits for a remote source, unless connecting takes longer than half of it.
+constexpr Duration kUrgentStallTimeout = 9ms;
+constexpr Duration kUrgentTickInterval = 3ms;
+// Both timeouts double until a record arrives, since one large record can take longer.
+constexpr int kMaxStallFactor = 32;
+// A source that sends this much in one tick is in the middle of a batch. Heartbeats stay far below it.
+constexpr std::uint64_t kMinTransferBytes = 4096;
+// How long to wait for the notice of a replica that may still hold the records, before accepting a gap.
+constexpr Duration kGapDelay = 1s;
+// A replica is current if it announces what was committed this long ago. Notices come every 100 ms.
+constexpr Duration kSourceCheckInterval = 250ms;
+// After leaving a source, the follower does not return to its preferred one for this long.
+constexpr Duration kReturnDelay = 2s;
+constexpr Duration kHintLifetime = 1s;
+constexpr std::uint64_t kProgressIntervalBytes = std::uint64_t{1} << 20;
+
+}  // namespace
+
+class LogFollower::Implementation : public std::enable_shared_from_this<Implementation> {
+ public:
+  Implementation(EventLoop& loop, const LogDirectory& directory, Options options, Handlers handlers)
+      : loop_(loop),
+        directory_(directory),
+        options_(std::move(options)),
+        handlers_(std::move(handlers)),
+        next_index_(options_.next_index),
+        delivery_time_(loop.get_time()),
+        tick_timer_(loop.create_timer([this] { handle_tick(); })),
+        hint_timer_(loop.create_timer([this] { handle_hint_timer(); })),
+        delivery_timer_(loop.create_timer([this] {
+          if (!is_paused_) deliver_records();
+        })) {
+    tick_timer_->start(Duration::zero());
+  }
+
+  void stop_following() {
+    is_stopped_ = true;
+    channel_.reset();
+    for (Timer* timer : {tick_timer_.get(), hint_timer_.get(), delivery_timer_.get()}) timer->cancel();
+  }
+
+  void add_commit_hint(const CommitPoint& point) {
+    if (point.index < next_index_) return;
+    // The lowest outstanding hint is kept beside the newest, so that a wrong one cannot displace it.
+    if (lowest_hint_.index < next_index_ || point.index < lowest_hint_.index) {
+      lowest_hint_ = point;
+      hint_time_ = loop_.get_time();
+    }
+    newest_hint_ = point;
+    if (!hint_timer_->is_pending()) {
+      timed_hint_index_ = point.index;
+      hint_timer_->start(kHintDelay);
+    }
+  }
+
+  void set_paused(bool is_paused) {
+    if (std::exchange(is_paused_, is_paused) && !is_paused) delivery_timer_->start(Duration::zero());
+  }
+
+ private:
+  using Replica = LogDirectory::Replica;
+
+  void handle_tick() {
+    const Instant now = loop_.get_time();
+    if (now - hint_time_ > kHintLifetime) lowest_hint_ = {};
+    if (channel_ && detect_stall()) {
+      count_probe("follower_source_stalled");
+      stall_factor_ = std::min(2 * stall_factor_, kMaxStallFactor);
+      return_time_ = now + kReturnDelay;
+      channel_.reset();
+    }
+    tick_interval_ = is_record_awaited() && !is_source_local() ? kUrgentTickInterval : kTickInterval;
+    tick_timer_->start(tick_interval_);
+    if (channel_ && now >= source_check_time_) check_source(now);
+    // Each connection adds a window to the buffer.
+    if (channel_ || is_paused_) return;
+    if (const Replica* source = select_source()) connect_source(*source);
+  }
+
+  bool is_record_awaited() const { return lowest_hint_.index >= next_index_; }
+  bool is_source_local() const { return source_name_ == options_.server_name; }
+
+  // Counts ticks and not the clock, so that a pause of this process is not attributed to the source.
+  bool detect_stall() {
+    const bool is_behind = directory_.get_commit_point().index >= next_index_ || is_record_awaited();
+    const std::uint64_t received_bytes = channel_->get_received_bytes();
+    const bool is_receiving = received_bytes >= received_bytes_at_tick_ + kMinTransferBytes;
+    const bool is_stalled =
+        std::exchange(was_behind_, is_behind) && next_index_ == next_index_at_tick_ && !is_receiving && !is_paused_;
+    received_bytes_at_tick_ = received_bytes;
+    next_index_at_tick_ = next_index_;
+    stall_duration_ = is_stalled ? stall_duration_ + tick_interval_ : Duration::zero();
+    const bool is_urgent = tick_interval_ == kUrgentTickInterval && channel_->is_open();
+    const Duration urgent_timeout = std::clamp(2 * connect_duration_, kUrgentStallTimeout, kStallTimeout);
+    return stall_duration_ >= stall_factor_ * (is_urgent ? urgent_timeout : kStallTimeout);
+  }
+
+  // A log member follows its own log, and the other table servers are divided among the members.
+  std::string_view get_preferred_name() const {
+    const TopologyPtr& topology = directory_.get_topology();
+    if (!topology || contains_name(topology->log_members(), options_.server_name)) return options_.server_name;
+    const auto server = std::ranges::find(topology->servers(), options_.server_name, &proto::Server::name);
+    if (server == topology->servers().end()) return {};
+    const auto index = server - topology->servers().begin();
+    return topology->log_members(static_cast<int>(index % topology->log_members_size()));
+  }
+
+  // Returns to the preferred replica, or leaves a remote one that delivers records but lags.
+  void check_source(Instant now) {
+    const auto is_current = [&](const Replica* replica) {
+      return replica && directory_.is_log_member(*replica) && !has_trimmed(*replica) &&
+             replica->notice.commit_point().index() >= commit_index_at_check_;
+    };
+    const Replica* preferred = directory_.find_replica(get_preferred_name());
+    const Replica* source = directory_.find_replica(source_name_);
+    if (preferred != source && now >= return_time_ && is_current(preferred)) {
+      count_probe("follower_returned_to_preferred_source");
+      connect_source(*preferred);
+    } else if (source && !is_source_local() && !is_current(source) &&
+               source->notice.commit_point().index() < next_index_) {
+      count_probe("follower_source_lagged");
+      return_time_ = now + kReturnDelay;
+      if (const Replica* other = select_source(); is_current(other)) connect_source(*other);
+    }
+    schedule_source_check();
+  }
+
+  void schedule_source_check() {
+    source_check_time_ = loop_.get_time() + kSourceCheckInterval;
+    commit_index_at_check_ = directory_.get_commit_point().index;
+  }
+
+  bool has_trimmed(const Replica& replica) const {
+    return next_index_ != 0 && std::max(replica.notice.base_index(), replica.notice.unreadable_index()) >= next_index_;
+  }
+
+  // Returns 0 for a replica that cannot serve, and otherwise a higher score for a better one.
+  int score_source(const Replica& replica, bool allows_gap) const {
+    if (!replica.has_notice || replica.notice.last_index() == 0) return 0;
+    if (has_trimmed(replica)) return allows_gap && replica.notice.base_index() >= next_index_ ? 2 : 0;
+    // A removed replica never learns that the rest of its log is committed.
+    const bool is_member = directory_.is_log_member(replica);
+    const std::uint64_t end_index = is_member && options_.awaits_uncommitted_records
+                                        ? replica.notice.last_index()
+                                        : replica.notice.commit_point().index();
+    if (end_index >= next_index_ && next_index_ != 0) return 3;
+    return is_member ? 1 : 0;
+  }
+
+  const Replica* select_source() {
+    const auto& replicas = directory_.get_replicas();
+    const bool has_all_notices = std::ranges::all_of(replicas, [](auto& entry) { return entry.second.has_notice; });
+    const bool allows_gap = has_all_notices || loop_.get_time() - delivery_time_ >= kGapDelay;
+    std::vector<const Replica*> best;
+    int best_score = 1;
+    for (const auto& [address, replica] : replicas) {
+      const int score = score_source(replica, allows_gap);
+      if (score > best_score) best.clear();
+      best_score = std::max(best_score, score);
+      if (score == best_score) best.push_back(&replica);
+    }
+    if (best.size() > 1) std::erase_if(best, [&](const Replica* replica) { return replica->name == source_name_; });
+    if (best.empty()) return nullptr;
+    const auto preferred = std::ranges::find(best, get_preferred_name(), &Replica::name);
+    return preferred != best.end() && source_name_.empty() ? *preferred : best[loop_.draw_random() % best.size()];
+  }
+
+  void connect_source(const Replica& replica) {
+    schedule_source_check();
+    source_name_ = replica.name;
+    stall_duration_ = Duration::zero();
+    consumed_bytes_ = reported_bytes_ = pending_bytes_ = received_bytes_at_tick_ = 0;
+    channel_ = std::make_unique<Channel>(loop_, loop_.connect(replica.link->get_address(), Service::log),
+                                         directory_.get_identity(), kIdleTimeout, Role::server,
+                                         Channel::Handlers{
+                                             .handle_open =
+                                                 [this, start_time = loop_.get_time()] {
+                                                   connect_duration_ = loop_.get_time() - start_time;
+                                                   stall_duration_ = Duration::zero();
+                                                 },
+                                             .handle_message = std::bind_front(&Implementation::handle_message, this),
+                                             .handle_close = [this](const Error&) { handle_close(); },
+                                         });
+    proto::Message message;
+    proto::FollowRequest& request = *message.mutable_follow_request();
+    request.set_next_index(next_index_);
+    request.set_tail_bytes(options_.tail_bytes);
+    request.set_has_filter(options_.filter.has_value());
+    for (const KeyRange& range : options_.filter.value_or(std::vector<KeyRange>())) {
+      proto::KeyRange& added = *request.add_filter();
+      added.set_begin(range.begin);
+      added.set_end(range.end);
+    }
+    channel_->send_message(message);
+    send_hints();
+  }
+
+  void handle_close() {
+    channel_.reset();
+    tick_timer_->start(kHintDelay + loop_.draw_jitter(kHintDelay));
+  }
+
+  Result<void> handle_message(proto::Message& message) {
+    if (!message.has_follow_batch()) return reject_message(message);
+    proto::FollowBatch& batch = *message.mutable_follow_batch();
+    if (batch.has_base() && batch.base().point().index() >= next_index_) {
+      RETURN_IF_ERROR(validate_topology(batch.base().topology()));
+      const auto self = shared_from_this();
+      deliver_records();
+      if (is_stopped_) return {};
+      next_index_ = batch.base().point().index() + 1;
+      handlers_.handle_gap(batch.base());
+      return {};
+    }
+    for (std::string& bytes : *batch.mutable_records()) {
+      const std::size_t size = bytes.size();
+      Result<LogRecordPtr> record = LogRecord::parse(std::move(bytes));
+      RETURN_IF_ERROR(record);
+      const std::uint64_t index = (*record)->get_header().index;
+      if (index < next_index_) continue;
+      if (index > next_index_) {
+        return make_error(ErrorCode::protocol_error, "received record {}, expected {}", index, next_index_);
+      }
+      ++next_index_;
+      pending_bytes_ += size;
+      pending_records_.push_back(std::move(*record));
+      stall_factor_ = 1;
+      if (!delivery_timer_->is_pending()) delivery_timer_->start(Duration::zero());
+    }
+    return {};
+  }
+
+  void deliver_records() {
+    if (pending_records_.empty()) return;
+    const auto self = shared_from_this();
+    const std::vector<LogRecordPtr> records = std::exchange(pending_records_, {});
+    consumed_bytes_ += std::exchange(pending_bytes_, 0);
+    delivery_time_ = loop_.get_time();
+    handlers_.handle_records(records);
+    if (consumed_bytes_ - reported_bytes_ >= kProgressIntervalBytes) send_progress({});
+  }
+
+  void handle_hint_timer() {
+    if (timed_hint_index_ < next_index_ && newest_hint_.index >= next_index_) return add_commit_hint(newest_hint_);
+    send_hints();
+    if (channel_ && is_record_awaited() && !is_source_local() && tick_interval_ != kUrgentTickInterval) {
+      tick_interval_ = kUrgentTickInterval;
+      tick_timer_->start(tick_interval_);
+    }
+  }
+
+  void send_hints() {
+    if (lowest_hint_.index >= next_index_) send_progress(lowest_hint_);
+    if (newest_hint_.index >= next_index_ && newest_hint_.index != lowest_hint_.index) send_progress(newest_hint_);
+  }
+
+  void send_progress(const CommitPoint& hint) {
+    if (!channel_) return;
+    proto::Message message;
+    message.mutable_follow_progress()->set_consumed_bytes(reported_bytes_ = consumed_bytes_);
+    encode_point(hint, *message.mutable_follow_progress()->mutable_commit_hint());
+    channel_->send_message(message);
+  }
+
+  EventLoop& loop_;
+  const LogDirectory& directory_;
+  Options options_;
+  Handlers handlers_;
+  bool is_stopped_ = false;
+  bool is_paused_ = false;
+  std::uint64_t next_index_;
+  std::vector<LogRecordPtr> pending_records_;
+
+  std::unique_ptr<Channel> channel_;
+  std::string source_name_;
+  Duration connect_duration_{};
+  Instant source_check_time_;
+  std::uint64_t commit_index_at_check_ = 0;
+  Instant return_time_;
+  Instant delivery_time_;
+  std::uint64_t pending_bytes_ = 0;
+  std::uint64_t consumed_bytes_ = 0;
+  std::uint64_t reported_bytes_ = 0;
+
+  std::uint64_t next_index_at_tick_ = 0;
+  std::uint64_t received_bytes_at_tick_ = 0;
+  bool was_behind_ = false;
+  Duration stall_duration_{};
+  Duration tick_interval_ = kTickInterval;
+  int stall_factor_ = 1;
+
+  CommitPoint lowest_hint_;
+  CommitPoint newest_hint_;
+  Instant hint_time_;
+  std::uint64_t timed_hint_index_ = 0;
+
+  std::unique_ptr<Timer> tick_timer_;
+  std::unique_ptr<Timer> hint_timer_;
+  std::unique_ptr<Timer> delivery_timer_;
+};
+
+LogFollower::LogFollower(EventLoop& loop, const LogDirectory& directory, Options options, Handlers handlers)
+    : implementation_(std::make_shared<Implementation>(loop, directory, std::move(options), std::move(handlers))) {}
+
+LogFollower::~LogFollower() { implementation_->stop_following(); }
+
+void LogFollower::add_commit_hint(const CommitPoint& point) { implementation_->add_commit_hint(point); }
+
+void LogFollower::set_paused(bool is_paused) { implementation_->set_paused(is_paused); }
+
+}  // namespace tillerkv

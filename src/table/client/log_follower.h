@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/log_record.h"
+#include "table/client/log_directory.h"
+
+namespace tillerkv {
+
+// Delivers committed records in order, from whichever log replica has them. Destruction is allowed inside a handler.
+class LogFollower {
+ public:
+  struct Options {
+    // 0: start at the tail.
+    std::uint64_t next_index = 0;
+    // How far before the end of the log a stream starts at the tail, or after a gap.
+    std::uint64_t tail_bytes = 0;
+    // Ascending and disjoint ranges whose mutations are delivered; absent for all. Every record is delivered.
+    std::optional<std::vector<KeyRange>> filter;
+    // The table server that follows, if it is one. It determines the preferred source.
+    std::string server_name;
+    // Whether to wait for a member that holds the next index uncommitted, instead of accepting a gap. That member may
+    // have to be refilled first.
+    bool awaits_uncommitted_records = true;
+  };
+
+  struct Handlers {
+    // The stream continues after `base` and not at the expected index, which was 0 or is trimmed on every replica.
+    std::function<void(const proto::LogBase& base)> handle_gap;
+    // The consecutive records that arrived in one loop iteration. Flow control releases them when the call returns.
+    std::function<void(std::span<const LogRecordPtr> records)> handle_records;
+  };
+
+  LogFollower(EventLoop& loop, const LogDirectory& directory, Options options, Handlers handlers);
+  ~LogFollower();
+
+  // Reports a committed record that is needed soon. A replica that holds it advances its commit point, and a source
+  // that does not deliver it is replaced. It costs no message if the record arrives by itself.
+  void add_commit_hint(const CommitPoint& point);
+  // While paused, the follower buffers one window of records, and delivers them only before a gap.
+  void set_paused(bool is_paused);
+
+ private:
+  class Implementation;
+  std::shared_ptr<Implementation> implementation_;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,254 @@
+#include "table/client/quorum_store.h"
+
+#include "common/logging.h"
+#include "table/client/lease/election.h"
+#include "table/client/lease/latency_probe.h"
+#include "table/client/lease/log_writer.h"
+#include "table/client/log_follower.h"
+#include "table/client/reads/read_router.h"
+#include "table/client/watch_router.h"
+#include "table/placement/table_manager.h"
+
+namespace tillerkv {
+namespace {
+
+LeaseView compute_lease_view(const LogDirectory& directory) {
+  LeaseView view;
+  const TopologyPtr& topology = directory.get_topology();
+  if (!topology) return view;
+  int reachable_count = 0;
+  int vacant_count = 0;
+  std::tuple<std::uint64_t, bool, std::uint64_t> newest_standbys_rank;
+  for (const auto& [address, replica] : directory.get_replicas()) {
+    const proto::LogNotice& notice = replica.notice;
+    if (!replica.has_notice || !directory.is_log_member(replica)) continue;
+    ++reachable_count;
+    vacant_count += notice.is_vacant();
+    if (!notice.is_vacant() && !contains_name(view.holder_addresses, notice.holder_address())) {
+      view.holder_addresses.push_back(notice.holder_address());
+    }
+    // A release names the successor, so a vacant lease's list is the newest of its epoch.
+    const std::tuple rank(notice.promised_epoch(), notice.is_vacant(), notice.commit_point().index());
+    if (!notice.standbys().empty() && rank > newest_standbys_rank) {
+      newest_standbys_rank = rank;
+      view.standbys.assign(notice.standbys().begin(), notice.standbys().end());
+    }
+  }
+  view.is_reachable = reachable_count >= get_quorum_size(*topology);
+  view.is_vacant = vacant_count >= get_quorum_size(*topology);
+  return view;
+}
+
+class QuorumStore : public Store {
+ public:
+  QuorumStore(EventLoop& loop, EventLoop& planning_loop, const Identity& identity,
+              const std::vector<std::string>& seed_addresses, const StoreOptions& options, Listener& listener)
+      : loop_(loop),
+        planning_loop_(planning_loop),
+        options_(options),
+        listener_(listener),
+        directory_(loop, identity, /*is_node=*/true, seed_addresses,
+                   {.handle_change = [this] { update_view(); },
+                    .handle_link_reset = std::bind_front(&QuorumStore::handle_link_reset, this),
+                    .handle_message = std::bind_front(&QuorumStore::handle_message, this)}) {
+    holder_.set_incarnation(identity.incarnation);
+    holder_.set_address(identity.address);
+  }
+
+  const LeaseView& get_lease_view() const override { return view_; }
+  std::vector<std::string> get_node_addresses() const override { return directory_.get_node_addresses(); }
+  CommitPoint get_commit_point() const override { return directory_.get_commit_point(); }
+
+  void acquire_lease() override {
+    if (election_ || writer_) return;
+    election_ = std::make_unique<Election>(loop_, directory_, holder_, options_.lease_duration,
+                                           std::bind_front(&QuorumStore::handle_election_result, this));
+  }
+
+  void release_lease(const std::string& successor) override {
+    const std::uint64_t epoch = writer_ ? writer_->get_epoch_start().epoch : election_ ? election_->get_epoch() : 0;
+    manager_.reset();
+    writer_.reset();
+    election_.reset();
+    update_probe();
+    if (epoch == 0) return;
+    proto::Message message;
+    proto::ReleaseRequest& request = *message.mutable_release_request();
+    request.set_epoch(epoch);
+    request.set_successor(successor);
+    *request.mutable_holder() = holder_;
+    for (const auto& [address, replica] : directory_.get_replicas()) replica.link->send_message(message);
+  }
+
+  void append_batch(std::string_view entries, Version last_version, std::uint64_t history_time_ms) override {
+    writer_->append_batch(entries, last_version, history_time_ms);
+  }
+  std::uint64_t confirm_lease() override { return writer_->request_round(); }
+  void set_standbys(std::vector<std::string> addresses) override { writer_->set_standbys(std::move(addresses)); }
+  const std::string& get_throttle_reason() const override {
+    if (probe_->is_holding_batches()) return probe_throttle_reason_;
+    const CommitPacer& pacer = writer_->get_pacer();
+    return pacer.should_wait(loop_.get_time()) ? pacer.get_reason() : manager_->get_throttle_reason();
+  }
+  bool needs_history_time() const override { return manager_ && manager_->has_pending_moves(); }
+  std::optional<Error> find_write_error() const override {
+    const std::optional<Error> error = writer_->find_write_error();
+    return error || !manager_ ? error : manager_->find_write_error();
+  }
+  Result<void> execute_admin(const proto::AdminRequest& request) override { return manager_->execute_admin(request); }
+
+  const proto::RestoreState& get_restore_state() const override {
+    const TopologyPtr& topology = writer_ ? writer_->get_topology() : directory_.get_topology();
+    return topology ? topology->restore() : proto::RestoreState::default_instance();
+  }
+
+  void follow_log(std::size_t tail_bytes) override {
+    get_router();
+    follower_ = std::make_unique<LogFollower>(
+        loop_, directory_, LogFollower::Options{.tail_bytes = tail_bytes},
+        LogFollower::Handlers{
+            .handle_gap = [this](const proto::LogBase& base) { listener_.handle_log_gap(get_base_header(base)); },
+            .handle_records = std::bind_front(&Listener::handle_log_records, &listener_)});
+    if (manager_) follower_->add_commit_hint(writer_->get_commit_point());
+    update_probe();
+  }
+
+  void stop_following() override {
+    follower_.reset();
+    update_probe();
+  }
+
+  Duration get_latency() const override { return probe_ ? probe_->get_latency() : Duration::zero(); }
+
+  void read_rows(proto::ReadRequest request, ReadCallback callback) override {
+    get_router().read_rows(std::move(request), std::move(callback));
+  }
+  void pin_version(Version version) override { get_router().pin_version(version); }
+  Result<std::uint64_t> add_watch(const KeyRange& range, WatchCallback callback) override {
+    return watches_.add_watch(range, std::move(callback));
+  }
+  void cancel_watch(std::uint64_t id) override { watches_.cancel_watch(id); }
+
+  void describe_store(proto::NodeStatus& status) const override {
+    status.set_election_obstacle(election_obstacle_);
+    if (manager_) {
+      const std::string& reason = manager_->get_throttle_reason();
+      status.set_throttle_reason(reason.empty() ? writer_->get_pacer().get_reason() : reason);
+    }
+    const TopologyPtr& topology = directory_.get_topology();
+    if (!topology) {
+      status.set_election_obstacle("no reachable table server holds a log; `tillerkv init` creates a cluster");
+      for (const proto::Server& server : directory_.get_present_servers()) *status.add_servers() = server;
+      return;
+    }
+    if (!view_.is_reachable) status.set_election_obstacle("this node reaches no quorum of the log replicas");
+    *status.mutable_topology() = *topology;
+    *status.mutable_servers() = topology->servers();
+    for (proto::Server& server : *status.mutable_servers()) server.set_address(directory_.find_address(server.name()));
+  }
+
+ private:
+  // Created on demand: a node that never follows the log needs no second set of connections to the shard replicas.
+  ReadRouter& get_router() { return router_ ? *router_ : router_.emplace(loop_, directory_); }
+
+  void update_view() {
+    LeaseView view = compute_lease_view(directory_);
+    if (view == view_) return;
+    view_ = std::move(view);
+    if (!view_.is_vacant) election_obstacle_.clear();
+    listener_.handle_view_change();
+  }
+
+  void update_probe() {
+    if (!follower_ && !writer_) {
+      probe_.reset();
+    } else if (!probe_) {
+      probe_ = std::make_unique<LatencyProbe>(loop_, directory_,
+                                              [this] { return writer_ ? writer_->get_uncommitted_bytes() : 0; });
+    }
+  }
+
+  void handle_link_reset(const std::string& name) {
+    if (election_) election_->handle_link_reset(name);
+    if (writer_) writer_->handle_link_reset(name);
+  }
+
+  Result<void> handle_message(const std::string& name, proto::Message& message) {
+    switch (message.body_case()) {
+      case proto::Message::kAppendReply:
+        if (writer_) writer_->handle_append_reply(name, message.append_reply());
+        return {};
+      case proto::Message::kFetchReply:
+        return writer_ ? writer_->handle_fetch_reply(*message.mutable_fetch_reply()) : Result<void>();
+      case proto::Message::kLogStatus:
+        if (election_) election_->handle_status(name, *message.mutable_log_status());
+        return {};
+      case proto::Message::kPing:
+        if (probe_) probe_->handle_reply(message.ping());
+        return {};
+      default:
+        return reject_message(message);
+    }
+  }
+
+  void handle_election_result(const Result<ElectionResult>& result) {
+    if (!result) {
+      election_obstacle_ = result.error().message;
+      LOG_DEBUG("election failed: {}", election_obstacle_);
+      release_lease("");
+      return listener_.handle_lease_end();
+    }
+    election_.reset();
+    writer_ = std::make_unique<LogWriter>(
+        loop_, directory_, holder_, options_, *result,
+        LogWriter::Handlers{.handle_progress = [this] { handle_writer_progress(); },
+                            .handle_failure = [this](const std::string& reason) { handle_writer_failure(reason); }});
+    writer_->set_standbys(view_.list_inherited_standbys(holder_.address()));
+    update_probe();
+  }
+
+  // Each listener call may release the lease.
+  void handle_writer_progress() {
+    if (!manager_) {
+      manager_ = std::make_unique<TableManager>(loop_, planning_loop_, directory_, *writer_, options_.management);
+      if (follower_) follower_->add_commit_hint(writer_->get_commit_point());
+      listener_.handle_lease_acquired(RecordHeader(writer_->get_epoch_start()));
+    }
+    if (writer_) listener_.handle_commit(writer_->get_commit_point());
+    if (writer_) listener_.handle_confirmation(writer_->get_confirmed_round());
+  }
+
+  void handle_writer_failure(const std::string& reason) {
+    LOG_WARNING("giving up epoch {}: {}", writer_->get_epoch_start().epoch, reason);
+    election_obstacle_ = reason;
+    release_lease("");
+    listener_.handle_lease_end();
+  }
+
+  EventLoop& loop_;
+  EventLoop& planning_loop_;
+  StoreOptions options_;
+  Listener& listener_;
+  proto::Holder holder_;
+  LogDirectory directory_;
+  std::optional<ReadRouter> router_;
+  WatchRouter watches_{loop_, directory_};
+  LeaseView view_;
+  std::string election_obstacle_;
+  const std::string probe_throttle_reason_ = "the leader measures its round trip to the log replicas";
+  std::unique_ptr<Election> election_;
+  std::unique_ptr<LogWriter> writer_;
+  std::unique_ptr<TableManager> manager_;
+  std::unique_ptr<LogFollower> follower_;
+  std::unique_ptr<LatencyProbe> probe_;
+};
+
+}  // namespace
+
+std::unique_ptr<Store> create_quorum_store(EventLoop& loop, EventLoop& planning_loop, const Identity& identity,
+                                           const std::vector<std::string>& seed_addresses, const StoreOptions& options,
+                                           Store::Listener& listener) {
+  return std::make_unique<QuorumStore>(loop, planning_loop, identity, seed_addresses, options, listener);
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,103 @@
+#include "table/client/reads/endpoint_pool.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr int kHedgeLatencyFactor = 3;
+constexpr Duration kMaxAdaptiveHedgeDelay = 200ms;
+constexpr Duration kIncomingPenalty = 1h;
+constexpr Duration kSuspectPenalty = 1min;
+
+}  // namespace
+
+EndpointPool::EndpointPool(EventLoop& loop, const LogDirectory& directory, const ReadRouterOptions& options,
+                           ShardEndpoint::Handlers handlers)
+    : loop_(loop),
+      directory_(directory),
+      options_(options),
+      handlers_(std::move(handlers)),
+      rank_(static_cast<std::uint16_t>(loop.draw_random())),
+      hedge_delay_(options.min_hedge_delay) {}
+
+const RouteTable* EndpointPool::refresh_routes() {
+  if (directory_.get_topology() != topology_) {
+    topology_ = directory_.get_topology();
+    routes_.emplace(*topology_);
+    groups_.clear();
+    for (const RouteTable::Group& names : routes_->get_groups()) {
+      Group& group = groups_.emplace_back();
+      add_endpoints(names.replicas, group);
+      group.replica_count = group.endpoints.size();
+      add_endpoints(names.incoming, group);
+    }
+  }
+  return routes_ ? &*routes_ : nullptr;
+}
+
+void EndpointPool::add_endpoints(const std::vector<std::string>& names, Group& group) {
+  const Identity& identity = directory_.get_identity();
+  for (const std::string& name : names) {
+    const auto [entry, is_new] = endpoints_.try_emplace(name, loop_, identity, handlers_);
+    if (is_new && name != options_.excluded_server) entry->second.set_address(directory_.find_address(name));
+    group.endpoints.push_back(&entry->second);
+  }
+}
+
+void EndpointPool::refresh_addresses() {
+  const std::vector<std::string> nodes = directory_.get_node_addresses();
+  const auto own_entry = std::ranges::find(nodes, directory_.get_identity().address);
+  if (own_entry != nodes.end()) rank_ = own_entry - nodes.begin();
+  for (auto& [name, endpoint] : endpoints_) {
+    if (name == options_.excluded_server) continue;
+    if (!find_server(*topology_, name)) {
+      endpoint.set_address("");
+    } else if (!endpoint.is_open() || endpoint.is_suspect()) {
+      endpoint.set_address(directory_.find_address(name));
+    }
+  }
+}
+
+ShardEndpoint* EndpointPool::select_endpoint(std::size_t group_index, std::span<ShardEndpoint* const> excluded,
+                                             Instant now) const {
+  const Group& group = groups_[group_index];
+  const std::size_t preferred_index = (rank_ + group_index) % group.replica_count;
+  ShardEndpoint* selected = nullptr;
+  Duration lowest_cost = Duration::max();
+  for (std::size_t index = 0; index < group.endpoints.size(); ++index) {
+    ShardEndpoint* endpoint = group.endpoints[index];
+    if (!endpoint->is_open() || std::ranges::find(excluded, endpoint) != excluded.end()) continue;
+    Duration cost = endpoint->estimate_delay(now);
+    if (index != preferred_index) cost += options_.affinity_margin;
+    if (index >= group.replica_count) cost += kIncomingPenalty;
+    if (endpoint->is_suspect()) cost += kSuspectPenalty;
+    if (cost < lowest_cost) {
+      lowest_cost = cost;
+      selected = endpoint;
+    }
+  }
+  return selected;
+}
+
+bool EndpointPool::contains_all_replicas(std::size_t group_index, std::span<ShardEndpoint* const> endpoints) const {
+  const Group& group = groups_[group_index];
+  const auto own_entry = endpoints_.find(options_.excluded_server);
+  const ShardEndpoint* own_endpoint = own_entry == endpoints_.end() ? nullptr : &own_entry->second;
+  return std::ranges::all_of(std::span(group.endpoints).first(group.replica_count), [&](const ShardEndpoint* replica) {
+    return replica == own_endpoint || std::ranges::find(endpoints, replica) != endpoints.end();
+  });
+}
+
+void EndpointPool::send_probes(const CommitPoint& point, Instant now) {
+  Duration lowest_latency = kMaxAdaptiveHedgeDelay / kHedgeLatencyFactor;
+  for (const auto& [name, endpoint] : endpoints_) {
+    if (endpoint.is_open()) lowest_latency = std::min(lowest_latency, endpoint.get_latency());
+  }
+  hedge_delay_ = std::max(options_.min_hedge_delay, kHedgeLatencyFactor * lowest_latency);
+  for (auto& [name, endpoint] : endpoints_) endpoint.send_probe(point, hedge_delay_, now);
+}
+
+void EndpointPool::broadcast_message(const proto::Message& message) {
+  for (auto& [name, endpoint] : endpoints_) endpoint.send_message(message);
+}
+
+}  // namespace tillerkv

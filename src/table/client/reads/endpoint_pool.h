@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "table/client/log_directory.h"
+#include "table/client/reads/read_router_options.h"
+#include "table/client/reads/route_table.h"
+#include "table/client/reads/shard_endpoint.h"
+
+namespace tillerkv {
+
+// The endpoints of all shard replicas, and the choice among them. Endpoints are never
+// destroyed, so a pointer to one stays valid.
+class EndpointPool {
+ public:
+  EndpointPool(EventLoop& loop, const LogDirectory& directory, const ReadRouterOptions& options,
+               ShardEndpoint::Handlers handlers);
+
+  // Adopts the directory's topology. Returns null if there is none yet. Calls no handler.
+  const RouteTable* refresh_routes();
+  // The index of the adopted topology, to which group indexes refer.
+  std::uint64_t get_topology_index() const { return topology_ ? topology_->index() : 0; }
+  // Follows changes of addresses and of the node list. May call handle_loss.
+  void refresh_addresses();
+
+  // Returns the open endpoint of the group that should answer first and is not in `excluded`, or null.
+  ShardEndpoint* select_endpoint(std::size_t group_index, std::span<ShardEndpoint* const> excluded, Instant now) const;
+  // Ignores excluded_server.
+  bool contains_all_replicas(std::size_t group_index, std::span<ShardEndpoint* const> endpoints) const;
+  void send_probes(const CommitPoint& point, Instant now);
+  Duration get_hedge_delay() const { return hedge_delay_; }
+  void broadcast_message(const proto::Message& message);
+
+ private:
+  struct Group {
+    std::vector<ShardEndpoint*> endpoints;  // Replicas, then incoming servers.
+    std::size_t replica_count = 0;
+  };
+
+  void add_endpoints(const std::vector<std::string>& names, Group& group);
+
+  EventLoop& loop_;
+  const LogDirectory& directory_;
+  ReadRouterOptions options_;
+  ShardEndpoint::Handlers handlers_;
+  std::map<std::string, ShardEndpoint> endpoints_;
+  TopologyPtr topology_;
+  std::optional<RouteTable> routes_;
+  std::vector<Group> groups_;
+  // The position among the nodes, which spreads their preferred replicas evenly. Random in other processes.
+  std::size_t rank_;
+  Duration hedge_delay_;
+};
+
+}  // namespace tillerkv

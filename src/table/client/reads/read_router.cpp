@@ -1,0 +1,385 @@
+#include "table/client/reads/read_router.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <queue>
+
+#include "common/test_hooks.h"
+#include "table/client/reads/endpoint_pool.h"
+#include "table/client/reads/split_read.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kDefaultTimeout = 10s;
+constexpr Duration kCheckInterval = 2ms;
+constexpr Duration kMaintenanceInterval = 20ms;
+constexpr int kTicksPerAddressRefresh = 10;
+constexpr Duration kMaxRetryDelay = 100ms;
+// How long a definite refusal by some replicas waits for the reply of a silent one.
+constexpr Duration kRefusalDelay = 100ms;
+// The same for transaction_too_old, which a replica that has restarted can return for versions that the others
+// hold. It exceeds the time for which a replica that is behind delays its reply.
+constexpr Duration kTooOldDelay = 1s;
+
+// Limits hedges to a share of the reads. The capacity covers the reads that are in flight when a replica pauses.
+class HedgeBudget {
+ public:
+  void add_read() { add_tokens(kTokensPerRead); }
+  void add_tick() { add_tokens(kTokensPerTick); }
+  // A large reply that lost against another costs as much as many small ones.
+  void charge_unused_reply(std::size_t reply_bytes) {
+    tokens_ = std::max(0.0, tokens_ - static_cast<double>(reply_bytes) / kBytesPerToken);
+  }
+  bool take_token() {
+    if (tokens_ < 1) return false;
+    tokens_ -= 1;
+    return true;
+  }
+
+ private:
+  static constexpr double kCapacity = 4096;
+  static constexpr double kTokensPerRead = 0.05;
+  static constexpr double kTokensPerTick = 2;
+  static constexpr double kBytesPerToken = 16'384;
+
+  void add_tokens(double count) { tokens_ = std::min(kCapacity, tokens_ + count); }
+
+  double tokens_ = kCapacity;
+};
+
+proto::ReadReply create_error_reply(const Error& error) {
+  proto::ReadReply reply;
+  encode_error(error, *reply.mutable_error());
+  return reply;
+}
+
+}  // namespace
+
+class ReadRouter::Implementation {
+ public:
+  Implementation(EventLoop& loop, const LogDirectory& directory, const ReadRouterOptions& options)
+      : loop_(loop),
+        directory_(directory),
+        options_(options),
+        pool_(loop, directory, options,
+              {.handle_reply = [this](ShardEndpoint& source, proto::ReadReply& reply) { handle_reply(source, reply); },
+               .handle_loss = [this](ShardEndpoint& source, std::uint64_t id) { handle_loss(source, id); }}),
+        check_timer_(loop.create_timer([this] { check_due_reads(); })),
+        rejection_timer_(loop.create_timer([this] { deliver_rejections(); })),
+        maintenance_timer_(loop.create_timer([this] { run_maintenance(); })) {
+    maintenance_timer_->start(Duration::zero());
+  }
+
+  void read_rows(proto::ReadRequest&& request, Callback&& callback) {
+    if (reads_.size() >= options_.max_pending_count || pending_bytes_ >= options_.max_pending_bytes) {
+      count_probe("read_router_overloaded");
+      rejected_callbacks_.push_back(std::move(callback));
+      return rejection_timer_->start(Duration::zero());
+    }
+    hedge_budget_.add_read();
+    const Instant now = loop_.get_time();
+    const Duration timeout = request.timeout_ms() ? std::chrono::milliseconds(request.timeout_ms()) : kDefaultTimeout;
+    start_read(std::move(request), std::move(callback), now + timeout, now);
+  }
+
+  void pin_version(Version version) {
+    proto::Message message;
+    message.mutable_pin_request()->set_version(version);
+    pool_.broadcast_message(message);
+  }
+
+ private:
+  using Endpoints = absl::InlinedVector<ShardEndpoint*, 4>;
+
+  struct Read {
+    std::uint64_t id = 0;
+    proto::Message message;
+    Callback callback;
+    std::size_t request_bytes = 0;
+    Instant deadline;
+    Instant check_time;
+    // group_index is valid for this topology.
+    std::uint64_t topology_index = 0;
+    std::size_t group_index = 0;
+    Endpoints awaited;                            // They have the request and have not replied.
+    Endpoints tried;                              // Those, and the ones that refused it in this round.
+    std::vector<ShardEndpoint*> without_version;  // They have replied transaction_too_old.
+    Duration retry_delay = kCheckInterval;
+    std::unique_ptr<Error> refusal;  // The most definite one so far.
+    Instant refusal_time;
+    Instant catch_up_deadline;  // Until then, a replica that reported being behind may still serve the read.
+  };
+
+  void start_read(proto::ReadRequest&& request, Callback&& callback, Instant deadline, Instant now) {
+    const std::uint64_t id = ++last_id_;
+    Read& read = *(reads_[id] = std::make_unique<Read>());
+    read.id = id;
+    read.callback = std::move(callback);
+    read.deadline = deadline;
+    read.request_bytes = request.keys().size();
+    for (const auto& range : request.ranges()) read.request_bytes += range.begin().size() + range.end().size();
+    pending_bytes_ += read.request_bytes;
+    request.set_id(id);
+    *read.message.mutable_read_request() = std::move(request);
+    if (route_read(read, now) && !send_read(read, now)) schedule_retry(read, now);
+  }
+
+  std::unique_ptr<Read> remove_read(const Read& read) {
+    pending_bytes_ -= read.request_bytes;
+    return std::move(reads_.extract(read.id).mapped());
+  }
+
+  void fail_read(const Read& read, const Error& error) {
+    proto::ReadReply reply = create_error_reply(error);
+    encode_point(newest_point_, *reply.mutable_known_point());
+    remove_read(read)->callback(reply);
+  }
+
+  // Finds the group of `read` in the newest topology. Returns false if `read` was postponed or replaced by its parts.
+  bool route_read(Read& read, Instant now) {
+    const RouteTable* routes = pool_.refresh_routes();
+    if (!routes) {
+      schedule_retry(read, now);
+      return false;
+    }
+    if (read.topology_index == pool_.get_topology_index()) return true;
+    const std::optional<std::size_t> group_index = routes->find_single_group(read.message.read_request());
+    if (!group_index) {
+      split_read(remove_read(read), *routes, now);
+      return false;
+    }
+    read.topology_index = pool_.get_topology_index();
+    read.group_index = *group_index;
+    return true;
+  }
+
+  void split_read(std::unique_ptr<Read> read, const RouteTable& routes, Instant now) {
+    proto::ReadRequest& request = *read->message.mutable_read_request();
+    const Instant deadline = read->deadline;
+    if (request.version() == 0) {
+      advance_known_point(request);
+      if (request.known_point().version() == 0) return discover_version(std::move(read), now);
+      request.set_version(request.known_point().version());
+    }
+    struct Merge {
+      SplitRead split;
+      Callback callback;  // Null after a part has failed.
+    };
+    const auto merge = std::make_shared<Merge>(Merge{SplitRead(routes, request), std::move(read->callback)});
+    std::size_t part_index = 0;
+    for (proto::ReadRequest& part : merge->split.take_parts()) {
+      Callback callback = [merge, index = part_index++](proto::ReadReply& reply) {
+        if (!merge->callback) return;
+        if (reply.has_error()) return std::exchange(merge->callback, nullptr)(reply);
+        if (!merge->split.add_reply(index, reply)) return;
+        proto::ReadReply merged = merge->split.merge_replies();
+        merge->callback(merged);
+      };
+      start_read(std::move(part), std::move(callback), deadline, now);
+    }
+  }
+
+  void advance_known_point(proto::ReadRequest& request) {
+    newest_point_.advance_to(directory_.get_commit_point());
+    if (newest_point_.index > request.known_point().index())
+      encode_point(newest_point_, *request.mutable_known_point());
+  }
+
+  bool is_version_committed(const Read& read) const {
+    const proto::ReadRequest& request = read.message.read_request();
+    return request.version() <= std::max(request.known_point().version(), newest_point_.version);
+  }
+
+  // Obtains a version for the parts of `read` from an empty read.
+  void discover_version(std::unique_ptr<Read> read, Instant now) {
+    count_probe("read_version_discovered");
+    const Instant deadline = read->deadline;
+    Callback callback = [this, read = std::move(read)](proto::ReadReply& reply) {
+      if (reply.has_error()) return read->callback(reply);
+      *read->message.mutable_read_request()->mutable_known_point() = reply.known_point();
+      start_read(std::move(*read->message.mutable_read_request()), std::move(read->callback), read->deadline,
+                 loop_.get_time());
+    };
+    start_read({}, std::move(callback), deadline, now);
+  }
+
+  // Returns false if every open endpoint was tried in this round.
+  bool send_read(Read& read, Instant now) {
+    ShardEndpoint* endpoint = pool_.select_endpoint(read.group_index, read.tried, now);
+    if (!endpoint) return false;
+    proto::ReadRequest& request = *read.message.mutable_read_request();
+    if (request.version() > request.known_point().version()) advance_known_point(request);
+    request.set_timeout_ms(std::max<std::int64_t>(1, to_milliseconds(read.deadline - now)));
+    read.tried.push_back(endpoint);
+    read.awaited.push_back(endpoint);
+    endpoint->send_read(read.message, now);
+    schedule_check(read, now + pool_.get_hedge_delay());
+    return true;
+  }
+
+  void schedule_check(Read& read, Instant time) {
+    read.check_time = std::min(time, read.deadline);
+    checks_.emplace(read.check_time, read.id);
+    if (!check_timer_->is_pending()) check_timer_->start(kCheckInterval);
+  }
+
+  // Starts a new round after a delay, in which the replicas that refused are asked again.
+  void schedule_retry(Read& read, Instant now) {
+    read.tried = read.awaited;
+    schedule_check(read, now + read.retry_delay);
+    read.retry_delay = std::min(2 * read.retry_delay, kMaxRetryDelay);
+  }
+
+  Read* find_read(std::uint64_t id) const {
+    const auto entry = reads_.find(id);
+    return entry == reads_.end() ? nullptr : entry->second.get();
+  }
+
+  void handle_reply(ShardEndpoint& source, proto::ReadReply& reply) {
+    newest_point_.advance_to(decode_point(reply.known_point()));
+    Read* read = find_read(reply.id());
+    if (!read) return hedge_budget_.charge_unused_reply(reply.ByteSizeLong());
+    if (!reply.has_error()) return remove_read(*read)->callback(reply);
+    count_probe("read_refused");
+    const Instant now = loop_.get_time();
+    const Error error = decode_error(reply.error());
+    if (error.code == ErrorCode::transaction_too_old) add_endpoint_without_version(*read, source);
+    if (reply.is_before_copy()) return handle_refusal_before_copy(*read, source, error, now);
+    if (error.code != ErrorCode::transaction_too_old && error.code != ErrorCode::future_version) {
+      source.mark_suspect(now);
+    }
+    if (error.code == ErrorCode::future_version) read->catch_up_deadline = now + kTooOldDelay;
+    // A replica that is behind a committed version replies `unavailable`. So does a failed one, which gets one delay.
+    if (error.code == ErrorCode::unavailable && read->catch_up_deadline == Instant()) {
+      read->catch_up_deadline = now + kTooOldDelay;
+    }
+    if (!read->refusal || rank_refusal(*read, error) > rank_refusal(*read, *read->refusal)) {
+      read->refusal = std::make_unique<Error>(error);
+      read->refusal_time = now;
+    }
+    replace_attempt(*read, source, now);
+  }
+
+  static void add_endpoint_without_version(Read& read, ShardEndpoint& source) {
+    if (std::ranges::find(read.without_version, &source) == read.without_version.end())
+      read.without_version.push_back(&source);
+  }
+
+  // The refusal says nothing about the other replicas, however long they stay silent.
+  void handle_refusal_before_copy(Read& read, ShardEndpoint& source, const Error& error, Instant now) {
+    if (!route_read(read, now)) return;
+    if (pool_.contains_all_replicas(read.group_index, read.without_version)) return fail_read(read, error);
+    replace_attempt(read, source, now);
+  }
+
+  void handle_loss(ShardEndpoint& source, std::uint64_t id) {
+    count_probe("read_connection_lost");
+    if (Read* read = find_read(id)) replace_attempt(*read, source, loop_.get_time());
+  }
+
+  void replace_attempt(Read& read, ShardEndpoint& source, Instant now) {
+    read.awaited.erase(std::remove(read.awaited.begin(), read.awaited.end(), &source), read.awaited.end());
+    if (route_read(read, now) && !send_read(read, now)) end_round(read, now);
+  }
+
+  // Returns 0 for a refusal that the caller never sees, and more for a more definite one.
+  int rank_refusal(const Read& read, const Error& error) const {
+    if (error.code == ErrorCode::transaction_too_old) return 3;
+    if (error.code == ErrorCode::future_version) return is_version_committed(read) ? 0 : 2;
+    return error.code == ErrorCode::overloaded ? 1 : 0;
+  }
+
+  // Called when no endpoint is left to try.
+  void end_round(Read& read, Instant now) {
+    if (!read.refusal || rank_refusal(read, *read.refusal) == 0) return schedule_retry(read, now);
+    const bool is_too_old = read.refusal->code == ErrorCode::transaction_too_old;
+    if (is_too_old && now < read.catch_up_deadline) return schedule_retry(read, now);
+    const Instant failure_time = read.refusal_time + (is_too_old ? kTooOldDelay : kRefusalDelay);
+    if (read.awaited.empty() || now >= failure_time) return fail_read(read, *read.refusal);
+    schedule_check(read, failure_time);
+  }
+
+  void check_read(Read& read, Instant now) {
+    if (now >= read.deadline) {
+      if (read.refusal && rank_refusal(read, *read.refusal) > 0) return fail_read(read, *read.refusal);
+      return fail_read(read,
+                       format_error(ErrorCode::timeout, "no shard replica served the read at version {} in time{}{}",
+                                    read.message.read_request().version(), read.refusal ? ": " : "",
+                                    read.refusal ? read.refusal->message : ""));
+    }
+    if (!route_read(read, now)) return;
+    if (!read.awaited.empty()) {
+      // Every replica delays a version that is not known to exist.
+      if (is_version_committed(read)) read.awaited.back()->mark_suspect(now);
+      if (pool_.select_endpoint(read.group_index, read.tried, now)) {
+        if (!hedge_budget_.take_token()) return schedule_retry(read, now);
+        count_probe("read_hedged");
+      }
+    }
+    if (!send_read(read, now)) end_round(read, now);
+  }
+
+  void check_due_reads() {
+    const Instant now = loop_.get_time();
+    while (!checks_.empty()) {
+      const auto [time, id] = checks_.top();
+      Read* read = find_read(id);
+      const bool is_current = read && read->check_time == time;
+      if (is_current && time > now) break;
+      checks_.pop();
+      if (is_current) check_read(*read, now);
+    }
+    if (!checks_.empty()) check_timer_->start(kCheckInterval);
+  }
+
+  void deliver_rejections() {
+    for (Callback& callback : std::exchange(rejected_callbacks_, {})) {
+      proto::ReadReply reply = create_error_reply(
+          format_error(ErrorCode::overloaded, "pending reads exceed max_pending_count={} or max_pending_bytes={}",
+                       options_.max_pending_count, options_.max_pending_bytes));
+      callback(reply);
+    }
+  }
+
+  void run_maintenance() {
+    maintenance_timer_->start(kMaintenanceInterval);
+    hedge_budget_.add_tick();
+    if (!pool_.refresh_routes()) return;
+    if (tick_count_++ % kTicksPerAddressRefresh == 0) pool_.refresh_addresses();
+    pool_.send_probes(newest_point_, loop_.get_time());
+  }
+
+  using Check = std::pair<Instant, std::uint64_t>;
+
+  EventLoop& loop_;
+  const LogDirectory& directory_;
+  ReadRouterOptions options_;
+  EndpointPool pool_;
+  absl::flat_hash_map<std::uint64_t, std::unique_ptr<Read>> reads_;
+  // An entry is obsolete unless its time is the check_time of a pending read.
+  std::priority_queue<Check, std::vector<Check>, std::greater<>> checks_;
+  std::vector<Callback> rejected_callbacks_;
+  std::size_t pending_bytes_ = 0;
+  std::uint64_t last_id_ = 0;
+  std::uint64_t tick_count_ = 0;
+  CommitPoint newest_point_;  // From table servers only: a request's point may come from a client.
+  HedgeBudget hedge_budget_;
+  std::unique_ptr<Timer> check_timer_;
+  std::unique_ptr<Timer> rejection_timer_;
+  std::unique_ptr<Timer> maintenance_timer_;
+};
+
+ReadRouter::ReadRouter(EventLoop& loop, const LogDirectory& directory, const ReadRouterOptions& options)
+    : implementation_(std::make_unique<Implementation>(loop, directory, options)) {}
+
+ReadRouter::~ReadRouter() = default;
+
+void ReadRouter::read_rows(proto::ReadRequest request, Callback callback) {
+  implementation_->read_rows(std::move(request), std::move(callback));
+}
+
+void ReadRouter::pin_version(Version version) { implementation_->pin_version(version); }
+
+}  // namespace tillerkv

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "client.pb.h"
+#include "table/client/log_directory.h"
+#include "table/client/reads/read_router_options.h"
+
+namespace tillerkv {
+
+// Sends reads to shard replicas: splits a request by shard, selects replicas, hedges and retries. Needs no leader.
+class ReadRouter {
+ public:
+  // May move from `reply`, and may start other reads. Must not destroy the router.
+  using Callback = std::move_only_function<void(proto::ReadReply& reply)>;
+
+  // `directory` supplies the topology and the addresses, and may have neither yet.
+  ReadRouter(EventLoop& loop, const LogDirectory& directory, const ReadRouterOptions& options = {});
+  // Discards the pending callbacks.
+  ~ReadRouter();
+
+  // Calls `callback` once, within about request.timeout_ms and never from inside this call. `request` is valid, and
+  // its id is ignored. All of the reply is read at one version. Its errors are transaction_too_old, future_version,
+  // overloaded and timeout.
+  void read_rows(proto::ReadRequest request, Callback callback);
+  // Passes a PinRequest to every table server.
+  void pin_version(Version version);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tillerkv

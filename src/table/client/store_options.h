@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstddef>
+
+#include "common/time.h"
+#include "table/placement/management_options.h"
+
+namespace tillerkv {
+
+struct StoreOptions {
+  // Must equal the log replicas' value for a prompt failover. Safety does not depend on it.
+  Duration lease_duration = 300ms;
+  // Committed records that the lease holder keeps in memory for a lagging log replica.
+  std::size_t retained_log_bytes = std::size_t{32} << 20;
+  // Unacknowledged bytes to one log replica.
+  std::size_t replica_window_bytes = std::size_t{8} << 20;
+  // The part of them that may be committed already, which is what a replica receives to catch up. It is small, so that
+  // no burst delays the quorum on a shared link or disk, and doubles every 0.5 s while it is the limit.
+  std::size_t catch_up_window_bytes = std::size_t{512} << 10;
+  ManagementOptions management;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,75 @@
+// The input of the planning functions, which are pure: what the lease holder knows about the table servers.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/topology.h"
+#include "shard.pb.h"
+#include "table/placement/management_options.h"
+
+namespace tillerkv {
+
+struct ServerView {
+  // The open connection has delivered a status.
+  bool is_connected = false;
+  // Connected, without an error, and within max_apply_lag_bytes.
+  bool is_healthy = false;
+  bool is_log_current = false;
+  // It reports out_of_space. That is an outage, but it still serves reads and copies.
+  bool is_disk_full = false;
+  // Its free disk space has halved within the last one to two minutes.
+  bool is_disk_filling = false;
+  // For how long the server has been disconnected or has reported an error. Starts at 0 under a new lease.
+  Duration outage_duration{};
+  // The last value reported under this lease, possibly on a closed connection; otherwise 0.
+  std::uint64_t flushed_index = 0;
+  // The last status with shards, in ascending order, from the open connection; otherwise null.
+  std::shared_ptr<const proto::ShardStatus> status;
+  // The address of the open connection.
+  std::string address;
+};
+
+struct ShardUsage {
+  bool is_known = false;  // Some replica holds the whole shard and has measured it.
+  // The median of the replicas, whose sizes differ by what their compactions have not yet removed.
+  std::uint64_t size_bytes = 0;
+  std::uint64_t load = 0;     // Operations per second, averaged over the replicas.
+  double sustained_load = 0;  // The same over about 20 s.
+  std::string size_split_key;
+  std::string load_split_key;
+  // Set by mark_oversized_shards. The shard is about to be split, and its parts should be placed separately.
+  bool is_oversized = false;
+};
+
+struct ClusterView {
+  ManagementOptions options;
+  TopologyPtr topology;
+  std::map<std::string, ServerView, std::less<>> servers;
+  // The servers, in the topology or not, that are connected to a log replica.
+  std::vector<proto::Server> present_servers;
+  // For how long each shard has had its range under this lease.
+  std::vector<Duration> shard_ages;
+  // No log replica is known to have discarded a record after this one.
+  std::uint64_t trim_index = 0;
+
+  // Returns a disconnected server for an unknown `name`.
+  const ServerView& get_server(std::string_view name) const;
+  // Returns null unless server `name` has reported the shard for this topology on its open connection.
+  const proto::ShardReport* find_report(std::string_view name, int shard_index) const;
+  bool has_durable_copy(std::string_view name, int shard_index) const;
+  std::vector<ShardUsage> compute_shard_usage() const;
+
+  bool is_down(std::string_view name) const { return get_server(name).outage_duration >= options.connection_timeout; }
+  bool is_dead(std::string_view name) const { return get_server(name).outage_duration >= options.dead_server_timeout; }
+  bool can_serve_reads(std::string_view name) const { return !is_down(name) || get_server(name).is_disk_full; }
+  bool is_draining(std::string_view name) const;
+  // True if the server must transfer its shards to others and must not receive any.
+  bool is_leaving(std::string_view name) const { return is_dead(name) || is_draining(name); }
+  // True if the server can receive a shard or the log now.
+  bool is_eligible(std::string_view name) const { return get_server(name).is_healthy && !is_draining(name); }
+};
+
+}  // namespace tillerkv

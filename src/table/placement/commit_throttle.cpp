@@ -1,0 +1,61 @@
+#include "table/placement/commit_throttle.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+namespace tillerkv {
+
+void CommitThrottle::set_topology(const proto::Topology& topology) {
+  std::set<std::set<std::string_view>> name_sets;
+  for (const proto::Shard& shard : topology.shards())
+    name_sets.emplace(shard.replicas().begin(), shard.replicas().end());
+  replica_sets_.clear();
+  for (const auto& names : name_sets) {
+    auto& replicas = replica_sets_.emplace_back();
+    for (const std::string_view name : names) replicas.emplace_back(servers_.try_emplace(std::string(name)).first);
+  }
+}
+
+void CommitThrottle::record_progress(const std::string& name, std::uint64_t applied_index,
+                                     std::int64_t committed_offset) {
+  Progress& server = servers_[name];
+  const std::int64_t applied_offset = history_.estimate_offset(applied_index);
+  // The backlog of earlier leases does not count, so that a new leader can commit at once.
+  const std::int64_t window_limit = std::max<std::int64_t>(applied_offset, 0) + max_lag_bytes_;
+  // A server that is far behind, as after a restart, permits half of what it applies. Commits then slow down while it
+  // catches up, instead of stopping.
+  std::int64_t catch_up_limit = committed_offset;
+  if (server.is_connected) {
+    const std::int64_t applied_bytes = applied_offset - history_.estimate_offset(server.applied_index);
+    catch_up_limit =
+        std::max(server.limit_offset, committed_offset - max_lag_bytes_) + std::max<std::int64_t>(applied_bytes, 0) / 2;
+  } else {
+    --catch_up_limit;
+  }
+  server = {true, applied_index, std::max(window_limit, std::min(catch_up_limit, committed_offset + max_lag_bytes_))};
+}
+
+void CommitThrottle::remove_server(const std::string& name) { servers_[name].is_connected = false; }
+
+std::optional<CommitThrottle::Limit> CommitThrottle::compute_limit() const {
+  const Servers::value_type* lowest = nullptr;
+  for (const auto& replicas : replica_sets_) {
+    const Servers::value_type* best = nullptr;
+    const Servers::value_type* second_best = nullptr;
+    for (const auto& replica : replicas) {
+      if (!replica->second.is_connected) continue;
+      if (!best || replica->second.limit_offset > best->second.limit_offset) {
+        second_best = std::exchange(best, &*replica);
+      } else if (!second_best || replica->second.limit_offset > second_best->second.limit_offset) {
+        second_best = &*replica;
+      }
+    }
+    const Servers::value_type* limiting = second_best ? second_best : best;
+    if (limiting && (!lowest || limiting->second.limit_offset < lowest->second.limit_offset)) lowest = limiting;
+  }
+  if (!lowest) return std::nullopt;
+  return Limit{lowest->first, lowest->second.limit_offset};
+}
+
+}  // namespace tillerkv

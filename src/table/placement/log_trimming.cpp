@@ -1,0 +1,43 @@
+#include "table/placement/log_trimming.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr int kMinFlushedCopies = 2;
+
+std::uint64_t compute_safe_index(const ClusterView& view, int shard_index) {
+  const proto::Shard& shard = view.topology->shards(shard_index);
+  std::vector<std::uint64_t> flushed_indexes;
+  for (const std::string& name : shard.replicas()) {
+    const bool is_durable = view.has_durable_copy(name, shard_index);
+    flushed_indexes.push_back(is_durable ? view.get_server(name).status->flushed_index() : 0);
+  }
+  std::ranges::sort(flushed_indexes, std::greater<>());
+  return flushed_indexes[std::min(kMinFlushedCopies, shard.replicas_size()) - 1];
+}
+
+}  // namespace
+
+std::uint64_t plan_trim_index(const ClusterView& view, std::uint64_t retention_index) {
+  std::uint64_t safe_index = std::numeric_limits<std::uint64_t>::max();
+  std::uint64_t lowest_flushed_index = safe_index;
+  for (int index = 0; index < view.topology->shards_size(); ++index) {
+    safe_index = std::min(safe_index, compute_safe_index(view, index));
+    const proto::Shard& shard = view.topology->shards(index);
+    for (const auto* names : {&shard.replicas(), &shard.incoming()}) {
+      for (const std::string& name : *names) {
+        lowest_flushed_index = std::min(lowest_flushed_index, view.get_server(name).flushed_index);
+      }
+    }
+  }
+  const std::uint64_t trim_index = std::min(safe_index, std::max(lowest_flushed_index, retention_index));
+  if (trim_index > lowest_flushed_index) count_probe("trim_past_lagging_server");
+  return trim_index;
+}
+
+}  // namespace tillerkv

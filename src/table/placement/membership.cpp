@@ -1,0 +1,251 @@
+#include "table/placement/membership.h"
+
+#include <algorithm>
+
+#include "common/logging.h"
+#include "common/test_hooks.h"
+#include "table/placement/name_list.h"
+#include "table/placement/shard_placement.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr int kMaxRetiredNames = 1000;
+
+bool has_role(const proto::Topology& topology, const std::string& name) {
+  return is_log_assigned(topology, name) || std::ranges::any_of(topology.shards(), [&](const proto::Shard& shard) {
+           return is_shard_assigned(shard, name);
+         });
+}
+
+// Returns the eligible server other than a log member that has the fewest shards, or an empty name.
+std::string choose_log_learner(const ClusterView& view) {
+  std::string best_name;
+  int best_shard_count = 0;
+  for (const proto::Server& server : view.topology->servers()) {
+    if (!view.is_eligible(server.name()) || contains_name(view.topology->log_members(), server.name())) continue;
+    const auto& status = view.get_server(server.name()).status;
+    const int shard_count = status ? status->shards_size() : 0;
+    if (best_name.empty() || shard_count < best_shard_count) {
+      best_name = server.name();
+      best_shard_count = shard_count;
+    }
+  }
+  return best_name;
+}
+
+bool is_log_leaving(const ClusterView& view, const std::string& name) {
+  return view.is_draining(name) || (view.is_dead(name) && !view.get_server(name).is_log_current);
+}
+
+// Sets the members of `next` if that is safe.
+bool change_log_members(const ClusterView& view, NameList members, proto::Topology& next) {
+  const auto current_count =
+      std::ranges::count_if(members, [&](const std::string& name) { return view.get_server(name).is_log_current; });
+  if (current_count <= members.size() / 2) return false;
+  next.mutable_log_members()->Swap(&members);
+  return true;
+}
+
+void start_log_replacement(const std::string& outgoing, const std::string& learner, proto::Topology& next) {
+  LOG_INFO("replacing log member {} with {}", outgoing, learner);
+  next.set_log_outgoing(outgoing);
+  next.set_log_learner(learner);
+}
+
+void start_automatic_replacement(const ClusterView& view, proto::Topology& next) {
+  const std::string* outgoing = nullptr;
+  for (const std::string& name : view.topology->log_members()) {
+    if (is_log_leaving(view, name) && (!outgoing || view.is_dead(name))) outgoing = &name;
+  }
+  if (!outgoing) return;
+  if (const std::string learner = choose_log_learner(view); !learner.empty()) {
+    count_probe(view.is_dead(*outgoing) ? "log_member_replaced_when_dead" : "log_member_replaced_for_drain");
+    start_log_replacement(*outgoing, learner, next);
+  }
+}
+
+// A new lease holder has not yet received the status of the servers, which is no reason to refuse an operation.
+Result<void> check_servers_known(const ClusterView& view) {
+  for (const proto::Server& server : view.topology->servers()) {
+    const ServerView& state = view.get_server(server.name());
+    if (!state.is_connected && !view.is_down(server.name())) {
+      return make_error(ErrorCode::overloaded, "the leader is connecting to table server {}", quote_key(server.name()));
+    }
+  }
+  return {};
+}
+
+Result<void> check_drain_is_safe(const ClusterView& view, const std::string& name) {
+  const proto::Topology& topology = *view.topology;
+  // The log members are replaced, not removed.
+  const int member_count =
+      topology.log_members_size() - (topology.log_learner().empty() && !topology.log_outgoing().empty());
+  const int required_count = std::max(kShardReplicaCount, member_count);
+  int remaining_count = 0;
+  int live_count = 0;
+  for (const proto::Server& server : topology.servers()) {
+    if (server.name() == name || server.is_draining()) continue;
+    ++remaining_count;
+    live_count += view.can_serve_reads(server.name());
+  }
+  if (remaining_count < required_count) {
+    return make_error(ErrorCode::invalid_argument,
+                      "draining {} would leave {} table servers, and {} are required; add a server first",
+                      quote_key(name), remaining_count, required_count);
+  }
+  if (!has_role(topology, name)) return {};
+  RETURN_IF_ERROR(check_servers_known(view));
+  if (live_count < required_count) {
+    return make_error(ErrorCode::unavailable, "draining {} would leave {} working table servers, and {} are required",
+                      quote_key(name), live_count, required_count);
+  }
+  for (const proto::Shard& shard : topology.shards()) {
+    if (contains_name(shard.replicas(), name) &&
+        std::ranges::none_of(shard.replicas(), [&](auto& replica) { return view.can_serve_reads(replica); })) {
+      return make_error(ErrorCode::unavailable, "cannot drain {}: shard {} has no working replica to copy from",
+                        quote_key(name), quote_key(shard.begin()));
+    }
+  }
+  return {};
+}
+
+std::unexpected<Error> reject_unknown_server(const ClusterView& view, const std::string& name) {
+  if (contains_name(view.topology->retired_names(), name)) {
+    return make_error(ErrorCode::invalid_argument, "table server {} has been drained; use a new name", quote_key(name));
+  }
+  if (std::ranges::count(view.present_servers, name, &proto::Server::name) != 0) {
+    return make_error(ErrorCode::overloaded, "table server {} is being added", quote_key(name));
+  }
+  return make_error(ErrorCode::invalid_argument, "there is no table server named {}", quote_key(name));
+}
+
+Result<void> plan_drain(const ClusterView& view, const std::string& name, proto::Topology& next) {
+  if (view.is_draining(name) || contains_name(next.retired_names(), name)) return {};
+  if (!find_server(next, name)) return reject_unknown_server(view, name);
+  RETURN_IF_ERROR(check_drain_is_safe(view, name));
+  LOG_INFO("draining table server {}", name);
+  std::ranges::find(*next.mutable_servers(), name, &proto::Server::name)->set_is_draining(true);
+  return {};
+}
+
+Result<void> plan_drain_cancellation(const ClusterView& view, const std::string& name, proto::Topology& next) {
+  if (!find_server(next, name)) return reject_unknown_server(view, name);
+  if (!view.is_draining(name)) return {};
+  count_probe("drain_canceled");
+  LOG_INFO("canceling the drain of table server {}", name);
+  std::ranges::find(*next.mutable_servers(), name, &proto::Server::name)->set_is_draining(false);
+  // A server that is down may need its replacements, whether it drains or not.
+  if (view.is_down(name)) return {};
+  cancel_moves_from(view, name, next);
+  // A learner that has become a member stays one, since the outgoing member must then be removed.
+  if (next.log_outgoing() == name && !next.log_learner().empty()) {
+    next.clear_log_learner();
+    next.clear_log_outgoing();
+  }
+  return {};
+}
+
+Result<void> plan_log_replacement(const ClusterView& view, const std::string& old_name, const std::string& new_name,
+                                  proto::Topology& next) {
+  if (old_name == new_name) {
+    return make_error(ErrorCode::invalid_argument, "old_name and new_name are both {}", quote_key(old_name));
+  }
+  if (!find_server(next, old_name) && !contains_name(next.retired_names(), old_name)) {
+    return reject_unknown_server(view, old_name);
+  }
+  if (!find_server(next, new_name)) return reject_unknown_server(view, new_name);
+  const bool is_old_member = contains_name(next.log_members(), old_name);
+  if (contains_name(next.log_members(), new_name)) {
+    if (!is_old_member || (next.log_outgoing() == old_name && next.log_learner().empty())) return {};
+    return make_error(ErrorCode::invalid_argument, "{} is already a log member", quote_key(new_name));
+  }
+  if (!is_old_member) return make_error(ErrorCode::invalid_argument, "{} is not a log member", quote_key(old_name));
+  if (next.log_outgoing() == old_name && next.log_learner() == new_name) return {};
+  // Until the learner is a member, another one can be named for the same outgoing member.
+  if (!next.log_outgoing().empty() && (next.log_outgoing() != old_name || next.log_learner().empty())) {
+    return make_error(ErrorCode::unavailable, "the replacement of log member {} must finish first",
+                      quote_key(next.log_outgoing()));
+  }
+  if (view.is_draining(new_name)) return make_error(ErrorCode::invalid_argument, "{} is draining", quote_key(new_name));
+  if (view.is_down(new_name)) {
+    return make_error(ErrorCode::unavailable, "table server {} is disconnected or failing", quote_key(new_name));
+  }
+  start_log_replacement(old_name, new_name, next);
+  return {};
+}
+
+}  // namespace
+
+void plan_server_list(const ClusterView& view, proto::Topology& next) {
+  auto& servers = *next.mutable_servers();
+  for (auto server = servers.begin(); server != servers.end();) {
+    // The topology that ended the server's last role is committed before the server is removed.
+    if (server->is_draining() && !has_role(*view.topology, server->name())) {
+      count_probe("server_retired");
+      LOG_INFO("table server {} is drained and can be stopped", server->name());
+      if (next.retired_names_size() >= kMaxRetiredNames) next.mutable_retired_names()->DeleteSubrange(0, 1);
+      next.add_retired_names(server->name());
+      server = servers.erase(server);
+      continue;
+    }
+    // Only an open connection proves an address: the log replicas may still report an earlier one.
+    if (const ServerView& state = view.get_server(server->name());
+        state.is_connected && state.address != server->address()) {
+      count_probe("server_address_changed");
+      server->set_address(state.address);
+    }
+    ++server;
+  }
+  for (const proto::Server& server : view.present_servers) {
+    if (server.name().empty() || server.address().empty() || find_server(next, server.name()) ||
+        contains_name(next.retired_names(), server.name())) {
+      continue;
+    }
+    count_probe("server_added");
+    LOG_INFO("adding table server {} at {}", server.name(), server.address());
+    proto::Server& added = *next.add_servers();
+    added.set_name(server.name());
+    added.set_address(server.address());
+  }
+}
+
+void plan_log_members(const ClusterView& view, proto::Topology& next) {
+  const std::string& learner = view.topology->log_learner();
+  const std::string& outgoing = view.topology->log_outgoing();
+  if (learner.empty() && outgoing.empty()) return start_automatic_replacement(view, next);
+  NameList members = view.topology->log_members();
+  if (learner.empty()) {
+    remove_name(members, outgoing);
+    if (!change_log_members(view, std::move(members), next)) return;
+    count_probe("log_member_removed");
+    LOG_INFO("{} is no longer a log member", outgoing);
+    next.clear_log_outgoing();
+  } else if (is_log_leaving(view, learner)) {
+    count_probe("log_replacement_canceled");
+    LOG_WARNING("canceling the replacement of log member {}: learner {} is dead or draining", outgoing, learner);
+    next.clear_log_learner();
+    next.clear_log_outgoing();
+  } else if (view.get_server(learner).is_log_current) {
+    *members.Add() = learner;
+    if (!change_log_members(view, std::move(members), next)) return;
+    count_probe("log_member_added");
+    LOG_INFO("{} is now a log member", learner);
+    next.clear_log_learner();
+  }
+}
+
+Result<void> plan_admin_request(const ClusterView& view, const proto::AdminRequest& request, proto::Topology& next) {
+  if (request.operation_case() == proto::AdminRequest::kDrainServer) {
+    return plan_drain(view, request.drain_server(), next);
+  }
+  if (request.operation_case() == proto::AdminRequest::kCancelDrain) {
+    return plan_drain_cancellation(view, request.cancel_drain(), next);
+  }
+  if (request.has_replace_log()) {
+    return plan_log_replacement(view, request.replace_log().old_name(), request.replace_log().new_name(), next);
+  }
+  return make_error(ErrorCode::invalid_argument, "the admin request has no known operation");
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,94 @@
+#include "table/placement/server_monitor.h"
+
+#include <algorithm>
+
+#include "protocol/conversions.h"
+
+namespace tillerkv {
+namespace {
+
+// About the duration of a move.
+constexpr Duration kDiskWindow = 60s;
+
+}  // namespace
+
+ServerMonitor::ServerMonitor(EventLoop& loop, Identity identity, std::string name, Duration idle_timeout,
+                             std::function<void(const ServerMonitor&)> handle_change)
+    : loop_(loop),
+      identity_(std::move(identity)),
+      name_(std::move(name)),
+      idle_timeout_(idle_timeout),
+      handle_change_(std::move(handle_change)),
+      outage_start_(loop.get_time()) {}
+
+void ServerMonitor::update_address(const std::string& address) {
+  if (status_ || (link_ && link_->get_address() == address)) return;
+  Channel::Handlers handlers;
+  handlers.handle_open = [this] {
+    proto::Message message;
+    message.mutable_shard_status_request();
+    link_->send_message(message);
+  };
+  handlers.handle_message = [this](proto::Message& message) -> Result<void> {
+    if (!message.has_shard_status()) return reject_message(message);
+    if (const std::string& peer_name = link_->get_peer().name(); peer_name != name_) {
+      return make_error(ErrorCode::unavailable, "{} belongs to table server {}, expected {}", link_->get_address(),
+                        quote_key(peer_name), quote_key(name_));
+    }
+    handle_status(*message.mutable_shard_status());
+    return {};
+  };
+  handlers.handle_close = [this](const Error&) { handle_close(); };
+  link_ = std::make_unique<Link>(loop_, identity_, address, Service::shard, idle_timeout_, std::move(handlers));
+}
+
+void ServerMonitor::handle_status(proto::ShardStatus& status) {
+  if (status.has_shards()) {
+    google::protobuf::RepeatedPtrField<proto::ShardReport> shards;
+    shards.Swap(status.mutable_shards());
+    std::sort(shards.pointer_begin(), shards.pointer_end(),
+              [](const auto* left, const auto* right) { return left->begin() < right->begin(); });
+    auto complete_status = std::make_shared<proto::ShardStatus>(status);
+    complete_status->mutable_shards()->Swap(&shards);
+    status_with_shards_ = std::move(complete_status);
+  }
+  flushed_index_ = status.flushed_index();
+  if (loop_.get_time() >= disk_window_end_) {
+    disk_window_end_ = loop_.get_time() + kDiskWindow;
+    max_free_bytes_ = {0, max_free_bytes_[0]};
+  }
+  max_free_bytes_[0] = std::max(max_free_bytes_[0], status.free_disk_bytes());
+  if (status.error().code() == 0) {
+    outage_start_.reset();
+  } else if (!outage_start_) {
+    outage_start_ = loop_.get_time();
+  }
+  status_ = std::move(status);
+  handle_change_(*this);
+}
+
+void ServerMonitor::handle_close() {
+  if (!status_) return;
+  status_.reset();
+  status_with_shards_.reset();
+  if (!outage_start_) outage_start_ = loop_.get_time();
+  handle_change_(*this);
+}
+
+bool ServerMonitor::is_disk_full() const {
+  return status_ && decode_error(status_->error()).code == ErrorCode::out_of_space;
+}
+
+ServerView ServerMonitor::create_view() const {
+  const std::uint64_t free_bytes = status_ ? status_->free_disk_bytes() : 0;
+  return {.is_connected = status_.has_value(),
+          .is_healthy = !outage_start_,
+          .is_disk_full = is_disk_full(),
+          .is_disk_filling = free_bytes != 0 && free_bytes < std::ranges::max(max_free_bytes_) / 2,
+          .outage_duration = outage_start_ ? loop_.get_time() - *outage_start_ : Duration(),
+          .flushed_index = flushed_index_,
+          .status = status_with_shards_,
+          .address = status_ ? link_->get_address() : ""};
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,258 @@
+#include "table/placement/table_manager.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "common/logging.h"
+#include "common/test_hooks.h"
+#include "table/placement/commit_throttle.h"
+#include "table/placement/log_trimming.h"
+#include "table/placement/membership.h"
+#include "table/placement/server_monitor.h"
+#include "table/placement/shard_placement.h"
+#include "table/placement/topology_planner.h"
+
+namespace tillerkv {
+namespace {
+
+// The number of log size samples within the permitted apply lag.
+constexpr std::uint64_t kSamplesPerLagWindow = 64;
+// An update is linear in the number of replica sets, so one covers all the statuses of this period.
+constexpr Duration kThrottleUpdateDelay = 2ms;
+
+struct Plan {
+  std::uint64_t topology_index = 0;  // The plan is valid only while this topology is the newest.
+  std::uint64_t trim_index = 0;
+  std::string filling_server;
+  std::optional<proto::Topology> next_topology;
+};
+
+bool is_different(const proto::Topology& left, const proto::Topology& right) {
+  return left.SerializeAsString() != right.SerializeAsString();
+}
+
+Plan create_plan(ClusterView view, std::uint64_t retention_index, std::uint64_t commit_index) {
+  Plan plan{.topology_index = view.topology->index(),
+            .trim_index = std::min(plan_trim_index(view, retention_index), commit_index),
+            .filling_server = find_filling_source(view)};
+  view.trim_index = std::max(view.trim_index, plan.trim_index);
+  proto::Topology next = plan_topology(view);
+  if (is_different(next, *view.topology)) plan.next_topology = std::move(next);
+  return plan;
+}
+
+}  // namespace
+
+class TableManager::Implementation : public std::enable_shared_from_this<Implementation> {
+ public:
+  Implementation(EventLoop& loop, EventLoop& planning_loop, const LogDirectory& directory, LogControl& log,
+                 const ManagementOptions& options)
+      : loop_(loop),
+        planning_loop_(planning_loop),
+        directory_(directory),
+        log_(log),
+        options_(options),
+        history_(get_commit_sample(), options.max_apply_lag_bytes / kSamplesPerLagWindow + 1,
+                 std::max(options.max_retained_log_bytes, 2 * options.max_apply_lag_bytes)),
+        throttle_(history_, options.max_apply_lag_bytes),
+        planning_timer_(loop.create_timer([this] { run_planning(); })),
+        throttle_timer_(loop.create_timer([this] { update_throttle(); })) {
+    // Connecting is deferred to the timer, so that it does not delay the first commits of the lease.
+    planning_timer_->start(std::min<Duration>(options_.planning_interval, 10ms));
+  }
+
+  const std::string& get_throttle_reason() const {
+    if (get_committed_offset() > disk_limit_offset_) return disk_limit_reason_;
+    return get_committed_offset() > limit_offset_ ? limit_reason_ : empty_reason_;
+  }
+
+  std::optional<Error> find_write_error() const {
+    const auto is_full = [this](const std::string& name) { return monitors_.at(name).is_disk_full(); };
+    if (std::ranges::none_of(monitors_, is_full, [](const auto& entry) { return entry.first; })) return std::nullopt;
+    for (const proto::Shard& shard : topology_->shards()) {
+      const auto full_count = std::ranges::count_if(shard.replicas(), is_full);
+      if (2 * full_count <= shard.replicas_size()) continue;
+      const std::string& name = *std::ranges::find_if(shard.replicas(), is_full);
+      return format_error(ErrorCode::out_of_space, "{} replicas of shard {} cannot store rows; {}: {}", full_count,
+                          quote_key(shard.begin()), name, monitors_.at(name).get_status()->error().message());
+    }
+    return std::nullopt;
+  }
+
+  bool has_pending_moves() const {
+    return std::ranges::any_of(log_.get_topology()->shards(), &proto::Shard::incoming_size);
+  }
+
+  Result<void> execute_admin(const proto::AdminRequest& request) {
+    if (!log_.can_change_topology()) return make_error(ErrorCode::overloaded, "a topology change is being committed");
+    adopt_topology();
+    proto::Topology next = *topology_;
+    if (request.has_restore()) {
+      proto::RestoreState& state = *next.mutable_restore();
+      state.set_backup_id(request.restore().backup_id());
+      state.set_backup_version(request.restore().backup_version());
+      state.set_is_complete(request.restore().step() == proto::AdminRequest::Restore::FINISH);
+      if (state.is_complete()) state.set_first_version(log_.get_commit_point().version);
+    } else {
+      RETURN_IF_ERROR(plan_admin_request(create_view(), request, next));
+    }
+    if (is_different(next, *topology_)) log_.append_topology(std::move(next));
+    return {};
+  }
+
+ private:
+  std::int64_t get_committed_offset() const { return static_cast<std::int64_t>(log_.get_committed_bytes()); }
+  LogSizeHistory::Sample get_commit_sample() const { return {log_.get_commit_point().index, get_committed_offset()}; }
+
+  void run_planning() {
+    planning_timer_->start(options_.planning_interval);
+    history_.add_sample(get_commit_sample());
+    adopt_topology();
+    for (const proto::Server& server : topology_->servers()) {
+      monitors_.at(server.name()).update_address(directory_.resolve_address(server));
+    }
+    if (is_planning_ || !log_.can_change_topology()) return;
+    is_planning_ = true;
+    // The view is immutable, and is released on planning_loop_ too.
+    planning_loop_.post([&loop = loop_, self = weak_from_this(), view = create_view(),
+                         retention_index = get_retention_index(),
+                         commit_index = log_.get_commit_point().index] mutable {
+      loop.post([self, plan = create_plan(std::move(view), retention_index, commit_index)] mutable {
+        if (const auto manager = self.lock()) manager->execute_plan(std::move(plan));
+      });
+    });
+  }
+
+  void execute_plan(Plan plan) {
+    is_planning_ = false;
+    limit_disk_growth(plan.filling_server);
+    if (plan.topology_index != log_.get_topology()->index()) return count_probe("plan_outdated");
+    if (plan.trim_index > trim_index_) log_.set_trim_index(trim_index_ = plan.trim_index);
+    if (plan.next_topology) log_.append_topology(std::move(*plan.next_topology));
+  }
+
+  void adopt_topology() {
+    if (topology_ == log_.get_topology()) return;
+    const TopologyPtr previous = std::exchange(topology_, log_.get_topology());
+    std::erase_if(monitors_, [&](const auto& entry) {
+      if (find_server(*topology_, entry.first)) return false;
+      throttle_.remove_server(entry.first);
+      return true;
+    });
+    for (const proto::Server& server : topology_->servers()) {
+      monitors_.try_emplace(server.name(), loop_, directory_.get_identity(), server.name(), options_.connection_timeout,
+                            [this](const ServerMonitor& monitor) { handle_server_change(monitor); });
+    }
+    update_shard_creation_times(previous ? *previous : proto::Topology::default_instance());
+    throttle_.set_topology(*topology_);
+    update_throttle();
+  }
+
+  void update_shard_creation_times(const proto::Topology& previous) {
+    std::vector<Instant> times(topology_->shards_size(), loop_.get_time());
+    for (int index = 0, old_index = 0; index < topology_->shards_size() && old_index < previous.shards_size();) {
+      const int order = topology_->shards(index).begin().compare(previous.shards(old_index).begin());
+      if (order == 0 && get_shard_end(*topology_, index) == get_shard_end(previous, old_index)) {
+        times[index] = shard_creation_times_[old_index];
+      }
+      index += order <= 0;
+      old_index += order >= 0;
+    }
+    shard_creation_times_ = std::move(times);
+  }
+
+  ClusterView create_view() const {
+    ClusterView view{.options = options_,
+                     .topology = topology_,
+                     .present_servers = directory_.get_present_servers(),
+                     .trim_index = std::max(trim_index_, directory_.get_highest_base_index())};
+    for (const auto& [name, monitor] : monitors_) {
+      ServerView& server = view.servers[name] = monitor.create_view();
+      server.is_log_current = log_.is_replica_current(name);
+      if (!server.is_healthy) continue;
+      const std::int64_t applied_offset = history_.estimate_offset(monitor.get_status()->applied_point().index());
+      server.is_healthy = std::cmp_less_equal(get_committed_offset() - applied_offset, options_.max_apply_lag_bytes);
+    }
+    const Instant now = loop_.get_time();
+    for (const Instant time : shard_creation_times_) view.shard_ages.push_back(now - time);
+    return view;
+  }
+
+  std::uint64_t get_retention_index() const {
+    const std::uint64_t commit_index = log_.get_commit_point().index;
+    return std::max(history_.get_retention_index(),
+                    commit_index - std::min(commit_index, options_.max_retained_log_records));
+  }
+
+  void limit_disk_growth(const std::string& filling_server) {
+    disk_limit_offset_ = std::numeric_limits<std::int64_t>::max();
+    if (filling_server.empty()) return;
+    disk_limit_offset_ = get_committed_offset() + options_.filling_disk_commit_bytes;
+    disk_limit_reason_ =
+        fmt::format("the disk of table server {} is filling faster than its shards move away", filling_server);
+  }
+
+  void handle_server_change(const ServerMonitor& monitor) {
+    if (const proto::ShardStatus* status = monitor.get_status()) {
+      history_.add_sample(get_commit_sample());
+      throttle_.record_progress(monitor.get_name(), status->applied_point().index(), get_committed_offset());
+    } else {
+      throttle_.remove_server(monitor.get_name());
+    }
+    if (!throttle_timer_->is_pending()) throttle_timer_->start(kThrottleUpdateDelay);
+  }
+
+  void update_throttle() {
+    const auto limit = throttle_.compute_limit();
+    limit_offset_ = limit ? limit->offset : std::numeric_limits<std::int64_t>::max();
+    if (!limit) return;
+    const proto::ShardStatus& status = *monitors_.at(limit->server_name).get_status();
+    limit_reason_ = fmt::format("table server {} is more than {} bytes behind the log", limit->server_name,
+                                options_.max_apply_lag_bytes);
+    if (status.error().code() != 0) {
+      limit_reason_ += ": " + status.error().message();
+    } else if (status.is_write_stalled()) {
+      limit_reason_ += ": its row store has stalled writes";
+    }
+  }
+
+  EventLoop& loop_;
+  EventLoop& planning_loop_;
+  const LogDirectory& directory_;
+  LogControl& log_;
+  const ManagementOptions options_;
+  LogSizeHistory history_;
+  CommitThrottle throttle_;
+  std::unique_ptr<Timer> planning_timer_;
+  std::unique_ptr<Timer> throttle_timer_;
+
+  TopologyPtr topology_;
+  std::map<std::string, ServerMonitor> monitors_;  // Of topology_, by server name.
+  std::vector<Instant> shard_creation_times_;      // Of topology_, by shard index.
+  bool is_planning_ = false;
+  std::uint64_t trim_index_ = 0;
+  std::int64_t limit_offset_ = std::numeric_limits<std::int64_t>::max();
+  std::string limit_reason_;
+  std::int64_t disk_limit_offset_ = std::numeric_limits<std::int64_t>::max();
+  std::string disk_limit_reason_;
+  const std::string empty_reason_;
+};
+
+TableManager::TableManager(EventLoop& loop, EventLoop& planning_loop, const LogDirectory& directory, LogControl& log,
+                           const ManagementOptions& options)
+    : implementation_(std::make_shared<Implementation>(loop, planning_loop, directory, log, options)) {}
+
+TableManager::~TableManager() = default;
+
+const std::string& TableManager::get_throttle_reason() const { return implementation_->get_throttle_reason(); }
+
+std::optional<Error> TableManager::find_write_error() const { return implementation_->find_write_error(); }
+
+bool TableManager::has_pending_moves() const { return implementation_->has_pending_moves(); }
+
+Result<void> TableManager::execute_admin(const proto::AdminRequest& request) {
+  return implementation_->execute_admin(request);
+}
+
+}  // namespace tillerkv

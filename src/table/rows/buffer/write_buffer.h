@@ -1,0 +1,122 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "table/rows/adaptive_mutex.h"
+#include "table/rows/buffer/arena.h"
+#include "table/rows/buffer/cleared_ranges.h"
+#include "table/rows/key_index.h"
+#include "table/rows/row_layer.h"
+
+namespace tillerkv {
+
+// Every version of the keys written since the last flush. One thread writes while others read; point reads take no
+// lock. A hash table finds a key, and only the first write to a key touches the ordered index.
+class WriteBuffer final : public RowLayer {
+ public:
+  // Followed in memory by the value.
+  struct VersionNode {
+    RowVersion get_row() const {
+      if (is_tombstone) return {version, std::nullopt};
+      return {version, std::string_view(reinterpret_cast<const char*>(this + 1), value_size)};
+    }
+
+    const VersionNode* older;
+    // An older node, at most kSkipInterval away, which shortens the search in a long chain.
+    const VersionNode* skip_target;
+    Version version;
+    std::uint32_t value_size;
+    bool is_tombstone;
+  };
+
+  // Followed in memory by the key.
+  struct KeyNode {
+    std::string_view get_key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
+    const VersionNode* get_newest() const { return newest.load(std::memory_order_acquire); }
+
+    KeyNode* next_in_bucket;
+    std::atomic<const VersionNode*> newest;
+    const VersionNode* skip_target;
+    std::uint32_t version_count;
+    std::uint32_t key_size;
+  };
+
+  // `expected_bytes` sizes the hash table; the buffer accepts any amount.
+  WriteBuffer(MappingPool& pool, std::size_t expected_bytes);
+
+  // For the writing thread, and for any thread after the last write.
+  void write_row(const HashedKey& key, const RowVersion& row);
+  // Must follow a sequence of write_row calls, before anything but find_row depends on them.
+  void index_new_keys();
+  // Returns the number of keys and earlier cleared ranges that it examined.
+  std::size_t clear_range(std::string_view begin, std::string_view end, Version version);
+  // Memory in use, plus a charge for the work of clear_range, which grows with the size of the buffer.
+  std::size_t get_charged_bytes() const {
+    return arena_.get_allocated_bytes() + index_arena_.get_allocated_bytes() + extra_bytes_;
+  }
+  bool is_empty() const { return min_version_ > max_version_; }
+  Version get_min_version() const { return min_version_; }
+  Version get_max_version() const { return max_version_; }
+  std::vector<const KeyNode*> list_keys() const;
+  const ClearedRanges& get_cleared_ranges() const { return cleared_ranges_; }
+
+  // Returns false only if no write affects a key in [begin, end).
+  bool may_affect_range(std::string_view begin, std::string_view end) const;
+
+  // Thread-safe.
+  void prefetch_bucket(const HashedKey& key) const { __builtin_prefetch(&get_bucket(key)); }
+  void prefetch_node(const HashedKey& key) const;
+  // Returns the state of `key` at `version`, unless older layers determine it.
+  std::optional<RowVersion> find_row(const HashedKey& key, Version version) const;
+  std::unique_ptr<LayerCursor> create_cursor(const Scan& scan) const override;
+  std::optional<KeyRange> find_cleared_range(std::string_view key, Version version) const override;
+
+ private:
+  class Cursor;
+
+  std::atomic<std::uint64_t>& get_bucket(const HashedKey& key) const {
+    return buckets_[key.hash & (buckets_.size() - 1)];
+  }
+  KeyNode* find_node(const HashedKey& key) const;
+  void add_version(KeyNode& node, const RowVersion& row);
+  void record_version(Version version);
+
+  Arena arena_;
+  std::vector<KeyIndex<KeyNode>::Entry> unindexed_keys_;
+  std::size_t extra_bytes_ = 0;
+  Version min_version_ = kNewestVersion;
+  Version max_version_ = 0;
+
+  // Readers load these two without a lock, so they share no cache line with members that each write changes.
+  // The low 48 bits point to the first node. The high 16 bits are a Bloom filter of the bucket's keys.
+  alignas(64) const std::span<std::atomic<std::uint64_t>> buckets_;
+  std::atomic<bool> has_cleared_ranges_ = false;
+
+  // The writing thread reads index_ and cleared_ranges_ without the mutex.
+  alignas(64) mutable AdaptiveMutex index_mutex_;
+  // Its own arena keeps the nodes in few huge pages.
+  Arena index_arena_;
+  KeyIndex<KeyNode> index_;
+  ClearedRanges cleared_ranges_;
+};
+
+// In ascending key order.
+using KeyNodes = std::span<const WriteBuffer::KeyNode* const>;
+
+// Calls `visit(const WriteBuffer::KeyNode&)` for each of `nodes`, and prefetches the following ones.
+template <typename Visitor>
+void visit_key_nodes(KeyNodes nodes, Visitor&& visit) {
+  constexpr std::size_t kDistance = 8;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (index + 2 * kDistance < nodes.size()) {
+      __builtin_prefetch(nodes[index + 2 * kDistance]);
+      __builtin_prefetch(nodes[index + 2 * kDistance] + 2);
+      const char* newest = reinterpret_cast<const char*>(nodes[index + kDistance]->get_newest());
+      for (int offset = 0; offset < 256; offset += 64) __builtin_prefetch(newest + offset);
+    }
+    visit(*nodes[index]);
+  }
+}
+
+}  // namespace tillerkv

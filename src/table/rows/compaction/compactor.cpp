@@ -1,0 +1,199 @@
+#include "table/rows/compaction/compactor.h"
+
+#include <rocksdb/convenience.h>
+#include <rocksdb/sst_partitioner.h>
+
+#include <algorithm>
+
+namespace tillerkv {
+namespace {
+
+constexpr std::size_t kMaxJobCount = 4;
+constexpr std::size_t kMaxRunCount = 24;
+// Flushes wait for merges while the spare space is below this fraction of the database, or below the size of the runs
+// above the last level. They could otherwise take the space that merges need in order to free more.
+constexpr std::uint64_t kMinSpareSpaceDivisor = 8;
+// A full merge after this time reclaims what no estimate detects, such as large values replaced by small ones.
+constexpr std::chrono::seconds kMaxUnmergedAge = std::chrono::days(7);
+
+// Of the step that this thread runs. CompactFiles works in the calling thread.
+thread_local std::span<const std::string> step_boundary_keys;
+
+class BoundaryPartitioner final : public rocksdb::SstPartitioner {
+ public:
+  const char* Name() const override { return "tillerkv.BoundaryPartitioner"; }
+  bool CanDoTrivialMove(const rocksdb::Slice& /*first_key*/, const rocksdb::Slice& /*last_key*/) override {
+    return false;
+  }
+
+  rocksdb::PartitionerResult ShouldPartition(const rocksdb::PartitionerRequest& request) override {
+    bool should_partition = false;
+    for (; !keys_.empty() && keys_.front() < request.current_user_key->ToStringView(); keys_ = keys_.subspan(1)) {
+      should_partition = keys_.front() >= request.prev_user_key->ToStringView();
+    }
+    return should_partition ? rocksdb::kRequired : rocksdb::kNotRequired;
+  }
+
+ private:
+  std::span<const std::string> keys_ = step_boundary_keys;
+};
+
+class BoundaryPartitionerFactory final : public rocksdb::SstPartitionerFactory {
+ public:
+  const char* Name() const override { return "tillerkv.BoundaryPartitionerFactory"; }
+  std::unique_ptr<rocksdb::SstPartitioner> CreatePartitioner(
+      const rocksdb::SstPartitioner::Context& /*context*/) const override {
+    return std::make_unique<BoundaryPartitioner>();
+  }
+};
+
+rocksdb::Status run_step(rocksdb::DB& database, const MergeStep& step, std::uint64_t file_bytes) {
+  pthread_setname_np(pthread_self(), "row-compact");
+  step_boundary_keys = step.boundary_keys;
+  rocksdb::CompactionOptions options;
+  options.compression = rocksdb::kNoCompression;
+  options.output_file_size_limit = file_bytes;
+  options.max_subcompactions = 1;
+  return database.CompactFiles(options, step.input_files, step.output_level);
+}
+
+bool is_ready(const std::future<rocksdb::Status>& status) {
+  return status.valid() && status.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+}
+
+}  // namespace
+
+void Compactor::configure_database(rocksdb::Options& options) {
+  // With this style, every ingested file goes to level 0.
+  options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  options.disable_auto_compactions = true;
+  options.sst_partitioner_factory = std::make_shared<BoundaryPartitionerFactory>();
+}
+
+Compactor::~Compactor() { rocksdb::CancelAllBackgroundWork(&database_, /*wait=*/false); }
+
+void Compactor::record_deletions(std::uint64_t bytes, std::vector<KeyRange> cleared_ranges) {
+  deleted_bytes_ += bytes;
+  cleared_ranges_ = std::move(cleared_ranges);
+}
+
+Result<void> Compactor::advance_merges(const Conditions& conditions) {
+  RETURN_IF_ERROR(collect_steps(conditions));
+  RETURN_IF_ERROR(delete_cleared_files());
+  const Levels levels = list_levels();
+  const MergeLimits limits =
+      compute_merge_limits(levels, write_buffer_bytes_, conditions.free_bytes + sum_replaced_bytes());
+  const std::uint64_t bytes = sum_level_bytes(levels);
+  is_backlog_large_ = count_runs(levels) >= kMaxRunCount ||
+                      limits.spare_bytes < std::max(bytes - levels.back().size, bytes / kMinSpareSpaceDivisor);
+  for (auto job = jobs_.begin(); job != jobs_.end();) {
+    if (job->step_status.valid() || start_step(*job, levels, limits, conditions.free_bytes)) {
+      ++job;
+    } else {
+      deleted_bytes_ -= std::min(deleted_bytes_, job->deleted_bytes);
+      job = jobs_.erase(job);
+    }
+  }
+  while (jobs_.size() < kMaxJobCount) {
+    std::vector<Merge> merges;
+    merges.reserve(jobs_.size());
+    for (const Job& job : jobs_) merges.push_back(job.merge);
+    const auto merge = pick_merge(levels, merges, limits, is_full_merge_due(levels, limits));
+    if (!merge) break;
+    Job job{.merge = *merge, .deleted_bytes = merge->is_full ? deleted_bytes_ : 0};
+    if (!start_step(job, levels, limits, conditions.free_bytes)) deleted_bytes_ -= job.deleted_bytes;
+    // A merge that cannot start is not kept, because a smaller one may be picked when the disk has less space.
+    if (!job.step_status.valid()) break;
+    jobs_.push_back(std::move(job));
+  }
+  return {};
+}
+
+bool Compactor::has_running_step() const {
+  return std::ranges::any_of(jobs_, [](const Job& job) { return job.step_status.valid(); });
+}
+
+bool Compactor::has_finished_step() const { return std::ranges::any_of(jobs_, is_ready, &Job::step_status); }
+
+bool Compactor::is_behind() const { return is_backlog_large_ && has_running_step(); }
+
+Levels Compactor::list_levels() const {
+  rocksdb::ColumnFamilyMetaData metadata;
+  database_.GetColumnFamilyMetaData(&metadata);
+  return std::move(metadata.levels);
+}
+
+// The range tombstones and all later writes are in the newest file of level 0, which no step has taken yet and which
+// DeleteFilesInRanges ignores. So every row in the deleted files is hidden. Checkpoints keep their own links.
+Result<void> Compactor::delete_cleared_files() {
+  const std::vector<KeyRange> ranges = std::exchange(cleared_ranges_, {});
+  if (ranges.empty()) return {};
+  std::vector<rocksdb::Slice> bounds;
+  bounds.reserve(2 * ranges.size());
+  std::vector<rocksdb::RangePtr> pointers;
+  std::uint64_t bytes = 0;
+  const Levels levels = list_levels();
+  for (const rocksdb::LevelMetaData& level : std::span(levels).subspan(1)) {
+    for (const rocksdb::SstFileMetaData& file : level.files) {
+      const auto range = std::ranges::upper_bound(ranges, file.largestkey, {}, &KeyRange::end);
+      if (range == ranges.end() || range->begin > file.smallestkey || file.being_compacted) continue;
+      bytes += file.size;
+      if (std::ranges::any_of(pointers, [&](const auto& added) { return *added.start == range->begin; })) continue;
+      const rocksdb::Slice* const begin = &bounds.emplace_back(range->begin);
+      pointers.emplace_back(begin, &bounds.emplace_back(range->end));
+    }
+  }
+  if (pointers.empty()) return {};
+  deleted_bytes_ -= std::min(deleted_bytes_, bytes);
+  return convert_status(rocksdb::DeleteFilesInRanges(&database_, database_.DefaultColumnFamily(), pointers.data(),
+                                                     pointers.size(), /*include_end=*/false));
+}
+
+Result<void> Compactor::collect_steps(const Conditions& conditions) {
+  for (Job& job : jobs_) {
+    if (!is_ready(job.step_status)) continue;
+    const rocksdb::Status status = job.step_status.get();
+    const std::uint64_t bytes = std::exchange(job.step_bytes, 0);
+    // delete_cleared_files took an input before the step began. The step is planned again.
+    if (status.IsAborted() || (status.IsInvalidArgument() && status.ToString().contains("does not exist"))) continue;
+    RETURN_IF_ERROR(convert_status(status));
+    // The history keeps the files of level 0 whether or not they are replaced.
+    if (std::exchange(job.merge.level0_file_count, 0) == 0) replaced_files_.push_back({conditions.generation, bytes});
+  }
+  while (!replaced_files_.empty() && replaced_files_.front().generation <= conditions.oldest_generation) {
+    replaced_files_.pop_front();
+  }
+  return {};
+}
+
+std::uint64_t Compactor::sum_replaced_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const ReplacedFiles& files : replaced_files_) bytes += files.bytes;
+  return bytes;
+}
+
+bool Compactor::is_full_merge_due(const Levels& levels, const MergeLimits& limits) const {
+  const std::uint64_t bytes = sum_level_bytes(levels);
+  if (deleted_bytes_ > std::clamp(limits.spare_bytes / 4, bytes / 32, bytes / 4)) return true;
+  const std::time_t min_time = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() - kMaxUnmergedAge);
+  return std::ranges::any_of(std::span(levels).first(levels.size() - 1), [&](const rocksdb::LevelMetaData& level) {
+    return std::ranges::any_of(level.files, [&](const rocksdb::SstFileMetaData& file) {
+      return file.oldest_ancester_time != 0 && std::cmp_less(file.oldest_ancester_time, min_time);
+    });
+  });
+}
+
+bool Compactor::start_step(Job& job, const Levels& levels, const MergeLimits& limits, std::uint64_t free_bytes) {
+  std::optional<MergeStep> step = plan_step(levels, job.merge, limits);
+  if (!step) return false;
+  // Replaced files may take half of the spare space. Beyond that, only level 0 is merged until checkpoints expire.
+  std::uint64_t required_bytes =
+      step->input_bytes * 5 / 4 + (job.merge.level0_file_count > 0 ? 0 : sum_replaced_bytes());
+  for (const Job& other : jobs_) required_bytes += other.step_bytes;
+  if (required_bytes > free_bytes) return true;
+  job.step_bytes = step->input_bytes;
+  job.step_status = std::async(std::launch::async, run_step, std::ref(database_), std::move(*step), limits.file_bytes);
+  return true;
+}
+
+}  // namespace tillerkv

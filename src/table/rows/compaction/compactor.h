@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <future>
+
+#include "table/rows/compaction/merge_planner.h"
+#include "table/rows/rocksdb/rocks_support.h"
+
+namespace tillerkv {
+
+// Runs the merges of merge_planner.h in background threads, as far as the disk has space for them.
+// One thread calls all methods.
+class Compactor {
+ public:
+  struct Conditions {
+    std::uint64_t free_bytes = 0;
+    // The generation of the database, and that of its oldest checkpoint; they are equal if there is no checkpoint.
+    std::uint64_t generation = 0;
+    std::uint64_t oldest_generation = 0;
+  };
+
+  // Sets the options that a database needs for a Compactor.
+  static void configure_database(rocksdb::Options& options);
+
+  // `deleted_bytes` is the estimated size of the deleted rows that are still in `database`.
+  Compactor(rocksdb::DB& database, std::uint64_t write_buffer_bytes, std::uint64_t deleted_bytes)
+      : database_(database), write_buffer_bytes_(write_buffer_bytes), deleted_bytes_(deleted_bytes) {}
+  // Stops all background work of the database for good.
+  ~Compactor();
+
+  // Call before each ingestion, with the size of the rows that it deletes, and the ranges that it clears.
+  void record_deletions(std::uint64_t bytes, std::vector<KeyRange> cleared_ranges);
+  // Deletes the files inside cleared ranges, collects finished steps and starts new ones. Does not wait for a step.
+  // Requires: every recorded deletion is ingested, and is visible to all snapshots.
+  Result<void> advance_merges(const Conditions& conditions);
+
+  std::uint64_t get_deleted_bytes() const { return deleted_bytes_; }
+  bool has_running_step() const;
+  bool has_finished_step() const;
+  // True while an ingestion should wait for a running step: there are too many sorted runs, or too little free space.
+  bool is_behind() const;
+
+ private:
+  struct Job {
+    Merge merge;
+    // The part of deleted_bytes_ that the merge discards.
+    std::uint64_t deleted_bytes = 0;
+    // The running step, if there is one.
+    std::future<rocksdb::Status> step_status;
+    std::uint64_t step_bytes = 0;
+  };
+
+  // The input of a finished step, which the checkpoints below `generation` may still link to.
+  struct ReplacedFiles {
+    std::uint64_t generation;
+    std::uint64_t bytes;
+  };
+
+  Levels list_levels() const;
+  Result<void> delete_cleared_files();
+  Result<void> collect_steps(const Conditions& conditions);
+  std::uint64_t sum_replaced_bytes() const;
+  bool is_full_merge_due(const Levels& levels, const MergeLimits& limits) const;
+  // Returns false if the merge of `job` is complete.
+  bool start_step(Job& job, const Levels& levels, const MergeLimits& limits, std::uint64_t free_bytes);
+
+  rocksdb::DB& database_;
+  const std::uint64_t write_buffer_bytes_;
+  std::uint64_t deleted_bytes_;
+  std::vector<KeyRange> cleared_ranges_;
+  bool is_backlog_large_ = false;
+  std::deque<ReplacedFiles> replaced_files_;
+  std::vector<Job> jobs_;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "table/rows/rocksdb/rocks_support.h"
+
+namespace tillerkv {
+
+// A file or directory of the history, opened by the first read that needs it. Thread-safe.
+class HistoryFile {
+ public:
+  enum class Type { checkpoint, rows, versions };
+
+  // `generation` counts flushes. `version` is the highest in a checkpoint, or the lowest in a flushed buffer.
+  HistoryFile(const std::filesystem::path& directory, Type type, std::uint64_t generation, Version version);
+
+  Result<const RowLayer*> open_layer(const rocksdb::Options& rows_options);
+
+  const Type type;
+  const std::uint64_t generation;
+  const Version version;
+  const std::filesystem::path path;
+
+ private:
+  std::mutex mutex_;
+  std::unique_ptr<RowLayer> layer_;
+};
+
+// The files that serve reads below the newest flushed version: checkpoints of the database, and the files of each flush
+// since the oldest checkpoint. They are never compacted. A copy shares the files; const methods are thread-safe.
+class RowHistory {
+ public:
+  using Files = std::vector<std::shared_ptr<HistoryFile>>;
+
+  // Loads the history that leads to `generation`, and deletes all other content of `directory`.
+  static Result<RowHistory> recover_files(const std::filesystem::path& directory, std::uint64_t generation);
+  static Result<void> delete_files(const Files& files);
+
+  // Appends the layers for a read at `version`, newest first. Requires: `version` is at least get_oldest_version().
+  Result<void> append_layers(const rocksdb::Options& rows_options, Version version, RowLayers& layers) const;
+  // The version of the oldest checkpoint, or nullopt for an empty history.
+  std::optional<Version> get_oldest_version() const;
+  // The generation of the oldest checkpoint, likewise.
+  std::optional<std::uint64_t> get_oldest_generation() const;
+
+  // Whether the next flush must be preceded by a checkpoint.
+  bool needs_checkpoint(Version horizon) const;
+  // Files are added in order of age, oldest first; the versions file of a flush precedes its rows file.
+  void add_file(std::shared_ptr<HistoryFile> file) { files_.push_back(std::move(file)); }
+  // Removes and returns the files that no read at or above `horizon` needs. `flushed_version` is the database's
+  // highest.
+  Files extract_obsolete_files(Version horizon, Version flushed_version);
+  // The lowest horizon at which a file becomes obsolete.
+  Version get_next_collection_horizon(Version flushed_version) const;
+
+ private:
+  std::vector<std::size_t> list_checkpoint_indexes() const;
+
+  // Oldest first. The first is a checkpoint.
+  Files files_;
+};
+
+}  // namespace tillerkv

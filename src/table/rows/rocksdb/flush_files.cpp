@@ -1,0 +1,227 @@
+#include "table/rows/rocksdb/flush_files.h"
+
+#include <rocksdb/sst_file_writer.h>
+#include <rocksdb/table.h>
+
+#include "protocol/rows.h"
+
+namespace tillerkv {
+namespace {
+
+// A group of versions of one key ends when it reaches this size.
+constexpr std::size_t kVersionGroupBytes = 2048;
+
+void encode_group_key(std::string_view key, Version oldest_version, std::string& output) {
+  output = key;
+  append_fixed64(output, oldest_version);
+}
+
+std::string_view get_row_key(const rocksdb::Slice& group_key) {
+  return {group_key.data(), group_key.size() - sizeof(Version)};
+}
+
+Version get_oldest_version(const rocksdb::Slice& group_key) {
+  return ByteReader(group_key.ToStringView().substr(group_key.size() - sizeof(Version))).read_fixed64();
+}
+
+// Ascending by row key, then descending by version.
+class GroupKeyComparator final : public rocksdb::Comparator {
+ public:
+  const char* Name() const override { return "tillerkv.VersionGroup.1"; }
+  void FindShortSuccessor(std::string* /*key*/) const override {}
+  void FindShortestSeparator(std::string* /*start*/, const rocksdb::Slice& /*limit*/) const override {}
+
+  int Compare(const rocksdb::Slice& left, const rocksdb::Slice& right) const override {
+    if (const int order = get_row_key(left).compare(get_row_key(right)); order != 0) return order;
+    if (get_oldest_version(left) == get_oldest_version(right)) return 0;
+    return get_oldest_version(left) > get_oldest_version(right) ? -1 : 1;
+  }
+};
+
+rocksdb::Options make_versions_options(rocksdb::Options options) {
+  static const GroupKeyComparator comparator;
+  auto table = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
+  table.filter_policy = nullptr;
+  table.partition_filters = false;
+  table.block_size = std::size_t{16} << 10;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.comparator = &comparator;
+  return options;
+}
+
+// The file stays in level 0, where its index and filter are pinned, so partitions would only add a search.
+rocksdb::Options make_ingested_options(rocksdb::Options options) {
+  auto table = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
+  table.index_type = rocksdb::BlockBasedTableOptions::kBinarySearch;
+  table.partition_filters = false;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  return options;
+}
+
+// Ignores all entries after the first error.
+class TableWriter {
+ public:
+  TableWriter(const rocksdb::Options& options, const std::filesystem::path& path)
+      : writer_(rocksdb::EnvOptions(options), options, nullptr, /*invalidate_page_cache=*/false),
+        status_(writer_.Open(path)) {}
+
+  void put_value(std::string_view key, std::string_view value) {
+    if (status_.ok()) status_ = writer_.Put(key, value);
+  }
+  void delete_key(std::string_view key) {
+    if (status_.ok()) status_ = writer_.Delete(key);
+  }
+  // Covers only the keys of older files.
+  void delete_range(const KeyRange& range) {
+    if (status_.ok()) status_ = writer_.DeleteRange(range.begin, range.end);
+  }
+
+  Result<std::uint64_t> finish_file() {
+    rocksdb::ExternalSstFileInfo file;
+    if (status_.ok()) status_ = writer_.Finish(&file);
+    RETURN_IF_ERROR(convert_status(status_));
+    return file.file_size;
+  }
+
+ private:
+  rocksdb::SstFileWriter writer_;
+  rocksdb::Status status_;
+};
+
+class VersionsCursor final : public LayerCursor {
+ public:
+  VersionsCursor(rocksdb::SstFileReader& file, const Scan& scan) : scan_(scan), iterator_(file.NewIterator({})) {}
+
+  Result<void> seek_key(std::string_view bound) override {
+    // No group has kNewestVersion, so the target is between the groups of `bound` and those of all lower keys.
+    encode_group_key(bound, kNewestVersion, target_);
+    scan_.is_reverse ? iterator_->SeekForPrev(target_) : iterator_->Seek(target_);
+    return update_position();
+  }
+
+  Result<void> advance_key() override {
+    if (scan_.is_reverse) return seek_key(key_);
+    if (is_at_key()) iterator_->Next();
+    return is_at_key() ? seek_key(get_successor_key(key_)) : update_position();
+  }
+
+ private:
+  bool is_at_key() const { return iterator_->Valid() && get_row_key(iterator_->key()) == key_; }
+
+  Result<void> update_position() {
+    position_ = {};
+    if (!iterator_->Valid()) return convert_status(iterator_->status());
+    key_ = get_row_key(iterator_->key());
+    if (key_ < scan_.begin || key_ >= scan_.end) return {};
+    position_ = {.is_at_end = false, .key = key_};
+    if (scan_.is_reverse || get_oldest_version(iterator_->key()) > scan_.version) {
+      encode_group_key(key_, scan_.version, target_);
+      iterator_->Seek(target_);
+      if (!is_at_key()) return convert_status(iterator_->status());
+    }
+    for (ByteReader group(iterator_->value().ToStringView()); !group.is_at_end() && !position_.row;) {
+      const RowVersion row{group.read_varint(), read_optional_value(group)};
+      if (row.version <= scan_.version) position_.row = row;
+    }
+    return {};
+  }
+
+  const Scan scan_;
+  const std::unique_ptr<rocksdb::Iterator> iterator_;
+  std::string key_;
+  std::string target_;
+};
+
+class VersionsLayer final : public RowLayer {
+ public:
+  VersionsLayer(std::unique_ptr<rocksdb::SstFileReader> file, ClearedRanges cleared_ranges)
+      : file_(std::move(file)), cleared_ranges_(std::move(cleared_ranges)) {}
+
+  std::unique_ptr<LayerCursor> create_cursor(const Scan& scan) const override {
+    return std::make_unique<VersionsCursor>(*file_, scan);
+  }
+
+  std::optional<KeyRange> find_cleared_range(std::string_view key, Version version) const override {
+    return cleared_ranges_.find_range(key, version);
+  }
+
+ private:
+  const std::unique_ptr<rocksdb::SstFileReader> file_;
+  const ClearedRanges cleared_ranges_;
+};
+
+}  // namespace
+
+Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
+                                      KeyNodes nodes, std::span<const KeyRange> cleared_ranges,
+                                      std::string_view state_record) {
+  TableWriter writer(make_ingested_options(rows_options), path);
+  std::string encoded_row;
+  // Compaction can end a file only at a key. Without one at each range, a file of range tombstones could span all rows.
+  auto next_range = cleared_ranges.begin();
+  const auto mark_ranges_below = [&](std::string_view key) {
+    for (; next_range != cleared_ranges.end() && next_range->begin <= key; ++next_range) {
+      if (next_range->begin != key) writer.delete_key(next_range->begin);
+    }
+  };
+  visit_key_nodes(nodes, [&](const WriteBuffer::KeyNode& node) {
+    mark_ranges_below(node.get_key());
+    if (const RowVersion row = node.get_newest()->get_row(); row.value) {
+      encode_row(row, encoded_row);
+      writer.put_value(node.get_key(), encoded_row);
+    } else {
+      writer.delete_key(node.get_key());
+    }
+  });
+  mark_ranges_below(kReservedKey);
+  writer.put_value(kReservedKey, state_record);
+  for (const KeyRange& range : cleared_ranges) writer.delete_range(range);
+  return writer.finish_file();
+}
+
+Result<std::uint64_t> write_versions_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
+                                          KeyNodes nodes, const ClearedRanges& cleared_ranges) {
+  TableWriter writer(make_versions_options(rows_options), path);
+  std::string group_key;
+  std::string group;
+  visit_key_nodes(nodes, [&](const WriteBuffer::KeyNode& node) {
+    const WriteBuffer::VersionNode* next = node.get_newest();
+    for (bool is_in_rows_file = !next->is_tombstone; next != nullptr; is_in_rows_file = false) {
+      const RowVersion row = next->get_row();
+      // Of several writes at one version only the last is visible.
+      while (next != nullptr && next->version == row.version) next = next->older;
+      if (is_in_rows_file) continue;
+      append_varint(group, row.version);
+      append_optional_value(group, row.value);
+      if (next != nullptr && group.size() < kVersionGroupBytes) continue;
+      encode_group_key(node.get_key(), row.version, group_key);
+      writer.put_value(group_key, group);
+      group.clear();
+    }
+  });
+  encode_group_key(kReservedKey, 0, group_key);
+  writer.put_value(group_key, cleared_ranges.encode_ranges());
+  return writer.finish_file();
+}
+
+Result<std::unique_ptr<RowLayer>> open_rows_file(const rocksdb::Options& rows_options,
+                                                 const std::filesystem::path& path) {
+  auto file = std::make_shared<rocksdb::SstFileReader>(rows_options);
+  RETURN_IF_ERROR(convert_status(file->Open(path)));
+  return std::make_unique<RocksLayer>([file](rocksdb::ReadOptions& options) { return file->NewIterator(options); });
+}
+
+Result<std::unique_ptr<RowLayer>> open_versions_file(const rocksdb::Options& rows_options,
+                                                     const std::filesystem::path& path) {
+  auto file = std::make_unique<rocksdb::SstFileReader>(make_versions_options(rows_options));
+  RETURN_IF_ERROR(convert_status(file->Open(path)));
+  const std::unique_ptr<rocksdb::Iterator> iterator(file->NewIterator({}));
+  iterator->SeekToLast();
+  RETURN_IF_ERROR(convert_status(iterator->status()));
+  std::optional<ClearedRanges> cleared_ranges;
+  if (iterator->Valid()) cleared_ranges = ClearedRanges::decode_ranges(iterator->value().ToStringView());
+  if (!cleared_ranges) return make_error(ErrorCode::corruption, "cleared ranges in {} are malformed", path.string());
+  return std::make_unique<VersionsLayer>(std::move(file), std::move(*cleared_ranges));
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,26 @@
+// The two files of a flushed write buffer; see docs/row-format.md.
+#pragma once
+
+#include <rocksdb/sst_file_reader.h>
+
+#include "table/rows/buffer/write_buffer.h"
+#include "table/rows/rocksdb/rocks_support.h"
+
+namespace tillerkv {
+
+// Writes and syncs the newest version of each key, for RocksDB to ingest. Returns the size of the file.
+Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
+                                      KeyNodes nodes, std::span<const KeyRange> cleared_ranges,
+                                      std::string_view state_record);
+
+// Writes and syncs what an iterator over the rows file does not return: overwritten versions, tombstones and cleared
+// ranges. Returns the size of the file.
+Result<std::uint64_t> write_versions_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
+                                          KeyNodes nodes, const ClearedRanges& cleared_ranges);
+
+Result<std::unique_ptr<RowLayer>> open_rows_file(const rocksdb::Options& rows_options,
+                                                 const std::filesystem::path& path);
+Result<std::unique_ptr<RowLayer>> open_versions_file(const rocksdb::Options& rows_options,
+                                                     const std::filesystem::path& path);
+
+}  // namespace tillerkv

@@ -1,0 +1,197 @@
+#include "table/rows/rocksdb/rocks_support.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/perf_context.h>
+#include <rocksdb/table.h>
+
+#include "common/bytes.h"
+#include "table/rows/compaction/compactor.h"
+#include "table/rows/rocksdb/read_errors.h"
+#include "table/rows/rocksdb/rocks_environment.h"
+
+namespace tillerkv {
+namespace {
+
+// Far above the number of entries that one key can have in all sorted runs, so a suspended cursor has made progress.
+constexpr std::uint64_t kMaxSkippedEntries = 20'000;
+
+class RocksCursor final : public LayerCursor {
+ public:
+  RocksCursor(const RocksLayer::IteratorFactory& create_iterator, const Scan& scan)
+      : scan_(scan), begin_(scan.begin), end_(scan.end) {
+    rocksdb::ReadOptions options;
+    options.iterate_lower_bound = &begin_;
+    options.iterate_upper_bound = &end_;
+    options.max_skippable_internal_keys = kMaxSkippedEntries;
+    start_move();
+    iterator_.reset(create_iterator(options));
+    read_error_ = take_read_error();
+    rocksdb::SetPerfLevel(rocksdb::PerfLevel::kEnableCount);
+  }
+
+  Result<void> seek_key(std::string_view bound) override {
+    if (scan_.is_reverse ? bound <= scan_.begin : bound >= scan_.end) {
+      position_ = {};
+      return {};
+    }
+    start_move();
+    if (scan_.is_reverse) {
+      iterator_->SeekForPrev(bound);
+      if (iterator_->Valid() && iterator_->key() == bound) iterator_->Prev();
+    } else {
+      iterator_->Seek(bound);
+    }
+    return update_position();
+  }
+
+  Result<void> advance_key() override {
+    start_move();
+    scan_.is_reverse ? iterator_->Prev() : iterator_->Next();
+    return update_position();
+  }
+
+ private:
+  // Counts this thread's steps over point tombstones, and its seeks past range tombstones.
+  static std::uint64_t count_skipped_entries() {
+    const rocksdb::PerfContext& context = *rocksdb::get_perf_context();
+    return context.internal_delete_skipped_count + context.internal_range_del_reseek_count;
+  }
+
+  // Other RocksDB calls share the thread's counters and error.
+  void start_move() {
+    skipped_count_before_move_ = count_skipped_entries();
+    take_read_error();
+  }
+
+  Result<void> update_position() {
+    if (read_error_.ok()) read_error_ = take_read_error();
+    RETURN_IF_ERROR(convert_status(read_error_));
+    position_ = {.skipped_count = count_skipped_entries() - skipped_count_before_move_};
+    if (iterator_->Valid()) {
+      position_.key = iterator_->key().ToStringView();
+      const RowVersion row = decode_row(iterator_->value().ToStringView());
+      if (row.version <= scan_.version) position_.row = row;
+    } else if (iterator_->status().IsIncomplete()) {
+      // The last key that the iterator examined. All keys before it are deleted.
+      RETURN_IF_ERROR(convert_status(iterator_->GetProperty("rocksdb.iterator.internal-key", &suspended_key_)));
+      position_.key = suspended_key_;
+      position_.is_suspended = true;
+    } else {
+      return convert_status(iterator_->status());
+    }
+    position_.is_at_end = false;
+    return {};
+  }
+
+  const Scan scan_;
+  const rocksdb::Slice begin_;
+  const rocksdb::Slice end_;
+  std::unique_ptr<rocksdb::Iterator> iterator_;
+  rocksdb::Status read_error_;
+  std::string suspended_key_;
+  std::uint64_t skipped_count_before_move_ = 0;
+};
+
+}  // namespace
+
+Result<void> convert_status(const rocksdb::Status& status) {
+  if (status.ok()) return {};
+  ErrorCode code = ErrorCode::io_error;
+  if (status.IsCorruption() || status.IsPathNotFound()) code = ErrorCode::corruption;
+  if (status.IsNoSpace()) code = ErrorCode::out_of_space;
+  return make_error(code, "RocksDB: {}", status.ToString());
+}
+
+Result<void> convert_file_error(const std::error_code& error, const std::filesystem::path& path) {
+  if (!error) return {};
+  return make_error(error == std::errc::no_space_on_device ? ErrorCode::out_of_space : ErrorCode::io_error,
+                    "path {}: {}", path.string(), error.message());
+}
+
+Result<void> sync_directory(const std::filesystem::path& directory) {
+  std::unique_ptr<rocksdb::Directory> handle;
+  RETURN_IF_ERROR(convert_status(rocksdb::Env::Default()->NewDirectory(directory, &handle)));
+  return convert_status(handle->Fsync());
+}
+
+rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t write_buffer_bytes) {
+  rocksdb::BlockBasedTableOptions table;
+  table.checksum = rocksdb::kXXH3;
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  // Indexes and filters are partitioned and cached, so that memory does not grow with the data.
+  table.block_cache = rocksdb::NewLRUCache(block_cache_bytes);
+  table.cache_index_and_filter_blocks = true;
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
+  table.pin_l0_filter_and_index_blocks_in_cache = true;
+
+  rocksdb::Options options;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.create_if_missing = true;
+  // No memtable is used, but RocksDB pins the index and filter of a level 0 file only up to 1.5 times this size.
+  options.write_buffer_size = write_buffer_bytes;
+  options.compression = rocksdb::kNoCompression;
+  // One for each sorted run outside level 0.
+  options.num_levels = 32;
+  Compactor::configure_database(options);
+  options.compaction_readahead_size = std::size_t{2} << 20;
+  // A write of a commit log on the same disk waits behind at most this much of each file. See journal/compaction.md.
+  options.bytes_per_sync = std::size_t{1} << 20;
+  options.strict_bytes_per_sync = true;
+  // Opening reads few files, whatever the size of the database.
+  options.max_open_files = 4096;
+  // It reads at most 16. Several threads would also share a static of RocksDB's, whose guard ThreadSanitizer cannot
+  // see.
+  options.max_file_opening_threads = 1;
+  options.skip_stats_update_on_db_open = true;
+  // Each checkpoint copies the manifest.
+  options.max_manifest_file_size = std::size_t{4} << 20;
+  options.allow_fallocate = false;
+  options.env = get_rocks_environment();
+  options.info_log = create_rocks_logger();
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+Result<std::unique_ptr<rocksdb::DB>> open_database(const rocksdb::Options& options,
+                                                   const std::filesystem::path& directory, bool is_read_only) {
+  rocksdb::DB* database = nullptr;
+  RETURN_IF_ERROR(convert_status(is_read_only ? rocksdb::DB::OpenForReadOnly(options, directory, &database)
+                                              : rocksdb::DB::Open(options, directory, &database)));
+  return std::unique_ptr<rocksdb::DB>(database);
+}
+
+Result<void> ingest_file(rocksdb::DB& database, const std::filesystem::path& path) {
+  rocksdb::IngestExternalFileOptions options;
+  options.move_files = true;
+  // The history shares the file.
+  options.write_global_seqno = false;
+  // After a failed sync, RocksDB deletes the table although its manifest may list it, and the database cannot be
+  // opened.
+  const TableDeletionGuard guard;
+  RETURN_IF_ERROR(convert_status(database.IngestExternalFile({path}, options)));
+  // RocksDB only logs a failure to unlink `path`. The next flush would then truncate a live file.
+  std::error_code error;
+  std::filesystem::remove(path, error);
+  return convert_file_error(error, path);
+}
+
+void encode_row(const RowVersion& row, std::string& output) {
+  output.clear();
+  append_varint(output, row.version);
+  output += *row.value;
+}
+
+RowVersion decode_row(std::string_view bytes) {
+  ByteReader reader(bytes);
+  const Version version = reader.read_varint();
+  return {version, reader.get_remaining()};
+}
+
+std::unique_ptr<LayerCursor> RocksLayer::create_cursor(const Scan& scan) const {
+  return std::make_unique<RocksCursor>(create_iterator_, scan);
+}
+
+}  // namespace tillerkv
