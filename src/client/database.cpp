@@ -2,6 +2,7 @@
 #include "tillerkv/database.h"
 
 #include "client/transaction/transaction_state.h"
+#include "client/transaction/version_read.h"
 #include "protocol/validation.h"
 
 namespace tillerkv {
@@ -36,10 +37,13 @@ template <typename T, typename Decode>
 Future<T> send_request(ClientCore& core, proto::Message message, Timeout timeout, Decode decode) {
   return core.start_operation<T>([&core, message = std::move(message), deadline = core.compute_deadline(timeout),
                                   decode = std::move(decode)](Promise<T> promise) mutable {
-    core.get_dispatcher().submit_request(
-        std::move(message), deadline, [promise = std::move(promise), decode = std::move(decode)](Response& response) {
-          promise.set_result(decode(response));
-        });
+    auto callback = [promise = std::move(promise), decode = std::move(decode)](Response& response) {
+      promise.set_result(decode(response));
+    };
+    if (message.read_request().version() != 0) {
+      return client::submit_version_read(core, std::move(message), deadline, std::move(callback));
+    }
+    core.get_dispatcher().submit_request(std::move(message), deadline, std::move(callback));
   });
 }
 

@@ -94,6 +94,17 @@ void LeaderLocator::handle_tick() {
   }
   std::erase_if(peers_, [&](const auto& entry) { return now - entry.second.last_use_time > kUnusedLinkLifetime; });
   if (relay_wait_start_) update_route();
+  if (store_.get_lease_view().holder_addresses.empty()) publish_known_point();
+}
+
+// A leader that died may have told only this node of its last commit. A read carries the point to the store, so that
+// other nodes can read that version even if no election succeeds.
+void LeaderLocator::publish_known_point() {
+  if (known_point_.index <= store_.get_commit_point().index) return;
+  proto::ReadRequest request;
+  encode_point(known_point_, *request.mutable_known_point());
+  request.set_timeout_ms(to_milliseconds(kTickInterval));
+  store_.read_rows(std::move(request), [](proto::ReadReply&) {});
 }
 
 const proto::Announcement& LeaderLocator::get_announcement(const std::string& address) const {

@@ -40,6 +40,7 @@ class LeaderLocator {
   void connect_peer(const std::string& address);
   Result<void> handle_message(Peer& peer, proto::Message& message);
   void handle_tick();
+  void publish_known_point();
   const proto::Announcement& get_announcement(const std::string& address) const;
   Route select_route();
   void connect_relay();
