@@ -1,0 +1,98 @@
+"""The current binary opens what earlier releases stored. generate_archive.py wrote each archive; never rewrite one."""
+
+import contextlib
+import json
+import pathlib
+import subprocess
+import tarfile
+
+import pytest
+import tillerkv
+from local_cluster import start_cluster
+from process_support import BINARY, find_base_port
+
+ARCHIVES = sorted(pathlib.Path(__file__).parent.glob("*.tar.xz"))
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda path: path.name.removesuffix(".tar.xz"))
+def expected(request, tmp_path):
+    """Extracts an archive into tmp_path, and returns what its release read from that data."""
+    with tarfile.open(request.param) as archive:
+        archive.extractall(tmp_path)
+    return json.loads((tmp_path / "expected.json").read_text())
+
+
+def open_cluster(directory, base_port):
+    arguments = ["--nodes", 1, "--base-port", base_port, f"--table-arg=--marker-dir={directory}"]
+    return start_cluster(BINARY, directory / "cluster", arguments)
+
+
+def check_rows(db, expected):
+    snapshot = db.snapshot()
+    assert snapshot.version >= expected["version"]
+    assert {key.hex(): value.hex() for key, value in snapshot.get_range(b"", b"\xff")} == expected["rows"]
+
+
+def commit_increment(db, client_id, sequence):
+    transaction = db.begin()
+    transaction.add(b"count/" + client_id, 1)
+    return transaction.commit(client_id=client_id, sequence=sequence)
+
+
+def check_outcomes(db, phase):
+    client_id = phase["client_id"].encode()
+    for sequence, version in list(enumerate(phase["commit_versions"], 1))[phase["discarded_sequence"] :]:
+        assert db.get_outcome(client_id, sequence).version == version
+        assert commit_increment(db, client_id, sequence) == version
+    with pytest.raises(tillerkv.OutcomeDiscardedError):
+        commit_increment(db, client_id, phase["discarded_sequence"])
+    with pytest.raises(tillerkv.AbortedError):
+        commit_increment(db, client_id, phase["aborted_sequence"])
+
+
+def check_cluster(cluster, expected):
+    with tillerkv.connect(cluster.addresses) as db:
+        check_rows(db, expected)
+        for phase in expected["phases"]:
+            check_outcomes(db, phase)
+            session = db.open_session(phase["session_id"].encode())
+            assert session.generation == phase["generation"] + 1
+            assert session.last_committed_sequence == phase["last_committed_sequence"]
+            session.run(lambda transaction: transaction.clear(b"absent"))
+        check_rows(db, expected)
+
+
+def test_data_directory_opens_and_reopens(expected, tmp_path):
+    base_port = find_base_port()
+    with open_cluster(tmp_path, base_port) as cluster:
+        cluster.wait_until_healthy()
+        check_cluster(cluster, expected)
+        for table in cluster.tables:
+            table.stop_process()
+    # The log now holds records of both releases.
+    with open_cluster(tmp_path, base_port) as cluster, tillerkv.connect(cluster.addresses) as db:
+        cluster.wait_until_healthy()
+        check_rows(db, expected)
+        for phase in expected["phases"]:
+            check_outcomes(db, phase)
+
+
+def test_row_files_open_without_peers(expected, tmp_path):
+    """A whole cluster would hide unreadable row files, by replaying its log."""
+    base_port = find_base_port()
+    node_address, table_address = (f"127.0.0.1:{base_port + offset}" for offset in range(2))
+    cluster_id = json.loads((tmp_path / "cluster/cluster.json").read_text())["cluster_id"]
+    table_options = ["--name", "table-0", "--data-dir", tmp_path / "cluster/table-0", "--marker-dir", tmp_path]
+    with contextlib.ExitStack() as servers, tillerkv.connect(node_address) as db:
+        for arguments in (["table", "--listen", table_address, *table_options], ["node", "--listen", node_address]):
+            command = [BINARY, *arguments, "--cluster-id", cluster_id, "--tables", table_address]
+            servers.callback(servers.enter_context(subprocess.Popen(command)).kill)
+        rows = db.snapshot(version=expected["flushed_version"]).get_range(b"", b"\xff")
+        assert {key.hex(): value.hex() for key, value in rows} == expected["flushed_rows"]
+
+
+def test_backup_restores(expected, tmp_path):
+    (tmp_path / "target").mkdir()
+    with open_cluster(tmp_path / "target", find_base_port()) as cluster:
+        subprocess.run(cluster.build_command("restore", tmp_path / "backup"), check=True, timeout=120)
+        check_cluster(cluster, expected)
