@@ -1,5 +1,7 @@
 #include "table/rows/buffer/cleared_ranges.h"
 
+#include <utility>
+
 #include "common/bytes.h"
 
 namespace tillerkv {
@@ -26,16 +28,23 @@ std::string ClearedRanges::encode_ranges() const {
   return bytes;
 }
 
-std::size_t ClearedRanges::add_range(std::string_view begin, std::string_view end, Version version) {
-  auto next = fragments_.upper_bound(begin);
-  if (next != fragments_.begin()) begin = std::max<std::string_view>(begin, std::prev(next)->second.end);
-  std::size_t overlap_count = 0;
-  for (; next != fragments_.end() && next->first < end; ++next, ++overlap_count) {
-    if (begin < next->first) fragments_.emplace_hint(next, begin, Fragment{next->first, version});
-    begin = next->second.end;
+std::vector<KeyRange> ClearedRanges::add_range(std::string_view begin, std::string_view end, Version version) {
+  std::vector<KeyRange> gaps;
+  if (begin >= end) return gaps;
+  auto next = union_.upper_bound(begin);
+  const bool extends_previous = next != union_.begin() && std::prev(next)->second >= begin;
+  std::string& merged_end = (extends_previous ? std::prev(next) : union_.emplace_hint(next, begin, begin))->second;
+  for (; next != union_.end() && next->first <= end; next = union_.erase(next)) {
+    gaps.push_back({std::exchange(merged_end, std::move(next->second)), next->first});
   }
-  if (begin < end) fragments_.emplace_hint(next, begin, Fragment{std::string(end), version});
-  return overlap_count;
+  if (merged_end < end) gaps.push_back({std::exchange(merged_end, end), std::string(end)});
+  for (const KeyRange& gap : gaps) fragments_.emplace(gap.begin, Fragment{gap.end, version});
+  return gaps;
+}
+
+bool ClearedRanges::contains_key(std::string_view key) const {
+  const auto next = union_.upper_bound(key);
+  return next != union_.begin() && key < std::prev(next)->second;
 }
 
 std::optional<KeyRange> ClearedRanges::find_range(std::string_view key, Version version) const {
@@ -48,13 +57,8 @@ std::optional<KeyRange> ClearedRanges::find_range(std::string_view key, Version 
 
 std::vector<KeyRange> ClearedRanges::list_ranges() const {
   std::vector<KeyRange> ranges;
-  for (const auto& [begin, fragment] : fragments_) {
-    if (!ranges.empty() && ranges.back().end == begin) {
-      ranges.back().end = fragment.end;
-    } else {
-      ranges.push_back({begin, fragment.end});
-    }
-  }
+  ranges.reserve(union_.size());
+  for (const auto& [begin, end] : union_) ranges.push_back({begin, end});
   return ranges;
 }
 

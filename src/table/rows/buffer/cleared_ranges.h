@@ -17,8 +17,9 @@ class ClearedRanges {
   static std::optional<ClearedRanges> decode_ranges(std::string_view bytes);
   std::string encode_ranges() const;
 
-  // Returns the number of earlier fragments that the range overlaps.
-  std::size_t add_range(std::string_view begin, std::string_view end, Version version);
+  // Returns the parts of the range that no earlier range covers. Takes amortized logarithmic time.
+  std::vector<KeyRange> add_range(std::string_view begin, std::string_view end, Version version);
+  bool contains_key(std::string_view key) const;
   // Returns the fragment that contains `key`, if it was cleared at or below `version`.
   std::optional<KeyRange> find_range(std::string_view key, Version version) const;
   // Returns the union of all ranges, in ascending order.
@@ -32,6 +33,8 @@ class ClearedRanges {
 
   // Disjoint, by their first key.
   std::map<std::string, Fragment, std::less<>> fragments_;
+  // The union of the fragments: disjoint and non-adjacent ranges, from begin to end.
+  std::map<std::string, std::string, std::less<>> union_;
 };
 
 }  // namespace tillerkv

@@ -15,7 +15,6 @@ constexpr std::uint32_t kSkipInterval = 256;
 constexpr std::size_t kExpectedBytesPerBucket = 256;
 
 constexpr std::size_t kBytesPerClearedRange = 256;
-constexpr std::size_t kChargePerClearStep = 64;
 constexpr std::uint64_t kPointerMask = (std::uint64_t{1} << 48) - 1;
 
 std::uint64_t get_filter_bit(const HashedKey& key) { return std::uint64_t{1} << (48 + (key.hash >> 60)); }
@@ -94,6 +93,7 @@ WriteBuffer::WriteBuffer(MappingPool& pool, std::size_t expected_bytes)
 void WriteBuffer::write_row(const HashedKey& key, const RowVersion& row) {
   record_version(row.version);
   if (KeyNode* node = find_node(key)) {
+    if (row.value && node->get_newest()->is_tombstone) track_refilled_key(*node);
     add_version(*node, row);
     return;
   }
@@ -103,6 +103,7 @@ void WriteBuffer::write_row(const HashedKey& key, const RowVersion& row) {
       KeyNode{.next_in_bucket = get_first_node(old_bucket), .key_size = static_cast<std::uint32_t>(key.bytes.size())};
   key.bytes.copy(reinterpret_cast<char*>(node + 1), key.bytes.size());
   add_version(*node, row);
+  if (row.value) track_refilled_key(*node);
   bucket.store((old_bucket & ~kPointerMask) | get_filter_bit(key) | std::bit_cast<std::uint64_t>(node),
                std::memory_order_release);
   unindexed_keys_.push_back({PrefixedKey(key.bytes).prefix, node});
@@ -120,18 +121,33 @@ std::size_t WriteBuffer::clear_range(std::string_view begin, std::string_view en
   record_version(version);
   std::size_t step_count = 0;
   index_new_keys();
-  const PrefixedKey limit(end);
-  index_.visit_entries(PrefixedKey(begin), /*is_reverse=*/false, [&](const auto& entry) {
-    if (!PrefixedKeyOrder()(entry, limit)) return false;
-    if (!entry.node->get_newest()->is_tombstone) add_version(*entry.node, {version, std::nullopt});
+  const auto clear_key = [&](KeyNode& node) {
+    if (!node.get_newest()->is_tombstone) add_version(node, {version, std::nullopt});
     ++step_count;
-    return true;
-  });
-  const std::lock_guard lock(index_mutex_);
-  step_count += cleared_ranges_.add_range(begin, end, version);
+  };
+  const auto first_refilled = refilled_keys_.lower_bound(begin);
+  auto refilled = first_refilled;
+  for (; refilled != refilled_keys_.end() && refilled->first < end; ++refilled) clear_key(*refilled->second);
+  refilled_keys_.erase(first_refilled, refilled);
+
+  std::unique_lock lock(index_mutex_);
+  const std::vector<KeyRange> gaps = cleared_ranges_.add_range(begin, end, version);
   has_cleared_ranges_.store(true, std::memory_order_release);
-  extra_bytes_ += kBytesPerClearedRange + begin.size() + end.size() + step_count * kChargePerClearStep;
+  lock.unlock();
+  for (const KeyRange& gap : gaps) {
+    const PrefixedKey limit(gap.end);
+    index_.visit_entries(PrefixedKey(gap.begin), /*is_reverse=*/false, [&](const auto& entry) {
+      if (!PrefixedKeyOrder()(entry, limit)) return false;
+      clear_key(*entry.node);
+      return true;
+    });
+    extra_bytes_ += kBytesPerClearedRange + 2 * (gap.begin.size() + gap.end.size());
+  }
   return step_count;
+}
+
+void WriteBuffer::track_refilled_key(KeyNode& node) {
+  if (cleared_ranges_.contains_key(node.get_key())) refilled_keys_.emplace(node.get_key(), &node);
 }
 
 std::vector<const KeyNode*> WriteBuffer::list_keys() const {

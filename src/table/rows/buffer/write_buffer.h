@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <atomic>
 #include <vector>
 
@@ -49,11 +51,11 @@ class WriteBuffer final : public RowLayer {
   void write_row(const HashedKey& key, const RowVersion& row);
   // Must follow a sequence of write_row calls, before anything but find_row depends on them.
   void index_new_keys();
-  // Returns the number of keys and earlier cleared ranges that it examined.
+  // Returns the number of keys that it examined. It examines a key again only after another write to it.
   std::size_t clear_range(std::string_view begin, std::string_view end, Version version);
-  // Memory in use, plus a charge for the work of clear_range, which grows with the size of the buffer.
   std::size_t get_charged_bytes() const {
-    return arena_.get_allocated_bytes() + index_arena_.get_allocated_bytes() + extra_bytes_;
+    return arena_.get_allocated_bytes() + index_arena_.get_allocated_bytes() + extra_bytes_ +
+           refilled_keys_.size() * kBytesPerRefilledKey;
   }
   bool is_empty() const { return min_version_ > max_version_; }
   Version get_min_version() const { return min_version_; }
@@ -75,15 +77,20 @@ class WriteBuffer final : public RowLayer {
  private:
   class Cursor;
 
+  static constexpr std::size_t kBytesPerRefilledKey = 40;
+
   std::atomic<std::uint64_t>& get_bucket(const HashedKey& key) const {
     return buckets_[key.hash & (buckets_.size() - 1)];
   }
   KeyNode* find_node(const HashedKey& key) const;
   void add_version(KeyNode& node, const RowVersion& row);
+  void track_refilled_key(KeyNode& node);
   void record_version(Version version);
 
   Arena arena_;
   std::vector<KeyIndex<KeyNode>::Entry> unindexed_keys_;
+  // Includes every key inside cleared_ranges_ whose newest version is a row.
+  absl::btree_map<std::string_view, KeyNode*> refilled_keys_;
   std::size_t extra_bytes_ = 0;
   Version min_version_ = kNewestVersion;
   Version max_version_ = 0;
