@@ -1,5 +1,7 @@
 #include "protocol/validation.h"
 
+#include <tuple>
+
 #include "common/keys.h"
 #include "protocol/rows.h"
 #include "tillerkv/limits.h"
@@ -10,6 +12,11 @@ namespace {
 Result<void> validate_size(std::string_view name, std::size_t size, std::size_t limit) {
   if (size <= limit) return {};
   return make_error(ErrorCode::too_large, "{} size {} bytes exceeds the limit of {} bytes", name, size, limit);
+}
+
+Result<void> validate_count(std::string_view name, std::size_t count, std::size_t limit) {
+  if (count <= limit) return {};
+  return make_error(ErrorCode::too_large, "{} count {} exceeds the limit of {} per transaction", name, count, limit);
 }
 
 Result<void> validate_key_below(std::string_view key, std::string_view limit_key) {
@@ -44,20 +51,31 @@ Result<void> validate_versionstamped_key(std::string_view key) {
 
 Result<void> validate_operations(const proto::CommitRequest& request) {
   Result<void> result;
-  std::size_t transaction_bytes = 0;
-  const bool is_well_formed =
-      visit_mutations(request.mutations(),
-                      [&](const Mutation& mutation) {
-                        transaction_bytes += std::max<std::size_t>(1, mutation.key.size() + mutation.operand.size());
-                        if (result) result = validate_mutation(mutation);
-                      }) &&
-      visit_read_ranges(request.reads(), [&](const ReadRange& range) {
-        transaction_bytes += std::max<std::size_t>(1, range.begin.size() + range.end.size());
-        if (result) result = range.end.empty() ? validate_key(range.begin) : validate_range(range.begin, range.end);
-      });
-  if (!is_well_formed) return make_error(ErrorCode::protocol_error, "mutations or read ranges are malformed");
+  TransactionSize size;
+  ReadRange previous_range;
+  bool are_reads_sorted = true;
+  const auto check_mutation = [&](const Mutation& mutation) {
+    size.add_mutation(mutation);
+    if (result && size.mutation_count <= kMaxMutationCount) result = validate_mutation(mutation);
+  };
+  const auto check_read_range = [&](const ReadRange& range) {
+    size.add_read_range(range);
+    if (!result || size.read_range_count > kMaxReadRangeCount) return;
+    result = range.end.empty() ? validate_key(range.begin) : validate_range(range.begin, range.end);
+    are_reads_sorted =
+        are_reads_sorted && (size.read_range_count == 1 ||
+                             std::tie(previous_range.begin, previous_range.end) < std::tie(range.begin, range.end));
+    previous_range = range;
+  };
+  if (!visit_mutations(request.mutations(), check_mutation) || !visit_read_ranges(request.reads(), check_read_range)) {
+    return make_error(ErrorCode::protocol_error, "mutations or read ranges are malformed");
+  }
   RETURN_IF_ERROR(result);
-  return validate_transaction_size(transaction_bytes);
+  RETURN_IF_ERROR(validate_transaction_size(size));
+  if (are_reads_sorted || size.read_range_count <= kMaxUnsortedReadRangeCount) return {};
+  return make_error(ErrorCode::protocol_error,
+                    "{} read ranges are not ascending and distinct; the limit for those is {}", size.read_range_count,
+                    kMaxUnsortedReadRangeCount);
 }
 
 Result<void> validate_sequence(const proto::CommitRequest& request) {
@@ -79,7 +97,7 @@ Result<void> validate_restore(const proto::CommitRequest& request) {
     return make_error(ErrorCode::invalid_argument, "restore step {}, backup_id {} or backup_version {} is invalid",
                       static_cast<int>(restore.step()), restore.backup_id(), restore.backup_version());
   }
-  Result<void> result = validate_transaction_size(request.mutations().size());
+  Result<void> result = validate_size("transaction", request.mutations().size(), kMaxTransactionBytes);
   std::size_t row_count = 0;
   std::size_t system_row_count = 0;
   bool has_only_sets = true;
@@ -92,7 +110,8 @@ Result<void> validate_restore(const proto::CommitRequest& request) {
   if (!is_well_formed || !has_only_sets || (system_row_count != 0 && system_row_count != row_count)) {
     return make_error(ErrorCode::protocol_error, "a restore request must set either user rows or system rows");
   }
-  return result;
+  RETURN_IF_ERROR(result);
+  return validate_count("write", row_count, kMaxMutationCount);
 }
 
 }  // namespace
@@ -134,8 +153,11 @@ Result<void> validate_client_id(std::string_view client_id) {
   return validate_size("client_id", client_id.size(), kMaxClientIdBytes);
 }
 
-Result<void> validate_transaction_size(std::size_t transaction_bytes) {
-  return validate_size("transaction", transaction_bytes, kMaxTransactionBytes);
+Result<void> validate_transaction_size(const TransactionSize& size) {
+  RETURN_IF_ERROR(validate_size("transaction", size.byte_count, kMaxTransactionBytes));
+  RETURN_IF_ERROR(validate_count("clear_range", size.clear_range_count, kMaxClearRangeCount));
+  RETURN_IF_ERROR(validate_count("write", size.mutation_count, kMaxMutationCount));
+  return validate_count("read range", size.read_range_count, kMaxReadRangeCount);
 }
 
 Result<void> validate_read_request(const proto::ReadRequest& request, Role role) {

@@ -1,6 +1,7 @@
 // Checks of user input. The client library applies them for an early error, and nodes apply them to every request.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string_view>
 
@@ -19,12 +20,38 @@ inline constexpr Duration kMaxCommitHold = 10s;
 // Leaves a restored cluster 2^62 versions that fit in a signed 64-bit integer.
 inline constexpr Version kMaxRestoredVersion = Version{1} << 62;
 
+// A request with more read ranges lists them distinct and ascending by (begin, end), so that the leader can search
+// them.
+inline constexpr std::size_t kMaxUnsortedReadRangeCount = 32;
+
+// What the limits of a transaction count.
+struct TransactionSize {
+  void add_mutation(const Mutation& mutation) {
+    byte_count += std::max<std::size_t>(1, mutation.key.size() + mutation.operand.size());
+    ++mutation_count;
+    clear_range_count += mutation.type == MutationType::clear_range;
+  }
+  void add_read_range(const ReadRange& range) {
+    byte_count += std::max<std::size_t>(1, range.begin.size() + range.end.size());
+    ++read_range_count;
+  }
+  TransactionSize operator+(const TransactionSize& other) const {
+    return {byte_count + other.byte_count, mutation_count + other.mutation_count,
+            clear_range_count + other.clear_range_count, read_range_count + other.read_range_count};
+  }
+
+  std::size_t byte_count = 0;
+  std::size_t mutation_count = 0;
+  std::size_t clear_range_count = 0;
+  std::size_t read_range_count = 0;
+};
+
 Result<void> validate_key(std::string_view key);
 // An empty range is valid. `end` may be kSystemKeyBegin, and a bound may be one byte longer than a key.
 Result<void> validate_range(std::string_view begin, std::string_view end);
 Result<void> validate_mutation(const Mutation& mutation);
 Result<void> validate_client_id(std::string_view client_id);
-Result<void> validate_transaction_size(std::size_t transaction_bytes);
+Result<void> validate_transaction_size(const TransactionSize& size);
 // Accepts user rows and system rows.
 Result<void> validate_restored_row(std::string_view key, std::string_view value);
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/operations.h"
+#include "protocol/validation.h"
 
 namespace tillerkv::client {
 
@@ -17,19 +17,27 @@ class ReadRanges {
     if (packed_.size() > compaction_bytes_) remove_duplicates();
   }
 
+  // Gives the ranges the order that a request needs, and removes the duplicates among many.
+  void normalize_ranges() {
+    if (size_.read_range_count > kMaxUnsortedReadRangeCount) remove_duplicates();
+  }
+
   void remove_duplicates() {
+    if (size_.read_range_count == sorted_count_) return;
     const std::string packed = std::exchange(packed_, {});
     std::vector<std::pair<std::string_view, std::string_view>> ranges;
     visit_read_ranges(packed, [&](const ReadRange& range) { ranges.emplace_back(range.begin, range.end); });
-    std::sort(ranges.begin(), ranges.end());
+    const auto first_unsorted = std::is_sorted_until(ranges.begin(), ranges.end());
+    std::sort(first_unsorted, ranges.end());
+    std::inplace_merge(ranges.begin(), first_unsorted, ranges.end());
     ranges.erase(std::unique(ranges.begin(), ranges.end()), ranges.end());
-    counted_bytes_ = 0;
+    size_ = {};
     for (const auto& [begin, end] : ranges) append_range({begin, end});
+    sorted_count_ = ranges.size();
     compaction_bytes_ = std::max(compaction_bytes_, 2 * packed_.size());
   }
 
-  // The ranges' share of kMaxTransactionBytes.
-  std::size_t get_counted_bytes() const { return counted_bytes_; }
+  const TransactionSize& get_size() const { return size_; }
   std::string& get_packed() { return packed_; }
 
  private:
@@ -37,11 +45,12 @@ class ReadRanges {
 
   void append_range(const ReadRange& range) {
     append_read_range(packed_, range);
-    counted_bytes_ += std::max<std::size_t>(1, range.begin.size() + range.end.size());
+    size_.add_read_range(range);
   }
 
   std::string packed_;
-  std::size_t counted_bytes_ = 0;
+  TransactionSize size_;
+  std::size_t sorted_count_ = 0;
   std::size_t compaction_bytes_ = std::size_t{64} << 10;
 };
 

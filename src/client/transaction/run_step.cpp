@@ -92,7 +92,7 @@ void RunStep::validate_attempt() {
     return finish_run(std::nullopt);
   }
   // Reads that are too large to validate are repeated at a confirmed version.
-  const bool has_reads = attempt.check_size(0).has_value();
+  const bool has_reads = attempt.check_size({}).has_value();
   attempt.send_validation(has_reads, attempt.run_->deadline, [step = *this, has_reads](Response& response) mutable {
     step.handle_validation(response, has_reads);
   });

@@ -63,15 +63,16 @@ void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant d
   });
 }
 
-Result<void> TransactionState::check_size(std::size_t mutation_bytes) {
-  if (mutation_bytes + read_ranges_.get_counted_bytes() > kMaxTransactionBytes) read_ranges_.remove_duplicates();
-  return validate_transaction_size(mutation_bytes + read_ranges_.get_counted_bytes());
+Result<void> TransactionState::check_size(const TransactionSize& mutation_size) {
+  read_ranges_.normalize_ranges();
+  if ((mutation_size + read_ranges_.get_size()).byte_count > kMaxTransactionBytes) read_ranges_.remove_duplicates();
+  return validate_transaction_size(mutation_size + read_ranges_.get_size());
 }
 
 Result<void> TransactionState::check_commit_preconditions() {
   if (write_error_) return std::unexpected(*write_error_);
   if (has_pending_reads()) return make_error(ErrorCode::timeout, "the timeout expired while reads were in progress");
-  return check_size(mutation_bytes_);
+  return check_size(mutation_size_);
 }
 
 void TransactionState::send_commit(std::optional<CommitId> caller_id, Instant deadline) {

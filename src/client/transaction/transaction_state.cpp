@@ -40,17 +40,17 @@ Result<std::unique_lock<std::mutex>> TransactionState::lock_unsealed() {
 Result<void> TransactionState::add_mutation(const Mutation& mutation) {
   auto lock = lock_unsealed();
   RETURN_IF_ERROR(lock);
-  const std::size_t total_bytes =
-      mutation_bytes_ + std::max<std::size_t>(1, mutation.key.size() + mutation.operand.size());
+  TransactionSize size = mutation_size_;
+  size.add_mutation(mutation);
   Result<void> result = validate_mutation(mutation);
-  if (result) result = validate_transaction_size(total_bytes);
+  if (result) result = validate_transaction_size(size);
   if (!result) {
     if (!write_error_) write_error_ = std::make_unique<Error>(result.error());
     return result;
   }
   if (mutations_.empty()) mutations_.reserve(kInitialMutationBytes);
   append_mutation(mutations_, mutation);
-  mutation_bytes_ = total_bytes;
+  mutation_size_ = size;
   return {};
 }
 

@@ -94,7 +94,8 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
 
   // transaction_commit.cpp
   Result<void> check_commit_preconditions();
-  Result<void> check_size(std::size_t mutation_bytes);
+  // Also puts the read ranges in the order that a request needs.
+  Result<void> check_size(const TransactionSize& mutation_size);
   void send_commit(std::optional<CommitId> caller_id, Instant deadline);
   void handle_commit_response(IdSource source, Response& response);
   // Sends VALIDATE, with the transaction's reads if `has_reads`, and passes the response to `callback`.
@@ -117,7 +118,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   mutable std::mutex mutex_;
   bool is_sealed_ = false;
   std::string mutations_;
-  std::size_t mutation_bytes_ = 0;  // Their share of kMaxTransactionBytes.
+  TransactionSize mutation_size_;
   std::unique_ptr<Error> write_error_;
   std::optional<CommitId> commit_id_;
   std::optional<Result<Version>> commit_result_;
