@@ -172,7 +172,9 @@ Result<RestoreResult> restore_prefix(const Database& database, const std::string
   for (const proto::BackupFile& file : selected.files()) {
     RETURN_IF_ERROR(directory.read_rows(file, [&](std::string_view key, std::string_view value) -> Result<void> {
       if (!key.starts_with(prefix)) return {};
-      if (row_bytes + key.size() + value.size() > kMaxPrefixRowBytes) RETURN_IF_ERROR(commit_rows(std::string(key)));
+      if (row_bytes + key.size() + value.size() > kMaxPrefixRowBytes || rows.size() + 1 == kMaxMutationCount) {
+        RETURN_IF_ERROR(commit_rows(std::string(key)));
+      }
       rows.push_back({std::string(key), std::string(value)});
       row_bytes += key.size() + value.size();
       return {};

@@ -21,8 +21,9 @@ class ClearedRanges {
 
   // Returns a version above `snapshot_version` of a range that covers `key`, or 0.
   Version find_write(std::string_view key, Version snapshot_version) const {
-    return last_version_ > snapshot_version ? search_filter(key, snapshot_version) : 0;
+    return has_write_after(snapshot_version) ? search_filter(key, snapshot_version) : 0;
   }
+  bool has_write_after(Version version) const { return last_version_ > version; }
 
   std::optional<Version> get_oldest_version() const;
   // Removes one interval of the oldest version. Requires that there is one.

@@ -6,6 +6,7 @@
 #include "leader/conflict/cleared_ranges.h"
 #include "leader/conflict/recent_writes.h"
 #include "leader/conflict/run_history.h"
+#include "leader/conflict/write_backlog.h"
 
 namespace tillerkv {
 
@@ -13,6 +14,7 @@ namespace tillerkv {
 // which answers the rest. See journal/conflict-index.md.
 class ConflictIndex::Implementation {
   using RecentWrites = conflict::RecentWrites;
+  using Work = conflict::Work;
 
  public:
   Implementation(Version floor, std::size_t max_memory_bytes, Executor executor)
@@ -20,15 +22,34 @@ class ConflictIndex::Implementation {
         max_memory_bytes_(max_memory_bytes),
         runs_(max_memory_bytes / kBudgetFractionDivisor, std::move(executor)) {}
 
-  std::optional<Conflict> find_conflict(std::string_view reads, Version snapshot_version) const {
-    std::optional<Conflict> conflict;
-    if (snapshot_version >= last_version_) return conflict;
-    const RecentWrites::Sequence first_sequence = recent_writes_->find_first_sequence(snapshot_version);
-    visit_read_ranges(reads, [&](const ReadRange& range) {
-      if (conflict || (!range.end.empty() && range.begin >= range.end)) return;
-      if (const Version version = find_write(range, snapshot_version, first_sequence)) conflict = {range, version};
-    });
-    return conflict;
+  std::optional<Conflict> find_conflict(std::string_view reads, Version snapshot_version) {
+    // The budget is not enforced here, because the caller may have compared the floor already.
+    insert_backlog(backlog_.get_work());
+    for (const auto& weak_check : checks_) {
+      const CheckPointer check = weak_check.lock();
+      if (check && check->is_complete() && check->get_reads().data() == reads.data() &&
+          check->get_reads().size() == reads.size() && check->get_snapshot_version() == snapshot_version) {
+        return check->get_conflict();
+      }
+    }
+    return search_reads(reads, snapshot_version, std::numeric_limits<Work>::max());
+  }
+
+  bool can_check_in_one_step(std::string_view reads, Version snapshot_version) {
+    const Work work_limit = work_ + conflict::kStepWork;
+    search_reads(reads, snapshot_version, work_limit);
+    return work_ < work_limit && backlog_.is_empty();
+  }
+
+  bool advance_check(const CheckPointer& check) {
+    for (const Work work_limit = work_ + conflict::kStepWork; work_ < work_limit && !check->is_complete();) {
+      if (check->has_history()) {
+        check->search_history(cleared_ranges_, work_);
+      } else if (!check->parse_read(work_)) {
+        register_check(check);
+      }
+    }
+    return check->is_complete();
   }
 
   void prefetch_reads(std::string_view reads) const {
@@ -37,19 +58,30 @@ class ConflictIndex::Implementation {
   }
 
   void add_writes(std::string_view mutations, Version version) {
+    const Work work_limit = work_ + conflict::kStepWork;
+    const Work old_backlog_work = backlog_.get_work();
     visit_mutations(mutations, [&](const Mutation& mutation) {
-      if (mutation.type == MutationType::clear_range) {
-        if (mutation.key >= mutation.operand) return;
-        cleared_ranges_.add_range(mutation.key, mutation.operand, version);
-        prune_cleared_ranges();
-        enforce_budget();
-      }
-      add_key(mutation.key, version);
+      if (mutation.type == MutationType::clear_range && mutation.key >= mutation.operand) return;
+      if (work_ < work_limit && backlog_.is_empty()) return insert_write(mutation, version);
+      backlog_.push_write(mutation, version);
     });
+    if (old_backlog_work > 0) {
+      // Small writes shorten the backlog. Large ones lengthen it, up to its limit.
+      const Work added_work = backlog_.get_work() - old_backlog_work;
+      insert_backlog(std::max(std::min(2 * added_work, conflict::kStepWork), backlog_.get_work() - kMaxBacklogWork));
+    }
     prune_cleared_ranges();
     enforce_budget();
   }
 
+  bool has_backlog() const { return !backlog_.is_empty(); }
+
+  void advance_backlog() {
+    for (const Work work_limit = work_ + conflict::kStepWork; work_ < work_limit && has_backlog();) insert_backlog(1);
+    enforce_budget();
+  }
+
+  Work get_total_work() const { return work_; }
   void raise_floor(Version version) { floor_ = std::max(floor_, version); }
   Version get_floor() const { return floor_; }
 
@@ -63,16 +95,68 @@ class ConflictIndex::Implementation {
   static constexpr std::size_t kBudgetFractionDivisor = 8;
   // A clear_range adds at most two intervals.
   static constexpr int kPrunedIntervalsPerStep = 3;
+  // More than the writes of any one valid request.
+  static constexpr Work kMaxBacklogWork = 200 * conflict::kStepWork;
 
-  Version find_write(const ReadRange& range, Version snapshot_version, RecentWrites::Sequence first_sequence) const {
+  // Stops, with an incomplete answer, once work_ reaches `work_limit`.
+  std::optional<Conflict> search_reads(std::string_view reads, Version snapshot_version, Work work_limit) {
+    if (snapshot_version >= last_version_) return std::nullopt;
+    const RecentWrites::Sequence first_sequence = recent_writes_->find_first_sequence(snapshot_version);
+    for (ByteReader reader(reads); !reader.is_at_end() && work_ < work_limit;) {
+      const ReadRange range{reader.read_string(), reader.read_string()};
+      work_ += 4 * conflict::estimate_comparison(range);
+      if (!range.end.empty() && range.begin >= range.end) continue;
+      if (const Version version = find_write(range, snapshot_version, first_sequence)) return Conflict{range, version};
+    }
+    return std::nullopt;
+  }
+
+  Version find_write(const ReadRange& range, Version snapshot_version, RecentWrites::Sequence first_sequence) {
+    if (cleared_ranges_.has_write_after(snapshot_version)) work_ += conflict::estimate_search(range) / 2;
     if (const Version version = cleared_ranges_.find_write(range.begin, snapshot_version)) return version;
-    if (const std::optional<Version> version = recent_writes_->search_chain(range, snapshot_version, first_sequence)) {
+    if (const auto version = recent_writes_->search_chain(range, snapshot_version, first_sequence, work_)) {
       if (*version != 0 || snapshot_version >= recent_writes_->get_floor()) return *version;
       count_probe("conflict_check_of_old_snapshot");
-      return runs_.find_write(range, snapshot_version, recent_writes_->get_floor());
+      return runs_.find_write(range, snapshot_version, recent_writes_->get_floor(), work_);
     }
-    if (const Version version = runs_.find_write(range, snapshot_version, last_version_)) return version;
-    return recent_writes_->scan_segment(range, snapshot_version, first_sequence);
+    if (const Version version = runs_.find_write(range, snapshot_version, last_version_, work_)) return version;
+    return recent_writes_->scan_segment(range, snapshot_version, first_sequence, work_);
+  }
+
+  void register_check(const CheckPointer& check) {
+    conflict::RunList history = runs_.list_runs(check->get_snapshot_version());
+    if (recent_writes_ && !recent_writes_->is_segment_empty()) {
+      history.unsorted.push_back(std::make_shared<conflict::UnsortedRun>(recent_writes_->copy_segment()));
+    }
+    check->set_history(std::move(history));
+    std::erase_if(checks_, [](const auto& other) { return other.expired(); });
+    checks_.push_back(check);
+  }
+
+  void insert_backlog(Work work) {
+    const Work remaining_work = backlog_.get_work() - work;
+    while (!backlog_.is_empty() && backlog_.get_work() > remaining_work) {
+      backlog_.pop_writes([this](const Mutation& mutation, Version version) { insert_write(mutation, version); });
+    }
+  }
+
+  void insert_write(const Mutation& mutation, Version version) {
+    const bool is_range = mutation.type == MutationType::clear_range;
+    work_ += conflict::estimate_insertion(mutation);
+    if (!checks_.empty()) report_write({mutation.key, is_range ? mutation.operand : ""}, version);
+    if (is_range) {
+      cleared_ranges_.add_range(mutation.key, mutation.operand, version);
+      prune_cleared_ranges();
+    }
+    add_key(mutation.key, version);
+  }
+
+  void report_write(const ReadRange& written, Version version) {
+    std::erase_if(checks_, [&](const auto& weak_check) {
+      const CheckPointer check = weak_check.lock();
+      if (check) check->check_write(written, version, work_);
+      return !check;
+    });
   }
 
   void add_key(std::string_view key, Version version) {
@@ -96,7 +180,6 @@ class ConflictIndex::Implementation {
     } else {
       recent_writes_->start_segment();
     }
-    enforce_budget();
   }
 
   // The ring grows with use, so that a small index is cheap. The runs hold all of the previous ring's writes.
@@ -143,6 +226,9 @@ class ConflictIndex::Implementation {
   std::optional<conflict::Buffer> next_ring_buffer_;
   conflict::RunHistory runs_;
   conflict::ClearedRanges cleared_ranges_;
+  conflict::WriteBacklog backlog_;
+  std::vector<std::weak_ptr<conflict::ReadCheck>> checks_;
+  Work work_ = 0;
 };
 
 ConflictIndex::ConflictIndex(Version floor, std::size_t max_memory_bytes, Executor executor)
@@ -161,6 +247,19 @@ void ConflictIndex::add_writes(std::string_view mutations, Version version) {
   implementation_->add_writes(mutations, version);
 }
 
+bool ConflictIndex::has_backlog() const { return implementation_->has_backlog(); }
+void ConflictIndex::advance_backlog() { implementation_->advance_backlog(); }
+
+bool ConflictIndex::can_check_in_one_step(std::string_view reads, Version snapshot_version) const {
+  return implementation_->can_check_in_one_step(reads, snapshot_version);
+}
+
+ConflictIndex::CheckPointer ConflictIndex::create_check(std::string_view reads, Version snapshot_version) {
+  return std::make_shared<conflict::ReadCheck>(reads, snapshot_version);
+}
+
+bool ConflictIndex::advance_check(const CheckPointer& check) { return implementation_->advance_check(check); }
+conflict::Work ConflictIndex::get_total_work() const { return implementation_->get_total_work(); }
 void ConflictIndex::raise_floor(Version version) { implementation_->raise_floor(version); }
 Version ConflictIndex::get_floor() const { return implementation_->get_floor(); }
 std::size_t ConflictIndex::get_memory_bytes() const { return implementation_->get_memory_bytes(); }

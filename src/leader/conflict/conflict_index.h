@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "leader/conflict/executor.h"
+#include "leader/conflict/read_check.h"
 #include "protocol/operations.h"
 #include "tillerkv/error.h"
 
@@ -12,12 +13,11 @@ namespace tillerkv {
 
 // Maps keys and ranges to the version of their last write. Answers are exact: no missed and no false conflict.
 // Not thread-safe. No call does work in proportion to the size of the whole index.
+// Large requests are divided into steps of about conflict::kStepWork; see journal/large-requests.md.
 class ConflictIndex {
  public:
-  struct Conflict {
-    ReadRange range;  // Points into the checked `reads`.
-    Version version;  // A write to `range` that is newer than the snapshot.
-  };
+  using Conflict = conflict::Conflict;
+  using CheckPointer = std::shared_ptr<conflict::ReadCheck>;
 
   // The index will hold every write after `floor`. It raises its floor to stay within `max_memory_bytes`.
   // It may use 136 KiB with any budget. `executor` sorts and merges old writes; no call waits for it.
@@ -26,14 +26,30 @@ class ConflictIndex {
 
   // Returns one of the packed `reads` that was written after `snapshot_version`.
   // The answer is incomplete if snapshot_version < get_floor().
+  // It first inserts the backlog. It is immediate while a complete check of the same address and snapshot exists.
   std::optional<Conflict> find_conflict(std::string_view reads, Version snapshot_version) const;
   // Starts to load what find_conflict needs for `reads`, and add_writes for the same keys.
   void prefetch_reads(std::string_view reads) const;
   // Records the packed `mutations`, and does a bounded step of pruning. `version` must not decrease.
+  // Writes that exceed one step go into the backlog.
   void add_writes(std::string_view mutations, Version version);
   // Allows the writes through `version` to be pruned.
   void raise_floor(Version version);
 
+  bool has_backlog() const;
+  // Inserts one step of the backlog.
+  void advance_backlog();
+
+  // Returns whether find_conflict would now take at most one step, which is also the cost of this call.
+  bool can_check_in_one_step(std::string_view reads, Version snapshot_version) const;
+  // `reads` are packed, ascending by `begin`, and outlive the result. From its first steps until its destruction, a
+  // check adds a search to each write.
+  static CheckPointer create_check(std::string_view reads, Version snapshot_version);
+  // Does one step of `check`, and returns whether it is complete.
+  bool advance_check(const CheckPointer& check);
+
+  // The estimated CPU time of all calls so far.
+  conflict::Work get_total_work() const;
   Version get_floor() const;
   std::size_t get_memory_bytes() const;
 

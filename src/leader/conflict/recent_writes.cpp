@@ -107,7 +107,7 @@ RecentWrites::Sequence RecentWrites::find_first_sequence(Version snapshot_versio
 }
 
 std::optional<Version> RecentWrites::search_chain(const ReadRange& range, Version snapshot_version,
-                                                  Sequence first_sequence) const {
+                                                  Sequence first_sequence, Work& work) const {
   const std::optional<std::uint64_t> hash =
       range.end.empty() ? hash_key(range.begin, [](std::size_t, std::uint64_t) {}) : hash_shared_prefix(range);
   if (!hash) return std::nullopt;
@@ -120,6 +120,7 @@ std::optional<Version> RecentWrites::search_chain(const ReadRange& range, Versio
       count_probe("conflict_chain_too_long");
       return std::nullopt;
     }
+    work += 2 * estimate_comparison(range);
     const Entry& entry = get_entry(link / kLinkCount);
     // A key is in the chain of a prefix by a link other than 0.
     const bool is_candidate = range.end.empty() ? entry.key_tag == make_tag(*hash) : link % kLinkCount != 0;
@@ -129,9 +130,12 @@ std::optional<Version> RecentWrites::search_chain(const ReadRange& range, Versio
   return 0;
 }
 
-Version RecentWrites::scan_segment(const ReadRange& range, Version snapshot_version, Sequence first_sequence) const {
+Version RecentWrites::scan_segment(const ReadRange& range, Version snapshot_version, Sequence first_sequence,
+                                   Work& work) const {
   const RangeFilter filter(range);
-  for (Sequence sequence = std::max(first_sequence, segment_sequence_); sequence < next_sequence_; ++sequence) {
+  first_sequence = std::max(first_sequence, segment_sequence_);
+  work += static_cast<Work>(next_sequence_ - first_sequence) * estimate_comparison(range) / 2;
+  for (Sequence sequence = first_sequence; sequence < next_sequence_; ++sequence) {
     const Entry& entry = get_entry(sequence);
     if (filter.accepts_key(get_key(entry)) && entry.version > snapshot_version) return entry.version;
   }

@@ -27,7 +27,7 @@ class RecentWrites {
   RecentWrites(Buffer buffer, Version last_version);
 
   bool has_space(std::size_t key_size, Version version) const {
-    return next_sequence_ == segment_sequence_ ||
+    return is_segment_empty() ||
            (next_sequence_ - segment_sequence_ < segment_size_ && next_key_offset_ + key_size <= key_offset_limit_ &&
             version - get_entry(segment_sequence_).version <= kMaxRunSpan);
   }
@@ -36,7 +36,8 @@ class RecentWrites {
   // Requires has_space.
   void add_write(std::string_view key, Version version);
 
-  // Requires that the current segment has a write.
+  bool is_segment_empty() const { return next_sequence_ == segment_sequence_; }
+  // Requires: !is_segment_empty().
   UnsortedRun copy_segment() const;
   // Starts an empty segment, which replaces the oldest one if the ring is full.
   void start_segment();
@@ -48,9 +49,10 @@ class RecentWrites {
   Sequence find_first_sequence(Version snapshot_version) const;
   // Searches the whole ring. Returns a version above `snapshot_version` at which a key of `range` was written, 0 if
   // there is none, or std::nullopt if the range has no chain or its chain is too long.
-  std::optional<Version> search_chain(const ReadRange& range, Version snapshot_version, Sequence first_sequence) const;
+  std::optional<Version> search_chain(const ReadRange& range, Version snapshot_version, Sequence first_sequence,
+                                      Work& work) const;
   // Searches only the current segment, for any range.
-  Version scan_segment(const ReadRange& range, Version snapshot_version, Sequence first_sequence) const;
+  Version scan_segment(const ReadRange& range, Version snapshot_version, Sequence first_sequence, Work& work) const;
 
   std::size_t get_capacity() const { return capacity_; }
 

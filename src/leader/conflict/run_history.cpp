@@ -57,21 +57,37 @@ void RunHistory::remove_first_run(Level& level) {
   level.runs.pop_front();
 }
 
-Version RunHistory::find_write(const ReadRange& range, Version snapshot_version, Version max_version) const {
+Version RunHistory::find_write(const ReadRange& range, Version snapshot_version, Version max_version,
+                               Work& work) const {
   for (const auto& sort : std::views::reverse(sorts_)) {
     const UnsortedRun& run = sort->get_input();
     if (run.get_max_version() <= snapshot_version) return 0;
     if (run.get_min_version() > max_version) continue;
+    work += std::ssize(run.writes) * estimate_comparison(range) / 2;
     if (const Version version = run.find_write(range, snapshot_version)) return version;
   }
   for (const Level& level : levels_) {
     for (const RunPointer& run : std::views::reverse(level.runs)) {
       if (run->get_max_version() <= snapshot_version) return 0;
       if (run->get_min_version() > max_version) continue;
+      work += estimate_search(range) + run->estimate_range_scan(range, snapshot_version);
       if (const Version version = run->find_write(range, snapshot_version)) return version;
     }
   }
   return 0;
+}
+
+RunList RunHistory::list_runs(Version version) const {
+  RunList list;
+  for (const Level& level : std::views::reverse(levels_)) {
+    for (const RunPointer& run : level.runs) {
+      if (run->get_max_version() > version) list.sorted.push_back(run);
+    }
+  }
+  for (const auto& sort : sorts_) {
+    if (sort->get_input().get_max_version() > version) list.unsorted.emplace_back(sort, &sort->get_input());
+  }
+  return list;
 }
 
 std::optional<Version> RunHistory::get_oldest_version() const {

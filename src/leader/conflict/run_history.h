@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "leader/conflict/read_check.h"
 #include "leader/conflict/run_jobs.h"
 
 namespace tillerkv::conflict {
@@ -26,7 +27,9 @@ class RunHistory {
 
   // Returns a version above `snapshot_version` at which a key of `range` was written, or 0.
   // May miss the writes after `max_version`.
-  Version find_write(const ReadRange& range, Version snapshot_version, Version max_version) const;
+  Version find_write(const ReadRange& range, Version snapshot_version, Version max_version, Work& work) const;
+  // Returns the runs that have a write after `version`, oldest first.
+  RunList list_runs(Version version) const;
 
   // Returns the maximum version of the oldest run.
   std::optional<Version> get_oldest_version() const;

@@ -7,6 +7,7 @@
 
 #include "leader/conflict/key_words.h"
 #include "leader/conflict/memory.h"
+#include "leader/conflict/work.h"
 #include "protocol/operations.h"
 #include "tillerkv/error.h"
 
@@ -70,6 +71,11 @@ class SortedRun {
 
   // Returns a version above `snapshot_version` at which a key of `range` was written, or 0.
   Version find_write(const ReadRange& range, Version snapshot_version) const;
+  // What find_write may cost beyond one search. It walks the pages of a range only if it can skip old ones.
+  Work estimate_range_scan(const ReadRange& range, Version snapshot_version) const {
+    if (range.end.empty()) return 0;
+    return estimate_search(range) + (min_version_ <= snapshot_version ? std::ssize(pages_) : 0);
+  }
 
   Version get_min_version() const { return min_version_; }
   Version get_max_version() const { return max_version_; }

@@ -1,5 +1,7 @@
 #include "leader/pipeline/commit_pipeline.h"
 
+#include <ranges>
+
 #include "common/test_hooks.h"
 #include "leader/pipeline/restore.h"
 #include "protocol/restore_state.h"
@@ -21,6 +23,13 @@ constexpr std::size_t kFullBatchFactor = 4;
 // Requests that miss the client cache add no bytes to a batch, so max_batch_bytes does not bound their time.
 constexpr std::size_t kMaxRequestsPerBatch = 1024;
 constexpr std::size_t kMaxMembershipRequestCount = 64;
+// Nor does it bound the time of old snapshots and of cleared ranges.
+constexpr conflict::Work kMaxConflictWorkPerBatch = 4 * conflict::kStepWork;
+
+// Outside a session, a validation needs no client row, and so never waits behind commits.
+bool is_plain_validation(const RequestView& request) {
+  return request.kind == Request::VALIDATE && request.generation == 0;
+}
 
 }  // namespace
 
@@ -49,8 +58,8 @@ void CommitPipeline::advance_history_time() {
 
 void CommitPipeline::submit_request(PendingRequest&& pending) {
   ++request_count_;
-  // Outside a session, a validation needs no client row, and so never waits behind commits.
-  if (pending.request.kind == Request::VALIDATE && pending.request.generation == 0) return validate_reads(pending);
+  const bool is_validation = is_plain_validation(pending.request);
+  if (is_validation && !read_checks_.should_hold_request(pending)) return validate_reads(pending);
   if (pending.request.admin != nullptr && is_membership_request(*pending.request.admin) &&
       membership_requests_.size() < kMaxMembershipRequestCount) {
     membership_requests_.push_back(std::move(pending));
@@ -70,8 +79,24 @@ void CommitPipeline::submit_request(PendingRequest&& pending) {
   if (is_latency_sample(request_count_)) pending.arrival_time = loop_.get_time();
   ++waiting_count_;
   waiting_bytes_ += pending.count_bytes();
+  if (is_validation) return read_checks_.hold_request(std::move(pending));
   queue_.push_back(std::move(pending));
   schedule_batch();
+}
+
+void CommitPipeline::release_checked_requests(std::vector<PendingRequest>& requests) {
+  for (PendingRequest& pending : std::views::reverse(requests)) {
+    if (!is_plain_validation(pending.request)) {
+      queue_.push_front(std::move(pending));
+      schedule_batch();
+    } else if (read_checks_.should_hold_request(pending)) {
+      read_checks_.hold_request(std::move(pending));
+    } else {
+      --waiting_count_;
+      waiting_bytes_ -= pending.count_bytes();
+      validate_reads(pending);
+    }
+  }
 }
 
 void CommitPipeline::validate_reads(const PendingRequest& pending) {
@@ -96,6 +121,13 @@ void CommitPipeline::schedule_batch() {
 
 void CommitPipeline::form_batches() {
   if (!is_safeguard_enabled("read_only_confirmation")) handle_confirmation(0);
+  ConflictIndex& index = resolver_.get_conflict_index();
+  // Later commits wait for the writes of a large one, while the loop renews the lease and replicates that commit.
+  if (index.has_backlog()) {
+    count_probe("writes_indexed_in_steps");
+    index.advance_backlog();
+    return schedule_batch();
+  }
   for (bool has_more = true; has_more && can_form_batch();) {
     // Empty batches are not throttled: they commit membership changes, and let the moves end that relieve a replica.
     if (!store_.get_throttle_reason().empty()) {
@@ -112,9 +144,11 @@ void CommitPipeline::form_batches() {
       execute_admin(pending.request, reply);
       replies.emplace_back(pending.origin, make_pending_reply(pending.request, reply));
     }
+    const conflict::Work work_limit = index.get_total_work() + kMaxConflictWorkPerBatch;
     for (std::size_t count = 0;
          has_more && count < kMaxRequestsPerBatch && resolver_.get_batch_bytes() < options_.max_batch_bytes; ++count) {
       has_more = decide_next_request(replies);
+      if (index.has_backlog() || index.get_total_work() >= work_limit) break;
     }
 
     if (resolver_.get_batch_bytes() > 0 || std::exchange(needs_batch_, false)) {
@@ -162,6 +196,9 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
     encode_error(make_restore_refusal(restore), *reply.mutable_error());
   } else if (loader_.try_hold_request(pending) ||
              (!reservations_.is_empty() && reservations_.try_hold_request(pending, loop_.get_time()))) {
+    return true;
+  } else if (read_checks_.should_hold_request(pending)) {
+    read_checks_.hold_request(std::move(pending));
     return true;
   } else if (auto missing = resolver_.decide_request(request, overflow_row ? &*overflow_row : nullptr, reply)) {
     loader_.load_client(std::move(pending), *missing);

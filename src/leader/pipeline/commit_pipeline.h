@@ -6,6 +6,7 @@
 
 #include "leader/outcomes/client_loader.h"
 #include "leader/pipeline/hot_keys.h"
+#include "leader/pipeline/read_check_queue.h"
 #include "leader/pipeline/request_prefetcher.h"
 #include "leader/pipeline/reservations.h"
 #include "leader/pipeline/resolver.h"
@@ -59,6 +60,7 @@ class CommitPipeline {
   bool decide_next_request(std::vector<HeldReply>& replies);
   void execute_admin(const RequestView& request, proto::CommitReply& reply);
   void validate_reads(const PendingRequest& pending);
+  void release_checked_requests(std::vector<PendingRequest>& requests);
   void update_reservations(const PendingRequest& pending, proto::CommitReply& reply);
   void expire_reservations();
   void count_outcome(const proto::CommitReply& reply);
@@ -77,12 +79,14 @@ class CommitPipeline {
   std::deque<PendingRequest> membership_requests_;  // They do not wait behind queue_.
   std::deque<PendingRequest> queue_;
   RequestPrefetcher prefetcher_{queue_, resolver_};
-  // Of the requests in the queue, the loader and the reservations.
+  // Of the requests in the queue, the loader, the reservations and the read checks.
   std::size_t waiting_count_ = 0;
   std::size_t waiting_bytes_ = 0;
   ClientLoader loader_;
   Reservations reservations_{queue_};
   std::unique_ptr<Timer> reservation_timer_ = loop_.create_timer([this] { expire_reservations(); });
+  ReadCheckQueue read_checks_{loop_, resolver_.get_conflict_index(),
+                              std::bind_front(&CommitPipeline::release_checked_requests, this)};
   std::deque<Batch> batches_;
   std::deque<Validation> validations_;
   std::unique_ptr<Timer> batch_timer_;

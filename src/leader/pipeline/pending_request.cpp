@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "protocol/operations.h"
+#include "protocol/validation.h"
 
 namespace tillerkv {
 namespace {
@@ -40,6 +41,9 @@ RequestView view_request(const proto::CommitRequest& request) {
   visit_mutations(view.mutations, [&](const Mutation& mutation) {
     view.has_versionstamp |= mutation.type == MutationType::set_versionstamped_key;
   });
+  std::size_t read_count = 0;
+  visit_read_ranges(view.reads, [&](const ReadRange&) { ++read_count; });
+  view.has_many_reads = read_count > kMaxUnsortedReadRangeCount;
   return view;
 }
 

@@ -12,6 +12,10 @@
 
 namespace tillerkv {
 
+namespace conflict {
+class ReadCheck;
+}  // namespace conflict
+
 // Identifies the node that sent a request to the leader.
 using OriginId = std::uint64_t;
 
@@ -35,6 +39,8 @@ struct RequestView {
   // Derived from `mutations`.
   std::uint64_t mutation_hash = 0;
   bool has_versionstamp = false;
+  // More than kMaxUnsortedReadRangeCount, so they are sorted.
+  bool has_many_reads = false;
 };
 
 RequestView view_request(const proto::CommitRequest& request);
@@ -42,9 +48,10 @@ RequestView view_request(const proto::CommitRequest& request);
 struct PendingRequest {
   OriginId origin = 0;
   RequestView request;
-  std::shared_ptr<const void> storage;  // Owns what `request` points to.
-  Instant arrival_time{};               // Set only on the requests that are timed.
-  Instant hold_deadline{};              // Set when a reservation first holds the request.
+  std::shared_ptr<const void> storage;              // Owns what `request` points to.
+  std::shared_ptr<conflict::ReadCheck> read_check;  // Set by ReadCheckQueue.
+  Instant arrival_time{};                           // Set only on the requests that are timed.
+  Instant hold_deadline{};                          // Set when a reservation first holds the request.
   bool has_bypassed_reservation = false;
   bool is_storage_shared = false;
 

@@ -59,6 +59,7 @@ class Resolver {
   void set_committed_version(Version version) { committed_version_ = version; }
   Version get_committed_version() const { return committed_version_; }
 
+  ConflictIndex& get_conflict_index() { return conflict_index_; }
   const ConflictIndex& get_conflict_index() const { return conflict_index_; }
   ClientCache& get_client_cache() { return client_cache_; }
   const ClientCache& get_client_cache() const { return client_cache_; }

@@ -119,7 +119,14 @@ void Candidacy::handle_log_records(std::span<const LogRecordPtr> records) {
     resolver_->replay_record(*record);
     mean_record_bytes_ += (static_cast<double>(record->get_bytes().size()) - mean_record_bytes_) / kRecordSampleCount;
   }
+  advance_index_backlog();
   serve_if_recovered();
+}
+
+void Candidacy::advance_index_backlog() {
+  if (!resolver_ || !resolver_->get_conflict_index().has_backlog()) return;
+  resolver_->get_conflict_index().advance_backlog();
+  backlog_timer_->start(Duration::zero());
 }
 
 void Candidacy::serve_if_recovered() {

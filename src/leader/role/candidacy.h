@@ -49,6 +49,7 @@ class Candidacy {
   void schedule_election();
   void handle_state_timer();
   void update_following();
+  void advance_index_backlog();
   void serve_if_recovered();
   void end_lease(const std::string& successor);
   void stop_following();
@@ -74,6 +75,7 @@ class Candidacy {
   // idle: starts an election. recovering and handing_over: the timeout.
   std::unique_ptr<Timer> state_timer_;
   std::unique_ptr<Timer> demotion_timer_;
+  std::unique_ptr<Timer> backlog_timer_ = loop_.create_timer([this] { advance_index_backlog(); });
   std::uint64_t attempt_count_ = 0;
   std::uint64_t lease_count_ = 0;
 };

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "leader/conflict/conflict_index.h"
+#include "leader/pipeline/pending_request.h"
+#include "runtime/event_loop.h"
+
+namespace tillerkv {
+
+// Holds the requests whose reads cannot be checked in one short step, and checks them between the other work of the
+// loop. Later requests of the same client ID wait behind such a request. See journal/large-requests.md.
+class ReadCheckQueue {
+ public:
+  // Receives requests of one client ID, in their order. The first can now be checked at once.
+  using ReleaseHandler = std::function<void(std::vector<PendingRequest>&)>;
+
+  ReadCheckQueue(EventLoop& loop, ConflictIndex& index, ReleaseHandler handle_release);
+
+  bool should_hold_request(const PendingRequest& pending) const {
+    const RequestView& request = pending.request;
+    return (!groups_by_client_.empty() && groups_by_client_.contains(request.client_id)) ||
+           (!request.reads.empty() && index_.has_backlog()) || (request.has_many_reads && needs_check(pending));
+  }
+  void hold_request(PendingRequest&& pending);
+
+ private:
+  using Group = std::vector<PendingRequest>;
+
+  bool needs_check(const PendingRequest& pending) const;
+  void run_step();
+
+  ConflictIndex& index_;
+  ReleaseHandler handle_release_;
+  // The first request of each has a check. Only the first few are in progress.
+  std::list<Group> checking_groups_;
+  // These wait only for the backlog of the index.
+  std::list<Group> blocked_groups_;
+  std::map<std::string_view, Group*> groups_by_client_;
+  std::size_t step_count_ = 0;
+  std::unique_ptr<Timer> step_timer_;
+};
+
+}  // namespace tillerkv
