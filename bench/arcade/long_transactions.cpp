@@ -33,7 +33,7 @@ Future<void> run_long_transactions(Database client, const BenchOptions& options,
        offset <= last_offset; offset += kLongTransactionDuration) {
     (void)co_await sleep_until(client, start_time + offset);
     ++counts.started_count;
-    const Transaction transaction = client.begin();
+    const Transaction transaction = client.begin({.allow_stale = true});
     if (!co_await transaction.read(build_read_set(options.actor_count, random))) continue;
     (void)co_await sleep_until(client, start_time + offset + kLongTransactionDuration);
     if (!transaction.add(make_key("arcade/long/", index), 1)) continue;

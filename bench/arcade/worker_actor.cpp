@@ -69,7 +69,7 @@ Future<void> Worker::open_session(ActorId actor) {
   }
   ++observations_.reopened_session_count;
   const KeyRange range = make_live_range(actor);
-  const Transaction transaction = state.session->begin();
+  const Transaction transaction = state.session->begin({.allow_stale = true});
   if (const auto rows = co_await transaction.get_range(range.begin, range.end); !rows) record_error(rows.error());
   co_return {};
 }

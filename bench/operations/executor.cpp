@@ -110,7 +110,7 @@ class Executor {
       co_return co_await execute_read(require_value(co_await database_.snapshot()), steps[0]);
     if (job_.mode == "run") co_return co_await database_.run(function);
     if (session_) co_return co_await session_->run(function);
-    Transaction transaction = database_.begin();
+    Transaction transaction = database_.begin({.allow_stale = true});
     Result<Answer> answer = co_await function(transaction);
     require_value(co_await transaction.commit({.client_id = job_.client_id, .sequence = index + 1}));
     co_return answer;

@@ -34,7 +34,7 @@ class PythonExecutor:
                 return execute_read(snapshot, *steps[0])
         if self.job.mode != "owned_id":
             return self.source.run(lambda transaction: execute_steps(transaction, steps))
-        transaction = self.database.begin()
+        transaction = self.database.begin(allow_stale=True)
         answer = execute_steps(transaction, steps)
         transaction.commit(self.job.client_id.encode(), index + 1)
         return answer

@@ -68,11 +68,17 @@ std::shared_ptr<Operation> wrap_future(Future<T> future) {
   return Operation::create(std::move(future), [](const T& value) { return py::cast(value); });
 }
 
-ReadSet parse_reads(const py::iterable& keys, const py::iterable& ranges) {
+// Takes lists, because iterating over any other object runs Python code; see operation.h.
+ReadSet parse_keys(const py::list& keys) {
   ReadSet reads;
   for (const py::handle key : keys) reads.add_key(parse_bytes(key, "key"));
+  return reads;
+}
+
+ReadSet parse_reads(const py::list& keys, const py::list& ranges) {
+  ReadSet reads = parse_keys(keys);
   for (const py::handle range : ranges) {
-    const auto [begin, end, limit, reverse] = range.cast<std::tuple<py::object, py::object, py::object, bool>>();
+    const auto [begin, end, limit, reverse] = range.cast<std::tuple<py::handle, py::handle, py::handle, bool>>();
     reads.add_range(parse_bytes(begin, "begin"), parse_bytes(end, "end"), parse_integer<std::uint32_t>(limit, "limit"),
                     reverse);
   }
@@ -113,8 +119,8 @@ void define_readers(py::module_& module) {
       .def("get", [](const Reader& reader,
                      py::handle key) { return Operation::create(reader.get(parse_bytes(key, "key")), convert_value); })
       .def("get_many",
-           [](const Reader& reader, const py::iterable& keys) {
-             return Operation::create(reader.read(parse_reads(keys, py::tuple())),
+           [](const Reader& reader, const py::list& keys) {
+             return Operation::create(reader.read(parse_keys(keys)),
                                       [](const ReadResult& result) { return convert_values(result.values); });
            })
       .def("get_range",
@@ -123,7 +129,7 @@ void define_readers(py::module_& module) {
                                                        parse_integer<std::uint32_t>(limit, "limit"), reverse),
                                       convert_rows);
            })
-      .def("read", [](const Reader& reader, const py::iterable& keys, const py::iterable& ranges) {
+      .def("read", [](const Reader& reader, const py::list& keys, const py::list& ranges) {
         return Operation::create(reader.read(parse_reads(keys, ranges)), [](const ReadResult& result) {
           py::list lists;
           for (const std::vector<KeyValue>& rows : result.ranges) lists.append(convert_rows(rows));
@@ -176,8 +182,11 @@ void define_transaction(py::module_& module) {
            [](const Transaction& transaction, bool has_function_failed) {
              return wrap_future(transaction.finish_attempt(has_function_failed));
            })
+      .def("abandon_run", &Transaction::abandon_run)
+      .def("invalidate", &Transaction::invalidate)
       .def("get_snapshot_version", &Transaction::get_snapshot_version)
       .def("get_commit_id", [](const Transaction& transaction) -> py::object {
+        const GarbageCollectionPause pause;
         const std::optional<CommitId> id = transaction.get_commit_id();
         return id ? py::object(py::make_tuple(py::bytes(id->client_id), id->sequence)) : py::none();
       });
@@ -186,7 +195,10 @@ void define_transaction(py::module_& module) {
 template <typename Source>
 py::class_<Source> define_transaction_source(py::module_& module, const char* name) {
   return py::class_<Source>(module, name)
-      .def("begin", [](const Source& source, double timeout) { return source.begin(parse_timeout(timeout)); })
+      .def("begin",
+           [](const Source& source, double timeout, bool allow_stale) {
+             return source.begin({.allow_stale = allow_stale, .timeout = parse_timeout(timeout)});
+           })
       .def("begin_run", [](const Source& source, double timeout) { return source.begin_run(parse_timeout(timeout)); });
 }
 
@@ -225,6 +237,7 @@ void define_database(py::module_& module) {
            })
       .def("get_statistics",
            [](const Database& database) {
+             const GarbageCollectionPause pause;
              const ClientStatistics totals = database.get_statistics();
              return py::make_tuple(totals.commit_attempt_count, totals.commit_count, totals.abort_count,
                                    totals.unknown_outcome_count, totals.resend_count, totals.connection_count);

@@ -10,15 +10,39 @@ namespace py = pybind11;
 
 constexpr std::chrono::milliseconds kSignalCheckInterval{50};
 
+// Calls `function`, which uses only the C API. If Python ends the thread meanwhile, the thread sleeps until the process
+// exits, as it does from Python 3.14 on.
+template <typename Function>
+void call_interpreter(Function function) {
+  struct UnwindBarrier {
+    ~UnwindBarrier() {
+      while (!has_returned) ::pause();
+    }
+    bool has_returned = false;
+  } barrier;
+  function();
+  barrier.has_returned = true;
+}
+
+py::tuple convert_error_fields(const Error& error) {
+  const GarbageCollectionPause pause;
+  return py::make_tuple(get_error_name(error.code), py::bytes(error.message), error.is_retryable,
+                        py::bytes(error.client_id), error.sequence, error.version, py::bytes(error.conflict_begin),
+                        py::bytes(error.conflict_end));
+}
+
 }  // namespace
 
 void raise_error(const Error& error) {
-  const py::object exception =
-      py::module_::import("tillerkv._errors")
-          .attr("create_error")(get_error_name(error.code), py::bytes(error.message), error.is_retryable,
-                                py::bytes(error.client_id), error.sequence, error.version,
-                                py::bytes(error.conflict_begin), py::bytes(error.conflict_end));
-  PyErr_SetObject(py::type::handle_of(exception).ptr(), exception.ptr());
+  const py::tuple fields = convert_error_fields(error);
+  call_interpreter([&] {
+    PyObject* module = PyImport_ImportModule("tillerkv._errors");
+    // The format "O" with a tuple passes the tuple's elements as the arguments.
+    PyObject* exception = module ? PyObject_CallMethod(module, "create_error", "O", fields.ptr()) : nullptr;
+    if (exception) PyErr_SetObject(PyExceptionInstance_Class(exception), exception);
+    Py_XDECREF(exception);
+    Py_XDECREF(module);
+  });
   throw py::error_already_set();
 }
 
@@ -45,11 +69,10 @@ std::vector<std::uint64_t> CompletionQueue::take_tokens() {
 
 py::object Operation::wait() {
   while (!is_finished_) {
-    // Not gil_scoped_release: at interpreter exit, taking the GIL unwinds a daemon thread, which aborts the process if
-    // it happens inside a destructor.
     PyThreadState* thread_state = PyEval_SaveThread();
     const bool has_result = wait_for_result(kSignalCheckInterval);
-    PyEval_RestoreThread(thread_state);
+    call_interpreter([thread_state] { PyEval_RestoreThread(thread_state); });
+    // Only the main thread runs signal handlers.
     if (!has_result && PyErr_CheckSignals() != 0) throw py::error_already_set();
   }
   return converter_();

@@ -1,4 +1,9 @@
 // Passes results from the client's thread to Python. That thread never takes the GIL.
+//
+// At interpreter exit, Python ends a daemon thread with pthread_exit when it takes the GIL, which any Python code may
+// do. The unwinding would run this module's destructors without the GIL. So while the module owns a Python object, it
+// runs Python code only through operation.cpp's call_interpreter, and creates containers only in a
+// GarbageCollectionPause.
 #pragma once
 
 #include <pybind11/pybind11.h>
@@ -11,6 +16,20 @@
 #include "tillerkv/future.h"
 
 namespace tillerkv::python {
+
+// Keeps allocations from running finalizers. The GIL must be held throughout.
+class GarbageCollectionPause {
+ public:
+  GarbageCollectionPause() = default;
+  GarbageCollectionPause(const GarbageCollectionPause&) = delete;
+  GarbageCollectionPause& operator=(const GarbageCollectionPause&) = delete;
+  ~GarbageCollectionPause() {
+    if (was_enabled_) PyGC_Enable();
+  }
+
+ private:
+  bool was_enabled_ = PyGC_Disable() != 0;
+};
 
 // Raises the tillerkv.Error subclass for `error`.
 [[noreturn]] void raise_error(const Error& error);
@@ -40,6 +59,7 @@ class Operation {
     future.then([operation, convert](Result<T> result) {
       operation->finish([result = std::move(result), convert]() mutable -> pybind11::object {
         if (!result) raise_error(result.error());
+        const GarbageCollectionPause pause;
         if constexpr (std::is_void_v<T>) {
           return convert();
         } else {

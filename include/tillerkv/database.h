@@ -64,7 +64,7 @@ class Session : public TransactionSource<Session> {
 
  private:
   friend TransactionSource;
-  Transaction create_transaction(Timeout timeout, bool is_run) const;
+  Transaction create_transaction(const BeginOptions& options, bool is_run) const;
 
   std::shared_ptr<client::SessionState> state_;
 };
@@ -100,7 +100,7 @@ class Database : public TransactionSource<Database> {
  private:
   friend TransactionSource;
   friend client::RawClient;
-  Transaction create_transaction(Timeout timeout, bool is_run) const;
+  Transaction create_transaction(const BeginOptions& options, bool is_run) const;
 
   std::shared_ptr<client::ClientOwner> owner_;
 };

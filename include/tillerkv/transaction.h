@@ -11,6 +11,14 @@
 
 namespace tillerkv {
 
+struct BeginOptions {
+  // Reads at the newest version that the node knows, which saves a round trip to the leader. The reads may then miss
+  // acknowledged commits, and are provisional until the commit succeeds.
+  bool allow_stale = false;
+  // Bounds each call on the transaction.
+  Timeout timeout = kDefaultTimeout;
+};
+
 struct CommitOptions {
   // A caller-owned identity; set both or neither. Its outcome is kept until Database::acknowledge_outcomes.
   std::string_view client_id = {};
@@ -26,13 +34,14 @@ struct CommitId {
   bool operator==(const CommitId&) const = default;
 };
 
-// A read sees the transaction's earlier writes, over a snapshot that the first read chooses. Read results are
-// provisional until the commit succeeds. Dropping a transaction without a commit discards it.
+// A read sees the transaction's earlier writes, over a snapshot that the first read chooses. Dropping a
+// transaction without a commit discards it. After a call with an invalid argument, the commit fails with the same
+// error.
 class Transaction : public Reader {
  public:
   explicit Transaction(std::shared_ptr<client::TransactionState> state) : Reader(std::move(state)) {}
 
-  // Writes are buffered. After an invalid write the commit fails with the same error, so these results may be ignored.
+  // Writes are buffered. The commit repeats their errors, so these results may be ignored.
   Result<void> set(std::string_view key, std::string_view value) const;
   Result<void> clear(std::string_view key) const;
   Result<void> clear_range(std::string_view begin, std::string_view end) const;
@@ -45,10 +54,13 @@ class Transaction : public Reader {
   // transaction. The keys under `prefix` then sort in commit order, and concurrent appends never conflict.
   Result<void> append_row(std::string_view prefix, std::string_view value) const;
 
-  // Waits for reads in progress, then yields the commit version; for a read-only transaction, a version at which all
-  // its reads hold. After unknown_outcome, another call resends the same commit. While a commit is in progress or
-  // after it is decided, another call yields the same result.
+  // Waits for reads in progress, and fails if their continuations use the transaction. Yields the commit version; for
+  // a read-only transaction, a version at which all its reads hold. After unknown_outcome, another call resends the
+  // same commit. While a commit is in progress or after it is decided, another call yields the same result.
   Future<Version> commit(CommitOptions options = {}) const;
+
+  // Makes the commit fail with invalid_argument and `reason`. Does nothing after the commit has been called.
+  void invalidate(std::string_view reason) const;
 
   // 0 until a read has chosen the snapshot.
   Version get_snapshot_version() const;
@@ -61,6 +73,9 @@ class Transaction : public Reader {
   // validates the reads if `has_function_failed`. Yields the transaction for the next call, or std::nullopt if the
   // function's own result or error is final.
   Future<std::optional<Transaction>> finish_attempt(bool has_function_failed) const;
+  // Ends the `run` of this attempt without a further attempt, so that other runs do not wait for it. A submitted commit
+  // continues. Destroying an unfinished attempt does the same.
+  void abandon_run() const;
 };
 
 namespace detail {
@@ -112,14 +127,15 @@ FunctionResult run_synchronously(Transaction transaction, Function& function) {
 template <typename Derived>
 class TransactionSource {
  public:
-  // `timeout` bounds each call on the transaction.
-  Transaction begin(Timeout timeout = kDefaultTimeout) const {
-    return static_cast<const Derived&>(*this).create_transaction(timeout, false);
+  // By default, the transaction's snapshot includes every commit that was acknowledged before its first read.
+  Transaction begin(const BeginOptions& options = {}) const {
+    return static_cast<const Derived&>(*this).create_transaction(options, false);
   }
+  Transaction begin(Timeout timeout) const { return begin({.timeout = timeout}); }
 
   // Calls `function(Transaction&)`, commits, and repeats both after a decided rejection, for at most `timeout`. The
   // writes of at most one call are applied. If the function fails, nothing is written, and its error or exception is
-  // passed on once its reads are known to be current.
+  // passed on once its reads are known to be current. A function that succeeds with a read in progress fails the run.
   // - A function that returns Future<T> is asynchronous, and `run` returns Future<T>.
   // - A function that returns Result<T> runs on the calling thread, and `run` blocks and returns Result<T>.
   template <typename Function>
@@ -139,7 +155,7 @@ class TransactionSource {
 
   // For language bindings: returns the first transaction of a `run`, to be ended by Transaction::finish_attempt.
   Transaction begin_run(Timeout timeout = kDefaultTimeout) const {
-    return static_cast<const Derived&>(*this).create_transaction(timeout, true);
+    return static_cast<const Derived&>(*this).create_transaction({.allow_stale = true, .timeout = timeout}, true);
   }
 
  private:

@@ -17,10 +17,10 @@ using client::TransactionState;
 using Kind = proto::CommitRequest::Kind;
 
 Transaction create_transaction_on(std::shared_ptr<ClientCore> core, std::shared_ptr<SessionState> session,
-                                  Timeout timeout, bool is_run) {
+                                  const BeginOptions& options, bool is_run) {
   std::optional<client::RunProgress> run;
-  if (is_run) run = {.deadline = core->compute_deadline(timeout)};
-  return Transaction(std::make_shared<TransactionState>(std::move(core), std::move(session), timeout, std::move(run)));
+  if (is_run) run = {.deadline = core->compute_deadline(options.timeout)};
+  return Transaction(std::make_shared<TransactionState>(std::move(core), std::move(session), options, std::move(run)));
 }
 
 proto::Message make_leader_request(Kind kind, std::string_view client_id = {}, std::uint64_t sequence = 0) {
@@ -71,12 +71,12 @@ const std::string& Session::get_client_id() const { return state_->client_id; }
 std::uint64_t Session::get_generation() const { return state_->generation; }
 std::uint64_t Session::get_last_committed_sequence() const { return state_->last_committed_sequence; }
 
-Transaction Session::create_transaction(Timeout timeout, bool is_run) const {
-  return create_transaction_on(state_->core, state_, timeout, is_run);
+Transaction Session::create_transaction(const BeginOptions& options, bool is_run) const {
+  return create_transaction_on(state_->core, state_, options, is_run);
 }
 
-Transaction Database::create_transaction(Timeout timeout, bool is_run) const {
-  return create_transaction_on(owner_->get_core(), nullptr, timeout, is_run);
+Transaction Database::create_transaction(const BeginOptions& options, bool is_run) const {
+  return create_transaction_on(owner_->get_core(), nullptr, options, is_run);
 }
 
 Future<Snapshot> Database::snapshot(SnapshotOptions options) const {

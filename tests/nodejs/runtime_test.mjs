@@ -44,6 +44,96 @@ test("rejects invalid arguments", async () => {
   assert.throws(() => tx.add("key", 2n ** 63n), tillerkv.InvalidArgumentError);
 });
 
+async function addItem(tx, key) {
+  tx.set(key, `${(await tx.get(key)) ?? ""}sword`);
+}
+
+function blockThread(milliseconds) {
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, milliseconds);
+}
+
+// Requires that `makeMistake` fails `run`, and that the write before it is not applied.
+async function assertTransactionFails(makeMistake) {
+  const writeWithMistake = async (tx) => {
+    tx.set("mistake/debit", "1");
+    await makeMistake(tx);
+  };
+  await assert.rejects(db.run(writeWithMistake), tillerkv.InvalidArgumentError, String(makeMistake));
+  assert.deepEqual(await db.run((tx) => tx.getRange("mistake/", "mistake0")), []);
+}
+
+test("a read that is not awaited fails the transaction", async () => {
+  const ignoreResult = (promise) => void promise.catch(() => undefined);
+  await assertTransactionFails((tx) => ignoreResult(addItem(tx, "mistake/credit")));
+  await assertTransactionFails((tx) => {
+    ignoreResult(addItem(tx, "mistake/credit"));
+    blockThread(100); // The C++ client finishes the read meanwhile.
+  });
+  await assertTransactionFails((tx) => {
+    const addItemLater = async () => {
+      for (let index = 0; index < 20; ++index) await undefined;
+      await addItem(tx, "mistake/credit");
+    };
+    ignoreResult(addItemLater());
+  });
+  const tx = db.begin();
+  tx.set("mistake/debit", "1");
+  ignoreResult(addItem(tx, "mistake/credit"));
+  await assert.rejects(tx.commit(), /await every read/);
+});
+
+test("run passes on the error of a function that leaves a read in progress", async () => {
+  await assert.rejects(db.run((tx) => Promise.all([tx.get("key"), Promise.reject(new RangeError())])), RangeError);
+});
+
+test("a refused call fails the transaction although it is caught", async () => {
+  const calls = [
+    (tx) => tx.add("key", 9.5),
+    (tx) => tx.add("key", 2n ** 63n),
+    (tx) => tx.set("key", undefined),
+    (tx) => tx.set("key", "value", { ttl: 1 }),
+    (tx) => tx.clear("begin", "end"),
+    (tx) => tx.clearRange("begin"),
+    (tx) => tx.appendRow(1, "value"),
+    (tx) => tx.setVersionstampedKey("12345678", -1, "value"),
+    (tx) => tx.get("first", "second"),
+    (tx) => tx.getRange("a", "b", 10),
+    (tx) => tx.getRange("a", "b", { limt: 10 }),
+    (tx) => tx.getRange("a", "b", { reverse: "false" }),
+    (tx) => tx.read([], [{ begin: "a", end: "b", limt: 10 }]),
+    (tx) => tx.watch("key", 5000),
+    (tx) => tx.watchRange("a", "b", { timeout: 5 }),
+    (tx) => tx.commit("billing", 9),
+  ];
+  for (const call of calls) await assertTransactionFails((tx) => assert.rejects(async () => call(tx)));
+});
+
+test("run rejects a generator function", async () => {
+  await assert.rejects(db.run(function* (tx) { yield tx.set("key", "value"); }), /generator/);
+  await assert.rejects(db.run(async function* (tx) { yield tx.set("key", "value"); }), /generator/);
+});
+
+test("rejects extra arguments and unknown options", async () => {
+  const calls = [
+    () => tillerkv.connect(addresses, "tls"),
+    () => tillerkv.connect(addresses, { tls_directory: "tls" }),
+    () => tillerkv.connect(addresses, { tlsDirectory: null }),
+    () => tillerkv.connect(addresses, {}, { tlsDirectory: "tls" }),
+    () => db.begin(5000),
+    () => db.begin({ allowStale: "false" }),
+    () => db.begin().commit("billing", 9),
+    () => db.begin().commit({ client_id: "billing", seq: 9 }),
+    () => db.run(incrementCount, { clientId: "billing", sequence: 9 }),
+    () => db.snapshot(1n),
+    () => db.snapshot({ verison: 1n }),
+    () => db.getOutcome("billing", 9, 5000),
+    () => db.acknowledgeOutcomes("billing", 1, 9),
+    () => db.openSession("actor", { timeout: 5 }),
+    async () => (await db.snapshot()).get("first", "second"),
+  ];
+  for (const call of calls) await assert.rejects(async () => call(), TypeError, String(call));
+});
+
 test("concurrent runs increment one hot key", async () => {
   const counts = await Promise.all(Array.from({ length: 200 }, () => db.run(incrementCount, { timeoutMs: 120_000 })));
   assert.equal(new Set(counts).size, 200);

@@ -82,7 +82,7 @@ Napi::Value read_rows(Arguments arguments) {
     const Napi::Value limit = range.Get("limit");
     reads.add_range(parse_bytes(range.Get("begin"), "begin"), parse_bytes(range.Get("end"), "end"),
                     limit.IsUndefined() ? 0 : parse_unsigned(limit, "limit", kMaxUint32),
-                    range.Get("reverse").ToBoolean());
+                    parse_flag(range.Get("reverse"), "reverse"));
   }
   return convert_future(arguments, get_reader(arguments).read(std::move(reads)));
 }
@@ -169,13 +169,18 @@ void add_transaction_functions(Exports& exports) {
   exports.add_function("begin", [](Arguments arguments) {
     const Timeout timeout = parse_timeout(arguments[1]);
     const auto begin = [&](const auto& source) {
-      return arguments[2].ToBoolean() ? source.begin_run(timeout) : source.begin(timeout);
+      return arguments[2].ToBoolean()
+                 ? source.begin_run(timeout)
+                 : source.begin({.allow_stale = parse_flag(arguments[3], "allowStale"), .timeout = timeout});
     };
     const Handle& handle = get_handle(arguments);
     const auto* session = std::get_if<Session>(&handle.object);
     return create_handle(arguments.Env(), handle.database, session ? begin(*session) : begin(handle.database));
   });
   exports.add_function("commit", [](Arguments arguments) { return commit_transaction(arguments); });
+  exports.add_function("invalidate", [](Arguments arguments) {
+    get_object<Transaction>(arguments).invalidate(parse_bytes(arguments[1], "reason"));
+  });
   exports.add_function("finishAttempt", [](Arguments arguments) {
     return convert_future(arguments, get_object<Transaction>(arguments).finish_attempt(arguments[1].ToBoolean()));
   });
@@ -212,7 +217,8 @@ void add_database_functions(Exports& exports) {
     return create_handle(arguments.Env(), *database, {});
   });
   exports.add_function("snapshot", [](Arguments arguments) {
-    SnapshotOptions options{.allow_stale = arguments[2].ToBoolean(), .timeout = parse_timeout(arguments[3])};
+    SnapshotOptions options{.allow_stale = parse_flag(arguments[2], "allowStale"),
+                            .timeout = parse_timeout(arguments[3])};
     if (!arguments[1].IsUndefined()) options.version = parse_unsigned(arguments[1], "version");
     return convert_future(arguments, get_database(arguments).snapshot(options));
   });

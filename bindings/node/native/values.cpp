@@ -78,6 +78,11 @@ std::uint64_t parse_unsigned(Napi::Value value, std::string_view name, std::uint
   return integer;
 }
 
+bool parse_flag(Napi::Value value, std::string_view name) {
+  if (!value.IsUndefined() && !value.IsBoolean()) throw_type_error(value, name, "a boolean");
+  return value.ToBoolean();
+}
+
 Timeout parse_timeout(Napi::Value milliseconds) {
   if (milliseconds.IsUndefined()) return kDefaultTimeout;
   if (!milliseconds.IsNumber()) throw_type_error(milliseconds, "timeoutMs", "a number");

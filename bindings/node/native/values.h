@@ -20,6 +20,8 @@ std::string parse_bytes(Napi::Value value, std::string_view name);
 std::int64_t parse_signed(Napi::Value value, std::string_view name);
 std::uint64_t parse_unsigned(Napi::Value value, std::string_view name,
                              std::uint64_t maximum = std::numeric_limits<std::uint64_t>::max());
+// Accepts a boolean, or undefined for false.
+bool parse_flag(Napi::Value value, std::string_view name);
 Timeout parse_timeout(Napi::Value milliseconds);
 
 Napi::Value convert_value(Napi::Env env, const std::string& bytes);

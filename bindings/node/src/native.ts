@@ -35,8 +35,9 @@ interface Native {
   setVersionstampedKey(transaction: Handle, key: Bytes, offset: number, value: Bytes): void;
   appendRow(transaction: Handle, prefix: Bytes, value: Bytes): void;
 
-  begin(source: Handle, timeoutMs: Timeout, isRun: boolean): Handle;
+  begin(source: Handle, timeoutMs: Timeout, isRun: boolean, allowStale?: boolean): Handle;
   commit(transaction: Handle, clientId?: Bytes, sequence?: Integer, timeoutMs?: number): Promise<bigint>;
+  invalidate(transaction: Handle, reason: string): void;
   finishAttempt(transaction: Handle, hasFunctionFailed: boolean): Promise<Handle | undefined>;
   getSnapshotVersion(transaction: Handle): bigint;
   getCommitId(transaction: Handle): CommitId | undefined;

@@ -1,12 +1,7 @@
+import { checkArgumentCount, checkOptions, copyList } from "./arguments";
 import { type Handle, native, type NativeWatch } from "./native";
 import type { Bytes, CommitId, CommitOptions, Integer, Range, RangeOptions } from "./types";
 import type { ReadResult, Row, TimeoutOptions } from "./types";
-
-function copyList<T>(list: readonly T[], name: string): T[] {
-  // A single string or Buffer is iterable too, and would be read character by character.
-  if (!Array.isArray(list)) throw new TypeError(`${name} must be an array`);
-  return [...(list as T[])];
-}
 
 /** Runs from its creation, outlives its transaction or snapshot, and keeps the process alive until it ends. */
 export class Watch {
@@ -18,16 +13,21 @@ export class Watch {
 
   /** Yields a version at which the watched rows differ. Rejects with `RequestTimeoutError` or `WatchCancelledError`. */
   wait(): Promise<bigint> {
+    checkArgumentCount("wait", arguments.length, 0);
     return this.watch.result;
   }
 
   cancel(): void {
+    checkArgumentCount("cancel", arguments.length, 0);
     native.cancelWatch(this.watch.handle);
   }
 }
 
 /** Reads may be concurrent, and all use one snapshot. */
 export abstract class Reader {
+  /** @internal Unlike the C++ client's count, this includes the reads whose results are on the way to this thread. */
+  protected pendingReadCount = 0;
+
   /** @internal */
   constructor(
     /** @internal */
@@ -38,21 +38,30 @@ export abstract class Reader {
 
   /** Yields `undefined` for an absent key. */
   async get(key: Bytes): Promise<Buffer | undefined> {
-    return await native.get(this.handle, key);
+    return await this.awaitRead("get", arguments.length, 1, () => native.get(this.handle, key));
   }
 
   async getMany(keys: readonly Bytes[]): Promise<(Buffer | undefined)[]> {
-    return (await this.read(keys)).values;
+    const start = () => native.read(this.handle, copyList(keys, "keys"), []);
+    return (await this.awaitRead("getMany", arguments.length, 1, start)).values;
   }
 
   /** Yields the first `limit` rows of [begin, end), in descending order if `reverse`. */
   async getRange(begin: Bytes, end: Bytes, options: RangeOptions = {}): Promise<Row[]> {
-    return (await this.read([], [{ ...options, begin, end }])).ranges[0] as Row[];
+    const result = await this.awaitRead("getRange", arguments.length, 3, () => {
+      checkOptions("getRange", options, ["limit", "reverse"]);
+      return native.read(this.handle, [], [{ begin, end, limit: options.limit, reverse: options.reverse }]);
+    });
+    return result.ranges[0] as Row[];
   }
 
   /** Reads several keys and ranges in one round trip. */
   async read(keys: readonly Bytes[], ranges: readonly Range[] = []): Promise<ReadResult> {
-    return await native.read(this.handle, copyList(keys, "keys"), copyList(ranges, "ranges"));
+    return await this.awaitRead("read", arguments.length, 2, () => {
+      const rangeList = copyList(ranges, "ranges");
+      for (const range of rangeList) checkOptions("a range of read", range, ["begin", "end", "limit", "reverse"]);
+      return native.read(this.handle, copyList(keys, "keys"), rangeList);
+    });
   }
 
   /**
@@ -60,12 +69,34 @@ export abstract class Reader {
    * before this call, the watch starts after its commit.
    */
   watch(key: Bytes, options: TimeoutOptions = {}): Watch {
-    return this.createWatch(native.watch(this.handle, options.timeoutMs, key));
+    return this.startCall("watch", arguments.length, 2, () => {
+      checkOptions("watch", options, ["timeoutMs"]);
+      return this.createWatch(native.watch(this.handle, options.timeoutMs, key));
+    });
   }
 
   /** Like `watch`, for the rows of [begin, end). */
   watchRange(begin: Bytes, end: Bytes, options: TimeoutOptions = {}): Watch {
-    return this.createWatch(native.watchRange(this.handle, options.timeoutMs, begin, end));
+    return this.startCall("watchRange", arguments.length, 3, () => {
+      checkOptions("watchRange", options, ["timeoutMs"]);
+      return this.createWatch(native.watchRange(this.handle, options.timeoutMs, begin, end));
+    });
+  }
+
+  /** @internal Checks the number of arguments, and calls `start`, which throws if it refuses one of them. */
+  protected startCall<T>(method: string, argumentCount: number, maxArgumentCount: number, start: () => T): T {
+    checkArgumentCount(method, argumentCount, maxArgumentCount);
+    return start();
+  }
+
+  /** @internal */
+  private async awaitRead<T>(method: string, count: number, maxCount: number, start: () => Promise<T>): Promise<T> {
+    ++this.pendingReadCount;
+    try {
+      return await this.startCall(method, count, maxCount, start);
+    } finally {
+      --this.pendingReadCount;
+    }
   }
 
   /** @internal */
@@ -81,11 +112,12 @@ export class Snapshot extends Reader {
   readonly version: bigint = native.getVersion(this.handle);
 
   close(): void {
+    checkArgumentCount("close", arguments.length, 0);
     native.closeSnapshot(this.handle);
   }
 }
 
-/** Reads see the transaction's earlier writes, and are provisional until the commit succeeds. */
+/** Reads see the transaction's earlier writes. After a call with an invalid argument, the commit fails. */
 export class Transaction extends Reader {
   /** `undefined` until a read has chosen the snapshot. */
   get snapshotVersion(): bigint | undefined {
@@ -98,25 +130,35 @@ export class Transaction extends Reader {
   }
 
   set(key: Bytes, value: Bytes): void {
-    native.set(this.handle, key, value);
+    this.startCall("set", arguments.length, 2, () => {
+      native.set(this.handle, key, value);
+    });
   }
 
   clear(key: Bytes): void {
-    native.clear(this.handle, key);
+    this.startCall("clear", arguments.length, 1, () => {
+      native.clear(this.handle, key);
+    });
   }
 
   clearRange(begin: Bytes, end: Bytes): void {
-    native.clearRange(this.handle, begin, end);
+    this.startCall("clearRange", arguments.length, 2, () => {
+      native.clearRange(this.handle, begin, end);
+    });
   }
 
   /** Adds to a little-endian int64 without reading it. An absent key is 0, and overflow wraps. */
   add(key: Bytes, delta: Integer): void {
-    native.add(this.handle, key, delta);
+    this.startCall("add", arguments.length, 2, () => {
+      native.add(this.handle, key, delta);
+    });
   }
 
   /** Sets `key` with its 8 bytes at `offset` replaced by the big-endian commit version. Own reads miss the row. */
   setVersionstampedKey(key: Bytes, offset: number, value: Bytes): void {
-    native.setVersionstampedKey(this.handle, key, offset, value);
+    this.startCall("setVersionstampedKey", arguments.length, 3, () => {
+      native.setVersionstampedKey(this.handle, key, offset, value);
+    });
   }
 
   /**
@@ -124,11 +166,33 @@ export class Transaction extends Reader {
    * `prefix` then sort in commit order, and concurrent appends never conflict.
    */
   appendRow(prefix: Bytes, value: Bytes): void {
-    native.appendRow(this.handle, prefix, value);
+    this.startCall("appendRow", arguments.length, 2, () => {
+      native.appendRow(this.handle, prefix, value);
+    });
   }
 
   /** Yields the commit version. After `UnknownOutcomeError`, another call resends the same commit. */
   async commit(options: CommitOptions = {}): Promise<bigint> {
-    return await native.commit(this.handle, options.clientId, options.sequence, options.timeoutMs);
+    return await this.startCall("commit", arguments.length, 1, () => {
+      checkOptions("commit", options, ["clientId", "sequence", "timeoutMs"]);
+      this.checkReads();
+      return native.commit(this.handle, options.clientId, options.sequence, options.timeoutMs);
+    });
+  }
+
+  /** @internal Makes the commit fail if the caller has not received the result of every read. */
+  checkReads(): void {
+    if (this.pendingReadCount === 0) return;
+    native.invalidate(this.handle, "a read was in progress at the commit; await every read");
+  }
+
+  /** @internal A refused call makes the commit fail, also if the caller catches the exception. */
+  protected override startCall<T>(method: string, argumentCount: number, maxArgumentCount: number, start: () => T): T {
+    try {
+      return super.startCall(method, argumentCount, maxArgumentCount, start);
+    } catch (error) {
+      native.invalidate(this.handle, `an earlier call of ${method} threw ${String(error)}`);
+      throw error;
+    }
   }
 }

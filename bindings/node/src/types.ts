@@ -32,6 +32,11 @@ export interface TimeoutOptions {
   timeoutMs?: number;
 }
 
+export interface BeginOptions extends TimeoutOptions {
+  /** Saves a round trip to the leader. Reads may then miss acknowledged commits, and are provisional until `commit`. */
+  allowStale?: boolean;
+}
+
 export interface CommitOptions {
   /** A caller-owned identity; give both or neither. Its outcome is kept until `acknowledgeOutcomes`. */
   clientId?: Bytes;

@@ -1,10 +1,10 @@
 """The blocking interface. Every call releases the GIL while it waits."""
 
+import weakref
 from collections.abc import Callable, Iterable
-from types import CoroutineType
 from typing import Self, TypeVar
 
-from . import _common, _native
+from . import _common
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 
 _T = TypeVar("_T")
@@ -23,24 +23,29 @@ class Watch(_common.WatchBase):
 class _Reader(_common.ReaderBase):
     __slots__ = ()
 
+    @_common.invalidate_on_error
     def get(self, key: bytes) -> bytes | None:
         """Returns None for an absent key."""
         return self._get_reader().get(key).wait()
 
+    @_common.invalidate_on_error
     def get_many(self, keys: Iterable[bytes]) -> list[bytes | None]:
         """Returns the values in the order of `keys`."""
-        return self._get_reader().get_many(keys).wait()
+        return self._get_reader().get_many(list(keys)).wait()
 
+    @_common.invalidate_on_error
     def get_range(self, begin: bytes, end: bytes, limit: int = 0, reverse: bool = False) -> Rows:
         """Returns the first `limit` (0: all) (key, value) pairs of [begin, end), descending if `reverse`."""
         return self._get_reader().get_range(begin, end, limit, reverse).wait()
 
+    @_common.invalidate_on_error
     def read(
         self, keys: Iterable[bytes] = (), ranges: Iterable[Range | tuple[bytes, bytes]] = ()
     ) -> tuple[list[bytes | None], list[Rows]]:
         """Returns the values of `keys` and the rows of each range, in one round trip."""
-        return self._get_reader().read(keys, _common.normalize_ranges(ranges)).wait()
+        return self._get_reader().read(list(keys), _common.normalize_ranges(ranges)).wait()
 
+    @_common.invalidate_on_error
     def watch(self, key: bytes, timeout: float = DEFAULT_TIMEOUT) -> Watch:
         """Reads `key`, and watches for a value that differs from the one that this reader sees.
 
@@ -48,6 +53,7 @@ class _Reader(_common.ReaderBase):
         """
         return Watch(self._database, self._get_reader().watch(key, timeout))
 
+    @_common.invalidate_on_error
     def watch_range(self, begin: bytes, end: bytes, timeout: float = DEFAULT_TIMEOUT) -> Watch:
         """Like `watch`, for the rows of [begin, end)."""
         return Watch(self._database, self._get_reader().watch_range(begin, end, timeout))
@@ -60,13 +66,14 @@ class Snapshot(_Reader, _common.SnapshotBase):
 
 
 class Transaction(_Reader, _common.TransactionBase):
-    """Reads see the transaction's earlier writes, and are provisional until the commit succeeds.
+    """Reads see the transaction's earlier writes. After a call with an invalid argument, the commit fails.
 
     As a context manager, it commits when the block ends without an exception and without a call of `commit`.
     """
 
     __slots__ = ()
 
+    @_common.invalidate_on_error
     def commit(self, client_id: bytes | None = None, sequence: int | None = None, timeout: float | None = None) -> int:
         """Returns the commit version. After UnknownOutcomeError, another call resends the same commit.
 
@@ -85,9 +92,13 @@ class Transaction(_Reader, _common.TransactionBase):
 class _TransactionSource(_common.SourceBase):
     __slots__ = ()
 
-    def begin(self, timeout: float = DEFAULT_TIMEOUT) -> Transaction:
-        """`timeout` bounds each call on the transaction, in seconds."""
-        return Transaction(self._database, self._source.begin(timeout))
+    def begin(self, timeout: float = DEFAULT_TIMEOUT, *, allow_stale: bool = False) -> Transaction:
+        """`timeout` bounds each call on the transaction, in seconds.
+
+        Reads include every commit acknowledged before the first of them. `allow_stale` saves that round trip to the
+        leader, and makes the reads provisional until the commit succeeds.
+        """
+        return Transaction(self._database, self._source.begin(timeout, allow_stale))
 
     def run(self, fn: Callable[[Transaction], _T], timeout: float = DEFAULT_TIMEOUT) -> _T:
         """Calls `fn`, commits, and repeats both after a decided rejection. Returns the result of the last call.
@@ -95,20 +106,27 @@ class _TransactionSource(_common.SourceBase):
         The writes of at most one call are applied. If `fn` raises, nothing is written, and the exception propagates
         once its reads are known to be current.
         """
-        attempt: _native.Transaction | None = self._source.begin_run(timeout)
-        while attempt is not None:
-            try:
-                result = fn(Transaction(self._database, attempt))
-            except Exception:
-                attempt = attempt.finish_attempt(True).wait()
-                if attempt is None:
-                    raise
-                continue
-            if isinstance(result, CoroutineType):
-                result.close()
-                raise TypeError("fn is a coroutine function: use tillerkv.aio")
-            attempt = attempt.finish_attempt(False).wait()
-        return result
+        attempt = self._source.begin_run(timeout)
+        try:
+            while True:
+                transaction = Transaction(self._database, attempt)
+                try:
+                    result = fn(transaction)
+                except Exception:
+                    next_attempt = attempt.finish_attempt(True).wait()
+                    if next_attempt is None:
+                        raise
+                else:
+                    reference = weakref.ref(transaction)
+                    del transaction
+                    _common.check_function_result(result, reference)
+                    next_attempt = attempt.finish_attempt(False).wait()
+                    if next_attempt is None:
+                        return result
+                attempt = next_attempt
+        except BaseException:
+            attempt.abandon_run()
+            raise
 
 
 class Session(_TransactionSource, _common.SessionBase):

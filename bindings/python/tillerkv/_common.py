@@ -1,16 +1,21 @@
 """The value types, and the operations that never wait, which the blocking and asyncio interfaces share."""
 
+import functools
 import os
-from collections.abc import Iterable
-from typing import NamedTuple, Self
+import weakref
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+from types import CoroutineType
+from typing import NamedTuple, Self, TypeVar, cast
 
 from . import _native
-from ._errors import ClosedError
+from ._errors import ClosedError, Error, InvalidArgumentError
 
 DEFAULT_TIMEOUT = 30.0
 
 PathName = str | os.PathLike[str]
 Rows = list[tuple[bytes, bytes]]
+
+_Method = TypeVar("_Method", bound=Callable[..., object])
 
 
 class Range(NamedTuple):
@@ -61,6 +66,35 @@ def normalize_ranges(ranges: Iterable[Range | tuple[bytes, bytes]]) -> list[Rang
     return [Range(*arguments) for arguments in ranges]
 
 
+def invalidate_on_error(method: _Method) -> _Method:
+    """Makes a refused call of `method` fail the transaction's commit, also if the caller catches the exception."""
+
+    @functools.wraps(method)
+    def call_method(self: "ReaderBase", /, *arguments: object, **options: object) -> object:
+        try:
+            return method(self, *arguments, **options)
+        except Exception as error:
+            self._record_error(error)
+            raise
+
+    return cast(_Method, call_method)
+
+
+def check_function_result(result: object, reference: "weakref.ref[TransactionBase]") -> None:
+    """Raises TypeError if the result of a transaction function holds work that would use the transaction later."""
+    if reference() is None and not isinstance(result, CoroutineType):
+        return
+    elements = result if isinstance(result, (list, tuple)) else [result]
+    lazy_elements = [element for element in elements if isinstance(element, (Iterator, AsyncIterator, CoroutineType))]
+    for element in lazy_elements:
+        if isinstance(element, CoroutineType):
+            element.close()
+    if lazy_elements:
+        name = type(lazy_elements[0]).__name__
+        advice = "await it in a function of tillerkv.aio" if isinstance(lazy_elements[0], Awaitable) else "use a list"
+        raise TypeError(f"fn returned an object of type {name}, which would run after the commit: {advice}")
+
+
 class WatchBase:
     __slots__ = ("_database", "_watch")
 
@@ -80,6 +114,9 @@ class ReaderBase:
 
     def _get_reader(self) -> _native.Reader:
         raise NotImplementedError
+
+    def _record_error(self, error: Exception) -> None:
+        """Receives the exception of a failed call."""
 
 
 class SnapshotBase(ReaderBase):
@@ -112,7 +149,7 @@ class SnapshotBase(ReaderBase):
 
 
 class TransactionBase(ReaderBase):
-    __slots__ = ("_transaction", "_was_commit_called")
+    __slots__ = ("_transaction", "_was_commit_called", "__weakref__")
 
     def __init__(self, database: _native.Database, transaction: _native.Transaction) -> None:
         self._database = database
@@ -130,20 +167,25 @@ class TransactionBase(ReaderBase):
         commit_id = self._transaction.get_commit_id()
         return CommitId(*commit_id) if commit_id else None
 
+    @invalidate_on_error
     def set(self, key: bytes, value: bytes) -> None:
         self._transaction.set(key, value)
 
+    @invalidate_on_error
     def clear(self, key: bytes) -> None:
         self._transaction.clear(key)
 
+    @invalidate_on_error
     def clear_range(self, begin: bytes, end: bytes) -> None:
         """Clears the keys in [begin, end)."""
         self._transaction.clear_range(begin, end)
 
+    @invalidate_on_error
     def add(self, key: bytes, delta: int) -> None:
         """Adds to a little-endian int64 without reading it. An absent key is 0, and overflow wraps."""
         self._transaction.add(key, delta)
 
+    @invalidate_on_error
     def set_versionstamped_key(self, key: bytes, offset: int, value: bytes) -> None:
         """Sets `key` with its 8 bytes at `offset` replaced by the big-endian commit version.
 
@@ -151,6 +193,7 @@ class TransactionBase(ReaderBase):
         """
         self._transaction.set_versionstamped_key(key, offset, value)
 
+    @invalidate_on_error
     def append_row(self, prefix: bytes, value: bytes) -> None:
         """Sets the key `prefix` + commit version (8 bytes) + index of this call in the transaction (4 bytes).
 
@@ -158,6 +201,7 @@ class TransactionBase(ReaderBase):
         """
         self._transaction.append_row(prefix, value)
 
+    @invalidate_on_error
     def _start_commit(
         self, client_id: bytes | None, sequence: int | None, timeout: float | None
     ) -> "_native.Operation[int]":
@@ -166,6 +210,11 @@ class TransactionBase(ReaderBase):
 
     def _get_reader(self) -> _native.Reader:
         return self._transaction
+
+    def _record_error(self, error: Exception) -> None:
+        # The C++ client has recorded what it refused itself, and a failure of the cluster is not the caller's mistake.
+        if isinstance(error, InvalidArgumentError) or not isinstance(error, Error):
+            self._transaction.invalidate(f"an earlier call raised {error!a}")
 
 
 class SourceBase:

@@ -7,9 +7,11 @@ Cancellation stops the wait. A commit that has been submitted continues, and is 
 import asyncio
 import inspect
 import itertools
+import warnings
 import weakref
 from collections.abc import Awaitable, Callable, Generator, Iterable
-from typing import Self, TypeVar, overload
+from types import CoroutineType
+from typing import Any, Self, TypeVar, overload
 
 from . import _common, _native
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
@@ -17,6 +19,9 @@ from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 __all__ = ["Database", "Session", "Snapshot", "Transaction", "Watch", "connect"]
 
 _T = TypeVar("_T")
+
+# A task starts after one iteration of the event loop, and each `gather` or `wait_for` around it adds up to two.
+_MAX_TASK_START_ITERATIONS = 4
 
 
 class _Waiters:
@@ -64,24 +69,29 @@ class _Reader(_common.ReaderBase):
     __slots__ = ()
 
     async def get(self, key: bytes) -> bytes | None:
-        return await _wait_for(self._get_reader().get(key))
+        return await self._await_read(lambda reader: reader.get(key))
 
     async def get_many(self, keys: Iterable[bytes]) -> list[bytes | None]:
-        return await _wait_for(self._get_reader().get_many(keys))
+        return await self._await_read(lambda reader: reader.get_many(list(keys)))
 
     async def get_range(self, begin: bytes, end: bytes, limit: int = 0, reverse: bool = False) -> Rows:
-        return await _wait_for(self._get_reader().get_range(begin, end, limit, reverse))
+        return await self._await_read(lambda reader: reader.get_range(begin, end, limit, reverse))
 
     async def read(
         self, keys: Iterable[bytes] = (), ranges: Iterable[Range | tuple[bytes, bytes]] = ()
     ) -> tuple[list[bytes | None], list[Rows]]:
-        return await _wait_for(self._get_reader().read(keys, _common.normalize_ranges(ranges)))
+        return await self._await_read(lambda reader: reader.read(list(keys), _common.normalize_ranges(ranges)))
 
+    @_common.invalidate_on_error
     def watch(self, key: bytes, timeout: float = DEFAULT_TIMEOUT) -> Watch:
         return Watch(self._database, self._get_reader().watch(key, timeout))
 
+    @_common.invalidate_on_error
     def watch_range(self, begin: bytes, end: bytes, timeout: float = DEFAULT_TIMEOUT) -> Watch:
         return Watch(self._database, self._get_reader().watch_range(begin, end, timeout))
+
+    def _await_read(self, start_read: Callable[[_native.Reader], "_native.Operation[_T]"]) -> Awaitable[_T]:
+        return _wait_for(start_read(self._get_reader()))
 
 
 class Snapshot(_Reader, _common.SnapshotBase):
@@ -95,12 +105,25 @@ class Snapshot(_Reader, _common.SnapshotBase):
 
 
 class Transaction(_Reader, _common.TransactionBase):
-    __slots__ = ()
+    __slots__ = ("_is_run_attempt", "_pending_read_count")
+
+    def __init__(self, database: _native.Database, transaction: _native.Transaction, is_run_attempt: bool) -> None:
+        super().__init__(database, transaction)
+        self._is_run_attempt = is_run_attempt
+        # Unlike the C++ client's count, this includes the reads whose tasks have yet to receive the result.
+        self._pending_read_count = 0
 
     async def commit(
         self, client_id: bytes | None = None, sequence: int | None = None, timeout: float | None = None
     ) -> int:
-        return await _wait_for(self._start_commit(client_id, sequence, timeout))
+        if not self._was_commit_called:
+            self._was_commit_called = True
+            try:
+                await asyncio.sleep(0)  # Lets a task that has just been created start its read.
+            except asyncio.CancelledError:
+                self._start_checked_commit(client_id, sequence, timeout)
+                raise
+        return await _wait_for(self._start_checked_commit(client_id, sequence, timeout))
 
     async def __aenter__(self) -> Self:
         return self
@@ -109,12 +132,67 @@ class Transaction(_Reader, _common.TransactionBase):
         if exception_type is None and not self._was_commit_called:
             await self.commit()
 
+    def _start_checked_commit(
+        self, client_id: bytes | None, sequence: int | None, timeout: float | None
+    ) -> "_native.Operation[int]":
+        self._check_reads()
+        return self._start_commit(client_id, sequence, timeout)
+
+    def _check_reads(self) -> None:
+        if self._pending_read_count > 0:
+            self._transaction.invalidate("a read was in progress at the commit; await every read")
+
+    async def _await_read(self, start_read: Callable[[_native.Reader], "_native.Operation[_T]"]) -> _T:
+        self._pending_read_count += 1
+        try:
+            return await _wait_for(start_read(self._transaction))
+        except Exception as error:
+            self._record_error(error)
+            raise
+        except asyncio.CancelledError:
+            # Otherwise the result of `run` would depend on whether the read ends before the function does.
+            if self._is_run_attempt:
+                self._transaction.invalidate("a read was cancelled inside run")
+            raise
+        finally:
+            self._pending_read_count -= 1
+
+
+async def _check_other_tasks(transaction: Transaction) -> None:
+    """Invalidates a transaction that a task reads through, also if that task has yet to start."""
+    transaction._check_reads()
+    for _ in range(_MAX_TASK_START_ITERATIONS):
+        await asyncio.sleep(0)
+        transaction._check_reads()
+
+
+def _install_unawaited_coroutine_hook() -> None:
+    """Invalidates the transactions among the arguments of a coroutine that is destroyed without an `await`.
+
+    CPython reports such a coroutine only through this function of `warnings`, which still issues its warning.
+    """
+    hook_name = "_warn_unawaited_coroutine"
+    issue_warning = getattr(warnings, hook_name, None)
+    if issue_warning is None:
+        return
+
+    def handle_unawaited_coroutine(coroutine: "CoroutineType[Any, Any, Any]") -> None:
+        for value in inspect.getcoroutinelocals(coroutine).values():
+            if isinstance(value, Transaction):
+                value._transaction.invalidate(f"coroutine {coroutine.__qualname__!a} was never awaited")
+        issue_warning(coroutine)
+
+    setattr(warnings, hook_name, handle_unawaited_coroutine)
+
+
+_install_unawaited_coroutine_hook()
+
 
 class _TransactionSource(_common.SourceBase):
     __slots__ = ()
 
-    def begin(self, timeout: float = DEFAULT_TIMEOUT) -> Transaction:
-        return Transaction(self._database, self._source.begin(timeout))
+    def begin(self, timeout: float = DEFAULT_TIMEOUT, *, allow_stale: bool = False) -> Transaction:
+        return Transaction(self._database, self._source.begin(timeout, allow_stale), is_run_attempt=False)
 
     @overload
     async def run(self, fn: Callable[[Transaction], Awaitable[_T]], timeout: float = DEFAULT_TIMEOUT) -> _T:
@@ -126,18 +204,30 @@ class _TransactionSource(_common.SourceBase):
 
     async def run(self, fn: Callable[[Transaction], Awaitable[_T] | _T], timeout: float = DEFAULT_TIMEOUT) -> _T:
         """`fn` is an `async def` function, or an ordinary one if it only writes."""
-        attempt: _native.Transaction | None = self._source.begin_run(timeout)
-        while attempt is not None:
-            try:
-                returned = fn(Transaction(self._database, attempt))
-                result: _T = await returned if inspect.isawaitable(returned) else returned
-            except Exception:
-                attempt = await _wait_for(attempt.finish_attempt(True))
-                if attempt is None:
-                    raise
-                continue
-            attempt = await _wait_for(attempt.finish_attempt(False))
-        return result
+        attempt = self._source.begin_run(timeout)
+        try:
+            while True:
+                transaction = Transaction(self._database, attempt, is_run_attempt=True)
+                try:
+                    returned = fn(transaction)
+                    result: _T = await returned if inspect.isawaitable(returned) else returned
+                except Exception:
+                    next_attempt = await _wait_for(attempt.finish_attempt(True))
+                    if next_attempt is None:
+                        raise
+                else:
+                    reference = weakref.ref(transaction)
+                    del transaction, returned
+                    _common.check_function_result(result, reference)
+                    if (retained_transaction := reference()) is not None:
+                        await _check_other_tasks(retained_transaction)
+                    next_attempt = await _wait_for(attempt.finish_attempt(False))
+                    if next_attempt is None:
+                        return result
+                attempt = next_attempt
+        except BaseException:
+            attempt.abandon_run()
+            raise
 
 
 class Session(_TransactionSource, _common.SessionBase):

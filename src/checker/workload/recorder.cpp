@@ -24,8 +24,8 @@ bool is_explained_by_faults(ErrorCode code) {
   return code < ErrorCode::invalid_argument || code == ErrorCode::closed || code == ErrorCode::application_error;
 }
 
-Transaction begin_transaction(const Database& database, const Source& source, Duration timeout) {
-  return source.session ? source.session->begin(timeout) : database.begin(timeout);
+Transaction begin_transaction(const Database& database, const Source& source, const BeginOptions& options) {
+  return source.session ? source.session->begin(options) : database.begin(options);
 }
 
 }  // namespace
@@ -140,9 +140,17 @@ Future<void> Recorder::run_transaction(Source source, const char* label, Transac
 
 Future<void> Recorder::commit_transaction(Source source, const char* label, TransactionBody body) {
   Event event = start_transaction_event(source, label);
-  RecordedTransaction transaction(begin_transaction(databases_[source.database_index], source, options_.timeout));
-  if (const Result<void> result = co_await body(transaction); !result) {
-    note_error(event, result.error());
+  Event snapshot_event = start_event(EventKind::strict_snapshot, label);
+  const BeginOptions options{.allow_stale = draw_one_in(2), .timeout = options_.timeout};
+  RecordedTransaction transaction(begin_transaction(databases_[source.database_index], source, options));
+  const Result<void> body_result = co_await body(transaction);
+  // Whatever becomes of the commit, the reads must be as new as those of snapshot().
+  snapshot_event.snapshot_version = transaction.get_transaction().get_snapshot_version();
+  if (!options.allow_stale && snapshot_event.snapshot_version != 0) {
+    finish_event(std::move(snapshot_event), Outcome::succeeded);
+  }
+  if (!body_result) {
+    note_error(event, body_result.error());
     finish_transaction_event(std::move(event), transaction, Outcome::abandoned);
     co_return {};
   }
@@ -163,7 +171,8 @@ Future<void> Recorder::commit_transaction(Source source, const char* label, Tran
 
 Future<Outcome> Recorder::commit_copy(CommitId id, const char* label, TransactionBody body) {
   const Source source = draw_source();
-  RecordedTransaction transaction(databases_[source.database_index].begin(options_.timeout));
+  RecordedTransaction transaction(
+      databases_[source.database_index].begin({.allow_stale = true, .timeout = options_.timeout}));
   const Result<void> body_result = co_await body(transaction);
   Event event = start_event(EventKind::transaction, label, id);
   if (!body_result) {

@@ -24,8 +24,8 @@ Future<Version> WatchSet::start_watch(TransactionState& reader, KeyRange range, 
   Result<std::size_t> mutation_offset = reader.prepare_read(make_read_set(range, is_single_key));
   if (!mutation_offset) return make_failed_future<Version>(std::move(mutation_offset.error()));
   if (range.begin == range.end) {
-    return make_failed_future<Version>(format_error(
-        ErrorCode::invalid_argument, "the watched range is empty: both bounds are {}", quote_key(range.end)));
+    return make_failed_future<Version>(reader.record_invalid_call(format_error(
+        ErrorCode::invalid_argument, "the watched range is empty: both bounds are {}", quote_key(range.end))));
   }
   return reader.get_core().start_operation<Version>([state = reader.shared_from_this(), offset = *mutation_offset,
                                                      range = std::move(range), is_single_key,
@@ -144,7 +144,7 @@ void WatchSet::handle_loss(ConnectionId connection_id) {
 // reported during the read ends the registration, and the next registration is followed by another read.
 void WatchSet::compare_rows(std::uint64_t id, Watch& watch) {
   if (std::exchange(watch.is_reading, true)) return;
-  const auto reader = std::make_shared<TransactionState>(owner_.lock(), nullptr, kDefaultTimeout);
+  const auto reader = std::make_shared<TransactionState>(owner_.lock(), nullptr, BeginOptions{.allow_stale = true});
   auto handle_rows = [this, id, state = reader.get()](Result<ReadResult>&& result) {
     Watch* watch = find_watch(id);
     if (!watch) return;

@@ -36,9 +36,32 @@ Duration draw_conflict_backoff(EventLoop& loop, std::uint32_t rejection_count) {
 void RunStep::finish_attempt(std::shared_ptr<TransactionState> attempt, bool has_function_failed, StepPromise promise) {
   TransactionState& state = *attempt;
   RunStep step(std::move(attempt), std::move(promise));
-  if (!state.has_pending_reads()) return step.submit_attempt(has_function_failed);
+  if (!state.has_pending_reads() || (state.write_error_ && !has_function_failed))
+    return step.submit_attempt(has_function_failed);
   state.wait_for_reads(state.run_->deadline, [step = std::move(step), has_function_failed]() mutable {
     step.submit_attempt(has_function_failed);
+  });
+}
+
+void RunStep::abandon_run(std::shared_ptr<TransactionState> attempt) {
+  // The caller may not have received the newest attempt.
+  while (std::shared_ptr<TransactionState> next = attempt->next_attempt_.lock()) attempt = std::move(next);
+  attempt->is_run_abandoned_ = true;
+  // A sealed attempt has a step, which ends the run.
+  if (attempt->seal_transaction()) release_turn(attempt->core_, *attempt->run_);
+}
+
+void RunStep::release_turn(const std::shared_ptr<ClientCore>& core, const RunProgress& run) {
+  if (run.ticket.number == 0 && !run.is_reserved) return;
+  core->post_task([core, run] {
+    if (core->is_closed()) return;
+    core->get_hot_keys().remove_ticket(run.ticket);
+    if (!run.is_reserved) return;
+    proto::Message message;
+    message.mutable_commit_request()->set_kind(proto::CommitRequest::VALIDATE);
+    message.mutable_commit_request()->set_reservation_token(run.reservation_token);
+    core->get_dispatcher().submit_request(std::move(message), core->compute_deadline(kMaxReservedAttemptDuration),
+                                          [](Response&) {});
   });
 }
 
@@ -62,11 +85,16 @@ void RunStep::submit_attempt(bool has_function_failed) {
   // Whatever the function made of a failed read, it did not see the data that it asked for.
   if (attempt.read_error_) return handle_failure(Error(*attempt.read_error_));
   if (core.is_closed()) return finish_run(std::unexpected(make_closed_error()));
+  if (attempt.write_error_ && !has_function_failed) {
+    attempt.release_watches(/*is_committed=*/false);
+    attempt.record_commit_result(std::unexpected(*attempt.write_error_));
+    return finish_run(std::unexpected(*attempt.write_error_));
+  }
   if (attempt.has_pending_reads()) {
     return handle_failure(
         classify_unapplied_error(format_error(ErrorCode::timeout, "the timeout expired while reads were in progress")));
   }
-  if (has_function_failed || (attempt.mutations_.empty() && !attempt.write_error_)) return validate_attempt();
+  if (has_function_failed || attempt.mutations_.empty()) return validate_attempt();
 
   HotKeyQueues& hot_keys = core.get_hot_keys();
   if (!hot_keys.is_empty() && !attempt.run_->is_reserved && !hot_keys.has_ticket(attempt.run_->ticket)) {
@@ -148,17 +176,20 @@ void RunStep::schedule_attempt(const Error& error, Duration delay, const std::op
 }
 
 void RunStep::begin_attempt(Version confirmed_version) {
+  if (attempt_->is_run_abandoned_) return finish_run(make_error(ErrorCode::cancelled, "the run was abandoned"));
   RunProgress run = *attempt_->run_;
   run.is_snapshot_confirmed = confirmed_version != 0;
   run.attempt_start_time = attempt_->get_core().get_loop().get_time();
-  auto next =
-      std::make_shared<TransactionState>(attempt_->core_, attempt_->session_, attempt_->timeout_, std::move(run));
+  auto next = std::make_shared<TransactionState>(attempt_->core_, attempt_->session_, BeginOptions{.allow_stale = true},
+                                                 std::move(run));
+  attempt_->next_attempt_ = next;
   next->snapshot_version_ = confirmed_version;
   promise_.set_result(Transaction(std::move(next)));
 }
 
 void RunStep::finish_run(Result<std::optional<Transaction>>&& result) {
   if (attempt_->run_->ticket.number != 0) attempt_->get_core().get_hot_keys().remove_ticket(attempt_->run_->ticket);
+  if (attempt_->run_->is_reserved) release_turn(attempt_->core_, *attempt_->run_);
   promise_.set_result(std::move(result));
 }
 

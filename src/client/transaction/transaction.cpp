@@ -19,11 +19,13 @@ template <typename T, typename Select>
 Future<T> start_read(TransactionState& state, ReadSet reads, Select select) {
   Result<std::size_t> mutation_offset = state.prepare_read(reads);
   if (!mutation_offset) return make_failed_future<T>(std::move(mutation_offset.error()));
+  state.add_caller_read();
   return state.get_core().start_operation<T>([state = state.shared_from_this(), reads = std::move(reads),
                                               offset = *mutation_offset, deadline = state.compute_deadline(),
                                               select](Promise<T> promise) mutable {
     state->start_read(std::move(reads), offset, deadline,
-                      [promise = std::move(promise), select](Result<ReadResult>&& result) {
+                      [reader = state.get(), promise = std::move(promise), select](Result<ReadResult>&& result) {
+                        reader->remove_caller_read();
                         if (!result) return promise.set_result(std::unexpected(std::move(result.error())));
                         promise.set_result(Result<T>(std::in_place, select(*result)));
                       });
@@ -136,11 +138,11 @@ Result<void> Transaction::append_row(std::string_view prefix, std::string_view v
 Future<Version> Transaction::commit(CommitOptions options) const {
   TransactionState& state = get_state();
   if (state.is_run_attempt()) {
-    return make_failed_future<Version>(
-        format_error(ErrorCode::invalid_argument, "commit was called inside run, which commits by itself"));
+    return make_failed_future<Version>(state.record_invalid_call(
+        format_error(ErrorCode::invalid_argument, "commit was called inside run, which commits by itself")));
   }
   Result<std::optional<CommitId>> caller_id = parse_caller_id(options);
-  if (!caller_id) return make_failed_future<Version>(std::move(caller_id.error()));
+  if (!caller_id) return make_failed_future<Version>(state.record_invalid_call(std::move(caller_id.error())));
   state.seal_transaction();
   return state.get_core().start_operation<Version>([state = state.shared_from_this(), caller_id = std::move(*caller_id),
                                                     deadline = state.compute_deadline(options.timeout)](
@@ -151,12 +153,20 @@ Future<Version> Transaction::commit(CommitOptions options) const {
   });
 }
 
+void Transaction::invalidate(std::string_view reason) const {
+  get_state().record_invalid_call(format_error(ErrorCode::invalid_argument, "the transaction is invalid: {}", reason));
+}
+
 Version Transaction::get_snapshot_version() const { return get_state().get_snapshot_version(); }
 std::optional<CommitId> Transaction::get_commit_id() const { return get_state().get_commit_id(); }
 std::optional<Result<Version>> Transaction::get_commit_result() const { return get_state().get_commit_result(); }
 
 Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function_failed) const {
   TransactionState& state = get_state();
+  // Checked on the caller's thread: by the time the loop gets to the attempt, the read may have ended.
+  if (!has_function_failed && state.has_caller_reads()) {
+    invalidate("its function returned with a read in progress; await every read");
+  }
   if (!state.is_run_attempt() || (!state.seal_transaction() && !state.get_core().is_lost_by_fork())) {
     return make_failed_future<std::optional<Transaction>>(
         format_error(ErrorCode::invalid_argument, "finish_attempt requires an unfinished transaction from begin_run"));
@@ -165,6 +175,12 @@ Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function
       [state = state.shared_from_this(), has_function_failed](client::RunStep::StepPromise promise) mutable {
         client::RunStep::finish_attempt(std::move(state), has_function_failed, std::move(promise));
       });
+}
+
+void Transaction::abandon_run() const {
+  TransactionState& state = get_state();
+  if (!state.is_run_attempt()) return;
+  state.get_core().post_task([attempt = state.shared_from_this()] { client::RunStep::abandon_run(attempt); });
 }
 
 }  // namespace tillerkv

@@ -1,6 +1,7 @@
 // The writes and reads of a transaction.
 #include "client/transaction/transaction_state.h"
 
+#include "client/transaction/run_step.h"
 #include "protocol/validation.h"
 
 namespace tillerkv::client {
@@ -12,6 +13,7 @@ constexpr std::size_t kInitialMutationBytes = 512;
 
 TransactionState::~TransactionState() {
   release_watches(/*is_committed=*/false);
+  if (run_ && !is_sealed_) RunStep::release_turn(core_, *run_);
   if (!is_snapshot_) return;
   core_->post_task([core = core_, version = get_snapshot_version()] { core->remove_pin(version); });
 }
@@ -19,7 +21,8 @@ TransactionState::~TransactionState() {
 std::shared_ptr<TransactionState> TransactionState::create_snapshot(std::shared_ptr<ClientCore> core, Version version,
                                                                     Timeout timeout, bool may_be_old) {
   core->add_pin(version, may_be_old);
-  auto snapshot = std::make_shared<TransactionState>(std::move(core), nullptr, timeout);
+  auto snapshot = std::make_shared<TransactionState>(std::move(core), nullptr,
+                                                     BeginOptions{.allow_stale = true, .timeout = timeout});
   snapshot->is_snapshot_ = true;
   snapshot->snapshot_version_ = version;
   return snapshot;
@@ -37,8 +40,24 @@ Result<std::unique_lock<std::mutex>> TransactionState::lock_unsealed() {
   return lock;
 }
 
-Result<void> TransactionState::add_mutation(const Mutation& mutation) {
+// The continuation of a read runs on the loop, before the commit that waits for that read is submitted. If its call is
+// refused, the commit would apply only a part of what the caller meant.
+Result<std::unique_lock<std::mutex>> TransactionState::lock_for_call() {
   auto lock = lock_unsealed();
+  if (!lock && core_->is_on_loop() && !has_submitted_ && !write_error_) {
+    write_error_ = std::make_unique<Error>(format_error(
+        ErrorCode::invalid_argument, "the transaction was used after its commit began: await every read first"));
+  }
+  return lock;
+}
+
+Error TransactionState::record_invalid_call(Error error) {
+  if (const auto lock = lock_unsealed(); lock && !write_error_) write_error_ = std::make_unique<Error>(error);
+  return error;
+}
+
+Result<void> TransactionState::add_mutation(const Mutation& mutation) {
+  auto lock = lock_for_call();
   RETURN_IF_ERROR(lock);
   TransactionSize size = mutation_size_;
   size.add_mutation(mutation);
@@ -55,8 +74,10 @@ Result<void> TransactionState::add_mutation(const Mutation& mutation) {
 }
 
 Result<std::size_t> TransactionState::prepare_read(const ReadSet& reads) {
-  RETURN_IF_ERROR(ReadOperation::validate_reads(reads));
-  auto lock = lock_unsealed();
+  if (Result<void> valid = ReadOperation::validate_reads(reads); !valid) {
+    return std::unexpected(record_invalid_call(std::move(valid.error())));
+  }
+  auto lock = lock_for_call();
   RETURN_IF_ERROR(lock);
   return mutations_.size();
 }
@@ -107,6 +128,21 @@ void TransactionState::activate_read(std::unique_ptr<PendingRead> read) {
   continue_read(std::move(read));
 }
 
+// The reply advances the dispatcher's known point, and a node never chooses an older snapshot. The read therefore
+// still leaves the choice to the node, which may first delay it under load.
+void TransactionState::confirm_version(std::unique_ptr<PendingRead> read) {
+  proto::Message message;
+  message.mutable_commit_request()->set_kind(proto::CommitRequest::VALIDATE);
+  const Instant deadline = read->deadline;
+  core_->get_dispatcher().submit_request(std::move(message), deadline,
+                                         [this, read = std::move(read)](Response& response) mutable {
+                                           if (response.error) return handle_read_response(std::move(read), response);
+                                           needs_confirmation_ = false;
+                                           confirmed_version_ = response.reply->commit_reply().version();
+                                           continue_read(std::move(read));
+                                         });
+}
+
 void TransactionState::continue_read(std::unique_ptr<PendingRead> read) {
   proto::Message message;
   proto::ReadRequest& request = *message.mutable_read_request();
@@ -114,6 +150,7 @@ void TransactionState::continue_read(std::unique_ptr<PendingRead> read) {
     Result<ReadResult> result = read->operation.take_result();
     return finish_read(std::move(read), std::move(result));
   }
+  if (needs_confirmation_) return confirm_version(std::move(read));
   request.set_version(get_snapshot_version());
   request.set_starts_transaction(request.version() == 0);
   const Instant deadline = read->deadline;
@@ -127,6 +164,11 @@ void TransactionState::handle_read_response(std::unique_ptr<PendingRead> read, R
     return finish_read(std::move(read), std::unexpected(classify_unapplied_error(std::move(*response.error))));
   }
   const proto::ReadReply& reply = response.reply->read_reply();
+  if (reply.version() < confirmed_version_) {
+    return finish_read(std::move(read),
+                       make_error(ErrorCode::protocol_error, "the node read version {}, below the confirmed version {}",
+                                  reply.version(), confirmed_version_));
+  }
   if (get_snapshot_version() == 0) snapshot_version_.store(reply.version(), std::memory_order_relaxed);
   if (reply.version() == 0 || reply.version() != get_snapshot_version()) {
     return finish_read(std::move(read), make_error(ErrorCode::protocol_error, "the node read version {} instead of {}",
@@ -157,7 +199,8 @@ void TransactionState::finish_read(std::unique_ptr<PendingRead> read, Result<Rea
 }
 
 void TransactionState::wait_for_reads(Instant deadline, Task task) {
-  if (!has_pending_reads()) return task();
+  // The commit of an invalid transaction fails whatever its reads return.
+  if (!has_pending_reads() || (write_error_ && !run_)) return task();
   reads_finished_task_ = std::move(task);
   reads_finished_timeout_ =
       core_->get_delays().schedule_task(deadline, [this] { std::exchange(reads_finished_task_, nullptr)(); });

@@ -35,10 +35,14 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   using ReadCallback = std::move_only_function<void(Result<ReadResult>&&)>;
   using CommitCallback = std::move_only_function<void(const Result<Version>&)>;
 
-  // `session` may be null. `timeout` bounds each call, unless the transaction is an attempt of `run`.
-  TransactionState(std::shared_ptr<ClientCore> core, std::shared_ptr<SessionState> session, Timeout timeout,
+  // `session` may be null. The timeout bounds each call, unless the transaction is an attempt of `run`.
+  TransactionState(std::shared_ptr<ClientCore> core, std::shared_ptr<SessionState> session, const BeginOptions& options,
                    std::optional<RunProgress> run = std::nullopt)
-      : core_(std::move(core)), session_(std::move(session)), timeout_(timeout), run_(std::move(run)) {}
+      : core_(std::move(core)),
+        session_(std::move(session)),
+        timeout_(options.timeout),
+        run_(std::move(run)),
+        needs_confirmation_(!options.allow_stale) {}
   ~TransactionState();
 
   // Call on the loop. Pins `version` until the result is destroyed.
@@ -54,6 +58,12 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   std::uint32_t allocate_append_index() { return append_count_++; }
   // Returns the size of the packed mutations that a read starting now must see, or why it cannot start.
   Result<std::size_t> prepare_read(const ReadSet& reads);
+  // Makes the commit fail with the first such `error`, unless the transaction is sealed. Returns `error`.
+  Error record_invalid_call(Error error);
+  // Count the reads whose results the caller awaits, which those of watches are not.
+  void add_caller_read() { ++caller_read_count_; }
+  void remove_caller_read() { --caller_read_count_; }
+  bool has_caller_reads() const { return caller_read_count_ > 0; }
   // Refuses further reads and writes. Returns false if they were refused already.
   bool seal_transaction();
   Version get_snapshot_version() const { return snapshot_version_.load(std::memory_order_relaxed); }
@@ -83,6 +93,8 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
 
   // transaction_state.cpp
   Result<std::unique_lock<std::mutex>> lock_unsealed();
+  Result<std::unique_lock<std::mutex>> lock_for_call();
+  void confirm_version(std::unique_ptr<PendingRead> read);
   bool can_start_read(const PendingRead& read) const;
   void activate_read(std::unique_ptr<PendingRead> read);
   void continue_read(std::unique_ptr<PendingRead> read);
@@ -110,7 +122,12 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   const std::shared_ptr<SessionState> session_;
   const Timeout timeout_;
   std::optional<RunProgress> run_;
+  std::weak_ptr<TransactionState> next_attempt_;
+  bool is_run_abandoned_ = false;
   bool is_snapshot_ = false;
+  bool needs_confirmation_;        // The first read must wait for a leader to confirm the newest version.
+  Version confirmed_version_ = 0;  // That version.
+  std::atomic<std::uint32_t> caller_read_count_ = 0;
   std::atomic<Version> snapshot_version_ = 0;
   std::atomic<std::uint32_t> append_count_ = 0;
 
@@ -119,7 +136,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   bool is_sealed_ = false;
   std::string mutations_;
   TransactionSize mutation_size_;
-  std::unique_ptr<Error> write_error_;
+  std::unique_ptr<Error> write_error_;  // Of the first invalid call.
   std::optional<CommitId> commit_id_;
   std::optional<Result<Version>> commit_result_;
 

@@ -126,7 +126,8 @@ Json call_reader(const Reader& reader, const std::string& method, const Json& ar
 
 template <typename Source>
 Json call_source(const Source& source, const std::string& method, const Json& arguments) {
-  if (method == "begin") return encode_value(source.begin(parse_timeout(arguments[0])));
+  if (method == "begin")
+    return encode_value(source.begin({.allow_stale = arguments[1], .timeout = parse_timeout(arguments[0])}));
   const auto call_function = [](Transaction& transaction) -> Result<void> {
     send_reply({{"call", encode_value(transaction)}});
     if (serve_requests()) return std::unexpected(Error{.code = ErrorCode::application_error});

@@ -13,7 +13,7 @@ const convertTimeout = (seconds) => (seconds === undefined ? {} : { timeoutMs: 1
 // For the methods whose arguments differ from Python's.
 const ARGUMENT_CONVERTERS = {
   connect: (addresses, clusterId, tlsDirectory) => [addresses, { clusterId, tlsDirectory }],
-  begin: (timeout) => [convertTimeout(timeout)],
+  begin: (timeout, allowStale) => [{ allowStale, ...convertTimeout(timeout) }],
   run: (timeout) => [callFunction, convertTimeout(timeout)],
   commit: (clientId, sequence, timeout) => [{ clientId, sequence, ...convertTimeout(timeout) }],
   snapshot: (version, allowStale, timeout) => [{ version, allowStale, ...convertTimeout(timeout) }],

@@ -94,7 +94,7 @@ TEST_F(FailoverTest, HeldBlindWritesDoNotDelayStartOfTransaction) {
   run_for(20ms);
 
   bool is_read = false;
-  const Transaction transaction = database.begin();
+  const Transaction transaction = database.begin({.allow_stale = true});
   transaction.get("item").then([&](const auto& value) { is_read = value.has_value(); });
   run_for(100ms);
 
@@ -131,7 +131,7 @@ class StandbyLagTest : public Scenario {
 TEST_F(StandbyLagTest, CurrentStandbyTakesOverBeforeLaggingOne) {
   const Machine& current_standby = get_standby(1);
   const Database database = connect_client(current_standby);
-  const Transaction transaction = database.begin();
+  const Transaction transaction = database.begin({.allow_stale = true});
   require_value(wait_for(transaction.get("item")));
   create_lag(1);
 
@@ -146,7 +146,7 @@ TEST_F(StandbyLagTest, CurrentStandbyTakesOverBeforeLaggingOne) {
 
 TEST_F(StandbyLagTest, LaggingStandbySkipsToTailAndRejectsOlderSnapshots) {
   const Database database = connect_client(get_standby(0));
-  const Transaction transaction = database.begin();
+  const Transaction transaction = database.begin({.allow_stale = true});
   require_value(wait_for(transaction.get("other/150")));
   create_lag(2);
 

@@ -10,7 +10,7 @@ class IsolationTest : public Scenario {
  protected:
   // Returns a transaction that has read `key` and writes it.
   Transaction begin_update(const Database& database, std::string_view key) {
-    Transaction transaction = database.begin();
+    Transaction transaction = database.begin({.allow_stale = true});
     require_value(wait_for(transaction.get(key)));
     require_value(transaction.set(key, "stale"));
     return transaction;
@@ -23,8 +23,8 @@ class IsolationTest : public Scenario {
 
   // Both transactions call `read` on their own prefix, then insert below the other's.
   void expect_one_insertion(const std::function<void(const Transaction&, const std::string& prefix)>& read) {
-    const Transaction first = connect_client(get_follower(0)).begin();
-    const Transaction second = connect_client(get_follower(1)).begin();
+    const Transaction first = connect_client(get_follower(0)).begin({.allow_stale = true});
+    const Transaction second = connect_client(get_follower(1)).begin({.allow_stale = true});
     read(first, "first/");
     read(second, "second/");
     require_value(first.set("second/item", ""));
@@ -56,7 +56,7 @@ TEST_F(IsolationTest, NodeWithDelayedVersionsSeesAcknowledgedWithdrawal) {
   const Database current = connect_client(get_follower(1));
   for (const Duration delay : {200ms, 5000ms}) {
     require_value(wait_for(set_value(delayed, "bank", "sword")));
-    const Transaction early_reader = delayed.begin();
+    const Transaction early_reader = delayed.begin({.allow_stale = true});
     require_value(wait_for(early_reader.get("bank")));
     intercept_frames(FrameAction::postpone, [&delayed_node](const SimulatedFrame& frame) {
       return frame.target_address == delayed_node.address &&
@@ -149,6 +149,24 @@ TEST_F(IsolationTest, ScanOfDeletedKeysConflictsWithInsertion) {
   }
   run_for(100ms);
   expect_one_insertion_after_scans();
+}
+
+TEST_F(IsolationTest, BeginOnNodeWithDelayedVersionsSeesAcknowledgedCommit) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  const Machine& delayed_node = get_follower(0);
+  const Database delayed = connect_client(delayed_node);
+  const Session session = require_value(wait_for(delayed.open_session("actor")));
+  const Database current = connect_client(get_follower(1));
+  require_value(wait_for(set_value(delayed, "item", "initial")));
+  intercept_frames(FrameAction::postpone, [&delayed_node](const SimulatedFrame& frame) {
+    return frame.target_address == delayed_node.address &&
+           (frame.get_type() == Message::kAnnouncement || frame.get_type() == Message::kLogNotice);
+  });
+  for (const Transaction& transaction : {delayed.begin(), session.begin()}) {
+    const std::string value = std::to_string(get_time().count());
+    require_value(wait_for(set_value(current, "item", value)));
+    EXPECT_EQ(require_value(wait_for(transaction.get("item"))), value);
+  }
 }
 
 TEST_F(IsolationTest, ReadOfAbsentKeyConflictsWithInsertion) {

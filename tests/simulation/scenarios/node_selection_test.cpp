@@ -40,7 +40,7 @@ class NodeSelectionTest : public Scenario {
 
   // Unlike a snapshot's read, it is never hedged.
   Future<std::optional<std::string>> start_transaction(Duration timeout = 30s) {
-    return database_->begin(timeout).get("item");
+    return database_->begin({.allow_stale = true, .timeout = timeout}).get("item");
   }
 
   template <typename T>
@@ -76,7 +76,7 @@ TEST_F(NodeSelectionTest, SnapshotsContinueWhileClientLeavesNodeThatIsCutOff) {
 TEST_F(NodeSelectionTest, CommitLeavesNodeThatIsCutOffFromNodes) {
   start_client();
   cut_from_nodes(*node_);
-  const Transaction transaction = database_->begin();
+  const Transaction transaction = database_->begin({.allow_stale = true});
   require_value(transaction.add("counter", 1));
   expect_success_within(1s, transaction.commit());
 

@@ -116,7 +116,7 @@ TEST_F(ConnectionTest, DoesNotHedgeTimelyReadsOrFirstReadOfTransaction) {
     ASSERT_TRUE(wait_for(database.snapshot({.allow_stale = true})));
   }
   first.host.set_paused(true);
-  const auto value = database.begin().get("key");
+  const auto value = database.begin({.allow_stale = true}).get("key");
   scheduler.run_for(200ms);
   EXPECT_THAT(second.reads, testing::IsEmpty());
 }

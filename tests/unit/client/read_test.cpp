@@ -10,7 +10,7 @@ using ReadTest = ClientFixture;
 
 TEST_F(ReadTest, ConcurrentReadsShareOneSnapshotAndSeeOnlyEarlierWrites) {
   first.rows = {{"a", "stored"}};
-  const Transaction transaction = database.begin();
+  const Transaction transaction = database.begin({.allow_stale = true});
   auto before_write = transaction.get_range("a", "z");
   auto other_key = transaction.get("b");
   ASSERT_TRUE(transaction.set("a", "written"));
@@ -28,7 +28,7 @@ TEST_F(ReadTest, ConcurrentReadsShareOneSnapshotAndSeeOnlyEarlierWrites) {
 
 TEST_F(ReadTest, SendsKnownPointOfLastCommit) {
   const Result<Version> version = commit_write(database);
-  ASSERT_TRUE(wait_for(database.begin().get("key")));
+  ASSERT_TRUE(wait_for(database.begin({.allow_stale = true}).get("key")));
   EXPECT_EQ(first.reads.at(0).known_point().version(), version);
 }
 
@@ -37,7 +37,7 @@ TEST_F(ReadTest, PoppingRowsTakesLinearWork) {
   for (int index = 0; index < kRowCount; ++index) first.rows[fmt::format("queue/{:04}", index)] = "";
   for (const bool reverse : {false, true}) {
     first.returned_row_count = 0;
-    const Transaction transaction = database.begin();
+    const Transaction transaction = database.begin({.allow_stale = true});
     for (int index = 0; index < kRowCount; ++index) {
       ASSERT_TRUE(transaction.clear(wait_for(transaction.get_range("q", "r", 1, reverse))->at(0).key));
     }
@@ -47,7 +47,7 @@ TEST_F(ReadTest, PoppingRowsTakesLinearWork) {
 }
 
 TEST_F(ReadTest, RepeatedReadsDoNotReachSizeLimit) {
-  const Transaction transaction = database.begin();
+  const Transaction transaction = database.begin({.allow_stale = true});
   ASSERT_TRUE(wait_for(transaction.get_many(std::vector<std::string>(2000, std::string(kMaxKeyBytes, 'k')))));
   EXPECT_TRUE(wait_for(transaction.commit()));
 }
@@ -72,7 +72,7 @@ TEST_F(ReadTest, MatchesModelInResultsAndReadRangesWithPartialReplies) {
       return model.contains(key) ? std::optional(model[key]) : std::nullopt;
     };
 
-    const Transaction transaction = database.begin();
+    const Transaction transaction = database.begin({.allow_stale = true});
     for (int step = 0; step < 12; ++step) {
       const std::string key = random.draw_element(keys);
       const std::size_t low = random.draw_index(keys.size());

@@ -1,0 +1,97 @@
+#include "tests/unit/client/client_fixture.h"
+
+namespace tillerkv {
+namespace {
+
+Future<void> add_item(Transaction transaction) {
+  const auto items = co_await transaction.get("bob");
+  if (!items) co_return std::unexpected(items.error());
+  co_return transaction.set("bob", items->value_or("") + "sword");
+}
+
+class RunTest : public ClientFixture {
+ protected:
+  // Finishes an attempt that reads and writes key "bob".
+  Future<std::optional<Transaction>> finish_update(const Transaction& attempt) {
+    EXPECT_TRUE(wait_for(add_item(attempt)));
+    return attempt.finish_attempt(/*has_function_failed=*/false);
+  }
+
+  // Returns the attempt that follows `conflict_count` conflicts on key "bob". After two, it heads that key's queue.
+  Transaction begin_contended_run(int conflict_count, bool is_reserved = false) {
+    Transaction attempt = database.begin_run();
+    for (int index = 0; index < conflict_count; ++index) {
+      first.add_error(ErrorCode::conflict, /*was_forwarded=*/true);
+      first.script.back()->mutable_conflict_range()->set_begin("bob");
+      first.script.back()->set_is_reserved(is_reserved && index + 1 == conflict_count);
+      attempt = wait_for(finish_update(attempt)).value().value();
+    }
+    return attempt;
+  }
+
+  Duration measure_update() {
+    const Instant start_time = loop.get_time();
+    EXPECT_TRUE(wait_for(database.run(add_item)));
+    return loop.get_time() - start_time;
+  }
+};
+
+TEST_F(RunTest, FailsIfFunctionReturnsWithReadInProgress) {
+  const auto give_item = [](Transaction& transaction) -> Future<void> {
+    std::ignore = add_item(transaction);
+    co_return transaction.clear("alice");
+  };
+  EXPECT_THAT(wait_for(database.run(give_item)), HasError(ErrorCode::invalid_argument, false));
+  scheduler.run_for(1s);
+  EXPECT_THAT(first.commits, testing::IsEmpty());
+}
+
+TEST_F(RunTest, CommitFailsIfContinuationOfReadWrites) {
+  const Transaction transaction = database.begin({.allow_stale = true});
+  ASSERT_TRUE(transaction.clear("alice"));
+  std::ignore = add_item(transaction);
+  EXPECT_THAT(wait_for(transaction.commit()), HasError(ErrorCode::invalid_argument, false));
+  EXPECT_THAT(first.commits, testing::IsEmpty());
+}
+
+TEST_F(RunTest, OnlyFirstReadOfFreshBeginAsksLeader) {
+  ASSERT_TRUE(wait_for(add_item(database.begin_run())));
+  ASSERT_TRUE(wait_for(add_item(database.begin({.allow_stale = true}))));
+  EXPECT_THAT(first.commits, testing::IsEmpty());
+
+  const Transaction transaction = database.begin();
+  auto first_read = transaction.get("alice");
+  ASSERT_TRUE(wait_for(transaction.get("bob")));
+  ASSERT_EQ(first.commits.size(), 1);
+  EXPECT_EQ(first.commits[0].kind(), proto::CommitRequest::VALIDATE);
+  EXPECT_TRUE(first.reads.at(2).starts_transaction());
+  EXPECT_EQ(first.reads.at(2).known_point().version() + 1, transaction.get_snapshot_version());
+}
+
+TEST_F(RunTest, DestroyedAttemptReleasesHotKey) {
+  begin_contended_run(2);
+  EXPECT_LT(measure_update(), 100ms);
+}
+
+TEST_F(RunTest, AbandonedRunsReleaseHotKeyWhileTheirHandlesLive) {
+  const Transaction head = begin_contended_run(2);
+  std::vector<Transaction> attempts;
+  std::vector<Future<std::optional<Transaction>>> steps;
+  for (int index = 0; index < 10; ++index) steps.push_back(finish_update(attempts.emplace_back(database.begin_run())));
+  head.abandon_run();
+  // The caller of this run never receives its next attempt.
+  ASSERT_TRUE(scheduler.run_until([&] { return steps.front().await_ready(); }, 100ms));
+  for (const Transaction& attempt : attempts) attempt.abandon_run();
+  EXPECT_LT(measure_update(), 100ms);
+}
+
+TEST_F(RunTest, AbandonedRunReleasesReservation) {
+  begin_contended_run(3, /*is_reserved=*/true).abandon_run();
+  scheduler.run_for(50ms);
+  ASSERT_EQ(first.commits.size(), 4);
+  EXPECT_EQ(first.commits[3].kind(), proto::CommitRequest::VALIDATE);
+  EXPECT_EQ(first.commits[3].reservation_token(), first.commits[2].reservation_token());
+}
+
+}  // namespace
+}  // namespace tillerkv
