@@ -1,4 +1,4 @@
-"""A mistake fails the call and the transaction. tests/python and tests/nodejs cover those that only one language has."""
+"""A mistake fails the call and the transaction. tests/python and tests/nodejs cover those of a single language."""
 
 import pytest
 

@@ -47,6 +47,8 @@ async def call_function(tx):
 
 async def call_method(target, method, arguments):
     member = getattr(objects[target], method)
+    if method == "begin":
+        return member(arguments[0], allow_stale=arguments[1])
     if method == "run":
         arguments.insert(0, call_function)
     result = member(*arguments) if callable(member) else member
