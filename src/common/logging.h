@@ -17,8 +17,13 @@ void set_log_level(LogLevel level);
 void set_log_sink(std::function<void(LogLevel, std::string_view)> sink);
 
 bool is_log_enabled(LogLevel level);
-// Escapes control characters in `message`.
+// Escapes control characters in `message`. Never waits for standard error: if that is too slow, the line is dropped,
+// and a later line gives the count.
 void write_log(LogLevel level, std::string_view message);
+// For the reason why the process ends: the line is never dropped, and flush_log follows.
+void write_fatal_log(std::string_view message);
+// Waits up to 1 s until the queued lines are written. It also runs at exit.
+void flush_log();
 [[noreturn]] void fail_check(const char* file, int line, std::string_view message);
 
 template <typename... Args>

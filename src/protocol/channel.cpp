@@ -100,8 +100,8 @@ void Channel::handle_tick() {
   // Only a complete Hello counts as activity, which bounds the duration of the handshake.
   const bool is_active = std::exchange(received_bytes_at_tick_, received_bytes) != received_bytes && peer_;
   // Abandoning the handshakes of a server that is busy with many would discard its work, and start more of them.
-  idle_duration_ =
-      is_active || connection_->is_tls_handshake_pending() ? Duration::zero() : idle_duration_ + tick_interval_;
+  const bool is_tls_handshake_pending = connection_->get_connect_phase() == ConnectPhase::tls_handshake;
+  idle_duration_ = is_active || is_tls_handshake_pending ? Duration::zero() : idle_duration_ + tick_interval_;
   if (idle_duration_ >= idle_timeout_) {
     return handle_close(format_error(ErrorCode::timeout, "received nothing for {} ms", to_milliseconds(idle_timeout_)));
   }

@@ -44,6 +44,9 @@ class Channel : private ConnectionHandler {
   bool is_open() const { return peer_.has_value() && connection_; }
   // Requires an earlier handle_open.
   const proto::Hello& get_peer() const { return *peer_; }
+  bool is_resolving_name() const {
+    return connection_ && connection_->get_connect_phase() == ConnectPhase::name_resolution;
+  }
   Role get_peer_role() const { return peer_role_; }
   std::size_t get_queued_bytes() const { return connection_ ? connection_->get_queued_bytes() : 0; }
   std::uint64_t get_received_bytes() const { return connection_ ? connection_->get_received_bytes() : 0; }

@@ -23,6 +23,8 @@ using asio::ip::tcp;
 constexpr Duration kAcceptRetryDelay = 20ms;
 constexpr Duration kWarningInterval = 1s;
 
+Service get_accepting_service(Service service) { return service == Service::admin ? Service::client : service; }
+
 // Counts the accepted connections of one class.
 class ConnectionQuota {
  public:
@@ -59,11 +61,11 @@ class AsioConnector final : public Connector {
     accept_handlers_[service].push_back(std::move(handler));
   }
 
-  Task connect(const std::string& address, Service service, std::function<void()> handle_tls_start,
+  Task connect(const std::string& address, Service service, PhaseHandler handle_phase,
                ConnectHandler handler) override {
     auto handshake = std::make_shared<Handshake>(tcp::socket(context_), address, get_tls_context(), std::move(handler));
-    asio::post(context_, [this, handshake, service, handle_tls_start = std::move(handle_tls_start)] {
-      handshake->start_outgoing(service, options_.handshake_timeout, handle_tls_start);
+    asio::post(context_, [this, handshake, service, handle_phase = std::move(handle_phase)] {
+      handshake->start_outgoing(resolver_, service, options_.handshake_timeout, handle_phase);
     });
     return [this, weak_handshake = std::weak_ptr(handshake)] {
       asio::post(context_, [weak_handshake] {
@@ -110,13 +112,14 @@ class AsioConnector final : public Connector {
                                       if (incoming_handshakes_.at(ip).empty()) incoming_handshakes_.erase(ip);
                                       deliver_stream(*selected_service, std::move(result));
                                     });
-    handshake->start_incoming({.is_offered = [this](Service service) { return accept_handlers_.contains(service); },
-                               .admit_connection =
-                                   [this, selected_service](Service service, std::optional<Role> role) {
-                                     *selected_service = service;
-                                     return select_quota(service, role).admit_connection();
-                                   }},
-                              options_.handshake_timeout);
+    handshake->start_incoming(
+        {.is_offered = [this](Service service) { return accept_handlers_.contains(get_accepting_service(service)); },
+         .admit_connection =
+             [this, selected_service](Service service, std::optional<Role> role) {
+               *selected_service = service;
+               return select_quota(service, role).admit_connection();
+             }},
+        options_.handshake_timeout);
   }
 
   void displace_handshake() {
@@ -127,7 +130,7 @@ class AsioConnector final : public Connector {
 
   const ConnectionQuota& select_quota(Service service, std::optional<Role> role) const {
     if (role ? *role < Role::admin : service == Service::client) return client_quota_;
-    return role == Role::admin ? admin_quota_ : server_quota_;
+    return (role ? *role == Role::admin : service == Service::admin) ? admin_quota_ : server_quota_;
   }
 
   const TlsContext* get_tls_context() const { return tls_context_ ? &*tls_context_ : nullptr; }
@@ -138,7 +141,7 @@ class AsioConnector final : public Connector {
       if (code != ErrorCode::unavailable && code != ErrorCode::timeout) log_warning(stream.error().message);
       return;
     }
-    std::deque<AcceptHandler>& handlers = accept_handlers_.at(service);
+    std::deque<AcceptHandler>& handlers = accept_handlers_.at(get_accepting_service(service));
     handlers.front()(std::move(*stream));
     handlers.push_back(std::move(handlers.front()));
     handlers.pop_front();
@@ -158,6 +161,7 @@ class AsioConnector final : public Connector {
   ConnectionQuota admin_quota_{options_.limits.max_admin_count};
   ConnectionQuota server_quota_{options_.limits.max_server_count};
   asio::io_context context_;
+  NameResolver resolver_{context_};
   tcp::acceptor acceptor_{context_};
   asio::steady_timer retry_timer_{context_};
   tcp::endpoint accepted_endpoint_;
@@ -168,13 +172,39 @@ class AsioConnector final : public Connector {
   std::uint16_t listen_port_ = 0;
 };
 
+// Servers connect to each other and to themselves, so a server must accept its own certificate in both directions.
+// A handshake in memory applies every rule that a real one does.
+Result<void> connect_to_self(const TlsContext& context) {
+  std::array<TlsSession, 2> sessions{{{context, /*is_accepting=*/false}, {context, /*is_accepting=*/true}}};
+  std::string input;
+  for (std::size_t step = 0;; ++step) {
+    const bool is_accepting = step % 2 == 1;
+    std::string output;
+    const Result<bool> is_complete = sessions.at(step % 2).continue_handshake(input, output);
+    if (!is_complete) {
+      return make_error(ErrorCode::invalid_argument, "as the {} side of a connection to itself: {}",
+                        is_accepting ? "connecting" : "accepting", is_complete.error().message);
+    }
+    if (*is_complete && is_accepting) return {};
+    CHECK(!output.empty());
+    input = std::move(output);
+  }
+}
+
 Result<std::optional<TlsContext>> load_tls_context(const HostOptions& options) {
   if (options.tls_directory.empty()) return std::nullopt;
   Result<TlsContext> context = TlsContext::load_directory(options.tls_directory);
   RETURN_IF_ERROR(context);
-  if (!options.listen_address.empty() && context->get_role() != Role::server) {
+  if (options.listen_address.empty()) return std::move(*context);
+  if (context->get_role() != Role::server) {
     return make_error(ErrorCode::invalid_argument, "the certificate in {} has role {}, and a server needs role server",
                       options.tls_directory, get_role_name(context->get_role()));
+  }
+  if (const Result<void> result = connect_to_self(*context); !result) {
+    return make_error(ErrorCode::invalid_argument,
+                      "a server cannot use the certificate in {}, which needs an authority in {} and the key usages "
+                      "serverAuth and clientAuth; it fails {}",
+                      options.tls_directory, kAuthorityFileName, result.error().message);
   }
   return std::move(*context);
 }

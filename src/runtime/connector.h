@@ -15,6 +15,7 @@ namespace tillerkv {
 class Connector {
  public:
   using AcceptHandler = std::function<void(Stream)>;
+  using PhaseHandler = std::function<void(ConnectPhase)>;
   using ConnectHandler = std::move_only_function<void(Result<Stream>)>;
 
   static Result<std::unique_ptr<Connector>> create(const HostOptions& options);
@@ -26,8 +27,8 @@ class Connector {
   // Must precede `run`. Several handlers of one service receive sockets in rotation.
   virtual void add_accept_handler(Service service, AcceptHandler handler) = 0;
   // Returns a task that abandons the attempt; `handler` may be called even so. Both are thread-safe.
-  // `handle_tls_start` is called when the peer has answered and the TLS handshake starts.
-  virtual Task connect(const std::string& address, Service service, std::function<void()> handle_tls_start,
+  // `handle_phase` is called at the start of each phase after the first and before the last.
+  virtual Task connect(const std::string& address, Service service, PhaseHandler handle_phase,
                        ConnectHandler handler) = 0;
 
   // Blocks until `request_stop`, then stops listening.

@@ -23,7 +23,11 @@ using Task = std::move_only_function<void()>;
 inline constexpr std::size_t kMaxFrameBytes = std::size_t{64} << 20;
 
 // The component that a connection addresses. The numbers are part of the wire format.
-enum class Service : std::uint8_t { client = 1, peer = 2, log = 3, shard = 4, watch = 5 };
+// `admin` reaches the acceptor of `client`; without TLS, it counts against the connection limit of operators.
+enum class Service : std::uint8_t { client = 1, peer = 2, log = 3, shard = 4, watch = 5, admin = 6 };
+
+// What an outgoing connection waits for. The handshake timeout of the host bounds all of it.
+enum class ConnectPhase { name_resolution, peer_reply, tls_handshake, complete };
 
 // What the other end of a connection may do; each role includes those before it. Without TLS it is `server`.
 enum class Role { read_only, read_write, admin, server };
@@ -67,8 +71,7 @@ class Connection {
   // Total bytes received, including those of an incomplete frame.
   virtual std::uint64_t get_received_bytes() const = 0;
   virtual Role get_peer_role() const = 0;
-  // Whether the peer has answered and the TLS handshake, which has its own timeout, is incomplete.
-  virtual bool is_tls_handshake_pending() const { return false; }
+  virtual ConnectPhase get_connect_phase() const { return ConnectPhase::complete; }
   // Replaces kMaxFrameBytes for the frames that follow. It protects memory, so a simulated connection may ignore it.
   virtual void set_max_frame_bytes(std::size_t /*max_frame_bytes*/) {}
 };

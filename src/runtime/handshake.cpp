@@ -16,6 +16,8 @@ using asio::ip::tcp;
 constexpr std::size_t kRecordHeaderBytes = 5;
 // RFC 8446, section 5.2.
 constexpr std::size_t kMaxCiphertextBytes = TlsSession::kMaxRecordBytes + 256;
+// An address that drops packets delays the next address of its name by this much.
+constexpr Duration kNextEndpointDelay = 100ms;
 
 std::string_view get_bytes(const Preamble& preamble) {
   return {reinterpret_cast<const char*>(&preamble), sizeof(preamble)};
@@ -26,8 +28,8 @@ std::string_view get_bytes(const Preamble& preamble) {
 Handshake::Handshake(tcp::socket socket, std::string peer_address, const TlsContext* tls_context,
                      Connector::ConnectHandler handler)
     : socket_(std::move(socket)),
-      resolver_(socket_.get_executor()),
       timer_(socket_.get_executor()),
+      next_endpoint_timer_(socket_.get_executor()),
       peer_address_(std::move(peer_address)),
       tls_context_(tls_context),
       handler_(std::move(handler)),
@@ -55,46 +57,62 @@ void Handshake::start_timer(Duration timeout) {
   });
 }
 
-void Handshake::start_outgoing(Service service, Duration timeout, std::function<void()> handle_tls_start) {
-  handle_tls_start_ = std::move(handle_tls_start);
+void Handshake::start_outgoing(NameResolver& resolver, Service service, Duration timeout,
+                               Connector::PhaseHandler handle_phase) {
+  handle_phase_ = std::move(handle_phase);
   start_timer(timeout);
   sent_preamble_.service = service;
   const Result<Address> address = parse_address(peer_address_);
   if (!address) return finish_handshake(std::unexpected(address.error()));
-  std::error_code parse_error;
-  if (const auto ip = asio::ip::make_address(address->host, parse_error); !parse_error) {
-    endpoints_.emplace_back(ip, address->port);
-    return connect_next_endpoint();
-  }
-  resolver_.async_resolve(address->host, std::to_string(address->port), tcp::resolver::numeric_service,
-                          continue_with([this](const tcp::resolver::results_type& results) {
-                            endpoints_.assign(results.begin(), results.end());
-                            connect_next_endpoint();
-                          }));
+  resolver.resolve_name(address->host, weak_from_this(), [this, port = address->port](const auto& ip_addresses) {
+    if (!handler_) return;
+    if (!ip_addresses) return fail_handshake(ErrorCode::unavailable, ip_addresses.error().message);
+    for (const asio::ip::address& ip : *ip_addresses) endpoints_.emplace_back(ip, port);
+    handle_phase_(ConnectPhase::peer_reply);
+    connect_next_endpoint();
+  });
 }
 
 void Handshake::connect_next_endpoint() {
   const tcp::endpoint endpoint = endpoints_.front();
   endpoints_.pop_front();
-  std::error_code error;
-  std::ignore = socket_.close(error);
-  if (error = open_socket(socket_, endpoint.protocol()); error) return handle_connect(endpoint, error);
-  socket_.async_connect(endpoint, [self = shared_from_this(), endpoint](std::error_code connect_error) {
-    if (self->handler_) self->handle_connect(endpoint, connect_error);
+  tcp::socket& socket = connecting_sockets_.emplace_back(socket_.get_executor());
+  if (const std::error_code error = open_socket(socket, endpoint.protocol())) {
+    return handle_connect(socket, endpoint, error);
+  }
+  socket.async_connect(endpoint, [self = shared_from_this(), &socket, endpoint](std::error_code error) {
+    // stop_connecting may have destroyed `socket`.
+    if (!self->connecting_sockets_.empty()) self->handle_connect(socket, endpoint, error);
+  });
+  if (endpoints_.empty()) return;
+  next_endpoint_timer_.expires_after(kNextEndpointDelay);
+  next_endpoint_timer_.async_wait([self = shared_from_this()](std::error_code error) {
+    if (!error && !self->endpoints_.empty()) self->connect_next_endpoint();
   });
 }
 
-void Handshake::handle_connect(const tcp::endpoint& endpoint, std::error_code error) {
+void Handshake::stop_connecting() {
+  endpoints_.clear();
+  connecting_sockets_.clear();
+  next_endpoint_timer_.cancel();
+}
+
+void Handshake::handle_connect(tcp::socket& socket, const tcp::endpoint& endpoint, std::error_code error) {
   // TCP connects a socket to itself if nothing listens on a local port and the kernel picks it as the source port.
-  if (!error && socket_.local_endpoint(error) == endpoint) error = asio::error::connection_refused;
-  if (error || socket_.set_option(tcp::no_delay(true), error)) {
-    return endpoints_.empty() ? fail_handshake(ErrorCode::unavailable, error.message()) : connect_next_endpoint();
+  if (!error && socket.local_endpoint(error) == endpoint) error = asio::error::connection_refused;
+  if (error || socket.set_option(tcp::no_delay(true), error)) {
+    connecting_sockets_.remove_if([&](const tcp::socket& other) { return &other == &socket; });
+    if (!endpoints_.empty()) return connect_next_endpoint();
+    if (connecting_sockets_.empty()) fail_handshake(ErrorCode::unavailable, error.message());
+    return;
   }
+  socket_ = std::move(socket);
+  stop_connecting();
   send_preamble([this] {
     receive_preamble([this] {
       if (!check_preambles()) return;
       if (tls_context_ == nullptr) return deliver_stream();
-      handle_tls_start_();
+      handle_phase_(ConnectPhase::tls_handshake);
       continue_tls();
     });
   });
@@ -220,7 +238,7 @@ void Handshake::finish_handshake(Result<Stream> result) {
   if (!handler_) return;
   std::error_code error;
   std::ignore = socket_.close(error);
-  resolver_.cancel();
+  stop_connecting();
   timer_.cancel();
   std::exchange(handler_, nullptr)(std::move(result));
 }

@@ -4,9 +4,11 @@
 #include <asio/steady_timer.hpp>
 #include <deque>
 #include <functional>
+#include <list>
 #include <memory>
 
 #include "runtime/connector.h"
+#include "runtime/name_resolver.h"
 #include "runtime/preamble.h"
 
 namespace tillerkv {
@@ -35,7 +37,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
             Connector::ConnectHandler handler);
 
   // The owner calls one of these two, once.
-  void start_outgoing(Service service, Duration timeout, std::function<void()> handle_tls_start);
+  void start_outgoing(NameResolver& resolver, Service service, Duration timeout, Connector::PhaseHandler handle_phase);
   void start_incoming(AcceptPolicy policy, Duration timeout);
   // Does nothing after the handshake has finished.
   void fail_handshake(ErrorCode code, std::string_view reason);
@@ -47,8 +49,10 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   template <typename Function>
   auto continue_with(Function step);
   void start_timer(Duration timeout);
+  // Earlier attempts continue, and the first that succeeds becomes socket_.
   void connect_next_endpoint();
-  void handle_connect(const asio::ip::tcp::endpoint& endpoint, std::error_code error);
+  void handle_connect(asio::ip::tcp::socket& socket, const asio::ip::tcp::endpoint& endpoint, std::error_code error);
+  void stop_connecting();
 
   void send_output(Step step);
   void send_preamble(Step step);
@@ -67,14 +71,15 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   void finish_handshake(Result<Stream> result);
 
   asio::ip::tcp::socket socket_;
-  asio::ip::tcp::resolver resolver_;
   asio::steady_timer timer_;
+  asio::steady_timer next_endpoint_timer_;
   std::string peer_address_;
   const TlsContext* tls_context_;
   Connector::ConnectHandler handler_;   // Empty once the handshake has finished.
   std::optional<AcceptPolicy> policy_;  // Present on the accepting side.
-  std::function<void()> handle_tls_start_;
-  std::deque<asio::ip::tcp::endpoint> endpoints_;
+  Connector::PhaseHandler handle_phase_;
+  std::deque<asio::ip::tcp::endpoint> endpoints_;  // Not yet tried.
+  std::list<asio::ip::tcp::socket> connecting_sockets_;
   Preamble sent_preamble_;
   Preamble received_preamble_;
   std::string input_;

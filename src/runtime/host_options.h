@@ -17,7 +17,7 @@ inline std::string get_default_tls_directory() {
 
 // Bounds on accepted connections. Each class has its own, so that it cannot lock out another.
 struct ConnectionLimits {
-  // With TLS, the certificate's role selects the class. Without, Service::client is `client` and the rest is `server`.
+  // With TLS, the certificate's role selects the class. Without, the service does: `client`, `admin`, or any other.
   std::size_t max_client_count = 10'000;
   std::size_t max_admin_count = 1024;
   std::size_t max_server_count = 16'384;

@@ -30,13 +30,14 @@ SocketConnection::~SocketConnection() {
 }
 
 void SocketConnection::start_connecting(Connector& connector, const std::string& address, Service service) {
-  const auto handle_tls_start = [&loop = loop_, self = self_] {
-    loop.post([self] {
-      if (*self != nullptr) (*self)->is_tls_handshake_pending_ = true;
+  connect_phase_ = ConnectPhase::name_resolution;
+  const auto handle_phase = [&loop = loop_, self = self_](ConnectPhase phase) {
+    loop.post([self, phase] {
+      if (*self != nullptr) (*self)->connect_phase_ = phase;
     });
   };
   abandon_attempt_ =
-      connector.connect(address, service, handle_tls_start, [&loop = loop_, self = self_](Result<Stream> stream) {
+      connector.connect(address, service, handle_phase, [&loop = loop_, self = self_](Result<Stream> stream) {
         loop.post([self, stream = std::move(stream)]() mutable {
           if (*self != nullptr) (*self)->handle_connect_result(std::move(stream));
         });
@@ -45,7 +46,7 @@ void SocketConnection::start_connecting(Connector& connector, const std::string&
 
 void SocketConnection::handle_connect_result(Result<Stream> stream) {
   abandon_attempt_ = nullptr;
-  is_tls_handshake_pending_ = false;
+  connect_phase_ = ConnectPhase::complete;
   if (!stream) return close_with_error(stream.error());
   if (const Result<void> result = attach_stream(std::move(*stream)); !result) close_with_error(result.error());
 }

@@ -23,7 +23,7 @@ class SocketConnection final : public Connection {
   std::size_t get_queued_bytes() const override { return plaintext_output_.size() + output_.size() - written_bytes_; }
   std::uint64_t get_received_bytes() const override { return received_bytes_; }
   Role get_peer_role() const override { return peer_role_; }
-  bool is_tls_handshake_pending() const override { return is_tls_handshake_pending_; }
+  ConnectPhase get_connect_phase() const override { return connect_phase_; }
   void set_max_frame_bytes(std::size_t max_frame_bytes) override { max_frame_bytes_ = max_frame_bytes; }
 
   // For EpollLoop. `flush_output` calls no handler.
@@ -55,7 +55,7 @@ class SocketConnection final : public Connection {
   std::string output_;
   std::size_t written_bytes_ = 0;  // The prefix of output_ that the socket has taken.
   std::uint64_t received_bytes_ = 0;
-  bool is_tls_handshake_pending_ = false;
+  ConnectPhase connect_phase_ = ConnectPhase::complete;
   bool is_flush_scheduled_ = false;
   bool is_write_blocked_ = false;
   bool is_output_closed_ = false;

@@ -13,7 +13,7 @@ class StateCollector {
 
   void query_node(const std::string& address) {
     if (address.empty() || !queried_nodes_.insert(address).second) return;
-    Query query{address, Service::client, {}, proto::Message::kNodeStatus};
+    Query query{address, Service::admin, {}, proto::Message::kNodeStatus};
     query.request.mutable_node_status_request();
     queries_.add_query(std::move(query), [this, address](Result<QueryReply> reply) {
       if (reply) return handle_node_reply(*reply);

@@ -20,8 +20,7 @@ Result<std::uint64_t> submit_request(const ChangeArguments& arguments, const pro
   const Instant deadline = std::chrono::steady_clock::now() + arguments.timeout;
   for (std::size_t attempt = 0;; ++attempt) {
     const std::string& address = arguments.node_addresses[attempt % arguments.node_addresses.size()];
-    const auto reply =
-        run_query("", {address, Service::client, message, proto::Message::kCommitReply}, kAttemptTimeout);
+    const auto reply = run_query("", {address, Service::admin, message, proto::Message::kCommitReply}, kAttemptTimeout);
     if (reply && !reply->message.commit_reply().has_error()) return reply->message.commit_reply().known_point().index();
     const Error error = reply ? decode_error(reply->message.commit_reply().error()) : reply.error();
     const bool is_transient = error.code == ErrorCode::no_leader || error.code == ErrorCode::overloaded ||

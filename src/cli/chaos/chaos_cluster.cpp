@@ -58,7 +58,7 @@ std::optional<ChaosCluster::Leader> ChaosCluster::find_leader() const {
   QuerySet queries("", kQueryTimeout);
   for (const std::size_t node : nodes) {
     if (suspended_servers_.contains(node)) continue;
-    Query query{get_server(node).address, Service::client, {}, proto::Message::kNodeStatus};
+    Query query{get_server(node).address, Service::admin, {}, proto::Message::kNodeStatus};
     query.request.mutable_node_status_request();
     queries.add_query(std::move(query), [&, node](const Result<QueryReply>& reply) {
       if (!reply) return;

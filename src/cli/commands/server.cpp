@@ -22,6 +22,19 @@ HostOptions get_host_options(const ServerArguments& arguments) {
           .busy_poll_duration = std::chrono::microseconds(arguments.busy_poll_us)};
 }
 
+// The default handler writes to standard error itself, so a full pipe would leave the server running without a thread.
+[[noreturn]] void abort_on_exception() {
+  std::string description = "no standard exception is active";
+  try {
+    if (const std::exception_ptr exception = std::current_exception()) std::rethrow_exception(exception);
+  } catch (const std::exception& error) {
+    description = error.what();
+  } catch (...) {  // NOLINT(bugprone-empty-catch): the description stays.
+  }
+  write_fatal_log("terminating: " + description);
+  std::abort();
+}
+
 }  // namespace
 
 void add_server_options(CLI::App& command, ServerArguments& arguments, Duration& lease_duration) {
@@ -46,6 +59,7 @@ void add_server_options(CLI::App& command, ServerArguments& arguments, Duration&
 Result<std::string> prepare_server(const ServerArguments& arguments) {
   prepare_process();
   set_log_level(arguments.is_verbose ? LogLevel::debug : LogLevel::info);
+  std::set_terminate(abort_on_exception);
   const std::string& text =
       arguments.advertised_address.empty() ? arguments.listen_address : arguments.advertised_address;
   const Result<Address> address = parse_address(text);
@@ -76,13 +90,17 @@ Result<std::unique_ptr<PosixHost>> create_server_host(const ServerArguments& arg
 
 void serve_until_signal(PosixHost& host, std::string_view role, const std::string& address, bool is_json) {
   host.start();
-  print_result(is_json, {{"role", role}, {"address", address}, {"pid", ::getpid()}},
-               fmt::format("{} is listening at {} with pid {}", role, address, ::getpid()));
+  // Standard output may be a full pipe, which must not prevent a shutdown. The line bypasses the buffer of `stdout`,
+  // which `exit` would flush.
+  const std::string line = is_json ? format_json({{"role", role}, {"address", address}, {"pid", ::getpid()}})
+                                   : fmt::format("{} is listening at {} with pid {}", role, address, ::getpid());
+  std::thread([text = line + "\n"] { std::ignore = ::write(STDOUT_FILENO, text.data(), text.size()); }).detach();
   wait_for_termination_signal();
   LOG_INFO("shutting down");
   std::thread([] {
     std::this_thread::sleep_for(kShutdownTimeout);
-    LOG_WARNING("exiting because the shutdown took more than {} ms", to_milliseconds(kShutdownTimeout));
+    write_fatal_log(
+        fmt::format("exiting because the shutdown took more than {} ms", to_milliseconds(kShutdownTimeout)));
     std::_Exit(static_cast<int>(ExitCode::failure));
   }).detach();
 }

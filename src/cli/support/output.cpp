@@ -2,6 +2,7 @@
 
 #include "cli/support/text.h"
 #include "common/keys.h"
+#include "common/logging.h"
 
 namespace tillerkv::cli {
 namespace {
@@ -40,6 +41,7 @@ void print_result(bool is_json, const Json& json, std::string_view text) {
 void print_diagnostic(std::string_view message) { write_line(stderr, "tillerkv: " + escape_bytes(message)); }
 
 ExitCode report_error(const Error& error, bool is_json) {
+  flush_log();
   print_diagnostic(fmt::format("{}: {}", get_error_name(error.code), error.message));
   Json json{{"code", get_error_name(error.code)}, {"message", error.message}};
   if (error.code == ErrorCode::unknown_outcome) {

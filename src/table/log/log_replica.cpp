@@ -112,8 +112,14 @@ void LogReplica::handle_vote(ChannelId id, const proto::VoteRequest& request) {
       if (is_granted) lease_.renew_lease(id);
       return send_status(id, request.request_id(), is_granted, false);
     }
-    default:
-      return send_status(id, request.request_id(), false, true);
+    default: {
+      proto::Message message;
+      proto::LogStatus& status = *message.mutable_log_status();
+      describe_replica(status);
+      status.set_request_id(request.request_id());
+      *status.mutable_presence() = broadcaster_.get_presence();
+      return channels_.send_message(id, message);
+    }
   }
 }
 

@@ -23,6 +23,7 @@ class NoticeBroadcaster {
   void schedule_notice();
   // Sends a notice to all subscribers. Only these update the presence list, which limits the cost of mass reconnects.
   void send_periodic_notice();
+  const proto::Presence& get_presence() const { return presence_; }
 
  private:
   struct Subscriber {

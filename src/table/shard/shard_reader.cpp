@@ -48,7 +48,7 @@ ShardReader::ShardReader(Host& host, EventLoop& loop, ShardState& state, const I
 
 Result<void> ShardReader::handle_message(ChannelId id, Channel& channel, proto::Message& message) {
   if (message.has_shard_status_request()) {
-    status_publisher_.add_subscriber(id);
+    status_publisher_.add_subscriber(id, message.shard_status_request().is_single());
   } else if (channel.get_peer_role() < Role::server) {
     return make_error(ErrorCode::permission_denied, "only a server may read from a shard replica");
   } else if (message.has_read_request()) {

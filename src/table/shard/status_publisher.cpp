@@ -21,8 +21,8 @@ StatusPublisher::StatusPublisher(EventLoop& loop, const ShardState& state, const
       server_name_(std::move(server_name)),
       timer_(loop.create_timer([this] { send_statuses(); })) {}
 
-void StatusPublisher::add_subscriber(ChannelId id) {
-  subscribers_[id] = {};
+void StatusPublisher::add_subscriber(ChannelId id, bool is_single) {
+  subscribers_[id] = {.is_single = is_single};
   timer_->start(Duration::zero());
 }
 
@@ -37,6 +37,8 @@ void StatusPublisher::send_statuses() {
       channel.send_message(message);
     }
   }
+  std::erase_if(subscribers_,
+                [](const auto& entry) { return entry.second.is_single && entry.second.expiry_time != Instant(); });
   if (!subscribers_.empty()) timer_->start(kStatusInterval);
 }
 
@@ -69,7 +71,7 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
   if (now >= subscriber.expiry_time || durable_metadata != subscriber.durable_metadata ||
       status.topology_index() != subscriber.topology_index || view->revocation_count != subscriber.revocation_count) {
     subscriber = {std::move(durable_metadata), status.topology_index(), view->revocation_count,
-                  now + kShardListInterval};
+                  now + kShardListInterval, subscriber.is_single};
     status.set_has_shards(true);
     if (view->layout.topology) add_shard_reports(view->layout, durable_position, status);
   }

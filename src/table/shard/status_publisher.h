@@ -14,8 +14,8 @@ class StatusPublisher {
  public:
   StatusPublisher(EventLoop& loop, const ShardState& state, const ChannelServer& server, std::string server_name);
 
-  // The subscription ends with the channel.
-  void add_subscriber(ChannelId id);
+  // The subscription ends with the channel or, if `is_single`, after one status.
+  void add_subscriber(ChannelId id, bool is_single);
   // Returns the status with its shards, or nothing while a range is being removed.
   std::optional<proto::ShardStatus> create_status() const;
 
@@ -26,6 +26,7 @@ class StatusPublisher {
     std::uint64_t topology_index = 0;
     std::uint64_t revocation_count = 0;
     Instant expiry_time;
+    bool is_single = false;
   };
 
   void send_statuses();
