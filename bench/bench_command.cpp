@@ -69,6 +69,8 @@ void add_report_options(CLI::App& command, BenchOptions& options) {
                      "Write throughput and latency in 10 ms steps to this CSV file");
   command.add_option("--fault-times", options.fault_times_path,
                      "File that is read after the run; each line is a fault: UNIX_TIME [FAILED_NODE_ADDRESS...]");
+  command.add_option("--recovery-limit-ms", options.recovery_limit_ms, "A p99 at or below this counts as recovered")
+      ->check(CLI::Range(0.0, 1e6));
   command.add_option("--server-pids", options.server_pids, "Processes whose CPU time per commit is reported")
       ->delimiter(',');
 }

@@ -21,6 +21,22 @@ from bench.local_cluster import DEFAULT_BINARY, Json, LocalCluster, Server, read
 FAULT_SECONDS = 1.5
 WARM_UP_SECONDS = 4.0
 SESSION_OPENING_SECONDS = 20
+SUMMARIZED_FIELDS = ("stall_ms", "recovery_ms", "surviving_recovery_ms", "p99_before_ms")
+
+
+def drop_packets(server: Server, *port_fields: str, handle_start: Callable[[], None] = lambda: None) -> None:
+    """For FAULT_SECONDS, drops the packets whose `port_fields` (sport, dport) name a local port of `server`."""
+    sockets = subprocess.check_output(["ss", "-Htanp"], text=True).splitlines()
+    ports = ",".join({line.split()[3].split(":")[-1] for line in sockets if f"pid={server.pid}," in line})
+    rules = "".join(f"tcp {field} {{ {ports} }} drop; " for field in port_fields)
+    chains = f"chain input {{ type filter hook input priority 0; {rules}}}; "
+    if "sport" in port_fields:
+        rule = f"oifname != lo tcp sport {{ {ports} }} drop; "
+        chains += f"chain output {{ type filter hook output priority 0; {rule}}}; "
+    handle_start()
+    subprocess.run(["nft", f"table ip fault {{ {chains}}}"], check=True)
+    time.sleep(FAULT_SECONDS)
+    subprocess.run(["nft", "delete table ip fault"], check=True)
 
 
 class FaultInjector:
@@ -59,14 +75,7 @@ class FaultInjector:
     def drop_leader_packets(self, *port_fields: str) -> None:
         if [name for _, name in socket.if_nameindex()] != ["lo"]:
             raise RuntimeError("a partition needs a private network namespace; see --help")
-        sockets = subprocess.check_output(["ss", "-Htanp"], text=True).splitlines()
-        ports = ",".join({line.split()[3].split(":")[-1] for line in sockets if f"pid={self.leader.pid}," in line})
-        rules = "".join(f"tcp {field} {{ {ports} }} drop; " for field in port_fields)
-        table = f"table ip fault {{ chain input {{ type filter hook input priority 0; {rules}}}; }}"
-        self.record_fault(self.leader)
-        subprocess.run(["nft", table], check=True)
-        time.sleep(FAULT_SECONDS)
-        subprocess.run(["nft", "delete table ip fault"], check=True)
+        drop_packets(self.leader, *port_fields, handle_start=lambda: self.record_fault(self.leader))
 
 
 FAULTS: dict[str, Callable[[FaultInjector], None]] = {
@@ -110,7 +119,7 @@ def measure_fault(cluster: LocalCluster, name: str, options: argparse.Namespace,
     faults = report["faults"]
     summary = {"fault": name, "count": len(faults)}
     for field in faults[0]:
-        if field in ("stall_ms", "recovery_ms", "p99_before_ms") or "snapshot" in field:
+        if field in SUMMARIZED_FIELDS or "snapshot" in field:
             summary[field] = summarize_values([fault[field] for fault in faults])
     return summary | {field: value for field, value in report.items() if "error" in field}
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <string>
 
 #include "bench/arcade/recording.h"
@@ -11,7 +10,7 @@ namespace tillerkv::bench {
 struct Observations {
   void merge(Observations other) {
     latencies.merge(std::move(other.latencies));
-    for (auto& [node, recording] : other.snapshot_latencies) snapshot_latencies[node].merge(std::move(recording));
+    snapshot_latencies.merge(std::move(other.snapshot_latencies));
     commits.merge(other.commits);
     for (const auto counter :
          {&Observations::commit_count, &Observations::increment_count, &Observations::attempt_count,
@@ -26,17 +25,8 @@ struct Observations {
     if (first_error.empty()) first_error = std::move(other.first_error);
   }
 
-  LatencyRecording collect_snapshot_latencies(const std::set<std::size_t>& excluded_nodes = {}) const {
-    LatencyRecording collected;
-    for (const auto& [node, recording] : snapshot_latencies) {
-      if (!excluded_nodes.contains(node)) collected.merge(recording);
-    }
-    return collected;
-  }
-
   LatencyRecording latencies;
-  // By home node.
-  std::map<std::size_t, LatencyRecording> snapshot_latencies;
+  LatencyRecording snapshot_latencies;
   CommitRecording commits;
   // When the last action ended.
   Duration end_time{};

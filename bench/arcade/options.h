@@ -39,6 +39,7 @@ struct BenchOptions {
   bool prints_json = false;
   std::string timeline_path;
   std::string fault_times_path;
+  double recovery_limit_ms = 10;
   std::vector<int> server_pids;
 
   DataSet get_data_set() const {

@@ -17,10 +17,11 @@ decltype(auto) get_or_create(Vector& vector, std::size_t index) {
   return vector[index];
 }
 
-std::optional<Duration> find_recovery(const LatencyRecording& latencies, Duration fault, Duration end, Duration limit) {
+std::optional<Duration> find_recovery(const LatencyRecording& latencies, Duration fault, Duration end, Duration limit,
+                                      const NodeSet& excluded_nodes) {
   Duration stable_begin = fault;
   for (Duration window = fault; window + kRecoveryWindow <= end; window += kRecoveryWindow) {
-    const Duration p99 = latencies.compute_p99(window, window + kRecoveryWindow);
+    const Duration p99 = latencies.compute_p99(window, window + kRecoveryWindow, excluded_nodes);
     if (p99 > limit) stable_begin = window + kRecoveryWindow;
     if (window + kRecoveryWindow - stable_begin >= kStablePeriod) return stable_begin - fault;
   }
@@ -29,25 +30,27 @@ std::optional<Duration> find_recovery(const LatencyRecording& latencies, Duratio
 
 }  // namespace
 
-void LatencyRecording::add_latency(Duration arrival, Duration latency) {
+void LatencyRecording::add_latency(std::size_t node, Duration arrival, Duration latency) {
   get_or_create(steps_, arrival / kTimelineStep)
-      .push_back(std::min<std::int64_t>(latency / 1us, std::numeric_limits<std::uint32_t>::max()));
+      .emplace_back(std::min<std::int64_t>(latency / 1us, std::numeric_limits<std::uint32_t>::max()), node);
 }
 
 void LatencyRecording::merge(LatencyRecording other) {
   for (std::size_t step = 0; step < other.steps_.size(); ++step) {
-    const std::vector<std::uint32_t> source = std::move(other.steps_[step]);
-    std::vector<std::uint32_t>& target = get_or_create(steps_, step);
+    const std::vector<Sample> source = std::move(other.steps_[step]);
+    std::vector<Sample>& target = get_or_create(steps_, step);
     target.insert(target.end(), source.begin(), source.end());
   }
 }
 
 std::vector<Duration> LatencyRecording::compute_quantiles(const std::vector<double>& quantiles, Duration begin,
-                                                          Duration end) const {
+                                                          Duration end, const NodeSet& excluded_nodes) const {
   std::vector<std::uint32_t> samples;
   const std::size_t end_step = std::min<std::size_t>(end / kTimelineStep, steps_.size());
   for (std::size_t step = begin / kTimelineStep; step < end_step; ++step) {
-    samples.insert(samples.end(), steps_[step].begin(), steps_[step].end());
+    for (const Sample& sample : steps_[step]) {
+      if (!excluded_nodes.contains(sample.node)) samples.push_back(sample.latency_us);
+    }
   }
   std::vector<Duration> results(quantiles.size());
   for (std::size_t index = 0; index < quantiles.size() && !samples.empty(); ++index) {
@@ -82,26 +85,44 @@ void CommitRecording::merge(const CommitRecording& other) {
   }
 }
 
-Duration CommitRecording::find_longest_stall(Duration begin, Duration end,
-                                             const std::set<std::size_t>& excluded_nodes) const {
+void CommitRecording::visit_stalls(std::size_t node, Duration begin, Duration end, auto visit) const {
+  const std::vector<bool>& has_commit = has_commit_[node];
+  Duration previous = begin;
+  const std::int64_t end_tick = std::min<std::int64_t>(end / kTick, std::ssize(has_commit) - 1);
+  for (std::int64_t tick = begin / kTick + 1; tick < end_tick; ++tick) {
+    if (!has_commit[tick]) continue;
+    visit(previous, tick * kTick - previous);
+    previous = tick * kTick;
+  }
+  visit(previous, end_tick * kTick - previous);
+}
+
+Duration CommitRecording::find_longest_stall(Duration begin, Duration end, const NodeSet& excluded_nodes,
+                                             Duration latest_start) const {
   Duration longest{};
   for (std::size_t node = 0; node < has_commit_.size(); ++node) {
-    const std::vector<bool>& has_commit = has_commit_[node];
     if (excluded_nodes.contains(node)) continue;
-    Duration previous = begin;
-    const std::int64_t end_tick = std::min<std::int64_t>(end / kTick, std::ssize(has_commit) - 1);
-    for (std::int64_t tick = begin / kTick + 1; tick < end_tick; ++tick) {
-      if (!has_commit[tick]) continue;
-      longest = std::max(longest, tick * kTick - previous);
-      previous = tick * kTick;
-    }
-    longest = std::max(longest, end_tick * kTick - previous);
+    visit_stalls(node, begin, end, [&](Duration start, Duration stall) {
+      if (start <= latest_start) longest = std::max(longest, stall);
+    });
   }
   return longest;
 }
 
+Duration CommitRecording::sum_long_stalls(Duration threshold) const {
+  Duration worst_total{};
+  for (std::size_t node = 0; node < has_commit_.size(); ++node) {
+    Duration total{};
+    visit_stalls(node, {}, Duration::max(),
+                 [&](Duration, Duration stall) { total += stall > threshold ? stall : 0ns; });
+    worst_total = std::max(worst_total, total);
+  }
+  return worst_total;
+}
+
 std::vector<FaultResult> analyze_faults(const std::vector<Fault>& faults, const LatencyRecording& latencies,
-                                        const CommitRecording& commits, Duration arrival_end, Duration run_end) {
+                                        const CommitRecording& commits, Duration arrival_end, Duration run_end,
+                                        Duration recovery_limit) {
   std::vector<FaultResult> results;
   // The start of the period without the effects of earlier faults.
   Duration stable_begin{};
@@ -115,11 +136,16 @@ std::vector<FaultResult> analyze_faults(const std::vector<Fault>& faults, const 
     if (stable_begin < baseline_end) {
       p99_before = latencies.compute_p99(std::max(stable_begin, baseline_end - kBaselinePeriod), baseline_end);
     }
-    const std::optional<Duration> recovery =
-        find_recovery(latencies, fault.time, std::min(end, arrival_end), std::max<Duration>(2 * p99_before, 10ms));
+    const auto find_recovery_without = [&](const NodeSet& excluded_nodes) {
+      return find_recovery(latencies, fault.time, std::min(end, arrival_end), std::max(2 * p99_before, recovery_limit),
+                           excluded_nodes);
+    };
+    const std::optional<Duration> recovery = find_recovery_without({});
     stable_begin = recovery ? fault.time + *recovery : Duration::max();
     results.push_back({commits.find_longest_stall(fault.time, end, fault.failed_nodes),
-                       commits.find_longest_stall(fault.time, end), p99_before, recovery});
+                       commits.find_longest_stall(fault.time, end),
+                       commits.find_longest_stall(fault.time, end, fault.failed_nodes, fault.time + 1s), p99_before,
+                       recovery, find_recovery_without(fault.failed_nodes)});
   }
   return results;
 }

@@ -12,7 +12,13 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+constexpr Duration kLongStall = 60ms;
+
 double to_report_milliseconds(Duration duration) { return static_cast<double>(duration / 1us) / 1000; }
+
+Json to_optional_milliseconds(std::optional<Duration> duration) {
+  return duration ? Json(to_report_milliseconds(*duration)) : Json();
+}
 
 // Rounds to `decimal_count` decimals; null if `denominator` is 0.
 Json divide(double numerator, double denominator, int decimal_count) {
@@ -58,6 +64,7 @@ Json build_report(const BenchOptions& options, const TrafficResult& traffic) {
       {"p999_ms", to_report_milliseconds(quantiles[2])},
       {"max_ms", to_report_milliseconds(quantiles[3])},
       {"max_stall_ms", to_report_milliseconds(observed.commits.find_longest_stall({}, get_run_end(options, observed)))},
+      {"long_stall_total_ms", to_report_milliseconds(observed.commits.sum_long_stalls(kLongStall))},
       {"abort_ratio", divide(observed.abort_count, std::max<std::int64_t>(1, observed.attempt_count), 6)},
       {"commit_count", observed.commit_count},
       {"increment_count", observed.increment_count},
@@ -77,8 +84,7 @@ Json build_report(const BenchOptions& options, const TrafficResult& traffic) {
   if (options.snapshot_rate > 0) {
     report["snapshot_count"] = observed.snapshot_count;
     report["snapshot_error_count"] = observed.snapshot_error_count;
-    report["snapshot_p99_ms"] =
-        to_report_milliseconds(observed.collect_snapshot_latencies().compute_p99({}, Duration::max()));
+    report["snapshot_p99_ms"] = to_report_milliseconds(observed.snapshot_latencies.compute_p99({}, Duration::max()));
   }
   if (options.long_transaction_count > 0) {
     report["long_transaction_count"] = traffic.long_transaction_count;
@@ -91,8 +97,8 @@ Json build_fault_report(const BenchOptions& options, const TrafficResult& traffi
   const Observations& observed = traffic.observations;
   const std::vector<FaultResult> results =
       analyze_faults(faults, observed.latencies, observed.commits, convert_seconds(options.duration_seconds),
-                     get_run_end(options, observed));
-  const LatencyRecording snapshots = observed.collect_snapshot_latencies();
+                     get_run_end(options, observed), convert_seconds(options.recovery_limit_ms / 1000));
+  const LatencyRecording& snapshots = observed.snapshot_latencies;
   Json report = Json::array();
   for (std::size_t index = 0; index < faults.size(); ++index) {
     const Duration time = faults[index].time;
@@ -106,7 +112,9 @@ Json build_fault_report(const BenchOptions& options, const TrafficResult& traffi
         {"time_ms", to_report_milliseconds(time)},
         {"stall_ms", to_report_milliseconds(result.stall)},
         {"stall_all_nodes_ms", to_report_milliseconds(result.stall_all_nodes)},
-        {"recovery_ms", result.recovery ? Json(to_report_milliseconds(*result.recovery)) : Json()},
+        {"first_second_stall_ms", to_report_milliseconds(result.first_second_stall)},
+        {"recovery_ms", to_optional_milliseconds(result.recovery)},
+        {"surviving_recovery_ms", to_optional_milliseconds(result.surviving_recovery)},
         {"p99_before_ms", to_report_milliseconds(result.p99_before)},
         {"period_p99_ms", to_report_milliseconds(observed.latencies.compute_p99(time, end))},
         {"worst_second_p99_ms", to_report_milliseconds(worst_p99)},
@@ -115,8 +123,8 @@ Json build_fault_report(const BenchOptions& options, const TrafficResult& traffi
       entry["snapshot_p99_before_ms"] =
           to_report_milliseconds(snapshots.compute_p99(std::max(Duration(), time - 1s), time));
       entry["snapshot_p99_after_ms"] = to_report_milliseconds(snapshots.compute_p99(time, time + 1s));
-      entry["surviving_snapshot_p99_after_ms"] = to_report_milliseconds(
-          observed.collect_snapshot_latencies(faults[index].failed_nodes).compute_p99(time, time + 1s));
+      entry["surviving_snapshot_p99_after_ms"] =
+          to_report_milliseconds(snapshots.compute_p99(time, time + 1s, faults[index].failed_nodes));
     }
     report.push_back(std::move(entry));
   }
@@ -125,7 +133,7 @@ Json build_fault_report(const BenchOptions& options, const TrafficResult& traffi
 
 void write_timeline(std::ostream& output, const TrafficResult& traffic) {
   const Observations& observed = traffic.observations;
-  const LatencyRecording snapshots = observed.collect_snapshot_latencies();
+  const LatencyRecording& snapshots = observed.snapshot_latencies;
   output << "time_ms,unix_time,arrivals,commits,p50_ms,p99_ms,max_ms,snapshot_p99_ms\n";
   for (Duration time{}; time <= observed.end_time; time += kTimelineStep) {
     const std::size_t step = time / kTimelineStep;

@@ -161,7 +161,7 @@ Future<void> Worker::read_snapshot(ActorId actor, Instant arrival) {
   }
   ++observations_.snapshot_count;
   if (!is_successful) ++observations_.snapshot_error_count;
-  observations_.snapshot_latencies[get_home_node(actor)].add_latency(arrival - start_time_, loop_.get_time() - arrival);
+  observations_.snapshot_latencies.add_latency(get_home_node(actor), arrival - start_time_, loop_.get_time() - arrival);
   co_return {};
 }
 

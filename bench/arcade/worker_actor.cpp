@@ -96,7 +96,7 @@ void Worker::record_error(const Error& error) {
 void Worker::record_action(const Action& action, Instant arrival, const Result<bool>& is_committed) {
   const Instant now = loop_.get_time();
   observations_.end_time = now - start_time_;
-  observations_.latencies.add_latency(arrival - start_time_, now - arrival);
+  observations_.latencies.add_latency(get_home_node(action.actor), arrival - start_time_, now - arrival);
   observations_.commits.extend_observation(get_home_node(action.actor), now - start_time_);
   if (!is_committed) {
     ++observations_.failed_count;

@@ -27,11 +27,11 @@ class RecordingTest : public testing::Test {
         for (const Outage& outage : outages) {
           if (outage.node == node && completion > outage.begin) completion = std::max(completion, outage.end);
         }
-        latencies.add_latency(arrival, completion - arrival);
+        latencies.add_latency(node, arrival, completion - arrival);
         commits.add_commit(node, completion);
       }
     }
-    return analyze_faults(faults, latencies, commits, kDuration, kDuration);
+    return analyze_faults(faults, latencies, commits, kDuration, kDuration, 10ms);
   }
 
   static constexpr Duration kDuration = 10s;
@@ -55,6 +55,15 @@ TEST_F(RecordingTest, ExcludesFailedNodeFromStallButNotFromRecovery) {
   EXPECT_EQ(results[0].stall, 30ms);
   EXPECT_EQ(results[0].stall_all_nodes, 500ms);
   EXPECT_EQ(results[0].recovery, 500ms);
+  EXPECT_EQ(results[0].surviving_recovery, 100ms);
+}
+
+TEST_F(RecordingTest, SeparatesStallsByStartTimeAndDuration) {
+  const auto results = analyze_run({{0, 2s, 2050ms}, {0, 4s, 4070ms}, {0, 5s, 5200ms}, {1, 7s, 7100ms}}, {{2s}});
+
+  EXPECT_EQ(results[0].first_second_stall, 50ms);
+  EXPECT_EQ(results[0].stall, 200ms);
+  EXPECT_EQ(commits.sum_long_stalls(60ms), 270ms);
 }
 
 TEST_F(RecordingTest, RequiresOneSecondOfLowLatencyForRecovery) {
@@ -75,7 +84,7 @@ TEST_F(RecordingTest, MergesAcknowledgementsOfOneNodeFromSeveralWorkers) {
 }
 
 TEST_F(RecordingTest, ComputesNearestRankQuantiles) {
-  for (int index = 1; index <= 1000; ++index) latencies.add_latency(index * 7ms, index * 1ms);
+  for (int index = 1; index <= 1000; ++index) latencies.add_latency(0, index * 7ms, index * 1ms);
 
   EXPECT_THAT(latencies.compute_quantiles({0.5, 0.99, 0.999, 1}), ElementsAre(500ms, 990ms, 999ms, 1000ms));
 }
