@@ -2,9 +2,8 @@
 
 Commands, one on each input line: `mint ITEM`, `give ITEM PLAYER`. Events are printed as they happen.
 
-Like most game servers, the actor keeps its inventory in memory and writes without reading. That is safe because only
-the actor writes its inventory, and because its session fences every older copy of it. Other players reach it through
-its mailbox.
+Every action reads the inventory inside its transaction, because the actor is not its only writer: an operator can
+restore or repair it. The session fences every older copy of the actor. Other players reach it through its mailbox.
 """
 
 import asyncio
@@ -28,31 +27,28 @@ class Actor:
         self.player = player
         self.session = session
         self.prefix = get_inventory_prefix(player)
-        self.inventory: set[str] = set()
-        # An action and its update of `inventory` must not interleave with another.
-        self.action_lock = asyncio.Lock()
 
     def print_event(self, event: str) -> None:
         print(f"{self.player} {event}", flush=True)
 
-    async def load_inventory(self) -> None:
+    async def print_inventory(self) -> None:
         rows = await self.session.run(lambda tx: tx.get_range(*tillerkv.get_prefix_range(self.prefix)))
-        self.inventory = {key.removeprefix(self.prefix).decode() for key, _ in rows}
-        self.print_event(f"started with {sorted(self.inventory)}")
+        self.print_event(f"started with {[key.removeprefix(self.prefix).decode() for key, _ in rows]}")
 
     async def mint_item(self, item: str) -> None:
         await self.session.run(lambda tx: tx.set(self.prefix + item.encode(), b""))
-        self.inventory.add(item)
         self.print_event(f"minted {item}")
 
     async def give_item(self, item: str, recipient: str) -> None:
-        def send_item(tx: tillerkv.aio.Transaction) -> None:
+        async def send_item(tx: tillerkv.aio.Transaction) -> bool:
+            if await tx.get(self.prefix + item.encode()) is None:
+                return False
             tx.clear(self.prefix + item.encode())
             tx.append_row(get_mailbox_prefix(recipient), item.encode())
+            return True
 
-        await self.session.run(send_item)
-        self.inventory.remove(item)
-        self.print_event(f"gave {item} to {recipient}")
+        is_sent = await self.session.run(send_item)
+        self.print_event(f"gave {item} to {recipient}" if is_sent else f"refused: the inventory has no {item}")
 
     async def take_mail(self, tx: tillerkv.aio.Transaction) -> tuple[list[str], tillerkv.aio.Watch]:
         mailbox = tillerkv.get_prefix_range(get_mailbox_prefix(self.player))
@@ -64,9 +60,7 @@ class Actor:
 
     async def serve_mailbox(self) -> None:
         while True:
-            async with self.action_lock:
-                items, watch = await self.session.run(self.take_mail)
-                self.inventory.update(items)
+            items, watch = await self.session.run(self.take_mail)
             for item in items:
                 self.print_event(f"received {item}")
             await watch.wait()
@@ -75,22 +69,21 @@ class Actor:
         commands = asyncio.StreamReader()
         await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(commands), sys.stdin)
         async for line in commands:
-            async with self.action_lock:
-                match line.decode(errors="replace").split():
-                    case ["mint", item]:
-                        await self.mint_item(item)
-                    case ["give", item, recipient] if item in self.inventory and recipient.isalnum():
-                        await self.give_item(item, recipient)
-                    case words:
-                        self.print_event(f"refused {' '.join(words)!r}")
+            match line.decode(errors="replace").split():
+                case ["mint", item]:
+                    await self.mint_item(item)
+                case ["give", item, recipient] if recipient.isalnum():
+                    await self.give_item(item, recipient)
+                case words:
+                    self.print_event(f"refused {' '.join(words)!r}")
 
 
 async def run_actor(addresses: str, player: str) -> None:
-    """Any other error, an unknown outcome included, ends the process: the next copy reloads the inventory."""
+    """Any other error, an unknown outcome included, ends the process."""
     async with tillerkv.aio.connect(addresses) as db:
         actor = Actor(player, await db.open_session(f"arcade/{player}".encode()))
         try:
-            await actor.load_inventory()
+            await actor.print_inventory()
             tasks = [asyncio.create_task(actor.serve_commands()), asyncio.create_task(actor.serve_mailbox())]
             try:
                 await next(asyncio.as_completed(tasks))

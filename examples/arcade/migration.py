@@ -54,7 +54,7 @@ with tillerkv.connect(ADDRESSES) as db, contextlib.ExitStack() as cleanup:
     new_alice.expect_event("gave sword")
     bob.expect_event("received sword")
 
-    print("Resuming the old process, whose memory still holds the sword.")
+    print("Resuming the old process, which has not learned of its successor.")
     old_alice.process.send_signal(signal.SIGCONT)
     old_alice.expect_event("stopped")
 

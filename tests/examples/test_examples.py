@@ -9,10 +9,12 @@ import tillerkv
 EXAMPLE_DIRECTORY = pathlib.Path(__file__).resolve().parents[2] / "examples"
 
 
-def start_example(path, *arguments):
+def start_example(path, *arguments, **options):
     environment = os.environ | {"PYTHONPATH": str(pathlib.Path(tillerkv.__file__).parents[1])}
     command = [sys.executable, EXAMPLE_DIRECTORY / path, *arguments]
-    return subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    return subprocess.Popen(
+        command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, **options
+    )
 
 
 def expect_single_sword(process):
@@ -30,3 +32,14 @@ def test_trade_survives_the_loss_of_the_leader(disposable_cluster):
 
 def test_paused_arcade_actor_cannot_duplicate_an_item(shared_cluster):
     expect_single_sword(start_example("arcade/migration.py", shared_cluster.addresses))
+
+
+def test_arcade_actor_cannot_give_an_item_that_an_operator_removed(db, shared_cluster):
+    with start_example("arcade/actor_server.py", shared_cluster.addresses, "alice", stdin=subprocess.PIPE) as actor:
+        assert "started" in actor.stdout.readline()
+        print("mint sword", file=actor.stdin, flush=True)
+        assert "minted sword" in actor.stdout.readline()
+        db.run(lambda tx: tx.clear(b"arcade/inventory/alice/sword"))
+        print("give sword bob", file=actor.stdin, flush=True)
+        assert "refused" in actor.stdout.readline()
+    assert db.snapshot().get_range(*tillerkv.get_prefix_range(b"arcade/")) == []
