@@ -83,7 +83,8 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, const Identity& identi
   const bool is_damaged = !apply_saved_base(log.index, state) || recovery.is_damaged;
   if (is_damaged) count_probe("log_recovery_found_damage");
 
-  auto marker = RestartMarker::open(file_system, options.marker_directory, identity.cluster_id, identity.name);
+  auto marker =
+      RestartMarker::open(file_system, options.marker_directory, options.boot_id, identity.cluster_id, identity.name);
   RETURN_IF_ERROR(marker);
   log.marker = std::move(*marker);
   const auto content = log.marker.read_content();
