@@ -4,6 +4,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/launcher/local_cluster.h"
+#include "cli/support/local_path.h"
 #include "cli/support/options.h"
 #include "cli/support/process.h"
 
@@ -54,7 +55,8 @@ void add_cluster_command(CLI::App& app) {
       ->check(CLI::Range(1, 1000))
       ->default_str("");
   add_log_replicas_option(command, arguments->log_replica_count);
-  command.add_option("--data-dir", arguments->directory, "Directory for data and logs; existing data is reused");
+  command.add_option("--data-dir", arguments->directory, "Directory for data and logs; existing data is reused")
+      ->check(check_local_path);
   command.add_option("--base-port", arguments->base_port, "Node i listens on this port + i; the table servers follow")
       ->check(CLI::Range(1, UINT16_MAX));
   command.add_flag("--metrics", arguments->has_metrics,

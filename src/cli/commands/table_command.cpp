@@ -1,11 +1,16 @@
 #include <filesystem>
+#include <random>
 
 #include "cli/commands/commands.h"
 #include "cli/commands/metrics_endpoint.h"
 #include "cli/commands/server.h"
 #include "cli/support/config_file.h"
+#include "cli/support/local_path.h"
+#include "cli/support/log_location.h"
 #include "cli/support/process.h"
+#include "cli/support/small_file.h"
 #include "common/keys.h"
+#include "common/logging.h"
 #include "table/rows/rocks_row_store.h"
 #include "table/table_server.h"
 
@@ -17,6 +22,7 @@ namespace fs = std::filesystem;
 struct TableArguments {
   ServerArguments server{.listen_address = "127.0.0.1:7103"};
   std::string data_directory;
+  bool accepts_empty_log = false;
   TableOptions options;
   RocksRowStoreOptions rows;
 };
@@ -42,11 +48,24 @@ Result<void> validate_directories(const TableArguments& arguments) {
   return {};
 }
 
+std::string read_boot_id() {
+  const Result<std::string> boot_id = read_small_file("/proc/sys/kernel/random/boot_id");
+  if (boot_id && !boot_id->empty()) return *boot_id;
+  LOG_WARNING("/proc/sys/kernel/random/boot_id is unreadable, so every restart of this server counts as a boot");
+  std::random_device random;
+  return std::to_string(std::uniform_int_distribution<std::uint64_t>()(random));
+}
+
+constexpr std::string_view kOwnerPrefix = "owner-";
+
+std::string get_owner_file_name(const TableOptions& options) {
+  return fmt::format("{}{}@{}", kOwnerPrefix, options.name, options.cluster_id);
+}
+
 // The rows do not name their owner as the log does, and they can outlive it or be paired with another --log-dir.
 // The owner is the name of an empty file, so that a damaged or full disk does not prevent a restart.
 Result<void> claim_rows_directory(FileSystem& file_system, const std::string& directory, const TableOptions& options) {
-  constexpr std::string_view kOwnerPrefix = "owner-";
-  const std::string owner = fmt::format("{}{}@{}", kOwnerPrefix, options.name, options.cluster_id);
+  const std::string owner = get_owner_file_name(options);
   RETURN_IF_ERROR(file_system.create_directories(directory));
   const Result<std::vector<std::string>> names = file_system.list_directory(directory);
   RETURN_IF_ERROR(names);
@@ -69,6 +88,12 @@ Result<ExitCode> run_table(const CLI::App& command, TableArguments arguments, bo
   if (options.log.storage.directory.empty()) options.log.storage.directory = arguments.data_directory + "/log";
   arguments.rows.directory = arguments.data_directory + "/rows";
   RETURN_IF_ERROR(validate_directories(arguments));
+  const LogLocation log_location(arguments.data_directory, options.log.storage.directory);
+  std::error_code error;
+  if (!arguments.accepts_empty_log &&
+      fs::exists(arguments.rows.directory + "/" + get_owner_file_name(options), error)) {
+    RETURN_IF_ERROR(log_location.check_log_follows_move());
+  }
   if (print_config_if_requested(command, is_json)) return ExitCode::success;
 
   Result<Descriptor> data_lock = lock_directory(arguments.data_directory);
@@ -88,8 +113,14 @@ Result<ExitCode> run_table(const CLI::App& command, TableArguments arguments, bo
     RETURN_IF_ERROR(claim);
     return open_store(should_erase);
   };
+  if (!log_location.has_log()) {
+    LOG_WARNING("{} holds no log. Unless this server or its disk is new, stop it and check --data-dir and --log-dir",
+                options.log.storage.directory);
+  }
+  options.log.boot_id = read_boot_id();
   auto server = TableServer::open(**host, options, open_rows);
   RETURN_IF_ERROR(server);
+  log_location.record_location();
   // After the log has accepted the identity, and before the host starts the loop that opens the rows.
   claim_rows();
   if (!claim && claim.error().code == ErrorCode::wrong_cluster) return std::unexpected(claim.error());
@@ -111,12 +142,14 @@ void add_table_command(CLI::App& app) {
       ->required();
   command.add_option("--data-dir", arguments->data_directory, "Directory for the rows and, by default, the log")
       ->required()
-      ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
+      ->check(check_local_path);
   add_server_options(command, arguments->server, options.log.lease_duration);
-  command.add_option("--log-dir", options.log.storage.directory, "Directory for the log, for example on its own disk");
+  command.add_option("--log-dir", options.log.storage.directory, "Directory for the log, for example on its own disk")
+      ->check([](const std::string& path) { return path.empty() ? "" : check_local_path(path); });
+  command.add_flag("--accept-empty-log", arguments->accepts_empty_log,
+                   "Start although --log-dir has changed and holds no log, because the old log is lost");
   command
-      .add_option("--marker-dir", options.log.marker_directory,
-                  "Directory for the restart marker; a boot must empty it")
+      .add_option("--marker-dir", options.log.marker_directory, "Directory for the restart marker, preferably on tmpfs")
       ->check(CLI::ExistingDirectory);
   add_mebibytes_option(command, "--row-cache-mib", arguments->rows.cache_bytes, "Memory for cached rows");
   add_mebibytes_option(command, "--write-buffer-mib", arguments->rows.write_buffer_bytes,

@@ -2,12 +2,12 @@
 
 #include <fmt/chrono.h>
 
+#include "cli/support/local_path.h"
+
 namespace tillerkv::cli {
 
 void add_transfer_options(CLI::App& command, TransferArguments& arguments, const std::string& directory_description) {
-  command.add_option("directory", arguments.directory, directory_description)
-      ->required()
-      ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
+  command.add_option("directory", arguments.directory, directory_description)->required()->check(check_local_path);
   add_client_options(command, arguments.client);
   command.add_option("--threads", arguments.thread_count, "Shards or files to transfer in parallel")
       ->check(CLI::Range(1, 256));

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "cli/support/output.h"
+#include "cli/support/small_file.h"
 #include "runtime/posix_file_system.h"
 
 namespace tillerkv::cli {
@@ -12,17 +13,8 @@ namespace {
 constexpr int kFormatVersion = 1;
 constexpr const char* kRecordName = "cluster.json";
 
-Result<void> replace_file(const std::string& directory, const std::string& name, const Json& json) {
-  PosixFileSystem file_system;
-  const std::string path = directory + "/" + name;
-  const std::string temporary_path = path + ".tmp";
-  RETURN_IF_ERROR(file_system.remove_file(temporary_path));
-  auto file = file_system.open_file(temporary_path, /*is_direct=*/false);
-  RETURN_IF_ERROR(file);
-  RETURN_IF_ERROR((*file)->write_at(0, json.dump(2) + "\n"));
-  RETURN_IF_ERROR((*file)->sync_data());
-  RETURN_IF_ERROR(file_system.rename_file(temporary_path, path));
-  return file_system.sync_directory(directory);
+Result<void> save_json(const std::string& directory, const std::string& name, const Json& json) {
+  return replace_file(directory, name, json.dump(2) + "\n");
 }
 
 }  // namespace
@@ -51,11 +43,11 @@ Result<ClusterRecord> load_cluster_record(const std::string& directory) {
 }
 
 Result<void> save_cluster_record(const std::string& directory, const ClusterRecord& record) {
-  return replace_file(directory, kRecordName,
-                      {{"format_version", kFormatVersion},
-                       {"cluster_id", record.cluster_id},
-                       {"table_count", record.table_count},
-                       {"is_initialized", record.is_initialized}});
+  return save_json(directory, kRecordName,
+                   {{"format_version", kFormatVersion},
+                    {"cluster_id", record.cluster_id},
+                    {"table_count", record.table_count},
+                    {"is_initialized", record.is_initialized}});
 }
 
 Result<void> save_process_list(const std::string& directory, const std::vector<ChildProcess>& children) {
@@ -70,7 +62,7 @@ Result<void> save_process_list(const std::string& directory, const std::vector<C
                     {"log_file", child.log_path},
                     {"argv", child.arguments}});
   }
-  return replace_file(directory, "processes.json", list);
+  return save_json(directory, "processes.json", list);
 }
 
 }  // namespace tillerkv::cli
