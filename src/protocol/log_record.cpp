@@ -10,7 +10,8 @@
 namespace tillerkv {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 1;
+constexpr std::uint64_t kFormatVersion = 2;
+constexpr std::uint64_t kTruncatingAddFormatVersion = 1;
 constexpr std::size_t kChecksumBytes = 8;
 
 std::uint64_t compute_checksum(std::string_view record_bytes) {
@@ -20,6 +21,24 @@ std::uint64_t compute_checksum(std::string_view record_bytes) {
 void store_checksum(std::string& record_bytes) {
   const std::uint64_t checksum = compute_checksum(record_bytes);
   std::memcpy(record_bytes.data(), &checksum, kChecksumBytes);
+}
+
+// Converts a record of format 1 to the current format, without changing its size or its meaning.
+void upgrade_record(std::string& record_bytes, std::size_t entries_offset) {
+  record_bytes[kChecksumBytes] = kFormatVersion;
+  for (ByteReader entries(std::string_view(record_bytes).substr(entries_offset)); !entries.is_at_end();) {
+    entries.read_varint();
+    for (ByteReader mutations(entries.read_string()); !mutations.is_at_end();) {
+      char& type = record_bytes[mutations.get_remaining().data() - record_bytes.data()];
+      if (type == static_cast<char>(MutationType::add)) {
+        type = static_cast<char>(MutationType::truncating_add);
+      }
+      mutations.read_varint();
+      mutations.read_string();
+      mutations.read_string();
+    }
+  }
+  store_checksum(record_bytes);
 }
 
 void append_if_inside(std::string& output, const Mutation& mutation, std::span<const KeyRange> ranges) {
@@ -59,9 +78,10 @@ Result<LogRecordPtr> LogRecord::parse(std::string bytes) {
   if (!reader.is_valid() || checksum != compute_checksum(bytes)) {
     return make_error(ErrorCode::corruption, "log record of {} bytes has an invalid checksum", bytes.size());
   }
-  if (const std::uint64_t format_version = reader.read_varint(); format_version != kFormatVersion) {
-    return make_error(ErrorCode::corruption, "log record has format version {}, expected {}", format_version,
-                      kFormatVersion);
+  const std::uint64_t format_version = ByteReader(reader.read_bytes(1)).read_varint();
+  if (format_version != kFormatVersion && format_version != kTruncatingAddFormatVersion) {
+    return make_error(ErrorCode::corruption, "log record has format version {}, expected {} or {}", format_version,
+                      kTruncatingAddFormatVersion, kFormatVersion);
   }
   auto record = std::make_shared<LogRecord>();
   record->header_ = {reader.read_varint(), reader.read_varint(), reader.read_varint(), reader.read_varint()};
@@ -75,6 +95,7 @@ Result<LogRecordPtr> LogRecord::parse(std::string bytes) {
   }
   if (!reader.is_valid()) return make_error(ErrorCode::corruption, "log record has a malformed header");
   record->entries_offset_ = bytes.size() - reader.get_remaining().size();
+  if (format_version == kTruncatingAddFormatVersion) upgrade_record(bytes, record->entries_offset_);
   record->bytes_ = std::move(bytes);
   return record;
 }

@@ -47,7 +47,8 @@ class LogRecord {
  public:
   // `topology` is null unless the record changes the topology.
   static LogRecordPtr create(const RecordHeader& header, std::string_view entries, const proto::Topology* topology);
-  // Returns `corruption` unless the checksum, the format version and the header are valid.
+  // Returns `corruption` unless the checksum, the format version and the header are valid. A record of an
+  // earlier format is converted to the current one.
   static Result<LogRecordPtr> parse(std::string bytes);
 
   const RecordHeader& get_header() const { return header_; }

@@ -17,6 +17,8 @@ enum class MutationType : std::uint8_t {
   // The last 4 bytes of `key` are a little-endian offset into the rest of it. The leader removes them, overwrites
   // 8 bytes at that offset with the big-endian commit version, and logs a `set`.
   set_versionstamped_key = 4,
+  // The `add` of log record format 1, which drops the bytes after the eighth. No client may send it.
+  truncating_add = 5,
 };
 
 struct Mutation {
@@ -39,18 +41,21 @@ bool visit_mutations(std::string_view mutations, Visitor&& visit) {
     const std::uint64_t type = reader.read_varint();
     const std::string_view key = reader.read_string();
     const std::string_view operand = reader.read_string();
-    if (!reader.is_valid() || type > static_cast<std::uint64_t>(MutationType::set_versionstamped_key)) return false;
+    if (!reader.is_valid() || type > static_cast<std::uint64_t>(MutationType::truncating_add)) return false;
     visit(Mutation{static_cast<MutationType>(type), key, operand});
   }
   return true;
 }
 
-// Returns the value after an `add`. `value` is padded with zeros or truncated to 8 bytes, and overflow wraps.
-inline std::string apply_add(std::string_view value, std::string_view operand) {
+inline bool is_add(MutationType type) { return type == MutationType::add || type == MutationType::truncating_add; }
+
+// Returns the value after an `add` to its first 8 bytes. A shorter `value` is padded with zeros, and overflow wraps.
+inline std::string apply_add(std::string_view value, std::string_view operand, MutationType type = MutationType::add) {
   std::uint64_t sum = 0;
-  value.copy(reinterpret_cast<char*>(&sum), sizeof(sum));
+  value.remove_prefix(value.copy(reinterpret_cast<char*>(&sum), sizeof(sum)));
   std::string result;
   append_fixed64(result, sum + ByteReader(operand).read_fixed64());
+  if (type == MutationType::add) result += value;
   return result;
 }
 

@@ -44,10 +44,10 @@ def test_reads_more_than_one_reply_holds(db):
     assert snapshot.read(ranges=[(key, key + b"\x00") for key in rows])[1] == [[row] for row in rows.items()]
 
 
-def test_add_pads_truncates_and_wraps(db):
+def test_add_pads_keeps_suffix_and_wraps(db):
     write_rows(db, {b"short": b"\x01", b"long": encode_integer(1) + b"tail", b"maximum": encode_integer(2**63 - 1)})
     keys = [b"absent", b"short", b"long", b"maximum"]
-    expected = [encode_integer(value) for value in (1, 2, 2, -(2**63))]
+    expected = [encode_integer(1), encode_integer(2), encode_integer(2) + b"tail", encode_integer(-(2**63))]
     tx = db.begin()
     for key in keys:
         tx.add(key, 1)
@@ -106,9 +106,8 @@ def test_reads_own_writes_like_a_dict(db, seed):
                 tx.clear_range(begin, end)
             elif operation == "add":
                 delta = generator.randrange(-1000, 1000)
-                model[key] = ((int.from_bytes(model.get(key, b"")[:8], "little") + delta) % 2**64).to_bytes(
-                    8, "little"
-                )
+                value = model.get(key, b"")
+                model[key] = ((int.from_bytes(value[:8], "little") + delta) % 2**64).to_bytes(8, "little") + value[8:]
                 tx.add(key, delta)
             elif operation == "get":
                 assert tx.get_many([key, keys[0]]) == [model.get(key), model.get(keys[0])]

@@ -152,8 +152,8 @@ class MemoryRowStore final : public RowStore {
       }
     } else if (mutation.type == MutationType::clear) {
       write_value(key, version, std::nullopt);
-    } else if (mutation.type == MutationType::add) {
-      write_value(key, version, apply_add(read_value(key, version).value_or(""), mutation.operand));
+    } else if (is_add(mutation.type)) {
+      write_value(key, version, apply_add(read_value(key, version).value_or(""), mutation.operand, mutation.type));
     } else {
       CHECK(mutation.type == MutationType::set);
       write_value(key, version, std::string(mutation.operand));

@@ -38,8 +38,9 @@ void ModelStore::apply_write(const Operation& write, std::uint64_t version, Undo
     return;
   }
   const std::uint64_t sum = static_cast<std::uint64_t>(decode_counter(cell.value)) + write.delta;
+  const std::string suffix = cell.value.size() > sizeof(sum) ? cell.value.substr(sizeof(sum)) : "";
   // The result of an uncommitted add still depends on the last committed write.
-  cell = {.value = encode_counter(static_cast<std::int64_t>(sum)),
+  cell = {.value = encode_counter(static_cast<std::int64_t>(sum)) + suffix,
           .write_version = undo_log ? cell.write_version : version,
           .is_counter = true};
 }

@@ -20,6 +20,7 @@ void WriteIndex::apply_mutation(const Mutation& mutation) {
       return;
     }
     case MutationType::set_versionstamped_key:
+    case MutationType::truncating_add:
       return;
   }
 }

@@ -286,18 +286,18 @@ class RocksRowStore final : public RowStore {
 
   Result<void> apply_mutation(const PendingMutation& mutation) {
     const auto& [type, key, operand, version] = mutation;
-    if (type == MutationType::set || type == MutationType::add) empty_ranges_.remove_key(key.bytes);
+    if (type == MutationType::set || is_add(type)) empty_ranges_.remove_key(key.bytes);
     if (type == MutationType::clear_range) {
       clear_range(key.bytes, std::min(operand, kRowKeyLimit), version);
     } else if (key.bytes >= kRowKeyLimit || type == MutationType::set_versionstamped_key) {
       return make_error(ErrorCode::invalid_argument, "mutation type {} is invalid for key {} at version {}",
                         static_cast<int>(type), quote_key(key.bytes), version);
-    } else if (type == MutationType::add) {
+    } else if (is_add(type)) {
       std::string old_value;
       RowSegment segment;
       RETURN_IF_ERROR(append_value(*get_view(), key, kNewestVersion, segment, old_value));
       ByteReader reader(old_value);
-      active_buffer_->write_row(key, {version, apply_add(read_optional_value(reader).value_or(""), operand)});
+      active_buffer_->write_row(key, {version, apply_add(read_optional_value(reader).value_or(""), operand, type)});
     } else {
       active_buffer_->write_row(key, {version, type == MutationType::set ? std::optional(operand) : std::nullopt});
     }

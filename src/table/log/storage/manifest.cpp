@@ -11,7 +11,9 @@
 namespace tillerkv {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 1;
+// It rises with the format of the records too, so that an earlier release refuses the directory instead of discarding
+// the records as damaged. Versions 1 and 2 have the same layout.
+constexpr std::uint64_t kFormatVersion = 2;
 constexpr std::array<std::string_view, 2> kSlotNames = {"manifest-0", "manifest-1"};
 constexpr std::string_view kTemporaryName = "manifest.tmp";
 // Holds a state blob of 1 MiB and several thousand segments.
@@ -49,9 +51,10 @@ Result<std::optional<Manifest>> decode_manifest(std::string_view bytes, const st
   const std::string_view body = envelope.read_string();
   if (body.empty() || checksum != XXH3_64bits(body.data(), body.size())) return std::nullopt;
   ByteReader reader(body);
-  if (const std::uint64_t format_version = reader.read_varint(); format_version != kFormatVersion) {
-    return make_error(ErrorCode::invalid_argument, "{} has log format version {}, expected {}", path, format_version,
-                      kFormatVersion);
+  if (const std::uint64_t format_version = reader.read_varint();
+      format_version == 0 || format_version > kFormatVersion) {
+    return make_error(ErrorCode::invalid_argument, "{} has log format version {}, expected 1 to {}", path,
+                      format_version, kFormatVersion);
   }
   Manifest manifest{reader.read_varint(), reader.read_varint(), reader.read_varint() != 0};
   for (std::uint64_t count = reader.read_varint(); count > 0 && reader.is_valid(); --count) {
