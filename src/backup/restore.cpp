@@ -6,7 +6,6 @@
 #include "client/raw_client.h"
 #include "common/keys.h"
 #include "protocol/operations.h"
-#include "tillerkv/limits.h"
 
 namespace tillerkv {
 namespace {
@@ -15,8 +14,6 @@ using Restore = proto::AdminRequest::Restore;
 
 constexpr std::size_t kRequestBytes = std::size_t{256} << 10;
 constexpr Duration kBeginRetryDelay = 50ms;
-// Leaves space for the bounds of the cleared range.
-constexpr std::size_t kMaxPrefixRowBytes = kMaxTransactionBytes - 2 * (kMaxKeyBytes + 1);
 
 class ClusterLoader {
  public:
@@ -25,7 +22,7 @@ class ClusterLoader {
 
   Result<void> begin_restore() const {
     const Instant deadline = std::chrono::steady_clock::now() + timeout_;
-    proto::CommitRequest request = create_request(Restore::BEGIN);
+    proto::CommitRequest request = create_restore_request(Restore::BEGIN, manifest_);
     while (true) {
       Result<proto::CommitReply> reply = client_.send_commit(request).wait();
       if (reply) return {};
@@ -47,7 +44,7 @@ class ClusterLoader {
       // A mutation is a row and one byte for its type.
       const TransferTotals totals{row_count, mutations.size() - row_count};
       row_count = 0;
-      proto::CommitRequest request = create_request(Restore::WRITE);
+      proto::CommitRequest request = create_restore_request(Restore::WRITE, manifest_);
       request.set_mutations(std::exchange(mutations, {}));
       RETURN_IF_ERROR(client_.send_commit(std::move(request)).wait());
       return transfer.add_progress(totals);
@@ -61,22 +58,12 @@ class ClusterLoader {
   }
 
   Result<Version> finish_restore() const {
-    Result<proto::CommitReply> reply = client_.send_commit(create_request(Restore::FINISH)).wait();
+    Result<proto::CommitReply> reply = client_.send_commit(create_restore_request(Restore::FINISH, manifest_)).wait();
     RETURN_IF_ERROR(reply);
     return reply->known_point().version();
   }
 
  private:
-  proto::CommitRequest create_request(Restore::Step step) const {
-    proto::CommitRequest request;
-    request.set_kind(proto::CommitRequest::ADMIN);
-    Restore& restore = *request.mutable_admin()->mutable_restore();
-    restore.set_step(step);
-    restore.set_backup_id(manifest_.backup_id());
-    restore.set_backup_version(manifest_.version());
-    return request;
-  }
-
   // Returns a current version, if the cluster has no row at it.
   Result<Version> find_empty_version() const {
     Result<Version> version = client_.confirm_version().wait();
@@ -100,23 +87,17 @@ class ClusterLoader {
   Duration timeout_;
 };
 
-Result<void> replace_range(const Database& database, const KeyRange& range, const std::vector<KeyValue>& rows,
-                           Duration timeout, RestoreResult& result) {
-  // The transaction reads nothing, so it cannot conflict.
-  const Transaction transaction = database.begin(timeout);
-  RETURN_IF_ERROR(transaction.clear_range(range.begin, range.end));
-  for (const KeyValue& row : rows) RETURN_IF_ERROR(transaction.set(row.key, row.value));
-  Result<Version> version = transaction.commit().wait();
-  if (!version && result.transaction_count > 0) {
-    version.error().message += fmt::format("; the keys below {} are restored", quote_key(range.begin));
-  }
-  RETURN_IF_ERROR(version);
-  result.version = *version;
-  ++result.transaction_count;
-  return {};
-}
-
 }  // namespace
+
+proto::CommitRequest create_restore_request(Restore::Step step, const proto::BackupManifest& manifest) {
+  proto::CommitRequest request;
+  request.set_kind(proto::CommitRequest::ADMIN);
+  Restore& restore = *request.mutable_admin()->mutable_restore();
+  restore.set_step(step);
+  restore.set_backup_id(manifest.backup_id());
+  restore.set_backup_version(manifest.version());
+  return request;
+}
 
 Result<void> verify_backup(const BackupDirectory& directory, const proto::BackupManifest& manifest,
                            const TransferOptions& options) {
@@ -144,45 +125,6 @@ Result<RestoreResult> restore_cluster(const Database& database, const BackupDire
   if (version) return RestoreResult{transfer.get_totals(), *version};
   return make_error(version.error().code, "{}; the restore may be incomplete: repeat this command",
                     version.error().message);
-}
-
-Result<RestoreResult> restore_prefix(const Database& database, const std::string& prefix,
-                                     const BackupDirectory& directory, const proto::BackupManifest& manifest,
-                                     const TransferOptions& options) {
-  if (prefix.empty() || prefix >= kSystemKeyBegin || prefix.size() > kMaxKeyBytes) {
-    return make_error(ErrorCode::invalid_argument, "prefix {} must have 1 to {} bytes and not start with byte 0xff",
-                      quote_key(prefix), kMaxKeyBytes);
-  }
-  KeyRange remaining = get_prefix_range(prefix);
-  proto::BackupManifest selected;
-  for (const proto::BackupFile& file : manifest.files()) {
-    if (file.begin() < remaining.end && remaining.begin < file.end()) *selected.add_files() = file;
-  }
-  RETURN_IF_ERROR(verify_backup(directory, selected, options));
-
-  RestoreResult result;
-  Transfer transfer(options, "restored", /*expected_bytes=*/0);
-  std::vector<KeyValue> rows;
-  std::size_t row_bytes = 0;
-  const auto commit_rows = [&](std::string end) -> Result<void> {
-    RETURN_IF_ERROR(replace_range(database, {remaining.begin, end}, rows, options.request_timeout, result));
-    remaining.begin = std::move(end);
-    return transfer.add_progress({std::exchange(rows, {}).size(), std::exchange(row_bytes, 0)});
-  };
-  for (const proto::BackupFile& file : selected.files()) {
-    RETURN_IF_ERROR(directory.read_rows(file, [&](std::string_view key, std::string_view value) -> Result<void> {
-      if (!key.starts_with(prefix)) return {};
-      if (row_bytes + key.size() + value.size() > kMaxPrefixRowBytes || rows.size() + 1 == kMaxMutationCount) {
-        RETURN_IF_ERROR(commit_rows(std::string(key)));
-      }
-      rows.push_back({std::string(key), std::string(value)});
-      row_bytes += key.size() + value.size();
-      return {};
-    }));
-  }
-  RETURN_IF_ERROR(commit_rows(remaining.end));
-  result.totals = transfer.get_totals();
-  return result;
 }
 
 }  // namespace tillerkv

@@ -3,6 +3,7 @@
 
 #include "backup/backup_directory.h"
 #include "backup/transfer.h"
+#include "client.pb.h"
 #include "tillerkv/database.h"
 
 namespace tillerkv {
@@ -13,6 +14,9 @@ struct RestoreResult {
   std::uint64_t transaction_count = 0;  // Of a prefix restore.
 };
 
+proto::CommitRequest create_restore_request(proto::AdminRequest::Restore::Step step,
+                                            const proto::BackupManifest& manifest);
+
 Result<void> verify_backup(const BackupDirectory& directory, const proto::BackupManifest& manifest,
                            const TransferOptions& options);
 
@@ -20,11 +24,5 @@ Result<void> verify_backup(const BackupDirectory& directory, const proto::Backup
 // reads and commits from before the first row until after the last. Needs the admin role.
 Result<RestoreResult> restore_cluster(const Database& database, const BackupDirectory& directory,
                                       const proto::BackupManifest& manifest, const TransferOptions& options);
-
-// Replaces the user keys that start with `prefix` by those of the backup: in one transaction if they fit, otherwise in
-// one for each consecutive part of the range.
-Result<RestoreResult> restore_prefix(const Database& database, const std::string& prefix,
-                                     const BackupDirectory& directory, const proto::BackupManifest& manifest,
-                                     const TransferOptions& options);
 
 }  // namespace tillerkv

@@ -141,6 +141,8 @@ Result<void> validate_mutation(const Mutation& mutation) {
                           mutation.operand.size(), static_cast<int>(mutation.type));
       }
       break;
+    case MutationType::truncating_add:
+      return make_error(ErrorCode::protocol_error, "mutation type {} is obsolete", static_cast<int>(mutation.type));
     case MutationType::set:
       break;
   }
@@ -185,7 +187,11 @@ Result<void> validate_commit_request(const proto::CommitRequest& request, Role r
     return make_error(ErrorCode::protocol_error, "request kind {} is unknown", static_cast<int>(request.kind()));
   }
   if (request.kind() == Request::ADMIN) {
-    if (role < Role::admin) return make_error(ErrorCode::permission_denied, "the request needs the admin role");
+    const bool is_prefix_restore = request.admin().restore().step() == proto::AdminRequest::Restore::ADVANCE_VERSION;
+    if (role < (is_prefix_restore ? Role::read_write : Role::admin)) {
+      return make_error(ErrorCode::permission_denied, "the request needs the {} role",
+                        is_prefix_restore ? "read-write" : "admin");
+    }
     return request.admin().has_restore() ? validate_restore(request) : Result<void>();
   }
   if (request.kind() != Request::VALIDATE) {

@@ -4,7 +4,9 @@ import concurrent.futures
 import contextlib
 import dataclasses
 import json
+import os
 import pathlib
+import pty
 import random
 import shutil
 import struct
@@ -254,14 +256,94 @@ def test_prefix_restore_replaces_only_its_keys(backup, start_cluster, tmp_path):
     for path in directory.glob("*.rows"):
         if b"player/1/0" not in path.read_bytes():
             path.unlink()
-    assert require_success(target, "restore", directory, "--prefix", "player/1/")["transactions"] == 1
+    assert require_success(target, "restore", directory, "--prefix", "player/1/", "--yes")["transactions"] == 1
     expected_rows = sorted([*neighbors, *((b"player/1/%d" % item, b"old") for item in range(3))])
     assert read_rows(target, b"player/") == expected_rows
 
-    assert require_success(target, "restore", backup.directory, "--prefix", "large/")["transactions"] == 2
+    assert require_success(target, "restore", backup.directory, "--prefix", "large/", "--yes")["transactions"] == 2
     assert read_rows(target) == LARGE_ROWS + expected_rows
     for prefix in ("", r"\xff"):
         assert "must have 1 to" in require_failure(target, "restore", backup.directory, "--prefix", prefix)
+
+
+def test_prefix_restore_shows_its_changes_and_needs_confirmation(backup, start_cluster):
+    target = start_cluster()
+    live_rows = [(b"guild/1", b"new"), (b"player/1/0", b"old"), (b"player/1/1", b"new"), (b"player/1/9", b"new")]
+    with tillerkv.connect(target.addresses) as db:
+        write_rows(db, live_rows)
+    command = target.build_command("restore", backup.directory, "--prefix", "player/1/")
+
+    process = subprocess.run(command, input="yes\n", capture_output=True, text=True, timeout=300)
+    assert process.returncode == 2
+    assert "overwrites 1, deletes 1 and creates 1 key(s), and leaves 1 unchanged" in process.stderr
+    for change in ('overwrite "player/1/1"', 'delete "player/1/9"', 'create "player/1/2"'):
+        assert change in process.stderr
+    message = require_failure(target, "restore", backup.directory, "--prefix", "guild/")
+    assert "the backup has no key with this prefix" in message and "deletes 1" in message
+
+    def answer_prompt(answer):
+        controller, terminal = pty.openpty()
+        try:
+            os.write(controller, answer)
+            return subprocess.run(command, stdin=terminal, stderr=terminal, timeout=300).returncode
+        finally:
+            os.close(controller)
+            os.close(terminal)
+
+    assert answer_prompt(b"\n") == 2
+    assert read_rows(target) == live_rows
+    assert answer_prompt(b"yes\n") == 0
+    assert require_success(target, "restore", backup.directory, "--prefix", "guild/", "--yes")["deleted_rows"] == 1
+    assert read_rows(target) == [(b"player/1/%d" % item, b"old") for item in range(3)]
+
+
+def test_rows_appended_after_prefix_restore_follow_restored_rows(start_cluster, tmp_path):
+    def append_rows(cluster, values):
+        with tillerkv.connect(cluster.addresses) as db:
+            for value in values:
+                db.run(lambda transaction: transaction.append_row(b"mail/", value))
+
+    values = [b"%d" % index for index in range(100)]
+    source, target = start_cluster(), start_cluster()
+    append_rows(source, values[:50])
+    require_success(source, "backup", tmp_path / "backup")
+    require_success(target, "restore", tmp_path / "backup", "--prefix", "mail/", "--yes")
+    kill_leader(target)
+    append_rows(target, values[50:])
+    assert [value for _, value in read_rows(target)] == values
+
+
+def test_prefix_restore_bounds_the_keys_that_each_transaction_sets_or_deletes(start_cluster, tmp_path):
+    def write_keys(db, indexes):
+        for offset in range(0, len(indexes), 10_000):
+            db.run(lambda tx: [tx.set(b"p/%06d" % index, b"") for index in indexes[offset : offset + 10_000]])
+
+    cluster = start_cluster()
+    with tillerkv.connect(cluster.addresses) as db:
+        write_keys(db, range(40_000, 100_000, 2))
+        expected_rows = read_rows(cluster)
+        require_success(cluster, "backup", tmp_path / "backup")
+        db.run(lambda transaction: transaction.clear_range(b"p/040000", b"p/050000"))
+        for indexes in (range(40_000), range(40_001, 100_000, 2), range(100_000, 125_000)):
+            write_keys(db, indexes)
+    result = require_success(cluster, "restore", tmp_path / "backup", "--prefix", "p/", "--yes")
+    assert (result["deleted_rows"], result["created_rows"], result["overwritten_rows"]) == (95_000, 5_000, 0)
+    assert result["transactions"] == 7  # 125,000 keys, at most 20,000 in each.
+    assert read_rows(cluster) == expected_rows
+
+
+def test_backup_refuses_targets_that_are_not_local_paths(backup, tmp_path):
+    def run_backup(target):
+        command = backup.source.build_command("backup", target)
+        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=300)
+
+    for target in ("s3://bucket/x", "gs:/bucket", "file:///backup", "user@host:backup", "remote:", "-", "~/backup"):
+        process = run_backup(target)
+        assert process.returncode == 2 and "is not a local path" in process.stderr, target
+    assert list(tmp_path.iterdir()) == []
+    for target in ("2027-01-08T06:30:00", "./s3:/bucket"):
+        assert run_backup(target).returncode == 0
+        assert (tmp_path / target / "manifest").exists()
 
 
 def test_only_prefix_restore_works_without_admin_role(start_cluster, tmp_path):
@@ -276,5 +358,6 @@ def test_only_prefix_restore_works_without_admin_role(start_cluster, tmp_path):
     require_success(source, "backup", tmp_path / "backup", *select_role(source, "admin"))
     assert "admin role" in require_failure(target, "restore", tmp_path / "backup", *select_role(target, "read-write"))
     require_success(target, "restore", tmp_path / "backup", *select_role(target, "admin"))
-    arguments = ("restore", tmp_path / "backup", "--prefix", "player/1/")
+    arguments = ("restore", tmp_path / "backup", "--prefix", "player/1/", "--yes")
+    assert "read-write role" in require_failure(target, *arguments, *select_role(target, "read-only"))
     assert require_success(target, *arguments, *select_role(target, "read-write"))["rows"] == 1

@@ -1,7 +1,12 @@
+#include <unistd.h>
+
+#include <iostream>
+
 #include "backup/backup.h"
-#include "backup/restore.h"
+#include "backup/prefix_restore.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/transfer_options.h"
+#include "common/keys.h"
 
 namespace tillerkv::cli {
 namespace {
@@ -11,7 +16,40 @@ struct RestoreArguments {
   std::string prefix;
   const CLI::Option* prefix_option = nullptr;
   bool is_verification = false;
+  bool is_confirmed = false;
 };
+
+std::string describe_plan(const PrefixRestorePlan& plan) {
+  const bool has_backup_rows = plan.overwritten.key_count + plan.created.key_count + plan.unchanged.key_count > 0;
+  return fmt::format(
+      "{}restoring prefix {} overwrites {}, deletes {} and creates {} key(s), and leaves {} unchanged, in {} "
+      "transaction(s)",
+      has_backup_rows ? "" : "the backup has no key with this prefix: ", quote_key(plan.prefix),
+      plan.overwritten.key_count, plan.deleted.key_count, plan.created.key_count, plan.unchanged.key_count,
+      plan.transaction_ends.size());
+}
+
+void print_keys(std::string_view verb, const KeySummary& summary) {
+  for (const std::string& key : summary.first_keys) print_diagnostic(fmt::format("  {} {}", verb, quote_key(key)));
+  if (summary.key_count > summary.first_keys.size()) {
+    print_diagnostic(fmt::format("  {} {} more", verb, summary.key_count - summary.first_keys.size()));
+  }
+}
+
+void print_preview(const PrefixRestorePlan& plan) {
+  print_diagnostic(describe_plan(plan));
+  print_keys("overwrite", plan.overwritten);
+  print_keys("delete", plan.deleted);
+  print_keys("create", plan.created);
+}
+
+Result<void> ask_for_confirmation(const PrefixRestorePlan& plan) {
+  if (::isatty(STDIN_FILENO) == 1 && ::isatty(STDERR_FILENO) == 1) {
+    print_diagnostic("type yes to proceed");
+    if (std::string answer; std::getline(std::cin, answer) && answer == "yes") return {};
+  }
+  return make_error(ErrorCode::invalid_argument, "{}. Nothing was changed; to proceed, add --yes", describe_plan(plan));
+}
 
 Result<ExitCode> run_restore(const RestoreArguments& arguments, bool is_json) {
   const Instant start_time = std::chrono::steady_clock::now();
@@ -30,17 +68,28 @@ Result<ExitCode> run_restore(const RestoreArguments& arguments, bool is_json) {
 
   Result<Database> database = connect_client(arguments.transfer.client);
   RETURN_IF_ERROR(database);
-  const bool has_prefix = arguments.prefix_option->count() > 0;
-  Result<RestoreResult> result = has_prefix ? restore_prefix(*database, arguments.prefix, directory, *manifest, options)
-                                            : restore_cluster(*database, directory, *manifest, options);
+  std::optional<PrefixRestorePlan> plan;
+  if (arguments.prefix_option->count() > 0) {
+    Result<PrefixRestorePlan> planned = plan_prefix_restore(*database, arguments.prefix, directory, *manifest, options);
+    RETURN_IF_ERROR(planned);
+    plan = std::move(*planned);
+    print_preview(*plan);
+    if (!arguments.is_confirmed) RETURN_IF_ERROR(ask_for_confirmation(*plan));
+  }
+  Result<RestoreResult> result = plan ? restore_prefix(*database, *plan, directory, *manifest, options)
+                                      : restore_cluster(*database, directory, *manifest, options);
   RETURN_IF_ERROR(result);
   Json json = describe_transfer(*manifest, result->totals, start_time);
   json["version"] = result->version;
   std::string text = fmt::format("restored {} rows of backup {:016x} at version {}", result->totals.row_count,
                                  manifest->backup_id(), result->version);
-  if (has_prefix) {
+  if (plan) {
     json["transactions"] = result->transaction_count;
-    text += fmt::format(", in {} transaction(s)", result->transaction_count);
+    json["overwritten_rows"] = plan->overwritten.key_count;
+    json["deleted_rows"] = plan->deleted.key_count;
+    json["created_rows"] = plan->created.key_count;
+    text += fmt::format(", in {} transaction(s): {} overwritten, {} deleted, {} created", result->transaction_count,
+                        plan->overwritten.key_count, plan->deleted.key_count, plan->created.key_count);
   }
   print_result(is_json, json, text);
   return ExitCode::success;
@@ -56,6 +105,7 @@ void add_restore_command(CLI::App& app) {
   CLI::Option* prefix = add_bytes_option(command, "--prefix", arguments->prefix,
                                          "Replace only the keys that start with this, by ordinary transactions");
   arguments->prefix_option = prefix;
+  command.add_flag("--yes", arguments->is_confirmed, "Confirm the changes of --prefix without a prompt")->needs(prefix);
   command.add_flag("--verify-only", arguments->is_verification, "Check every file, and contact no cluster")
       ->excludes(prefix);
   set_action(command, [arguments](bool is_json) { return run_restore(*arguments, is_json); });

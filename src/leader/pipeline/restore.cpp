@@ -1,11 +1,18 @@
 #include "leader/pipeline/restore.h"
 
+#include "protocol/restore_state.h"
+
 namespace tillerkv {
 
 Result<void> execute_restore_step(const RequestView& request, const proto::RestoreState& state, bool is_loading_clients,
                                   Resolver& resolver, const std::function<Result<void>()>& append_state) {
   using Restore = proto::AdminRequest::Restore;
   const Restore& restore = request.admin->restore();
+  if (restore.step() == Restore::ADVANCE_VERSION) {
+    if (is_restore_incomplete(state)) return std::unexpected(make_restore_refusal(state));
+    resolver.advance_version(restore.backup_version());
+    return {};
+  }
   const bool is_same_backup =
       state.backup_id() == restore.backup_id() && state.backup_version() == restore.backup_version();
   if (state.is_complete()) {

@@ -104,6 +104,30 @@ TEST_F(RestoreTest, DelayedCopiesChangeNothingAfterFinish) {
   EXPECT_TRUE(state.is_complete());
 }
 
+TEST_F(RestoreTest, AdvanceVersionKeepsConflictHistoryAcrossAnyGap) {
+  leader.restore_rows(make_step(Restore::WRITE, {"key"}).mutations());
+  const Version write_version = commit_batch();
+  proto::CommitRequest request = make_step(Restore::ADVANCE_VERSION);
+  request.mutable_admin()->mutable_restore()->set_backup_version(kMaxRestoredVersion);
+  ASSERT_EQ(execute_step(request), "success");
+  EXPECT_GT(commit_batch(), kMaxRestoredVersion);
+  EXPECT_EQ(state.backup_id(), 0);
+  ASSERT_EQ(execute_step(make_step(Restore::ADVANCE_VERSION)), "success");
+  leader.restore_rows(make_step(Restore::WRITE, {"later"}).mutations());
+  EXPECT_GT(commit_batch(), kMaxRestoredVersion);
+
+  const auto has_conflict = [&](const Resolver& resolver, std::string_view key, Version snapshot_version) {
+    std::string reads;
+    append_read_range(reads, {key, ""});
+    return resolver.get_conflict_index().find_conflict(reads, snapshot_version).has_value();
+  };
+  for (const Resolver* resolver : {&leader, &standby}) {
+    EXPECT_TRUE(has_conflict(*resolver, "key", kBase.last_version));
+    EXPECT_FALSE(has_conflict(*resolver, "key", write_version));
+    EXPECT_TRUE(has_conflict(*resolver, "later", write_version));
+  }
+}
+
 TEST(RestoreValidationTest, NeedsAdminRoleAndOneKindOfRow) {
   const auto validate_keys = [](std::initializer_list<std::string_view> keys, Role role) {
     return get_result_name(validate_commit_request(make_step(Restore::WRITE, keys), role));

@@ -1,0 +1,37 @@
+// Replaces the user keys that start with a prefix by those of a backup, in a live cluster.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "backup/restore.h"
+
+namespace tillerkv {
+
+struct KeySummary {
+  std::uint64_t key_count = 0;
+  std::vector<std::string> first_keys;  // At most 10.
+};
+
+// The difference between the backup and the cluster. Concurrent commits can outdate it.
+struct PrefixRestorePlan {
+  std::string prefix;
+  KeySummary overwritten;
+  KeySummary deleted;
+  KeySummary created;
+  KeySummary unchanged;
+  // Each transaction replaces the keys from the end of the previous one, or from the prefix, up to its own end.
+  std::vector<std::string> transaction_ends;
+};
+
+// Checks the files that overlap `prefix`, and reads the cluster's rows. Changes nothing.
+Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const std::string& prefix,
+                                              const BackupDirectory& directory, const proto::BackupManifest& manifest,
+                                              const TransferOptions& options);
+
+// Moves the cluster's version above the backup's, then commits the transactions of `plan` in key order.
+Result<RestoreResult> restore_prefix(const Database& database, const PrefixRestorePlan& plan,
+                                     const BackupDirectory& directory, const proto::BackupManifest& manifest,
+                                     const TransferOptions& options);
+
+}  // namespace tillerkv
