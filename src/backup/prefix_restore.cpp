@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t kSummaryKeyCount = 10;
 // Other commits and reads wait while the leader and the shards process the keys that a transaction sets or clears.
 constexpr std::uint32_t kMaxTransactionKeyCount = 20'000;
+static_assert(kMaxTransactionKeyCount < kMaxMutationCount);
 // Leaves space for the bounds of the cleared range.
 constexpr std::size_t kMaxTransactionRowBytes = kMaxTransactionBytes - 2 * (kMaxKeyBytes + 1);
 
