@@ -97,10 +97,10 @@ TEST_F(CheckerTest, AcceptsReadYourWritesInLimitedAndReverseScans) {
   expect_no_violation();
 }
 
-TEST_F(CheckerTest, PadsTruncatesAndWrapsCounters) {
+TEST_F(CheckerTest, PadsAndWrapsCountersAndKeepsSuffix) {
   add_commit(0, 10, {make_set("short", "\x01"), make_set("long", encode_counter(INT64_MAX) + "tail")});
   add_commit(0, 11, {make_add("short", 1), make_add("long", 1), make_add("absent", -3)});
-  add_snapshot(11, {make_get("short", encode_counter(2)), make_get("long", encode_counter(INT64_MIN)),
+  add_snapshot(11, {make_get("short", encode_counter(2)), make_get("long", encode_counter(INT64_MIN) + "tail"),
                     make_get("absent", encode_counter(-3))});
   expect_no_violation();
 }
