@@ -6,6 +6,33 @@
 #include "common/test_hooks.h"
 
 namespace tillerkv {
+namespace {
+
+// Bounds the cost of a large request. If its later operations overlap a reservation, the owner conflicts once more.
+constexpr std::size_t kMaxExaminedCount = 256;
+
+// Returns the first kMaxExaminedCount entries of packed mutations or read ranges.
+std::string_view truncate_operations(std::string_view packed, bool has_types) {
+  if (packed.size() <= 2 * kMaxExaminedCount) return packed;
+  ByteReader reader(packed);
+  for (std::size_t count = 0; count < kMaxExaminedCount && !reader.is_at_end(); ++count) {
+    if (has_types) reader.read_varint();
+    reader.read_string();
+    reader.read_string();
+  }
+  return packed.substr(0, packed.size() - reader.get_remaining().size());
+}
+
+bool writes_to_range(std::string_view mutations, const ReadRange& range) {
+  bool has_write = false;
+  visit_mutations(mutations, [&](const Mutation& mutation) {
+    const bool is_range = mutation.type == MutationType::clear_range;
+    has_write |= mutation.key < range.end && (is_range ? mutation.operand > range.begin : mutation.key >= range.begin);
+  });
+  return has_write;
+}
+
+}  // namespace
 
 bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
   const Token token = find_blocking_token(pending.request);
@@ -53,8 +80,19 @@ std::optional<Instant> Reservations::expire_reservations(Instant now) {
 Reservations::Token Reservations::find_blocking_token(const RequestView& request) const {
   Token token = 0;
   if (reservations_.contains(request.reservation_token)) return token;
-  visit_mutations(request.mutations, [&](const Mutation& mutation) {
+  const std::string_view mutations = truncate_operations(request.mutations, /*has_types=*/true);
+  visit_mutations(mutations, [&](const Mutation& mutation) {
     if (token == 0) token = find_overlapping_token(mutation);
+  });
+  if (token != 0 || reserved_ranges_.empty()) return token;
+  // A scan with a limit ends at another row in each attempt. A commit that scans through a reserved range, and writes
+  // to what it has scanned, competes for the row that the owner will find next.
+  visit_read_ranges(truncate_operations(request.reads, /*has_types=*/false), [&](const ReadRange& read) {
+    if (token != 0 || read.end.empty()) return;
+    const auto entry = std::ranges::find_if(reserved_ranges_, [&](const auto& reserved) {
+      return read.begin < reserved.first.end && reserved.first.begin < read.end;
+    });
+    if (entry != reserved_ranges_.end() && writes_to_range(mutations, read)) token = entry->second;
   });
   return token;
 }

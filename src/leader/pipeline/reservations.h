@@ -47,7 +47,8 @@ class Reservations {
     std::vector<PendingRequest> held_requests;
   };
 
-  // Returns the token of a reservation that `request` writes to, or 0. An owner is never blocked, so no cycle forms.
+  // Returns the token of a reservation that `request` competes with, or 0. An owner is never blocked, so no cycle
+  // forms.
   Token find_blocking_token(const RequestView& request) const;
   Token find_overlapping_token(const Mutation& mutation) const;
   bool try_reserve_range(const RequestView& request, const proto::KeyRange& range, Instant now);
