@@ -99,6 +99,7 @@ void LogWriter::append_topology(proto::Topology topology) {
 void LogWriter::append_record(LogRecordPtr record) {
   const std::size_t bytes = record->get_bytes().size();
   appended_bytes_ += bytes;
+  has_new_large_record_ |= bytes > kMaxRequestBytes;
   const bool is_saturated = get_uncommitted_bytes() >= options_.replica_window_bytes / kSaturatedWindowDivisor;
   pacer_.record_append(bytes, is_saturated, loop_.get_time());
   learner_pacer_.record_append(bytes);
@@ -118,8 +119,11 @@ void LogWriter::schedule_flush() {
 
 void LogWriter::flush_messages() {
   if (requested_round_ > started_round_ && answered_round_ == started_round_) start_round();
+  // Each copy of a very large record takes milliseconds, so each gets its own iteration of the loop.
+  if (std::exchange(has_new_large_record_, false)) return schedule_flush();
   for (auto& [name, progress] : replicas_) {
-    if (progress.is_aligned && directory_.find_replica(name)) send_records(name, progress);
+    if (!progress.is_aligned || !directory_.find_replica(name)) continue;
+    if (send_records(name, progress)) return schedule_flush();
   }
 }
 
@@ -134,14 +138,14 @@ proto::AppendRequest& LogWriter::start_request(const ReplicaProgress& progress, 
   return request;
 }
 
-void LogWriter::send_records(const std::string& name, ReplicaProgress& progress) {
+bool LogWriter::send_records(const std::string& name, ReplicaProgress& progress) {
   if (is_serving()) {
     update_refill(name, progress);
   } else if (progress.sent_index + 1 < tail_.get_first_index()) {
     if (progress.unacknowledged_bytes < options_.replica_window_bytes && progress.fetch_id == 0) {
       request_fetch(name, progress);
     }
-    return;
+    return false;
   }
   // A learner is paced only while the member that it replaces still works.
   const bool is_paced = name == topology_->log_learner() && is_replica_current(topology_->log_outgoing());
@@ -153,13 +157,17 @@ void LogWriter::send_records(const std::string& name, ReplicaProgress& progress)
     proto::Message message;
     proto::AppendRequest& request = start_request(progress, message);
     const std::size_t limit = progress.unacknowledged_bytes + kMaxRequestBytes;
+    bool has_large_record = false;
     for (; record && progress.unacknowledged_bytes < limit; record = find_record()) {
+      has_large_record |= record->get_bytes().size() > kMaxRequestBytes;
       progress.add_record(*record, request);
       if (is_paced) learner_pacer_.record_send(record->get_bytes().size());
     }
     progress.sent_commit_index = std::min(commit_index_, progress.sent_index);
     directory_.send_message(name, message);
+    if (has_large_record) return true;
   }
+  return false;
 }
 
 const LogRecord* LogWriter::find_next_record(ReplicaProgress& progress) const {

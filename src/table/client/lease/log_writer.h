@@ -63,7 +63,8 @@ class LogWriter : public LogControl {
   void schedule_flush();
   void flush_messages();
   proto::AppendRequest& start_request(const ReplicaProgress& progress, proto::Message& message) const;
-  void send_records(const std::string& name, ReplicaProgress& progress);
+  // Returns true if it stopped after a very large record.
+  bool send_records(const std::string& name, ReplicaProgress& progress);
   void update_refill(const std::string& name, ReplicaProgress& progress);
   void send_base(const std::string& name, ReplicaProgress& progress, proto::LogBase base);
   // Returns null unless the record after the replica's sent position is in memory and fits into its window.
@@ -111,6 +112,7 @@ class LogWriter : public LogControl {
   Instant recovery_progress_time_;
   std::string failure_reason_;
 
+  bool has_new_large_record_ = false;
   std::unique_ptr<Timer> flush_timer_;
   std::unique_ptr<Timer> event_timer_;
   std::unique_ptr<Timer> tick_timer_;
