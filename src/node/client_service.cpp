@@ -73,7 +73,7 @@ void ClientService::describe_service(proto::NodeStatus& status) const {
   (*status.mutable_counters())["watches"] = watches_.get_watch_count();
   (*status.mutable_counters())["reads_total"] = read_count_;
   (*status.mutable_counters())["read_errors_total"] = read_error_count_;
-  (*status.mutable_counters())["delayed_transactions"] = delayed_reads_.size();
+  (*status.mutable_counters())["delayed_transactions"] = delayed_reads_.get_read_count();
   read_latency_.encode_histogram((*status.mutable_latencies())["read"]);
 }
 
@@ -105,42 +105,37 @@ void ClientService::handle_read(ChannelId id, Channel& channel, proto::ReadReque
                      request.version(), restore.first_version()));
   }
   if (request.timeout_ms() == 0 || request.timeout_ms() > kMaxReadTimeoutMs) request.set_timeout_ms(kMaxReadTimeoutMs);
-  if (!request.starts_transaction() || (delayed_reads_.empty() && count_free_slots() > 0)) {
+  if (!request.starts_transaction() ||
+      (!delayed_reads_.has_fresh_read() && can_start_transaction(AdmissionQueue::get_max_delay(request)))) {
     return start_read(id, std::move(request));
   }
-  if (delayed_reads_.size() >= kMaxDelayedCount || delayed_bytes_ >= kMaxDelayedBytes) {
-    return refuse_read(id, request,
-                       format_error(ErrorCode::overloaded, "{} transactions wait to start", delayed_reads_.size()));
+  if (delayed_reads_.get_read_count() >= kMaxDelayedCount || delayed_reads_.get_byte_count() >= kMaxDelayedBytes) {
+    return refuse_read(
+        id, request,
+        format_error(ErrorCode::overloaded, "{} transactions wait to start", delayed_reads_.get_read_count()));
   }
   count_probe("transaction_start_delayed");
-  const Instant deadline = loop_.get_time() + std::chrono::milliseconds(request.timeout_ms());
-  delayed_bytes_ += request.ByteSizeLong();
-  delayed_reads_.push_back({id, std::move(request), deadline});
+  delayed_reads_.push_read(id, std::move(request), loop_.get_time());
   if (!release_timer_->is_pending()) release_timer_->start(kReleaseInterval);
 }
 
 // A transaction whose first read is in flight is about to need a slot.
-std::size_t ClientService::count_free_slots() const {
-  const std::size_t free_count = forwarder_.count_free_slots();
-  return free_count - std::min(free_count, admission_window_.pending_read_count);
+bool ClientService::can_start_transaction(Duration max_delay) const {
+  return forwarder_.can_start_transaction(admission_window_.pending_read_count, max_delay);
 }
 
 void ClientService::release_delayed_reads() {
   const Instant now = loop_.get_time();
   if (now >= admission_window_.end_time) admission_window_ = {.end_time = now + kAdmissionWindow};
-  for (std::size_t free_count = count_free_slots(); !delayed_reads_.empty(); delayed_reads_.pop_front()) {
-    DelayedRead& read = delayed_reads_.front();
-    const bool is_expired = read.deadline <= now;
-    if (!is_expired && free_count == 0) return release_timer_->start(kReleaseInterval);
-    delayed_bytes_ -= read.request.ByteSizeLong();
-    if (is_expired) {
-      refuse_read(read.channel_id, read.request,
-                  format_error(ErrorCode::overloaded, "the commit backlog did not shrink before the deadline"));
-    } else if (channels_.find_channel(read.channel_id)) {
-      --free_count;
-      start_read(read.channel_id, std::move(read.request));
-    }
+  while (const auto read = delayed_reads_.pop_expired_read(now)) {
+    refuse_read(read->channel_id, read->request,
+                format_error(ErrorCode::overloaded, "the commit backlog did not shrink before the deadline"));
   }
+  const auto can_start = [this](Duration max_delay) { return can_start_transaction(max_delay); };
+  while (auto read = delayed_reads_.pop_admitted_read(now, can_start)) {
+    if (channels_.find_channel(read->channel_id)) start_read(read->channel_id, std::move(read->request));
+  }
+  if (delayed_reads_.get_read_count() > 0) release_timer_->start(kReleaseInterval);
 }
 
 // A point from a client serves only that client's read: the node adopts points from servers alone.

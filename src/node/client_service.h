@@ -1,9 +1,9 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <memory>
 
+#include "node/admission_queue.h"
 #include "node/commit_forwarder.h"
 #include "node/watch_service.h"
 #include "store/store.h"
@@ -23,12 +23,6 @@ class ClientService {
   void describe_service(proto::NodeStatus& status) const;
 
  private:
-  struct DelayedRead {
-    ChannelId channel_id;
-    proto::ReadRequest request;
-    Instant deadline;
-  };
-
   // Counts the unanswered first reads of the transactions that started since the previous window ended.
   struct AdmissionWindow {
     Instant end_time{};
@@ -39,7 +33,7 @@ class ClientService {
   void handle_commit(ChannelId id, Channel& channel, proto::Message& message);
   void handle_read(ChannelId id, Channel& channel, proto::ReadRequest& request);
   void start_read(ChannelId id, proto::ReadRequest request);
-  std::size_t count_free_slots() const;
+  bool can_start_transaction(Duration max_delay) const;
   void release_delayed_reads();
   void refuse_read(ChannelId id, const proto::ReadRequest& request, const Error& error);
   void update_node_list();
@@ -53,9 +47,7 @@ class ClientService {
   ChannelServer channels_;
   WatchService watches_{store_, channels_, authenticator_};
   proto::Message node_list_;
-  // Transactions that wait, before they take a snapshot, for the commit backlog to shrink.
-  std::deque<DelayedRead> delayed_reads_;
-  std::size_t delayed_bytes_ = 0;
+  AdmissionQueue delayed_reads_;
   AdmissionWindow admission_window_;
   LatencyHistogram read_latency_;
   std::uint64_t started_read_count_ = 0;

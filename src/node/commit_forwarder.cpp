@@ -1,6 +1,7 @@
 #include "node/commit_forwarder.h"
 
 #include "common/test_hooks.h"
+#include "node/admission_queue.h"
 #include "protocol/validation.h"
 
 namespace tillerkv {
@@ -8,6 +9,7 @@ namespace {
 
 constexpr Duration kExpiryInterval = 50ms;
 constexpr Duration kOverloadRetryDelay = 50ms;
+constexpr Duration kMaxRetryDelay = 500ms;
 constexpr std::size_t kMaxHeldCount = 65'536;
 constexpr std::size_t kMaxHeldBytes = std::size_t{256} << 20;
 // Transactions keep starting during an election until at least this many commits are held. A held commit costs the next
@@ -58,23 +60,46 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
 }
 
 void CommitForwarder::send_requests() {
+  const Instant now = loop_.get_time();
   while (sender_ && next_unsent_id_ < first_id_ + entries_.size()) {
     Entry* entry = entries_[next_unsent_id_ - first_id_].get();
+    if (!entry) {
+      ++next_unsent_id_;
+      continue;
+    }
     // While nothing can commit, credits are never returned, and no new request is a write.
-    const bool has_credit = in_flight_count_ < credit_count_ && in_flight_bytes_ < credit_bytes_;
-    if (entry && !has_credit && !write_error_) return;
-    ++next_unsent_id_;
-    if (!entry) continue;
-    ++in_flight_count_;
-    in_flight_bytes_ += entry->bytes;
-    ++sent_count_;
-    if (is_latency_sample(sent_count_)) hold_latency_.add_duration(loop_.get_time() - entry->arrival_time);
-    if (std::exchange(entry->was_forwarded, true)) count_probe("commit_resent_by_node");
-    sender_(entry->message);
+    if (!write_error_ && (in_flight_count_ >= credit_count_ || in_flight_bytes_ >= credit_bytes_)) return;
+    const Duration remaining = entry->deadline - now;
+    if (write_error_ || backlog_model_.can_finish_within(remaining / 2, in_flight_count_)) {
+      send_request(*entry, now);
+    } else if (now - entry->arrival_time < (entry->deadline - entry->arrival_time) / kAdmissionTimeoutDivisor) {
+      return;
+    } else {
+      // Sending it would spend the leader's time on an outcome that its sender does not learn.
+      count_probe("commit_refused_before_deadline");
+      refuse_request(*take_entry(next_unsent_id_),
+                     format_error(ErrorCode::overloaded, "{} commits are in flight, and {} ms remain", in_flight_count_,
+                                  to_milliseconds(std::max(remaining, Duration::zero()))),
+                     std::min(remaining / 2, kMaxRetryDelay));
+    }
   }
 }
 
+void CommitForwarder::send_request(Entry& entry, Instant now) {
+  ++next_unsent_id_;
+  entry.send_time = now;
+  entry.backlog_count = ++in_flight_count_;
+  in_flight_bytes_ += entry.bytes;
+  ++sent_count_;
+  if (is_latency_sample(sent_count_)) hold_latency_.add_duration(now - entry.arrival_time);
+  if (std::exchange(entry.was_forwarded, true)) count_probe("commit_resent_by_node");
+  sender_(entry.message);
+}
+
 void CommitForwarder::set_route(Sender sender) {
+  for (std::uint64_t id = first_id_; id < next_unsent_id_; id = std::max(id + 1, first_id_)) {
+    if (const Entry* entry = entries_[id - first_id_].get(); entry && entry->is_abandoned) take_entry(id);
+  }
   sender_ = std::move(sender);
   next_unsent_id_ = first_id_;
   in_flight_count_ = in_flight_bytes_ = 0;
@@ -110,7 +135,10 @@ void CommitForwarder::handle_reply(proto::CommitReply& reply) {
   known_point_.advance_to(decode_point(reply.known_point()));
   const std::unique_ptr<Entry> entry = take_entry(reply.id());
   if (!entry) return;
-  if (is_latency_sample(reply.id())) commit_latency_.add_duration(loop_.get_time() - entry->arrival_time);
+  const Instant now = loop_.get_time();
+  if (entry->backlog_count > 0) backlog_model_.add_sample(now - entry->send_time, entry->backlog_count);
+  if (entry->is_abandoned) return;
+  if (is_latency_sample(reply.id())) commit_latency_.add_duration(now - entry->arrival_time);
   proto::Message message;
   *message.mutable_commit_reply() = std::move(reply);
   send_reply(*entry, message);
@@ -119,25 +147,37 @@ void CommitForwarder::handle_reply(proto::CommitReply& reply) {
 void CommitForwarder::expire_requests() {
   const Instant now = loop_.get_time();
   for (std::uint64_t id = first_id_; id < first_id_ + entries_.size(); id = std::max(id + 1, first_id_)) {
-    if (const Entry* held = entries_[id - first_id_].get(); !held || held->deadline > now) continue;
-    count_probe("held_commit_expired");
-    const std::unique_ptr<Entry> entry = take_entry(id);
-    if (!sender_) {
-      refuse_request(*entry, format_error(ErrorCode::no_leader, "the node reached no leader before the deadline"));
-    } else {
-      refuse_request(*entry, write_error_.value_or(
-                                 format_error(ErrorCode::overloaded, "the leader did not decide before the deadline")));
-    }
+    if (Entry* entry = entries_[id - first_id_].get(); entry && entry->deadline <= now) expire_request(id, *entry);
   }
-  if (!entries_.empty()) expiry_timer_->start(kExpiryInterval);
+  if (entries_.empty()) return;
+  expiry_timer_->start(kExpiryInterval);
+  send_requests();
 }
 
-void CommitForwarder::refuse_request(const Entry& entry, const Error& error) {
+void CommitForwarder::expire_request(std::uint64_t id, Entry& entry) {
+  if (!entry.is_abandoned) {
+    count_probe("held_commit_expired");
+    if (!sender_) {
+      refuse_request(entry, format_error(ErrorCode::no_leader, "the node reached no leader before the deadline"));
+    } else {
+      refuse_request(entry, write_error_.value_or(
+                                format_error(ErrorCode::overloaded, "the leader did not decide before the deadline")));
+    }
+  }
+  if (id >= next_unsent_id_ || entry.deadline >= entry.arrival_time + kMaxCommitHold) {
+    take_entry(id);
+    return;
+  }
+  entry.is_abandoned = true;
+  entry.deadline = entry.arrival_time + kMaxCommitHold;
+}
+
+void CommitForwarder::refuse_request(const Entry& entry, const Error& error, Duration min_retry_delay) {
   ++refused_count_;
   proto::Message message;
   proto::Error& encoded = *message.mutable_commit_reply()->mutable_error();
   encode_error(error, encoded);
-  encoded.set_retry_delay_ms(to_milliseconds(kOverloadRetryDelay));
+  encoded.set_retry_delay_ms(to_milliseconds(std::max(min_retry_delay, kOverloadRetryDelay)));
   send_reply(entry, message);
 }
 
@@ -149,10 +189,12 @@ void CommitForwarder::send_reply(const Entry& entry, proto::Message& message) {
   entry.channels->send_message(entry.channel_id, message);
 }
 
-std::size_t CommitForwarder::count_free_slots() const {
-  const std::size_t limit = sender_ ? backlog_limit_ : std::max(backlog_limit_, kElectionBacklogCount);
-  if (write_error_) return kMaxHeldCount;
-  return held_bytes_ >= kMaxHeldBytes / 2 ? 0 : limit - std::min(limit, held_with_reads_count_);
+bool CommitForwarder::can_start_transaction(std::size_t starting_count, Duration max_delay) const {
+  if (write_error_) return starting_count < kMaxHeldCount;
+  if (held_bytes_ >= kMaxHeldBytes / 2) return false;
+  const std::size_t backlog_count = held_with_reads_count_ + starting_count;
+  if (!sender_) return backlog_count < std::max(backlog_limit_, kElectionBacklogCount);
+  return backlog_count < backlog_limit_ && backlog_model_.can_finish_within(max_delay, backlog_count);
 }
 
 void CommitForwarder::describe_forwarder(proto::NodeStatus& status) const {

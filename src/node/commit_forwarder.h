@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "node/backlog_model.h"
 #include "node/point_authenticator.h"
 #include "protocol/channel_server.h"
 #include "protocol/conversions.h"
@@ -30,8 +31,9 @@ class CommitForwarder {
   void set_route(Sender sender);
   void set_limits(const proto::Announcement& announcement);
 
-  // How many more transactions may start before their commits would only wait here while their snapshots age.
-  std::size_t count_free_slots() const;
+  // False if the commit of one more transaction, after `starting_count` others, would only wait here while its snapshot
+  // ages, or would take longer than `max_delay`.
+  bool can_start_transaction(std::size_t starting_count, Duration max_delay) const;
   void describe_forwarder(proto::NodeStatus& status) const;
 
  private:
@@ -45,11 +47,17 @@ class CommitForwarder {
     Instant deadline;
     bool has_reads;
     bool was_forwarded = false;
+    // The sender has its refusal. The entry keeps its credit, because the leader still has the request.
+    bool is_abandoned = false;
+    Instant send_time{};
+    std::size_t backlog_count = 0;  // In flight at send_time.
   };
 
   void send_requests();
+  void send_request(Entry& entry, Instant now);
   void expire_requests();
-  void refuse_request(const Entry& entry, const Error& error);
+  void expire_request(std::uint64_t id, Entry& entry);
+  void refuse_request(const Entry& entry, const Error& error, Duration min_retry_delay = {});
   void send_reply(const Entry& entry, proto::Message& message);
   std::unique_ptr<Entry> take_entry(std::uint64_t id);
 
@@ -61,6 +69,7 @@ class CommitForwarder {
   std::size_t credit_bytes_ = 0;
   std::size_t backlog_limit_ = 0;  // The most recent credit count above 0.
   std::optional<Error> write_error_;
+  BacklogModel backlog_model_;
 
   // By ID, from first_id_; null once answered. Those below next_unsent_id_ are in flight on the present route.
   std::deque<std::unique_ptr<Entry>> entries_;

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "client.pb.h"
+#include "common/time.h"
+#include "protocol/channel_server.h"
+
+namespace tillerkv {
+
+// A request is stale once it has waited for its timeout divided by this. It is admitted if the backlog takes as long.
+inline constexpr int kAdmissionTimeoutDivisor = 4;
+
+// The first reads of transactions that wait, before they take a snapshot, for the commit backlog to shrink.
+// They start in arrival order, except that stale ones yield to all others. Under overload a plain FIFO queue would
+// start only the transactions that are about to expire. See journal/retry-storm.md.
+class AdmissionQueue {
+ public:
+  struct Read {
+    ChannelId channel_id;
+    proto::ReadRequest request;
+    Instant deadline;
+  };
+  // Whether a transaction may start, if the backlog before it may take this long.
+  using Predicate = absl::FunctionRef<bool(Duration)>;
+
+  static Duration get_max_delay(const proto::ReadRequest& request) {
+    return Duration(std::chrono::milliseconds(request.timeout_ms())) / kAdmissionTimeoutDivisor;
+  }
+
+  std::size_t get_read_count() const { return fresh_reads_.size() + stale_reads_.size(); }
+  std::size_t get_byte_count() const { return byte_count_; }
+  bool has_fresh_read() const { return !fresh_reads_.empty(); }
+
+  void push_read(ChannelId channel_id, proto::ReadRequest request, Instant now);
+  // Call until it returns nothing, before pop_admitted_read.
+  std::optional<Read> pop_expired_read(Instant now);
+  // Returns the next read if `can_start` accepts it, with its timeout_ms reduced by the time that it has waited.
+  std::optional<Read> pop_admitted_read(Instant now, Predicate can_start);
+
+ private:
+  using StaleReads = std::multimap<Instant, Read>;
+
+  Read extract_stale_read(StaleReads::iterator entry);
+
+  std::deque<Read> fresh_reads_;
+  StaleReads stale_reads_;  // By deadline.
+  std::size_t byte_count_ = 0;
+};
+
+}  // namespace tillerkv
