@@ -4,9 +4,13 @@ groups:
   - name: tillerkv
     rules:
       - record: tillerkv:log_tolerated_failures
+        expr: max by (job) (tillerkv_health_tolerated_log_failures)
+
+      # Clients read through the nodes, so the view of the table servers counts only if no node has one.
+      - record: tillerkv:shard_tolerated_failures
         expr: |-
-          (sum by (job) (tillerkv_log_counts_in_quorum) or 0 * max by (job) (tillerkv_cluster_log_quorum_size))
-          - max by (job) (tillerkv_cluster_log_quorum_size)
+          max by (job) (tillerkv_health_tolerated_shard_failures and on (job, instance) tillerkv_node_epoch)
+          or max by (job) (tillerkv_health_tolerated_shard_failures)
 
       - record: tillerkv:node_version_lag
         expr: |-
@@ -53,6 +57,38 @@ groups:
         annotations:
           summary: "One more failed log replica stops commits"
           runbook: docs/operations.md#tillerkvlogredundancylost
+
+      - alert: TillerkvShardUnreadable
+        expr: tillerkv:shard_tolerated_failures < 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "A shard has no readable replica, so reads of its keys fail"
+          runbook: docs/operations.md#tillerkvshardunreadable
+
+      - alert: TillerkvShardRedundancyLost
+        expr: tillerkv:shard_tolerated_failures == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A shard has only one readable replica"
+          runbook: docs/operations.md#tillerkvshardredundancylost
+
+      - alert: TillerkvProblem
+        expr: max by (job, kind) (tillerkv_health_problems{kind!="copying"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has a problem of kind {{ $labels.kind }}"
+          runbook: docs/operations.md#tillerkvproblem
+
+      - alert: TillerkvHealthUnknown
+        expr: tillerkv_ready unless on (job, instance) tillerkv_health_problems
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not know the state of the cluster"
+          runbook: docs/operations.md#tillerkvhealthunknown
 
       - alert: TillerkvLogUnverified
         expr: tillerkv_log_member == 1 and tillerkv_log_verified == 0

@@ -53,18 +53,12 @@ tests:
 
   - interval: 10s
     input_series:
-      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv-healthy",instance="a"}'
-        values: 1x120
-      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv",instance="a"}'
-        values: 1x120
-      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv-healthy",instance="b"}'
-        values: 1x120
-      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv",instance="b"}'
-        values: 0x120
-      - series: 'tillerkv_cluster_log_quorum_size{job="tillerkv-healthy",instance="n"}'
-        values: 2x120
-      - series: 'tillerkv_cluster_log_quorum_size{job="tillerkv",instance="n"}'
-        values: 2x120
+      - series: 'tillerkv_health_tolerated_log_failures{job="tillerkv-healthy",instance="a"}'
+        values: '0+0x120'
+      - series: 'tillerkv_health_tolerated_log_failures{job="tillerkv-healthy",instance="b"}'
+        values: '-2+0x120'
+      - series: 'tillerkv_health_tolerated_log_failures{job="tillerkv",instance="a"}'
+        values: '-1+0x120'
     alert_rule_test:
       - eval_time: 18m
         alertname: TillerkvLogQuorumLost
@@ -76,22 +70,12 @@ tests:
 
   - interval: 10s
     input_series:
-      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv-healthy",instance="a"}'
-        values: 1x120
-      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv",instance="a"}'
-        values: 1x120
-      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv-healthy",instance="b"}'
-        values: 1x120
-      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv",instance="b"}'
-        values: 1x120
-      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv-healthy",instance="c"}'
-        values: 1x120
-      - series: 'tillerkv_log_counts_in_quorum{job="tillerkv",instance="c"}'
-        values: 0x120
-      - series: 'tillerkv_cluster_log_quorum_size{job="tillerkv-healthy",instance="n"}'
-        values: 2x120
-      - series: 'tillerkv_cluster_log_quorum_size{job="tillerkv",instance="n"}'
-        values: 2x120
+      - series: 'tillerkv_health_tolerated_log_failures{job="tillerkv-healthy",instance="a"}'
+        values: '1+0x120'
+      - series: 'tillerkv_health_tolerated_log_failures{job="tillerkv-healthy",instance="b"}'
+        values: '-2+0x120'
+      - series: 'tillerkv_health_tolerated_log_failures{job="tillerkv",instance="a"}'
+        values: '0+0x120'
     alert_rule_test:
       - eval_time: 18m
         alertname: TillerkvLogRedundancyLost
@@ -364,13 +348,85 @@ tests:
               summary: A restore has stopped, and the cluster refuses clients
               runbook: docs/operations.md#tillerkvrestoreincomplete
 
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_health_tolerated_shard_failures{job="tillerkv-healthy",instance="n"}'
+        values: '0+0x120'
+      - series: 'tillerkv_node_epoch{job="tillerkv-healthy",instance="n"}'
+        values: '1+0x120'
+      - series: 'tillerkv_health_tolerated_shard_failures{job="tillerkv-healthy",instance="a"}'
+        values: '-1+0x120'
+      - series: 'tillerkv_health_tolerated_shard_failures{job="tillerkv",instance="n"}'
+        values: '-1+0x120'
+      - series: 'tillerkv_node_epoch{job="tillerkv",instance="n"}'
+        values: '1+0x120'
+      - series: 'tillerkv_health_tolerated_shard_failures{job="tillerkv",instance="a"}'
+        values: '2+0x120'
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvShardUnreadable
+        exp_alerts:
+          - exp_labels: {job: tillerkv, severity: critical}
+            exp_annotations:
+              summary: A shard has no readable replica, so reads of its keys fail
+              runbook: docs/operations.md#tillerkvshardunreadable
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_health_tolerated_shard_failures{job="tillerkv-healthy",instance="a"}'
+        values: '1+0x120'
+      - series: 'tillerkv_health_tolerated_shard_failures{job="tillerkv",instance="a"}'
+        values: '0+0x120'
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvShardRedundancyLost
+        exp_alerts:
+          - exp_labels: {job: tillerkv, severity: warning}
+            exp_annotations:
+              summary: A shard has only one readable replica
+              runbook: docs/operations.md#tillerkvshardredundancylost
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_health_problems{job="tillerkv-healthy",instance="a",kind="copying"}'
+        values: '1+0x120'
+      - series: 'tillerkv_health_problems{job="tillerkv-healthy",instance="a",kind="duplicate"}'
+        values: '0+0x120'
+      - series: 'tillerkv_health_problems{job="tillerkv",instance="a",kind="duplicate"}'
+        values: '1+0x120'
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvProblem
+        exp_alerts:
+          - exp_labels: {job: tillerkv, kind: duplicate, severity: warning}
+            exp_annotations:
+              summary: The cluster has a problem of kind duplicate
+              runbook: docs/operations.md#tillerkvproblem
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_ready{job="tillerkv-healthy",instance="a"}'
+        values: '1+0x120'
+      - series: 'tillerkv_health_problems{job="tillerkv-healthy",instance="a",kind="slow"}'
+        values: '0+0x120'
+      - series: 'tillerkv_ready{job="tillerkv",instance="a"}'
+        values: '0+0x120'
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvHealthUnknown
+        exp_alerts:
+          - exp_labels: {job: tillerkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: a does not know the state of the cluster
+              runbook: docs/operations.md#tillerkvhealthunknown
+
   # Servers that are down have no series, which must not silence the alerts about the whole cluster.
   - interval: 10s
     input_series:
       - series: 'up{job="tillerkv",instance="a"}'
         values: 0x120
-      - series: 'tillerkv_cluster_log_quorum_size{job="tillerkv-without-tables",instance="n"}'
-        values: 2x120
+      - series: 'tillerkv_health_tolerated_log_failures{job="tillerkv-without-tables",instance="n"}'
+        values: '-2+0x120'
     promql_expr_test:
       - expr: ALERTS{alertname=~"TillerkvNoLeader|TillerkvLogQuorumLost"}
         eval_time: 1m

@@ -14,6 +14,17 @@ Monitor::Sample Monitor::get_sample(const Source& source) const {
   return source.sample;
 }
 
+void Monitor::set_health_report(HealthReport report) {
+  const std::lock_guard lock(mutex_);
+  health_report_ = std::move(report);
+  report_expiry_time_ = get_time_() + kMaxReportAge;
+}
+
+std::optional<HealthReport> Monitor::get_health_report() const {
+  const std::lock_guard lock(mutex_);
+  return get_time_() < report_expiry_time_ ? std::optional(health_report_) : std::nullopt;
+}
+
 void Monitor::poll_sources() {
   for (Source& source : sources_) {
     {
@@ -21,17 +32,16 @@ void Monitor::poll_sources() {
       if (source.sample.poll_time != Instant::max()) continue;
       source.sample.poll_time = get_time_();
     }
-    source.collect_status([this, &source](ReportFactory create_report) {
+    source.collect_status([this, &source](MetricFormatter format_metrics) {
       const std::lock_guard lock(mutex_);
       source.sample.poll_time = Instant::max();
-      if (create_report) std::swap(source.sample.create_report, create_report);
+      if (format_metrics) std::swap(source.sample.format_metrics, format_metrics);
     });
   }
 }
 
 HttpResponse Monitor::handle_request(std::string_view path) const {
-  const bool is_readiness = path == "/health/ready";
-  if (!is_readiness && path != "/health/live" && path != "/metrics") {
+  if (path != "/health/ready" && path != "/health/live" && path != "/metrics") {
     return {404, "the paths are /metrics, /health/live and /health/ready\n"};
   }
   MetricWriter writer;
@@ -43,14 +53,17 @@ HttpResponse Monitor::handle_request(std::string_view path) const {
     const Duration stall_duration = now - std::min(now, sample.poll_time);
     writer.add_value("loop_stall_seconds", "How long the loop has not answered; its other metrics are that old.",
                      to_seconds(stall_duration), fmt::format("loop=\"{}\"", source.name));
-    const Report report = sample.create_report ? sample.create_report() : Report{"", "the server is starting"};
-    metrics += report.metrics;
-    if (stall_duration >= (is_readiness ? kUnreadyDelay : kNotLiveDelay)) {
+    if (path == "/metrics" && sample.format_metrics) metrics += sample.format_metrics();
+    if (stall_duration >= (path == "/health/live" ? kNotLiveDelay : kUnreadyDelay)) {
       problems += fmt::format("the {} loop has not answered for {} ms\n", source.name, to_milliseconds(stall_duration));
-    } else if (is_readiness && !report.unready_reason.empty()) {
-      problems += escape_bytes(report.unready_reason) + "\n";
     }
   }
+  if (path != "/health/live") {
+    const HealthReport report = get_health_report().value_or(HealthReport{"", {"the state of the cluster is unknown"}});
+    metrics += report.metrics;
+    for (const std::string& reason : report.unready_reasons) problems += escape_bytes(reason) + "\n";
+  }
+  writer.add_value("ready", "1 while /health/ready succeeds.", problems.empty());
   if (path == "/metrics") return {200, writer.get_text() + metrics};
   return problems.empty() ? HttpResponse{200, "ok\n"} : HttpResponse{503, problems};
 }

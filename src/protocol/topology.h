@@ -15,10 +15,10 @@ namespace tillerkv {
 using TopologyPtr = std::shared_ptr<const proto::Topology>;
 
 inline constexpr int kShardReplicaCount = 3;
+// A log with fewer members grows once the cluster has this many table servers.
+inline constexpr int kMinLogReplicaCount = 3;
 // A log member whose LogStatus.lag_ms reaches this value is reported, and does not count as a spare.
 inline constexpr std::uint64_t kMaxLogLagMs = 2000;
-// The same for a shard replica. One that keeps up is behind by a few batches, and one that catches up by far more.
-inline constexpr std::uint64_t kMaxApplyLagRecords = 10'000;
 
 template <typename Names>
 bool contains_name(const Names& names, std::string_view name) {

@@ -1,7 +1,6 @@
 """Metrics, health checks, alert rules and diagnosis against real clusters. `./test pytest` provides Prometheus."""
 
 import contextlib
-import http.client
 import json
 import pathlib
 import re
@@ -12,6 +11,7 @@ import urllib.parse
 
 import pytest
 from local_cluster import wait_until
+from monitoring_support import get_metrics, send_request, wait_for_readiness
 from process_support import find_base_port
 
 import tillerkv
@@ -19,28 +19,6 @@ import tillerkv
 ROOT = pathlib.Path(__file__).resolve().parents[2]
 PROMETHEUS_DIRECTORY = ROOT / "build/prometheus/usr/bin"
 RULES_PATH = ROOT / "monitoring/alerts.yml"
-
-
-def send_request(address, path, method="GET"):
-    """Returns the status code and the body."""
-    with contextlib.closing(http.client.HTTPConnection(address, timeout=60)) as connection:
-        connection.request(method, path)
-        response = connection.getresponse()
-        return response.status, response.read().decode()
-
-
-def get_metrics(server):
-    lines = send_request(server.metrics_address, "/metrics")[1].splitlines()
-    return {name: float(value) for name, value in (line.split() for line in lines if not line.startswith("#"))}
-
-
-def wait_for_readiness(server, expected_status):
-    def find_body():
-        with contextlib.suppress(ConnectionError):
-            status, body = send_request(server.metrics_address, "/health/ready")
-            return status == expected_status and body
-
-    return wait_until(find_body, f"readiness status {expected_status} of {server.address}")
 
 
 def run_promtool(*arguments, **options):
@@ -156,7 +134,7 @@ def test_prometheus_and_health_checks_report_lost_quorum(start_cluster, tmp_path
         finally:
             prometheus.kill()
 
-    assert "reaches no leader" in wait_for_readiness(cluster.nodes[0], 503)
+    wait_until(lambda: "reaches no leader" in wait_for_readiness(cluster.nodes[0], 503), "the missing leader")
     assert send_request(cluster.nodes[0].metrics_address, "/health/live")[0] == 200
     assert cluster.get_status()["tolerated_failures"]["log_replicas"] == -1
     cluster.tables[1].start_if_stopped()
@@ -177,7 +155,7 @@ def test_status_and_metrics_explain_throttling(start_cluster):
         path.touch()
         table.start_if_stopped()
     for table in cluster.tables[1:]:
-        wait_until(lambda: "cannot be applied" in wait_for_readiness(table, 503), "the error of the row store")
+        wait_until(lambda: "cannot apply records" in wait_for_readiness(table, 503), "the error of the row store")
         assert get_metrics(table)["tillerkv_shard_store_error"] == 1
 
     def write_and_find_reason():

@@ -1,15 +1,60 @@
 #include "cli/admin/cluster_state.h"
 
 #include <set>
+#include <thread>
 
 #include "cli/admin/query_set.h"
+#include "protocol/topology.h"
 
 namespace tillerkv::cli {
 namespace {
 
+constexpr Duration kFirstRequeryDelay = 2ms;
+constexpr Duration kMaxRequeryDelay = 200ms;
+
+// Sets the status of `table`, which must stay valid until the queries have run.
+void query_shard_status(QuerySet& queries, TableState& table) {
+  queries.add_query(make_shard_status_query(table.address), [&table](Result<QueryReply> reply) {
+    table.shard = reply ? Result<proto::ShardStatus>(reply->message.shard_status()) : std::unexpected(reply.error());
+  });
+}
+
+void query_log_status(QuerySet& queries, TableState& table, std::function<void(const proto::Hello&)> handle_reply) {
+  queries.add_query(
+      make_log_status_query(table.address), [&table, handle_reply = std::move(handle_reply)](Result<QueryReply> reply) {
+        table.log = reply ? Result<proto::LogStatus>(reply->message.log_status()) : std::unexpected(reply.error());
+        if (reply && handle_reply) handle_reply(reply->peer);
+      });
+}
+
 class StateCollector {
  public:
-  explicit StateCollector(Duration timeout) : queries_("", timeout) {}
+  StateCollector(QuerySet& queries, const StateRequest& request) : queries_(queries), request_(request) {}
+
+  ClusterState collect_state() {
+    state_.has_all_nodes = request_.discovers_nodes;
+    for (const std::string& address : request_.node_addresses) query_node(address);
+    for (const std::string& address : request_.table_addresses) query_table(address);
+    for (const std::string& address : request_.seed_addresses) query_table(address);
+    queries_.run_queries();
+    if (state_.topology.index() == 0) state_.topology = logged_topology_;
+    add_replying_tables();
+    // A server that replied may also have been tried at a former address.
+    for (const auto& [address, table] : tables_by_address_) {
+      if (!table.state.log && is_reported(table)) {
+        state_.tables.emplace(table.name.empty() ? address : table.name, table.state);
+      }
+    }
+    for (const proto::Server& server : state_.topology.servers()) state_.tables.try_emplace(server.name());
+    return std::move(state_);
+  }
+
+ private:
+  struct NamedTable {
+    std::string name;
+    std::uint64_t incarnation = 0;
+    TableState state;
+  };
 
   void query_node(const std::string& address) {
     if (address.empty() || !queried_nodes_.insert(address).second) return;
@@ -25,59 +70,10 @@ class StateCollector {
     if (address.empty() || tables_by_address_.contains(address)) return;
     NamedTable& table = tables_by_address_[address];
     table.state.address = address;
-    queries_.add_query(make_log_status_query(address), [this, &table](Result<QueryReply> reply) {
-      if (reply) return handle_log_reply(table, *reply);
-      table.state.log = std::unexpected(reply.error());
-    });
-    queries_.add_query(make_shard_status_query(address), [&table](Result<QueryReply> reply) {
-      table.state.shard =
-          reply ? Result<proto::ShardStatus>(reply->message.shard_status()) : std::unexpected(reply.error());
-    });
-  }
-
-  ClusterState collect_state() {
-    queries_.run_queries();
-    if (state_.topology.index() == 0) state_.topology = logged_topology_;
-    for (const auto& [address, table] : tables_by_address_) {
-      if (table.state.log) state_.tables[table.name] = table.state;
-    }
-    // A server that replied may also have been tried at a former address.
-    for (const auto& [address, table] : tables_by_address_) {
-      state_.tables.emplace(table.name.empty() ? address : table.name, table.state);
-    }
-    for (const proto::Server& server : state_.topology.servers()) state_.tables.try_emplace(server.name());
-    return std::move(state_);
-  }
-
- private:
-  struct NamedTable {
-    std::string name;
-    TableState state;
-  };
-
-  void handle_node_reply(const QueryReply& reply) {
-    const proto::NodeStatus& status = reply.message.node_status();
-    state_.cluster_id = reply.peer.cluster_id();
-    state_.nodes.insert_or_assign(reply.peer.address(), status);
-    queried_nodes_.insert(reply.peer.address());
-    if (status.topology().index() > state_.topology.index()) state_.topology = status.topology();
-    query_node(status.leader_address());
-    for (const std::string& address : status.node_addresses()) query_node(address);
-    for (const proto::Server& server : status.servers()) query_server(server);
-  }
-
-  void handle_log_reply(NamedTable& table, const QueryReply& reply) {
-    const proto::LogStatus& status = reply.message.log_status();
-    state_.cluster_id = reply.peer.cluster_id();
-    table.name = reply.peer.name();
-    table.state.log = status;
-    if (status.topology().index() > logged_topology_.index()) logged_topology_ = status.topology();
-    // The addresses in the log may be older than those of the nodes.
-    if (state_.topology.index() != 0) return;
-    for (const proto::Server& server : status.topology().servers()) {
-      const auto has_name = [&](const auto& entry) { return entry.second.name == server.name(); };
-      if (std::ranges::none_of(tables_by_address_, has_name)) query_server(server);
-    }
+    table.state.is_requested = contains_name(request_.table_addresses, address);
+    query_log_status(queries_, table.state,
+                     [this, &table](const proto::Hello& peer) { handle_log_reply(table, peer); });
+    query_shard_status(queries_, table.state);
   }
 
   void query_server(const proto::Server& server) {
@@ -87,21 +83,112 @@ class StateCollector {
     if (name.empty()) name = server.name();
   }
 
-  QuerySet queries_;
+  void handle_node_reply(const QueryReply& reply) {
+    const proto::NodeStatus& status = reply.message.node_status();
+    state_.cluster_id = reply.peer.cluster_id();
+    state_.nodes.insert_or_assign(reply.peer.address(), status);
+    queried_nodes_.insert(reply.peer.address());
+    if (status.topology().index() > state_.topology.index()) state_.topology = status.topology();
+    for (const proto::Server& server : status.servers()) query_server(server);
+    if (!request_.discovers_nodes) return;
+    query_node(status.leader_address());
+    for (const std::string& address : status.node_addresses()) query_node(address);
+  }
+
+  void handle_log_reply(NamedTable& table, const proto::Hello& peer) {
+    const proto::LogStatus& status = *table.state.log;
+    state_.cluster_id = peer.cluster_id();
+    table.name = peer.name();
+    table.incarnation = peer.incarnation();
+    for (const proto::Server& server : status.presence().servers()) query_server(server);
+    if (status.topology().index() <= logged_topology_.index()) return;
+    logged_topology_ = status.topology();
+    // The addresses in the log may be older than those of the nodes.
+    if (state_.topology.index() != 0) return;
+    for (const proto::Server& server : status.topology().servers()) {
+      const auto has_name = [&](const auto& entry) { return entry.second.name == server.name(); };
+      if (std::ranges::none_of(tables_by_address_, has_name)) query_server(server);
+    }
+  }
+
+  bool is_reported(const NamedTable& table) const {
+    if (state_.topology.index() == 0 || find_server(state_.topology, table.name) || table.state.is_requested)
+      return true;
+    return table.state.log && !contains_name(state_.topology.retired_names(), table.name);
+  }
+
+  // One process may have replied at several addresses, and several processes under one name.
+  void add_replying_tables() {
+    std::set<std::pair<std::string, std::uint64_t>> processes;
+    for (const bool is_listed : {true, false}) {
+      for (const auto& [address, table] : tables_by_address_) {
+        const proto::Server* server = find_server(state_.topology, table.name);
+        if (is_listed != (server && server->address() == address) || !table.state.log || !is_reported(table)) continue;
+        if (!processes.emplace(table.name, table.incarnation).second) continue;
+        const auto [entry, is_first] = state_.tables.emplace(table.name, table.state);
+        if (!is_first) entry->second.duplicate_addresses.push_back(address);
+      }
+    }
+  }
+
+  QuerySet& queries_;
+  const StateRequest& request_;
   std::set<std::string> queried_nodes_;
   std::map<std::string, NamedTable> tables_by_address_;
   proto::Topology logged_topology_;
   ClusterState state_;
 };
 
+// Sets is_log_behind and are_rows_behind, and adds a query for each status that may still catch up in time.
+// Returns whether it added any.
+bool query_lagging_tables(QuerySet& queries, ClusterState& state, bool is_final) {
+  bool has_query = false;
+  for (auto& [name, table] : state.tables) {
+    if (!table.log || !find_server(state.topology, name)) continue;
+    table.is_log_behind =
+        contains_name(state.topology.log_members(), name) && table.log->last_index() < state.committed_index;
+    // The list of shards is read before the applied point, and may belong to an older topology.
+    table.are_rows_behind =
+        table.shard &&
+        (table.shard->applied_point().index() < state.committed_index ||
+         (table.shard->topology_index() < state.topology.index() && state.topology.index() <= state.committed_index));
+    if (is_final) continue;
+    if (table.is_log_behind && table.log->is_verified() && !table.log->has_disk_error()) {
+      query_log_status(queries, table, nullptr);
+      has_query = true;
+    }
+    if (table.are_rows_behind) {
+      query_shard_status(queries, table);
+      has_query = true;
+    }
+  }
+  return has_query;
+}
+
 }  // namespace
+
+ClusterState collect_cluster_state(QuerySet& queries, const StateRequest& request) {
+  ClusterState state = StateCollector(queries, request).collect_state();
+  // Not from the nodes: without a leader, a commit that only they know reaches the table servers with the first read.
+  for (const auto& [name, table] : state.tables) {
+    state.committed_index = std::max({state.committed_index, table.log ? table.log->commit_index() : 0,
+                                      table.shard ? table.shard->announced_point().index() : 0});
+  }
+  const Instant deadline = std::chrono::steady_clock::now() + kCatchUpTimeout;
+  bool is_final = false;
+  for (Duration delay = kFirstRequeryDelay; query_lagging_tables(queries, state, is_final);
+       delay = std::min(2 * delay, kMaxRequeryDelay)) {
+    std::this_thread::sleep_for(delay);
+    is_final = std::chrono::steady_clock::now() >= deadline;
+    queries.run_queries();
+  }
+  return state;
+}
 
 ClusterState collect_cluster_state(const std::vector<std::string>& node_addresses,
                                    const std::vector<std::string>& table_addresses, Duration timeout) {
-  StateCollector collector(timeout);
-  for (const std::string& address : node_addresses) collector.query_node(address);
-  for (const std::string& address : table_addresses) collector.query_table(address);
-  return collector.collect_state();
+  QuerySet queries("", timeout);
+  return collect_cluster_state(queries, {.node_addresses = node_addresses, .table_addresses = table_addresses});
 }
 
 }  // namespace tillerkv::cli

@@ -11,10 +11,19 @@
 
 namespace tillerkv::cli {
 
+inline constexpr Duration kCatchUpTimeout = 1s;
+
+class QuerySet;
+
 struct TableState {
   std::string address;
   Result<proto::LogStatus> log = make_error(ErrorCode::unavailable, "its address is unknown");
   Result<proto::ShardStatus> shard = make_error(ErrorCode::unavailable, "its address is unknown");
+  bool is_requested = false;                     // It is in StateRequest::table_addresses.
+  std::vector<std::string> duplicate_addresses;  // Of other processes that replied under the same name.
+  // For kCatchUpTimeout, the log of this member or the rows have not reached ClusterState::committed_index.
+  bool is_log_behind = false;
+  bool are_rows_behind = false;
 };
 
 struct ClusterState {
@@ -22,9 +31,22 @@ struct ClusterState {
   std::map<std::string, Result<proto::NodeStatus>> nodes;  // By address.
   std::map<std::string, TableState> tables;                // By name, or by address if the name is unknown.
   proto::Topology topology;  // The newest that a node knows to be committed; failing that, the newest in a log.
+  std::uint64_t committed_index = 0;  // The highest that a table server reported in its first reply.
+  bool has_all_nodes = true;          // Otherwise `nodes` holds only those that were asked for.
 };
 
-// Queries the given servers, and those that their replies name, in parallel. `timeout` bounds each query.
+struct StateRequest {
+  std::vector<std::string> node_addresses;
+  std::vector<std::string> table_addresses;
+  // Table servers that are reported only if they belong to the cluster.
+  std::vector<std::string> seed_addresses;
+  bool discovers_nodes = true;
+};
+
+// Queries the given servers, and those that their replies name, in parallel. Then it repeats the queries of the table
+// servers that are behind another one, because a server that is stuck or cut off does not know that it is behind.
+ClusterState collect_cluster_state(QuerySet& queries, const StateRequest& request);
+// `timeout` bounds each query.
 ClusterState collect_cluster_state(const std::vector<std::string>& node_addresses,
                                    const std::vector<std::string>& table_addresses, Duration timeout);
 

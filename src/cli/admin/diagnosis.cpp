@@ -14,68 +14,127 @@ namespace {
 
 constexpr std::uint64_t kStalledSyncMs = 1000;
 
-bool counts_in_quorum(const TableState& table) {
-  return table.log && table.log->is_verified() && !table.log->has_disk_error() &&
-         table.log->sync_pending_ms() < kStalledSyncMs && table.log->lag_ms() < kMaxLogLagMs;
+// Returns whether `status` holds every key of the shard. Its reports may divide the keys differently.
+bool holds_shard(const proto::ShardStatus& status, const proto::Topology& topology, int shard_index) {
+  std::string_view missing_key = topology.shards(shard_index).begin();
+  auto report = std::partition_point(status.shards().begin(), status.shards().end(),
+                                     [&](const proto::ShardReport& entry) { return entry.end() <= missing_key; });
+  for (; report != status.shards().end() && report->begin() <= missing_key && report->readable_from() != 0; ++report) {
+    missing_key = report->end();
+    if (missing_key >= get_shard_end(topology, shard_index)) return true;
+  }
+  return false;
 }
 
-std::uint64_t count_unapplied_records(const proto::ShardStatus& status) {
-  return std::max(status.announced_point().index(), status.applied_point().index()) - status.applied_point().index();
-}
-
-bool can_read_shard(const TableState& table, const proto::Shard& shard) {
-  if (!table.shard) return false;
+bool serves_current_reads(const TableState& table) {
+  if (!table.shard || table.are_rows_behind) return false;
   // A replica with a full disk applies records in memory, and serves reads for as long as they fit.
-  const bool is_current_in_memory = decode_error(table.shard->error()).code == ErrorCode::out_of_space &&
-                                    table.shard->applied_point().version() >= table.shard->announced_point().version();
-  if (table.shard->has_error() && !is_current_in_memory) return false;
-  return std::ranges::any_of(table.shard->shards(), [&](const proto::ShardReport& report) {
-    return report.begin() <= shard.begin() && shard.begin() < report.end() && report.readable_from() != 0;
-  });
+  return !table.shard->has_error() || decode_error(table.shard->error()).code == ErrorCode::out_of_space;
 }
 
-int count_readable_replicas(const ClusterState& state, const proto::Shard& shard) {
-  return static_cast<int>(std::ranges::count_if(
-      shard.replicas(), [&](const std::string& name) { return can_read_shard(state.tables.at(name), shard); }));
+int count_readable_replicas(const ClusterState& state, int shard_index) {
+  return static_cast<int>(
+      std::ranges::count_if(state.topology.shards(shard_index).replicas(), [&](const std::string& name) {
+        const TableState& table = state.tables.at(name);
+        return serves_current_reads(table) && holds_shard(*table.shard, state.topology, shard_index);
+      }));
 }
 
 std::string describe_unreadable_shards(const ClusterState& state) {
-  const auto& shards = state.topology.shards();
-  const auto is_unreadable = [&](const proto::Shard& shard) { return count_readable_replicas(state, shard) == 0; };
-  const auto first = std::ranges::find_if(shards, is_unreadable);
-  if (first == shards.end()) return "the topology has no shard";
-  return fmt::format("a shard has no readable replica: {} on {} ({} such shard(s) in all)", quote_key(first->begin()),
-                     fmt::join(first->replicas(), ", "), std::ranges::count_if(shards, is_unreadable));
+  std::vector<const proto::Shard*> shards;
+  for (int index = 0; index < state.topology.shards_size(); ++index) {
+    if (count_readable_replicas(state, index) == 0) shards.push_back(&state.topology.shards(index));
+  }
+  if (shards.empty()) return "the topology has no shard";
+  return fmt::format("a shard has no readable replica: {} on {} ({} such shard(s) in all)",
+                     quote_key(shards.front()->begin()), fmt::join(shards.front()->replicas(), ", "), shards.size());
 }
 
 std::string describe_error(const proto::Error& error) {
   return fmt::format("{}: {}", get_error_name(decode_error(error).code), error.message());
 }
 
-void add_table_problems(const std::string& name, const TableState& table, bool is_log_member,
-                        std::vector<std::string>& problems) {
-  const auto add_problem = [&](std::string_view text) { problems.push_back(fmt::format("table {} {}", name, text)); };
-  if (!table.log) return add_problem("is unreachable: " + table.log.error().message);
-  if (table.log->has_disk_error()) add_problem("cannot write its log: " + describe_error(table.log->disk_error()));
-  if (table.log->sync_pending_ms() >= kStalledSyncMs) {
-    add_problem(fmt::format("has a stalled disk: a log sync has been pending for {} ms", table.log->sync_pending_ms()));
+// Adds the problems of one server.
+struct ServerProblems {
+  void add_problem(ProblemKind kind, std::string_view text) const {
+    problems.push_back({kind, server, fmt::format("{} {} {}", role, server, text)});
   }
-  if (is_log_member && !table.log->is_verified()) {
-    add_problem(fmt::format("is unverified{} and counts in no quorum until it has caught up from a leader",
-                            table.log->has_lost_state() ? " (its disk is empty, old or damaged)" : ""));
+
+  void add_query_failure(const Error& error) const {
+    if (is_refusal(error))
+      return add_problem(ProblemKind::unknown, "refuses the query for its state: " + error.message);
+    add_problem(ProblemKind::unreachable, "is unreachable: " + error.message);
   }
-  if (table.log->lag_ms() >= kMaxLogLagMs) {
-    add_problem(fmt::format("has a lagging log: it is {} ms behind, so newer commits have one copy fewer",
-                            table.log->lag_ms()));
+
+  std::string_view role;
+  const std::string& server;
+  std::vector<Problem>& problems;
+};
+
+// A log member counts in the quorum exactly if this adds nothing.
+void add_log_problems(const ClusterState& state, const TableState& table, const ServerProblems& output) {
+  if (!table.log) return output.add_query_failure(table.log.error());
+  const proto::LogStatus& log = *table.log;
+  if (log.has_disk_error()) {
+    output.add_problem(ProblemKind::failing, "cannot write its log: " + describe_error(log.disk_error()));
   }
-  if (!table.shard) return add_problem("does not report its shards: " + table.shard.error().message);
-  if (table.shard->has_error()) add_problem("cannot apply records: " + describe_error(table.shard->error()));
-  if (const std::uint64_t record_count = count_unapplied_records(*table.shard); record_count > kMaxApplyLagRecords) {
-    add_problem(fmt::format("serves no current reads: its rows are {} records behind the log", record_count));
+  if (log.sync_pending_ms() >= kStalledSyncMs) {
+    output.add_problem(ProblemKind::failing,
+                       fmt::format("has a stalled disk: a log sync has been pending for {} ms", log.sync_pending_ms()));
   }
-  if (table.shard->is_write_stalled()) add_problem("has stalled row writes: compaction is behind");
-  if (table.shard->is_preloading_cache())
-    add_problem("is preloading its row cache, and serves reads slowly until then");
+  // An empty disk does not know that it is a member.
+  if (contains_name(state.topology.log_members(), output.server) && !log.is_verified()) {
+    output.add_problem(ProblemKind::unverified,
+                       fmt::format("is unverified{} and counts in no quorum until it has caught up from a leader",
+                                   log.has_lost_state() ? " (its disk is empty, old or damaged)" : ""));
+  }
+  if (log.lag_ms() >= kMaxLogLagMs || (table.is_log_behind && log.is_verified())) {
+    output.add_problem(
+        ProblemKind::lagging,
+        fmt::format("has a lagging log: it is at least {} ms behind, so newer commits have one copy fewer",
+                    std::max<std::uint64_t>(log.lag_ms(), to_milliseconds(kCatchUpTimeout))));
+  }
+}
+
+void add_shard_problems(const ClusterState& state, const TableState& table, const ServerProblems& output) {
+  if (!table.shard) {
+    return output.add_problem(ProblemKind::failing, "does not report its shards: " + table.shard.error().message);
+  }
+  const proto::ShardStatus& status = *table.shard;
+  if (status.has_error()) {
+    output.add_problem(ProblemKind::failing, "cannot apply records: " + describe_error(status.error()));
+  } else if (table.are_rows_behind) {
+    output.add_problem(ProblemKind::lagging,
+                       fmt::format("serves no current reads: it has applied the log through index {} of {}",
+                                   status.applied_point().index(), state.committed_index));
+  }
+  const auto missing_count = std::ranges::count(status.shards(), 0U, &proto::ShardReport::readable_from);
+  if (missing_count > 0) {
+    output.add_problem(ProblemKind::copying,
+                       fmt::format("is copying {} of its {} shard(s)", missing_count, status.shards_size()));
+  } else if (status.copied_bytes() > 0 && !std::ranges::all_of(status.shards(), &proto::ShardReport::is_durable)) {
+    // Unlike rows that came from the log, these are not recovered by a restart.
+    output.add_problem(ProblemKind::copying, "has not yet flushed the shards that it copied");
+  }
+  if (status.is_write_stalled()) output.add_problem(ProblemKind::slow, "has stalled row writes: compaction is behind");
+  if (status.is_preloading_cache()) {
+    output.add_problem(ProblemKind::slow, "is preloading its row cache, and serves reads slowly until then");
+  }
+}
+
+void add_table_problems(const ClusterState& state, const TableState& table, const ServerProblems& output) {
+  if (table.log && contains_name(state.topology.retired_names(), output.server)) return;
+  add_log_problems(state, table, output);
+  if (!table.log) return;
+  if (!table.duplicate_addresses.empty()) {
+    output.add_problem(ProblemKind::duplicate,
+                       fmt::format("runs more than once, at {} and {}: stop all processes with this name but one",
+                                   table.address, fmt::join(table.duplicate_addresses, " and ")));
+  }
+  if (state.topology.index() != 0 && !find_server(state.topology, output.server)) {
+    output.add_problem(ProblemKind::joining, "has not joined the cluster yet; a leader adds it");
+  }
+  add_shard_problems(state, table, output);
 }
 
 std::string describe_missing_quorum(const ClusterState& state, int missing_count) {
@@ -106,6 +165,56 @@ std::string describe_missing_quorum(const ClusterState& state, int missing_count
   return text;
 }
 
+void add_replication_problems(const ClusterState& state, std::vector<Problem>& problems) {
+  const proto::Topology& topology = state.topology;
+  const FailureTolerance tolerance = get_failure_tolerance(state);
+  if (tolerance.log_replica_count < 0) {
+    problems.push_back({ProblemKind::no_log_quorum, "", describe_missing_quorum(state, -tolerance.log_replica_count)});
+  }
+  if (tolerance.shard_replica_count < 0) {
+    problems.push_back({ProblemKind::unreadable_shard, "", describe_unreadable_shards(state)});
+  }
+  const auto server_count = std::ranges::count(topology.servers(), false, &proto::Server::is_draining);
+  if (server_count >= kMinLogReplicaCount && topology.log_members_size() < kMinLogReplicaCount) {
+    problems.push_back({ProblemKind::under_replicated, "",
+                        fmt::format("the log has {} of {} replicas; the leader adds more once {} table servers work",
+                                    topology.log_members_size(), kMinLogReplicaCount, kMinLogReplicaCount)});
+  }
+  const auto expected_count = std::min<std::ptrdiff_t>(server_count, kShardReplicaCount);
+  const auto shard_count = std::ranges::count_if(
+      topology.shards(), [&](const proto::Shard& shard) { return shard.replicas_size() < expected_count; });
+  if (shard_count > 0) {
+    problems.push_back({ProblemKind::under_replicated, "",
+                        fmt::format("{} shard(s) have fewer than {} replicas", shard_count, expected_count)});
+  }
+}
+
+// The leader itself may refuse this caller, or be cut off from it, so the other nodes' word counts too.
+bool is_leader_reached(const ClusterState& state) {
+  return std::ranges::any_of(state.nodes,
+                             [](const auto& entry) { return entry.second && !entry.second->leader_address().empty(); });
+}
+
+void add_leader_problems(const ClusterState& state, std::vector<Problem>& problems) {
+  if (const std::optional<std::string> leader = find_leader(state)) {
+    const std::string& reason = state.nodes.at(*leader)->throttle_reason();
+    if (!reason.empty()) problems.push_back({ProblemKind::throttled, "", "commits are throttled: " + reason});
+    return;
+  }
+  if (is_leader_reached(state) || (state.nodes.empty() && !state.has_all_nodes)) return;
+  if (std::ranges::none_of(state.nodes, [](const auto& entry) { return entry.second.has_value(); })) {
+    return problems.push_back({ProblemKind::unobservable, "", "no node replied"});
+  }
+  problems.push_back(
+      {ProblemKind::no_leader, "", state.has_all_nodes ? "there is no leader" : "the node reaches no leader"});
+  std::set<std::string> obstacles;
+  for (const auto& [address, node] : state.nodes) {
+    if (node && !node->election_obstacle().empty()) obstacles.insert(node->election_obstacle());
+  }
+  for (const std::string& obstacle : obstacles)
+    problems.push_back({ProblemKind::no_leader, "", "election: " + obstacle});
+}
+
 }  // namespace
 
 std::optional<std::string> find_leader(const ClusterState& state) {
@@ -120,57 +229,78 @@ std::optional<std::string> find_leader(const ClusterState& state) {
   return leader;
 }
 
+bool is_refusal(const Error& error) {
+  return error.code == ErrorCode::permission_denied || error.code == ErrorCode::overloaded;
+}
+
+std::optional<Error> find_table_refusal(const ClusterState& state) {
+  std::optional<Error> refusal;
+  for (const auto& [name, table] : state.tables) {
+    if (table.log) return std::nullopt;
+    if (is_refusal(table.log.error())) refusal = table.log.error();
+  }
+  return refusal;
+}
+
+bool counts_in_quorum(const ClusterState& state, const std::string& name) {
+  if (!contains_name(state.topology.log_members(), name)) return false;
+  std::vector<Problem> problems;
+  add_log_problems(state, state.tables.at(name), {"table", name, problems});
+  return problems.empty();
+}
+
 FailureTolerance get_failure_tolerance(const ClusterState& state) {
-  const auto count_tables = [&](const auto& names, auto predicate) {
-    return static_cast<int>(std::ranges::count_if(names, [&](auto& name) { return predicate(state.tables.at(name)); }));
-  };
-  FailureTolerance tolerance{
-      .node_count =
-          static_cast<int>(std::ranges::count_if(state.nodes, [](auto& node) { return node.second.has_value(); })) - 1,
-      .log_replica_count =
-          count_tables(state.topology.log_members(), counts_in_quorum) - get_quorum_size(state.topology),
-      .shard_replica_count = state.topology.shards().empty() ? -1 : INT_MAX};
-  for (const proto::Shard& shard : state.topology.shards()) {
-    tolerance.shard_replica_count = std::min(tolerance.shard_replica_count, count_readable_replicas(state, shard) - 1);
+  const auto node_count = std::ranges::count_if(state.nodes, [](const auto& entry) {
+    return entry.second || entry.second.error().code == ErrorCode::overloaded;
+  });
+  const auto log_replica_count =
+      std::ranges::count_if(state.topology.log_members(), std::bind_front(counts_in_quorum, std::cref(state)));
+  FailureTolerance tolerance{.node_count = static_cast<int>(node_count) - 1,
+                             .log_replica_count = static_cast<int>(log_replica_count) - get_quorum_size(state.topology),
+                             .shard_replica_count = state.topology.shards().empty() ? -1 : INT_MAX};
+  for (int index = 0; index < state.topology.shards_size(); ++index) {
+    tolerance.shard_replica_count = std::min(tolerance.shard_replica_count, count_readable_replicas(state, index) - 1);
   }
   return tolerance;
 }
 
-std::vector<std::string> list_problems(const ClusterState& state) {
-  std::vector<std::string> problems;
-  const std::optional<std::string> leader = find_leader(state);
-  const FailureTolerance tolerance = get_failure_tolerance(state);
-  if (!leader) {
-    std::set<std::string> obstacles;
-    for (const auto& [address, node] : state.nodes) {
-      if (node && !node->election_obstacle().empty()) obstacles.insert(node->election_obstacle());
-    }
-    problems.emplace_back(tolerance.node_count < 0 ? "no node replied" : "there is no leader");
-    for (const std::string& obstacle : obstacles) problems.push_back("election: " + obstacle);
-  } else if (const std::string& reason = state.nodes.at(*leader)->throttle_reason(); !reason.empty()) {
-    problems.push_back("commits are throttled: " + reason);
-  }
+std::vector<Problem> find_problems(const ClusterState& state) {
+  std::vector<Problem> problems;
+  add_leader_problems(state, problems);
   if (is_restore_incomplete(state.topology.restore())) {
-    problems.push_back(make_restore_refusal(state.topology.restore()).message);
+    problems.push_back({ProblemKind::incomplete_restore, "", make_restore_refusal(state.topology.restore()).message});
   }
-  if (state.topology.index() != 0) {
-    if (tolerance.log_replica_count < 0)
-      problems.push_back(describe_missing_quorum(state, -tolerance.log_replica_count));
-    if (tolerance.shard_replica_count < 0) problems.push_back(describe_unreadable_shards(state));
+  const std::optional<Error> refusal = find_table_refusal(state);
+  if (refusal) {
+    problems.push_back({ProblemKind::unobservable, "",
+                        fmt::format("the state of the table servers is unknown{}: {}",
+                                    refusal->code == ErrorCode::permission_denied ? " without the admin role" : "",
+                                    refusal->message)});
+  } else if (state.topology.index() != 0) {
+    add_replication_problems(state, problems);
   } else if (!state.cluster_id.empty()) {
-    problems.emplace_back("no table server that replied holds a log. For a new cluster, run `tillerkv init`");
+    problems.push_back({ProblemKind::no_log_quorum, "",
+                        "no table server that replied holds a log. For a new cluster, run `tillerkv init`"});
   }
   for (const auto& [name, table] : state.tables) {
-    add_table_problems(name, table, contains_name(state.topology.log_members(), name), problems);
+    if (!refusal || !is_refusal(table.log.error())) add_table_problems(state, table, {"table", name, problems});
   }
+  const bool has_leader = find_leader(state) || is_leader_reached(state);
   for (const auto& [address, node] : state.nodes) {
+    const ServerProblems output{"node", address, problems};
     if (!node) {
-      problems.push_back(fmt::format("node {} is unreachable: {}", address, node.error().message));
-    } else if (leader && node->leader_address().empty()) {
-      problems.push_back(fmt::format("node {} does not reach the leader", address));
+      output.add_query_failure(node.error());
+    } else if (has_leader && node->leader_address().empty()) {
+      output.add_problem(ProblemKind::failing, "does not reach the leader");
     }
   }
   return problems;
+}
+
+std::vector<std::string> list_problems(const ClusterState& state) {
+  std::vector<std::string> descriptions;
+  for (Problem& problem : find_problems(state)) descriptions.push_back(std::move(problem.description));
+  return descriptions;
 }
 
 }  // namespace tillerkv::cli

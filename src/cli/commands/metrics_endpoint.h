@@ -2,6 +2,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/admin/health_observer.h"
+#include "cli/commands/server.h"
 #include "monitoring/monitor.h"
 
 namespace tillerkv {
@@ -15,16 +17,19 @@ namespace tillerkv::cli {
 class MetricsEndpoint {
  public:
   static void add_option(CLI::App& command, std::string& address);
+  // Returns the HOST:PORT that a value of the option stands for.
+  static std::string get_listen_address(const std::string& value);
 
-  // Both do nothing if `address` is empty.
-  Result<void> serve_node(const std::string& address, NodeServer& server);
-  Result<void> serve_table(const std::string& address, TableServer& server, const std::string& server_name);
+  // Both do nothing without a metrics address.
+  Result<void> serve_node(const ServerArguments& arguments, NodeServer& server);
+  Result<void> serve_table(const ServerArguments& arguments, TableServer& server, const std::string& server_name);
 
  private:
-  Result<void> start_server(const std::string& address);
+  Result<void> start_server(const ServerArguments& arguments, ObservedServer server);
 
   Monitor monitor_{std::chrono::steady_clock::now};
   std::unique_ptr<HttpServer> http_server_;
+  std::unique_ptr<HealthObserver> observer_;
 };
 
 }  // namespace tillerkv::cli

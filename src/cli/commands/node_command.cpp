@@ -47,7 +47,7 @@ Result<ExitCode> run_node(const CLI::App& command, NodeArguments arguments, bool
   arguments.options.table_addresses = arguments.server.table_addresses;
   NodeServer server(**host, arguments.options);
   MetricsEndpoint metrics;
-  RETURN_IF_ERROR(metrics.serve_node(arguments.server.metrics_address, server));
+  RETURN_IF_ERROR(metrics.serve_node(arguments.server, server));
 
   serve_until_signal(**host, "node", *address, is_json);
   std::promise<void> completion;

@@ -56,16 +56,22 @@ void add_server_options(CLI::App& command, ServerArguments& arguments, Duration&
   command.add_flag("--verbose", arguments.is_verbose, "Also log debug messages");
 }
 
+const std::string& get_advertised_address(const ServerArguments& arguments) {
+  return arguments.advertised_address.empty() ? arguments.listen_address : arguments.advertised_address;
+}
+
 Result<std::string> prepare_server(const ServerArguments& arguments) {
   prepare_process();
   set_log_level(arguments.is_verbose ? LogLevel::debug : LogLevel::info);
   std::set_terminate(abort_on_exception);
-  const std::string& text =
-      arguments.advertised_address.empty() ? arguments.listen_address : arguments.advertised_address;
+  const std::string& text = get_advertised_address(arguments);
   const Result<Address> address = parse_address(text);
   if (!address) return std::unexpected(address.error());
   if (address->host == "0.0.0.0" || address->host == "::" || address->port == 0) {
     return make_error(ErrorCode::invalid_argument, "other processes cannot connect to {}: set --advertise", text);
+  }
+  if (!arguments.metrics_address.empty()) {
+    RETURN_IF_ERROR(parse_address(MetricsEndpoint::get_listen_address(arguments.metrics_address)));
   }
   RETURN_IF_ERROR(Connector::validate_options(get_host_options(arguments)));
   if (const Result<void> started = start_memory_holder(); !started) {

@@ -22,6 +22,7 @@ struct ServerArguments {
 };
 
 void add_server_options(CLI::App& command, ServerArguments& arguments, Duration& lease_duration);
+const std::string& get_advertised_address(const ServerArguments& arguments);
 // Prepares the process and its logging, and returns the address at which other processes reach the server.
 Result<std::string> prepare_server(const ServerArguments& arguments);
 // Requires prepare_server.

@@ -15,7 +15,10 @@ struct StatusArguments {
 };
 
 Json describe_node(const std::string& address, const Result<proto::NodeStatus>& node) {
-  if (!node) return {{"address", address}, {"is_reachable", false}, {"role", "unreachable"}};
+  if (!node) {
+    const bool is_refused = is_refusal(node.error());
+    return {{"address", address}, {"is_reachable", is_refused}, {"role", is_refused ? "unknown" : "unreachable"}};
+  }
   return {{"address", address},
           {"is_reachable", true},
           {"role", node->role()},
@@ -26,22 +29,25 @@ Json describe_node(const std::string& address, const Result<proto::NodeStatus>& 
           {"counters", std::map(node->counters().begin(), node->counters().end())}};
 }
 
-std::string_view get_table_state_name(const TableState& table, bool is_log_member, bool is_draining) {
-  if (!table.log) return "unreachable";
-  if (table.log->has_disk_error() || !table.shard || table.shard->has_error()) return "failing";
-  if (is_log_member && !table.log->is_verified()) return "unverified";
-  if (table.log->lag_ms() >= kMaxLogLagMs) return "lagging";
-  return is_draining ? "draining" : "serving";
+std::string_view get_table_state_name(const std::string& name, const std::vector<Problem>& problems, bool is_draining) {
+  std::optional<ProblemKind> kind;
+  for (const Problem& problem : problems) {
+    if (problem.server == name) kind = std::min(kind.value_or(problem.kind), problem.kind);
+  }
+  if (is_draining && (!kind || *kind > ProblemKind::lagging)) return "draining";
+  return kind ? get_kind_name(*kind) : "serving";
 }
 
-Json describe_table(const std::string& name, const TableState& table, const proto::Topology& topology) {
+Json describe_table(const std::string& name, const TableState& table, const proto::Topology& topology,
+                    const std::vector<Problem>& problems) {
   const proto::Server* server = find_server(topology, name);
   const bool is_log_member = contains_name(topology.log_members(), name);
   const auto& shards = topology.shards();
+  const bool is_refused = !table.log && is_refusal(table.log.error());
   Json json{{"name", name},
             {"address", table.address},
-            {"is_reachable", table.log.has_value()},
-            {"state", get_table_state_name(table, is_log_member, server && server->is_draining())},
+            {"is_reachable", table.log || is_refused},
+            {"state", is_refused ? "unknown" : get_table_state_name(name, problems, server && server->is_draining())},
             {"log_role", is_log_member ? "member" : (topology.log_learner() == name ? "learner" : "none")},
             {"shard_count",
              std::ranges::count_if(shards, [&](auto& shard) { return contains_name(shard.replicas(), name); })},
@@ -72,25 +78,37 @@ Json describe_table(const std::string& name, const TableState& table, const prot
 
 Json describe_cluster(const ClusterState& state, bool shows_hot_keys) {
   const FailureTolerance tolerance = get_failure_tolerance(state);
+  const std::vector<Problem> problems = find_problems(state);
+  const bool are_replicas_known = !find_table_refusal(state);
   Json json{{"cluster_id", state.cluster_id},
+            {"is_healthy", problems.empty()},
             {"leader", nullptr},
             {"standbys", Json::array()},
             {"committed_version", 0},
             {"shard_count", state.topology.shards_size()},
             {"tolerated_failures",
              {{"nodes", tolerance.node_count},
-              {"log_replicas", tolerance.log_replica_count},
-              {"shard_replicas", tolerance.shard_replica_count}}},
-            {"problems", list_problems(state)},
+              {"log_replicas", are_replicas_known ? Json(tolerance.log_replica_count) : Json()},
+              {"shard_replicas", are_replicas_known ? Json(tolerance.shard_replica_count) : Json()}}},
+            {"problems", Json::array()},
             {"nodes", Json::array()},
             {"tables", Json::array()}};
+  for (const Problem& problem : problems) json["problems"].push_back(problem.description);
   Version version = 0;
   for (const auto& [address, node] : state.nodes) {
     json["nodes"].push_back(describe_node(address, node));
-    if (node) version = std::max(version, node->known_point().version());
+    if (!node) continue;
+    version = std::max(version, node->known_point().version());
+    // A leader that refuses this caller is known from the nodes that reach it.
+    const auto leader = state.nodes.find(node->leader_address());
+    if (leader != state.nodes.end() && !leader->second && is_refusal(leader->second.error())) {
+      json["leader"] = {{"address", leader->first}, {"epoch", node->epoch()}};
+    }
   }
   for (const auto& [name, table] : state.tables) {
-    json["tables"].push_back(describe_table(name, table, state.topology));
+    // Scripts take an entry as the sign that a new server has joined.
+    if (state.topology.index() != 0 && !find_server(state.topology, name) && !table.is_requested) continue;
+    json["tables"].push_back(describe_table(name, table, state.topology, problems));
     if (table.shard) version = std::max(version, table.shard->applied_point().version());
   }
   json["committed_version"] = version;
@@ -110,6 +128,7 @@ Json describe_cluster(const ClusterState& state, bool shows_hot_keys) {
 }
 
 std::string format_cell(const Json& value) {
+  if (value.is_null()) return "unknown";
   return escape_bytes(value.is_string() ? value.get<std::string>() : value.dump());
 }
 
@@ -136,7 +155,7 @@ std::string format_status(const Json& status) {
       format_cell(status["cluster_id"]),
       leader.is_null() ? "none" : fmt::format("{} (epoch {})", format_cell(leader["address"]), leader["epoch"].dump()),
       status["committed_version"].dump(), status["shard_count"].dump(), tolerance["nodes"].dump(),
-      tolerance["log_replicas"].dump(), tolerance["shard_replicas"].dump());
+      format_cell(tolerance["log_replicas"]), format_cell(tolerance["shard_replicas"]));
   text += format_columns(status["nodes"], {"address", "role", "epoch", "committed_version"});
   text += format_columns(status["tables"], {"name", "address", "state", "log_role", "last_index", "applied_version",
                                             "shard_count", "copying_shard_count", "copied_bytes", "disk_bytes"});

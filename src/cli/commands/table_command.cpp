@@ -125,7 +125,7 @@ Result<ExitCode> run_table(const CLI::App& command, TableArguments arguments, bo
   claim_rows();
   if (!claim && claim.error().code == ErrorCode::wrong_cluster) return std::unexpected(claim.error());
   MetricsEndpoint metrics;
-  RETURN_IF_ERROR(metrics.serve_table(arguments.server.metrics_address, **server, options.name));
+  RETURN_IF_ERROR(metrics.serve_table(arguments.server, **server, options.name));
 
   serve_until_signal(**host, "table", *address, is_json);
   (*host)->stop();

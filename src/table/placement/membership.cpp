@@ -53,12 +53,23 @@ void start_log_replacement(const std::string& outgoing, const std::string& learn
   next.set_log_learner(learner);
 }
 
+// Starts only if the log can reach kMinLogReplicaCount: two members tolerate no more failures than one.
+void start_log_growth(const ClusterView& view, proto::Topology& next) {
+  const proto::Topology& topology = *view.topology;
+  if (topology.log_members_size() >= kMinLogReplicaCount) return;
+  const auto eligible_count = std::ranges::count_if(
+      topology.servers(), [&](const proto::Server& server) { return view.is_eligible(server.name()); });
+  if (eligible_count < kMinLogReplicaCount) return;
+  next.set_log_learner(choose_log_learner(view));
+  LOG_INFO("adding {} to the log, which has {} member(s)", next.log_learner(), topology.log_members_size());
+}
+
 void start_automatic_replacement(const ClusterView& view, proto::Topology& next) {
   const std::string* outgoing = nullptr;
   for (const std::string& name : view.topology->log_members()) {
     if (is_log_leaving(view, name) && (!outgoing || view.is_dead(name))) outgoing = &name;
   }
-  if (!outgoing) return;
+  if (!outgoing) return start_log_growth(view, next);
   if (const std::string learner = choose_log_learner(view); !learner.empty()) {
     count_probe(view.is_dead(*outgoing) ? "log_member_replaced_when_dead" : "log_member_replaced_for_drain");
     start_log_replacement(*outgoing, learner, next);

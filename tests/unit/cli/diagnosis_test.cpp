@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "cli/admin/health_observer.h"
 #include "protocol/topology.h"
 
 namespace tillerkv::cli {
@@ -56,8 +57,9 @@ TEST(DiagnosisTest, DoesNotCountLaggingLogReplica) {
 
 TEST(DiagnosisTest, ReportsShardReplicaThatCatchesUp) {
   ClusterState state = make_healthy_state();
-  state.tables["b"].shard->mutable_announced_point()->set_index(kMaxApplyLagRecords + 1);
+  state.tables["b"].are_rows_behind = true;
   EXPECT_THAT(list_problems(state), testing::ElementsAre(HasSubstr("table b serves no current reads")));
+  EXPECT_EQ(get_failure_tolerance(state).shard_replica_count, 1);
 }
 
 TEST(DiagnosisTest, SuggestsTrustingIntactDiskWithoutQuorum) {
@@ -73,12 +75,72 @@ TEST(DiagnosisTest, CountsReplicaWithFullDiskAsReadableWhileItIsCurrent) {
   ClusterState state = make_healthy_state();
   for (auto& [name, table] : state.tables) {
     table.shard->mutable_error()->set_code(static_cast<std::uint32_t>(ErrorCode::out_of_space));
-    table.shard->mutable_announced_point()->set_version(7);
+    table.are_rows_behind = true;
   }
   EXPECT_THAT(list_problems(state), Contains(AllOf(HasSubstr("no readable replica"), HasSubstr("on a, b, c"))));
-  state.tables["b"].shard->mutable_applied_point()->set_version(7);
+  state.tables["b"].are_rows_behind = false;
   EXPECT_THAT(list_problems(state), testing::Each(HasSubstr("out_of_space")));
   EXPECT_EQ(get_failure_tolerance(state).shard_replica_count, 0);
+}
+
+std::vector<std::string> get_unready_reasons(const ClusterState& state, const std::string& table_name) {
+  return create_health_report(state, {table_name + ":1", table_name}).unready_reasons;
+}
+
+TEST(DiagnosisTest, LaggingLogIsUnreadyAndCountsInNoQuorum) {
+  ClusterState state = make_healthy_state();
+  state.tables["b"].is_log_behind = true;
+  EXPECT_THAT(get_unready_reasons(state, "a"), testing::IsEmpty());
+  EXPECT_THAT(get_unready_reasons(state, "b"), testing::ElementsAre(HasSubstr("lagging log")));
+  EXPECT_THAT(create_health_report(state, {"b:1", "b"}).metrics, HasSubstr("tillerkv_log_counts_in_quorum 0\n"));
+}
+
+TEST(DiagnosisTest, UnverifiedLogIsUnreadyOnlyOnMember) {
+  ClusterState state = make_healthy_state();
+  state.tables["c"].log->set_is_verified(false);
+  state.tables["d"] = state.tables["c"];
+  EXPECT_THAT(get_unready_reasons(state, "c"), testing::ElementsAre(HasSubstr("unverified")));
+  EXPECT_THAT(get_unready_reasons(state, "d"), testing::ElementsAre(HasSubstr("has not joined")));
+  state.topology.add_servers()->set_name("d");
+  EXPECT_THAT(get_unready_reasons(state, "d"), testing::IsEmpty());
+}
+
+TEST(DiagnosisTest, ReportsCopyUntilItIsCompleteAndDurable) {
+  ClusterState state = make_healthy_state();
+  state.tables["b"].shard->set_copied_bytes(1);
+  proto::ShardReport& report = *state.tables["b"].shard->mutable_shards(0);
+  report.set_readable_from(0);
+  EXPECT_THAT(list_problems(state), testing::ElementsAre(HasSubstr("table b is copying 1")));
+  report.set_readable_from(1);
+  EXPECT_THAT(list_problems(state), testing::ElementsAre(HasSubstr("table b has not yet flushed")));
+  report.set_is_durable(true);
+  EXPECT_THAT(list_problems(state), testing::IsEmpty());
+}
+
+TEST(DiagnosisTest, CountsReplicaOnlyIfItHoldsWholeShard) {
+  ClusterState state = make_healthy_state();
+  proto::ShardStatus& status = *state.tables["b"].shard;
+  const proto::ShardReport whole_report = status.shards(0);
+  status.mutable_shards(0)->set_end("m");
+  EXPECT_EQ(get_failure_tolerance(state).shard_replica_count, 1);
+  (*status.add_shards() = whole_report).set_begin("m");
+  EXPECT_EQ(get_failure_tolerance(state).shard_replica_count, 2);
+}
+
+TEST(DiagnosisTest, ReportsFewerReplicasThanServersPermit) {
+  ClusterState state = make_healthy_state();
+  state.topology.mutable_log_members()->DeleteSubrange(1, 2);
+  state.topology.mutable_shards(0)->mutable_replicas()->RemoveLast();
+  EXPECT_THAT(list_problems(state),
+              testing::ElementsAre(HasSubstr("the log has 1 of 3 replicas"), HasSubstr("fewer than 3 replicas")));
+}
+
+TEST(DiagnosisTest, DoesNotDenyLeaderThatRefusesQuery) {
+  ClusterState state = make_healthy_state();
+  (state.nodes["node:2"] = state.nodes["node:1"])->set_role("standby");
+  state.nodes["node:1"] = make_error(ErrorCode::overloaded, "connection limit");
+  EXPECT_THAT(list_problems(state), testing::ElementsAre(HasSubstr("node node:1 refuses the query")));
+  EXPECT_EQ(get_failure_tolerance(state).node_count, 1);
 }
 
 TEST(DiagnosisTest, IgnoresDeposedLeader) {

@@ -320,6 +320,17 @@ TEST(MembershipTest, RefusesToCancelFinishedDrain) {
   }
 }
 
+TEST(MembershipTest, SingleLogMemberGrowsToThreeOnceThreeServersWork) {
+  ModelCluster cluster(4, /*log_member_count=*/1);
+  cluster.servers["t2"].outage_duration = cluster.servers["t3"].outage_duration = 10s;
+  cluster.run_until_stable();
+  EXPECT_THAT(cluster.topology.log_members(), ElementsAre("t0"));
+  cluster.servers["t2"].outage_duration = cluster.servers["t3"].outage_duration = 0s;
+  cluster.run_until_stable();
+  EXPECT_EQ(cluster.topology.log_members_size(), 3);
+  EXPECT_EQ(cluster.topology.log_learner(), "");
+}
+
 TEST(MembershipTest, RefusesUnsafeDrain) {
   EXPECT_EQ(ModelCluster(3).drain_server("t0").error().code, ErrorCode::invalid_argument);
   EXPECT_EQ(ModelCluster(5, 5).drain_server("t4").error().code, ErrorCode::invalid_argument);

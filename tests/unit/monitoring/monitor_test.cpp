@@ -12,25 +12,28 @@ using testing::HasSubstr;
 
 TEST(MonitorTest, AnswersFromLastSampleWhileLoopIsStalled) {
   Instant now;
-  std::vector<std::function<void(Monitor::ReportFactory)>> polls;
+  std::vector<std::function<void(Monitor::MetricFormatter)>> polls;
   Monitor monitor([&] { return now; });
   monitor.add_source("node", [&](auto store_sample) { polls.push_back(std::move(store_sample)); });
   monitor.poll_sources();
   EXPECT_EQ(monitor.handle_request("/health/ready").status, 503);
-  polls.back()([] { return Report{"tillerkv_example 1\n"}; });
+  polls.back()([] { return "tillerkv_example 1\n"; });
+  monitor.set_health_report({});
   EXPECT_EQ(monitor.handle_request("/health/ready").status, 200);
 
   monitor.poll_sources();
   now += Monitor::kUnreadyDelay;
   monitor.poll_sources();
   EXPECT_EQ(polls.size(), 2);
-  EXPECT_THAT(monitor.handle_request("/metrics").body, HasSubstr("{loop=\"node\"} 2\ntillerkv_example 1\n"));
+  EXPECT_THAT(monitor.handle_request("/metrics").body,
+              testing::AllOf(HasSubstr("{loop=\"node\"} 2\n"), HasSubstr("tillerkv_example 1\n")));
   EXPECT_EQ(monitor.handle_request("/health/ready").status, 503);
   EXPECT_EQ(monitor.handle_request("/health/live").status, 200);
   now += Monitor::kNotLiveDelay;
   EXPECT_EQ(monitor.handle_request("/health/live").status, 503);
 
   polls.back()(nullptr);
+  monitor.set_health_report({});
   EXPECT_EQ(monitor.handle_request("/health/ready").status, 200);
 }
 
@@ -49,23 +52,17 @@ TEST(MonitorTest, HistogramBucketsAreCumulativeAndIncludeTheirLimit) {
   }
 }
 
-TEST(MonitorTest, LaggingLogIsUnreadyAndCountsInNoQuorum) {
-  proto::LogStatus status;
-  status.mutable_topology()->add_log_members("a");
-  status.set_is_verified(true);
-  EXPECT_EQ(create_log_report(status, "a").unready_reason, "");
-  status.set_lag_ms(2500);
-  const auto [metrics, unready_reason] = create_log_report(status, "a");
-  EXPECT_THAT(unready_reason, HasSubstr("2500 ms behind"));
-  EXPECT_THAT(metrics, HasSubstr("tillerkv_log_lag_seconds 2.5\n"));
-  EXPECT_THAT(metrics, HasSubstr("tillerkv_log_counts_in_quorum 0\n"));
-}
-
-TEST(MonitorTest, UnverifiedLogIsUnreadyOnlyOnMember) {
-  proto::LogStatus status;
-  status.mutable_topology()->add_log_members("a");
-  EXPECT_THAT(create_log_report(status, "a").unready_reason, HasSubstr("unverified"));
-  EXPECT_EQ(create_log_report(status, "b").unready_reason, "");
+TEST(MonitorTest, IsUnreadyWithProblemOrWithoutCurrentReport) {
+  Instant now;
+  Monitor monitor([&] { return now; });
+  monitor.set_health_report({.unready_reasons = {"first\n", "second"}});
+  EXPECT_EQ(monitor.handle_request("/health/ready").body, "first\\x0a\nsecond\n");
+  monitor.set_health_report({.metrics = "tillerkv_example 1\n"});
+  EXPECT_THAT(monitor.handle_request("/metrics").body, HasSubstr("tillerkv_ready 1\ntillerkv_example 1\n"));
+  now += Monitor::kMaxReportAge;
+  EXPECT_EQ(monitor.handle_request("/health/ready").status, 503);
+  EXPECT_THAT(monitor.handle_request("/metrics").body, testing::EndsWith("tillerkv_ready 0\n"));
+  EXPECT_EQ(monitor.handle_request("/health/live").status, 200);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "monitoring/report.h"
+#include "monitoring/server_metrics.h"
 
 #include <map>
 
@@ -8,8 +8,6 @@
 
 namespace tillerkv {
 namespace {
-
-constexpr std::uint64_t kStalledSyncMs = 1000;
 
 std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
@@ -48,7 +46,7 @@ void add_topology_metrics(const proto::Topology& topology, MetricWriter& writer)
 
 }  // namespace
 
-Report create_node_report(const proto::NodeStatus& status) {
+std::string format_node_metrics(const proto::NodeStatus& status) {
   MetricWriter writer;
   for (const std::string_view role : {"leader", "recovering", "standby", "follower"}) {
     writer.add_value("node_role", "1 for the node's role.", status.role() == role, fmt::format("role=\"{}\"", role));
@@ -65,35 +63,15 @@ Report create_node_report(const proto::NodeStatus& status) {
   }
   add_node_counters(status, writer);
   if (status.has_topology()) add_topology_metrics(status.topology(), writer);
-
-  Report report{writer.get_text()};
-  if (is_restore_incomplete(status.topology().restore())) {
-    report.unready_reason = make_restore_refusal(status.topology().restore()).message;
-  } else if (status.leader_address().empty()) {
-    report.unready_reason = "the node reaches no leader";
-    if (!status.election_obstacle().empty()) report.unready_reason += ": " + status.election_obstacle();
-  }
-  return report;
+  return writer.get_text();
 }
 
-Report create_log_report(const proto::LogStatus& status, const std::string& server_name) {
+std::string format_log_metrics(const proto::LogStatus& status, const std::string& server_name) {
   const bool is_member = contains_name(status.topology().log_members(), server_name);
-  std::string problem;
-  if (status.has_disk_error()) {
-    problem = "the log cannot be written: " + status.disk_error().message();
-  } else if (status.sync_pending_ms() >= kStalledSyncMs) {
-    problem = fmt::format("a log sync has been pending for {} ms", status.sync_pending_ms());
-  } else if (is_member && !status.is_verified()) {
-    problem = "the log replica is unverified";
-  } else if (status.lag_ms() >= kMaxLogLagMs) {
-    problem = fmt::format("the log replica is {} ms behind the committed log", status.lag_ms());
-  }
   MetricWriter writer;
   writer.add_value("log_member", "1 if the replica's log names it as a member.", is_member);
   writer.add_value("log_verified", "1 if the log is known to hold all that it acknowledged.", status.is_verified());
   writer.add_value("log_lost_state", "1 if the disk is known to be empty, old or damaged.", status.has_lost_state());
-  writer.add_value("log_counts_in_quorum", "1 for a verified, current member whose disk works.",
-                   is_member && problem.empty());
   writer.add_value("log_disk_error", "1 while a log write fails.", status.has_disk_error());
   writer.add_value("log_promised_epoch", "The highest epoch that the replica granted.", status.promised_epoch());
   writer.add_value("log_base_index", "The last trimmed record.", status.base_index());
@@ -105,10 +83,10 @@ Report create_log_report(const proto::LogStatus& status, const std::string& serv
                    static_cast<double>(status.lag_ms()) / 1000);
   writer.add_histogram("log_sync_seconds", "For each sync, the time from its oldest write until it is durable.",
                        status.sync_latency());
-  return {writer.get_text(), problem};
+  return writer.get_text();
 }
 
-Report create_shard_report(const proto::ShardStatus& status) {
+std::string format_shard_metrics(const proto::ShardStatus& status) {
   const proto::CommitPoint& applied = status.applied_point();
   const std::uint64_t lag_records = subtract_saturating(status.announced_point().index(), applied.index());
   const auto missing_count = std::ranges::count(status.shards(), 0, &proto::ShardReport::readable_from);
@@ -127,18 +105,7 @@ Report create_shard_report(const proto::ShardStatus& status) {
   writer.add_value("shard_missing", "Assigned shards that are not yet completely copied.", missing_count);
   writer.add_value("shard_copied_bytes_total", "Bytes copied from other replicas.", status.copied_bytes());
   writer.add_value("shard_disk_bytes", "Size of the row store.", status.disk_bytes());
-
-  Report report{writer.get_text()};
-  if (status.has_error()) {
-    report.unready_reason = "records cannot be applied: " + status.error().message();
-  } else if (status.topology_index() == 0 || status.announced_point().index() == 0) {
-    report.unready_reason = "the shard replica does not follow the log yet";
-  } else if (missing_count > 0) {
-    report.unready_reason = fmt::format("{} of {} shards are being copied", missing_count, status.shards_size());
-  } else if (lag_records > kMaxApplyLagRecords) {
-    report.unready_reason = fmt::format("the shard replica is {} records behind the log", lag_records);
-  }
-  return report;
+  return writer.get_text();
 }
 
 }  // namespace tillerkv

@@ -1,0 +1,74 @@
+#include "cli/admin/health_observer.h"
+
+#include <condition_variable>
+
+#include "cli/admin/diagnosis.h"
+#include "monitoring/metric_writer.h"
+#include "protocol/topology.h"
+
+namespace tillerkv::cli {
+namespace {
+
+constexpr Duration kQueryTimeout = 1s;
+constexpr Duration kObservationInterval = 1s;
+
+std::string format_health_metrics(const ClusterState& state, const std::vector<Problem>& problems,
+                                  const ObservedServer& server) {
+  MetricWriter writer;
+  for (std::size_t index = 0; index < kProblemKindNames.size(); ++index) {
+    writer.add_value("health_problems", "Problems of the cluster that this server sees, as `status` lists them.",
+                     std::ranges::count(problems, static_cast<ProblemKind>(index), &Problem::kind),
+                     fmt::format("kind=\"{}\"", kProblemKindNames.at(index)));
+  }
+  if (state.topology.index() != 0) {
+    const FailureTolerance tolerance = get_failure_tolerance(state);
+    writer.add_value("health_tolerated_log_failures", "Log replicas that can fail; negative without a quorum.",
+                     tolerance.log_replica_count);
+    writer.add_value("health_tolerated_shard_failures", "Replicas of any shard that can fail; -1 if one is unreadable.",
+                     tolerance.shard_replica_count);
+  }
+  if (!server.table_name.empty()) {
+    writer.add_value("log_counts_in_quorum", "1 for a verified, current member whose disk works.",
+                     counts_in_quorum(state, server.table_name));
+  }
+  return writer.get_text();
+}
+
+}  // namespace
+
+HealthReport create_health_report(const ClusterState& state, const ObservedServer& server) {
+  const std::vector<Problem> problems = find_problems(state);
+  HealthReport report{.metrics = format_health_metrics(state, problems, server)};
+  for (const Problem& problem : problems) {
+    const bool is_own =
+        problem.server == server.address || (!problem.server.empty() && problem.server == server.table_name);
+    if (is_own || is_outage(problem.kind)) report.unready_reasons.push_back(problem.description);
+  }
+  if (report.unready_reasons.empty() && !server.table_name.empty() && !find_server(state.topology, server.table_name)) {
+    report.unready_reasons.push_back(fmt::format("table {} is not in the cluster's topology", server.table_name));
+  }
+  return report;
+}
+
+HealthObserver::HealthObserver(std::string cluster_id, ObservedServer server, std::vector<std::string> table_addresses,
+                               Monitor& monitor)
+    : queries_(std::move(cluster_id), kQueryTimeout) {
+  StateRequest request{.discovers_nodes = false};
+  if (server.table_name.empty()) {
+    request.node_addresses = {server.address};
+  } else {
+    request.table_addresses = {server.address};
+    request.seed_addresses = std::move(table_addresses);
+  }
+  thread_ = std::jthread([this, request, server = std::move(server), &monitor](const std::stop_token& stop_token) {
+    ::pthread_setname_np(::pthread_self(), "health");
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    for (std::condition_variable_any condition; !stop_token.stop_requested();) {
+      monitor.set_health_report(create_health_report(collect_cluster_state(queries_, request), server));
+      condition.wait_for(lock, stop_token, kObservationInterval, [] { return false; });
+    }
+  });
+}
+
+}  // namespace tillerkv::cli
