@@ -62,16 +62,6 @@ void ClientCore::post_final_task(Task task) {
   loop_.post(std::move(task));
 }
 
-void ClientCore::add_pin(Version version, bool is_urgent) {
-  const bool is_oldest = pinned_versions_.insert(version) == pinned_versions_.begin();
-  if (is_oldest) dispatcher_->set_pinned_version(version, is_urgent);
-}
-
-void ClientCore::remove_pin(Version version) {
-  pinned_versions_.erase(pinned_versions_.find(version));
-  dispatcher_->set_pinned_version(pinned_versions_.empty() ? 0 : *pinned_versions_.begin(), /*is_urgent=*/false);
-}
-
 void ClientCore::close() {
   if (std::exchange(is_closed_, true)) return;
   {

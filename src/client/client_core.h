@@ -4,7 +4,6 @@
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <set>
 
 #include "client/connection/request_dispatcher.h"
 #include "client/error_classes.h"
@@ -71,8 +70,8 @@ class ClientCore {
   HotKeyQueues& get_hot_keys() { return *hot_keys_; }
   WatchSet& get_watches() { return *watches_; }
   // `is_urgent`: the version may be about to expire.
-  void add_pin(Version version, bool is_urgent);
-  void remove_pin(Version version);
+  void add_pin(Version version, bool is_urgent) { dispatcher_->get_pins().add_pin(version, is_urgent); }
+  void remove_pin(Version version) { dispatcher_->get_pins().remove_pin(version); }
   // Ends all operations. The caller must hold a reference to the core.
   void close();
 
@@ -88,7 +87,6 @@ class ClientCore {
   std::optional<RequestDispatcher> dispatcher_;
   std::optional<ClientIdPool> client_ids_;
   std::optional<HotKeyQueues> hot_keys_;
-  std::multiset<Version> pinned_versions_;
 };
 
 // What the copies of a Database share. Its destruction closes the core.

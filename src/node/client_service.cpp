@@ -1,6 +1,7 @@
 #include "node/client_service.h"
 
 #include "common/test_hooks.h"
+#include "protocol/pins.h"
 #include "protocol/restore_state.h"
 #include "protocol/validation.h"
 
@@ -52,7 +53,8 @@ Result<void> ClientService::handle_message(ChannelId id, Channel& channel, proto
       watches_.handle_request(id, message.watch_request());
       return {};
     case proto::Message::kPinRequest:
-      store_.pin_version(message.pin_request().version());
+      if (std::cmp_greater(message.pin_request().versions_size(), kMaxPinsPerClient)) return reject_message(message);
+      for (const Version version : message.pin_request().versions()) store_.pin_version(version);
       return {};
     case proto::Message::kNodeStatusRequest:
       collect_status_([this, id, request_id = message.node_status_request().id(),

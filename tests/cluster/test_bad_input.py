@@ -181,7 +181,7 @@ def test_invalid_read_is_rejected(cluster, service):
 def test_extreme_client_fields_affect_only_their_request(cluster):
     connection = open_channel(cluster, "client")
     for version, epoch, index in itertools.product(EXTREME_VALUES[2:], EXTREME_VALUES, EXTREME_VALUES[2:]):
-        connection.send_message(pin_request={"version": version})
+        connection.send_message(pin_request={"versions": [version]})
         point = {"version": version, "epoch": epoch, "index": index}
         connection.send_message(read_request={"known_point": point, "keys": pack_strings(b"k"), "timeout_ms": 10})
         reply = connection.receive_body("read_reply")

@@ -21,7 +21,6 @@ constexpr Duration kMaxReplyMargin = 250ms;
 constexpr Duration kExpiryGranularity = 5ms;
 constexpr Duration kMinResendDelay = 2ms;
 constexpr std::uint32_t kMaxResendDoublings = 7;
-constexpr Duration kPinInterval = 10s;
 // The interval between scans for late requests grows with their number, which bounds the share of CPU time.
 constexpr Duration kDelayScanInterval = 50ms;
 constexpr Duration kDelayScanIntervalPerRequest = 2us;
@@ -42,7 +41,7 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, const std::weak_ptr<void>&
                           ++counters_.connection_count;
                           selector_.handle_activation();
                           hedge_.handle_activation();
-                          send_pin();
+                          pins_.send_pins();
                           send_queued_requests();
                         },
                     .handle_reply = std::bind_front(&RequestDispatcher::handle_reply, this),
@@ -54,7 +53,6 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, const std::weak_ptr<void>&
               .handle_open = [this] { send_hedges(); }}),
       expiry_timer_(loop.create_timer([this] { expire_requests(); })),
       send_timer_(loop.create_timer([this] { send_queued_requests(); })),
-      pin_timer_(loop.create_timer([this] { send_pin(); })),
       delay_timer_(loop.create_timer([this] { report_late_requests(); })) {}
 
 template <typename Predicate>
@@ -89,13 +87,6 @@ void RequestDispatcher::submit_request(proto::Message message, Instant deadline,
   enqueue_request(last_id_);
 }
 
-void RequestDispatcher::set_pinned_version(Version version, bool is_urgent) {
-  pinned_version_ = version;
-  if (is_closed_ || version == 0) return;
-  if (is_urgent) return send_pin();
-  if (!pin_timer_->is_pending()) pin_timer_->start(kPinInterval);
-}
-
 void RequestDispatcher::close() {
   is_closed_ = true;
   connections_.close();
@@ -104,7 +95,7 @@ void RequestDispatcher::close() {
   delay_timer_.reset();
   expiry_timer_.reset();
   send_timer_.reset();
-  pin_timer_.reset();
+  pins_.close();
   fail_requests(make_closed_error());
 }
 
@@ -167,15 +158,6 @@ void RequestDispatcher::send_hedges() {
 
 void RequestDispatcher::send_hedge(const Request& request) {
   if (hedge_.send_copy(request.message)) ++counters_.resend_count;
-}
-
-void RequestDispatcher::send_pin() {
-  if (pinned_version_ == 0) return;
-  pin_timer_->start(kPinInterval);
-  if (connections_.get_active_id() == 0) return;
-  proto::Message message;
-  message.mutable_pin_request()->set_version(pinned_version_);
-  connections_.send_message(connections_.get_active_id(), message);
 }
 
 Result<void> RequestDispatcher::handle_reply(ConnectionId connection_id, proto::Message& message) {

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "client/connection/node_selector.h"
+#include "client/connection/pin_sender.h"
 #include "client/connection/read_hedge.h"
 #include "client/counters.h"
 #include "client/delay_queue.h"
@@ -37,8 +38,7 @@ class RequestDispatcher {
   // Sets the request's id, timeout_ms and known_point. Calls `callback` exactly once: before returning if the
   // dispatcher is closed or full.
   void submit_request(proto::Message message, Instant deadline, Callback callback);
-  // Keeps `version` pinned, on whichever node is active, until the next call. 0: none.
-  void set_pinned_version(Version version, bool is_urgent);
+  PinSender& get_pins() { return pins_; }
   NodeConnections& get_connections() { return connections_; }
   NodeSelector& get_selector() { return selector_; }
   // Ends all requests with ErrorCode::closed.
@@ -66,7 +66,6 @@ class RequestDispatcher {
   bool has_pending_read(Instant latest_send_time) const;
   void send_hedges();
   void send_hedge(const Request& request);
-  void send_pin();
   Result<void> handle_reply(ConnectionId connection_id, proto::Message& message);
   void handle_error_reply(std::uint64_t id, Request& request, proto::Message& reply, const proto::Error& wire_error);
   bool should_resend(const Request& request, ErrorCode code) const;
@@ -91,7 +90,7 @@ class RequestDispatcher {
   proto::CommitPoint known_point_;  // As received, with its tag.
   NodeSelector selector_;
   ReadHedge hedge_;
-  Version pinned_version_ = 0;
+  PinSender pins_{loop_, connections_};
   // Not Abseil's map: Debian's static build of it cannot be linked into a shared library, such as a binding.
   std::unordered_map<std::uint64_t, Request> requests_;
   std::size_t pending_bytes_ = 0;
@@ -100,7 +99,6 @@ class RequestDispatcher {
   Instant expiry_time_ = Instant::max();
   std::unique_ptr<Timer> expiry_timer_;
   std::unique_ptr<Timer> send_timer_;
-  std::unique_ptr<Timer> pin_timer_;
   std::unique_ptr<Timer> delay_timer_;
   bool is_closed_ = false;
 };

@@ -54,8 +54,9 @@ Result<void> ShardReader::handle_message(ChannelId id, Channel& channel, proto::
   } else if (message.has_read_request()) {
     handle_read(id, channel, *message.mutable_read_request());
   } else if (message.has_pin_request()) {
-    const Version version = message.pin_request().version();
-    if (version != 0) state_.pins.add_pin(version, loop_.get_time() + pin_duration_);
+    for (const Version version : message.pin_request().versions()) {
+      if (version != 0) state_.pins.add_pin(version, loop_.get_time() + pin_duration_);
+    }
   } else {
     return reject_message(message);
   }

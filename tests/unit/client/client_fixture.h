@@ -44,15 +44,15 @@ class ScriptedNode {
   std::deque<std::optional<proto::CommitReply>> script;
   std::vector<proto::ReadRequest> reads;
   std::vector<proto::CommitRequest> commits;
-  std::optional<ErrorCode> probe_error;  // The reply to probes of the leader, which bypass the script.
-  std::vector<Version> pins;
+  std::optional<ErrorCode> probe_error;    // The reply to probes of the leader, which bypass the script.
+  std::vector<std::vector<Version>> pins;  // Of each PinRequest.
   std::size_t returned_row_count = 0;
 
  private:
   Result<void> handle_message(ChannelId, Channel& channel, proto::Message& message) {
     proto::Message reply;
     if (message.has_pin_request()) {
-      pins.push_back(message.pin_request().version());
+      pins.emplace_back(message.pin_request().versions().begin(), message.pin_request().versions().end());
       return {};
     }
     if (message.has_read_request()) {

@@ -1,3 +1,4 @@
+#include "protocol/pins.h"
 #include "tests/unit/client/client_fixture.h"
 
 namespace tillerkv {
@@ -154,16 +155,37 @@ TEST_F(ConnectionTest, ConnectsWhenRoundTripExceedsIdleTimeout) {
   EXPECT_TRUE(commit_write(database));
 }
 
-TEST_F(ConnectionTest, PinsOnlyOldestLiveSnapshot) {
+TEST_F(ConnectionTest, PinsSnapshotsWhileTheyAreOpen) {
   std::optional<Snapshot> older = *wait_for(database.snapshot());
   std::optional<Snapshot> newer = *wait_for(database.snapshot());
-  const std::vector<Version> expected{older->get_version(), newer->get_version()};
-  scheduler.run_for(11s);
+  scheduler.run_for(250ms);
+  ASSERT_FALSE(first.pins.empty());
+  EXPECT_EQ(first.pins.back(), (std::vector{older->get_version(), newer->get_version()}));
   older.reset();
-  scheduler.run_for(10s);
+  scheduler.run_for(1100ms);
+  EXPECT_EQ(first.pins.back(), std::vector{newer->get_version()});
   newer.reset();
+  first.pins.clear();
   scheduler.run_for(30s);
-  EXPECT_EQ(first.pins, expected);
+  EXPECT_TRUE(first.pins.empty());
+}
+
+TEST_F(ConnectionTest, DoesNotPinShortSnapshots) {
+  for (int index = 0; index < 100; ++index) {
+    const Snapshot snapshot = *wait_for(database.snapshot());
+    scheduler.run_for(50ms);
+  }
+  EXPECT_TRUE(first.pins.empty());
+}
+
+TEST_F(ConnectionTest, PinsOldestAndNewestOfManySnapshots) {
+  std::vector<Snapshot> snapshots;
+  snapshots.reserve(500);
+  for (int index = 0; index < 500; ++index) snapshots.push_back(*wait_for(database.snapshot()));
+  scheduler.run_for(250ms);
+  ASSERT_EQ(first.pins.back().size(), kMaxPinsPerClient);
+  EXPECT_EQ(first.pins.back().front(), snapshots.front().get_version());
+  EXPECT_EQ(first.pins.back().back(), snapshots.back().get_version());
 }
 
 TEST_F(ConnectionTest, CallbackMayDestroyLastHandle) {

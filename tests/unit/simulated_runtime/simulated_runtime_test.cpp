@@ -16,7 +16,7 @@ class SimulatedNetworkTest : public testing::Test {
  protected:
   void send_pin(Version version) {
     proto::Message message;
-    message.mutable_pin_request()->set_version(version);
+    message.mutable_pin_request()->add_versions(version);
     link.send_message(message);
   }
 
@@ -37,7 +37,7 @@ class SimulatedNetworkTest : public testing::Test {
                        1s,
                        Role::server,
                        {.handle_message = [this](ChannelId, Channel&, proto::Message& message) -> Result<void> {
-                         versions.push_back(message.pin_request().version());
+                         versions.push_back(message.pin_request().versions(0));
                          return {};
                        }}};
   Link link{
@@ -71,7 +71,7 @@ TEST_F(SimulatedNetworkTest, ReportsSilentCrashOnlyByTimeout) {
 
 TEST_F(SimulatedNetworkTest, LetsLaterFramesPassPostponedFrame) {
   network.set_filter([](const SimulatedFrame& frame) {
-    return frame.decode_message().pin_request().version() == 1 ? FrameAction::postpone : FrameAction::deliver;
+    return frame.decode_message().pin_request().versions(0) == 1 ? FrameAction::postpone : FrameAction::deliver;
   });
   send_pin(1);
   send_pin(2);

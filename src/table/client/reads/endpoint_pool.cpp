@@ -35,12 +35,13 @@ const RouteTable* EndpointPool::refresh_routes() {
 }
 
 void EndpointPool::add_endpoints(const std::vector<std::string>& names, Group& group) {
-  const Identity& identity = directory_.get_identity();
-  for (const std::string& name : names) {
-    const auto [entry, is_new] = endpoints_.try_emplace(name, loop_, identity, handlers_);
-    if (is_new && name != options_.excluded_server) entry->second.set_address(directory_.find_address(name));
-    group.endpoints.push_back(&entry->second);
-  }
+  for (const std::string& name : names) group.endpoints.push_back(&obtain_endpoint(name));
+}
+
+ShardEndpoint& EndpointPool::obtain_endpoint(const std::string& name) {
+  const auto [entry, is_new] = endpoints_.try_emplace(name, loop_, directory_.get_identity(), handlers_);
+  if (is_new && name != options_.excluded_server) entry->second.set_address(directory_.find_address(name));
+  return entry->second;
 }
 
 void EndpointPool::refresh_addresses() {
@@ -97,7 +98,7 @@ void EndpointPool::send_probes(const CommitPoint& point, Instant now) {
 }
 
 void EndpointPool::broadcast_message(const proto::Message& message) {
-  for (auto& [name, endpoint] : endpoints_) endpoint.send_message(message);
+  for (const proto::Server& server : topology_->servers()) obtain_endpoint(server.name()).send_message(message);
 }
 
 }  // namespace tillerkv

@@ -32,6 +32,7 @@ class EndpointPool {
   bool contains_all_replicas(std::size_t group_index, std::span<ShardEndpoint* const> endpoints) const;
   void send_probes(const CommitPoint& point, Instant now);
   Duration get_hedge_delay() const { return hedge_delay_; }
+  // Sends to the connected servers of the adopted topology, with or without shards, and connects to the others.
   void broadcast_message(const proto::Message& message);
 
  private:
@@ -41,6 +42,7 @@ class EndpointPool {
   };
 
   void add_endpoints(const std::vector<std::string>& names, Group& group);
+  ShardEndpoint& obtain_endpoint(const std::string& name);
 
   EventLoop& loop_;
   const LogDirectory& directory_;

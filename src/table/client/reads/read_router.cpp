@@ -7,6 +7,7 @@
 
 #include "common/test_hooks.h"
 #include "table/client/reads/endpoint_pool.h"
+#include "table/client/reads/pin_relay.h"
 #include "table/client/reads/split_read.h"
 
 namespace tillerkv {
@@ -84,11 +85,7 @@ class ReadRouter::Implementation {
     start_read(std::move(request), std::move(callback), now + timeout, now);
   }
 
-  void pin_version(Version version) {
-    proto::Message message;
-    message.mutable_pin_request()->set_version(version);
-    pool_.broadcast_message(message);
-  }
+  void pin_version(Version version) { pins_.add_pin(version, loop_.get_time()); }
 
  private:
   using Endpoints = absl::InlinedVector<ShardEndpoint*, 4>;
@@ -348,7 +345,9 @@ class ReadRouter::Implementation {
     hedge_budget_.add_tick();
     if (!pool_.refresh_routes()) return;
     if (tick_count_++ % kTicksPerAddressRefresh == 0) pool_.refresh_addresses();
-    pool_.send_probes(newest_point_, loop_.get_time());
+    const Instant now = loop_.get_time();
+    pool_.send_probes(newest_point_, now);
+    if (const std::optional<proto::Message> message = pins_.take_due_request(now)) pool_.broadcast_message(*message);
   }
 
   using Check = std::pair<Instant, std::uint64_t>;
@@ -366,6 +365,7 @@ class ReadRouter::Implementation {
   std::uint64_t tick_count_ = 0;
   CommitPoint newest_point_;  // From table servers only: a request's point may come from a client.
   HedgeBudget hedge_budget_;
+  PinRelay pins_;
   std::unique_ptr<Timer> check_timer_;
   std::unique_ptr<Timer> rejection_timer_;
   std::unique_ptr<Timer> maintenance_timer_;

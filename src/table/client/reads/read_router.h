@@ -24,7 +24,7 @@ class ReadRouter {
   // its id is ignored. All of the reply is read at one version. Its errors are transaction_too_old, future_version,
   // overloaded and timeout.
   void read_rows(proto::ReadRequest request, Callback callback);
-  // Passes a PinRequest to every table server.
+  // Pins `version` on every table server, including those that become reachable within kPinRenewalInterval.
   void pin_version(Version version);
 
  private:
