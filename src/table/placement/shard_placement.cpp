@@ -184,6 +184,11 @@ class MovePlanner {
   }
 
   bool can_serve_copy(int index) const {
+    // A copy may lack a snapshot that was opened while it ran. A later copy takes it from the remaining replica.
+    const auto is_copying = [&](const std::string& name) {
+      return !view_.has_durable_copy(name, index) && !view_.is_down(name);
+    };
+    if (std::ranges::count_if(next_.shards(index).incoming(), is_copying) >= kShardReplicaCount - 1) return false;
     const int limit = view_.options.max_copies_per_server * kShardReplicaCount;
     return usage_[index].is_known && std::ranges::all_of(next_.shards(index).replicas(), [&](const std::string& name) {
              return view_.is_down(name) || servers_.at(name).shared_copy_count < limit;

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kMaintenanceInterval = 100ms;
 constexpr int kHorizonStepsPerRetention = 60;
+// Pins are not stored. After a start the horizon waits for them, however fast the log is replayed.
+constexpr Duration kPinCollectionDuration = 3s;
 constexpr Duration kPromptFlushInterval = 1s;
 constexpr std::uint64_t kFirstFlushBytes = std::uint64_t{16} << 20;
 constexpr Duration kMinReopenDelay = 250ms;
@@ -38,6 +40,7 @@ LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Ide
                .handle_write_error = [this](const Error& error) { record_error(error); },
                .should_pause = [this] { return state_.statistics.get_value().is_flush_behind; }}),
       timeline_(options.version_retention),
+      start_time_(loop.get_time()),
       open_timer_(loop.create_timer([this] { this->open_store(); })),
       maintenance_timer_(loop.create_timer([this] { run_maintenance(); })) {
   open_timer_->start(Duration::zero());
@@ -171,14 +174,22 @@ void LogApplier::run_maintenance() {
   maintenance_timer_->start(kMaintenanceInterval);
   state_.hinted_index = 0;
   const std::string durable_metadata = store_->get_durable_metadata();
-  flush_if_due(durable_metadata);
   const ShardPosition durable_position = decode_position(durable_metadata).value_or(ShardPosition{});
+  flush_if_due(durable_metadata, durable_position.point.index);
   release_if_rebuilt(durable_position);
+  advance_horizon(durable_position);
+}
+
+void LogApplier::advance_horizon(const ShardPosition& durable_position) {
   const Instant now = loop_.get_time();
+  const Version retention_version = timeline_.get_oldest_retained_version();
+  state_.retention_version = retention_version;
+  if (now - start_time_ < std::min(kPinCollectionDuration, options_.pin_duration / 2)) return;
   if (now - horizon_time_ < options_.version_retention / kHorizonStepsPerRetention) return;
   horizon_time_ = now;
+  const std::vector<Version> pins = state_.pins.prune_pins(state_.horizon, now);
   const Version horizon =
-      copier_.limit_horizon(state_.pins.limit_horizon(timeline_.get_oldest_retained_version(), now));
+      copier_.limit_horizon(pins.empty() ? retention_version : std::min(retention_version, pins.front()));
   if (const Result<void> result = writer_->raise_horizon(horizon, durable_position); !result) {
     record_error(result.error());
   }
@@ -192,7 +203,7 @@ void LogApplier::release_if_rebuilt(const ShardPosition& durable_position) {
   }
 }
 
-void LogApplier::flush_if_due(const std::string& durable_metadata) {
+void LogApplier::flush_if_due(const std::string& durable_metadata, std::uint64_t durable_index) {
   const ShardPosition& position = writer_->get_position();
   const Instant now = loop_.get_time();
   if (is_flushing_) return;
@@ -205,7 +216,8 @@ void LogApplier::flush_if_due(const std::string& durable_metadata) {
   // Shard sizes count only flushed rows, so a newly opened store is flushed each time it has doubled.
   const std::uint64_t max_bytes = std::min(options_.flush_bytes, std::max(flushed_bytes_, kFirstFlushBytes));
   const bool has_unreported_error = !has_reported_error_ && state_.statistics.get_value().is_out_of_space;
-  if (now - flush_time_ < interval && writer_->get_written_bytes() - flushed_bytes_ < max_bytes &&
+  const bool is_requested = state_.requested_flush_index.exchange(0) > durable_index;
+  if (now - flush_time_ < interval && !is_requested && writer_->get_written_bytes() - flushed_bytes_ < max_bytes &&
       !has_unreported_error) {
     return;
   }

@@ -36,7 +36,8 @@ class LogApplier {
   void handle_gap(const proto::LogBase& base);
   void handle_records(std::span<const LogRecordPtr> records);
   void run_maintenance();
-  void flush_if_due(const std::string& durable_metadata);
+  void advance_horizon(const ShardPosition& durable_position);
+  void flush_if_due(const std::string& durable_metadata, std::uint64_t durable_index);
   void release_if_rebuilt(const ShardPosition& durable_position);
 
   EventLoop& loop_;
@@ -55,6 +56,7 @@ class LogApplier {
   CommitPoint commit_hint_;                // Each is reported once, so a new follower gets the newest.
   RangeCopier copier_;
   VersionTimeline timeline_;
+  Instant start_time_;
   Instant horizon_time_;
 
   // An error stays in the status until the reopened store has flushed: opening it does not show that the disk works.

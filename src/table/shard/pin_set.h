@@ -2,39 +2,49 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
 
 #include "common/time.h"
+#include "shard.pb.h"
 #include "tillerkv/error.h"
 
 namespace tillerkv {
 
-// The versions that the horizon must not pass, each until its expiry. Thread-safe.
+// The versions that the horizon must not pass, each until its expiry or revocation. Thread-safe.
 class PinSet {
  public:
   static constexpr std::size_t kMaxPinCount = 4096;
 
-  // Beyond kMaxPinCount, two pins become one with the lower version and the later expiry.
-  void add_pin(Version version, Instant expiry_time) {
-    const std::lock_guard lock(mutex_);
-    const auto pin = expiry_times_.try_emplace(version).first;
-    pin->second = std::max(pin->second, expiry_time);
-    if (expiry_times_.size() <= kMaxPinCount) return;
-    const auto higher = pin == expiry_times_.begin() ? std::next(pin) : pin;
-    const auto lower = std::prev(higher);
-    lower->second = std::max(lower->second, higher->second);
-    expiry_times_.erase(higher);
-  }
+  // Beyond kMaxPinCount, two pins become one with the lower version and the later expiry. Ignores a revoked version.
+  void add_pin(Version version, Instant now, Duration duration, std::string_view node_address);
+  // Removes the expired pins and those below `horizon`, which protect nothing. Returns the others, ascending.
+  std::vector<Version> prune_pins(Version horizon, Instant now);
+  // Removes the pins below `version` for good. Returns the number that belonged to open snapshots.
+  std::size_t revoke_pins(Version version, std::string reason, Instant now);
 
-  // Returns the lower of `horizon` and the lowest pinned version.
-  Version limit_horizon(Version horizon, Instant now) {
-    const std::lock_guard lock(mutex_);
-    std::erase_if(expiry_times_, [now](const auto& pin) { return pin.second <= now; });
-    return expiry_times_.empty() ? horizon : std::min(horizon, expiry_times_.begin()->first);
-  }
+  // Returns the reason for the revocation of the pins at or above `version`, if there was one.
+  std::optional<std::string> find_revocation_reason(Version version) const;
+  std::uint64_t get_revoked_count() const;
+  // Returns the oldest pins at or above `horizon` that a client is still renewing, ascending.
+  std::vector<proto::PinReport> list_open_snapshots(Version horizon, std::size_t max_count, Instant now) const;
 
  private:
-  std::mutex mutex_;
-  std::map<Version, Instant> expiry_times_;
+  struct Pin {
+    bool is_open(Instant now) const;
+
+    Instant creation_time;
+    Instant renewal_time;
+    Instant expiry_time;
+    std::string node_address;
+  };
+
+  mutable std::mutex mutex_;
+  std::map<Version, Pin> pins_;
+  Version last_revoked_version_ = 0;
+  std::string revocation_reason_;
+  std::uint64_t revoked_count_ = 0;
 };
 
 }  // namespace tillerkv

@@ -18,7 +18,6 @@ constexpr Duration kCommittedWait = 500ms;
 constexpr Duration kUnprovenWait = 20ms;
 constexpr std::size_t kMaxWaitingCount = 16'384;
 constexpr std::size_t kMaxWaitingBytes = std::size_t{32} << 20;
-constexpr std::size_t kMaxQueuedReplyBytes = std::size_t{64} << 20;
 
 Version get_required_version(const proto::ReadRequest& request) {
   return request.version() != 0 ? request.version() : std::max(request.known_point().version(), kGenesisPoint.version);
@@ -47,15 +46,18 @@ ShardReader::ShardReader(Host& host, EventLoop& loop, ShardState& state, const I
       queue_timer_(loop.create_timer([this] { serve_queued_reads(); })) {}
 
 Result<void> ShardReader::handle_message(ChannelId id, Channel& channel, proto::Message& message) {
-  if (message.has_shard_status_request()) {
+  const std::uint64_t flush_index = message.shard_status_request().flush_index();
+  if (message.has_shard_status_request() && flush_index == 0) {
     status_publisher_.add_subscriber(id, message.shard_status_request().is_single());
   } else if (channel.get_peer_role() < Role::server) {
     return make_error(ErrorCode::permission_denied, "only a server may read from a shard replica");
   } else if (message.has_read_request()) {
     handle_read(id, channel, *message.mutable_read_request());
+  } else if (flush_index != 0) {
+    state_.requested_flush_index = flush_index;
   } else if (message.has_pin_request()) {
     for (const Version version : message.pin_request().versions()) {
-      if (version != 0) state_.pins.add_pin(version, loop_.get_time() + pin_duration_);
+      state_.pins.add_pin(version, loop_.get_time(), pin_duration_, channel.get_peer().address());
     }
   } else {
     return reject_message(message);
@@ -79,7 +81,7 @@ void ShardReader::schedule_read(ChannelId id, Channel& channel, proto::ReadReque
     inline_end_time_ = now + kTimeSlice;
   }
   if (queue_.is_empty() && now < inline_end_time_) {
-    if (!try_read(channel, request)) wait_for_version(id, channel, request, deadline, now);
+    serve_read(id, channel, request, deadline, now);
   } else if (queue_.has_room(request)) {
     count_probe("shard_read_queued");
     queue_.push_read({id, deadline, request.ByteSizeLong(), std::move(request)});
@@ -96,15 +98,37 @@ void ShardReader::serve_queued_reads() {
     Channel* channel = server_.find_channel(read.channel_id);
     if (!channel) continue;
     if (read.deadline <= now) {
-      count_probe("shard_queued_read_expired");
-      send_error(*channel, read.request,
-                 format_error(ErrorCode::overloaded, "the read was queued for most of timeout_ms={}",
-                              read.request.timeout_ms()));
-    } else if (!try_read(*channel, read.request)) {
-      wait_for_version(read.channel_id, *channel, read.request, read.deadline, now);
+      refuse_expired_read(*channel, read.request);
+    } else {
+      serve_read(read.channel_id, *channel, read.request, read.deadline, now);
     }
   }
   if (!queue_.is_empty()) queue_timer_->start(Duration::zero());
+}
+
+void ShardReader::serve_read(ChannelId id, Channel& channel, proto::ReadRequest& request, Instant deadline,
+                             Instant now) {
+  if (!blocked_reads_.is_blocked(id, channel)) {
+    if (!try_read(channel, request)) wait_for_version(id, channel, request, deadline, now);
+  } else if (blocked_reads_.has_room()) {
+    count_probe("shard_read_blocked");
+    blocked_reads_.add_read({id, deadline, request.ByteSizeLong(), std::move(request)});
+  } else {
+    send_error(channel, request, format_error(ErrorCode::overloaded, "too many reads wait for unsent replies"));
+  }
+}
+
+void ShardReader::serve_unblocked_read(Channel& channel, ReadQueue::Read& read) {
+  const Instant now = loop_.get_time();
+  if (read.deadline <= now) return refuse_expired_read(channel, read.request);
+  if (!try_read(channel, read.request)) wait_for_version(read.channel_id, channel, read.request, read.deadline, now);
+}
+
+void ShardReader::refuse_expired_read(Channel& channel, const proto::ReadRequest& request) {
+  count_probe("shard_queued_read_expired");
+  send_error(
+      channel, request,
+      format_error(ErrorCode::overloaded, "the read was queued for most of timeout_ms={}", request.timeout_ms()));
 }
 
 void ShardReader::wait_for_version(ChannelId id, Channel& channel, proto::ReadRequest& request, Instant deadline,
@@ -137,11 +161,6 @@ void ShardReader::refresh_view() {
 }
 
 bool ShardReader::try_read(Channel& channel, const proto::ReadRequest& request) {
-  if (channel.get_queued_bytes() > kMaxQueuedReplyBytes) {
-    send_error(channel, request,
-               format_error(ErrorCode::overloaded, "more than {} reply bytes are unsent", kMaxQueuedReplyBytes));
-    return true;
-  }
   while (true) {
     refresh_view();
     const CommitPoint applied_point = state_.applied_point.load_point();

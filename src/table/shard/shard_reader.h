@@ -5,7 +5,7 @@
 #include <map>
 
 #include "protocol/channel_server.h"
-#include "table/shard/read_queue.h"
+#include "table/shard/blocked_reads.h"
 #include "table/shard/shard_options.h"
 #include "table/shard/status_publisher.h"
 
@@ -43,6 +43,9 @@ class ShardReader {
   // The `deadline` of these functions is that of a ReadQueue::Read.
   void schedule_read(ChannelId id, Channel& channel, proto::ReadRequest& request, Instant deadline, Instant now);
   void serve_queued_reads();
+  void serve_read(ChannelId id, Channel& channel, proto::ReadRequest& request, Instant deadline, Instant now);
+  void serve_unblocked_read(Channel& channel, ReadQueue::Read& read);
+  void refuse_expired_read(Channel& channel, const proto::ReadRequest& request);
   void wait_for_version(ChannelId id, Channel& channel, proto::ReadRequest& request, Instant deadline, Instant now);
   // Replies and returns true, unless the version of `request` is not applied yet.
   bool try_read(Channel& channel, const proto::ReadRequest& request);
@@ -74,6 +77,7 @@ class ShardReader {
   Instant expiry_time_ = Instant::max();  // Of expiry_timer_.
   std::unique_ptr<Timer> expiry_timer_;
   ReadQueue queue_;
+  BlockedReads blocked_reads_{loop_, server_, std::bind_front(&ShardReader::serve_unblocked_read, this)};
   Instant inline_end_time_;
   // Runs at the end of each loop iteration that had a read.
   std::unique_ptr<Timer> queue_timer_;

@@ -87,12 +87,16 @@ struct ShardState {
   // this still equals its view's count after the read.
   std::atomic<std::uint64_t> revocation_count = 0;
   std::atomic<Version> horizon = 0;
+  // What the horizon would be without pins.
+  std::atomic<Version> retention_version = 0;
   Guarded<ShardViewPtr> view;
 
   // The newest commit point that a log replica has announced.
   alignas(kCacheLineBytes) AtomicPoint announced_point;
   // Readers pass on only a commit hint above this index. It is reset periodically, so that a wrong hint does not last.
   std::atomic<std::uint64_t> hinted_index = 0;
+  // The leader asks that the rows become durable through this index, so that it can trim the log.
+  std::atomic<std::uint64_t> requested_flush_index = 0;
   std::atomic<Instant> write_start_time = Instant::max();  // Of the write in progress.
   std::atomic<std::uint64_t> copied_bytes = 0;
   Guarded<std::optional<Error>> store_error;

@@ -98,7 +98,8 @@ void StatusPublisher::add_shard_reports(const ShardLayout& layout, const ShardPo
     report.set_is_durable(durable_position.point.index != 0 &&
                           availability->copy_sequence <= durable_position.copy_sequence);
     report.set_readable_from(std::max({availability->readable_from, status.horizon(), kGenesisPoint.version}));
-    report.set_has_full_history(availability->readable_from <= status.horizon());
+    report.set_has_full_history(availability->readable_from <=
+                                std::max<Version>(status.horizon(), state_.retention_version));
   }
 }
 

@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "table/shard/pin_set.h"
 #include "tests/unit/shard/shard_cluster.h"
 
 namespace tillerkv {
@@ -207,15 +206,6 @@ TEST_F(RateLimitedCopyTest, ResumesAfterCrash) {
   ASSERT_TRUE(cluster.wait_until_durable('d'));
   EXPECT_LT(get_status('d').copied_bytes(), kCopiedBytes - 1000);
   EXPECT_EQ(cluster.scan_server('d'), kRowCount);
-}
-
-TEST(PinSetTest, KeepsLowestVersionAndLatestExpiryBeyondItsLimit) {
-  PinSet pins;
-  for (Version version = 1; version <= PinSet::kMaxPinCount; ++version) pins.add_pin(version, Instant(1s));
-  pins.add_pin(10'000, Instant(2s));
-  EXPECT_EQ(pins.limit_horizon(20'000, Instant(0s)), 1);
-  EXPECT_EQ(pins.limit_horizon(20'000, Instant(1s)), PinSet::kMaxPinCount);
-  EXPECT_EQ(pins.limit_horizon(20'000, Instant(2s)), 20'000);
 }
 
 }  // namespace

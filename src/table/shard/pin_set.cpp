@@ -1,0 +1,72 @@
+#include "table/shard/pin_set.h"
+
+#include <algorithm>
+
+#include "protocol/pins.h"
+
+namespace tillerkv {
+
+bool PinSet::Pin::is_open(Instant now) const { return now - renewal_time < 3 * kPinRenewalInterval; }
+
+void PinSet::add_pin(Version version, Instant now, Duration duration, std::string_view node_address) {
+  const std::lock_guard lock(mutex_);
+  if (version <= last_revoked_version_) return;
+  const auto pin = pins_.try_emplace(version, Pin{.creation_time = now}).first;
+  pin->second.renewal_time = now;
+  pin->second.expiry_time = std::max(pin->second.expiry_time, now + duration);
+  pin->second.node_address = node_address;
+  if (pins_.size() <= kMaxPinCount) return;
+  // A closed snapshot needs no entry of its own, so the next entries are searched for one.
+  auto higher = std::ranges::find_if(std::next(pins_.begin()), pins_.end(),
+                                     [now](const auto& entry) { return !entry.second.is_open(now); });
+  if (higher == pins_.end()) higher = pin == pins_.begin() ? std::next(pin) : pin;
+  Pin& lower = std::prev(higher)->second;
+  lower.expiry_time = std::max(lower.expiry_time, higher->second.expiry_time);
+  pins_.erase(higher);
+}
+
+std::vector<Version> PinSet::prune_pins(Version horizon, Instant now) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(pins_, [=](const auto& pin) { return pin.first < horizon || pin.second.expiry_time <= now; });
+  std::vector<Version> versions;
+  versions.reserve(pins_.size());
+  for (const auto& [version, pin] : pins_) versions.push_back(version);
+  return versions;
+}
+
+std::size_t PinSet::revoke_pins(Version version, std::string reason, Instant now) {
+  const std::lock_guard lock(mutex_);
+  const auto end = pins_.lower_bound(version);
+  if (end == pins_.begin()) return 0;
+  const auto open_count = std::count_if(pins_.begin(), end, [now](const auto& pin) { return pin.second.is_open(now); });
+  revoked_count_ += open_count;
+  last_revoked_version_ = std::prev(end)->first;
+  revocation_reason_ = std::move(reason);
+  pins_.erase(pins_.begin(), end);
+  return open_count;
+}
+
+std::optional<std::string> PinSet::find_revocation_reason(Version version) const {
+  const std::lock_guard lock(mutex_);
+  return version <= last_revoked_version_ ? std::optional(revocation_reason_) : std::nullopt;
+}
+
+std::uint64_t PinSet::get_revoked_count() const {
+  const std::lock_guard lock(mutex_);
+  return revoked_count_;
+}
+
+std::vector<proto::PinReport> PinSet::list_open_snapshots(Version horizon, std::size_t max_count, Instant now) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<proto::PinReport> reports;
+  for (auto pin = pins_.lower_bound(horizon); pin != pins_.end() && reports.size() < max_count; ++pin) {
+    if (!pin->second.is_open(now)) continue;
+    proto::PinReport& report = reports.emplace_back();
+    report.set_version(pin->first);
+    report.set_age_ms(to_milliseconds(std::max(Duration::zero(), now - pin->second.creation_time)));
+    report.set_node_address(pin->second.node_address);
+  }
+  return reports;
+}
+
+}  // namespace tillerkv
