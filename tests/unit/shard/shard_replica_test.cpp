@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "protocol/pins.h"
 #include "tests/unit/shard/shard_cluster.h"
 
 namespace tillerkv {
@@ -52,7 +53,8 @@ TEST_F(ShardReplicaTest, KeepsPinnedVersionUntilThePinExpires) {
   cluster.node.loop.post([&] { cluster.node.router.pin_version(first_version); });
   cluster.run_commits(3500ms);
   EXPECT_FALSE(cluster.read_direct('a', request_keys({"k000"}, first_version)).has_error());
-  cluster.run_commits(1s);
+  // The node repeats the pin until its client would have renewed it.
+  cluster.run_commits(kPinRenewalInterval + 1s);
   EXPECT_EQ(get_error_code(cluster.read_direct('a', request_keys({"k000"}, first_version))),
             ErrorCode::transaction_too_old);
 }
