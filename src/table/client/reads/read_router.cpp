@@ -18,6 +18,7 @@ constexpr Duration kCheckInterval = 2ms;
 constexpr Duration kMaintenanceInterval = 20ms;
 constexpr int kTicksPerAddressRefresh = 10;
 constexpr Duration kMaxRetryDelay = 100ms;
+constexpr std::int64_t kMinBacklogCount = 32;
 // How long a definite refusal by some replicas waits for the reply of a silent one.
 constexpr Duration kRefusalDelay = 100ms;
 // The same for transaction_too_old, which a replica that has restarted can return for versions that the others
@@ -95,6 +96,7 @@ class ReadRouter::Implementation {
     proto::Message message;
     Callback callback;
     std::size_t request_bytes = 0;
+    Instant start_time;
     Instant deadline;
     Instant check_time;
     // group_index is valid for this topology.
@@ -114,6 +116,7 @@ class ReadRouter::Implementation {
     Read& read = *(reads_[id] = std::make_unique<Read>());
     read.id = id;
     read.callback = std::move(callback);
+    read.start_time = now;
     read.deadline = deadline;
     read.request_bytes = request.keys().size();
     for (const auto& range : request.ranges()) read.request_bytes += range.begin().size() + range.end().size();
@@ -310,8 +313,11 @@ class ReadRouter::Implementation {
     if (!read.awaited.empty()) {
       // Every replica delays a version that is not known to exist.
       if (is_version_committed(read)) read.awaited.back()->mark_suspect(now);
-      if (pool_.select_endpoint(read.group_index, read.tried, now)) {
-        if (!hedge_budget_.take_token()) return schedule_retry(read, now);
+      if (const ShardEndpoint* other = pool_.select_endpoint(read.group_index, read.tried, now)) {
+        // A copy behind a backlog that is longer than the wait so far would only add to the unsent replies.
+        const bool is_backlogged =
+            other->get_in_flight_count() > kMinBacklogCount && other->estimate_delay(now) > now - read.start_time;
+        if (is_backlogged || !hedge_budget_.take_token()) return schedule_retry(read, now);
         count_probe("read_hedged");
       }
     }

@@ -38,6 +38,7 @@ class ShardEndpoint {
   bool is_suspect() const { return is_suspect_; }
   // Sends an empty read at `point` if the replica is suspect or its latency estimate is old.
   void send_probe(const CommitPoint& point, Duration timely_latency, Instant now);
+  std::int64_t get_in_flight_count() const { return in_flight_count_; }
   Duration get_latency() const { return latency_; }
   // The smoothed latency, plus a cost for each read in flight that grows with the latency. The latency alone changes
   // too late: all reads would move together to the replica that was fastest a moment ago.
