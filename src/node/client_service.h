@@ -45,7 +45,7 @@ class ClientService {
   PointAuthenticator& authenticator_;
   StatusCollector collect_status_;
   ChannelServer channels_;
-  WatchService watches_{store_, channels_, authenticator_};
+  WatchService watches_{loop_, store_, channels_, authenticator_};
   proto::Message node_list_;
   AdmissionQueue delayed_reads_;
   AdmissionWindow admission_window_;

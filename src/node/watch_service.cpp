@@ -3,13 +3,25 @@
 #include "protocol/validation.h"
 
 namespace tillerkv {
+namespace {
+
+// 128,000 watches per second and client, which is more than a client can register again.
+constexpr std::size_t kSliceWatchCount = 256;
+constexpr Duration kSliceInterval = 2ms;
+
+}  // namespace
+
+WatchService::WatchService(EventLoop& loop, Store& store, const ChannelServer& channels,
+                           PointAuthenticator& authenticator)
+    : loop_(loop),
+      store_(store),
+      channels_(channels),
+      authenticator_(authenticator),
+      slice_timer_(loop.create_timer([this] { run_slice(); })) {}
 
 void WatchService::handle_request(ChannelId channel_id, const proto::WatchRequest& request) {
   Client& client = clients_[channel_id];
-  if (const auto entry = client.watches.find(request.id()); entry != client.watches.end()) {
-    store_.cancel_watch(entry->second.store_id);
-    remove_watch(client, request.id());
-  }
+  if (client.watches.contains(request.id())) cancel_watch(client, request.id());
   if (request.is_cancellation()) return;
   if (const Result<void> result = add_watch(channel_id, client, request); !result) {
     proto::WatchReply reply;
@@ -19,12 +31,10 @@ void WatchService::handle_request(ChannelId channel_id, const proto::WatchReques
 }
 
 void WatchService::handle_close(ChannelId channel_id) {
-  const auto client = clients_.extract(channel_id);
-  if (!client) return;
-  for (const auto& [id, watch] : client.mapped().watches) {
-    store_.cancel_watch(watch.store_id);
-    quota_.remove_watch(watch.bound_bytes);
-  }
+  const auto entry = clients_.find(channel_id);
+  if (entry == clients_.end()) return;
+  entry->second.is_closed = true;
+  defer_work(channel_id);
 }
 
 Result<void> WatchService::add_watch(ChannelId channel_id, Client& client, const proto::WatchRequest& request) {
@@ -35,8 +45,8 @@ Result<void> WatchService::add_watch(ChannelId channel_id, Client& client, const
   RETURN_IF_ERROR(quota_.check_capacity(bound_bytes));
   const Result<std::uint64_t> store_id = store_.add_watch(
       {request.begin(), request.end()}, [this, channel_id, &client, id = request.id()](proto::WatchReply& reply) {
-        if (!reply.is_registered()) remove_watch(client, id);
-        send_reply(channel_id, id, reply);
+        if (client.is_closed) return;
+        reply.is_registered() ? send_reply(channel_id, id, reply) : handle_ending(channel_id, client, id, reply);
       });
   RETURN_IF_ERROR(store_id);
   client.watches[request.id()] = {*store_id, bound_bytes};
@@ -45,7 +55,64 @@ Result<void> WatchService::add_watch(ChannelId channel_id, Client& client, const
   return {};
 }
 
+void WatchService::handle_ending(ChannelId channel_id, Client& client, std::uint64_t id,
+                                 const proto::WatchReply& reply) {
+  if (reply.has_error()) {
+    Error error = decode_error(reply.error());
+    if (!last_error_ || last_error_->code != error.code || last_error_->message != error.message) {
+      last_error_ = std::make_shared<Error>(std::move(error));
+    }
+  }
+  client.unsent_endings[id] = {decode_point(reply.point()), reply.has_error() ? last_error_ : nullptr};
+  send_endings(channel_id, client);
+}
+
+void WatchService::send_endings(ChannelId channel_id, Client& client) {
+  if (const Instant now = loop_.get_time(); now >= client.slice_end_time) {
+    client.slice_end_time = now + kSliceInterval;
+    client.slice_ending_count = 0;
+  }
+  for (; !client.unsent_endings.empty(); ++client.slice_ending_count) {
+    if (client.slice_ending_count == kSliceWatchCount) return defer_work(channel_id);
+    const auto& [id, ending] = *client.unsent_endings.begin();
+    proto::WatchReply reply;
+    encode_point(ending.point, *reply.mutable_point());
+    if (ending.error) encode_error(*ending.error, *reply.mutable_error());
+    send_reply(channel_id, id, reply);
+    remove_watch(client, id);
+  }
+}
+
+void WatchService::defer_work(ChannelId channel_id) {
+  deferred_channel_ids_.insert(channel_id);
+  if (!slice_timer_->is_pending()) slice_timer_->start(kSliceInterval);
+}
+
+void WatchService::run_slice() {
+  for (const ChannelId channel_id : std::exchange(deferred_channel_ids_, {})) {
+    Client& client = clients_.at(channel_id);
+    if (!client.is_closed) {
+      send_endings(channel_id, client);
+      continue;
+    }
+    for (std::size_t count = 0; count < kSliceWatchCount && !client.watches.empty(); ++count) {
+      cancel_watch(client, client.watches.begin()->first);
+    }
+    if (client.watches.empty()) {
+      clients_.erase(channel_id);
+    } else {
+      defer_work(channel_id);
+    }
+  }
+}
+
+void WatchService::cancel_watch(Client& client, std::uint64_t id) {
+  store_.cancel_watch(client.watches.at(id).store_id);
+  remove_watch(client, id);
+}
+
 void WatchService::remove_watch(Client& client, std::uint64_t id) {
+  client.unsent_endings.erase(id);
   const std::size_t bound_bytes = client.watches.extract(id).mapped().bound_bytes;
   client.quota.remove_watch(bound_bytes);
   quota_.remove_watch(bound_bytes);

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <set>
 
 #include "node/point_authenticator.h"
 #include "protocol/channel_server.h"
@@ -10,10 +12,11 @@
 namespace tillerkv {
 
 // Passes the watches of clients to the store, within a quota for each connection and one for the node.
+// One event can end all watches of a client. Their replies are paced, because the client's commits share the
+// connection, and so is their cancellation, because everyone's commits share the loop.
 class WatchService {
  public:
-  WatchService(Store& store, const ChannelServer& channels, PointAuthenticator& authenticator)
-      : store_(store), channels_(channels), authenticator_(authenticator) {}
+  WatchService(EventLoop& loop, Store& store, const ChannelServer& channels, PointAuthenticator& authenticator);
 
   void handle_request(ChannelId channel_id, const proto::WatchRequest& request);
   void handle_close(ChannelId channel_id);
@@ -25,20 +28,40 @@ class WatchService {
     std::size_t bound_bytes;
   };
 
+  // The last reply of a watch.
+  struct Ending {
+    CommitPoint point;
+    std::shared_ptr<const Error> error;
+  };
+
   struct Client {
     WatchQuota quota = WatchQuota::create_for_client();
-    std::map<std::uint64_t, Watch> watches;  // By request ID.
+    std::map<std::uint64_t, Watch> watches;          // By request ID.
+    std::map<std::uint64_t, Ending> unsent_endings;  // Of some of those watches.
+    Instant slice_end_time{};
+    std::size_t slice_ending_count = 0;
+    bool is_closed = false;
   };
 
   Result<void> add_watch(ChannelId channel_id, Client& client, const proto::WatchRequest& request);
+  void handle_ending(ChannelId channel_id, Client& client, std::uint64_t id, const proto::WatchReply& reply);
+  // Sends as many as the current slice allows.
+  void send_endings(ChannelId channel_id, Client& client);
+  void defer_work(ChannelId channel_id);
+  void run_slice();
+  void cancel_watch(Client& client, std::uint64_t id);
   void remove_watch(Client& client, std::uint64_t id);
   void send_reply(ChannelId channel_id, std::uint64_t id, const proto::WatchReply& reply);
 
+  EventLoop& loop_;
   Store& store_;
   const ChannelServer& channels_;
   PointAuthenticator& authenticator_;
   std::map<ChannelId, Client> clients_;
   WatchQuota quota_ = WatchQuota::create_for_server();
+  std::shared_ptr<const Error> last_error_;   // Consecutive endings with one error share it.
+  std::set<ChannelId> deferred_channel_ids_;  // The clients that are closed or have unsent endings.
+  std::unique_ptr<Timer> slice_timer_;
 };
 
 }  // namespace tillerkv

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+
 #include "client/transaction/transaction_state.h"
 #include "common/test_hooks.h"
 
@@ -10,6 +12,10 @@ namespace {
 
 constexpr Duration kMinRetryDelay = 4ms;
 constexpr std::uint32_t kMaxRetryDoublings = 8;
+// Keeps the watches of an unreachable shard from holding all slots.
+constexpr Duration kSlotExpiryInterval = 100ms;
+constexpr std::size_t kLossSliceWatchCount = 1024;
+constexpr Duration kLossSliceInterval = 1ms;
 
 ReadSet make_read_set(const KeyRange& range, bool is_single_key) {
   ReadSet reads;
@@ -72,19 +78,27 @@ void WatchSet::add_watch(const std::shared_ptr<TransactionState>& reader, std::s
       finish_watch(id, make_error(ErrorCode::cancelled, "the watch was cancelled"));
     });
   });
+  // The read of a transaction must keep its order among that transaction's other calls.
+  if (!reader->is_snapshot()) return read_initial_rows(id, watch, *reader, mutation_offset);
+  watch.unread_snapshot = reader;
+  enqueue_watch(id, Cause::creation);
+}
+
+void WatchSet::read_initial_rows(std::uint64_t id, const Watch& new_watch, TransactionState& reader,
+                                 std::size_t mutation_offset) {
   // The pending read keeps `reader` alive.
-  auto handle_rows = [this, id, state = reader.get(), has_writes = mutation_offset != 0](Result<ReadResult>&& result) {
+  auto handle_rows = [this, id, &reader, has_writes = mutation_offset != 0](Result<ReadResult>&& result) {
     Watch* watch = find_watch(id);
     if (!watch) return;
     if (!result) return finish_watch(id, std::unexpected(std::move(result.error())));
     watch->digest = compute_digest(*result);
     // The digest includes the transaction's writes, which no stored version has yet.
-    if (has_writes) return state->defer_watch(id);
-    watch->compared_version = state->get_snapshot_version();
-    register_watch(id, *watch);
+    if (has_writes) return reader.defer_watch(id);
+    watch->compared_version = reader.get_snapshot_version();
+    reader.is_snapshot() ? register_watch(id, *watch) : enqueue_watch(id, Cause::creation);
   };
-  reader->start_read(make_read_set(watch.range, is_single_key), mutation_offset, reader->compute_deadline(),
-                     handle_rows);
+  reader.start_read(make_read_set(new_watch.range, new_watch.is_single_key), mutation_offset, reader.compute_deadline(),
+                    handle_rows);
 }
 
 WatchSet::Watch* WatchSet::find_watch(std::uint64_t id) {
@@ -93,10 +107,67 @@ WatchSet::Watch* WatchSet::find_watch(std::uint64_t id) {
 }
 
 void WatchSet::handle_commit_result(std::uint64_t id, bool is_committed) {
-  Watch* watch = find_watch(id);
-  if (!watch) return;
-  if (is_committed) return register_watch(id, *watch);
+  if (!find_watch(id)) return;
+  if (is_committed) return enqueue_watch(id, Cause::creation);
   finish_watch(id, make_error(ErrorCode::cancelled, "the watch's transaction ended without a known commit"));
+}
+
+void WatchSet::enqueue_watch(std::uint64_t id, Cause cause) {
+  queues_[std::to_underlying(cause)].enqueue_watch(id);
+  release_slot(id);
+}
+
+void WatchSet::enqueue_watch_later(std::uint64_t id, Duration delay) {
+  release_slot(id);
+  core_.get_delays().schedule_task(core_.compute_deadline(delay), [this, id] { enqueue_watch(id, Cause::failure); });
+}
+
+void WatchSet::release_slot(std::uint64_t id) {
+  for (WatchQueue& queue : queues_) queue.release_slot(id);
+  schedule_admission();
+}
+
+void WatchSet::schedule_admission() {
+  if (core_.is_closed()) return;
+  schedule_slot_expiry();
+  if (std::ranges::none_of(queues_, &WatchQueue::can_admit_watch) || std::exchange(is_admission_scheduled_, true))
+    return;
+  core_.get_delays().schedule_task(core_.get_loop().get_time(), [this] { admit_watches(); });
+}
+
+void WatchSet::admit_watches() {
+  for (WatchQueue& queue : queues_) {
+    // The count bounds the work on watches that have ended.
+    for (std::size_t count = 0; count < WatchQueue::kSlotCount && queue.can_admit_watch(); ++count) {
+      const std::uint64_t id = queue.admit_watch();
+      if (Watch* watch = find_watch(id)) {
+        resume_watch(id, *watch);
+      } else {
+        queue.release_slot(id);
+      }
+    }
+  }
+  is_admission_scheduled_ = false;
+  schedule_admission();
+}
+
+void WatchSet::resume_watch(std::uint64_t id, Watch& watch) {
+  if (const auto snapshot = std::exchange(watch.unread_snapshot, nullptr))
+    return read_initial_rows(id, watch, *snapshot, 0);
+  watch.is_reading ? read_rows(id, watch) : register_watch(id, watch);
+}
+
+void WatchSet::schedule_slot_expiry() {
+  if (std::ranges::none_of(queues_, &WatchQueue::has_waiting_watches) || std::exchange(is_slot_expiry_scheduled_, true))
+    return;
+  core_.get_delays().schedule_task(core_.get_loop().get_time() + kSlotExpiryInterval, [this] {
+    is_slot_expiry_scheduled_ = false;
+    // Without a connection, further requests would only accumulate for the next one.
+    if (core_.get_dispatcher().get_connections().get_active_id() != 0) {
+      for (WatchQueue& queue : queues_) queue.expire_slots();
+    }
+    schedule_admission();
+  });
 }
 
 void WatchSet::register_watch(std::uint64_t id, Watch& watch) {
@@ -109,6 +180,7 @@ void WatchSet::register_watch(std::uint64_t id, Watch& watch) {
   request.set_begin(watch.range.begin);
   request.set_end(watch.range.end);
   watch.connection_id = connections.get_active_id();
+  ++registration_counts_[watch.connection_id];
   connections.send_request(message);
 }
 
@@ -118,13 +190,16 @@ void WatchSet::handle_reply(const proto::WatchReply& reply) {
   if (reply.is_registered()) {
     watch->failure_count = 0;
     watch->last_failure.reset();
-    if (reply.point().version() > watch->compared_version) compare_rows(reply.id(), *watch);
-    return;
+    if (reply.point().version() > watch->compared_version) return compare_rows(reply.id(), *watch);
+    return release_slot(reply.id());
   }
   NodeConnections& connections = core_.get_dispatcher().get_connections();
-  const ConnectionId connection_id = std::exchange(watch->connection_id, 0);
+  const ConnectionId connection_id = end_registration(*watch);
   connections.finish_request(connection_id);
-  if (!reply.has_error()) return compare_rows(reply.id(), *watch);
+  if (!reply.has_error()) {
+    if (!std::exchange(watch->is_reading, true)) enqueue_watch(reply.id(), Cause::notification);
+    return;
+  }
   Error error = decode_error(reply.error());
   if (error.code == ErrorCode::unavailable && connection_id == connections.get_active_id()) {
     core_.get_dispatcher().get_selector().report_watch_failure(watch->range.begin);
@@ -132,50 +207,62 @@ void WatchSet::handle_reply(const proto::WatchReply& reply) {
   retry_watch(reply.id(), *watch, std::move(error));
 }
 
-void WatchSet::handle_loss(ConnectionId connection_id) {
-  for (auto& [id, watch] : watches_) {
+ConnectionId WatchSet::end_registration(Watch& watch) {
+  const auto count = registration_counts_.find(watch.connection_id);
+  if (--count->second == 0) registration_counts_.erase(count);
+  return std::exchange(watch.connection_id, 0);
+}
+
+void WatchSet::recover_registrations(ConnectionId connection_id, std::uint64_t first_id) {
+  if (core_.is_closed() || !registration_counts_.contains(connection_id)) return;
+  const auto error = std::make_shared<Error>(format_error(ErrorCode::unavailable, "the connection to the node closed"));
+  auto entry = watches_.lower_bound(first_id);
+  for (std::size_t count = 0; count < kLossSliceWatchCount && entry != watches_.end(); ++count, ++entry) {
+    auto& [id, watch] = *entry;
     if (watch.connection_id != connection_id) continue;
-    watch.connection_id = 0;
-    retry_watch(id, watch, format_error(ErrorCode::unavailable, "the connection to the node closed"));
+    count_probe("client_registers_watch_again");
+    end_registration(watch);
+    watch.last_failure = error;
+    // The connections have a backoff of their own.
+    if (!watch.is_reading) enqueue_watch(id, Cause::failure);
   }
+  if (entry == watches_.end()) return;
+  core_.get_delays().schedule_task(
+      core_.get_loop().get_time() + kLossSliceInterval,
+      [this, connection_id, id = entry->first] { recover_registrations(connection_id, id); });
 }
 
 // The dispatcher has seen the point of every watch reply, and a read never chooses an older version. A write that is
 // reported during the read ends the registration, and the next registration is followed by another read.
 void WatchSet::compare_rows(std::uint64_t id, Watch& watch) {
-  if (std::exchange(watch.is_reading, true)) return;
+  if (!std::exchange(watch.is_reading, true)) read_rows(id, watch);
+}
+
+void WatchSet::read_rows(std::uint64_t id, Watch& watch) {
   const auto reader = std::make_shared<TransactionState>(owner_.lock(), nullptr, BeginOptions{.allow_stale = true});
   auto handle_rows = [this, id, state = reader.get()](Result<ReadResult>&& result) {
     Watch* watch = find_watch(id);
     if (!watch) return;
     if (!result && !result.error().is_retryable) return finish_watch(id, std::unexpected(std::move(result.error())));
     if (!result) {
-      watch->last_failure = std::make_unique<Error>(std::move(result.error()));
-      core_.get_delays().schedule_task(core_.compute_deadline(kMinRetryDelay * (1 << kMaxRetryDoublings)), [this, id] {
-        Watch* delayed_watch = find_watch(id);
-        if (!delayed_watch) return;
-        delayed_watch->is_reading = false;
-        compare_rows(id, *delayed_watch);
-      });
-      return;
+      watch->last_failure = std::make_shared<Error>(std::move(result.error()));
+      return enqueue_watch_later(id, kMinRetryDelay * (1 << kMaxRetryDoublings));
     }
     if (compute_digest(*result) != watch->digest) return finish_watch(id, state->get_snapshot_version());
     watch->is_reading = false;
     watch->compared_version = state->get_snapshot_version();
-    if (watch->connection_id == 0) register_watch(id, *watch);
+    watch->connection_id == 0 ? register_watch(id, *watch) : release_slot(id);
   };
   reader->start_read(make_read_set(watch.range, watch.is_single_key), 0, reader->compute_deadline(), handle_rows);
 }
 
 void WatchSet::retry_watch(std::uint64_t id, Watch& watch, Error failure) {
   count_probe("client_registers_watch_again");
-  watch.last_failure = std::make_unique<Error>(std::move(failure));
+  watch.last_failure = std::make_shared<Error>(std::move(failure));
   // The end of the read registers the watch.
   if (watch.is_reading) return;
   const Duration delay = kMinRetryDelay * (1 << std::min(watch.failure_count++, kMaxRetryDoublings));
-  core_.get_delays().schedule_task(core_.compute_deadline(delay + core_.get_loop().draw_jitter(delay)), [this, id] {
-    if (Watch* delayed_watch = find_watch(id)) register_watch(id, *delayed_watch);
-  });
+  enqueue_watch_later(id, delay + core_.get_loop().draw_jitter(delay));
 }
 
 void WatchSet::expire_watch(std::uint64_t id) {
@@ -188,14 +275,16 @@ void WatchSet::expire_watch(std::uint64_t id) {
 void WatchSet::finish_watch(std::uint64_t id, Result<Version> result) {
   const auto node = watches_.extract(id);
   if (!node) return;
-  const Watch& watch = node.mapped();
+  Watch& watch = node.mapped();
   quota_.remove_watch(watch.range.begin.size() + watch.range.end.size());
   core_.get_delays().cancel_task(watch.expiry);
-  if (watch.connection_id != 0) {
+  release_slot(id);
+  // Closing the connection cancels all of its registrations.
+  if (watch.connection_id != 0 && !core_.is_closed()) {
     proto::Message message;
     message.mutable_watch_request()->set_id(id);
     message.mutable_watch_request()->set_is_cancellation(true);
-    core_.get_dispatcher().get_connections().cancel_request(watch.connection_id, message);
+    core_.get_dispatcher().get_connections().cancel_request(end_registration(watch), message);
   }
   // The watch's transaction may have committed.
   if (!result) result.error().is_retryable = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -8,6 +9,7 @@
 
 #include "client/connection/node_connections.h"
 #include "client/delay_queue.h"
+#include "client/subscription/watch_queue.h"
 #include "common/keys.h"
 #include "protocol/watch_quota.h"
 
@@ -18,7 +20,8 @@ class TransactionState;
 
 // The watches of a client. Each one registers for the next write to its range, then reads the range at a version no
 // older than the registration, and compares a digest of the rows with the caller's. A write or a failure repeats
-// both steps, so no step depends on an old version. Runs on the loop.
+// both steps, so no step depends on an old version. A watch holds the slot of a WatchQueue from its first step until it
+// is idle or fails. Runs on the loop.
 class WatchSet {
  public:
   explicit WatchSet(const std::shared_ptr<ClientCore>& core) : core_(*core), owner_(core) {}
@@ -28,7 +31,7 @@ class WatchSet {
                                      WatchOptions options);
 
   void handle_reply(const proto::WatchReply& reply);
-  void handle_loss(ConnectionId connection_id);
+  void handle_loss(ConnectionId connection_id) { recover_registrations(connection_id, /*first_id=*/0); }
   // Starts a watch that waits for the commit of its transaction, or cancels it. Does nothing if the watch has ended.
   void handle_commit_result(std::uint64_t id, bool is_committed);
   // Ends all watches with ErrorCode::closed.
@@ -37,27 +40,47 @@ class WatchSet {
  private:
   using Digest = std::pair<std::uint64_t, std::uint64_t>;
 
-  // At most one of these is in progress: a read, a delay, the transaction's commit, an unconfirmed registration.
+  // Why a watch has requests to send. Each cause has its own queue, so that a recovery delays no notification.
+  enum class Cause : std::uint8_t { notification, creation, failure };
+
+  // At most one of these is in progress: a read, a delay, a wait for a slot, the transaction's commit, an unconfirmed
+  // registration.
   struct Watch {
     KeyRange range;
     bool is_single_key = false;
     Promise<Version> promise;
     DelayQueue::Handle expiry;
     std::optional<std::stop_callback<std::function<void()>>> stop_callback;
+    std::shared_ptr<TransactionState> unread_snapshot;  // Set while the first read waits for a slot.
     Digest digest;
-    Version compared_version = 0;    // The rows had `digest` at this version.
-    ConnectionId connection_id = 0;  // Of the registration; 0 if there is none.
-    bool is_reading = false;
+    Version compared_version = 0;     // The rows had `digest` at this version.
+    ConnectionId connection_id = 0;   // Of the registration; 0 if there is none.
+    bool is_reading = false;          // Also while the read waits for a slot or a delay.
     std::uint32_t failure_count = 0;  // Since the last registration that succeeded.
-    std::unique_ptr<Error> last_failure;
+    std::shared_ptr<const Error> last_failure;
   };
 
   static Digest compute_digest(const ReadResult& result);
   void add_watch(const std::shared_ptr<TransactionState>& reader, std::size_t mutation_offset, KeyRange range,
                  bool is_single_key, const WatchOptions& options, Promise<Version> promise);
+  void read_initial_rows(std::uint64_t id, const Watch& new_watch, TransactionState& reader,
+                         std::size_t mutation_offset);
   Watch* find_watch(std::uint64_t id);
+  // Calls resume_watch once the watch has a slot.
+  void enqueue_watch(std::uint64_t id, Cause cause);
+  void enqueue_watch_later(std::uint64_t id, Duration delay);
+  void release_slot(std::uint64_t id);
+  void schedule_admission();
+  void admit_watches();
+  void resume_watch(std::uint64_t id, Watch& watch);
+  void schedule_slot_expiry();
   void register_watch(std::uint64_t id, Watch& watch);
+  // Returns the connection that held the registration.
+  ConnectionId end_registration(Watch& watch);
+  // Enqueues, in slices, the watches from `first_id` on that were registered on a lost connection.
+  void recover_registrations(ConnectionId connection_id, std::uint64_t first_id);
   void compare_rows(std::uint64_t id, Watch& watch);
+  void read_rows(std::uint64_t id, Watch& watch);
   void retry_watch(std::uint64_t id, Watch& watch, Error failure);
   void expire_watch(std::uint64_t id);
   void finish_watch(std::uint64_t id, Result<Version> result);
@@ -65,6 +88,10 @@ class WatchSet {
   ClientCore& core_;
   std::weak_ptr<ClientCore> owner_;
   std::map<std::uint64_t, Watch> watches_;
+  std::map<ConnectionId, std::size_t> registration_counts_;  // None is 0.
+  std::array<WatchQueue, 3> queues_;                         // By Cause.
+  bool is_admission_scheduled_ = false;
+  bool is_slot_expiry_scheduled_ = false;
   WatchQuota quota_ = WatchQuota::create_for_client();
   std::uint64_t last_id_ = 0;
 };

@@ -52,6 +52,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   // Callable from any thread.
 
   ClientCore& get_core() const { return *core_; }
+  bool is_snapshot() const { return is_snapshot_; }
   bool is_run_attempt() const { return run_.has_value(); }
   Instant compute_deadline(std::optional<Timeout> timeout = std::nullopt) const;
   Result<void> add_mutation(const Mutation& mutation);

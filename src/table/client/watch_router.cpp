@@ -9,11 +9,16 @@ constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kProgressInterval = 500ms;
 constexpr int kMaxStalledCheckCount = 4;
 constexpr Duration kAvoidanceDuration = 10s;
+constexpr std::size_t kLossSliceWatchCount = 1024;
+constexpr Duration kLossSliceInterval = 1ms;
 
 }  // namespace
 
 WatchRouter::WatchRouter(EventLoop& loop, const LogDirectory& directory)
-    : loop_(loop), directory_(directory), progress_timer_(loop.create_timer([this] { check_progress(); })) {}
+    : loop_(loop),
+      directory_(directory),
+      progress_timer_(loop.create_timer([this] { check_progress(); })),
+      loss_timer_(loop.create_timer([this] { report_losses(); })) {}
 
 Result<std::uint64_t> WatchRouter::add_watch(const KeyRange& range, Callback callback) {
   const TopologyPtr& topology = directory_.get_topology();
@@ -110,16 +115,26 @@ void WatchRouter::drop_replica(Replica& replica, const Error& cause) {
   const Error error =
       format_error(failure_count_ < kShardReplicaCount ? ErrorCode::wrong_shard : ErrorCode::unavailable,
                    "the connection to a shard replica closed: {}", cause.message);
-  for (auto entry = watches_.begin(); entry != watches_.end();) {
-    if (std::ranges::find(entry->second.parts, &replica) == entry->second.parts.end()) {
-      ++entry;
+  losses_.emplace_back(&replica, error, std::exchange(replica.first_live_id, next_id_), next_id_);
+  if (!loss_timer_->is_pending()) report_losses();
+}
+
+void WatchRouter::report_losses() {
+  for (std::size_t count = 0; count < kLossSliceWatchCount && !losses_.empty(); ++count) {
+    Loss& loss = losses_.front();
+    const auto entry = watches_.lower_bound(loss.next_id);
+    if (entry == watches_.end() || entry->first >= loss.end_id) {
+      losses_.pop_front();
       continue;
     }
+    loss.next_id = entry->first + 1;
+    if (std::ranges::find(entry->second.parts, loss.replica) == entry->second.parts.end()) continue;
     proto::WatchReply reply;
-    encode_error(error, *reply.mutable_error());
+    encode_error(loss.error, *reply.mutable_error());
     entry->second.callback(reply);
-    entry = remove_watch(entry);
+    remove_watch(entry);
   }
+  if (!losses_.empty()) loss_timer_->start(kLossSliceInterval);
 }
 
 // A replica that is cut off from the log keeps its connections, and would never report a write.
@@ -139,7 +154,7 @@ WatchRouter::Watches::iterator WatchRouter::remove_watch(Watches::iterator entry
   std::uint64_t part_id = entry->first;
   for (const Replica* replica : entry->second.parts) {
     message.mutable_watch_request()->set_id(part_id++);
-    if (replica && replica->channel) replica->channel->send_message(message);
+    if (replica && replica->channel && entry->first >= replica->first_live_id) replica->channel->send_message(message);
   }
   return watches_.erase(entry);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -28,6 +29,7 @@ class WatchRouter {
   struct Replica {
     std::unique_ptr<Channel> channel;
     std::optional<Instant> failure_time;
+    std::uint64_t first_live_id = 0;  // Watches with lower IDs were sent on channels that have closed.
     std::uint64_t applied_index = 0;
     // Consecutive progress checks at which the replica was behind the log and had applied nothing.
     int stalled_check_count = 0;
@@ -41,10 +43,20 @@ class WatchRouter {
   };
   using Watches = std::map<std::uint64_t, Watch>;
 
+  // The watches with IDs in [next_id, end_id) that have a part on `replica` have yet to be told of `error`.
+  struct Loss {
+    const Replica* replica;
+    Error error;
+    std::uint64_t next_id;
+    std::uint64_t end_id;
+  };
+
   // Returns null if no replica of `shard` has an address.
   Replica* select_replica(const proto::Shard& shard);
   Result<void> handle_message(Replica& replica, proto::Message& message);
   void drop_replica(Replica& replica, const Error& cause);
+  // Reports a bounded part of the losses, because the loop also serves commits.
+  void report_losses();
   void check_progress();
   Watches::iterator remove_watch(Watches::iterator entry);
 
@@ -54,7 +66,9 @@ class WatchRouter {
   Watches watches_;
   std::uint64_t next_id_ = 1;
   int failure_count_ = 0;  // Since the last registration that succeeded.
+  std::deque<Loss> losses_;
   std::unique_ptr<Timer> progress_timer_;
+  std::unique_ptr<Timer> loss_timer_;
 };
 
 }  // namespace tillerkv

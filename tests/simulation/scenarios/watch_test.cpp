@@ -118,6 +118,88 @@ TEST_F(WatchTest, SurvivesCrashedPausedAndStalledReplica) {
   EXPECT_GT(probe_counts["watch_replica_stalled"], 0);
 }
 
+// Simulated processors are infinitely fast, so these tests count the frames that a commit would queue behind.
+class ManyWatchesTest : public WatchTest {
+ protected:
+  static constexpr int kWatchCount = 5'000;
+
+  void start_watches() {
+    start_cluster(get_default_options(), /*has_workload=*/false);
+    observe_frames();
+    node_ = &get_follower();
+    database_ = connect_client(*node_);
+    const Snapshot snapshot = require_value(wait_for(database_->snapshot()));
+    for (int index = 0; index < kWatchCount; ++index) {
+      snapshot.watch(fmt::format("watched/{}", index), {kWatchTimeout})
+          .then([count = change_count_](const auto& result) { *count += result.has_value(); });
+    }
+    run_for(1s);
+    ASSERT_EQ(count_watches(*node_), kWatchCount);
+    intercept_frames(FrameAction::drop, [this](const SimulatedFrame& frame) {
+      const bool is_request = frame.get_type() == Message::kWatchRequest && frame.target_address.starts_with("node");
+      const bool is_reply = frame.get_type() == Message::kWatchReply && frame.source_address.starts_with("node");
+      if (is_request || is_reply) ++frame_count_by_time_[get_time()];
+      return false;
+    });
+  }
+
+  void expect_paced_notifications() {
+    EXPECT_EQ(*change_count_, 0);
+    const Database writer = connect_client(get_leader());
+    const Transaction transaction = writer.begin();
+    for (int index = 0; index < kWatchCount; ++index)
+      require_value(transaction.set(fmt::format("watched/{}", index), ""));
+    require_value(wait_for(transaction.commit()));
+    wait_until([&] { return *change_count_ == kWatchCount; });
+    for (const auto& [time, count] : frame_count_by_time_) ASSERT_LE(count, 1'000) << "at " << time.count() << " ns";
+  }
+
+  Machine* node_ = nullptr;
+  std::optional<Database> database_;
+  std::shared_ptr<int> change_count_ = std::make_shared<int>(0);
+  std::map<Duration, int> frame_count_by_time_;
+};
+
+TEST_F(ManyWatchesTest, LossOfReplicaIsReportedAndRepairedInSlices) {
+  start_watches();
+  get_cluster().kill_process(*watched_table_);
+  run_for(3s);
+  EXPECT_EQ(count_watches(*node_), kWatchCount);
+  expect_paced_notifications();
+}
+
+TEST_F(ManyWatchesTest, RecoveryFromLossOfNodeKeepsFewRegistrationsInFlight) {
+  start_watches();
+  int request_count = 0;
+  intercept_frames(FrameAction::hold, [&](const SimulatedFrame& frame) {
+    request_count += frame.get_type() == Message::kWatchRequest && frame.target_address.starts_with("node");
+    return frame.get_type() == Message::kWatchReply && frame.source_address.starts_with("table");
+  });
+  get_cluster().kill_process(*node_);
+  run_for(50ms);
+  EXPECT_THAT(request_count, testing::AllOf(testing::Gt(0), testing::Lt(300)));
+  // Requests that get no reply do not hold their slots forever.
+  run_for(500ms);
+  EXPECT_GT(request_count, 500);
+  release_frames();
+  run_for(3s);
+  expect_paced_notifications();
+}
+
+TEST_F(ManyWatchesTest, ClosedClientLosesItsRegistrationsInSlices) {
+  start_watches();
+  std::map<Duration, int> cancellation_count_by_time;
+  intercept_frames(FrameAction::drop, [&](const SimulatedFrame& frame) {
+    if (frame.get_type() == Message::kWatchRequest) ++cancellation_count_by_time[get_time()];
+    return false;
+  });
+  database_->close();
+  run_for(1s);
+  release_frames();
+  EXPECT_EQ(count_watches(*node_), 0);
+  for (const auto& [time, count] : cancellation_count_by_time) ASSERT_LE(count, 1'000);
+}
+
 TEST_F(WatchTest, SurvivesShardSplitsAndMove) {
   ClusterOptions options = get_default_options();
   options.table_count = 4;
