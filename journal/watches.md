@@ -43,6 +43,31 @@ watches, it asks each such connection for the applied index twice a second, and 
 not advanced in four replies. It does not leave one that is merely slow: if all replicas lag under load, moving every
 watch would add to that load.
 
+## Recovery without a stall
+
+When a replica with 490,000 registrations restarted, the node reported all of them in one loop iteration. The client
+then registered and read all of them at once, and its commits waited behind those requests: 7.0 s at worst, in which
+it also left its node twice and resent 205,073 requests.
+
+| Option | Result |
+| --- | --- |
+| A fixed rate of registrations | Rejected by reasoning: above the cluster's capacity it builds the same queue. |
+| One window for all watch requests | Rejected by reasoning: a notification would wait for the whole recovery, and an unreachable shard would hold every slot. |
+| A window of 256 for each of notifications, new watches and recovery, whose slots expire after 100 to 200 ms. The node reports and cancels watches in slices. | Chosen. |
+
+The first version left three bursts, each the same fault elsewhere: the first reads of new watches, the scan of all
+watches after a lost connection, and one cancellation for each watch in `close`. The table shows the slowest commit of
+the watching client, one run each, on one machine at a load average of 60 to 90.
+
+| Event, with 490,000 watches | Before | First version | Final |
+| --- | --- | --- | --- |
+| Restart of a table server, worst of three | 7,040 ms | 90 ms | 93 ms |
+| Just after their creation from a snapshot | not measured | 4,096 ms | 52 ms |
+| Restart of the client's node | not measured | 457 ms | 46 ms |
+| No event | 10 ms | 24 ms | 52 ms |
+
+The first read of a watch in a transaction is still sent at once, because the commit depends on it.
+
 ## Measurements
 
 `bench/watches.py`, 300,000 range watches of one Python client, 3 nodes and 3 table servers on one 32-core machine at a

@@ -119,7 +119,7 @@ class _TransactionSource(_common.SourceBase):
                 else:
                     reference = weakref.ref(transaction)
                     del transaction
-                    _common.check_function_result(result, reference)
+                    _common.check_function_result(result, reference() is not None)
                     next_attempt = attempt.finish_attempt(False).wait()
                     if next_attempt is None:
                         return result

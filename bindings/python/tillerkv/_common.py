@@ -2,7 +2,6 @@
 
 import functools
 import os
-import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from types import CoroutineType
 from typing import NamedTuple, Self, TypeVar, cast
@@ -80,9 +79,9 @@ def invalidate_on_error(method: _Method) -> _Method:
     return cast(_Method, call_method)
 
 
-def check_function_result(result: object, reference: "weakref.ref[TransactionBase]") -> None:
+def check_function_result(result: object, is_transaction_referenced: bool) -> None:
     """Raises TypeError if the result of a transaction function holds work that would use the transaction later."""
-    if reference() is None and not isinstance(result, CoroutineType):
+    if not is_transaction_referenced and not isinstance(result, CoroutineType):
         return
     elements = result if isinstance(result, (list, tuple)) else [result]
     lazy_elements = [element for element in elements if isinstance(element, (Iterator, AsyncIterator, CoroutineType))]

@@ -172,9 +172,9 @@ def _install_unawaited_coroutine_hook() -> None:
     CPython reports such a coroutine only through this function of `warnings`, which still issues its warning.
     """
     hook_name = "_warn_unawaited_coroutine"
-    issue_warning = getattr(warnings, hook_name, None)
-    if issue_warning is None:
+    if not hasattr(warnings, hook_name):
         return
+    issue_warning = getattr(warnings, hook_name)
 
     def handle_unawaited_coroutine(coroutine: "CoroutineType[Any, Any, Any]") -> None:
         for value in inspect.getcoroutinelocals(coroutine).values():
@@ -218,8 +218,9 @@ class _TransactionSource(_common.SourceBase):
                 else:
                     reference = weakref.ref(transaction)
                     del transaction, returned
-                    _common.check_function_result(result, reference)
-                    if (retained_transaction := reference()) is not None:
+                    retained_transaction = reference()
+                    _common.check_function_result(result, retained_transaction is not None)
+                    if retained_transaction is not None:
                         await _check_other_tasks(retained_transaction)
                     next_attempt = await _wait_for(attempt.finish_attempt(False))
                     if next_attempt is None:
