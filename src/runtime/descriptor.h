@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 #include <string>
 #include <system_error>
@@ -30,6 +31,9 @@ class Descriptor {
  private:
   int number_ = -1;
 };
+
+// A full disk, exhausted inodes, a quota and a limit on the file size.
+inline constexpr std::array kOutOfSpaceErrorNumbers = {ENOSPC, EDQUOT, EFBIG};
 
 inline std::string describe_errno(int error_number = errno) { return std::system_category().message(error_number); }
 

@@ -12,7 +12,7 @@ namespace tillerkv {
 namespace {
 
 std::unexpected<Error> make_file_error(std::string_view operation, const std::string& path, int error_number = errno) {
-  const bool is_full = error_number == ENOSPC || error_number == EDQUOT || error_number == EFBIG;
+  const bool is_full = std::ranges::count(kOutOfSpaceErrorNumbers, error_number) != 0;
   return make_error(is_full ? ErrorCode::out_of_space : ErrorCode::io_error, "cannot {} {}: {}", operation, path,
                     describe_errno(error_number));
 }

@@ -76,8 +76,10 @@ class MemoryRowStore final : public RowStore {
   }
 
   Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) override {
-    RETURN_IF_ERROR(inject_error(RowStoreOperation::read));
+    const Result<void> injected = inject_error(RowStoreOperation::read);
     const std::lock_guard lock(mutex_);
+    if (!injected && injected.error().code == ErrorCode::corruption) damage_ = injected.error();
+    RETURN_IF_ERROR(injected);
     if (version < state_.horizon) {
       return make_error(ErrorCode::transaction_too_old, "version {} is below horizon {}", version, state_.horizon);
     }
@@ -102,6 +104,11 @@ class MemoryRowStore final : public RowStore {
     return {};
   }
 
+  std::optional<Error> get_damage() const override {
+    const std::lock_guard lock(mutex_);
+    return damage_;
+  }
+
   std::uint64_t estimate_size(const KeyRange& range) override {
     const std::lock_guard lock(mutex_);
     std::uint64_t size = 0;
@@ -115,7 +122,10 @@ class MemoryRowStore final : public RowStore {
     return rows.size() < 2 ? std::string() : std::string(rows[rows.size() / 2].first);
   }
 
-  RowStoreStatistics get_statistics() override { return {}; }
+  RowStoreStatistics get_statistics() override {
+    const std::lock_guard lock(mutex_);
+    return {.needs_erased_space = durable_state_.has_erased_rows && durable_state_.is_disk_nearly_full};
+  }
 
  private:
   Result<void> inject_error(RowStoreOperation operation) const {
@@ -192,6 +202,7 @@ class MemoryRowStore final : public RowStore {
   const MemoryRowStoreOptions options_;
   mutable std::mutex mutex_;
   MemoryRowState state_;
+  std::optional<Error> damage_;
   // The keys that differ between state_ and durable_state_.
   std::set<std::string> dirty_keys_;
   // Each key may have versions to discard once the horizon reaches the version.

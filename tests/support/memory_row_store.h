@@ -19,6 +19,7 @@ struct MemoryRowState {
   std::string metadata;
   Version horizon = 0;
   bool has_erased_rows = false;
+  bool is_disk_nearly_full = false;
 };
 
 enum class RowStoreOperation { open, write, flush, raise_horizon, read };

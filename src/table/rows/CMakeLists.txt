@@ -4,10 +4,10 @@ foreach(name rocksdb snappy lz4 zstd bz2 z)
 endforeach()
 tillerkv_add_library(rows tillerkv_protocol ${rocksdb_libraries})
 
-# See rocksdb/read_errors.cpp. The symbols are BlockFetcher::ReadBlockContents, NewErrorInternalIterator<Slice> and
+# See rocksdb/rocks_defects.cpp. The symbols are BlockFetcher::ReadBlockContents, NewErrorInternalIterator<Slice> and
 # DataBlockHashIndex::Initialize.
 function(wrap_rocksdb_symbol macro symbol)
-  set_property(SOURCE rocksdb/read_errors.cpp APPEND PROPERTY COMPILE_DEFINITIONS "${macro}=\"${symbol}\"")
+  set_property(SOURCE rocksdb/rocks_defects.cpp APPEND PROPERTY COMPILE_DEFINITIONS "${macro}=\"${symbol}\"")
   target_link_options(tillerkv_rows INTERFACE LINKER:--wrap=${symbol})
 endfunction()
 

@@ -7,6 +7,7 @@
 #include <deque>
 #include <thread>
 
+#include "common/logging.h"
 #include "common/time.h"
 #include "protocol/operations.h"
 #include "protocol/rows.h"
@@ -21,6 +22,12 @@ namespace {
 constexpr std::size_t kMaxSealedBufferCount = 2;
 // On a full disk the last buffer grows by this much, for the commits that arrive before the leader learns of it.
 constexpr std::size_t kFullDiskExtraBytes = std::size_t{128} << 20;
+// The reserve holds the files of all buffers, but at most this fraction of the rows.
+constexpr std::uint64_t kReserveDivisor = 8;
+// Unflushed deletions may use the reserve if they free at least this fraction of its size.
+constexpr std::uint64_t kMinDeletionDivisor = 4;
+// A flush that fails takes all free space while it runs, so the pause before the next one is this many times as long.
+constexpr int kFlushRetryFactor = 10;
 constexpr std::int64_t kMaxScannedKeys = 100'000;
 // Keys whose cache misses overlap.
 constexpr std::size_t kPrefetchBatchSize = 32;
@@ -29,6 +36,7 @@ constexpr std::size_t kMinCachePrefetchCount = 8;
 // A flushed buffer stays readable for this long, so that short transactions do not need the history.
 constexpr Duration kBufferRetention = 200ms;
 constexpr Duration kPollInterval = 1s;
+constexpr Duration kMinFullDiskPollInterval = 10ms;
 constexpr Duration kCompactionPollInterval = 10ms;
 
 class RocksRowStore final : public RowStore {
@@ -48,11 +56,12 @@ class RocksRowStore final : public RowStore {
     if (background_thread_.joinable()) background_thread_.join();
   }
 
-  Result<void> open_store() {
-    auto state = database_.recover_state(/*is_read_only=*/false);
+  Result<void> open_store(bool should_erase) {
+    if (should_erase) RETURN_IF_ERROR(directory_.erase_database());
+    auto state = recover_state(/*is_read_only=*/false);
     if (!state && state.error().code == ErrorCode::out_of_space) {
       record_failure(state.error());
-      if (auto read_only_state = database_.recover_state(/*is_read_only=*/true)) state = std::move(read_only_state);
+      if (auto read_only_state = recover_state(/*is_read_only=*/true)) state = std::move(read_only_state);
     }
     RETURN_IF_ERROR(state);
     horizon_ = state->history.get_oldest_version().value_or(state->version);
@@ -86,10 +95,10 @@ class RocksRowStore final : public RowStore {
     }
     {
       const std::lock_guard write_lock(write_mutex_);
-      if (is_out_of_space_ && !database_.is_disk_full()) {
-        return make_error(ErrorCode::unavailable, "the disk was full and has free space again");
-      }
-      if (has_unsealed_writes_ && !is_out_of_space_) RETURN_IF_ERROR(seal_buffer());
+      // A retry of the flush may clear result_ at any time, which must not pass for the success of unsealed writes.
+      if (const std::lock_guard lock(mutex_); !result_) return result_;
+      if (has_unsealed_writes_) RETURN_IF_ERROR(seal_buffer());
+      if (has_unsealed_writes_) return make_error(ErrorCode::out_of_space, "all write buffers wait for disk space");
     }
     std::unique_lock lock(mutex_);
     const std::uint64_t sealed_count = sealed_count_;
@@ -103,8 +112,9 @@ class RocksRowStore final : public RowStore {
   }
 
   Result<void> raise_horizon(Version horizon) override {
-    if (horizon <= horizon_) return {};
-    horizon_ = horizon;
+    // A read that finds damage in the history calls this too.
+    for (Version current = horizon_; current < horizon && !horizon_.compare_exchange_weak(current, horizon);) {
+    }
     if (horizon < collection_horizon_) return {};
     const std::lock_guard lock(mutex_);
     state_changed_.notify_all();
@@ -114,6 +124,71 @@ class RocksRowStore final : public RowStore {
   Version get_horizon() const override { return horizon_; }
 
   Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) override {
+    const auto read_version = [&](Version attempted_version) {
+      return damage_detector_.repeat_read([&] { return read_layers(request, attempted_version, reply); });
+    };
+    Result<void> result = read_version(version);
+    if (result || result.error().code != ErrorCode::corruption) return result;
+    if (const Version flushed_version = get_view()->flushed->version; version < flushed_version) {
+      const Error history_error = result.error();
+      result = read_version(flushed_version);
+      if (result) {
+        LOG_ERROR("discarding the damaged history below version {}: {}", flushed_version, history_error.message);
+        RETURN_IF_ERROR(raise_horizon(flushed_version));
+        return read_layers(request, version, reply);
+      }
+    }
+    if (result.error().code == ErrorCode::corruption) damage_detector_.record_read_damage(request, result.error());
+    return result;
+  }
+
+  std::optional<Error> get_damage() const override { return damage_detector_.get_damage(); }
+
+  std::uint64_t estimate_size(const KeyRange& range) override {
+    return database_.estimate_size(range.begin, range.end);
+  }
+
+  std::string find_split_key(const KeyRange& range) override { return database_.find_split_key(range); }
+
+  RowStoreStatistics get_statistics() override {
+    const std::uint64_t free_bytes = directory_.measure_free_bytes();
+    const bool is_nearly_full = is_out_of_space_ || free_bytes < (kMaxSealedBufferCount + 1) * write_buffer_bytes_;
+    return {.disk_bytes = disk_bytes_,
+            .free_disk_bytes = free_bytes,
+            .written_bytes = database_.get_written_bytes(),
+            .is_flush_behind = is_flush_behind(),
+            .is_write_stalled = is_write_stalled_,
+            .is_preloading_cache = is_preloading_cache_,
+            .is_out_of_space = is_out_of_space_,
+            .needs_erased_space = is_nearly_full && directory_.has_erased_database()};
+  }
+
+  void release_erased_rows() override { are_erased_rows_released_ = true; }
+
+ private:
+  struct SealedBuffer {
+    std::shared_ptr<const WriteBuffer> buffer;
+    std::string metadata;
+  };
+
+  struct PendingMutation {
+    MutationType type;
+    HashedKey key;
+    std::string_view operand;
+    Version version;
+  };
+
+  Result<FlushedState> recover_state(bool is_read_only) {
+    Result<FlushedState> state;
+    RETURN_IF_ERROR(damage_detector_.repeat_read([&]() -> Result<void> {
+      state = database_.recover_state(is_read_only);
+      RETURN_IF_ERROR(state);
+      return {};
+    }));
+    return state;
+  }
+
+  Result<void> read_layers(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) {
     // The view holds every version at or above any horizon that is read after it.
     const std::shared_ptr<const ReadView> view = get_view();
     if (const Version horizon = horizon_; version < horizon) {
@@ -139,37 +214,6 @@ class RocksRowStore final : public RowStore {
     }
     return budget.empty_range ? add_empty_range(*budget.empty_range, budget.is_empty_range_reverse) : Result<void>();
   }
-
-  std::uint64_t estimate_size(const KeyRange& range) override {
-    return database_.estimate_size(range.begin, range.end);
-  }
-
-  std::string find_split_key(const KeyRange& range) override { return database_.find_split_key(range); }
-
-  RowStoreStatistics get_statistics() override {
-    return {.disk_bytes = disk_bytes_,
-            .free_disk_bytes = database_.measure_free_disk_bytes(),
-            .written_bytes = database_.get_written_bytes(),
-            .is_flush_behind = is_flush_behind(),
-            .is_write_stalled = is_write_stalled_,
-            .is_preloading_cache = is_preloading_cache_,
-            .is_out_of_space = is_out_of_space_};
-  }
-
-  void release_erased_rows() override { are_erased_rows_released_ = true; }
-
- private:
-  struct SealedBuffer {
-    std::shared_ptr<const WriteBuffer> buffer;
-    std::string metadata;
-  };
-
-  struct PendingMutation {
-    MutationType type;
-    HashedKey key;
-    std::string_view operand;
-    Version version;
-  };
 
   bool is_flush_behind() const {
     const std::lock_guard lock(mutex_);
@@ -294,8 +338,10 @@ class RocksRowStore final : public RowStore {
                         static_cast<int>(type), quote_key(key.bytes), version);
     } else if (is_add(type)) {
       std::string old_value;
-      RowSegment segment;
-      RETURN_IF_ERROR(append_value(*get_view(), key, kNewestVersion, segment, old_value));
+      RETURN_IF_ERROR(damage_detector_.repeat_read([&] {
+        RowSegment segment;
+        return append_value(*get_view(), mutation.key, kNewestVersion, segment, old_value);
+      }));
       ByteReader reader(old_value);
       active_buffer_->write_row(key, {version, apply_add(read_optional_value(reader).value_or(""), operand, type)});
     } else {
@@ -340,33 +386,72 @@ class RocksRowStore final : public RowStore {
   void run_background_thread() {
     pthread_setname_np(pthread_self(), "row-flush");
     while (!is_closing_ && !has_failed_) {
-      const auto result = is_out_of_space_ ? run_full_disk_step() : run_background_step();
+      Result<void> result = maintain_files();
+      if (result) result = is_out_of_space_ ? run_full_disk_step() : run_background_step();
       if (!result) record_failure(result.error());
+      if (!is_out_of_space_) continue;
+      std::unique_lock lock(mutex_);
+      state_changed_.wait_for(lock, full_disk_poll_interval_, [&] { return is_closing_.load(); });
+      full_disk_poll_interval_ = std::min(2 * full_disk_poll_interval_, kPollInterval);
     }
   }
 
-  // Expired history is the only space that can be freed without a write.
-  Result<void> run_full_disk_step() {
-    {
-      std::unique_lock lock(mutex_);
-      state_changed_.wait_for(lock, kPollInterval, [&] { return is_closing_.load(); });
-    }
+  // Needs no free space.
+  Result<void> maintain_files() {
     RETURN_IF_ERROR(delete_obsolete_history());
-    disk_bytes_ = database_.measure_disk_bytes();
+    if (are_erased_rows_released_.exchange(false)) RETURN_IF_ERROR(directory_.delete_erased_database());
+    damage_detector_.recheck_read_damage([&](const proto::ReadRequest& request) {
+      proto::ReadReply reply;
+      return read_layers(request, std::max(horizon_.load(), get_view()->flushed->version), reply);
+    });
+    disk_bytes_ = directory_.measure_used_bytes();
     return {};
+  }
+
+  // Resumes flushing when the disk accepts writes.
+  Result<void> run_full_disk_step() {
+    if (const std::uint64_t reserve_bytes = directory_.get_reserve_bytes();
+        reserve_bytes > 0 && estimate_unflushed_deletions() >= reserve_bytes / kMinDeletionDivisor) {
+      LOG_INFO("releasing the reserve of {} bytes to flush deletions", reserve_bytes);
+      directory_.resize_reserve(0);
+      is_reserve_in_use_ = true;
+    }
+    if (std::chrono::steady_clock::now() < flush_retry_time_ || !directory_.probe_disk()) return {};
+    if (!database_.is_writable()) return make_error(ErrorCode::unavailable, "the disk was full and has space again");
+    const std::lock_guard lock(mutex_);
+    if (!has_failed_) result_ = {};
+    is_out_of_space_ = false;
+    return {};
+  }
+
+  std::uint64_t estimate_unflushed_deletions() {
+    // On a full disk, no holder of this mutex waits for a flush.
+    const std::lock_guard write_lock(write_mutex_);
+    const std::shared_ptr<const ReadView> view = get_view();
+    std::uint64_t bytes = 0;
+    for (const auto& buffer : view->buffers) bytes += database_.estimate_deleted_bytes(*view->flushed, *buffer);
+    return bytes;
+  }
+
+  void maintain_reserve() {
+    if (get_view()->buffers.size() == 1 && !database_.get_compactor().has_running_step()) is_reserve_in_use_ = false;
+    if (is_reserve_in_use_) return;
+    const std::uint64_t max_bytes = (kMaxSealedBufferCount + 1) * write_buffer_bytes_ + kFullDiskExtraBytes;
+    directory_.resize_reserve(std::min(max_bytes, disk_bytes_ / kReserveDivisor));
   }
 
   Result<void> run_background_step() {
     preload_cache();
-    RETURN_IF_ERROR(delete_obsolete_history());
-    if (are_erased_rows_released_.exchange(false)) RETURN_IF_ERROR(database_.delete_damaged_database());
     RETURN_IF_ERROR(database_.advance_compaction(*get_view()->flushed));
-    disk_bytes_ = database_.measure_disk_bytes();
+    maintain_reserve();
     const auto sealed = wait_for_sealed_buffer();
     if (!sealed) return {};
-    const auto retention_deadline = std::chrono::steady_clock::now() + kBufferRetention;
+    const auto start_time = std::chrono::steady_clock::now();
+    const auto retention_deadline = start_time + kBufferRetention;
     auto state = database_.flush_buffer(*get_view()->flushed, *sealed->buffer, sealed->metadata, horizon_);
+    if (!state) flush_retry_time_ = start_time + kFlushRetryFactor * (std::chrono::steady_clock::now() - start_time);
     RETURN_IF_ERROR(state);
+    full_disk_poll_interval_ = kMinFullDiskPollInterval;
     {
       std::unique_lock lock(mutex_);
       durable_metadata_ = sealed->metadata;
@@ -429,11 +514,17 @@ class RocksRowStore final : public RowStore {
   const std::int64_t min_empty_range_cost_;
   MappingPool mapping_pool_;
   RowDatabase database_;
-  std::optional<CachePreloader> preloader_;  // Used only by the background thread.
+  RowsDirectory& directory_ = database_.get_directory();
+  DamageDetector& damage_detector_ = database_.get_damage_detector();
+  // These four are used only by the background thread.
+  std::optional<CachePreloader> preloader_;
+  std::chrono::steady_clock::time_point flush_retry_time_;
+  Duration full_disk_poll_interval_ = kMinFullDiskPollInterval;
+  bool is_reserve_in_use_ = false;  // Until the flushes and merges that follow its release have ended.
   EmptyRanges empty_ranges_;
   std::atomic<bool> is_closing_ = false;
   std::atomic<bool> has_failed_ = false;
-  // Nothing more is flushed. Reads and the buffers still work, so that the newest version stays readable.
+  // Flushes pause. Reads and the buffers still work, so that the newest version stays readable.
   std::atomic<bool> is_out_of_space_ = false;
   std::atomic<bool> is_write_stalled_ = false;
   std::atomic<bool> is_preloading_cache_ = false;
@@ -473,9 +564,8 @@ RowStoreFactory make_rocks_row_store_factory(RocksRowStoreOptions options) {
     if (options.directory.empty() || options.write_buffer_bytes == 0) {
       return make_error(ErrorCode::invalid_argument, "row store directory is empty or write_buffer_bytes is 0");
     }
-    if (should_erase) RETURN_IF_ERROR(RowDatabase::erase_directory(options.directory));
     auto store = std::make_unique<RocksRowStore>(options);
-    RETURN_IF_ERROR(store->open_store());
+    RETURN_IF_ERROR(store->open_store(should_erase));
     return store;
   };
 }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -28,14 +29,15 @@ struct RowStoreStatistics {
   bool is_write_stalled = false;
   bool is_preloading_cache = false;  // Reads cost several times as much until the preload ends.
   bool is_out_of_space = false;      // flush_writes would fail without waiting.
+  bool needs_erased_space = false;   // The disk is nearly full, and release_erased_rows would free space.
 };
 
 // Multi-version rows of one table server. All calls may block.
 // One thread calls write_mutations and raise_horizon. Every other method is thread-safe.
 // A store opens in the state of get_durable_metadata. The owner keeps rows of its own at keys above kKeySpaceEnd, which
 // it sets and reads singly.
-// After any error other than transaction_too_old, and out_of_space from flush_writes, the owner destroys the store and
-// opens it again.
+// After an error the owner destroys the store and opens it again, except after out_of_space from flush_writes, and
+// transaction_too_old or corruption from read_rows. `corruption` is never the result of one failed system call.
 class RowStore {
  public:
   virtual ~RowStore() = default;
@@ -57,8 +59,10 @@ class RowStore {
 
   // Sets `values` and `ranges` of `reply` for the keys and ranges of `request`, as of `version`. The reply is bounded
   // by kReadReplyBytes. Requires that all writes through `version` to those keys have completed.
-  // Returns transaction_too_old if `version` is below the horizon.
+  // Returns transaction_too_old if `version` is below the horizon. Damage that affects only old versions raises it.
   virtual Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) = 0;
+  // Why some of the newest rows are unreadable. The store serves the others, and accepts writes. Does not block.
+  virtual std::optional<Error> get_damage() const = 0;
 
   // Cheap approximations, which may omit unflushed writes. The split key is strictly inside `range`, or empty.
   virtual std::uint64_t estimate_size(const KeyRange& range) = 0;

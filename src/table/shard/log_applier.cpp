@@ -18,6 +18,7 @@ constexpr Duration kMaxReopenDelay = 8s;
 // A store must work for this long to reset the delay.
 constexpr Duration kStableDuration = 60s;
 constexpr Duration kReleasePollInterval = 10ms;
+constexpr Duration kRepairPollInterval = 20ms;
 
 }  // namespace
 
@@ -42,7 +43,8 @@ LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Ide
       timeline_(options.version_retention),
       start_time_(loop.get_time()),
       open_timer_(loop.create_timer([this] { this->open_store(); })),
-      maintenance_timer_(loop.create_timer([this] { run_maintenance(); })) {
+      maintenance_timer_(loop.create_timer([this] { run_maintenance(); })),
+      repair_timer_(loop.create_timer([this] { advance_repair(); })) {
   open_timer_->start(Duration::zero());
 }
 
@@ -65,6 +67,9 @@ void LogApplier::open_store() {
   // The other loops release the store when they see the view without it.
   if (store_.use_count() > 1) return open_timer_->start(kReleasePollInterval);
   store_.reset();
+  // Damage that persists is found again.
+  damage_.reset();
+  repair_sources_.reset();
   ++store_generation_;
   open_time_ = flush_time_ = loop_.get_time();
   if (should_erase_) {
@@ -72,9 +77,8 @@ void LogApplier::open_store() {
     LOG_WARNING(
         "erasing the damaged row store; its files are kept until it is rebuilt from the log and other replicas");
   }
-  Result<std::unique_ptr<RowStore>> store = open_store_(should_erase_);
+  Result<std::unique_ptr<RowStore>> store = open_store_(std::exchange(should_erase_, false));
   if (!store) return record_error(store.error());
-  should_erase_ = false;
   store_ = std::move(*store);
   auto writer =
       ShardWriter::open(loop_, state_, directory_.get_identity().name, store_, store_generation_, notify_readers_);
@@ -88,38 +92,72 @@ void LogApplier::open_store() {
 }
 
 void LogApplier::handle_store_error(std::uint64_t store_generation, const Error& error) {
-  const bool is_new = follower_ || (error.code == ErrorCode::corruption && !should_erase_);
-  if (store_generation == store_generation_ && is_new) record_error(error);
+  if (store_generation != store_generation_ || !follower_) return;
+  error.code == ErrorCode::corruption ? check_damage() : record_error(error);
+}
+
+void LogApplier::stop_store() {
+  follower_.reset();
+  copier_.restart_copying(nullptr);
+  maintenance_timer_->cancel();
+  const bool was_stable = loop_.get_time() - open_time_ >= kStableDuration;
+  reopen_delay_ = std::clamp(was_stable ? Duration::zero() : 2 * reopen_delay_, kMinReopenDelay, kMaxReopenDelay);
+  open_timer_->start(reopen_delay_);
 }
 
 void LogApplier::record_error(const Error& error) {
   count_probe("shard_store_failed");
-  follower_.reset();
-  copier_.restart_copying(nullptr);
-  maintenance_timer_->cancel();
-  state_.store_error.set_value(error);
-  has_reported_error_ = true;
-  if (error.code == ErrorCode::corruption) {
-    should_erase_ = true;
-    close_store();
-  }
-  const bool was_stable = loop_.get_time() - open_time_ >= kStableDuration;
-  reopen_delay_ = std::clamp(was_stable ? Duration::zero() : 2 * reopen_delay_, kMinReopenDelay, kMaxReopenDelay);
+  stop_store();
   LOG_ERROR("the row store failed with {}: {}; reopening it in {} ms", get_error_name(error.code), error.message,
             to_milliseconds(reopen_delay_));
-  open_timer_->start(reopen_delay_);
+  if (error.code == ErrorCode::corruption) return record_damage(error);
+  state_.store_error.set_value(damage_.value_or(error));
+  has_reported_error_ = true;
+}
+
+// The error is published before the other servers are asked, so two damaged replicas never rely on each other.
+void LogApplier::record_damage(const Error& error) {
+  damage_ = error;
+  state_.store_error.set_value(error);
+  has_reported_error_ = true;
+  repair_sources_.reset();
+  repair_timer_->start(Duration::zero());
+}
+
+void LogApplier::check_damage() {
+  const std::optional<Error> damage = store_->get_damage();
+  if (!damage && std::exchange(damage_, std::nullopt)) needs_prompt_flush_ = true;
+  if (!damage || damage_) return;
+  LOG_ERROR("the row store found corruption: {}; it serves its other rows until other servers can replace all of them",
+            damage->message);
+  record_damage(*damage);
+}
+
+void LogApplier::advance_repair() {
+  const bool needs_space = follower_ && state_.statistics.get_value().needs_erased_space;
+  if (should_erase_ || (!damage_ && !needs_space)) return repair_sources_.reset();
+  repair_timer_->start(kRepairPollInterval);
+  if (!repair_sources_) repair_sources_ = std::make_unique<RepairSources>(loop_, directory_);
+  repair_sources_->connect_servers();
+  if (!damage_) {
+    if (repair_sources_->can_delete_erased_rows()) store_->release_erased_rows();
+  } else if (repair_sources_->can_erase_store(/*is_serving=*/follower_ != nullptr)) {
+    should_erase_ = true;
+    if (follower_) stop_store();
+    close_store();
+  }
 }
 
 // Reopening would discard the applied records in memory, and with them the only readable copy of the newest version.
 void LogApplier::record_full_disk(const Error& error) {
   count_probe("shard_flush_out_of_space");
   if (!std::exchange(has_reported_error_, true)) LOG_ERROR("the row store cannot flush: {}", error.message);
-  state_.store_error.set_value(error);
+  state_.store_error.set_value(damage_.value_or(error));
   needs_prompt_flush_ = true;
 }
 
 void LogApplier::clear_error() {
-  if (!std::exchange(has_reported_error_, false)) return;
+  if (damage_ || !std::exchange(has_reported_error_, false)) return;
   LOG_INFO("the row store works again");
   state_.store_error.set_value(std::nullopt);
 }
@@ -173,6 +211,8 @@ void LogApplier::handle_records(std::span<const LogRecordPtr> records) {
 void LogApplier::run_maintenance() {
   maintenance_timer_->start(kMaintenanceInterval);
   state_.hinted_index = 0;
+  check_damage();
+  if (state_.statistics.get_value().needs_erased_space) repair_timer_->start(Duration::zero());
   const std::string durable_metadata = store_->get_durable_metadata();
   const ShardPosition durable_position = decode_position(durable_metadata).value_or(ShardPosition{});
   flush_if_due(durable_metadata, durable_position.point.index);
@@ -231,10 +271,8 @@ void LogApplier::flush_if_due(const std::string& durable_metadata, std::uint64_t
     const bool is_open = view->store && view->store_generation == store_generation;
     loop_.post([this, store_generation, result = is_open ? view->store->flush_writes() : Result<void>()] {
       is_flushing_ = false;
-      if (!result && result.error().code != ErrorCode::out_of_space) {
-        return handle_store_error(store_generation, result.error());
-      }
       if (!follower_ || store_generation != store_generation_) return;
+      if (!result && result.error().code != ErrorCode::out_of_space) return record_error(result.error());
       result ? clear_error() : record_full_disk(result.error());
     });
   });

@@ -8,13 +8,15 @@
 #include "runtime/host.h"
 #include "table/client/log_follower.h"
 #include "table/shard/range_copier.h"
+#include "table/shard/repair_sources.h"
 
 namespace tillerkv {
 
 class WatchNotifier;
 
 // Owns the store: opens it, feeds it the committed log and copied chunks, decides when to flush it and how far to
-// raise its horizon, and reopens it after an error. Its methods run on `loop`, which blocks while the store does.
+// raise its horizon, reopens it after an error, and erases it after damage if other servers hold its rows.
+// Its methods run on `loop`, which blocks while the store does.
 class LogApplier {
  public:
   LogApplier(Host& host, EventLoop& loop, ShardState& state, const Identity& identity,
@@ -30,6 +32,10 @@ class LogApplier {
   void open_store();
   void close_store();
   void record_error(const Error& error);
+  void stop_store();
+  void record_damage(const Error& error);
+  void check_damage();
+  void advance_repair();
   void record_full_disk(const Error& error);
   void clear_error();
   void follow_log();
@@ -61,6 +67,9 @@ class LogApplier {
 
   // An error stays in the status until the reopened store has flushed: opening it does not show that the disk works.
   bool has_reported_error_ = false;
+  std::optional<Error> damage_;
+  // Non-null while the store waits to be erased, or needs the space of its erased rows.
+  std::unique_ptr<RepairSources> repair_sources_;
   bool should_erase_ = false;
   Duration reopen_delay_{};
   Instant open_time_;
@@ -75,6 +84,7 @@ class LogApplier {
 
   std::unique_ptr<Timer> open_timer_;
   std::unique_ptr<Timer> maintenance_timer_;
+  std::unique_ptr<Timer> repair_timer_;
 };
 
 }  // namespace tillerkv

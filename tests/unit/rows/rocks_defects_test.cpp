@@ -1,5 +1,4 @@
 // The workarounds for defects of RocksDB 7.8.3; see journal/library-assumptions.md.
-#include <rocksdb/file_system.h>
 #include <rocksdb/sst_file_reader.h>
 
 #include <fstream>
@@ -18,47 +17,12 @@ constexpr int kRowCount = 2000;
 
 std::string make_row_key(int index) { return fmt::format("key/{:06}", index); }
 
-// A manifest accepts all writes, and fails to sync them after `remaining_sync_count` syncs.
-class ManifestSyncFailure final : public rocksdb::FileSystemWrapper {
- public:
-  using FileSystemWrapper::FileSystemWrapper;
-
-  const char* Name() const override { return "ManifestSyncFailure"; }
-
-  rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
-                                    std::unique_ptr<rocksdb::FSWritableFile>* file,
-                                    rocksdb::IODebugContext* context) override {
-    rocksdb::IOStatus status = target()->NewWritableFile(path, options, file, context);
-    if (status.ok() && path.contains("/MANIFEST-"))
-      *file = std::make_unique<File>(std::move(*file), remaining_sync_count);
-    return status;
-  }
-
-  std::atomic<int> remaining_sync_count = std::numeric_limits<int>::max();
-
- private:
-  class File final : public rocksdb::FSWritableFileOwnerWrapper {
-   public:
-    File(std::unique_ptr<FSWritableFile> file, std::atomic<int>& remaining_sync_count)
-        : FSWritableFileOwnerWrapper(std::move(file)), remaining_sync_count_(remaining_sync_count) {}
-
-    rocksdb::IOStatus Sync(const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override {
-      return --remaining_sync_count_ < 0 ? rocksdb::IOStatus::IOError("injected sync failure")
-                                         : target()->Sync(options, context);
-    }
-
-   private:
-    std::atomic<int>& remaining_sync_count_;
-  };
-};
-
 class RocksDefectsTest : public RowStoreTest {
  protected:
-  void reopen_database(rocksdb::Env* environment = nullptr) {
+  void reopen_database() {
     database_.reset();
     rocksdb::Options options = make_rows_options(/*block_cache_bytes=*/1 << 20, /*write_buffer_bytes=*/1 << 20);
     options.target_file_size_base = 8192;
-    if (environment != nullptr) options.env = environment;
     auto database = open_database(options, options_.directory, /*is_read_only=*/false);
     require_success(database);
     database_ = std::move(*database);
@@ -130,22 +94,6 @@ TEST_F(RocksDefectsTest, HashIndexFlagInPropertiesBlockIsCorruption) {
 
   const rocksdb::Status status = rocksdb::SstFileReader(options).Open(path);
   EXPECT_TRUE(status.IsCorruption()) << status.ToString();
-}
-
-TEST_F(RocksDefectsTest, DatabaseOpensAfterManifestSyncFailsDuringIngestion) {
-  const auto file_system = std::make_shared<ManifestSyncFailure>(make_rows_options(1, 1).env->GetFileSystem());
-  const std::unique_ptr<rocksdb::Env> environment = rocksdb::NewCompositeEnv(file_system);
-  reopen_database(environment.get());
-  const fs::path path = directory_ + "/ingested";
-  require_success(write_rows_file(database_->GetOptions(), path, {}, {}, "state"));
-  // An ingestion first syncs an edit that reserves a file number.
-  file_system->remaining_sync_count = 1;
-  EXPECT_FALSE(ingest_file(*database_, path));
-
-  reopen_database();
-  std::string record;
-  require_success(convert_status(database_->Get({}, kReservedKey, &record)));
-  EXPECT_EQ(record, "state");
 }
 
 TEST_F(RocksDefectsTest, DeletesOnlyObsoleteManifests) {

@@ -28,7 +28,7 @@ class Compactor {
   // Stops all background work of the database for good.
   ~Compactor();
 
-  // Call before each ingestion, with the size of the rows that it deletes, and the ranges that it clears.
+  // Call after each ingestion, with the size of the rows that it deletes, and the ranges that it clears.
   void record_deletions(std::uint64_t bytes, std::vector<KeyRange> cleared_ranges);
   // Deletes the files inside cleared ranges, collects finished steps and starts new ones. Does not wait for a step.
   // Requires: every recorded deletion is ingested, and is visible to all snapshots.

@@ -7,8 +7,7 @@
 
 #include "common/bytes.h"
 #include "table/rows/compaction/compactor.h"
-#include "table/rows/rocksdb/read_errors.h"
-#include "table/rows/rocksdb/rocks_environment.h"
+#include "table/rows/rocksdb/rocks_defects.h"
 
 namespace tillerkv {
 namespace {
@@ -95,20 +94,6 @@ class RocksCursor final : public LayerCursor {
 
 }  // namespace
 
-Result<void> convert_status(const rocksdb::Status& status) {
-  if (status.ok()) return {};
-  ErrorCode code = ErrorCode::io_error;
-  if (status.IsCorruption() || status.IsPathNotFound()) code = ErrorCode::corruption;
-  if (status.IsNoSpace()) code = ErrorCode::out_of_space;
-  return make_error(code, "RocksDB: {}", status.ToString());
-}
-
-Result<void> convert_file_error(const std::error_code& error, const std::filesystem::path& path) {
-  if (!error) return {};
-  return make_error(error == std::errc::no_space_on_device ? ErrorCode::out_of_space : ErrorCode::io_error,
-                    "path {}: {}", path.string(), error.message());
-}
-
 Result<void> sync_directory(const std::filesystem::path& directory) {
   std::unique_ptr<rocksdb::Directory> handle;
   RETURN_IF_ERROR(convert_status(rocksdb::Env::Default()->NewDirectory(directory, &handle)));
@@ -117,6 +102,8 @@ Result<void> sync_directory(const std::filesystem::path& directory) {
 
 rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t write_buffer_bytes) {
   rocksdb::BlockBasedTableOptions table;
+  // The default rises with RocksDB's version, and an older one could then not read the files after a rollback.
+  table.format_version = 5;
   table.checksum = rocksdb::kXXH3;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   // Indexes and filters are partitioned and cached, so that memory does not grow with the data.
@@ -161,21 +148,6 @@ Result<std::unique_ptr<rocksdb::DB>> open_database(const rocksdb::Options& optio
   RETURN_IF_ERROR(convert_status(is_read_only ? rocksdb::DB::OpenForReadOnly(options, directory, &database)
                                               : rocksdb::DB::Open(options, directory, &database)));
   return std::unique_ptr<rocksdb::DB>(database);
-}
-
-Result<void> ingest_file(rocksdb::DB& database, const std::filesystem::path& path) {
-  rocksdb::IngestExternalFileOptions options;
-  options.move_files = true;
-  // The history shares the file.
-  options.write_global_seqno = false;
-  // After a failed sync, RocksDB deletes the table although its manifest may list it, and the database cannot be
-  // opened.
-  const TableDeletionGuard guard;
-  RETURN_IF_ERROR(convert_status(database.IngestExternalFile({path}, options)));
-  // RocksDB only logs a failure to unlink `path`. The next flush would then truncate a live file.
-  std::error_code error;
-  std::filesystem::remove(path, error);
-  return convert_file_error(error, path);
 }
 
 void encode_row(const RowVersion& row, std::string& output) {

@@ -1,4 +1,4 @@
-// RocksDB's settings and errors, and the encoding of single-version rows; see docs/row-format.md.
+// RocksDB's settings, and the encoding of single-version rows; see docs/row-format.md.
 #pragma once
 
 #include <rocksdb/db.h>
@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <functional>
 
+#include "table/rows/rocksdb/rocks_errors.h"
 #include "table/rows/row_layer.h"
 #include "table/rows/row_store.h"
 
@@ -14,8 +15,6 @@ namespace tillerkv {
 // Above all rows. In a rows file it holds the state record, and in a versions file the cleared ranges.
 inline constexpr std::string_view kReservedKey = kRowKeyLimit;
 
-Result<void> convert_status(const rocksdb::Status& status);
-Result<void> convert_file_error(const std::error_code& error, const std::filesystem::path& path);
 Result<void> sync_directory(const std::filesystem::path& directory);
 
 // For the database, its checkpoints and rows files.
@@ -24,10 +23,6 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
 // Opens the database in `directory`. A read-only database modifies no file.
 Result<std::unique_ptr<rocksdb::DB>> open_database(const rocksdb::Options& options,
                                                    const std::filesystem::path& directory, bool is_read_only);
-
-// Moves the table file at `path` into `database`, durably. After an error, the next open may or may not find its rows.
-// Requires: `database` has a snapshot. Without one, RocksDB 7.8.3 can place the rows below older ones.
-Result<void> ingest_file(rocksdb::DB& database, const std::filesystem::path& path);
 
 // Replaces `output`. Requires: `row` has a value.
 void encode_row(const RowVersion& row, std::string& output);

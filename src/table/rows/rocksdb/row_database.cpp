@@ -2,12 +2,12 @@
 
 #include <rocksdb/listener.h>
 #include <rocksdb/utilities/checkpoint.h>
-#include <sys/stat.h>
 
 #include <atomic>
 #include <future>
 
 #include "protocol/rows.h"
+#include "table/rows/rocksdb/rocks_defects.h"
 
 namespace tillerkv {
 namespace {
@@ -15,9 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint64_t kFormatVersion = 2;
-constexpr std::string_view kDatabaseName = "newest";
-constexpr std::string_view kDamagedName = "damaged";
-constexpr std::string_view kHistoryName = "history";
+constexpr std::string_view kIngestedName = "ingested.tmp";
 // The block cache gets this fraction of cache_bytes, and the row cache the rest.
 constexpr std::size_t kBlockCacheDivisor = 4;
 // Beyond this many cleared rows or bytes, their size is estimated. Reading them delays the flush.
@@ -25,19 +23,11 @@ constexpr std::size_t kMaxEnumeratedRows = 500'000;
 constexpr std::uint64_t kMaxEnumeratedBytes = std::uint64_t{8} << 20;
 constexpr std::size_t kMaxSplitKeyBytes = 256;
 constexpr std::size_t kDeletionSampleCount = 1024;
-constexpr std::uint64_t kMinFreeBytes = std::uint64_t{4} << 20;
 
-// One rename discards the database atomically. Recovery completes an interrupted deletion.
-Result<void> delete_database(const fs::path& directory, std::string_view name) {
-  const fs::path erased_path = directory / kHistoryName / "erased";
+Result<void> remove_path(const fs::path& path) {
   std::error_code error;
-  fs::remove_all(erased_path, error);
-  if (!error) fs::create_directories(directory / kHistoryName, error);
-  if (!error) fs::rename(directory / name, erased_path, error);
-  RETURN_IF_ERROR(convert_file_error(error, directory));
-  RETURN_IF_ERROR(sync_directory(directory));
-  fs::remove_all(erased_path, error);
-  return convert_file_error(error, erased_path);
+  fs::remove_all(path, error);
+  return convert_file_error(error, path);
 }
 
 // A killed process may have left an unsynced flush in the manifest, and only a writable open replaces that file.
@@ -56,65 +46,41 @@ class RowDatabase::Listener final : public rocksdb::EventListener {
  public:
   void OnTableFileCreated(const rocksdb::TableFileCreationInfo& file) override { written_bytes += file.file_size; }
 
-  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
-    const std::lock_guard lock(mutex_);
-    if (result_) result_ = convert_status(*status);
-  }
-
-  Result<void> get_result() const {
-    const std::lock_guard lock(mutex_);
-    return result_;
+  // CompactFiles returns the error too. Otherwise RocksDB would refuse every later ingestion.
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* status) override {
+    if (reason == rocksdb::BackgroundErrorReason::kCompaction) *status = rocksdb::Status::OK();
   }
 
   std::atomic<std::uint64_t> written_bytes = 0;
-
- private:
-  mutable std::mutex mutex_;
-  Result<void> result_;
 };
 
 RowDatabase::RowDatabase(const RocksRowStoreOptions& options)
     : directory_(options.directory),
-      history_directory_(directory_ / kHistoryName),
+      history_directory_(directory_.get_history_path()),
       write_buffer_bytes_(options.write_buffer_bytes),
       listener_(std::make_shared<Listener>()),
       rows_options_(make_rows_options(options.cache_bytes / kBlockCacheDivisor, options.write_buffer_bytes)),
       cached_rows_(options.cache_bytes - options.cache_bytes / kBlockCacheDivisor) {}
 
-// Recovery then deletes the history, which leads to no state.
-Result<void> RowDatabase::erase_directory(const fs::path& directory) {
-  std::error_code error;
-  if (!fs::exists(directory / kDatabaseName, error)) return convert_file_error(error, directory);
-  // The present database is an unfinished rebuild of the damaged one.
-  if (fs::exists(directory / kDamagedName, error)) return delete_database(directory, kDatabaseName);
-  if (!error) fs::rename(directory / kDatabaseName, directory / kDamagedName, error);
-  RETURN_IF_ERROR(convert_file_error(error, directory));
-  return sync_directory(directory);
-}
-
-Result<void> RowDatabase::delete_damaged_database() const {
-  std::error_code error;
-  if (!fs::exists(directory_ / kDamagedName, error)) return convert_file_error(error, directory_);
-  return delete_database(directory_, kDamagedName);
-}
-
 Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
-  std::error_code error;
-  fs::create_directories(history_directory_, error);
-  // RocksDB would create it, but logs an error first.
-  if (!error) fs::create_directory(directory_ / kDatabaseName, error);
-  RETURN_IF_ERROR(convert_file_error(error, directory_));
+  RETURN_IF_ERROR(directory_.create_directories());
+  const fs::path path = directory_.get_database_path();
+  const Result<bool> has_tables = directory_.has_table_files();
+  RETURN_IF_ERROR(has_tables);
+  if (*has_tables) {
+    std::uint64_t bytes = 0;
+    RETURN_IF_ERROR(convert_status(rocksdb::Env::Default()->GetFileSize(path / "CURRENT", &bytes)));
+  }
   rocksdb::Options options = rows_options_;
   options.listeners.push_back(listener_);
-  options.create_if_missing = !is_read_only;
+  options.create_if_missing = !is_read_only && !*has_tables;
   compactor_.reset();
   database_.reset();
-  auto database = open_database(options, directory_ / kDatabaseName, is_read_only);
+  auto database = open_database(options, path, is_read_only);
   RETURN_IF_ERROR(database);
   database_ = std::move(*database);
-  if (is_read_only) RETURN_IF_ERROR(sync_manifest(directory_ / kDatabaseName));
-  RETURN_IF_ERROR(sync_directory(directory_));
-  RETURN_IF_ERROR(sync_directory(directory_ / ".."));
+  is_read_only_ = is_read_only;
+  if (is_read_only) RETURN_IF_ERROR(sync_manifest(path));
 
   FlushedState state;
   std::uint64_t deleted_bytes = 0;
@@ -124,7 +90,7 @@ Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
     ByteReader reader(record);
     if (const std::uint64_t format_version = reader.read_varint(); format_version != kFormatVersion) {
       return make_error(ErrorCode::invalid_argument, "directory {} has row format version {}; the supported one is {}",
-                        directory_.string(), format_version, kFormatVersion);
+                        path.string(), format_version, kFormatVersion);
     }
     state.generation = reader.read_varint();
     state.version = reader.read_varint();
@@ -145,36 +111,53 @@ Result<FlushedState> RowDatabase::flush_buffer(const FlushedState& state, const 
                                                std::string_view metadata, Version horizon) {
   FlushedState next = state;
   next.metadata = metadata;
-  if (!buffer.is_empty()) {
-    if (next.history.needs_checkpoint(horizon)) RETURN_IF_ERROR(add_checkpoint(next));
-    ++next.generation;
-    next.version = std::max(next.version, buffer.get_max_version());
+  RowHistory::Files new_files;
+  const Result<void> result = store_buffer(next, buffer, horizon, new_files);
+  if (result) return next;
+  // Only the new files were read, so the database is not known to be damaged.
+  if (result.error().code == ErrorCode::corruption)
+    return make_error(ErrorCode::io_error, "{}", result.error().message);
+  if (result.error().code == ErrorCode::out_of_space && is_writable()) {
+    RETURN_IF_ERROR(remove_path(history_directory_ / kIngestedName));
+    RETURN_IF_ERROR(RowHistory::delete_files(new_files));
   }
+  return std::unexpected(result.error());
+}
+
+Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& buffer, Version horizon,
+                                       RowHistory::Files& new_files) {
+  // It may be a link to a live table.
+  const fs::path ingested_path = history_directory_ / kIngestedName;
+  RETURN_IF_ERROR(remove_path(ingested_path));
   const auto make_file = [&](HistoryFile::Type type) {
-    return std::make_shared<HistoryFile>(history_directory_, type, next.generation, buffer.get_min_version());
+    return std::make_shared<HistoryFile>(history_directory_, type, state.generation + 1, buffer.get_min_version());
   };
   const auto rows_file = make_file(HistoryFile::Type::rows);
   const auto versions_file = make_file(HistoryFile::Type::versions);
+  if (!buffer.is_empty()) {
+    if (state.history.needs_checkpoint(horizon)) RETURN_IF_ERROR(add_checkpoint(state, new_files));
+    ++state.generation;
+    state.version = std::max(state.version, buffer.get_max_version());
+    new_files.insert(new_files.end(), {versions_file, rows_file});
+  }
   const std::vector<const WriteBuffer::KeyNode*> nodes = buffer.list_keys();
 
-  ++next.flush_count;
-  const auto cleared_bytes = measure_cleared_rows(state, buffer.get_cleared_ranges());
-  RETURN_IF_ERROR(cleared_bytes);
+  ++state.flush_count;
+  const std::uint64_t cleared_bytes = measure_cleared_rows(state, buffer.get_cleared_ranges());
+  const bool is_cached = std::exchange(cached_flush_count_, state.flush_count) == state.flush_count;
   auto versions_task = std::async(std::launch::async, [&]() -> Result<std::uint64_t> {
-    get_cache().apply_flush(next.flush_count, buffer, nodes);
+    if (!is_cached) get_cache().apply_flush(state.flush_count, buffer, nodes);
     if (buffer.is_empty()) return 0;
     return write_versions_file(rows_options_, versions_file->path, nodes, buffer.get_cleared_ranges());
   });
-  const auto tombstone_bytes = estimate_deleted_bytes(nodes);
-  RETURN_IF_ERROR(tombstone_bytes);
+  const std::uint64_t new_deleted_bytes = cleared_bytes + estimate_tombstone_bytes(nodes);
+  const std::uint64_t deleted_bytes = compactor_->get_deleted_bytes() + new_deleted_bytes;
   const std::vector<KeyRange> cleared_ranges = buffer.get_cleared_ranges().list_ranges();
-  compactor_->record_deletions(*cleared_bytes + *tombstone_bytes, cleared_ranges);
-  const std::uint64_t deleted_bytes = compactor_->get_deleted_bytes();
 
   std::string record;
-  for (const auto field : {kFormatVersion, next.generation, next.version, deleted_bytes}) append_varint(record, field);
-  record += metadata;
-  const fs::path ingested_path = history_directory_ / "ingested.tmp";
+  for (const auto field : {kFormatVersion, state.generation, state.version, deleted_bytes})
+    append_varint(record, field);
+  record += state.metadata;
   const auto rows_bytes = write_rows_file(rows_options_, ingested_path, nodes, cleared_ranges, record);
   const auto versions_bytes = versions_task.get();
   RETURN_IF_ERROR(rows_bytes);
@@ -186,21 +169,32 @@ Result<FlushedState> RowDatabase::flush_buffer(const FlushedState& state, const 
     fs::create_hard_link(ingested_path, rows_file->path, error);
     RETURN_IF_ERROR(convert_file_error(error, rows_file->path));
     RETURN_IF_ERROR(sync_directory(history_directory_));
-    next.history.add_file(versions_file);
-    next.history.add_file(rows_file);
+    state.history.add_file(versions_file);
+    state.history.add_file(rows_file);
   }
   // The commit point of the flush.
-  RETURN_IF_ERROR(ingest_file(*database_, ingested_path));
-  take_snapshot(next);
-  return next;
+  RETURN_IF_ERROR(convert_status(ingest_file(*database_, ingested_path)));
+  compactor_->record_deletions(new_deleted_bytes, cleared_ranges);
+  take_snapshot(state);
+  return {};
 }
 
 Result<void> RowDatabase::advance_compaction(const FlushedState& state) {
-  RETURN_IF_ERROR(listener_->get_result());
-  return compactor_->advance_merges(
-      {.free_bytes = measure_free_disk_bytes(),
-       .generation = state.generation,
-       .oldest_generation = state.history.get_oldest_generation().value_or(state.generation)});
+  while (true) {
+    const bool is_paused = damage_detector_.are_merges_paused();
+    // No step starts without free space.
+    const Result<void> result = compactor_->advance_merges(
+        {.free_bytes = is_paused ? 0 : directory_.measure_free_bytes(),
+         .generation = state.generation,
+         .oldest_generation = state.history.get_oldest_generation().value_or(state.generation)});
+    if (result && !is_paused && !compactor_->has_running_step()) damage_detector_.handle_merges_finished();
+    if (result || !is_writable()) return result;
+    RETURN_IF_ERROR(damage_detector_.handle_merge_error(result.error()));
+  }
+}
+
+bool RowDatabase::is_writable() const {
+  return !is_read_only_ && !is_manifest_uncertain(directory_.get_database_path());
 }
 
 Result<void> RowDatabase::append_value(const ReadView& view, const HashedKey& key, Version version, RowSegment& segment,
@@ -275,35 +269,8 @@ std::string RowDatabase::find_split_key(const KeyRange& range) const {
 
 std::uint64_t RowDatabase::get_written_bytes() const { return listener_->written_bytes; }
 
-std::uint64_t RowDatabase::measure_disk_bytes() const {
-  // Each hard link accounts for an equal share of its file. Entries may vanish during the walk.
-  std::uint64_t disk_bytes = 0;
-  std::vector<fs::path> directories = {directory_};
-  while (!directories.empty()) {
-    std::error_code error;
-    fs::directory_iterator entry(directories.back(), error);
-    for (directories.pop_back(); !error && entry != fs::directory_iterator(); entry.increment(error)) {
-      struct stat file{};
-      if (lstat(entry->path().c_str(), &file) != 0 || file.st_nlink == 0) continue;
-      if (S_ISDIR(file.st_mode)) {
-        directories.push_back(entry->path());
-      } else {
-        disk_bytes += file.st_size / file.st_nlink;
-      }
-    }
-  }
-  return disk_bytes;
-}
-
-bool RowDatabase::is_disk_full() const {
-  std::error_code error;
-  return fs::space(directory_, error).available < kMinFreeBytes;
-}
-
-std::uint64_t RowDatabase::measure_free_disk_bytes() const {
-  std::error_code error;
-  const fs::space_info space = fs::space(directory_, error);
-  return error ? 0 : space.available;
+std::uint64_t RowDatabase::estimate_deleted_bytes(const FlushedState& state, const WriteBuffer& buffer) const {
+  return measure_cleared_rows(state, buffer.get_cleared_ranges()) + estimate_tombstone_bytes(buffer.list_keys());
 }
 
 void RowDatabase::take_snapshot(FlushedState& state) const {
@@ -316,47 +283,49 @@ void RowDatabase::take_snapshot(FlushedState& state) const {
       });
 }
 
-Result<void> RowDatabase::add_checkpoint(FlushedState& state) const {
+Result<void> RowDatabase::add_checkpoint(FlushedState& state, RowHistory::Files& new_files) const {
   auto file =
       std::make_shared<HistoryFile>(history_directory_, HistoryFile::Type::checkpoint, state.generation, state.version);
   rocksdb::Checkpoint* created = nullptr;
   RETURN_IF_ERROR(convert_status(rocksdb::Checkpoint::Create(database_.get(), &created)));
-  RETURN_IF_ERROR(convert_status(std::unique_ptr<rocksdb::Checkpoint>(created)->CreateCheckpoint(file->path)));
+  const rocksdb::Status status = std::unique_ptr<rocksdb::Checkpoint>(created)->CreateCheckpoint(file->path);
+  // The last step, a sync, follows the rename of the directory.
+  if (std::error_code error; status.ok() || fs::exists(file->path, error)) new_files.push_back(file);
+  RETURN_IF_ERROR(convert_status(status));
   state.history.add_file(std::move(file));
   return {};
 }
 
-// Returns the size of the rows that `cleared_ranges` removes from `state`.
-Result<std::uint64_t> RowDatabase::measure_cleared_rows(const FlushedState& state,
-                                                        const ClearedRanges& cleared_ranges) {
+// Returns the size of the rows that `cleared_ranges` removes from `state`. Unreadable rows do not prevent a flush.
+std::uint64_t RowDatabase::measure_cleared_rows(const FlushedState& state, const ClearedRanges& cleared_ranges) const {
   std::size_t row_count = 0;
   std::uint64_t cleared_bytes = 0;
   for (const KeyRange& range : cleared_ranges.list_ranges()) {
     const auto cursor = state.newest_rows->create_cursor({range.begin, range.end, false, kNewestVersion});
-    RETURN_IF_ERROR(cursor->seek_key(range.begin));
-    for (const LayerCursor::Position& position = cursor->get_position(); !position.is_at_end;) {
+    Result<void> result = cursor->seek_key(range.begin);
+    for (const LayerCursor::Position& position = cursor->get_position(); result && !position.is_at_end;) {
       row_count += 1 + position.skipped_count;
       if (position.is_suspended || row_count > kMaxEnumeratedRows || cleared_bytes > kMaxEnumeratedBytes) {
         cleared_bytes += estimate_size(position.key, range.end);
         break;
       }
       cleared_bytes += position.key.size() + position.row->value->size();
-      RETURN_IF_ERROR(cursor->advance_key());
+      result = cursor->advance_key();
     }
+    if (!result) cleared_bytes += estimate_size(range.begin, range.end);
   }
   return cleared_bytes;
 }
 
-// Extrapolates from a sample the size of the tombstones in `nodes` and of the rows that they delete.
-Result<std::uint64_t> RowDatabase::estimate_deleted_bytes(KeyNodes nodes) const {
+// Extrapolates from a sample the size of the tombstones in `nodes` and of the readable rows that they delete.
+std::uint64_t RowDatabase::estimate_tombstone_bytes(KeyNodes nodes) const {
   const std::size_t stride = nodes.size() / kDeletionSampleCount + 1;
   std::uint64_t sampled_bytes = 0;
   for (std::size_t index = stride / 2; index < nodes.size(); index += stride) {
     if (!nodes[index]->get_newest()->is_tombstone) continue;
     rocksdb::PinnableSlice row;
-    const auto status = database_->Get({}, database_->DefaultColumnFamily(), nodes[index]->get_key(), &row);
-    if (!status.IsNotFound()) RETURN_IF_ERROR(convert_status(status));
-    sampled_bytes += 2 * nodes[index]->key_size + row.size();
+    const bool is_found = database_->Get({}, database_->DefaultColumnFamily(), nodes[index]->get_key(), &row).ok();
+    sampled_bytes += 2 * nodes[index]->key_size + (is_found ? row.size() : 0);
   }
   return sampled_bytes * stride;
 }

@@ -4,6 +4,7 @@
 #include "table/rows/compaction/compactor.h"
 #include "table/rows/layered_scan.h"
 #include "table/rows/rocks_row_store.h"
+#include "table/rows/rocksdb/damage_detector.h"
 #include "table/rows/rocksdb/flush_files.h"
 
 namespace tillerkv {
@@ -14,20 +15,23 @@ class RowDatabase {
  public:
   explicit RowDatabase(const RocksRowStoreOptions& options);
 
-  // Moves the database aside. Requires: no RowDatabase uses `directory`.
-  static Result<void> erase_directory(const std::filesystem::path& directory);
-  // Deletes the database that erase_directory has kept, if there is one.
-  Result<void> delete_damaged_database() const;
-  // Must succeed once, before any other method is called.
+  RowsDirectory& get_directory() { return directory_; }
+  DamageDetector& get_damage_detector() { return damage_detector_; }
+
+  // Must succeed once, before any of the following methods is called.
   // With `is_read_only` it needs no free space, and flush_buffer and advance_compaction must not be called.
   Result<FlushedState> recover_state(bool is_read_only);
 
   // Makes `buffer` and `metadata` durable atomically, and updates the cache. `state` is the newest.
+  // After out_of_space, the call can be repeated with the same buffer if is_writable.
   Result<FlushedState> flush_buffer(const FlushedState& state, const WriteBuffer& buffer, std::string_view metadata,
                                     Version horizon);
-  // Must be called between any two flushes, and after a compaction step ends. Returns any error of a compaction.
+  // Must be called between any two flushes, and after a compaction step ends. Returns the error of a
+  // compaction, unless the database can continue without it.
   // Requires: `state` is the newest, and no other exists.
   Result<void> advance_compaction(const FlushedState& state);
+  // False if only a new RowDatabase can flush.
+  bool is_writable() const;
   const Compactor& get_compactor() const { return *compactor_; }
 
   RowCache& get_cache() { return cached_rows_.get_cache(); }
@@ -42,26 +46,31 @@ class RowDatabase {
   std::uint64_t estimate_size(std::string_view begin, std::string_view end) const;
   std::string find_split_key(const KeyRange& range) const;
   std::uint64_t get_written_bytes() const;
-  std::uint64_t measure_disk_bytes() const;
-  // Returns 0 after an error.
-  std::uint64_t measure_free_disk_bytes() const;
-  bool is_disk_full() const;
+  // Estimates the size of the flushed rows in `state` that `buffer` deletes. Requires: no thread writes to `buffer`.
+  std::uint64_t estimate_deleted_bytes(const FlushedState& state, const WriteBuffer& buffer) const;
 
  private:
   class Listener;
 
   void take_snapshot(FlushedState& state) const;
-  Result<void> add_checkpoint(FlushedState& state) const;
-  Result<std::uint64_t> measure_cleared_rows(const FlushedState& state, const ClearedRanges& cleared_ranges);
-  Result<std::uint64_t> estimate_deleted_bytes(KeyNodes nodes) const;
+  Result<void> add_checkpoint(FlushedState& state, RowHistory::Files& new_files) const;
+  // Advances `state` to that after the flush, and lists in `new_files` each file that it may have created.
+  Result<void> store_buffer(FlushedState& state, const WriteBuffer& buffer, Version horizon,
+                            RowHistory::Files& new_files);
+  std::uint64_t measure_cleared_rows(const FlushedState& state, const ClearedRanges& cleared_ranges) const;
+  std::uint64_t estimate_tombstone_bytes(KeyNodes nodes) const;
 
-  const std::filesystem::path directory_;
+  RowsDirectory directory_;
+  DamageDetector damage_detector_{directory_};
   const std::filesystem::path history_directory_;
   const std::uint64_t write_buffer_bytes_;
   const std::shared_ptr<Listener> listener_;
   const rocksdb::Options rows_options_;
   std::unique_ptr<rocksdb::DB> database_;
+  bool is_read_only_ = false;
   CachedRows cached_rows_;
+  // The last flush that the cache includes. It may have failed.
+  std::uint64_t cached_flush_count_ = 0;
   std::optional<Compactor> compactor_;
 };
 

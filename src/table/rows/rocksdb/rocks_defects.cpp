@@ -1,0 +1,281 @@
+#include "table/rows/rocksdb/rocks_defects.h"
+
+#include <rocksdb/file_system.h>
+#include <rocksdb/sst_file_reader.h>
+
+#include <array>
+#include <map>
+#include <mutex>
+#include <utility>
+
+#include "common/logging.h"
+
+namespace tillerkv {
+namespace {
+
+using rocksdb::IODebugContext;
+using rocksdb::IOOptions;
+using rocksdb::IOStatus;
+
+namespace fs = std::filesystem;
+
+thread_local rocksdb::Status first_read_error;
+thread_local bool is_ingesting = false;
+
+void record_read_status(const rocksdb::Status& status) {
+  if (!status.ok() && first_read_error.ok()) first_read_error = status;
+}
+
+// Knows for each writable database whether its manifest is uncertain. Thread-safe.
+class OpenDatabases {
+ public:
+  void add_database(const rocksdb::FileLock* file_lock, const fs::path& directory) {
+    const std::lock_guard lock(mutex_);
+    databases_[directory] = {.file_lock = file_lock};
+  }
+  void remove_database(const rocksdb::FileLock* file_lock) {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(databases_, [&](const auto& entry) { return entry.second.file_lock == file_lock; });
+  }
+  // Returns `status`, which is that of one step of a change to the manifest in `directory`.
+  IOStatus record_status(const fs::path& directory, IOStatus status) {
+    if (status.ok()) return status;
+    const std::lock_guard lock(mutex_);
+    if (const auto entry = databases_.find(directory); entry != databases_.end()) entry->second.is_uncertain = true;
+    return status;
+  }
+  bool is_uncertain(const fs::path& directory) const {
+    const std::lock_guard lock(mutex_);
+    const auto entry = databases_.find(directory);
+    return entry != databases_.end() && entry->second.is_uncertain;
+  }
+
+ private:
+  struct Database {
+    const rocksdb::FileLock* file_lock = nullptr;
+    bool is_uncertain = false;
+  };
+
+  mutable std::mutex mutex_;
+  std::map<fs::path, Database> databases_;
+};
+
+OpenDatabases& get_open_databases() {
+  // Never destroyed, like the environment.
+  static auto* const databases = new OpenDatabases();
+  return *databases;
+}
+
+bool is_manifest_path(const fs::path& path) { return path.filename().string().starts_with("MANIFEST-"); }
+
+class DeferringFile final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  DeferringFile(std::unique_ptr<FSWritableFile> file, fs::path path)
+      : FSWritableFileOwnerWrapper(std::move(file)), path_(std::move(path)) {}
+
+  IOStatus Append(const rocksdb::Slice& data, const IOOptions& options, IODebugContext* context) override {
+    if (status_.ok()) status_ = target()->Append(data, options, context);
+    return IOStatus::OK();
+  }
+  IOStatus Append(const rocksdb::Slice& data, const IOOptions& options, const rocksdb::DataVerificationInfo& /*info*/,
+                  IODebugContext* context) override {
+    return Append(data, options, context);
+  }
+  // A range sync that waits consumes a writeback error, which a later fsync would then not report.
+  IOStatus RangeSync(std::uint64_t offset, std::uint64_t size, const IOOptions& options,
+                     IODebugContext* context) override {
+    if (status_.ok()) status_ = target()->RangeSync(offset, size, options, context);
+    return IOStatus::OK();
+  }
+  IOStatus Sync(const IOOptions& options, IODebugContext* context) override {
+    if (status_.ok()) status_ = target()->Sync(options, context);
+    return report_status();
+  }
+  IOStatus Fsync(const IOOptions& options, IODebugContext* context) override {
+    if (status_.ok()) status_ = target()->Fsync(options, context);
+    return report_status();
+  }
+  IOStatus Close(const IOOptions& options, IODebugContext* context) override {
+    const IOStatus close_status = target()->Close(options, context);
+    if (status_.ok()) status_ = close_status;
+    return report_status();
+  }
+
+ private:
+  IOStatus report_status() const {
+    return is_manifest_path(path_) ? get_open_databases().record_status(path_.parent_path(), status_) : status_;
+  }
+
+  const fs::path path_;
+  IOStatus status_;
+};
+
+// The sync of a directory completes the replacement of its manifest.
+class GuardedDirectory final : public rocksdb::FSDirectoryWrapper {
+ public:
+  GuardedDirectory(std::unique_ptr<FSDirectory> directory, fs::path path)
+      : FSDirectoryWrapper(std::move(directory)), path_(std::move(path)) {}
+
+  IOStatus Fsync(const IOOptions& options, IODebugContext* context) override {
+    return get_open_databases().record_status(path_, FSDirectoryWrapper::Fsync(options, context));
+  }
+  IOStatus FsyncWithDirOptions(const IOOptions& options, IODebugContext* context,
+                               const rocksdb::DirFsyncOptions& sync_options) override {
+    return get_open_databases().record_status(path_,
+                                              FSDirectoryWrapper::FsyncWithDirOptions(options, context, sync_options));
+  }
+
+ private:
+  const fs::path path_;
+};
+
+class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  using FileSystemWrapper::FileSystemWrapper;
+
+  const char* Name() const override { return "tillerkv.GuardedFileSystem"; }
+
+  IOStatus LockFile(const std::string& path, const IOOptions& options, rocksdb::FileLock** lock,
+                    IODebugContext* context) override {
+    IOStatus status = target()->LockFile(path, options, lock, context);
+    if (status.ok()) get_open_databases().add_database(*lock, fs::path(path).parent_path());
+    return status;
+  }
+
+  IOStatus UnlockFile(rocksdb::FileLock* lock, const IOOptions& options, IODebugContext* context) override {
+    get_open_databases().remove_database(lock);
+    return target()->UnlockFile(lock, options, context);
+  }
+
+  IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                           std::unique_ptr<rocksdb::FSWritableFile>* file, IODebugContext* context) override {
+    IOStatus status = target()->NewWritableFile(path, options, file, context);
+    if (status.ok()) *file = std::make_unique<DeferringFile>(std::move(*file), path);
+    return status;
+  }
+
+  IOStatus NewDirectory(const std::string& path, const IOOptions& options,
+                        std::unique_ptr<rocksdb::FSDirectory>* directory, IODebugContext* context) override {
+    IOStatus status = target()->NewDirectory(path, options, directory, context);
+    if (status.ok()) *directory = std::make_unique<GuardedDirectory>(std::move(*directory), path);
+    return status;
+  }
+
+  // No database archives its write-ahead log, and a checkpoint aborts the process if this check fails.
+  IOStatus FileExists(const std::string& path, const IOOptions& options, IODebugContext* context) override {
+    return path.ends_with("/archive") ? IOStatus::NotFound() : target()->FileExists(path, options, context);
+  }
+
+  // A rename of CURRENT that reports an error may have taken effect.
+  IOStatus RenameFile(const std::string& source_path, const std::string& target_path, const IOOptions& options,
+                      IODebugContext* context) override {
+    return get_open_databases().record_status(fs::path(target_path).parent_path(),
+                                              target()->RenameFile(source_path, target_path, options, context));
+  }
+
+  // An ingestion links its file after it has read the key bounds, whether or not those reads succeeded.
+  IOStatus LinkFile(const std::string& source_path, const std::string& target_path, const IOOptions& options,
+                    IODebugContext* context) override {
+    if (is_ingesting && !first_read_error.ok()) return IOStatus::IOError(first_read_error.ToString());
+    return target()->LinkFile(source_path, target_path, options, context);
+  }
+
+  IOStatus DeleteFile(const std::string& path, const IOOptions& options, IODebugContext* context) override {
+    const bool is_table_or_manifest = path.ends_with(".sst") || is_manifest_path(path);
+    if ((is_table_or_manifest && is_manifest_uncertain(fs::path(path).parent_path())) ||
+        may_be_current_manifest(path)) {
+      return IOStatus::IOError("the database may need this file", path);
+    }
+    return target()->DeleteFile(path, options, context);
+  }
+
+ private:
+  // After a failure to open a new table, RocksDB can adopt the number of a manifest that it never wrote.
+  bool may_be_current_manifest(const fs::path& path) {
+    if (!is_manifest_path(path)) return false;
+    std::string current_name;
+    const IOStatus status = rocksdb::ReadFileToString(target(), path.parent_path() / "CURRENT", &current_name);
+    return status.ok() ? current_name == path.filename().string() + "\n" : !status.IsPathNotFound();
+  }
+};
+
+class ForwardingLogger final : public rocksdb::Logger {
+ public:
+  ForwardingLogger() : Logger(rocksdb::ERROR_LEVEL) {}
+
+  using Logger::Logv;
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 1024> text{};
+    std::vsnprintf(text.data(), text.size(), format, arguments);
+    LOG_ERROR("RocksDB: {}", text.data());
+  }
+};
+
+}  // namespace
+
+rocksdb::Env* get_rocks_environment() {
+  // Never destroyed, because RocksDB's background threads outlive static objects.
+  static rocksdb::Env* const environment =
+      rocksdb::NewCompositeEnv(std::make_shared<GuardedFileSystem>(rocksdb::FileSystem::Default())).release();
+  return environment;
+}
+
+std::shared_ptr<rocksdb::Logger> create_rocks_logger() { return std::make_shared<ForwardingLogger>(); }
+
+bool is_manifest_uncertain(const fs::path& directory) { return get_open_databases().is_uncertain(directory); }
+
+rocksdb::Status take_read_error() { return std::exchange(first_read_error, {}); }
+
+rocksdb::Status ingest_file(rocksdb::DB& database, const fs::path& path) {
+  // RocksDB takes the key bounds from the first and the last block. It stores empty bounds if it cannot read the first,
+  // and aborts if it cannot read the last. These iterators pin both in the block cache, so that it reads neither.
+  rocksdb::SstFileReader file(database.GetOptions());
+  if (rocksdb::Status status = file.Open(path); !status.ok()) return status;
+  take_read_error();
+  const std::unique_ptr<rocksdb::Iterator> first_block(file.NewIterator({}));
+  const std::unique_ptr<rocksdb::Iterator> last_block(file.NewIterator({}));
+  first_block->SeekToFirst();
+  last_block->SeekToLast();
+  if (rocksdb::Status status = take_read_error(); !status.ok()) return status;
+
+  rocksdb::IngestExternalFileOptions options;
+  options.move_files = true;
+  options.failed_move_fall_back_to_copy = false;
+  // The history shares the file.
+  options.write_global_seqno = false;
+  is_ingesting = true;
+  rocksdb::Status status = database.IngestExternalFile({path}, options);
+  is_ingesting = false;
+  return status;
+}
+
+// The linker routes three functions of RocksDB through the following ones.
+// CMakeLists.txt defines the symbol names. If RocksDB loses one, linking fails, or for the last one a unit test.
+// NOLINTBEGIN(misc-use-internal-linkage)
+rocksdb::IOStatus read_block(void* fetcher) asm("__real_" ROCKSDB_READ_BLOCK);
+rocksdb::IOStatus intercept_read_block(void* fetcher) asm("__wrap_" ROCKSDB_READ_BLOCK);
+void* create_error_iterator(const rocksdb::Status& status, void* arena) asm("__real_" ROCKSDB_ERROR_ITERATOR);
+void* intercept_error_iterator(const rocksdb::Status& status, void* arena) asm("__wrap_" ROCKSDB_ERROR_ITERATOR);
+void reject_hash_index(void* index, const char* data, std::uint16_t size,
+                       std::uint16_t* map_offset) asm("__wrap_" ROCKSDB_HASH_INDEX);
+// NOLINTEND(misc-use-internal-linkage)
+
+rocksdb::IOStatus intercept_read_block(void* fetcher) {
+  rocksdb::IOStatus status = read_block(fetcher);
+  record_read_status(status);
+  return status;
+}
+
+void* intercept_error_iterator(const rocksdb::Status& status, void* arena) {
+  record_read_status(status);
+  return create_error_iterator(status, arena);
+}
+
+// No row file has a hash index. RocksDB parses a properties block before it verifies the checksum, and aborts if damage
+// makes the block claim one. With this offset, it reports the block as corrupt.
+void reject_hash_index(void* /*index*/, const char* /*data*/, std::uint16_t /*size*/, std::uint16_t* map_offset) {
+  *map_offset = 0;
+}
+
+}  // namespace tillerkv

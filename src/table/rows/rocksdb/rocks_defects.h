@@ -1,0 +1,31 @@
+// All workarounds for defects of RocksDB 7.8.3, the version of Debian 12. See journal/storage-errors.md.
+#pragma once
+
+#include <rocksdb/db.h>
+
+#include <filesystem>
+#include <memory>
+
+namespace tillerkv {
+
+// Debian builds RocksDB with assertions, and one of them aborts the process when RocksDB uses a file again after a
+// failed write. So the files of this environment report the first failed write from every later Sync and Close, and
+// discard the writes in between. It also refuses to delete a file that the stored manifest may need.
+rocksdb::Env* get_rocks_environment();
+// Writes RocksDB's errors to the server's log. RocksDB's own log file would trigger the same assertion.
+std::shared_ptr<rocksdb::Logger> create_rocks_logger();
+
+// Whether a change to the manifest of the open database in `directory` has failed, so that the next open may or may not
+// find it. Until then no file of the database is deleted: RocksDB would delete the tables of that change.
+bool is_manifest_uncertain(const std::filesystem::path& directory);
+
+// Returns the first failure to open a table or to read a block on this thread since the previous call. An iterator can
+// drop such an error and continue without the rest of that sorted run.
+rocksdb::Status take_read_error();
+
+// Moves the table file at `path` into `database`, durably; `path` may remain as a second link. After an error the
+// database is unchanged, unless is_manifest_uncertain.
+// Requires: `database` has a snapshot. Without one, RocksDB can put the rows below older ones.
+rocksdb::Status ingest_file(rocksdb::DB& database, const std::filesystem::path& path);
+
+}  // namespace tillerkv

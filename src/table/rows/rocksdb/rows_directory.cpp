@@ -1,0 +1,166 @@
+#include "table/rows/rocksdb/rows_directory.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <mutex>
+
+#include "runtime/descriptor.h"
+#include "table/rows/rocksdb/rocks_support.h"
+
+namespace tillerkv {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Small files reserve inodes too.
+constexpr std::uint64_t kReserveFileBytes = std::uint64_t{1} << 20;
+// Together about what opening the database needs.
+constexpr int kProbeFileCount = 8;
+constexpr std::size_t kProbeFileBytes = std::size_t{512} << 10;
+
+Result<void> probe_files(const fs::path& directory) {
+  rocksdb::Env* const environment = rocksdb::Env::Default();
+  RETURN_IF_ERROR(convert_status(environment->CreateDirIfMissing(directory)));
+  std::string content(kProbeFileBytes, 'p');
+  for (int index = kProbeFileCount - 1; index >= 0; --index) {
+    const fs::path path = directory / std::to_string(index);
+    RETURN_IF_ERROR(convert_status(rocksdb::WriteStringToFile(environment, content, path, /*should_sync=*/index == 0)));
+  }
+  std::unique_ptr<rocksdb::RandomAccessFile> file;
+  RETURN_IF_ERROR(convert_status(environment->NewRandomAccessFile(directory / "0", &file, {})));
+  // The read must reach the device.
+  std::ignore = file->InvalidateCache(0, 0);
+  rocksdb::Slice bytes;
+  return convert_status(file->Read(0, content.size(), &bytes, content.data()));
+}
+
+bool allocate_file(const fs::path& path, std::uint64_t bytes) {
+  const Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  if (file.is_open() && ::posix_fallocate(file.get_number(), 0, static_cast<off_t>(bytes)) == 0) return true;
+  ::unlink(path.c_str());
+  return false;
+}
+
+}  // namespace
+
+Result<void> RowsDirectory::create_directories() const {
+  std::error_code error;
+  fs::create_directories(get_history_path(), error);
+  // RocksDB would create it, but logs an error first.
+  if (!error) fs::create_directory(get_database_path(), error);
+  RETURN_IF_ERROR(convert_file_error(error, path_));
+  RETURN_IF_ERROR(sync_directory(path_));
+  return sync_directory(path_ / "..");
+}
+
+Result<bool> RowsDirectory::has_table_files() const {
+  std::error_code error;
+  for (fs::directory_iterator entry(get_database_path(), error), end; !error && entry != end; entry.increment(error)) {
+    if (entry->path().extension() == ".sst") return true;
+  }
+  RETURN_IF_ERROR(convert_file_error(error, get_database_path()));
+  return false;
+}
+
+// Recovery then deletes the history, which leads to no state.
+Result<void> RowsDirectory::erase_database() {
+  // The new database needs space before the old one may be deleted.
+  resize_reserve(0);
+  std::error_code error;
+  if (!fs::exists(get_database_path(), error)) return convert_file_error(error, path_);
+  // The present database is an unfinished rebuild of the erased one.
+  if (fs::exists(get_erased_path(), error)) return delete_database(get_database_path());
+  if (!error) fs::rename(get_database_path(), get_erased_path(), error);
+  RETURN_IF_ERROR(convert_file_error(error, path_));
+  return sync_directory(path_);
+}
+
+bool RowsDirectory::has_erased_database() const {
+  std::error_code error;
+  return fs::exists(get_erased_path(), error);
+}
+
+Result<void> RowsDirectory::delete_erased_database() const {
+  return has_erased_database() ? delete_database(get_erased_path()) : Result<void>();
+}
+
+// One rename discards the database atomically. Recovery completes an interrupted deletion.
+Result<void> RowsDirectory::delete_database(const fs::path& path) const {
+  const fs::path deleted_path = get_history_path() / "erased";
+  std::error_code error;
+  fs::remove_all(deleted_path, error);
+  if (!error) fs::create_directories(get_history_path(), error);
+  if (!error) fs::rename(path, deleted_path, error);
+  RETURN_IF_ERROR(convert_file_error(error, path));
+  RETURN_IF_ERROR(sync_directory(path_));
+  fs::remove_all(deleted_path, error);
+  return convert_file_error(error, deleted_path);
+}
+
+std::uint64_t RowsDirectory::measure_used_bytes() const {
+  // Each hard link accounts for an equal share of its file. Entries may vanish during the walk.
+  std::uint64_t used_bytes = 0;
+  std::vector<fs::path> directories = {get_database_path(), get_history_path(), get_erased_path()};
+  while (!directories.empty()) {
+    std::error_code error;
+    fs::directory_iterator entry(directories.back(), error);
+    for (directories.pop_back(); !error && entry != fs::directory_iterator(); entry.increment(error)) {
+      struct stat file{};
+      if (lstat(entry->path().c_str(), &file) != 0 || file.st_nlink == 0) continue;
+      if (S_ISDIR(file.st_mode)) {
+        directories.push_back(entry->path());
+      } else {
+        used_bytes += file.st_size / file.st_nlink;
+      }
+    }
+  }
+  return used_bytes;
+}
+
+std::uint64_t RowsDirectory::measure_free_bytes() const {
+  std::error_code error;
+  const fs::space_info space = fs::space(path_, error);
+  return error ? 0 : space.available;
+}
+
+Result<void> RowsDirectory::probe_disk() const {
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  // Recovery deletes it after a crash.
+  const fs::path directory = get_history_path() / "probe";
+  Result<void> result = probe_files(directory);
+  std::error_code error;
+  fs::remove_all(directory, error);
+  return result;
+}
+
+fs::path RowsDirectory::get_reserve_file_path(std::uint64_t index) const {
+  return get_reserve_path() / std::to_string(index);
+}
+
+std::uint64_t& RowsDirectory::get_reserve_file_count() {
+  if (!reserve_file_count_) {
+    std::error_code error;
+    for (reserve_file_count_ = 0; fs::exists(get_reserve_file_path(*reserve_file_count_), error);) {
+      ++*reserve_file_count_;
+    }
+  }
+  return *reserve_file_count_;
+}
+
+std::uint64_t RowsDirectory::get_reserve_bytes() { return get_reserve_file_count() * kReserveFileBytes; }
+
+void RowsDirectory::resize_reserve(std::uint64_t bytes) {
+  const std::uint64_t target_count = bytes / kReserveFileBytes;
+  std::uint64_t& file_count = get_reserve_file_count();
+  std::error_code error;
+  for (; file_count > target_count; --file_count) {
+    if (fs::remove(get_reserve_file_path(file_count - 1), error); error) return;
+  }
+  if (file_count == target_count || measure_free_bytes() < 2 * (target_count - file_count) * kReserveFileBytes) return;
+  fs::create_directory(get_reserve_path(), error);
+  while (file_count < target_count && allocate_file(get_reserve_file_path(file_count), kReserveFileBytes)) ++file_count;
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "common/result.h"
+
+namespace tillerkv {
+
+// The layout and the disk space of a row store's directory; see docs/row-format.md. Const methods are thread-safe.
+class RowsDirectory {
+ public:
+  explicit RowsDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+
+  std::filesystem::path get_database_path() const { return path_ / "newest"; }
+  std::filesystem::path get_history_path() const { return path_ / "history"; }
+
+  // Creates the missing directories durably.
+  Result<void> create_directories() const;
+  // Whether the database has a table file. RocksDB must not create a new database there, which would delete it.
+  Result<bool> has_table_files() const;
+
+  // Moves the database aside. Requires: it is closed.
+  Result<void> erase_database();
+  // False after an error.
+  bool has_erased_database() const;
+  Result<void> delete_erased_database() const;
+
+  // Excludes the reserve.
+  std::uint64_t measure_used_bytes() const;
+  // Returns 0 after an error.
+  std::uint64_t measure_free_bytes() const;
+  // Creates, syncs, reads and deletes a few files. Unlike the free bytes, this shows quotas and exhausted inodes.
+  Result<void> probe_disk() const;
+
+  // The reserve is disk space that only a flush of deletions may use. It grows only into half of the free space.
+  // Errors are ignored, and the next call continues.
+  void resize_reserve(std::uint64_t bytes);
+  std::uint64_t get_reserve_bytes();
+
+ private:
+  std::filesystem::path get_erased_path() const { return path_ / "damaged"; }
+  std::filesystem::path get_reserve_path() const { return path_ / "reserve"; }
+  std::filesystem::path get_reserve_file_path(std::uint64_t index) const;
+  Result<void> delete_database(const std::filesystem::path& path) const;
+  std::uint64_t& get_reserve_file_count();
+
+  const std::filesystem::path path_;
+  std::optional<std::uint64_t> reserve_file_count_;
+};
+
+}  // namespace tillerkv

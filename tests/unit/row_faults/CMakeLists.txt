@@ -1,0 +1,1 @@
+tillerkv_add_test(row_faults tillerkv_rows ${CMAKE_DL_LIBS})

@@ -1,0 +1,189 @@
+// Damage, newer formats and full disks.
+#include <fstream>
+#include <set>
+
+#include "tests/unit/row_faults/modelled_store.h"
+
+namespace tillerkv {
+namespace {
+
+namespace fs = std::filesystem;
+
+class PersistentFaultTest : public ModelledStoreTest {
+ protected:
+  PersistentFaultTest() {
+    options_.cache_bytes = options_.write_buffer_bytes = std::size_t{1} << 20;
+    reopen_store();
+  }
+
+  std::set<fs::path> list_files(const std::string& subdirectory, std::string_view extension) const {
+    std::set<fs::path> paths;
+    for (const fs::directory_entry& entry : fs::directory_iterator(options_.directory + "/" + subdirectory)) {
+      if (entry.path().extension() == extension) paths.insert(entry.path());
+    }
+    return paths;
+  }
+
+  // Writes rows of kLargeValueBytes, with keys from "large/100" on.
+  void write_large_rows(Version version, int row_count) {
+    std::string mutations;
+    for (int index = 0; index < row_count; ++index) {
+      append_mutation(mutations,
+                      {MutationType::set, fmt::format("large/{}", 100 + index), std::string(kLargeValueBytes, 'v')});
+    }
+    write_version(version, mutations);
+  }
+
+  // Creates a database of one table with 100 rows, and returns a selector that fails the reads of a sector in row 50.
+  FaultSelector create_unreadable_sector() {
+    write_large_rows(1, 100);
+    require_success(store_->flush_writes());
+    store_.reset();
+    return [path = *list_files("newest", ".sst").begin()](const FileCall& call) {
+      constexpr std::uint64_t kOffset = 50 * kLargeValueBytes + kLargeValueBytes / 2;
+      const bool covers_sector = call.offset <= kOffset && kOffset < call.offset + call.size;
+      return call.function == "pread" && call.path == path && covers_sector ? EIO : 0;
+    };
+  }
+
+  Result<void> read_key(std::string_view key, Version version) {
+    proto::ReadRequest request;
+    append_string(*request.mutable_keys(), key);
+    proto::ReadReply reply;
+    return store_->read_rows(request, version, reply);
+  }
+
+  static ErrorCode get_code(const Result<void>& result) { return result ? ErrorCode{} : result.error().code; }
+
+  static constexpr std::size_t kLargeValueBytes = 200'000;
+};
+
+TEST_F(PersistentFaultTest, ReportsUnreadableSectorAndServesOtherRows) {
+  {
+    const ScopedFileFaults faults(options_.directory, create_unreadable_sector());
+    reopen_store();
+    EXPECT_EQ(get_code(read_key("large/150", 1)), ErrorCode::corruption);
+    EXPECT_TRUE(store_->get_damage());
+    EXPECT_TRUE(read_key("large/120", 1));
+    write_version(2, pack_mutations({{MutationType::set, "new", "value"}}));
+    EXPECT_TRUE(store_->flush_writes());
+  }
+  EXPECT_TRUE(wait_until([&] { return !store_->get_damage(); }));
+}
+
+TEST_F(PersistentFaultTest, ReportsUnreadableSectorThatOnlyMergesReadAndKeepsFlushing) {
+  const ScopedFileFaults faults(options_.directory, create_unreadable_sector());
+  reopen_store();
+  write_version(2, pack_mutations({{MutationType::clear_range, "large/100", "large/145"}}));
+  require_success(store_->flush_writes());
+  ASSERT_TRUE(wait_until([&] { return store_->get_damage().has_value(); }));
+  write_version(3, pack_mutations({{MutationType::clear, "large/150"}, {MutationType::set, "new", "value"}}));
+  EXPECT_TRUE(store_->flush_writes());
+  EXPECT_TRUE(read_key("large/160", 3));
+}
+
+TEST_F(PersistentFaultTest, DiskThatFailsEveryReadIsNotDamage) {
+  write_large_rows(1, 100);
+  require_success(store_->flush_writes());
+  reopen_store();
+  const ScopedFileFaults faults(options_.directory,
+                                [](const FileCall& call) { return call.function == "pread" ? EIO : 0; });
+  EXPECT_EQ(get_code(read_key("large/150", 1)), ErrorCode::io_error);
+  EXPECT_FALSE(store_->get_damage());
+  EXPECT_EQ(get_code(open_store()), ErrorCode::io_error);
+}
+
+TEST_F(PersistentFaultTest, DamagedHistoryCostsOnlyOldVersions) {
+  for (const char* const name : {"1-1.versions", "0-0.checkpoint/CURRENT"}) {
+    store_.reset();
+    fs::remove_all(options_.directory);
+    reopen_store();
+    require_success(apply_version(1));
+    flush_versions(2, 3);
+    store_.reset();
+    const fs::path path = options_.directory + "/history/" + name;
+    ASSERT_TRUE(fs::exists(path));
+    std::fstream(path) << "damage";
+    reopen_store();
+    EXPECT_EQ(get_code(check_version(1)), ErrorCode::transaction_too_old) << name;
+    EXPECT_FALSE(store_->get_damage());
+    EXPECT_TRUE(check_version(3));
+    flush_versions(4, 5);
+    EXPECT_TRUE(check_version(4));
+  }
+}
+
+TEST_F(PersistentFaultTest, KeepsTablesWhenCurrentFileIsMissing) {
+  flush_versions(1, 2);
+  store_.reset();
+  const fs::path path = options_.directory + "/newest/CURRENT";
+  fs::rename(path, directory_ + "/CURRENT");
+  EXPECT_EQ(get_code(open_store()), ErrorCode::corruption);
+  fs::rename(directory_ + "/CURRENT", path);
+  reopen_store();
+  EXPECT_TRUE(check_version(2));
+}
+
+TEST_F(PersistentFaultTest, WritesTableFormatVersion5AndRefusesNewerOneWithoutDamage) {
+  flush_versions(1, 1);
+  store_.reset();
+  const fs::path path = *list_files("newest", ".sst").begin();
+  // The footer ends with the format version and an 8-byte magic number.
+  const auto offset = static_cast<std::streamoff>(fs::file_size(path) - 12);
+  ASSERT_EQ(std::fstream(path).seekg(offset).get(), 5);
+  std::fstream(path).seekp(offset).put(6);
+  EXPECT_EQ(get_code(open_store()), ErrorCode::invalid_argument);
+  std::fstream(path).seekp(offset).put(5);
+  reopen_store();
+  EXPECT_TRUE(check_version(1));
+}
+
+TEST_F(PersistentFaultTest, QuotaAndExhaustedInodesKeepReadsWorkingUntilFlushesResume) {
+  const std::vector<FaultSelector> selectors = {
+      [](const FileCall& call) { return call.function == "write" ? EDQUOT : 0; },
+      [](const FileCall& call) { return call.is_creation && !call.path.ends_with("/LOCK") ? ENOSPC : 0; }};
+  Version version = 0;
+  for (const FaultSelector& selector : selectors) {
+    ++version;
+    flush_versions(version, version);
+    {
+      const ScopedFileFaults faults(options_.directory, [&](const FileCall& call) {
+        // A failed write of the manifest, by a merge, would require reopening the store.
+        return call.path.contains("/MANIFEST-") ? 0 : selector(call);
+      });
+      require_success(apply_version(++version));
+      for (int attempt = 0; attempt < 10; ++attempt) {
+        EXPECT_EQ(get_code(store_->flush_writes()), ErrorCode::out_of_space);
+        EXPECT_TRUE(check_version(version));
+        std::this_thread::sleep_for(20ms);
+      }
+    }
+    ASSERT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); }));
+    EXPECT_EQ(get_durable_version(), version);
+  }
+  reopen_store();
+  for (Version old_version = 1; old_version <= version; ++old_version) EXPECT_TRUE(check_version(old_version));
+}
+
+TEST_F(PersistentFaultTest, FullDiskFlushesOnlyDeletionsIntoTheReserve) {
+  write_large_rows(1, 100);
+  require_success(store_->flush_writes());
+  ASSERT_TRUE(wait_until([&] { return fs::exists(options_.directory + "/reserve/1"); }));
+  const ScopedFileFaults faults(options_.directory, [is_full = true](const FileCall& call) mutable {
+    if (call.function == "remove" && call.path.contains("/reserve/")) is_full = false;
+    return is_full && call.function == "write" ? ENOSPC : 0;
+  });
+  write_version(2, pack_mutations({{MutationType::set, "new", "value"}, {MutationType::clear, "absent"}}));
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    EXPECT_EQ(get_code(store_->flush_writes()), ErrorCode::out_of_space);
+    std::this_thread::sleep_for(20ms);
+  }
+  write_version(3, pack_mutations({{MutationType::clear_range, "large/", "large0"}}));
+  ASSERT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); }));
+  require_success(store_->raise_horizon(3));
+  EXPECT_TRUE(wait_until([&] { return store_->get_statistics().disk_bytes < kLargeValueBytes; }));
+  EXPECT_EQ(read_value(*store_, "new", 3), "value");
+}
+
+}  // namespace
+}  // namespace tillerkv
