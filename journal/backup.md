@@ -47,6 +47,26 @@ outcome does not.
 A shard is read by one thread with one request in flight, about a million rows a second. Splitting a shard's range
 between threads was not tried.
 
+## Restore of a prefix
+
+The first version wrote up to 10 MiB in one transaction. With 1.5 million empty values that stalled commits for up to
+1 s and caused elections. It also deleted keys without saying so, and left a new cluster's version below the versions
+in the restored keys, so `append_row` overwrote 151 of 200 restored rows.
+
+| Option | Objection |
+| --- | --- |
+| Limit the backup's rows in a transaction | One `clear_range` could still cover millions of live keys, each of which the write buffer visits. |
+| Write only the keys that differ | A key that is created after the comparison would survive, and even a small restore would need to validate its reads. |
+| Cut the range wherever backup and cluster together reach 20,000 keys (chosen) | The comparison for the preview reads those keys anyway. A restore of 20,000 keys or more below 10 MiB is no longer atomic. |
+
+After each transaction the command reads at its version, then sleeps as long as both took, so the shards build no
+backlog. The parts were not measured separately. In three restores of 1.5 million rows (75 transactions, a lease of
+100 ms, load average about 10) there was no election, and an unrelated client's slowest commit took 41, 13 and 20 ms.
+
+Refusing a backup whose version is above the cluster's would have been simpler than `ADVANCE_VERSION`, but copying one
+player to a test cluster is a normal use. The conflict index and the row cache store 32-bit version offsets; a jump to
+2^55 under open snapshots and transactions gave the right reads and conflicts.
+
 ## The HTTP endpoint
 
 | Option | Objection |
