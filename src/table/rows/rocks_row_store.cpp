@@ -337,6 +337,7 @@ class RocksRowStore final : public RowStore {
       return make_error(ErrorCode::invalid_argument, "mutation type {} is invalid for key {} at version {}",
                         static_cast<int>(type), quote_key(key.bytes), version);
     } else if (is_add(type)) {
+      if (type == MutationType::add && active_buffer_->try_add_in_place(key, version, operand)) return {};
       std::string old_value;
       RETURN_IF_ERROR(damage_detector_.repeat_read([&] {
         RowSegment segment;

@@ -5,6 +5,8 @@
 #include <bit>
 #include <mutex>
 
+#include "protocol/operations.h"
+
 namespace tillerkv {
 namespace {
 
@@ -108,6 +110,16 @@ void WriteBuffer::write_row(const HashedKey& key, const RowVersion& row) {
                std::memory_order_release);
   unindexed_keys_.push_back({PrefixedKey(key.bytes).prefix, node});
   if (unindexed_keys_.size() == KeyIndex<KeyNode>::kMaxBatchSize) index_new_keys();
+}
+
+bool WriteBuffer::try_add_in_place(const HashedKey& key, Version version, std::string_view operand) {
+  const KeyNode* node = find_node(key);
+  if (node == nullptr) return false;
+  const RowVersion row = node->get_newest()->get_row();
+  if (row.version != version || !row.value || row.value->size() < sizeof(std::int64_t)) return false;
+  const std::string sum = apply_add(row.value->substr(0, sizeof(std::int64_t)), operand);
+  sum.copy(const_cast<char*>(row.value->data()), sum.size());
+  return true;
 }
 
 void WriteBuffer::index_new_keys() {

@@ -49,6 +49,9 @@ class WriteBuffer final : public RowLayer {
 
   // For the writing thread, and for any thread after the last write.
   void write_row(const HashedKey& key, const RowVersion& row);
+  // Applies an `add` without copying the value, if this buffer holds one of at least 8 bytes at `version`, which must
+  // not be readable yet. Otherwise returns false.
+  bool try_add_in_place(const HashedKey& key, Version version, std::string_view operand);
   // Must follow a sequence of write_row calls, before anything but find_row depends on them.
   void index_new_keys();
   // Returns the number of keys that it examined. It examines a key again only after another write to it.
