@@ -103,6 +103,17 @@ std::optional<KeyRange> AvailableRanges::find_missing(std::string_view begin, st
   return KeyRange{std::string(begin), std::string(end)};
 }
 
+std::optional<std::string_view> AvailableRanges::find_readable_end(std::string_view key, Version version) const {
+  const auto entry = find_entry(key);
+  if (entry == entries_.end() || entry->begin > key || entry->availability.readable_from > version) return std::nullopt;
+  return entry->end;
+}
+
+bool AvailableRanges::overlaps_range(const KeyRange& range) const {
+  const auto entry = find_entry(range.begin);
+  return entry != entries_.end() && entry->begin < range.end;
+}
+
 std::vector<KeyRange> AvailableRanges::get_ranges() const {
   std::vector<KeyRange> ranges;
   for (const Entry& entry : entries_) append_range(ranges, entry.begin, entry.end);

@@ -39,6 +39,9 @@ class AvailableRanges {
   std::optional<Availability> find_request(const proto::ReadRequest& request) const;
   // Returns the first missing part of [begin, end).
   std::optional<KeyRange> find_missing(std::string_view begin, std::string_view end) const;
+  // If `key` is readable at `version`, returns a higher key up to which all keys are.
+  std::optional<std::string_view> find_readable_end(std::string_view key, Version version) const;
+  bool overlaps_range(const KeyRange& range) const;
   // Ascending, with adjacent ones merged.
   std::vector<KeyRange> get_ranges() const;
 

@@ -3,11 +3,15 @@
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "protocol/operations.h"
+#include "table/shard/chunk_history.h"
 
 namespace tillerkv {
 namespace {
 
 constexpr Duration kReadTimeout = 5s;
+// A snapshot that fails this many reads of one chunk is omitted, so that it cannot block the copy.
+constexpr int kMaxSnapshotFailureCount = 2;
+constexpr Duration kSnapshotReadTimeout = 2s;
 constexpr Duration kHedgeDelay = 250ms;
 constexpr Duration kRetryDelay = 100ms;
 // A chunk occupies a read thread of its source and the apply thread of its target, for about 1 ms each at this size.
@@ -69,13 +73,16 @@ void RangeCopier::keep_records(std::span<const LogRecordPtr> records) {
 Version RangeCopier::limit_horizon(Version horizon) const {
   for (const Transfer& transfer : transfers_) {
     if (transfer.chunk.version != 0) horizon = std::min(horizon, transfer.chunk.version);
+    if (!transfer.past_chunks.empty()) horizon = std::min(horizon, transfer.past_chunks.back().version);
+    if (!transfer.snapshot_versions.empty()) horizon = std::min(horizon, transfer.snapshot_versions.front());
   }
   return horizon;
 }
 
 void RangeCopier::abandon_transfer(Transfer& transfer) {
   count_probe("copy_abandoned");
-  transfer = {.chunk = {.range = transfer.chunk.range}, .release_time = loop_.get_time() + kRetryDelay};
+  transfer = {.chunk = {.range = {transfer.chunk.range.begin, transfer.end}},
+              .release_time = loop_.get_time() + kRetryDelay};
   timer_->start(Duration::zero());
 }
 
@@ -89,7 +96,8 @@ std::optional<KeyRange> RangeCopier::find_next_range() {
     std::optional<KeyRange> missing =
         layout.available.find_missing(shard.begin(), get_shard_end(topology, shard_cursor_));
     if (missing && std::ranges::none_of(transfers_, [&](const Transfer& transfer) {
-          return transfer.chunk.range.begin < missing->end && missing->begin < transfer.chunk.range.end;
+          return transfer.chunk.range.begin < missing->end &&
+                 missing->begin < std::max(transfer.chunk.range.end, transfer.end);
         })) {
       return missing;
     }
@@ -126,17 +134,23 @@ void RangeCopier::advance_transfers() {
 }
 
 void RangeCopier::request_chunk(Transfer& transfer) {
-  const CommitPoint& point = writer_->get_position().point;
-  transfer.chunk.version = point.version;
+  transfer.chunk.version = writer_->get_position().point.version;
+  transfer.end = transfer.chunk.range.end;
+  transfer.copy_options.set_digest_seed(loop_.draw_random());
+  send_read(transfer, transfer.chunk.range, transfer.chunk.version, kReadTimeout);
+}
+
+void RangeCopier::send_read(Transfer& transfer, const KeyRange& range, Version version, Duration timeout) {
   transfer.read_id = ++last_read_id_;
   proto::ReadRequest request;
-  request.set_version(point.version);
-  encode_point(point, *request.mutable_known_point());
-  request.set_timeout_ms(to_milliseconds(kReadTimeout));
-  proto::RangeRequest& range = *request.add_ranges();
-  range.set_begin(transfer.chunk.range.begin);
-  range.set_end(transfer.chunk.range.end);
-  range.set_limit(kMaxChunkRows);
+  request.set_version(version);
+  encode_point(writer_->get_position().point, *request.mutable_known_point());
+  request.set_timeout_ms(to_milliseconds(timeout));
+  *request.mutable_copy_options() = transfer.copy_options;
+  proto::RangeRequest& range_request = *request.add_ranges();
+  range_request.set_begin(range.begin);
+  range_request.set_end(range.end);
+  range_request.set_limit(kMaxChunkRows);
   router_->read_rows(std::move(request),
                      [this, read_id = transfer.read_id](proto::ReadReply& reply) { handle_reply(read_id, reply); });
 }
@@ -144,27 +158,76 @@ void RangeCopier::request_chunk(Transfer& transfer) {
 void RangeCopier::handle_reply(std::uint64_t read_id, proto::ReadReply& reply) {
   const auto transfer = std::ranges::find(transfers_, read_id, &Transfer::read_id);
   if (transfer == transfers_.end()) return;
-  const std::string end = transfer->chunk.range.end;
-  if (const Result<void> result = fill_chunk(reply, transfer->chunk); !result) {
+  if (!transfer->snapshot_versions.empty()) {
+    add_snapshot_rows(*transfer, reply);
+  } else if (const Result<void> result = add_newest_rows(*transfer, reply); !result) {
     log_message(result.error().code == ErrorCode::transaction_too_old ? LogLevel::debug : LogLevel::warning,
                 "cannot copy the rows from {}: {}", quote_key(transfer->chunk.range.begin), result.error().message);
     return abandon_transfer(*transfer);
   }
-  const Chunk chunk = std::move(transfer->chunk);
-  last_chunk_cost_ =
-      std::max(Duration(1s) * std::ssize(chunk.mutations) / static_cast<std::int64_t>(options_.copy_bytes_per_second),
-               Duration(1s) * chunk.row_count / options_.copy_rows_per_second);
+  if (transfer->snapshot_versions.empty()) return finish_chunk(transfer);
+  const Chunk& last_chunk = transfer->past_chunks.empty() ? transfer->chunk : transfer->past_chunks.back();
+  send_read(*transfer, last_chunk.range, transfer->snapshot_versions.back(), kSnapshotReadTimeout);
+}
+
+Result<void> RangeCopier::add_newest_rows(Transfer& transfer, const proto::ReadReply& reply) {
+  RETURN_IF_ERROR(fill_chunk(reply, transfer.chunk));
+  transfer.received_bytes = transfer.chunk.mutations.size();
+  Version min_version = writer_->get_min_copy_version(transfer.chunk.range);
+  for (const Version version : reply.open_snapshot_versions()) {
+    if (version < min_version || version >= transfer.chunk.version || transfer.omitted_versions.contains(version))
+      continue;
+    transfer.snapshot_versions.push_back(version);
+    min_version = version + 1;
+  }
+  if (!transfer.snapshot_versions.empty())
+    transfer.copy_options.set_rows_digest(compute_rows_digest(reply.ranges(0), transfer.copy_options));
+  return {};
+}
+
+void RangeCopier::add_snapshot_rows(Transfer& transfer, const proto::ReadReply& reply) {
+  const Chunk& last_chunk = transfer.past_chunks.empty() ? transfer.chunk : transfer.past_chunks.back();
+  Chunk past{.range = last_chunk.range, .version = transfer.snapshot_versions.back()};
+  if (reply.is_unchanged() && !reply.has_error()) {
+    count_probe("copied_snapshot_unchanged");
+    past.mutations = last_chunk.mutations;
+    transfer.past_chunks.push_back(std::move(past));
+  } else if (const Result<void> result = fill_chunk(reply, past); result) {
+    count_probe("copied_snapshot_changed");
+    transfer.received_bytes += past.mutations.size();
+    transfer.copy_options.set_rows_digest(compute_rows_digest(reply.ranges(0), transfer.copy_options));
+    transfer.past_chunks.push_back(std::move(past));
+  } else if (result.error().code == ErrorCode::transaction_too_old ||
+             ++transfer.failure_count == kMaxSnapshotFailureCount) {
+    LOG_INFO("copying the rows from {} without the snapshot at version {}: {}", quote_key(past.range.begin),
+             past.version, result.error().message);
+    transfer.omitted_versions.insert(past.version);
+  } else {
+    return;
+  }
+  transfer.failure_count = 0;
+  transfer.snapshot_versions.pop_back();
+}
+
+void RangeCopier::finish_chunk(std::vector<Transfer>::iterator transfer) {
+  Chunk chunk = std::move(transfer->chunk);
+  add_past_chunks(transfer->past_chunks, chunk);
+  last_chunk_cost_ = std::max(Duration(1s) * static_cast<std::int64_t>(transfer->received_bytes) /
+                                  static_cast<std::int64_t>(options_.copy_bytes_per_second),
+                              Duration(1s) * chunk.row_count / options_.copy_rows_per_second);
   next_request_time_ += last_chunk_cost_ - transfer->charged_cost;
-  if (chunk.range.end == end) {
+  const bool is_last_chunk = chunk.range.end == transfer->end;
+  if (is_last_chunk) {
     transfers_.erase(transfer);
   } else {
-    *transfer = {.chunk = {.range = {chunk.range.end, end}}};
+    *transfer = {.chunk = {.range = {chunk.range.end, transfer->end}},
+                 .omitted_versions = std::move(transfer->omitted_versions)};
   }
   timer_->start(Duration::zero());
   count_probe(chunk.later_records.empty() ? "chunk_installed" : "chunk_installed_with_replay");
   if (const Result<void> result = writer_->install_chunk(chunk); !result)
     return handlers_.handle_write_error(result.error());
-  if (chunk.range.end == end) handlers_.handle_range_copied();
+  if (is_last_chunk) handlers_.handle_range_copied();
 }
 
 }  // namespace tillerkv

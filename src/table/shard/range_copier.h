@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "table/client/reads/read_router.h"
 #include "table/shard/shard_options.h"
@@ -13,7 +14,7 @@ namespace tillerkv {
 Result<void> fill_chunk(const proto::ReadReply& reply, Chunk& chunk);
 
 // Copies the assigned ranges that are missing from other replicas, in chunks; see journal/checkpoints.md.
-// Runs on the apply loop.
+// Each chunk is also read at the versions of the open snapshots; see journal/pins.md. Runs on the apply loop.
 class RangeCopier {
  public:
   struct Handlers {
@@ -31,24 +32,38 @@ class RangeCopier {
   void restart_copying(ShardWriter* writer);
   // Must follow each ShardWriter::apply_records.
   void keep_records(std::span<const LogRecordPtr> records);
-  // Returns the lower of `horizon` and the version of each chunk in flight.
+  // Returns the lower of `horizon` and the versions of each chunk in flight.
   Version limit_horizon(Version horizon) const;
 
  private:
   // The copying of one missing range.
   struct Transfer {
-    Chunk chunk;  // `range` is all that remains. `version` is 0 unless a read is in flight.
+    Chunk chunk;  // `range` is all that remains, until a reply shortens it. `version` is 0 unless a read is in flight.
     std::uint64_t read_id = 0;
     std::size_t retained_bytes = 0;
     Duration charged_cost{};  // What the request added to next_request_time_.
     // Set after a failure. Until then the transfer occupies its slot; then another range may take it.
     std::optional<Instant> release_time;
+
+    // The open snapshots that remain to be read for `chunk`, ascending. Unless it is empty, `chunk` has its rows.
+    std::vector<Version> snapshot_versions;
+    std::vector<Chunk> past_chunks;   // Of those that have been read, descending.
+    proto::CopyOptions copy_options;  // With the digest of the last rows that were read.
+    std::string end;                  // Of all that remains.
+    std::size_t received_bytes = 0;
+    int failure_count = 0;  // Of the read at the last of snapshot_versions.
+    // The snapshots that no replica could serve. The rest of the range is copied without them.
+    std::set<Version> omitted_versions;
   };
 
   void advance_transfers();
   std::optional<KeyRange> find_next_range();
   void request_chunk(Transfer& transfer);
+  void send_read(Transfer& transfer, const KeyRange& range, Version version, Duration timeout);
   void handle_reply(std::uint64_t read_id, proto::ReadReply& reply);
+  Result<void> add_newest_rows(Transfer& transfer, const proto::ReadReply& reply);
+  void add_snapshot_rows(Transfer& transfer, const proto::ReadReply& reply);
+  void finish_chunk(std::vector<Transfer>::iterator transfer);
   void abandon_transfer(Transfer& transfer);
 
   EventLoop& loop_;

@@ -6,22 +6,29 @@
 namespace tillerkv {
 namespace {
 
-// Covers the position and both rows.
+// Covers the position and the rows.
 constexpr std::uint64_t kFormatVersion = 1;
 constexpr std::string_view kTopologyKey = "\xff\xff/topology";
 constexpr std::string_view kAvailableKey = "\xff\xff/available";
-static_assert(kTopologyKey > kKeySpaceEnd && kAvailableKey > kKeySpaceEnd);
+constexpr std::string_view kPastKey = "\xff\xff/past";
+static_assert(kTopologyKey > kKeySpaceEnd && kAvailableKey > kKeySpaceEnd && kPastKey > kKeySpaceEnd);
 
-Result<std::string> read_row(RowStore& store, std::string_view key, Version version) {
+Result<std::optional<std::string>> find_row(RowStore& store, std::string_view key, Version version) {
   proto::ReadRequest request;
   append_string(*request.mutable_keys(), key);
   proto::ReadReply reply;
   // After a restart the horizon may be above the durable position, and no row is newer than that position.
   RETURN_IF_ERROR(store.read_rows(request, std::max(version, store.get_horizon()), reply));
   ByteReader values(reply.values());
-  const std::optional<std::string_view> value = read_optional_value(values);
+  return std::optional<std::string>(read_optional_value(values));
+}
+
+Result<std::string> read_row(RowStore& store, std::string_view key, Version version) {
+  Result<std::optional<std::string>> row = find_row(store, key, version);
+  RETURN_IF_ERROR(row);
+  std::optional<std::string>& value = *row;
   if (!value) return make_error(ErrorCode::corruption, "row {} is absent at version {}", quote_key(key), version);
-  return std::string(*value);
+  return std::move(*value);
 }
 
 }  // namespace
@@ -56,18 +63,27 @@ void append_available_row(std::string& mutations, const AvailableRanges& availab
   append_mutation(mutations, {MutationType::set, kAvailableKey, available.encode_ranges()});
 }
 
+void append_past_row(std::string& mutations, const PastRanges& past) {
+  append_mutation(mutations, {MutationType::set, kPastKey, past.encode_ranges()});
+}
+
 Result<ShardLayout> read_layout(RowStore& store, const ShardPosition& position) {
   if (position.point.index == 0) return ShardLayout{};
   Result<std::string> topology_bytes = read_row(store, kTopologyKey, position.point.version);
   RETURN_IF_ERROR(topology_bytes);
   Result<std::string> available_bytes = read_row(store, kAvailableKey, position.point.version);
   RETURN_IF_ERROR(available_bytes);
+  const Result<std::optional<std::string>> past_row = find_row(store, kPastKey, position.point.version);
+  RETURN_IF_ERROR(past_row);
+  const std::optional<std::string>& past_bytes = *past_row;
+  std::optional<PastRanges> past =
+      past_bytes ? PastRanges::decode_ranges(*past_bytes) : PastRanges(position.point.version);
   auto topology = std::make_shared<proto::Topology>();
   std::optional<AvailableRanges> available = AvailableRanges::decode_ranges(*available_bytes);
-  if (!available || !topology->ParseFromString(*topology_bytes) || !validate_topology(*topology)) {
-    return make_error(ErrorCode::corruption, "the stored topology or list of available ranges is malformed");
+  if (!available || !past || !topology->ParseFromString(*topology_bytes) || !validate_topology(*topology)) {
+    return make_error(ErrorCode::corruption, "the stored topology or a list of ranges is malformed");
   }
-  return ShardLayout{std::move(topology), std::move(*available)};
+  return ShardLayout{std::move(topology), std::move(*available), std::move(*past)};
 }
 
 }  // namespace tillerkv

@@ -1,5 +1,5 @@
 // What a shard replica stores beside the rows. The position is the store's metadata, which every write replaces.
-// The topology and the available ranges can be large and change rarely, so each is a row beyond the key space.
+// The topology and the lists of ranges can be large and change rarely, so each is a row beyond the key space.
 #pragma once
 
 #include <string>
@@ -7,7 +7,7 @@
 
 #include "protocol/conversions.h"
 #include "table/rows/row_store.h"
-#include "table/shard/available_ranges.h"
+#include "table/shard/past_ranges.h"
 
 namespace tillerkv {
 
@@ -20,6 +20,7 @@ struct ShardPosition {
 struct ShardLayout {
   TopologyPtr topology;  // At the position; null at index 0.
   AvailableRanges available = AvailableRanges::create_whole();
+  PastRanges past;
 };
 
 std::string encode_position(const ShardPosition& position);
@@ -28,6 +29,7 @@ Result<ShardPosition> decode_position(std::string_view metadata);
 
 void append_topology_row(std::string& mutations, const proto::Topology& topology);
 void append_available_row(std::string& mutations, const AvailableRanges& available);
+void append_past_row(std::string& mutations, const PastRanges& past);
 Result<ShardLayout> read_layout(RowStore& store, const ShardPosition& position);
 
 }  // namespace tillerkv

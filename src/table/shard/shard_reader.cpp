@@ -3,6 +3,7 @@
 #include "common/test_hooks.h"
 #include "protocol/log_record.h"
 #include "protocol/validation.h"
+#include "table/shard/chunk_history.h"
 
 namespace tillerkv {
 namespace {
@@ -167,12 +168,15 @@ bool ShardReader::try_read(Channel& channel, const proto::ReadRequest& request) 
     proto::ReadReply& reply = *reply_message_.mutable_read_reply();
     reply.mutable_values()->clear();
     reply.clear_ranges();
+    reply.clear_open_snapshot_versions();
+    reply.clear_is_unchanged();
     const Result<void> result = read_version(request, applied_point, reply);
     if (state_.revocation_count > view_->revocation_count) {
       count_probe("shard_read_revoked");
       continue;
     }
     if (result) {
+      if (request.has_copy_options()) complete_copy_reply(request.copy_options(), reply);
       reply.set_id(request.id());
       encode_point(applied_point, *reply.mutable_known_point());
       channel.send_message(reply_message_);
@@ -193,7 +197,8 @@ Result<void> ShardReader::read_version(const proto::ReadRequest& request, const 
     return std::unexpected(Error{.code = ErrorCode::future_version});
   }
   reply.set_version(request.version() != 0 ? request.version() : applied_point.version);
-  if (reply.version() < availability->readable_from && is_safeguard_enabled("check_readable_from")) {
+  if (reply.version() < availability->readable_from && is_safeguard_enabled("check_readable_from") &&
+      !view_->layout.past.contains_request(view_->layout.available, request, reply.version())) {
     count_probe("shard_read_before_copy");
     return make_error(ErrorCode::transaction_too_old, "version {} is below {}, at which the replica copied the keys",
                       reply.version(), availability->readable_from);
@@ -206,6 +211,18 @@ Result<void> ShardReader::read_version(const proto::ReadRequest& request, const 
     return result;
   }
   return make_error(ErrorCode::unavailable, "the row store cannot read: {}", result.error().message);
+}
+
+void ShardReader::complete_copy_reply(const proto::CopyOptions& options, proto::ReadReply& reply) {
+  if (!options.has_rows_digest()) {
+    for (const auto& pin : state_.pins.list_open_snapshots(state_.horizon, kMaxCopiedSnapshotCount, loop_.get_time())) {
+      reply.add_open_snapshot_versions(pin.version());
+    }
+  } else if (reply.ranges_size() == 1 && !reply.ranges(0).has_resume_key() &&
+             compute_rows_digest(reply.ranges(0), options) == options.rows_digest()) {
+    reply.set_is_unchanged(true);
+    reply.mutable_ranges(0)->Clear();
+  }
 }
 
 void ShardReader::send_error(Channel& channel, const proto::ReadRequest& request, const Error& error) {

@@ -51,6 +51,7 @@ class ShardReader {
   bool try_read(Channel& channel, const proto::ReadRequest& request);
   Result<void> read_version(const proto::ReadRequest& request, const CommitPoint& applied_point,
                             proto::ReadReply& reply);
+  void complete_copy_reply(const proto::CopyOptions& options, proto::ReadReply& reply);
   void send_error(Channel& channel, const proto::ReadRequest& request, const Error& error);
   void refresh_view();
   void sample_load(const proto::ReadRequest& request);

@@ -74,19 +74,27 @@ Result<void> ShardWriter::write_entries() {
   return result;
 }
 
-std::string ShardWriter::change_layout(TopologyPtr topology, std::span<const KeyRange> kept) {
-  std::string mutations;
+Result<void> ShardWriter::change_layout(TopologyPtr topology, std::span<const KeyRange> kept, Version drop_version) {
+  std::string clear_mutations;
+  const AvailableRanges old_available = view_.layout.available;
   for (const KeyRange& range : view_.layout.available.retain_ranges(kept)) {
     count_probe("shard_range_dropped");
     ++view_.revocation_count;
     // An empty store needs no range tombstone, which would slow its reads.
-    if (view_.layout.topology) append_mutation(mutations, {MutationType::clear_range, range.begin, range.end});
+    if (!view_.layout.topology) continue;
+    append_mutation(clear_mutations, {MutationType::clear_range, range.begin, range.end});
+    const std::optional<Availability> availability = old_available.find_range(range.begin, range.end);
+    view_.layout.past.add_range(range, availability ? availability->readable_from : drop_version, drop_version);
   }
   view_.layout.topology = std::move(topology);
-  append_topology_row(mutations, *view_.layout.topology);
-  append_available_row(mutations, view_.layout.available);
+  std::string layout_mutations;
+  append_topology_row(layout_mutations, *view_.layout.topology);
+  append_available_row(layout_mutations, view_.layout.available);
+  append_past_row(layout_mutations, view_.layout.past);
   publish_view();
-  return mutations;
+  if (!clear_mutations.empty()) entries_.push_back({drop_version, clear_mutations});
+  entries_.push_back({position_.point.version, layout_mutations});
+  return write_entries();
 }
 
 Result<void> ShardWriter::apply_records(std::span<const LogRecordPtr> records) {
@@ -99,27 +107,34 @@ Result<void> ShardWriter::apply_records(std::span<const LogRecordPtr> records) {
   const LogRecord& last = *records.back();
   position_.point = last.get_header().get_point();
   position_.history_time_ms = last.get_header().history_time_ms;
-  std::string layout_mutations;
-  if (last.get_topology()) {
-    assigned_ = get_assigned_ranges(*last.get_topology(), server_name_);
-    layout_mutations = change_layout(last.get_topology(), assigned_);
-    entries_.push_back({position_.point.version, layout_mutations});
-  }
-  return write_entries();
+  if (!last.get_topology()) return write_entries();
+  assigned_ = get_assigned_ranges(*last.get_topology(), server_name_);
+  return change_layout(last.get_topology(), assigned_, position_.point.version);
 }
 
 Result<void> ShardWriter::skip_to_base(const proto::LogBase& base) {
   CHECK_LT(position_.point.index, base.point().index());
+  // Clearing the rows before the gap lets the copy hold the snapshots that were opened in it.
+  const Version drop_version = std::max<Version>(position_.point.version, state_.horizon);
   position_.point = decode_point(base.point());
   position_.history_time_ms = base.history_time_ms();
   assigned_ = get_assigned_ranges(base.topology(), server_name_);
   const std::vector<KeyRange> kept = is_safeguard_enabled("copy_after_gap") ? std::vector<KeyRange>() : assigned_;
-  const std::string mutations = change_layout(std::make_shared<proto::Topology>(base.topology()), kept);
-  entries_.push_back({position_.point.version, mutations});
-  return write_entries();
+  return change_layout(std::make_shared<proto::Topology>(base.topology()), kept, drop_version);
+}
+
+Version ShardWriter::get_min_copy_version(const KeyRange& range) const {
+  return std::max<Version>(state_.horizon, view_.layout.past.get_min_copy_version(range));
 }
 
 Result<void> ShardWriter::install_chunk(const Chunk& chunk) {
+  PastRanges past = view_.layout.past;
+  std::size_t copied_bytes = chunk.mutations.size();
+  for (const auto& [version, mutations] : chunk.past_versions) {
+    entries_.push_back({version, mutations});
+    past.add_range(chunk.range, version, version + 1);
+    copied_bytes += mutations.size();
+  }
   entries_.push_back({chunk.version, chunk.mutations});
   std::vector<LogRecordPtr> filtered_records;
   for (const LogRecordPtr& record : chunk.later_records) {
@@ -134,10 +149,12 @@ Result<void> ShardWriter::install_chunk(const Chunk& chunk) {
   available.add_range(chunk.range, {chunk.version, ++position_.copy_sequence}, is_inside_shard);
   std::string layout_mutations;
   append_available_row(layout_mutations, available);
+  if (!chunk.past_versions.empty()) append_past_row(layout_mutations, past);
   entries_.push_back({position_.point.version, layout_mutations});
   RETURN_IF_ERROR(write_entries());
   view_.layout.available = std::move(available);
-  state_.copied_bytes += chunk.mutations.size();
+  view_.layout.past = std::move(past);
+  state_.copied_bytes += copied_bytes;
   publish_view();
   return {};
 }
@@ -147,8 +164,9 @@ Result<void> ShardWriter::raise_horizon(Version horizon, const ShardPosition& du
     RETURN_IF_ERROR(view_.store->raise_horizon(horizon));
     state_.horizon = view_.store->get_horizon();
   }
-  // The stored list is equivalent, so it is rewritten only with the next change.
-  if (view_.layout.available.merge_ranges({state_.horizon, durable_position.copy_sequence})) publish_view();
+  // The stored lists are equivalent, so they are rewritten only with the next change.
+  const bool has_merged = view_.layout.available.merge_ranges({state_.horizon, durable_position.copy_sequence});
+  if (view_.layout.past.remove_versions_below(state_.horizon) || has_merged) publish_view();
   return {};
 }
 

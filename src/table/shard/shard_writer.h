@@ -13,11 +13,17 @@ namespace tillerkv {
 
 // The rows of `range` at `version`, read from another replica.
 struct Chunk {
+  struct PastVersion {
+    Version version = 0;
+    std::string mutations;
+  };
+
   KeyRange range;
   Version version = 0;
-  std::string mutations;                    // One `set` for each row.
+  std::string mutations;                    // Yield the rows when applied after those of `past_versions`.
   std::vector<LogRecordPtr> later_records;  // All that were applied after `version`.
   std::uint32_t row_count = 0;
+  std::vector<PastVersion> past_versions;  // Of open snapshots: ascending, and below `version`.
 };
 
 // Makes every change to one open store, and publishes it to the readers. Runs on the apply loop.
@@ -44,7 +50,9 @@ class ShardWriter {
   Result<void> apply_records(std::span<const LogRecordPtr> records);
   // Discards all rows and continues after `base`, which is ahead of the position.
   Result<void> skip_to_base(const proto::LogBase& base);
-  // `chunk.range` is missing and has been assigned since `chunk.version`, which is not below the horizon.
+  // The lowest version that a chunk of the missing `range` may hold.
+  Version get_min_copy_version(const KeyRange& range) const;
+  // `chunk.range` is missing and has been assigned since `chunk.version`. No version is below get_min_copy_version.
   Result<void> install_chunk(const Chunk& chunk);
   // Also shortens the list of available ranges, whose history below the horizon no longer matters.
   Result<void> raise_horizon(Version horizon, const ShardPosition& durable_position);
@@ -53,8 +61,8 @@ class ShardWriter {
   ShardWriter(EventLoop& loop, ShardState& state, std::string server_name, std::function<void()> notify_readers);
 
   void add_entries(const LogRecord& record);
-  // Adopts `topology`, makes what is outside `kept` unavailable, and returns the mutations that store both.
-  std::string change_layout(TopologyPtr topology, std::span<const KeyRange> kept);
+  // Adopts `topology`, clears what is outside `kept` at `drop_version`, and writes both after entries_.
+  Result<void> change_layout(TopologyPtr topology, std::span<const KeyRange> kept, Version drop_version);
   Result<void> write_entries();
   void publish_view();
 

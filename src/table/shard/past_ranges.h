@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "table/shard/available_ranges.h"
+
+namespace tillerkv {
+
+// The ranges whose rows a store holds at versions before it last copied them: it held them until it dropped them, or
+// it copied them at the version of an open snapshot. See journal/pins.md.
+class PastRanges {
+ public:
+  PastRanges() = default;
+  // The store may have dropped any range at or before `min_copy_version`.
+  explicit PastRanges(Version min_copy_version) : min_copy_version_(min_copy_version) {}
+  static std::optional<PastRanges> decode_ranges(std::string_view bytes);
+  std::string encode_ranges() const;
+
+  // Notes that the rows of `range` are exact from `first_version` until before `end_version`, an interval that may be
+  // empty, and were written at no later version. Requires: `range` has not been added with the same interval.
+  void add_range(const KeyRange& range, Version first_version, Version end_version);
+  // Returns whether anything was removed.
+  bool remove_versions_below(Version horizon);
+
+  // The lowest version at which rows may be copied into the missing `range`: a key's versions must not decrease.
+  Version get_min_copy_version(const KeyRange& range) const;
+  // Whether these ranges and `available` together hold all keys of `request` at `version`.
+  bool contains_request(const AvailableRanges& available, const proto::ReadRequest& request, Version version) const;
+
+ private:
+  bool contains_range(const AvailableRanges& available, std::string_view begin, std::string_view end,
+                      Version version) const;
+
+  Version min_copy_version_ = 0;
+  // By first_version and end_version.
+  std::map<std::pair<Version, Version>, AvailableRanges> ranges_;
+};
+
+}  // namespace tillerkv

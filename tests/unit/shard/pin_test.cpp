@@ -1,0 +1,162 @@
+#include <gmock/gmock.h>
+
+#include "protocol/pins.h"
+#include "table/shard/pin_set.h"
+#include "tests/unit/shard/shard_cluster.h"
+
+namespace tillerkv {
+namespace {
+
+using testing::ElementsAre;
+
+class PinTest : public testing::Test {
+ protected:
+  PinTest() {
+    cluster.commit_rows(300, "first");
+    renewal_timer_ = cluster.node.loop.create_timer([this] { renew_pins(); });
+  }
+
+  // Changes the rows, pins the result, and changes them again.
+  Version open_snapshot() {
+    const std::string suffix = std::to_string(snapshots.size());
+    cluster.commit_rows(20, "before" + suffix);
+    const Version version = cluster.commit_mutations({{MutationType::set, "k150+" + suffix, "temporary"}});
+    snapshots.push_back(version);
+    cluster.node.loop.post([this] { renew_pins(); });
+    cluster.commit_mutations({{MutationType::clear, "k150+" + suffix, ""},
+                              {MutationType::clear_range, "k2" + suffix, "k2" + suffix + "9"},
+                              {MutationType::set, "k100+" + suffix, "added"}});
+    cluster.run_commits(100ms);
+    return version;
+  }
+
+  // The cluster compares each reply with its model.
+  void expect_snapshots(char name) {
+    for (const Version version : snapshots) {
+      const proto::ReadReply values = cluster.read_direct(name, request_keys({"k001", "k150+0", "k200"}, version));
+      ASSERT_FALSE(values.has_error()) << name << ": " << values.error().message();
+      for (std::string begin;;) {
+        const proto::ReadReply reply = cluster.read_direct(name, request_range(begin, "z", version));
+        ASSERT_FALSE(reply.has_error()) << name << ": " << reply.error().message();
+        if (!reply.ranges(0).has_resume_key()) break;
+        begin = reply.ranges(0).resume_key();
+      }
+    }
+  }
+
+  void wait_for_copy(char name) {
+    ASSERT_TRUE(cluster.scheduler.run_until(
+        [&] { return cluster.get_server(name).status.copied_bytes() > 0 && cluster.is_durable(name); }));
+  }
+
+  ShardCluster cluster{{{"", "abc"}}};
+  std::vector<Version> snapshots;
+
+ private:
+  void renew_pins() {
+    for (const Version version : snapshots) cluster.node.router.pin_version(version);
+    renewal_timer_->start(kPinRenewalInterval);
+  }
+
+  std::unique_ptr<Timer> renewal_timer_;
+};
+
+TEST_F(PinTest, SnapshotsSurviveRebuildOfEveryReplica) {
+  for (int index = 0; index < 3; ++index) open_snapshot();
+  for (const char name : {'a', 'b', 'c'}) {
+    cluster.stop_server(name);
+    cluster.get_server(name).disk = {};
+    cluster.run_commits(3s);
+    cluster.log.trim_through(cluster.log.get_point().index);
+    cluster.start_server(name);
+    wait_for_copy(name);
+  }
+  cluster.run_commits(5s);
+  for (const char name : {'a', 'b', 'c'}) expect_snapshots(name);
+}
+
+TEST_F(PinTest, CopyHoldsNoVersionBetweenSnapshots) {
+  const Version version = open_snapshot();
+  open_snapshot();
+  cluster.change_shards({{"", "abc", "d"}});
+  wait_for_copy('d');
+  EXPECT_TRUE(cluster.read_direct('d', request_keys({"k001"}, version + 1)).is_before_copy());
+}
+
+TEST_F(PinTest, SnapshotsBeforeAndInsideLogGapSurviveRecopy) {
+  open_snapshot();
+  cluster.run_commits(1s);
+  cluster.stop_server('a');
+  open_snapshot();
+  cluster.run_commits(3s);
+  cluster.log.trim_through(cluster.log.get_point().index);
+  cluster.start_server('a');
+  wait_for_copy('a');
+  expect_snapshots('a');
+}
+
+TEST_F(PinTest, SnapshotsSurviveMoveAwayAndBackAndRestart) {
+  open_snapshot();
+  cluster.change_shards({{"", "abc"}, {"k100", "bc"}});
+  open_snapshot();
+  cluster.run_commits(3s);
+  cluster.change_shards({{"", "abc"}, {"k100", "bc", "a"}});
+  wait_for_copy('a');
+  cluster.stop_server('a');
+  cluster.start_server('a');
+  cluster.run_commits(5s);
+  expect_snapshots('a');
+}
+
+TEST_F(PinTest, SnapshotNeitherDelaysMoveNorExpiresOnServerWithoutShards) {
+  open_snapshot();
+  cluster.run_commits(5s);
+  cluster.change_shards({{"", "abc", "d"}});
+  wait_for_copy('d');
+  cluster.run_commits(3s);
+  EXPECT_TRUE(cluster.get_server('d').status.shards(0).has_full_history());
+  expect_snapshots('d');
+}
+
+TEST_F(PinTest, UnreadableSnapshotDoesNotBlockCopy) {
+  const Version version = open_snapshot();
+  cluster.network.set_filter([=](const SimulatedFrame& frame) {
+    const bool is_snapshot_read =
+        frame.get_type() == proto::Message::kReadRequest && frame.decode_message().read_request().version() == version;
+    return is_snapshot_read ? FrameAction::drop : FrameAction::deliver;
+  });
+  cluster.change_shards({{"", "abc", "d"}});
+  wait_for_copy('d');
+  EXPECT_GT(cluster.scan_server('d'), 0);
+}
+
+TEST_F(PinTest, PinReachesServerThatWasUnreachableWhenItArrived) {
+  const Version version = cluster.commit_rows(1, "pinned");
+  TestNode node(cluster.network, "node2:1");
+  node.loop.post([&] { node.router.pin_version(version); });
+  cluster.run_commits(3500ms);
+  EXPECT_FALSE(cluster.read_direct('a', request_keys({"k000"}, version)).has_error());
+  node.host.crash(CrashMode::reset);
+}
+
+TEST(PinSetTest, KeepsLowestVersionAndLatestExpiryBeyondItsLimit) {
+  PinSet pins;
+  for (Version version = 1; version <= PinSet::kMaxPinCount; ++version) pins.add_pin(version, Instant(), 1s, "node");
+  pins.add_pin(10'000, Instant(), 2s, "node");
+  EXPECT_EQ(pins.prune_pins(0, Instant(0s)).front(), 1);
+  EXPECT_THAT(pins.prune_pins(0, Instant(1s)), ElementsAre(PinSet::kMaxPinCount));
+  EXPECT_THAT(pins.prune_pins(0, Instant(2s)), ElementsAre());
+}
+
+TEST(PinSetTest, IgnoresRenewalOfRevokedPin) {
+  PinSet pins;
+  for (const Version version : {10, 20}) pins.add_pin(version, Instant(), 60s, "node");
+  EXPECT_EQ(pins.revoke_pins(15, "reason", Instant()), 1);
+  pins.add_pin(10, Instant(1s), 60s, "node");
+  EXPECT_THAT(pins.prune_pins(0, Instant(1s)), ElementsAre(20));
+  EXPECT_EQ(pins.find_revocation_reason(10), "reason");
+  EXPECT_EQ(pins.find_revocation_reason(20), std::nullopt);
+}
+
+}  // namespace
+}  // namespace tillerkv
