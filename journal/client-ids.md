@@ -23,7 +23,7 @@ rows in the leader's cache.
 
 Not solved: the rows of exited processes are never removed.
 
-A session has one ID by definition. It sends the current run of consecutive delivered sequences, which restarts after an
+A session has one ID by definition; [sequences.md](sequences.md) has its later changes. It sends the current run of consecutive delivered sequences, which restarts after an
 unknown one.
 
 ## Retryable or unknown

@@ -206,7 +206,10 @@ void define_database(py::module_& module) {
   define_transaction_source<Session>(module, "Session")
       .def("get_client_id", [](const Session& session) { return py::bytes(session.get_client_id()); })
       .def("get_generation", &Session::get_generation)
-      .def("get_last_committed_sequence", &Session::get_last_committed_sequence);
+      .def("get_last_committed_sequence", &Session::get_last_committed_sequence)
+      .def("close", [](const Session& session, double timeout) {
+        return Operation::create(session.close(parse_timeout(timeout)), [] { return py::none(); });
+      });
 
   define_transaction_source<Database>(module, "Database")
       .def("snapshot",

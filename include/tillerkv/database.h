@@ -51,7 +51,8 @@ struct ClientStatistics {
 };
 
 // One generation of a client ID. Its commits fail with session_fenced once a newer session has been opened.
-// A thread-safe handle; commits may be concurrent.
+// A thread-safe handle. Commits may be concurrent: they take effect in the order of their submission, or are aborted.
+// Destroying its last copy and its transactions closes it in the background.
 class Session : public TransactionSource<Session> {
  public:
   explicit Session(std::shared_ptr<client::SessionState> state) : state_(std::move(state)) {}
@@ -61,6 +62,10 @@ class Session : public TransactionSource<Session> {
   // The highest sequence that the client ID had committed when the session opened, or that this session has committed
   // since; 0 if none.
   std::uint64_t get_last_committed_sequence() const;
+
+  // Makes further commits fail with ErrorCode::closed, waits for the pending ones, and acknowledges the outcomes that
+  // the session has delivered. After a timeout that continues in the background.
+  Future<void> close(Timeout timeout = kDefaultTimeout) const;
 
  private:
   friend TransactionSource;
@@ -82,10 +87,11 @@ class Database : public TransactionSource<Database> {
   // The outcome is final: an undecided sequence is aborted.
   Future<Outcome> get_outcome(std::string_view client_id, std::uint64_t sequence,
                               Timeout timeout = kDefaultTimeout) const;
-  // Discards the outcomes of `client_id` through `sequence`. Those sequences can never be committed again.
+  // Discards the outcomes of `client_id` through `sequence`: either caller-owned ones or those that sessions assigned,
+  // like `sequence` itself. Those sequences can never be committed again.
   Future<void> acknowledge_outcomes(std::string_view client_id, std::uint64_t sequence,
                                     Timeout timeout = kDefaultTimeout) const;
-  // Fences the older sessions of `client_id`.
+  // Fences the older sessions of `client_id`. After unknown_outcome it may have done so, or may still do so.
   Future<Session> open_session(std::string_view client_id, Timeout timeout = kDefaultTimeout) const;
 
   // Runs `task` later on the client's thread, where calls need no cross-thread hop. Drops it if the client is closed.
@@ -95,6 +101,7 @@ class Database : public TransactionSource<Database> {
 
   ClientStatistics get_statistics() const;
   // Ends every operation in progress with ErrorCode::closed, or unknown_outcome for a commit that may take effect.
+  // Unless it is called on the client's thread, it first closes the sessions, for at most 1 s.
   void close() const;
 
  private:

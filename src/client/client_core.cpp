@@ -35,6 +35,7 @@ std::shared_ptr<ClientCore> ClientCore::create_core(EventLoop& loop, std::unique
   core->dispatcher_.emplace(loop, core, *core->delays_, core->counters_, *core->watches_, std::move(addresses),
                             options);
   core->client_ids_.emplace(loop);
+  core->sessions_.emplace(loop, core, *core->dispatcher_, *core->delays_);
   core->hot_keys_.emplace(loop, *core->delays_);
   return core;
 }
@@ -68,6 +69,7 @@ void ClientCore::close() {
     const std::lock_guard lock(post_mutex_);
     is_accepting_tasks_ = false;
   }
+  sessions_->stop_acknowledgements();
   hot_keys_->close();
   watches_->close();
   dispatcher_->close();

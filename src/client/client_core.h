@@ -8,6 +8,7 @@
 #include "client/connection/request_dispatcher.h"
 #include "client/error_classes.h"
 #include "client/session/client_id_pool.h"
+#include "client/session/session_registry.h"
 #include "client/subscription/watch_set.h"
 #include "client/transaction/hot_key_queues.h"
 
@@ -67,6 +68,7 @@ class ClientCore {
   RequestDispatcher& get_dispatcher() { return *dispatcher_; }
   DelayQueue& get_delays() { return *delays_; }
   ClientIdPool& get_client_ids() { return *client_ids_; }
+  SessionRegistry& get_sessions() { return *sessions_; }
   HotKeyQueues& get_hot_keys() { return *hot_keys_; }
   WatchSet& get_watches() { return *watches_; }
   // `is_urgent`: the version may be about to expire.
@@ -86,6 +88,7 @@ class ClientCore {
   std::optional<WatchSet> watches_;
   std::optional<RequestDispatcher> dispatcher_;
   std::optional<ClientIdPool> client_ids_;
+  std::optional<SessionRegistry> sessions_;
   std::optional<HotKeyQueues> hot_keys_;
 };
 

@@ -12,16 +12,19 @@ constexpr Duration kOverloadRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 constexpr std::size_t kMaxHeldCount = 65'536;
 constexpr std::size_t kMaxHeldBytes = std::size_t{256} << 20;
+constexpr std::size_t kMaxLookupCount = 1024;
 // Transactions keep starting during an election until at least this many commits are held. A held commit costs the next
 // leader several times as much as a new one, because of its old snapshot and new client ID. See journal/retry-storm.md.
 constexpr std::size_t kElectionBacklogCount = 2048;
 
 }  // namespace
 
-CommitForwarder::CommitForwarder(EventLoop& loop, CommitPoint& known_point, PointAuthenticator& authenticator)
+CommitForwarder::CommitForwarder(EventLoop& loop, Store& store, CommitPoint& known_point,
+                                 PointAuthenticator& authenticator)
     : loop_(loop),
       known_point_(known_point),
       authenticator_(authenticator),
+      outcomes_(store, known_point),
       send_timer_(loop.create_timer([this] { send_requests(); })),
       expiry_timer_(loop.create_timer([this] { expire_requests(); })) {}
 
@@ -40,7 +43,7 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
   auto entry = std::make_unique<Entry>(&channels, id, original_id, std::move(message), bytes, now,
                                        now + std::min(timeout, kMaxCommitHold), has_reads);
   ++submitted_count_;
-  if (write_error_ && is_write) return refuse_request(*entry, *write_error_);
+  if (write_error_ && is_write) return answer_without_leader(*entry, *write_error_);
   if (held_count_ >= kMaxHeldCount || held_bytes_ >= kMaxHeldBytes) {
     return refuse_request(
         *entry, format_error(ErrorCode::overloaded, "the node holds {} commits of {} bytes", held_count_, held_bytes_));
@@ -158,10 +161,12 @@ void CommitForwarder::expire_request(std::uint64_t id, Entry& entry) {
   if (!entry.is_abandoned) {
     count_probe("held_commit_expired");
     if (!sender_) {
-      refuse_request(entry, format_error(ErrorCode::no_leader, "the node reached no leader before the deadline"));
+      answer_without_leader(entry,
+                            format_error(ErrorCode::no_leader, "the node reached no leader before the deadline"));
+    } else if (write_error_) {
+      answer_without_leader(entry, *write_error_);
     } else {
-      refuse_request(entry, write_error_.value_or(
-                                format_error(ErrorCode::overloaded, "the leader did not decide before the deadline")));
+      refuse_request(entry, format_error(ErrorCode::overloaded, "the leader did not decide before the deadline"));
     }
   }
   if (id >= next_unsent_id_ || entry.deadline >= entry.arrival_time + kMaxCommitHold) {
@@ -170,6 +175,26 @@ void CommitForwarder::expire_request(std::uint64_t id, Entry& entry) {
   }
   entry.is_abandoned = true;
   entry.deadline = entry.arrival_time + kMaxCommitHold;
+}
+
+void CommitForwarder::answer_without_leader(const Entry& entry, const Error& error) {
+  const proto::CommitRequest& request = entry.message.commit_request();
+  const bool may_have_outcome = request.kind() == proto::CommitRequest::GET_OUTCOME ||
+                                (request.kind() == proto::CommitRequest::COMMIT && request.is_repeated());
+  if (!may_have_outcome || lookup_count_ >= kMaxLookupCount || lookup_bytes_ >= kMaxHeldBytes) {
+    return refuse_request(entry, error);
+  }
+  ++lookup_count_;
+  lookup_bytes_ += entry.bytes;
+  const auto copy = std::make_shared<const Entry>(entry);
+  outcomes_.find_outcome(copy->message.commit_request(), [this, copy, error](proto::CommitReply* reply) {
+    --lookup_count_;
+    lookup_bytes_ -= copy->bytes;
+    if (reply == nullptr) return refuse_request(*copy, error);
+    proto::Message message;
+    *message.mutable_commit_reply() = std::move(*reply);
+    send_reply(*copy, message);
+  });
 }
 
 void CommitForwarder::refuse_request(const Entry& entry, const Error& error, Duration min_retry_delay) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "node/backlog_model.h"
+#include "node/outcome_lookup.h"
 #include "node/point_authenticator.h"
 #include "protocol/channel_server.h"
 #include "protocol/conversions.h"
@@ -21,7 +22,7 @@ class CommitForwarder {
   using Sender = std::function<void(const proto::Message&)>;
 
   // `known_point` is the node's; replies advance and carry it.
-  CommitForwarder(EventLoop& loop, CommitPoint& known_point, PointAuthenticator& authenticator);
+  CommitForwarder(EventLoop& loop, Store& store, CommitPoint& known_point, PointAuthenticator& authenticator);
 
   // Sends one reply to channel `id` of `channels`, within request.timeout_ms or 10 s. `message` is a valid request.
   void submit_request(const ChannelServer& channels, ChannelId id, proto::Message message);
@@ -57,6 +58,8 @@ class CommitForwarder {
   void send_request(Entry& entry, Instant now);
   void expire_requests();
   void expire_request(std::uint64_t id, Entry& entry);
+  // Refuses a request that no leader can decide now, unless its outcome is stored.
+  void answer_without_leader(const Entry& entry, const Error& error);
   void refuse_request(const Entry& entry, const Error& error, Duration min_retry_delay = {});
   void send_reply(const Entry& entry, proto::Message& message);
   std::unique_ptr<Entry> take_entry(std::uint64_t id);
@@ -64,6 +67,9 @@ class CommitForwarder {
   EventLoop& loop_;
   CommitPoint& known_point_;
   PointAuthenticator& authenticator_;
+  OutcomeLookup outcomes_;
+  std::size_t lookup_count_ = 0;
+  std::size_t lookup_bytes_ = 0;
   Sender sender_;
   std::size_t credit_count_ = 0;
   std::size_t credit_bytes_ = 0;

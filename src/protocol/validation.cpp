@@ -78,14 +78,18 @@ Result<void> validate_operations(const proto::CommitRequest& request) {
                     kMaxUnsortedReadRangeCount);
 }
 
-Result<void> validate_sequence(const proto::CommitRequest& request) {
-  if (request.sequence() == 0 || request.sequence() > kMaxSequence) {
-    return make_error(ErrorCode::invalid_argument, "sequence {} is outside 1 to {}", request.sequence(), kMaxSequence);
-  }
-  if (request.delivered_first() > request.delivered_last() || request.delivered_last() >= request.sequence() ||
-      (request.delivered_first() == 0) != (request.delivered_last() == 0)) {
-    return make_error(ErrorCode::protocol_error, "delivered sequences {} to {} are invalid for sequence {}",
-                      request.delivered_first(), request.delivered_last(), request.sequence());
+Result<void> validate_sequences(const proto::CommitRequest& request) {
+  RETURN_IF_ERROR(validate_sequence(request.sequence()));
+  const std::uint64_t first = request.delivered_first();
+  const std::uint64_t last = request.delivered_last();
+  if (first == 0 && last == 0) return {};
+  // A session that has ended also discards the sequences that it has not assigned.
+  const bool is_acknowledgement = request.kind() == proto::CommitRequest::ACKNOWLEDGE;
+  if (!validate_sequence(first) || !validate_sequence(last) || first > last ||
+      is_session_sequence(first) != is_session_sequence(request.sequence()) ||
+      is_session_sequence(last) != is_session_sequence(first) || (last >= request.sequence() && !is_acknowledgement)) {
+    return make_error(ErrorCode::protocol_error, "delivered sequences {} to {} are invalid for sequence {}", first,
+                      last, request.sequence());
   }
   return {};
 }
@@ -197,7 +201,7 @@ Result<void> validate_commit_request(const proto::CommitRequest& request, Role r
   if (request.kind() != Request::VALIDATE) {
     if (role < Role::read_write)
       return make_error(ErrorCode::permission_denied, "the request needs the read-write role");
-    if (request.kind() != Request::OPEN_SESSION) RETURN_IF_ERROR(validate_sequence(request));
+    if (request.kind() != Request::OPEN_SESSION) RETURN_IF_ERROR(validate_sequences(request));
   }
   if (request.kind() != Request::VALIDATE || !request.client_id().empty()) {
     RETURN_IF_ERROR(validate_client_id(request.client_id()));

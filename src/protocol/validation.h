@@ -8,13 +8,11 @@
 #include "client.pb.h"
 #include "common/result.h"
 #include "protocol/operations.h"
+#include "protocol/sequences.h"
 #include "runtime/event_loop.h"
 
 namespace tillerkv {
 
-inline constexpr std::uint64_t kMaxSequence = (std::uint64_t{1} << 63) - 1;
-// The distance between the sequences of consecutive sessions of one client ID, so that no sequence is used by two.
-inline constexpr std::uint64_t kSessionSequenceGap = 1'000'000;
 // A node holds a commit for at most this long.
 inline constexpr Duration kMaxCommitHold = 10s;
 // Leaves a restored cluster 2^62 versions that fit in a signed 64-bit integer.

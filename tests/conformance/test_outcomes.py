@@ -33,7 +33,7 @@ def test_get_outcome_aborts_an_undecided_sequence(db, client_id):
     assert db.get_outcome(client_id, 1) == tillerkv.Outcome(is_committed=False, version=None)
     with pytest.raises(tillerkv.AbortedError) as raised:
         begin_increment(db).commit(client_id=client_id, sequence=1)
-    assert raised.value.is_retryable
+    assert not raised.value.is_retryable
     assert read_count(db) == 0
 
 
@@ -80,6 +80,59 @@ def test_unknown_outcome_survives_later_commits(db, shared_cluster, client_id, h
     assert (raised.value.client_id, raised.value.sequence) == tx.commit_id
     for _ in range(10):
         source.run(lambda later: later.set(b"other", b""))
+    try:
+        version = tx.commit()
+    except tillerkv.AbortedError:
+        assert has_session, "only a later commit of the same session may abort it"
+        version = None
+    assert db.get_outcome(*tx.commit_id) == (version is not None, version)
+    assert read_count(db) == (version is not None)
+
+
+def test_caller_owned_and_automatic_sequences_do_not_collide(db, client_id):
+    versions = {}
+    for sequences in ([2, 1], [1_000_001, 2**63 - 1]):
+        session = db.open_session(client_id)
+        for sequence in sequences:
+            versions[sequence] = begin_increment(session).commit(client_id=client_id, sequence=sequence)
+            begin_increment(session).commit()
+        with pytest.raises(tillerkv.InvalidArgumentError):
+            begin_increment(session).commit(client_id=client_id, sequence=session.last_committed_sequence + 1)
+        session.close()
+    assert read_count(db) == 8
+    assert {sequence: db.get_outcome(client_id, sequence).version for sequence in versions} == versions
+
+
+def test_generated_client_id_accepts_only_its_own_sequences(db):
+    tx = begin_increment(db)
     version = tx.commit()
-    assert db.get_outcome(*tx.commit_id) == (True, version)
+    client_id, sequence = tx.commit_id
+    assert begin_increment(db).commit(client_id=client_id, sequence=sequence) == version
+    with pytest.raises(tillerkv.InvalidArgumentError):
+        begin_increment(db).commit(client_id=client_id, sequence=sequence + 1)
+    with pytest.raises(tillerkv.InvalidArgumentError):
+        db.open_session(client_id)
+    assert read_count(db) == 1
+
+
+def test_conflict_under_caller_owned_id_is_final_and_has_its_fields(db, client_id):
+    for _ in range(2):
+        tx = begin_increment(db)
+        tx.get(b"key")
+        db.run(lambda other: other.set(b"key", b""))
+        with pytest.raises(tillerkv.ConflictError) as raised:
+            tx.commit(client_id=client_id, sequence=9)
+        assert not raised.value.is_retryable
+        assert raised.value.version and raised.value.conflict_range[0].endswith(b"key")
+
+
+def test_closed_session_refuses_commits_and_has_acknowledged_its_outcomes(db, client_id):
+    session = db.open_session(client_id)
+    begin_increment(session).commit()
+    session.close()
+    session.close()
+    with pytest.raises(tillerkv.ClosedError):
+        begin_increment(session).commit()
+    with pytest.raises(tillerkv.OutcomeDiscardedError):
+        db.get_outcome(client_id, session.last_committed_sequence)
     assert read_count(db) == 1

@@ -1,14 +1,16 @@
 // The system rows of a client ID. A row that decodes must survive encoding, and store a new outcome.
 #include "common/logging.h"
 #include "leader/outcomes/client_record.h"
-#include "protocol/validation.h"
+#include "protocol/sequences.h"
 #include "tests/fuzz/fuzz_input.h"
 
 using namespace tillerkv;
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   FuzzedDataProvider input(data, size);
-  const std::uint64_t sequence = std::clamp<std::uint64_t>(consume_number(input), 1, kMaxSequence);
+  const std::uint64_t sequence =
+      (input.ConsumeBool() ? kSessionSequenceBase : 0) +
+      std::clamp<std::uint64_t>(consume_number(input), 1, kMaxSessionSequence - kSessionSequenceBase);
   const std::string overflow_row = input.ConsumeRandomLengthString(64);
   Result<ClientRecord> record = ClientRecord::decode_row(input.ConsumeRemainingBytesAsString());
   if (!record) return 0;
@@ -17,12 +19,14 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   CHECK(ClientRecord::decode_row(row).value().encode_row(buffer) == row);
 
   std::string mutations;
-  if (const auto outcome = record->find_outcome(sequence, overflow_row); outcome && !*outcome) {
+  if (!record->is_assignable(sequence)) return 0;
+  const OutcomeSet& outcomes = record->get_outcomes(sequence);
+  if (const auto outcome = outcomes.find_outcome(sequence, overflow_row); outcome && !*outcome) {
     record->add_outcome("client", {.sequence = sequence, .version = 7}, mutations);
-    CHECK(record->needs_overflow_row(sequence) || record->find_outcome(sequence, "").value().has_value());
+    CHECK(outcomes.needs_overflow_row(sequence) || outcomes.find_outcome(sequence, "").value().has_value());
   }
   record->discard_outcomes("client", 1, sequence, mutations);
-  CHECK(record->find_outcome(sequence, "").value().value().error_code == ErrorCode::outcome_discarded);
+  CHECK(outcomes.find_outcome(sequence, "").value().value().error_code == ErrorCode::outcome_discarded);
   record->open_session("client", 1, mutations);
   CHECK(visit_mutations(mutations, [](const Mutation&) {}));
   return 0;

@@ -130,8 +130,8 @@ def test_restore_preserves_rows_outcomes_and_sessions(backup, start_cluster, has
             commit_increment(db, b"billing", 100)
         assert commit_increment(db, b"billing", SEQUENCE_COUNT + 1) > backup.version
 
-        with pytest.raises(tillerkv.SessionFencedError):
-            commit_increment(db, b"actor", backup.last_session_sequence + 1)
+        with pytest.raises(tillerkv.AbortedError, match="has a session"):
+            commit_increment(db, b"actor", 1)
         session = db.open_session(b"actor")
         assert session.generation == backup.session_generation + 1
         assert session.last_committed_sequence == backup.last_session_sequence

@@ -206,6 +206,9 @@ void add_session_functions(Exports& exports) {
   exports.add_function("getLastCommittedSequence", [](Arguments arguments) {
     return convert_value(arguments.Env(), get_object<Session>(arguments).get_last_committed_sequence());
   });
+  exports.add_function("closeSession", [](Arguments arguments) {
+    return convert_future(arguments, get_object<Session>(arguments).close(parse_timeout(arguments[1])));
+  });
 }
 
 void add_database_functions(Exports& exports) {

@@ -77,6 +77,13 @@ export class Session extends TransactionSource {
   get lastCommittedSequence(): bigint {
     return native.getLastCommittedSequence(this.handle);
   }
+
+  /** Refuses further commits, waits for the pending ones, and acknowledges the delivered outcomes. */
+  async close(options: TimeoutOptions = {}): Promise<void> {
+    checkArgumentCount("close", arguments.length, 1);
+    checkOptions("close", options, ["timeoutMs"]);
+    await native.closeSession(this.handle, options.timeoutMs);
+  }
 }
 
 /** A client with its own thread. It keeps the process alive only while a call or a watch is pending. */

@@ -46,6 +46,7 @@ interface Native {
   getClientId(session: Handle): Buffer;
   getGeneration(session: Handle): bigint;
   getLastCommittedSequence(session: Handle): bigint;
+  closeSession(session: Handle, timeoutMs: Timeout): Promise<void>;
 
   connect(addresses: string, clusterId: string, tlsDirectory: string): Handle;
   snapshot(database: Handle, version?: Integer, allowStale?: boolean, timeoutMs?: number): Promise<Handle>;

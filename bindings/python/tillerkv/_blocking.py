@@ -134,6 +134,10 @@ class Session(_TransactionSource, _common.SessionBase):
 
     __slots__ = ()
 
+    def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Refuses further commits, waits for the pending ones, and acknowledges the delivered outcomes."""
+        self._source.close(timeout).wait()
+
 
 class Database(_TransactionSource, _common.DatabaseBase):
     """A thread-safe client. In a forked child it reconnects under new client IDs."""

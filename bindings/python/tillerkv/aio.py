@@ -234,6 +234,9 @@ class _TransactionSource(_common.SourceBase):
 class Session(_TransactionSource, _common.SessionBase):
     __slots__ = ()
 
+    async def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        await _wait_for(self._source.close(timeout))
+
 
 class Database(_TransactionSource, _common.DatabaseBase):
     __slots__ = ()

@@ -13,6 +13,8 @@ namespace tillerkv {
 namespace client {
 namespace {
 
+constexpr Timeout kSessionCloseTimeout = 1s;
+
 std::atomic<std::uint64_t> fork_count = 0;
 thread_local const ClientThread* current_thread = nullptr;
 
@@ -63,9 +65,12 @@ class HostedCore {
     if (core_->is_on_loop()) return core_->close();
     const auto is_closed = std::make_shared<std::atomic<bool>>(false);
     core_->post_final_task([this, is_closed] {
-      core_->close();
-      *is_closed = true;
-      is_closed->notify_one();
+      core_->get_sessions().close_all_sessions(core_->compute_deadline(kSessionCloseTimeout),
+                                               [core = core_, is_closed] {
+                                                 core->close();
+                                                 *is_closed = true;
+                                                 is_closed->notify_one();
+                                               });
     });
     is_closed->wait(false);
   }

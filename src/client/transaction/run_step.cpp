@@ -101,9 +101,8 @@ void RunStep::submit_attempt(bool has_function_failed) {
     if (const auto key = find_modified_key([&](std::string_view read_key) { return hot_keys.has_queue(read_key); })) {
       count_probe("client_defers_to_hot_key_queue");
       Error error =
-          format_error(ErrorCode::conflict, "earlier transactions are waiting to modify key {}", quote_key(*key));
-      error.conflict_begin = *key;
-      error.conflict_end = get_successor_key(*key);
+          format_error(ErrorCode::timeout,
+                       "the timeout expired while earlier transactions were waiting to modify key {}", quote_key(*key));
       return schedule_attempt(classify_unapplied_error(std::move(error)), Duration::zero(), key);
     }
   }

@@ -24,12 +24,27 @@ void encode_reservation(const RunProgress& run, proto::CommitRequest& request) {
   request.set_reservation_ms(to_milliseconds(run.reservation_duration));
 }
 
+// Refuses an identity that the library may assign to another commit. `session` may be null.
+Result<void> check_caller_id(const CommitId& id, const SessionState* session) {
+  if (session != nullptr && id.client_id != session->entry->client_id) {
+    return make_error(ErrorCode::invalid_argument, "client_id {} differs from the session's client_id {}",
+                      quote_key(id.client_id), quote_key(session->entry->client_id));
+  }
+  const bool is_reserved = session != nullptr ? !session->entry->sequences.may_be_unknown(id.sequence)
+                                              : ClientIdPool::is_generated_id(id.client_id) &&
+                                                    id.sequence % ClientIdPool::kSequenceStride != 0;
+  if (!is_reserved || !is_safeguard_enabled("reserved_sequences")) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "the library assigns sequence {} of client_id {}, and has not reported it as unknown: number your "
+                    "own commits from 1 to {}, under your own client_id",
+                    id.sequence, quote_key(id.client_id), kMaxCallerSequence);
+}
+
 }  // namespace
 
 Result<void> validate_commit_id(std::string_view client_id, std::uint64_t sequence) {
   RETURN_IF_ERROR(validate_client_id(client_id));
-  if (sequence >= 1 && sequence <= kMaxSequence) return {};
-  return make_error(ErrorCode::invalid_argument, "sequence {} is outside 1 to {}", sequence, kMaxSequence);
+  return validate_sequence(sequence);
 }
 
 void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant deadline, CommitCallback callback) {
@@ -44,17 +59,21 @@ void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant d
     };
     return;
   }
-  if (is_decided_ || is_outcome_unknown_) {
+  if (is_decided_ || is_outcome_unknown_ || (has_caller_id_ && is_safeguard_enabled("keep_caller_id"))) {
     if (caller_id && caller_id != commit_id_) {
       return callback(make_error(ErrorCode::invalid_argument,
                                  "the transaction was already committed under another client_id or sequence"));
     }
     if (is_decided_) return callback(*commit_result_);
     caller_id = commit_id_;
-  }
-  if (caller_id && session_ && caller_id->client_id != session_->client_id) {
-    return callback(make_error(ErrorCode::invalid_argument, "client_id {} differs from the session's client_id {}",
-                               quote_key(caller_id->client_id), quote_key(session_->client_id)));
+  } else if (caller_id) {
+    if (Result<void> checked = check_caller_id(*caller_id, session_.get()); !checked) {
+      return callback(std::unexpected(std::move(checked.error())));
+    }
+    // Every later call uses this identity, however this one ends.
+    has_caller_id_ = true;
+    const std::lock_guard lock(mutex_);
+    commit_id_ = caller_id;
   }
   commit_callback_ = std::move(callback);
   if (!has_pending_reads()) return send_commit(std::move(caller_id), deadline);
@@ -94,20 +113,25 @@ void TransactionState::send_commit(std::optional<CommitId> caller_id, Instant de
   const IdSource source = caller_id ? IdSource::caller : session_ ? IdSource::session : IdSource::pool;
   CommitId id;
   if (source == IdSource::caller) {
-    id = std::move(*caller_id);
-  } else if (source == IdSource::session) {
-    if (Result<void> assigned = session_->sequences.assign_sequence(request); !assigned) {
-      return finish_commit(std::unexpected(std::move(assigned.error())));
+    // A copy that this transaction may have sent must still be resolved.
+    if (session_ && session_->entry->is_closed && !is_outcome_unknown_) {
+      return finish_commit(make_error(ErrorCode::closed, "the session is closed"));
     }
-    id = {session_->client_id, request.sequence()};
+    id = std::move(*caller_id);
+    request.set_is_repeated(true);
+  } else if (source == IdSource::session) {
+    if (Result<void> assigned = core_->get_sessions().assign_sequence(session_->entry, request); !assigned) {
+      return finish_commit(std::unexpected(classify_unapplied_error(std::move(assigned.error()))));
+    }
+    id = {session_->entry->client_id, request.sequence()};
   } else {
     id = core_->get_client_ids().acquire_id();
-    request.set_delivered_first(id.sequence > 1 ? 1 : 0);
+    request.set_delivered_first(1);
     request.set_delivered_last(id.sequence - 1);
   }
   request.set_client_id(id.client_id);
   request.set_sequence(id.sequence);
-  if (session_) request.set_generation(session_->generation);
+  if (session_) request.set_generation(session_->entry->generation);
   request.set_snapshot_version(get_snapshot_version());
   if (run_) encode_reservation(*run_, request);
   // The response returns both lists.
@@ -153,12 +177,18 @@ void TransactionState::handle_commit_response(IdSource source, Response& respons
     result = make_unknown_outcome(*commit_id_, result.error());
   } else {
     if (is_decided_rejection(result.error().code)) ++counters.abort_count;
+    // The same identity gets the same rejection.
+    if (has_caller_id_) result.error().is_retryable = false;
     result.error().client_id = request.client_id();
     result.error().sequence = request.sequence();
   }
 
+  if (session_ && !result && result.error().code == ErrorCode::session_fenced) {
+    core_->get_sessions().mark_fenced(session_->entry);
+  }
   if (source == IdSource::session) {
-    session_->sequences.finish_sequence(request.sequence(), !is_outcome_unknown_, is_decided_);
+    core_->get_sessions().finish_sequence(session_->entry, request.sequence(), !is_outcome_unknown_,
+                                          result || is_decided_rejection(result.error().code));
   } else if (source == IdSource::pool && !is_outcome_unknown_ && (result || !is_identity_error(result.error().code))) {
     core_->get_client_ids().release_id({std::move(*request.mutable_client_id()), request.sequence()});
   }
@@ -171,13 +201,19 @@ void TransactionState::send_validation(bool has_reads, Instant deadline, Request
   proto::CommitRequest& request = *message.mutable_commit_request();
   request.set_kind(proto::CommitRequest::VALIDATE);
   if (run_ && std::exchange(run_->is_reserved, false)) request.set_reservation_token(run_->reservation_token);
+  // `run` reports no conflict of a validation.
+  request.set_needs_conflict_version(!run_);
   if (has_reads) {
     request.set_snapshot_version(get_snapshot_version());
     request.set_reads(read_ranges_.get_packed());
   }
   if (session_) {
-    request.set_client_id(session_->client_id);
-    request.set_generation(session_->generation);
+    if (Result<void> checked = SessionRegistry::check_session(session_->entry); !checked) {
+      Response response{.request = message, .error = std::move(checked.error())};
+      return callback(response);
+    }
+    request.set_client_id(session_->entry->client_id);
+    request.set_generation(session_->entry->generation);
   }
   core_->get_dispatcher().submit_request(std::move(message), deadline, std::move(callback));
 }

@@ -155,6 +155,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   std::vector<std::uint64_t> deferred_watch_ids_;
   CommitCallback commit_callback_;  // Set while a commit is in progress.
   bool has_submitted_ = false;      // The reads have been given to a commit or validation.
+  bool has_caller_id_ = false;      // The caller has chosen commit_id_.
   bool is_decided_ = false;
   bool is_outcome_unknown_ = false;
 };

@@ -95,7 +95,7 @@ void ClientLoader::read_client_rows(std::vector<std::string> client_ids) {
 void ClientLoader::read_overflow_row(const LoadedClient& client) {
   count_probe("overflow_row_read");
   read_overflow_range(client.client_id,
-                      ClientRecord::get_overflow_range(client.client_id, client.requests.front().request.sequence));
+                      OutcomeSet::get_overflow_range(client.client_id, client.requests.front().request.sequence));
 }
 
 void ClientLoader::read_overflow_range(const std::string& client_id, const KeyRange& range) {

@@ -1,29 +1,18 @@
 // The system rows of one client ID: its session, and the outcomes that it has not acknowledged.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
-#include <optional>
+#include <algorithm>
 #include <string>
 #include <string_view>
 
-#include "common/keys.h"
-#include "common/result.h"
+#include "leader/outcomes/outcome_set.h"
 
 namespace tillerkv {
 
 inline constexpr std::string_view kClientRecordPrefix = "\xff/c/";
 
-struct Outcome {
-  std::uint64_t sequence = 0;
-  std::optional<ErrorCode> error_code;  // Absent if the commit took effect.
-  Version version = 0;                  // Of the commit, or of the winner of a conflict.
-  std::uint64_t mutation_hash = 0;
-};
-
 // One row holds the session and the newest few outcomes, so that a commit writes one system row in the common case.
-// Older outcomes overflow into rows of their own. A modifying method appends the mutations for those rows to
-// `mutations`; the caller then stores encode_row().
+// A modifying method appends the mutations of the overflow rows to `mutations`; the caller then stores encode_row().
 class ClientRecord {
  public:
   // An empty `row` is the record of an unused client ID.
@@ -31,45 +20,41 @@ class ClientRecord {
   // Returns the row, in `buffer`.
   std::string_view encode_row(std::string& buffer) const;
 
-  // True if the outcome of `sequence`, if it has one, is in an overflow row.
-  bool needs_overflow_row(std::uint64_t sequence) const;
-  // The first row in this range is the only overflow row that can cover `sequence`.
-  static KeyRange get_overflow_range(std::string_view client_id, std::uint64_t sequence);
-  // Returns nothing if `sequence` is undecided. A discarded outcome has the code outcome_discarded.
-  // `overflow_row` is the value of that first row, or empty; it is used only if needs_overflow_row(sequence).
-  Result<std::optional<Outcome>> find_outcome(std::uint64_t sequence, std::string_view overflow_row) const;
-
-  // Requires: the sequence is undecided.
-  void add_outcome(std::string_view client_id, const Outcome& outcome, std::string& mutations);
-  // Discards the outcomes from `first` through `last`; those sequences are never executed.
+  // Returns the outcomes of the range that contains `sequence`.
+  const OutcomeSet& get_outcomes(std::uint64_t sequence) const {
+    return is_session_sequence(sequence) ? session_outcomes_ : caller_outcomes_;
+  }
+  // Requires: the sequence is undecided, and is_assignable.
+  void add_outcome(std::string_view client_id, const StoredOutcome& outcome, std::string& mutations);
+  // Discards the outcomes from `first` through `last`, within the range that contains `last`. Those sequences are never
+  // executed. The sequences of future sessions are left out.
   void discard_outcomes(std::string_view client_id, std::uint64_t first, std::uint64_t last, std::string& mutations);
   void open_session(std::string_view client_id, std::uint64_t session_token, std::string& mutations);
+  // Keeps later sessions more than kSessionSequenceGap above `sequence`. Requires is_assignable(sequence).
+  void record_sequence(std::uint64_t sequence) { recorded_sequence_ = std::max(recorded_sequence_, sequence); }
 
+  // False for a sequence that only a future session can assign.
+  bool is_assignable(std::uint64_t sequence) const { return sequence <= get_session_end(); }
   std::uint64_t get_generation() const { return generation_; }
   std::uint64_t get_session_token() const { return session_token_; }
+  // Of the newest session.
   std::uint64_t get_first_sequence() const { return first_sequence_; }
-  std::uint64_t get_last_committed_sequence() const { return last_committed_sequence_; }
+  // The highest of both ranges; 0 if none has committed.
+  std::uint64_t get_last_committed_sequence() const {
+    return std::max(caller_outcomes_.get_last_committed_sequence(), session_outcomes_.get_last_committed_sequence());
+  }
 
  private:
-  static constexpr std::size_t kMaxInlineOutcomes = 4;
-
-  bool is_discarded(std::uint64_t sequence) const;
-  void write_overflow_row(std::string_view client_id, const Outcome& outcome, std::uint64_t last_sequence,
-                          std::string& mutations);
-  void erase_outcomes(std::string_view client_id, std::uint64_t first, std::uint64_t last, std::string& mutations);
+  // The last sequence that the newest session can have assigned.
+  std::uint64_t get_session_end() const;
 
   std::uint64_t generation_ = 0;
   std::uint64_t session_token_ = 0;
-  std::uint64_t first_sequence_ = 0;
-  // The sequences through watermark_ are discarded, and so is one later run: the one that a session extends while
-  // an outcome before it stays stored.
-  std::uint64_t watermark_ = 0;
-  std::uint64_t discarded_first_ = 0;
-  std::uint64_t discarded_last_ = 0;
-  std::uint64_t last_decided_sequence_ = 0;
-  std::uint64_t last_committed_sequence_ = 0;
-  std::uint64_t last_overflow_sequence_ = 0;
-  absl::InlinedVector<Outcome, kMaxInlineOutcomes + 1> outcomes_;
+  // Both are kSessionSequenceBase until a session is opened.
+  std::uint64_t first_sequence_ = kSessionSequenceBase;
+  std::uint64_t recorded_sequence_ = kSessionSequenceBase;
+  OutcomeSet caller_outcomes_{0};
+  OutcomeSet session_outcomes_{kSessionSequenceBase};
 };
 
 }  // namespace tillerkv

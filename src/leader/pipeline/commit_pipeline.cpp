@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "common/logging.h"
 #include "common/test_hooks.h"
 #include "leader/pipeline/restore.h"
 #include "protocol/restore_state.h"
@@ -194,11 +195,7 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
     execute_admin(request, reply);
   } else if (const proto::RestoreState& restore = store_.get_restore_state(); is_restore_incomplete(restore)) {
     encode_error(make_restore_refusal(restore), *reply.mutable_error());
-  } else if (loader_.try_hold_request(pending) ||
-             (!reservations_.is_empty() && reservations_.try_hold_request(pending, loop_.get_time()))) {
-    return true;
-  } else if (read_checks_.should_hold_request(pending)) {
-    read_checks_.hold_request(std::move(pending));
+  } else if (try_hold_request(pending)) {
     return true;
   } else if (auto missing = resolver_.decide_request(request, overflow_row ? &*overflow_row : nullptr, reply)) {
     loader_.load_client(std::move(pending), *missing);
@@ -215,6 +212,19 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
   } else {
     replies.emplace_back(pending.origin, make_pending_reply(request, reply));
   }
+  return true;
+}
+
+// A request first joins the earlier ones of its client ID, wherever they wait, so that a session's commits keep their
+// order.
+bool CommitPipeline::try_hold_request(PendingRequest& pending) {
+  if (!reservations_.is_empty() && reservations_.try_hold_successor(pending)) return true;
+  if (!read_checks_.holds_client(pending.request.client_id)) {
+    if (loader_.try_hold_request(pending)) return true;
+    if (!reservations_.is_empty() && reservations_.try_hold_request(pending, loop_.get_time())) return true;
+  }
+  if (!read_checks_.should_hold_request(pending)) return false;
+  read_checks_.hold_request(std::move(pending));
   return true;
 }
 
@@ -258,7 +268,15 @@ void CommitPipeline::handle_commit(const CommitPoint& point) {
 
 void CommitPipeline::handle_confirmation(std::uint64_t round) {
   while (!validations_.empty() && validations_.front().round <= round) {
-    release_reply(validations_.front().held);
+    HeldReply& held = validations_.front().held;
+    if (held.reply.version <= commit_point_.version) {
+      release_reply(held);
+    } else {
+      count_probe("validation_waits_for_conflicting_write");
+      const auto batch = std::ranges::lower_bound(batches_, held.reply.version, {}, &Batch::last_version);
+      CHECK(batch != batches_.end());
+      batch->replies.push_back(std::move(held));
+    }
     validations_.pop_front();
   }
 }

@@ -38,6 +38,7 @@ RequestView view_request(const proto::CommitRequest& request) {
                    .mutations = request.mutations(),
                    .admin = request.kind() == proto::CommitRequest::ADMIN ? &request.admin() : nullptr,
                    .mutation_hash = XXH3_64bits(request.mutations().data(), request.mutations().size())};
+  view.needs_conflict_version = request.needs_conflict_version();
   visit_mutations(view.mutations, [&](const Mutation& mutation) {
     view.has_versionstamp |= mutation.type == MutationType::set_versionstamped_key;
   });
@@ -76,7 +77,7 @@ PendingRequest RequestPacker::pack_request(proto::CommitRequest& request) {
 
 PendingReply make_pending_reply(const RequestView& request, proto::CommitReply& reply) {
   PendingReply pending{.id = request.id, .version = reply.version()};
-  if (reply.has_error() || request.kind == proto::CommitRequest::OPEN_SESSION) {
+  if (reply.has_error() || reply.generation() != 0) {
     pending.other_fields = std::make_unique<proto::CommitReply>(std::move(reply));
   }
   return pending;

@@ -41,6 +41,8 @@ struct RequestView {
   bool has_versionstamp = false;
   // More than kMaxUnsortedReadRangeCount, so they are sorted.
   bool has_many_reads = false;
+
+  bool needs_conflict_version = false;
 };
 
 RequestView view_request(const proto::CommitRequest& request);

@@ -21,10 +21,13 @@ class ReadCheckQueue {
 
   ReadCheckQueue(EventLoop& loop, ConflictIndex& index, ReleaseHandler handle_release);
 
+  bool holds_client(std::string_view client_id) const {
+    return !groups_by_client_.empty() && groups_by_client_.contains(client_id);
+  }
   bool should_hold_request(const PendingRequest& pending) const {
     const RequestView& request = pending.request;
-    return (!groups_by_client_.empty() && groups_by_client_.contains(request.client_id)) ||
-           (!request.reads.empty() && index_.has_backlog()) || (request.has_many_reads && needs_check(pending));
+    return holds_client(request.client_id) || (!request.reads.empty() && index_.has_backlog()) ||
+           (request.has_many_reads && needs_check(pending));
   }
   void hold_request(PendingRequest&& pending);
 

@@ -1,7 +1,7 @@
 #include "leader/pipeline/reservations.h"
 
 #include <algorithm>
-#include <ranges>
+#include <set>
 
 #include "common/test_hooks.h"
 
@@ -32,23 +32,47 @@ bool writes_to_range(std::string_view mutations, const ReadRange& range) {
   return has_write;
 }
 
+bool is_session_commit(const RequestView& request) {
+  return request.generation != 0 && request.kind == proto::CommitRequest::COMMIT;
+}
+
 }  // namespace
+
+bool Reservations::try_hold_successor(PendingRequest& pending) {
+  if (held_sessions_.empty() || !is_session_commit(pending.request)) return false;
+  const auto session = held_sessions_.find(pending.request.client_id);
+  if (session == held_sessions_.end() || !is_safeguard_enabled("hold_session_successors")) return false;
+  count_probe("commit_held_behind_session");
+  const Token token = session->second;
+  const bool is_full = !has_capacity(pending);
+  hold_request(pending, token);
+  if (is_full) end_reservation(token);
+  return true;
+}
 
 bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
   const Token token = find_blocking_token(pending.request);
   if (token == 0) return false;
   if (pending.hold_deadline == Instant()) pending.hold_deadline = now + kMaxHoldDuration;
-  if (now >= pending.hold_deadline || held_count_ >= kMaxHeldCount ||
-      held_bytes_ + pending.count_bytes() > kMaxHeldBytes) {
+  if (now >= pending.hold_deadline || !has_capacity(pending)) {
     pending.has_bypassed_reservation = true;
     return false;
   }
   count_probe("commit_held_by_reservation");
+  if (is_session_commit(pending.request)) held_sessions_.emplace(pending.request.client_id, token);
+  hold_request(pending, token);
+  return true;
+}
+
+bool Reservations::has_capacity(const PendingRequest& pending) const {
+  return held_count_ < kMaxHeldCount && held_bytes_ + pending.count_bytes() <= kMaxHeldBytes;
+}
+
+void Reservations::hold_request(PendingRequest& pending, Token token) {
   ++held_count_;
   held_bytes_ += pending.count_bytes();
   pending.unshare_storage();
   reservations_.at(token).held_requests.push_back(std::move(pending));
-  return true;
 }
 
 void Reservations::handle_decision(const PendingRequest& pending, proto::CommitReply& reply, Instant now) {
@@ -79,7 +103,11 @@ std::optional<Instant> Reservations::expire_reservations(Instant now) {
 
 Reservations::Token Reservations::find_blocking_token(const RequestView& request) const {
   Token token = 0;
-  if (reservations_.contains(request.reservation_token)) return token;
+  const auto is_own = [&](const auto& entry) { return entry.second.owner_session == request.client_id; };
+  if (reservations_.contains(request.reservation_token) ||
+      (is_session_commit(request) && std::ranges::any_of(reservations_, is_own))) {
+    return token;
+  }
   const std::string_view mutations = truncate_operations(request.mutations, /*has_types=*/true);
   visit_mutations(mutations, [&](const Mutation& mutation) {
     if (token == 0) token = find_overlapping_token(mutation);
@@ -123,6 +151,7 @@ bool Reservations::try_reserve_range(const RequestView& request, const proto::Ke
   Reservation& reservation = reservations_[token];
   reservation.expiry_time = now + std::min<Duration>(std::chrono::milliseconds(request.reservation_ms), kMaxDuration);
   ++reservation.range_count;
+  if (is_session_commit(request)) reservation.owner_session = request.client_id;
   if (range.end() == get_successor_key(range.begin())) {
     reserved_keys_.emplace(range.begin(), token);
   } else {
@@ -137,16 +166,24 @@ void Reservations::end_reservation(Token token) {
   const auto has_token = [&](const auto& indexed) { return indexed.second == token; };
   std::erase_if(reserved_keys_, has_token);
   std::erase_if(reserved_ranges_, has_token);
+  std::erase_if(held_sessions_, has_token);
   std::vector<PendingRequest>& requests = entry.mapped().held_requests;
   held_count_ -= requests.size();
   for (const PendingRequest& pending : requests) held_bytes_ -= pending.count_bytes();
   // Requests without a token go first, and so wait for one reservation only. The others reserve in arrival order.
-  std::vector<PendingRequest> requests_without_token;
-  for (PendingRequest& pending : std::views::reverse(requests)) {
-    pending.request.reservation_token == 0 ? requests_without_token.push_back(std::move(pending))
-                                           : queue_.push_front(std::move(pending));
+  // The commits of a session keep their order.
+  std::vector<PendingRequest> first_requests;
+  std::vector<PendingRequest> last_requests;
+  std::set<std::string_view> last_sessions;
+  for (PendingRequest& pending : requests) {
+    const RequestView& request = pending.request;
+    const bool is_last = request.reservation_token != 0 || last_sessions.contains(request.client_id);
+    if (is_last && is_session_commit(request)) last_sessions.insert(request.client_id);
+    (is_last ? last_requests : first_requests).push_back(std::move(pending));
   }
-  std::ranges::move(requests_without_token, std::front_inserter(queue_));
+  for (std::vector<PendingRequest>* group : {&last_requests, &first_requests}) {
+    queue_.insert(queue_.begin(), std::move_iterator(group->begin()), std::move_iterator(group->end()));
+  }
 }
 
 }  // namespace tillerkv

@@ -13,8 +13,9 @@
 namespace tillerkv {
 
 // Prevents starvation. When a commit that requests a reservation conflicts, later commits that write to the conflicting
-// range are held until its next attempt is decided. A held commit is only delayed, as a network could delay it, so
-// reservations cannot affect safety. They are lost with the lease. See journal/hot-keys.md.
+// range are held until its next attempt is decided. A held commit also holds its session's later commits, which would
+// otherwise land first and abort it. A commit is only delayed, as a network could delay it, so reservations cannot
+// affect safety. They are lost with the lease. See journal/hot-keys.md.
 class Reservations {
  public:
   static constexpr Duration kMaxDuration = 500ms;
@@ -30,7 +31,9 @@ class Reservations {
   explicit Reservations(std::deque<PendingRequest>& queue) : queue_(queue) {}
 
   bool is_empty() const { return reservations_.empty(); }
-  // Takes `pending` and returns true if it must wait.
+  // Each takes `pending` and returns true if it must wait: for an earlier commit of its session, or for a reservation.
+  // Call the first before anything else can delay the request.
+  bool try_hold_successor(PendingRequest& pending);
   bool try_hold_request(PendingRequest& pending, Instant now);
   // Call after deciding a request that has a token or has bypassed a reservation. May set `is_reserved` in `reply`.
   void handle_decision(const PendingRequest& pending, proto::CommitReply& reply, Instant now);
@@ -44,14 +47,17 @@ class Reservations {
   struct Reservation {
     Instant expiry_time;
     std::size_t range_count = 0;
+    std::string owner_session;  // Its client ID; empty outside a session.
     std::vector<PendingRequest> held_requests;
   };
 
-  // Returns the token of a reservation that `request` competes with, or 0. An owner is never blocked, so no cycle
-  // forms.
+  // Returns the token of a reservation that `request` competes with, or 0. Neither an owner nor its session is ever
+  // blocked, so no cycle forms.
   Token find_blocking_token(const RequestView& request) const;
   Token find_overlapping_token(const Mutation& mutation) const;
   bool try_reserve_range(const RequestView& request, const proto::KeyRange& range, Instant now);
+  bool has_capacity(const PendingRequest& pending) const;
+  void hold_request(PendingRequest& pending, Token token);
   void end_reservation(Token token);
 
   std::deque<PendingRequest>& queue_;
@@ -59,6 +65,8 @@ class Reservations {
   // Indexes of the reserved ranges: those of one key, and all others.
   std::multimap<std::string, Token, std::less<>> reserved_keys_;
   std::vector<std::pair<KeyRange, Token>> reserved_ranges_;
+  // The reservation that holds a session's commits, by client ID.
+  std::map<std::string, Token, std::less<>> held_sessions_;
   std::size_t held_count_ = 0;
   std::size_t held_bytes_ = 0;
   std::uint64_t grant_count_ = 0;

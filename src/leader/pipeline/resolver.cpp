@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "leader/outcomes/outcome_reply.h"
 
 namespace tillerkv {
 namespace {
@@ -36,27 +37,23 @@ void set_error(proto::CommitReply& reply, ErrorCode code, fmt::format_string<Arg
   encode_error(format_error(code, format, std::forward<Args>(args)...), *reply.mutable_error());
 }
 
-void describe_outcome(const RequestView& request, const Outcome& outcome, proto::CommitReply& reply) {
-  const bool has_hash = outcome.error_code != ErrorCode::aborted && outcome.error_code != ErrorCode::outcome_discarded;
-  const std::string_view name = outcome.error_code ? get_error_name(*outcome.error_code) : "committed";
-  reply.set_version(outcome.version);
-  if (request.kind == Request::COMMIT && has_hash && outcome.mutation_hash != request.mutation_hash) {
-    if (outcome.error_code) reply.set_version(0);
-    set_error(reply, ErrorCode::sequence_reused, "sequence {} of client {} was used with other mutations; outcome: {}",
-              request.sequence, quote_key(request.client_id), name);
-  } else if (outcome.error_code) {
-    set_error(reply, *outcome.error_code, "sequence {} of client {} has the outcome {}", request.sequence,
-              quote_key(request.client_id), name);
-  }
-}
-
 // Returns false, and sets the error, unless the request belongs to the client's newest session.
 bool check_generation(const RequestView& request, const ClientRecord& record, proto::CommitReply& reply) {
   if (request.generation == record.get_generation()) return true;
-  count_probe("session_fenced");
-  set_error(reply, ErrorCode::session_fenced, "client {} is at session generation {}, and the request at generation {}",
-            quote_key(request.client_id), record.get_generation(), request.generation);
+  describe_fence(request, record.get_generation(), reply);
   return false;
+}
+
+// Returns why an undecided commit that no generation fences must be aborted, or nothing.
+std::string_view find_abort_reason(const RequestView& request, const ClientRecord& record) {
+  if (request.generation != record.get_generation()) return "the client has a session, and the commit is outside it";
+  if (!is_session_sequence(request.sequence)) return {};
+  if (request.sequence < record.get_first_sequence()) return "an older session assigned it";
+  if (request.sequence < record.get_last_committed_sequence() && is_safeguard_enabled("session_order")) {
+    count_probe("overtaken_commit_aborted");
+    return "a later commit of the session has taken effect";
+  }
+  return {};
 }
 
 }  // namespace
@@ -122,10 +119,13 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
   }
 
   bool is_changed = false;
+  // Only a deposed leader, or a caller's mistake, explains such a request.
+  const bool is_ahead = request.generation > record->get_generation() || !record->is_assignable(request.sequence);
   switch (request.kind) {
     case Request::COMMIT:
     case Request::GET_OUTCOME:
-      if (!overflow_row && record->needs_overflow_row(request.sequence)) return MissingRows{entry};
+      if (!overflow_row && record->get_outcomes(request.sequence).needs_overflow_row(request.sequence))
+        return MissingRows{entry};
       if (entry->write_version > sealed_version_ && !is_safeguard_enabled("same_batch_deduplication") &&
           request.sequence == record->get_last_committed_sequence() && request.kind == Request::COMMIT) {
         reply.set_version(commit_mutations(request.mutations, request.has_versionstamp));
@@ -134,7 +134,7 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
       is_changed = decide_sequence(request, overflow_row ? std::string_view(*overflow_row) : "", *record, reply);
       break;
     case Request::ACKNOWLEDGE:
-      record->discard_outcomes(client_id, 1, request.sequence, system_mutations_);
+      acknowledge_outcomes(request, *record, reply);
       is_changed = true;
       break;
     case Request::OPEN_SESSION:
@@ -144,9 +144,8 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
       check_generation(request, *record, reply);
       break;
   }
-  // A generation above the stored one may mean that this leader is deposed. Rewriting the row makes the reply depend on
-  // a new batch, which a deposed leader cannot commit.
-  if (is_changed || request.generation > record->get_generation()) {
+  // Rewriting the row makes the reply depend on a new batch, which a deposed leader cannot commit.
+  if (is_changed || is_ahead) {
     const std::string_view row = record->encode_row(row_buffer_);
     append_mutation(system_mutations_, {MutationType::set, key_buffer_.assign(kClientRecordPrefix) += client_id, row});
     add_client_row(client_id, {row, sealed_version_ + 1});
@@ -156,7 +155,7 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
 
 bool Resolver::decide_sequence(const RequestView& request, std::string_view overflow_row, ClientRecord& record,
                                proto::CommitReply& reply) {
-  const auto original = record.find_outcome(request.sequence, overflow_row);
+  const auto original = record.get_outcomes(request.sequence).find_outcome(request.sequence, overflow_row);
   if (!original) {
     encode_error(original.error(), *reply.mutable_error());
     return false;
@@ -167,25 +166,49 @@ bool Resolver::decide_sequence(const RequestView& request, std::string_view over
     return false;
   }
 
-  Outcome outcome{.sequence = request.sequence};
+  if (request.kind == Request::COMMIT && (request.generation != 0 || !is_safeguard_enabled("sessionless_abort")) &&
+      !check_generation(request, record, reply)) {
+    return false;
+  }
+  if (!record.is_assignable(request.sequence)) {
+    set_error(reply, ErrorCode::invalid_argument,
+              "sequence {} is above {}, and no session of client {} has assigned it", request.sequence,
+              kMaxCallerSequence, quote_key(request.client_id));
+    return false;
+  }
+
+  StoredOutcome outcome{
+      .sequence = request.sequence, .mutation_hash = request.mutation_hash, .generation = record.get_generation()};
   if (request.kind == Request::GET_OUTCOME) {
     count_probe("undecided_sequence_aborted");
-    outcome.error_code = ErrorCode::aborted;
-    describe_outcome(request, outcome, reply);
+    set_error(reply, ErrorCode::aborted, "sequence {} of client {} has the outcome aborted", request.sequence,
+              quote_key(request.client_id));
     if (!is_safeguard_enabled("durable_abort")) return false;
-  } else {
-    if (!check_generation(request, record, reply)) return false;
-    if (check_reads(request, reply)) {
-      reply.set_version(commit_mutations(request.mutations, request.has_versionstamp));
-    } else {
-      outcome.error_code = static_cast<ErrorCode>(reply.error().code());
-    }
-    outcome.version = reply.version();
-    outcome.mutation_hash = request.mutation_hash;
-    record.discard_outcomes(request.client_id, request.delivered_first, request.delivered_last, system_mutations_);
+  } else if (const std::string_view reason = find_abort_reason(request, record); !reason.empty()) {
+    set_error(reply, ErrorCode::aborted, "sequence {} of client {} is aborted: {}", request.sequence,
+              quote_key(request.client_id), reason);
+  } else if (check_reads(request, reply)) {
+    reply.set_version(commit_mutations(request.mutations, request.has_versionstamp));
   }
+  outcome.version = reply.version();
+  if (reply.has_error()) outcome.error_code = static_cast<ErrorCode>(reply.error().code());
+  if (reply.has_conflict_range()) outcome.conflict_range_hash = hash_conflict_range(reply.conflict_range());
+  record.discard_outcomes(request.client_id, request.delivered_first, request.delivered_last, system_mutations_);
   record.add_outcome(request.client_id, outcome, system_mutations_);
   return true;
+}
+
+void Resolver::acknowledge_outcomes(const RequestView& request, ClientRecord& record, proto::CommitReply& reply) {
+  reply.set_generation(record.get_generation());
+  if (request.generation == 0) {
+    record.discard_outcomes(request.client_id, 1, request.sequence, system_mutations_);
+  } else if (request.generation <= record.get_generation()) {
+    // A fenced session's sequences are disjoint from its successors', so it may still acknowledge them.
+    record.discard_outcomes(request.client_id, request.delivered_first, request.delivered_last, system_mutations_);
+    if (request.generation == record.get_generation() && record.is_assignable(request.sequence)) {
+      record.record_sequence(request.sequence);
+    }
+  }
 }
 
 bool Resolver::open_session(const RequestView& request, ClientRecord& record, proto::CommitReply& reply) {
@@ -220,13 +243,12 @@ bool Resolver::check_reads(const RequestView& request, proto::CommitReply& reply
   const auto conflict = conflict_index_.find_conflict(request.reads, snapshot_version);
   if (!conflict) return true;
   const ReadRange& range = conflict->range;
-  reply.mutable_conflict_range()->set_begin(std::string(range.begin));
-  reply.mutable_conflict_range()->set_end(range.end.empty() ? get_successor_key(range.begin) : std::string(range.end));
+  encode_conflict_range(range, *reply.mutable_conflict_range());
   const std::string subject = range.end.empty()
                                   ? fmt::format("key {}", quote_key(range.begin))
                                   : fmt::format("range [{}, {})", quote_key(range.begin), quote_key(range.end));
-  // A validation does not wait for the batches in flight, so it must not reveal their versions.
-  if (request.kind == Request::VALIDATE && conflict->version > committed_version_) {
+  // A validation that does not wait for the batches in flight must not reveal their versions.
+  if (request.kind == Request::VALIDATE && !request.needs_conflict_version && conflict->version > committed_version_) {
     set_error(reply, ErrorCode::conflict, "{} is being written after snapshot version {}", subject, snapshot_version);
     return false;
   }

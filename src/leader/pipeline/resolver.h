@@ -70,6 +70,7 @@ class Resolver {
                        proto::CommitReply& reply);
   bool open_session(const RequestView& request, ClientRecord& record, proto::CommitReply& reply);
 
+  void acknowledge_outcomes(const RequestView& request, ClientRecord& record, proto::CommitReply& reply);
   Version commit_mutations(std::string_view mutations, bool has_versionstamp);
   void cache_client_rows(std::string_view mutations, Version write_version);
   void advance_history(Version version, std::uint64_t history_time_ms);

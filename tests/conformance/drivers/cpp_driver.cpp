@@ -180,6 +180,7 @@ Json call_method(const Session& session, const std::string& method, const Json& 
   if (method == "client_id") return encode_value(session.get_client_id());
   if (method == "generation") return session.get_generation();
   if (method == "last_committed_sequence") return session.get_last_committed_sequence();
+  if (method == "close") return encode_result(session.close().wait());
   return call_source(session, method, arguments);
 }
 

@@ -1,3 +1,4 @@
+#include "protocol/sequences.h"
 #include "tests/unit/client/client_fixture.h"
 
 namespace tillerkv {
@@ -8,12 +9,14 @@ using testing::ElementsAre;
 using testing::Property;
 using Request = proto::CommitRequest;
 
+constexpr std::uint64_t kFirst = kSessionSequenceBase + 1;
+
 class CommitTest : public ClientFixture {
  protected:
   Session open_session() {
     proto::CommitReply reply;
     reply.set_generation(3);
-    reply.set_first_sequence(10);
+    reply.set_first_sequence(kFirst);
     first.script.emplace_back(reply);
     return *wait_for(database.open_session("actor"));
   }
@@ -35,7 +38,7 @@ TEST_F(CommitTest, RefusalIsRetryableIfNoCopyWasForwarded) {
   first.add_error(ErrorCode::no_leader, /*was_forwarded=*/false, 1000);
   EXPECT_THAT(commit_write(database, {.timeout = 2s}), HasError(ErrorCode::no_leader, true));
   EXPECT_GT(first.commits.size(), 1);
-  EXPECT_THAT(first.commits, Each(Property(&Request::sequence, 1)));
+  EXPECT_THAT(first.commits, Each(Property(&Request::sequence, 1000)));
 }
 
 TEST_F(CommitTest, RefusalIsUnknownAfterOneForwardedCopy) {
@@ -77,9 +80,9 @@ TEST_F(CommitTest, GeneratedIdIsReusedUntilItsOutcomeIsUnknown) {
   ASSERT_TRUE(commit_write(database));
   first.script.emplace_back();
   ASSERT_FALSE(commit_write(database, {.timeout = 1s}));
-  EXPECT_THAT(get_last_numbers(), ElementsAre(2, 1, 1));
+  EXPECT_THAT(get_last_numbers(), ElementsAre(2000, 1, 1999));
   ASSERT_TRUE(commit_write(database));
-  EXPECT_THAT(get_last_numbers(), ElementsAre(1, 0, 0));
+  EXPECT_THAT(get_last_numbers(), ElementsAre(1000, 1, 999));
   EXPECT_EQ(first.commits[0].client_id(), first.commits[1].client_id());
   EXPECT_NE(first.commits[1].client_id(), first.commits[2].client_id());
 }
@@ -87,26 +90,66 @@ TEST_F(CommitTest, GeneratedIdIsReusedUntilItsOutcomeIsUnknown) {
 TEST_F(CommitTest, SessionAcknowledgesOnlyDeliveredSequences) {
   const Session session = open_session();
   ASSERT_TRUE(commit_write(session));
-  EXPECT_THAT(get_last_numbers(), ElementsAre(10, 0, 0));
+  EXPECT_THAT(get_last_numbers(), ElementsAre(kFirst, 0, 0));
   first.script.emplace_back();
   const Transaction unanswered = session.begin(1s);
   ASSERT_TRUE(unanswered.clear("key"));
   Future<Version> unanswered_commit = unanswered.commit();
   ASSERT_TRUE(commit_write(session));
   ASSERT_TRUE(commit_write(session));
-  EXPECT_THAT(get_last_numbers(), ElementsAre(13, 10, 10));
+  EXPECT_THAT(get_last_numbers(), ElementsAre(kFirst + 3, kFirst, kFirst));
   ASSERT_FALSE(wait_for(std::move(unanswered_commit)));
   ASSERT_TRUE(commit_write(session));
-  EXPECT_THAT(get_last_numbers(), ElementsAre(14, 12, 13));
+  EXPECT_THAT(get_last_numbers(), ElementsAre(kFirst + 4, kFirst + 2, kFirst + 3));
   EXPECT_EQ(first.commits.back().generation(), 3);
+}
+
+TEST_F(CommitTest, SessionCloseAcknowledgesEverythingButUnknownOutcome) {
+  const Session session = open_session();
+  ASSERT_TRUE(commit_write(session));
+  first.script.emplace_back();
+  ASSERT_FALSE(commit_write(session, {.timeout = 100ms}));
+  ASSERT_TRUE(commit_write(session));
+  first.commits.clear();
+
+  ASSERT_TRUE(wait_for(session.close()));
+
+  ASSERT_EQ(first.commits.size(), 2);
+  EXPECT_THAT(first.commits, Each(Property(&Request::kind, Request::ACKNOWLEDGE)));
+  EXPECT_EQ(first.commits[0].delivered_last(), kFirst);
+  EXPECT_THAT(get_last_numbers(), ElementsAre(kFirst + 2, kFirst + 2, compute_session_end(kFirst)));
+}
+
+TEST_F(CommitTest, FencedSessionAssignsNoFurtherSequence) {
+  const Session session = open_session();
+  first.add_error(ErrorCode::session_fenced, /*was_forwarded=*/true);
+  for (int index = 0; index < 3; ++index)
+    EXPECT_THAT(commit_write(session), HasError(ErrorCode::session_fenced, false));
+  EXPECT_EQ(std::ranges::count(first.commits, Request::COMMIT, &Request::kind), 1);
+}
+
+TEST_F(CommitTest, FailedOpeningIsRetryableOnlyIfNoCopyWasForwarded) {
+  first.add_error(ErrorCode::out_of_space, /*was_forwarded=*/false);
+  EXPECT_THAT(wait_for(database.open_session("actor", 1s)), HasError(ErrorCode::out_of_space, true));
+  first.add_error(ErrorCode::overloaded, /*was_forwarded=*/true, 1000);
+  EXPECT_THAT(wait_for(database.open_session("actor", 1s)), HasError(ErrorCode::unknown_outcome, false));
+}
+
+TEST_F(CommitTest, SecondCommitKeepsCallerOwnedIdAfterAnyError) {
+  const Transaction transaction = database.begin();
+  ASSERT_TRUE(transaction.add("key", 1));
+  first.add_error(ErrorCode::permission_denied, /*was_forwarded=*/false);
+  ASSERT_FALSE(wait_for(transaction.commit({.client_id = "id", .sequence = 5})));
+  ASSERT_TRUE(wait_for(transaction.commit()));
+  EXPECT_THAT(first.commits, Each(Property(&Request::client_id, "id")));
 }
 
 TEST_F(CommitTest, RunTakesNewSequenceOnlyAfterDecidedRejection) {
   first.add_error(ErrorCode::overloaded, /*was_forwarded=*/true);
   first.add_error(ErrorCode::conflict, /*was_forwarded=*/true);
   EXPECT_EQ(wait_for(database.run(modify_key)), 7);
-  EXPECT_THAT(first.commits, ElementsAre(Property(&Request::sequence, 1), Property(&Request::sequence, 1),
-                                         Property(&Request::sequence, 2)));
+  EXPECT_THAT(first.commits, ElementsAre(Property(&Request::sequence, 1000), Property(&Request::sequence, 1000),
+                                         Property(&Request::sequence, 2000)));
   EXPECT_EQ(first.reads.size(), 2);
   EXPECT_EQ(database.get_statistics().commit_attempt_count, 2);
   EXPECT_EQ(database.get_statistics().abort_count, 1);

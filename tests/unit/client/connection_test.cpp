@@ -14,12 +14,12 @@ TEST_F(ConnectionTest, MovesCommitToDiscoveredNodeAndReturnsToFirstAddress) {
   ASSERT_TRUE(commit_write(database));
   EXPECT_LT(scheduler.get_time() - start_time, 400ms);
   ASSERT_EQ(second.commits.size(), 1);
-  EXPECT_EQ(second.commits[0].sequence(), 2);
+  EXPECT_EQ(second.commits[0].sequence(), 2000);
 
   first.host.set_paused(false);
   scheduler.run_for(10s);
   ASSERT_TRUE(commit_write(database));
-  EXPECT_EQ(first.commits.back().sequence(), 3);
+  EXPECT_EQ(first.commits.back().sequence(), 3000);
 }
 
 TEST_F(ConnectionTest, KeepsIdleTimeoutWhenNodesPauseOneAtATime) {

@@ -7,12 +7,13 @@
 #include <set>
 
 #include "protocol/operations.h"
-#include "protocol/validation.h"
+#include "protocol/sequences.h"
 
 namespace tillerkv {
 namespace {
 
 constexpr std::string_view kClientId = "actor-17";
+constexpr std::uint64_t kFirst = kSessionSequenceBase + 1;
 
 // A record together with its overflow rows, reloaded from its encoding after every change.
 class StoredClient {
@@ -45,11 +46,12 @@ class StoredClient {
     apply_change([&](auto& record, auto& output) { record.open_session(kClientId, 7, output); });
   }
 
-  std::optional<Outcome> find_outcome(std::uint64_t sequence) const {
-    const KeyRange range = ClientRecord::get_overflow_range(kClientId, sequence);
+  std::optional<StoredOutcome> find_outcome(std::uint64_t sequence) const {
+    const KeyRange range = OutcomeSet::get_overflow_range(kClientId, sequence);
     const auto row = rows_.lower_bound(range.begin);
-    const bool has_row = record_.needs_overflow_row(sequence) && row != rows_.end() && row->first < range.end;
-    return record_.find_outcome(sequence, has_row ? row->second : std::string()).value();
+    const bool has_row =
+        record_.get_outcomes(sequence).needs_overflow_row(sequence) && row != rows_.end() && row->first < range.end;
+    return record_.get_outcomes(sequence).find_outcome(sequence, has_row ? row->second : std::string()).value();
   }
 
   const ClientRecord& get_record() const { return record_; }
@@ -83,16 +85,16 @@ TEST(ClientRecordTest, AcknowledgementRemovesAllOverflowRows) {
 TEST(ClientRecordTest, NewSessionKeepsUndeliveredOutcomeAndUsesOtherSequences) {
   StoredClient client;
   client.open_session();
-  ASSERT_EQ(client.get_record().get_first_sequence(), 1);
-  client.commit_sequence(1);
+  ASSERT_EQ(client.get_record().get_first_sequence(), kFirst);
+  client.commit_sequence(kFirst);
   client.open_session();
   const std::uint64_t first = client.get_record().get_first_sequence();
-  EXPECT_GT(first, 1 + kSessionSequenceGap);
+  EXPECT_GT(first, kFirst + kSessionSequenceGap);
   client.commit_sequence(first);
   client.discard_sequences(first, first);
 
-  EXPECT_EQ(client.find_outcome(1)->version, 1);
-  EXPECT_FALSE(client.find_outcome(2));
+  EXPECT_EQ(client.find_outcome(kFirst)->version, kFirst);
+  EXPECT_FALSE(client.find_outcome(kFirst + 1));
   EXPECT_EQ(client.find_outcome(first)->error_code, ErrorCode::outcome_discarded);
 }
 
@@ -131,10 +133,110 @@ TEST(ClientRecordTest, MatchesModelUnderRandomOperations) {
   }
 }
 
+// Late sessions acknowledge in any order. An outcome may outlive its acknowledgement, but is never lost without one.
+TEST(ClientRecordTest, DiscardsInAnyOrderNeverMakeSequenceUndecided) {
+  for (int seed = 0; seed < 200; ++seed) {
+    std::mt19937 random(seed);
+    StoredClient client;
+    client.open_session();
+    std::set<std::uint64_t> decided;
+    std::set<std::uint64_t> acknowledged;
+    for (int step = 0; step < 150; ++step) {
+      const std::uint64_t first = kFirst + random() % 200;
+      if (random() % 3 == 0) {
+        const std::uint64_t last = first + random() % 8;
+        client.discard_sequences(first, last);
+        for (std::uint64_t sequence = first; sequence <= last; ++sequence) acknowledged.insert(sequence);
+      } else if (!client.find_outcome(first)) {
+        client.commit_sequence(first);
+        decided.insert(first);
+      }
+      for (std::uint64_t sequence = kFirst; sequence < kFirst + 210; ++sequence) {
+        const auto outcome = client.find_outcome(sequence);
+        ASSERT_TRUE(outcome || !decided.contains(sequence)) << seed;
+        if (!outcome) continue;
+        decided.insert(sequence);
+        ASSERT_TRUE(outcome->error_code ? acknowledged.contains(sequence) : outcome->version == sequence) << seed;
+      }
+    }
+    client.discard_sequences(kFirst, kFirst + 210);
+    ASSERT_EQ(client.count_overflow_rows(), 0) << seed;
+  }
+}
+
+TEST(ClientRecordTest, SessionsThatCloseAfterTheirSuccessorOpensLeaveNoRow) {
+  StoredClient client;
+  client.open_session();
+  client.commit_sequence(kFirst);  // This session never closes.
+  client.open_session();
+  for (int count = 0; count < 100; ++count) {
+    const std::uint64_t first = client.get_record().get_first_sequence();
+    client.commit_sequence(first);
+    client.open_session();
+    client.discard_sequences(first, compute_session_end(first));
+  }
+  EXPECT_EQ(client.count_overflow_rows(), 1);
+  EXPECT_EQ(client.find_outcome(kFirst)->version, kFirst);
+  EXPECT_FALSE(client.find_outcome(kFirst + 1));
+}
+
+TEST(ClientRecordTest, RangesAreAcknowledgedSeparately) {
+  StoredClient client;
+  client.open_session();
+  client.commit_sequence(7);
+  client.commit_sequence(kFirst);
+  client.discard_sequences(1, kMaxSessionSequence);
+  EXPECT_EQ(client.find_outcome(7)->version, 7);
+  client.discard_sequences(1, kMaxCallerSequence);
+  client.open_session();
+  EXPECT_FALSE(client.find_outcome(client.get_record().get_first_sequence()));
+}
+
+TEST(ClientRecordTest, FullPipelineStaysInlineAndCompact) {
+  ClientRecord record;
+  std::string mutations;
+  record.open_session(kClientId, 7, mutations);
+  std::vector<StoredOutcome> outcomes;
+  outcomes.reserve(kMaxInlineOutcomes);
+  for (std::uint64_t index = 0; index < kMaxInlineOutcomes; ++index) {
+    outcomes.push_back({kFirst + index, {}, 5'000'000'000 + 50 * index, ~index, 1});
+  }
+  outcomes[3] = {kFirst + 3, ErrorCode::conflict, 4'999'999'000, 9, 1, 0xffff'ffff};
+  outcomes[4] = {.sequence = kFirst + 4, .error_code = ErrorCode::aborted, .generation = 2};
+  for (const StoredOutcome& outcome : outcomes) record.add_outcome(kClientId, outcome, mutations);
+  std::string buffer;
+  const std::string_view row = record.encode_row(buffer);
+
+  EXPECT_EQ(mutations, "");
+  EXPECT_LE(row.size(), 24 + 11 * kMaxInlineOutcomes);
+  const ClientRecord decoded = ClientRecord::decode_row(row).value();
+  for (const StoredOutcome& outcome : outcomes) {
+    EXPECT_EQ(decoded.get_outcomes(kFirst).find_outcome(outcome.sequence, "").value(), outcome);
+  }
+}
+
+TEST(ClientRecordTest, ReadsFormatVersion1) {
+  // Generation 2; watermark 3; sequences 10 to 12 discarded; overflow rows through 5; then sequence 13 at version 99.
+  const std::string row = std::string{1, 2, 7, 10, 3, 10, 12, 13, 13, 5, 13, 0, 99} + "hashhash";
+  const std::string overflow_row = std::string{1, 5, 0, 42} + "hashhash";
+  std::string buffer;
+  const ClientRecord record = ClientRecord::decode_row(ClientRecord::decode_row(row)->encode_row(buffer)).value();
+  const auto find_outcome = [&](std::uint64_t sequence) {
+    return record.get_outcomes(sequence).find_outcome(sequence, overflow_row).value();
+  };
+  EXPECT_EQ(record.get_generation(), 2);
+  EXPECT_EQ(record.get_last_committed_sequence(), 13);
+  EXPECT_EQ(find_outcome(3)->error_code, ErrorCode::outcome_discarded);
+  EXPECT_FALSE(find_outcome(4));
+  EXPECT_EQ(find_outcome(5)->version, 42);
+  EXPECT_EQ(find_outcome(11)->error_code, ErrorCode::outcome_discarded);
+  EXPECT_EQ(find_outcome(13)->version, 99);
+}
+
 TEST(ClientRecordTest, RefusesUnknownFormatVersion) {
   std::string row;
   ClientRecord().encode_row(row);
-  row[0] = 2;
+  row[0] = 3;
   EXPECT_EQ(ClientRecord::decode_row(row).error().code, ErrorCode::corruption);
 }
 

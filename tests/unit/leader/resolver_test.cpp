@@ -49,6 +49,22 @@ class ResolverTest : public testing::Test {
     return LogRecord::create({kBase.epoch, ++last_index, batch.last_version, history_time_ms}, batch.entries, nullptr);
   }
 
+  // Opens the session of client "a" after `generation`, and returns its first sequence.
+  std::uint64_t open_session(std::uint64_t generation) {
+    Request request = make_request(Request::OPEN_SESSION, "a", 0);
+    request.set_generation(generation);
+    request.set_session_token(generation + 1);
+    return decide_request(resolver, request).first_sequence();
+  }
+
+  // Commits a blind write of client "a".
+  proto::CommitReply commit_write(std::uint64_t generation, std::uint64_t sequence) {
+    Request request = make_commit("a", sequence, 0, "key");
+    request.clear_reads();
+    request.set_generation(generation);
+    return decide_request(resolver, request);
+  }
+
   LeaderOptions options;
   Resolver resolver{options, kBase};
   std::uint64_t last_index = kBase.index;
@@ -128,6 +144,50 @@ TEST_F(ResolverTest, DelayedOpenDoesNotFenceNewerSession) {
   Request stale = make_commit("a", 1, 100, "key");
   stale.set_generation(1);
   EXPECT_EQ(get_error_code(decide_request(resolver, stale)), ErrorCode::session_fenced);
+}
+
+TEST_F(ResolverTest, OvertakenAutomaticSequenceIsAbortedAndCallerOwnedOneIsNot) {
+  const std::uint64_t first = open_session(0);
+  EXPECT_FALSE(commit_write(1, first + 1).has_error());
+  EXPECT_EQ(get_error_code(commit_write(1, first)), ErrorCode::aborted);
+  EXPECT_FALSE(commit_write(1, 9).has_error());
+  EXPECT_FALSE(commit_write(1, 8).has_error());
+}
+
+TEST_F(ResolverTest, OutcomeOfNewerSessionFencesRequest) {
+  open_session(0);
+  open_session(1);
+  const Version version = commit_write(2, 5).version();
+  EXPECT_EQ(get_error_code(commit_write(1, 5)), ErrorCode::session_fenced);
+  EXPECT_EQ(commit_write(0, 5).version(), version);
+}
+
+TEST_F(ResolverTest, ResendOutsideItsSessionAbortsOriginal) {
+  const std::uint64_t first = open_session(0);
+  EXPECT_EQ(get_error_code(commit_write(0, first)), ErrorCode::aborted);
+  EXPECT_EQ(get_error_code(commit_write(1, first)), ErrorCode::aborted);
+}
+
+TEST_F(ResolverTest, SuccessorCannotCommitUnderSequenceOfOlderSession) {
+  const std::uint64_t first = open_session(0);
+  open_session(1);
+  EXPECT_EQ(get_error_code(commit_write(2, first)), ErrorCode::aborted);
+}
+
+TEST_F(ResolverTest, SequenceOfFutureSessionIsRefusedAndStaysUsable) {
+  EXPECT_EQ(get_error_code(commit_write(0, kSessionSequenceBase + 1)), ErrorCode::invalid_argument);
+  EXPECT_FALSE(commit_write(1, open_session(0)).has_error());
+}
+
+TEST_F(ResolverTest, RepeatedConflictHasItsRangeAndVersion) {
+  decide_request(resolver, make_commit("a", 1, 100, "key"));
+  Request request = make_commit("b", 1, 100, "other");
+  append_read_range(*request.mutable_reads(), {"k", "l"});
+  decide_request(resolver, request);
+  const auto reply = decide_request(resolver, request);
+  EXPECT_EQ(reply.version(), 101);
+  EXPECT_EQ(reply.conflict_range().begin(), "k");
+  EXPECT_EQ(reply.conflict_range().end(), "l");
 }
 
 TEST_F(ResolverTest, UnknownGenerationIsRefusedOnlyWithNewBatch) {

@@ -1,0 +1,191 @@
+#include "client/session/session_registry.h"
+
+#include "client/error_classes.h"
+#include "common/keys.h"
+#include "common/test_hooks.h"
+
+namespace tillerkv::client {
+namespace {
+
+constexpr Duration kIdleDelay = 1s;
+constexpr Duration kScanInterval = 250ms;
+// Requests per scan. Most idle sessions of a busy client soon commit again, which acknowledges at no cost.
+constexpr std::size_t kMaxBusyAcknowledgements = 8;
+// The same for a client without commits. A scan also stops while this many are in flight.
+constexpr std::size_t kMaxAcknowledgements = 1024;
+// More requests would not finish while a client closes.
+constexpr std::size_t kMaxFinalAcknowledgements = 65'536;
+constexpr Duration kAcknowledgementTimeout = 10s;
+
+}  // namespace
+
+SessionRegistry::SessionRegistry(EventLoop& loop, std::weak_ptr<void> owner, RequestDispatcher& dispatcher,
+                                 DelayQueue& delays)
+    : loop_(loop),
+      owner_(std::move(owner)),
+      dispatcher_(dispatcher),
+      delays_(delays),
+      idle_timer_(loop.create_timer([this] { acknowledge_queued_sessions(); })) {}
+
+SessionRegistry::Handle SessionRegistry::add_session(std::string client_id, std::uint64_t generation,
+                                                     std::uint64_t first_sequence) {
+  const auto session =
+      other_entries_.emplace(other_entries_.end(), std::move(client_id), generation, SequenceTracker(first_sequence));
+  Handle newest = session;
+  if (const auto node = newest_sessions_.extract(session->client_id)) {
+    Handle older = node.mapped();
+    if (older->generation > generation) std::swap(older, newest);
+    mark_fenced(older);
+  }
+  newest_sessions_.emplace(newest->client_id, newest);
+  return session;
+}
+
+void SessionRegistry::remove_session(Handle session) {
+  session->has_handle = false;
+  session->is_closed = true;
+  if (const auto newest = newest_sessions_.find(session->client_id);
+      newest != newest_sessions_.end() && &*newest->second == &*session) {
+    newest_sessions_.erase(newest);
+  }
+  acknowledge_outcomes(session);
+}
+
+Result<void> SessionRegistry::check_session(Handle session) {
+  if (session->is_fenced) {
+    return make_error(ErrorCode::session_fenced, "client {} has a newer session than generation {}",
+                      quote_key(session->client_id), session->generation);
+  }
+  if (session->is_closed) return make_error(ErrorCode::closed, "the session is closed");
+  return {};
+}
+
+Result<void> SessionRegistry::assign_sequence(Handle session, proto::CommitRequest& request) {
+  RETURN_IF_ERROR(check_session(session));
+  has_recent_commit_ = true;
+  return session->sequences.assign_sequence(request);
+}
+
+void SessionRegistry::finish_sequence(Handle session, std::uint64_t sequence, bool is_delivered, bool is_recorded) {
+  session->sequences.finish_sequence(sequence, is_delivered, is_recorded);
+  has_ended(*session) ? acknowledge_outcomes(session) : queue_session(session);
+}
+
+void SessionRegistry::mark_fenced(Handle session) {
+  if (!std::exchange(session->is_fenced, true) && has_ended(*session)) acknowledge_outcomes(session);
+}
+
+void SessionRegistry::queue_session(Handle session) {
+  if (is_stopped_) return;
+  session->activity_time = loop_.get_time();
+  queued_entries_.splice(queued_entries_.end(),
+                         std::exchange(session->is_queued, true) ? queued_entries_ : other_entries_, session);
+  if (!idle_timer_->is_pending()) idle_timer_->start(kScanInterval);
+}
+
+void SessionRegistry::acknowledge_queued_sessions() {
+  const std::shared_ptr<void> owner = owner_.lock();
+  const Instant latest_activity_time = loop_.get_time() - kIdleDelay;
+  std::size_t idle_budget = std::exchange(has_recent_commit_, false) ? kMaxBusyAcknowledgements : kMaxAcknowledgements;
+  while (!is_stopped_ && !queued_entries_.empty() && idle_budget > 0 && acknowledging_count_ < kMaxAcknowledgements &&
+         queued_entries_.front().activity_time <= latest_activity_time) {
+    if (!has_ended(queued_entries_.front())) --idle_budget;
+    acknowledge_outcomes(queued_entries_.begin());
+  }
+  if (!is_stopped_ && !queued_entries_.empty()) idle_timer_->start(kScanInterval);
+}
+
+void SessionRegistry::acknowledge_outcomes(Handle session) {
+  if (is_stopped_) return;
+  if (std::exchange(session->is_queued, false)) other_entries_.splice(other_entries_.end(), queued_entries_, session);
+  if (session->is_acknowledging) return;
+  proto::Message message;
+  proto::CommitRequest& request = *message.mutable_commit_request();
+  if (!session->sequences.prepare_acknowledgement(request, has_ended(*session))) {
+    if (has_ended(*session)) finish_session(session);
+    return;
+  }
+  request.set_kind(proto::CommitRequest::ACKNOWLEDGE);
+  request.set_client_id(session->client_id);
+  request.set_generation(session->generation);
+  count_probe("session_acknowledges_outcomes");
+  session->is_acknowledging = true;
+  ++acknowledging_count_;
+  dispatcher_.submit_request(std::move(message), loop_.get_time() + kAcknowledgementTimeout,
+                             [this, session](Response& response) { handle_acknowledgement(session, response); });
+}
+
+void SessionRegistry::handle_acknowledgement(Handle session, Response& response) {
+  session->is_acknowledging = false;
+  --acknowledging_count_;
+  if (!response.error) {
+    const bool is_newest = response.reply->commit_reply().generation() == session->generation;
+    session->sequences.confirm_acknowledgement(response.request.commit_request(), is_newest);
+    session->is_fenced |= !is_newest;
+  }
+  if (!response.error && has_ended(*session)) {
+    acknowledge_outcomes(session);
+  } else if (!response.error || is_refusal(response.error->code) || !has_ended(*session)) {
+    queue_session(session);
+  } else if (!is_stopped_) {
+    // A repetition would fail too. The outcomes stay stored.
+    finish_session(session);
+  }
+  if (acknowledging_count_ == 0 && all_closed_task_) std::exchange(all_closed_task_, nullptr)();
+}
+
+void SessionRegistry::finish_session(Handle session) {
+  std::vector<Task> tasks = std::exchange(session->close_tasks, {});
+  if (!session->has_handle) (session->is_queued ? queued_entries_ : other_entries_).erase(session);
+  for (Task& task : tasks) task();
+}
+
+void SessionRegistry::close_session(Handle session, Instant deadline, CloseCallback callback) {
+  session->is_closed = true;
+  const auto shared_callback = std::make_shared<CloseCallback>(std::move(callback));
+  const DelayQueue::Handle timeout = delays_.schedule_task(deadline, [this, shared_callback] {
+    std::exchange(*shared_callback, nullptr)(std::unexpected(
+        is_stopped_
+            ? make_closed_error()
+            : format_error(ErrorCode::timeout, "the session is closed, but has not acknowledged its outcomes")));
+  });
+  session->close_tasks.emplace_back([this, shared_callback, timeout] {
+    delays_.cancel_task(timeout);
+    if (*shared_callback) std::exchange(*shared_callback, nullptr)({});
+  });
+  acknowledge_outcomes(session);
+}
+
+void SessionRegistry::close_all_sessions(Instant deadline, Task task) {
+  if (is_stopped_ || all_closed_task_) return task();
+  // A disconnected client would wait for the whole timeout.
+  if (dispatcher_.get_connections().get_active_id() != 0) {
+    std::vector<Handle> sessions;
+    for (std::list<Entry>* entries : {&queued_entries_, &other_entries_}) {
+      for (auto session = entries->begin(); session != entries->end(); ++session) {
+        // The others are already closing.
+        if (session->close_tasks.empty() && sessions.size() < kMaxFinalAcknowledgements) sessions.push_back(session);
+      }
+    }
+    for (const Handle session : sessions) {
+      if (session->sequences.has_pending_sequences()) continue;
+      session->is_closed = true;
+      acknowledge_outcomes(session);
+    }
+    if (acknowledging_count_ > 0) {
+      all_closed_task_ = std::move(task);
+      delays_.schedule_task(deadline, [this] {
+        if (all_closed_task_) std::exchange(all_closed_task_, nullptr)();
+      });
+      return;
+    }
+  }
+  task();
+}
+
+void SessionRegistry::stop_acknowledgements() {
+  is_stopped_ = true;
+  idle_timer_.reset();
+}
+
+}  // namespace tillerkv::client

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "client/connection/request_dispatcher.h"
+#include "client/session/sequence_tracker.h"
+
+namespace tillerkv::client {
+
+// The sessions of a client. It acknowledges the delivered outcomes that no later commit does: those of idle sessions,
+// and of sessions that have ended. An ended session also gives up its unused sequences, and then leaves nothing stored.
+// Use it only on the loop.
+class SessionRegistry {
+ public:
+  using CloseCallback = std::move_only_function<void(Result<void>)>;
+
+  struct Entry {
+    const std::string client_id;
+    const std::uint64_t generation;
+    SequenceTracker sequences;
+    Instant activity_time{};
+    bool is_fenced = false;
+    bool is_closed = false;
+    bool has_handle = true;
+    bool is_queued = false;  // It is in queued_entries_.
+    bool is_acknowledging = false;
+    std::vector<Task> close_tasks;  // Run when it has ended, and its outcomes are acknowledged.
+  };
+  using Handle = std::list<Entry>::iterator;
+
+  // `owner` owns this object and its other arguments, and is kept alive while callbacks run.
+  SessionRegistry(EventLoop& loop, std::weak_ptr<void> owner, RequestDispatcher& dispatcher, DelayQueue& delays);
+
+  // The handle is valid until remove_session. An older session of `client_id` is marked as fenced.
+  Handle add_session(std::string client_id, std::uint64_t generation, std::uint64_t first_sequence);
+  void remove_session(Handle session);
+
+  // Fails if the session has been closed, or is known to be fenced.
+  static Result<void> check_session(Handle session);
+  // See SequenceTracker.
+  Result<void> assign_sequence(Handle session, proto::CommitRequest& request);
+  void finish_sequence(Handle session, std::uint64_t sequence, bool is_delivered, bool is_recorded);
+  void mark_fenced(Handle session);
+
+  // Refuses further commits, waits for the pending ones, and acknowledges their outcomes. If `deadline` passes first,
+  // `callback` gets `timeout`, and the rest continues.
+  void close_session(Handle session, Instant deadline, CloseCallback callback);
+  // Closes the sessions that have no pending commit, and runs `task` when that has finished, or at `deadline`.
+  void close_all_sessions(Instant deadline, Task task);
+  // Call before the dispatcher is closed. Sends nothing further.
+  void stop_acknowledgements();
+
+ private:
+  static bool has_ended(const Entry& entry) {
+    return (entry.is_fenced || entry.is_closed) && !entry.sequences.has_pending_sequences();
+  }
+  void queue_session(Handle session);
+  void acknowledge_queued_sessions();
+  // Sends the session's next acknowledgement. Without one, finishes an ended session, and may erase it.
+  void acknowledge_outcomes(Handle session);
+  void handle_acknowledgement(Handle session, Response& response);
+  void finish_session(Handle session);
+
+  EventLoop& loop_;
+  std::weak_ptr<void> owner_;
+  RequestDispatcher& dispatcher_;
+  DelayQueue& delays_;
+  // The sessions that may have something to acknowledge, ascending by activity_time, and all others.
+  std::list<Entry> queued_entries_;
+  std::list<Entry> other_entries_;
+  std::unordered_map<std::string_view, Handle> newest_sessions_;  // By client ID.
+  std::size_t acknowledging_count_ = 0;
+  bool has_recent_commit_ = false;
+  bool is_stopped_ = false;
+  std::unique_ptr<Timer> idle_timer_;
+  Task all_closed_task_;
+};
+
+}  // namespace tillerkv::client

@@ -1,0 +1,39 @@
+// The sequences of a client ID. Callers and sessions number their commits in disjoint ranges, so that one sequence
+// never stands for two commits. See journal/sequences.md.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "common/result.h"
+
+namespace tillerkv {
+
+// Caller-owned sequences, and those of generated client IDs, are 1 to kMaxCallerSequence.
+inline constexpr std::uint64_t kMaxCallerSequence = (std::uint64_t{1} << 63) - 1;
+// Sessions assign kSessionSequenceBase + 1 to kMaxSessionSequence.
+inline constexpr std::uint64_t kSessionSequenceBase = std::uint64_t{1} << 63;
+inline constexpr std::uint64_t kMaxSessionSequence = kSessionSequenceBase + (std::uint64_t{1} << 62);
+// A session stays less than this far above the highest of its sequences that it knows the leader has recorded.
+inline constexpr std::uint64_t kSessionSequenceGap = 1'000'000;
+
+constexpr bool is_session_sequence(std::uint64_t sequence) { return sequence > kSessionSequenceBase; }
+
+// Returns the end of the sequences that belong to a session whose highest recorded one is `recorded_sequence`. The next
+// session starts after it. It is rounded up, so that the session and the leader nearly always compute the same value.
+constexpr std::uint64_t compute_session_end(std::uint64_t recorded_sequence) {
+  return kSessionSequenceBase +
+         ((recorded_sequence - kSessionSequenceBase) / kSessionSequenceGap + 2) * kSessionSequenceGap;
+}
+
+// Accepts the sequences of both ranges.
+inline Result<void> validate_sequence(std::uint64_t sequence) {
+  if (is_session_sequence(sequence) ? sequence <= kMaxSessionSequence
+                                    : sequence >= 1 && sequence <= kMaxCallerSequence) {
+    return {};
+  }
+  return make_error(ErrorCode::invalid_argument, "sequence {} is outside 1 to {}, and no session has assigned it",
+                    sequence, kMaxCallerSequence);
+}
+
+}  // namespace tillerkv
