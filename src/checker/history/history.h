@@ -16,6 +16,9 @@ namespace tillerkv::checker {
 using Time = std::int64_t;
 using Rows = std::vector<std::pair<std::string, std::string>>;
 
+// True for a sequence that a session has assigned, rather than a caller.
+constexpr bool is_session_sequence(std::uint64_t sequence) { return sequence > std::uint64_t{1} << 63; }
+
 // The numbers of all enumerators in this file are part of the file format.
 enum class OperationKind : std::uint8_t { get, get_range, set, clear, clear_range, add };
 
@@ -59,6 +62,7 @@ enum class Outcome : std::uint8_t {
   // A read-only transaction may have `version` 0, if `run` returned an application error that its reads caused.
   succeeded,
   // The commit has not taken effect and never will: a retryable error, session_fenced, or such a result of get_outcome.
+  // For open_session: a retryable error.
   rejected,
   // The call failed and says nothing about the commit.
   unknown,
@@ -88,6 +92,7 @@ struct Event {
   // For counterexamples only: the action, the error or the fault.
   std::string label;
   OperationList operations;
+  bool is_fenced = false;  // The call failed with session_fenced.
 };
 
 // A record that a log replica reported as committed. One record may be reported any number of times.

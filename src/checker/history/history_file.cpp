@@ -22,6 +22,7 @@ std::string encode_event(const Event& event) {
   encode_integer(payload, event.session_id);
   encode_string(payload, event.label);
   encode_string(payload, event.operations.bytes);
+  encode_integer(payload, event.is_fenced);
   return payload;
 }
 
@@ -36,7 +37,8 @@ Event decode_event(Decoder decoder) {
           .sequence = decoder.decode_integer(),
           .session_id = decoder.decode_integer(),
           .label = std::string(decoder.decode_string()),
-          .operations = {std::string(decoder.decode_string())}};
+          .operations = {std::string(decoder.decode_string())},
+          .is_fenced = !decoder.is_at_end() && decoder.decode_integer() != 0};
 }
 
 std::string encode_record(const CommittedRecord& record) {

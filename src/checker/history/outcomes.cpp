@@ -23,6 +23,13 @@ bool is_rejection_reported(const Event& event) {
   return event.outcome == Outcome::rejected || (event.outcome == Outcome::reused && event.version == 0);
 }
 
+// The library acknowledges a sequence that a session has assigned, unless it has reported its outcome as unknown.
+bool is_delivered_by_session(std::span<const Event* const> events) {
+  return is_session_sequence(events.front()->sequence) && std::ranges::none_of(events, [](const Event* event) {
+           return event->kind == EventKind::transaction && event->outcome == Outcome::unknown;
+         });
+}
+
 class OutcomeChecker {
  public:
   OutcomeChecker(const History& history, Report& report) : history_(history), report_(report) {}
@@ -61,7 +68,7 @@ class OutcomeChecker {
     const Event* rejection_report = nullptr;
     for (const Event* event : events) {
       count_check(report_, Promise::exactly_once);
-      if (event->outcome == Outcome::discarded) check_discard(*event);
+      if (event->outcome == Outcome::discarded && !is_delivered_by_session(events)) check_discard(*event);
       if (is_rejection_reported(*event)) rejection_report = event;
       if (!is_commit_reported(*event)) continue;
       if (commit_report && commit_report->version != event->version) {

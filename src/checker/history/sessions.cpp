@@ -1,4 +1,4 @@
-// P4: a newer session of a client ID fences the older ones.
+// P4: a newer session of a client ID fences the older ones, nothing else does, and a session's commits land in order.
 #include <algorithm>
 #include <map>
 
@@ -30,9 +30,44 @@ struct ClientSessions {
   }
 };
 
+void check_fence_reports(const History& history, Report& report) {
+  // The openings that may have taken effect, by client ID.
+  std::map<std::string_view, std::vector<const Event*>> openings;
+  for (const Event& event : history.events) {
+    if (event.kind != EventKind::open_session || event.outcome == Outcome::rejected) continue;
+    openings[event.client_id].push_back(&event);
+  }
+  for (const Event& event : history.events) {
+    if (!event.is_fenced) continue;
+    count_check(report, Promise::exactly_once);
+    const auto may_have_fenced = [&](const Event* opening) {
+      return opening->session_id != event.session_id &&
+             opening->invocation <= event.completion + history.clock_uncertainty;
+    };
+    if (event.session_id == 0 || std::ranges::none_of(openings[event.client_id], may_have_fenced)) {
+      add_violation(report, Promise::exactly_once, "no newer session explains session_fenced in ", event);
+    }
+  }
+}
+
+void check_commit_order(const Decisions& decisions, Report& report) {
+  std::map<std::string_view, const Event*> last_commits;  // By client ID.
+  for (const Commit& commit : decisions.commits) {
+    if (!is_session_sequence(commit.first_copy->sequence)) continue;
+    count_check(report, Promise::exactly_once);
+    const Event* previous = std::exchange(last_commits[commit.first_copy->client_id], commit.first_copy);
+    if (previous != nullptr && previous->sequence > commit.first_copy->sequence) {
+      add_violation(report, Promise::exactly_once, "session order: ", *commit.first_copy, " took effect after ",
+                    *previous);
+    }
+  }
+}
+
 }  // namespace
 
 void check_sessions(const History& history, const Decisions& decisions, Report& report) {
+  check_fence_reports(history, report);
+  check_commit_order(decisions, report);
   std::map<std::string_view, ClientSessions> clients;
   for (const Event& event : history.events) {
     if (event.kind != EventKind::open_session || event.outcome != Outcome::succeeded) continue;

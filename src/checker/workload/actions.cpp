@@ -12,6 +12,7 @@ constexpr std::uint64_t kSequencesPerClientId = 32;
 Future<void> Actions::execute_random_action() {
   const std::uint64_t percentile = recorder_.draw_below(100);
   if (percentile < 3) return use_sessions();
+  if (percentile < 5) return mix_session_calls();
   if (percentile < 8) return read_strict_snapshot();
   if (percentile < 20) return commit_duplicates();
   return execute_transaction(recorder_.draw_source());
@@ -52,8 +53,12 @@ Future<void> Actions::read_leaderless_snapshot() {
                                  std::bind_front(&Game::read_players, &game_));
 }
 
+std::string Actions::create_client_id() {
+  return fmt::format("{}{}/{}", options_.key_prefix, options_.name, ++client_id_count_);
+}
+
 CommitId Actions::take_commit_id() {
-  if (idle_ids_.empty()) return {fmt::format("{}{}/{}", options_.key_prefix, options_.name, ++client_id_count_), 1};
+  if (idle_ids_.empty()) return {create_client_id(), 1};
   std::swap(idle_ids_[recorder_.draw_below(idle_ids_.size())], idle_ids_.back());
   CommitId id = std::move(idle_ids_.back());
   idle_ids_.pop_back();
@@ -69,7 +74,7 @@ Future<void> Actions::commit_duplicates() {
   const std::uint64_t query_index = recorder_.draw_below(4 * copy_count);
   for (std::uint64_t index = 0; index < copy_count; ++index) {
     if (index == query_index) calls.push_back(recorder_.query_outcome(id, recorder_.draw_commit_timeout()));
-    calls.push_back(recorder_.commit_copy(id, "duplicate", body));
+    calls.push_back(recorder_.commit_copy(recorder_.draw_source(), id, "duplicate", body));
     if (recorder_.draw_one_in(4)) co_await recorder_.sleep_up_to(options_.max_short_timeout);
   }
   bool is_decided = false;
@@ -82,14 +87,15 @@ Future<void> Actions::commit_duplicates() {
 
   // The outcome must not change: not later, not for other mutations, and not after it is discarded.
   if (recorder_.draw_one_in(32)) co_await recorder_.sleep_up_to(options_.max_open_duration);
-  if (recorder_.draw_one_in(4)) co_await recorder_.commit_copy(id, "resend", body);
-  if (recorder_.draw_one_in(8)) co_await recorder_.commit_copy(id, "reuse", game_.create_repeatable_body());
+  if (recorder_.draw_one_in(4)) co_await recorder_.commit_copy(recorder_.draw_source(), id, "resend", body);
+  if (recorder_.draw_one_in(8))
+    co_await recorder_.commit_copy(recorder_.draw_source(), id, "reuse", game_.create_repeatable_body());
   if (recorder_.draw_one_in(4)) {
     co_await recorder_.query_outcome({id.client_id, 1 + recorder_.draw_below(id.sequence)}, options_.timeout);
   }
   if (recorder_.draw_one_in(8)) {
     co_await recorder_.acknowledge_outcomes(id);
-    co_await recorder_.commit_copy(id, "resend_late", body);
+    co_await recorder_.commit_copy(recorder_.draw_source(), id, "resend_late", body);
   }
   if (id.sequence < kSequencesPerClientId) idle_ids_.push_back(id);
   co_return {};
@@ -110,6 +116,71 @@ Future<void> Actions::use_sessions() {
   }
   for (Future<void>& call : calls) co_await call;
   co_return {};
+}
+
+// All commits have the same writes, so that only their identities tell them apart.
+Future<void> Actions::mix_session_calls() {
+  const std::string client_id = create_client_id();
+  const TransactionBody body = game_.create_repeatable_body();
+  AWAIT_OR_RETURN(source, recorder_.open_session(client_id));
+  std::uint64_t caller_sequence = 0;
+  for (std::uint64_t count = 2 + recorder_.draw_below(5); count > 0 && !recorder_.is_expired(); --count) {
+    const std::uint64_t last_sequence = source.session->get_last_committed_sequence();
+    const std::uint64_t choice = recorder_.draw_below(6);
+    if (choice == 0) {
+      const CommitId id{client_id, ++caller_sequence};
+      if (co_await recorder_.commit_copy(source, id, "owned", body) == Outcome::unknown)
+        co_await recorder_.resolve_outcome(id);
+    } else if (choice == 1) {
+      co_await commit_next_sequence(source, body);
+    } else if (choice == 2 && last_sequence != 0) {
+      co_await recorder_.query_outcome({client_id, last_sequence}, options_.timeout);
+    } else if (choice == 3) {
+      co_await replace_session(source, {client_id, ++caller_sequence}, body);
+    } else {
+      co_await commit_without_waiting(source, body);
+    }
+  }
+  if (recorder_.draw_one_in(2)) std::ignore = co_await source.session->close(options_.timeout);
+  co_return {};
+}
+
+Future<void> Actions::commit_next_sequence(Source source, TransactionBody body) {
+  const Session& session = *source.session;
+  const std::uint64_t previous_sequence = session.get_last_committed_sequence();
+  AWAIT_OR_RETURN(unknown_id, recorder_.commit_once(source, "automatic", body, options_.timeout));
+  if (unknown_id) co_return co_await recorder_.resolve_outcome(*unknown_id);
+  const std::uint64_t sequence = session.get_last_committed_sequence();
+  if (sequence == previous_sequence) co_return {};
+  co_return co_await recorder_.commit_colliding(source, {session.get_client_id(), sequence + 1}, "derived", body);
+}
+
+Future<void> Actions::commit_without_waiting(Source source, TransactionBody body) {
+  std::vector<Future<std::optional<CommitId>>> calls;
+  // Sometimes more than a client row holds.
+  for (std::uint64_t count = 1 + recorder_.draw_below(recorder_.draw_one_in(16) ? 24 : 4); count > 0; --count) {
+    calls.push_back(recorder_.commit_once(source, "unawaited", body, recorder_.draw_commit_timeout()));
+  }
+  for (Future<std::optional<CommitId>>& call : calls) {
+    AWAIT_OR_RETURN(unknown_id, call);
+    if (!unknown_id) continue;
+    if (recorder_.draw_one_in(2)) co_await recorder_.commit_copy(recorder_.draw_source(), *unknown_id, "resend", body);
+    co_await recorder_.resolve_outcome(*unknown_id);
+  }
+  co_return {};
+}
+
+Future<void> Actions::replace_session(Source& source, CommitId id, TransactionBody body) {
+  Future<void> old_commits = commit_without_waiting(source, body);
+  if (Result<Source> successor = co_await recorder_.open_session(id.client_id)) {
+    const Source fenced = std::exchange(source, std::move(*successor));
+    co_await commit_without_waiting(source, body);
+    if (co_await recorder_.commit_copy(source, id, "owned", body) == Outcome::unknown)
+      co_await recorder_.resolve_outcome(id);
+    co_await recorder_.commit_colliding(fenced, id, "fenced", body);
+    co_await commit_without_waiting(fenced, body);
+  }
+  co_return co_await old_commits;
 }
 
 }  // namespace tillerkv::checker

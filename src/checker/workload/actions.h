@@ -19,6 +19,14 @@ class Actions {
   Future<void> read_strict_snapshot();
   Future<void> commit_duplicates();
   Future<void> use_sessions();
+  // Mixes caller-owned and automatic sequences, reopenings and outcome queries on one client ID.
+  Future<void> mix_session_calls();
+  // Commits automatically, and then names the sequence that the session would assign next.
+  Future<void> commit_next_sequence(Source source, TransactionBody body);
+  Future<void> commit_without_waiting(Source source, TransactionBody body);
+  // Opens a session while `source` commits. On success it replaces `source`, and both commit under `id`.
+  Future<void> replace_session(Source& source, CommitId id, TransactionBody body);
+  std::string create_client_id();
   CommitId take_commit_id();
 
   Recorder& recorder_;

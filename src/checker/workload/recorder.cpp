@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::size_t kRecentVersionCount = 16;
 constexpr Duration kMaxResolutionDelay = 20ms;
+constexpr Duration kWatchTimeout = 100ms;
 
 // A commit error other than these says that the commit has not taken effect and never will.
 Outcome classify_commit_error(const Error& error) {
@@ -63,6 +64,7 @@ Event Recorder::start_event(EventKind kind, const char* label, const CommitId& i
 Event Recorder::start_transaction_event(const Source& source, const char* label) const {
   Event event = start_event(EventKind::transaction, label);
   event.session_id = source.session_id;
+  if (source.session) event.client_id = source.session->get_client_id();
   return event;
 }
 
@@ -77,9 +79,16 @@ void Recorder::note_error(Event& event, const Error& error) {
   event.label += fmt::format(": {}", get_error_name(error.code));
   if (event.kind == EventKind::leaderless_snapshot) event.label += ": " + error.message;
   if (error.code == ErrorCode::closed) is_closed_ = true;
-  if (!is_explained_by_faults(error.code) && !unexpected_error_) {
-    unexpected_error_ = format_error(error.code, "unexpected error in {}: {}", event.label, error.message);
+  event.is_fenced = error.code == ErrorCode::session_fenced;
+  if (!is_explained_by_faults(error.code)) note_unexpected_error(event, "unexpected error", error);
+  if (error.code == ErrorCode::conflict && (error.version == 0 || error.conflict_end.empty())) {
+    note_unexpected_error(event, "conflict without its version or range", error);
   }
+}
+
+void Recorder::note_unexpected_error(const Event& event, std::string_view description, const Error& error) {
+  if (unexpected_error_) return;
+  unexpected_error_ = format_error(error.code, "{} in {}: {}", description, event.label, error.message);
 }
 
 void Recorder::finish_transaction_event(Event event, const RecordedTransaction& transaction, Outcome outcome) {
@@ -95,7 +104,7 @@ Outcome Recorder::record_commit(Event event, const Source& source, const Recorde
   if (result) event.version = *result;
   if (outcome == Outcome::reused) event.version = result.error().version;
   // The checker needs an identity only to relate this event to others.
-  if (event.sequence == 0 && (outcome == Outcome::unknown || (result && source.session))) {
+  if (event.sequence == 0 && (outcome == Outcome::unknown || source.session)) {
     if (std::optional<CommitId> id = transaction.get_transaction().get_commit_id()) {
       event.client_id = std::move(id->client_id);
       event.sequence = id->sequence;
@@ -169,20 +178,52 @@ Future<void> Recorder::commit_transaction(Source source, const char* label, Tran
   co_return co_await resolve_outcome(id);
 }
 
-Future<Outcome> Recorder::commit_copy(CommitId id, const char* label, TransactionBody body) {
-  const Source source = draw_source();
-  RecordedTransaction transaction(
-      databases_[source.database_index].begin({.allow_stale = true, .timeout = options_.timeout}));
+Future<std::optional<CommitId>> Recorder::commit_once(Source source, const char* label, TransactionBody body,
+                                                      Duration timeout) {
+  RecordedTransaction transaction(source.session->begin(options_.timeout));
+  if (!co_await body(transaction)) co_return std::nullopt;
+  Event event = start_transaction_event(source, label);
+  const Result<Version> result = co_await transaction.get_transaction().commit({.timeout = timeout});
+  if (record_commit(std::move(event), source, transaction, result) != Outcome::unknown) co_return std::nullopt;
+  co_return transaction.get_transaction().get_commit_id();
+}
+
+Future<Outcome> Recorder::commit_copy(Source source, CommitId id, const char* label, TransactionBody body) {
+  RecordedTransaction transaction(source.session ? source.session->begin(options_.timeout)
+                                                 : databases_[source.database_index].begin(options_.timeout));
   const Result<void> body_result = co_await body(transaction);
   Event event = start_event(EventKind::transaction, label, id);
+  event.session_id = source.session_id;
   if (!body_result) {
     note_error(event, body_result.error());
     finish_transaction_event(std::move(event), transaction, Outcome::abandoned);
     co_return Outcome::abandoned;
   }
-  const Result<Version> result = co_await transaction.get_transaction().commit(
-      {.client_id = id.client_id, .sequence = id.sequence, .timeout = draw_commit_timeout()});
+  const Transaction& handle = transaction.get_transaction();
+  // The commit waits for the read of this watch, and may time out before it is sent.
+  if (draw_one_in(8)) std::ignore = handle.watch(options_.key_prefix + "unused", {.timeout = kWatchTimeout});
+  Result<Version> result =
+      co_await handle.commit({.client_id = id.client_id, .sequence = id.sequence, .timeout = draw_commit_timeout()});
+  if (!result && result.error().code == ErrorCode::unknown_outcome && draw_one_in(2)) {
+    record_commit(event, source, transaction, result);
+    result = co_await handle.commit({.timeout = options_.timeout});
+  }
+  if (!result && result.error().is_retryable) {
+    note_unexpected_error(event, "retryable error under a caller-owned ID", result.error());
+  }
   co_return record_commit(std::move(event), source, transaction, result);
+}
+
+Future<void> Recorder::commit_colliding(Source source, CommitId id, const char* label, TransactionBody body) {
+  RecordedTransaction transaction(source.session->begin(options_.timeout));
+  if (!co_await body(transaction)) co_return {};
+  // Without an identity, a success counts as a commit of its own.
+  Event event = start_event(EventKind::transaction, label);
+  const Result<Version> result =
+      co_await transaction.get_transaction().commit({.client_id = id.client_id, .sequence = id.sequence});
+  if (result) event.version = *result;
+  finish_transaction_event(std::move(event), transaction, result ? Outcome::succeeded : Outcome::abandoned);
+  co_return {};
 }
 
 Future<Outcome> Recorder::query_outcome(CommitId id, Duration timeout) {
@@ -221,7 +262,7 @@ Future<Source> Recorder::open_session(std::string client_id) {
       co_await databases_[source.database_index].open_session(client_id, draw_commit_timeout());
   if (!session) {
     note_error(event, session.error());
-    finish_event(std::move(event), Outcome::unknown);
+    finish_event(std::move(event), session.error().is_retryable ? Outcome::rejected : Outcome::unknown);
     co_return std::unexpected(session.error());
   }
   event.sequence = session->get_last_committed_sequence();

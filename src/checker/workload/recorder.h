@@ -79,7 +79,11 @@ class Recorder {
   // Calls `begin` and `commit` once, then resolves an unknown outcome.
   Future<void> commit_transaction(Source source, const char* label, TransactionBody body);
   // Calls `begin` and `commit` with a caller-owned ID, and does not resolve the outcome.
-  Future<Outcome> commit_copy(CommitId id, const char* label, TransactionBody body);
+  Future<Outcome> commit_copy(Source source, CommitId id, const char* label, TransactionBody body);
+  // Calls `begin` and `commit` of a session. Yields the identity if the outcome is unknown, and does not resolve it.
+  Future<std::optional<CommitId>> commit_once(Source source, const char* label, TransactionBody body, Duration timeout);
+  // Commits a new transaction of a session under `id`, which belongs to another one. It must not take effect.
+  Future<void> commit_colliding(Source source, CommitId id, const char* label, TransactionBody body);
 
   Future<Outcome> query_outcome(CommitId id, Duration timeout);
   // Repeats query_outcome until the outcome is known or the deadline has passed.
@@ -105,6 +109,7 @@ class Recorder {
   Event start_transaction_event(const Source& source, const char* label) const;
   Outcome finish_event(Event event, Outcome outcome);
   void note_error(Event& event, const Error& error);
+  void note_unexpected_error(const Event& event, std::string_view description, const Error& error);
   void finish_transaction_event(Event event, const RecordedTransaction& transaction, Outcome outcome);
   Outcome record_commit(Event event, const Source& source, const RecordedTransaction& transaction,
                         const Result<Version>& result);

@@ -277,6 +277,27 @@ TEST_F(CheckerTest, DetectsCommitAboveLastCommittedSequence) {
   expect_no_violation();
 }
 
+TEST_F(CheckerTest, DetectsFenceWithoutNewerSession) {
+  add_session(1);
+  Event& successor = add_session(2);
+  Event& transaction = add_call(EventKind::transaction, Outcome::rejected, 0, {make_set("a", "1")});
+  transaction.session_id = 1;
+  transaction.is_fenced = true;
+  expect_no_violation();
+  successor.outcome = Outcome::rejected;
+  expect_only_violation(Promise::exactly_once, "no newer session");
+}
+
+TEST_F(CheckerTest, DetectsSessionCommitsOutOfOrder) {
+  constexpr std::uint64_t kSessionSequence = (std::uint64_t{1} << 63) + 5;
+  add_call(EventKind::transaction, Outcome::succeeded, 10, {make_set("a", "1")}).sequence = kSessionSequence;
+  Event& second = add_call(EventKind::transaction, Outcome::succeeded, 20, {make_set("a", "2")});
+  second.sequence = kSessionSequence + 1;
+  expect_no_violation();
+  second.sequence = kSessionSequence - 1;
+  expect_only_violation(Promise::exactly_once, "session order");
+}
+
 TEST_F(CheckerTest, DetectsDivergentReplicas) {
   history.records = {{"first", 2, 7, 100}, {"second", 2, 7, 100}, {"second", 3, 8, 101}};
   expect_no_violation();
