@@ -77,6 +77,7 @@ TEST_F(RunTest, AbandonedRunsReleaseHotKeyWhileTheirHandlesLive) {
   const Transaction head = begin_contended_run(2);
   std::vector<Transaction> attempts;
   std::vector<Future<std::optional<Transaction>>> steps;
+  steps.reserve(10);
   for (int index = 0; index < 10; ++index) steps.push_back(finish_update(attempts.emplace_back(database.begin_run())));
   head.abandon_run();
   // The caller of this run never receives its next attempt.
