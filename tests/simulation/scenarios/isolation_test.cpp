@@ -158,14 +158,20 @@ TEST_F(IsolationTest, BeginOnNodeWithDelayedVersionsSeesAcknowledgedCommit) {
   const Session session = require_value(wait_for(delayed.open_session("actor")));
   const Database current = connect_client(get_follower(1));
   require_value(wait_for(set_value(delayed, "item", "initial")));
+  run_for(100ms);
   intercept_frames(FrameAction::postpone, [&delayed_node](const SimulatedFrame& frame) {
     return frame.target_address == delayed_node.address &&
            (frame.get_type() == Message::kAnnouncement || frame.get_type() == Message::kLogNotice);
   });
   for (const Transaction& transaction : {delayed.begin(), session.begin()}) {
     const std::string value = std::to_string(get_time().count());
+    for (Machine& table : get_cluster().get_tables()) table.row_faults.is_write_stalled = true;
     require_value(wait_for(set_value(current, "item", value)));
-    EXPECT_EQ(require_value(wait_for(transaction.get("item"))), value);
+    ASSERT_NE(require_value(wait_for(delayed.begin({.allow_stale = true}).get("item"))), value);
+    auto item = transaction.get("item");
+    run_for(50ms);
+    for (Machine& table : get_cluster().get_tables()) table.row_faults.is_write_stalled = false;
+    EXPECT_EQ(require_value(wait_for(std::move(item))), value);
   }
 }
 
