@@ -46,6 +46,10 @@ class SimulatedFileSystem::SimulatedFile : public File {
     check_alignment(offset, buffer.data(), buffer.size());
     RETURN_IF_ERROR(disk_.begin_operation(path_, /*is_modifying=*/false));
     if (!is_volatile(path_) && consume_error(disk_.faults_.read_error_count)) return make_io_error("read");
+    if (const auto& sector = disk_.faults_.unreadable_sector;
+        sector && sector->first == path_ && sector->second >= offset && sector->second < offset + buffer.size()) {
+      return make_io_error("read");
+    }
     return offset < inode_->content.size() ? inode_->content.copy(buffer.data(), buffer.size(), offset) : 0;
   }
 

@@ -35,6 +35,8 @@ struct DiskFaults {
   int write_error_count = 0;
   int sync_error_count = 0;
   int read_error_count = 0;
+  // Every read that covers this path and offset fails with io_error.
+  std::optional<std::pair<std::string, std::uint64_t>> unreadable_sector;
   // The power fails during the modifying operation after this many: every call then fails until lose_power.
   std::optional<int> operations_until_power_cut;
   DelayDistribution access_latency{.minimum = 5us, .maximum = 100us};

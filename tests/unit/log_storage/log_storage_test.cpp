@@ -115,6 +115,57 @@ TEST_F(LogStorageTest, ReportsBitFlipInLastFrameBeforeStateSave) {
   EXPECT_EQ(log_.recovery.state, "state");
 }
 
+TEST_F(LogStorageTest, ReportsUnreadableSectorThatMayHoldASyncedFrame) {
+  append_range(1, 1);
+  ASSERT_TRUE(append_record(create_record(2, kBlockBytes)));
+  log_ = {};
+  const auto image = disk_.copy_image();
+  for (std::uint64_t block = 0; block < 4; ++block) {
+    log_ = {};
+    disk_.restore_image(image);
+    disk_.get_faults().unreadable_sector = {get_segment_path(1), block * kBlockBytes};
+    reopen_log();
+    // Block 3 is where a third frame would begin.
+    EXPECT_TRUE(log_.recovery.is_damaged) << block;
+    EXPECT_EQ(log_.get_last_index(), block == 0 ? 0 : block < 3 ? 1 : 2);
+  }
+}
+
+TEST_F(LogStorageTest, AvoidsUnreadableSectorInUnusedPartOfSegment) {
+  append_range(1, 1);
+  disk_.get_faults().unreadable_sector = {get_segment_path(1), 3 * kBlockBytes};
+  reopen_log();
+  EXPECT_FALSE(log_.recovery.is_damaged);
+  append_range(2, 6);
+  reopen_log();
+  EXPECT_FALSE(log_.recovery.is_damaged);
+  EXPECT_EQ(log_.records.size(), 6);
+}
+
+TEST_F(LogStorageTest, UsesOtherManifestCopyAfterUnreadableSector) {
+  ASSERT_TRUE(log_.storage->save_state("state"));
+  for (const char* const path : {"/log/manifest-0", "/log/manifest-1"}) {
+    disk_.get_faults().unreadable_sector = {path, 0};
+    reopen_log();
+    EXPECT_FALSE(log_.recovery.is_damaged);
+    EXPECT_EQ(log_.recovery.state, "state");
+  }
+}
+
+TEST_F(LogStorageTest, NeverTakesTransientReadErrorsForDamage) {
+  append_range(1, 6);
+  for (const int error_count : {1, 2, 5, 30, 65, 66, 1000}) {
+    log_ = {};
+    disk_.get_faults().read_error_count = error_count;
+    const bool is_opened = open_log(disk_, options_).has_value();
+    EXPECT_TRUE(is_opened || error_count > 64);
+    disk_.get_faults().read_error_count = 0;
+    reopen_log();
+    EXPECT_FALSE(log_.recovery.is_damaged);
+    EXPECT_EQ(log_.records.size(), 6);
+  }
+}
+
 TEST_F(LogStorageTest, ReportsMissingAndTruncatedSegments) {
   append_range(1, 11);
   const auto original = disk_.copy_image();

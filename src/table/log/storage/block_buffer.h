@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "common/result.h"
 #include "runtime/file_system.h"
@@ -20,23 +21,9 @@ class BlockBuffer {
   explicit BlockBuffer(std::size_t block_count)
       : blocks_(std::make_unique_for_overwrite<Block[]>(block_count)), block_count_(block_count) {}
 
-  // Returns up to `block_count` blocks from `first_block`: fewer only at the end of the file.
-  static Result<BlockBuffer> read_blocks(File& file, std::uint64_t first_block, std::size_t block_count) {
-    BlockBuffer buffer(block_count);
-    // One read of a whole segment would fill the device's queue, and delay the syncs of every process that shares it.
-    constexpr std::size_t kMaxReadBytes = std::size_t{1} << 20;
-    std::size_t total_bytes = 0;
-    for (std::span<char> rest = buffer.get_span(); !rest.empty();) {
-      const std::span<char> part = rest.first(std::min(rest.size(), kMaxReadBytes));
-      auto read_bytes = file.read_at(first_block * kBlockBytes + total_bytes, part);
-      RETURN_IF_ERROR(read_bytes);
-      total_bytes += *read_bytes;
-      if (*read_bytes < part.size()) break;
-      rest = rest.subspan(part.size());
-    }
-    buffer.block_count_ = total_bytes / kBlockBytes;
-    return buffer;
-  }
+  // Returns up to `block_count` blocks from `first_block`: fewer only at the end of the file. Failed reads are
+  // repeated. A few blocks that stay unreadable are filled with zeros, so that they are handled like other damage.
+  static Result<BlockBuffer> read_blocks(File& file, std::uint64_t first_block, std::size_t block_count);
 
   static Result<BlockBuffer> read_file(File& file) {
     auto file_bytes = file.get_size();
@@ -45,6 +32,8 @@ class BlockBuffer {
   }
 
   std::size_t get_block_count() const { return block_count_; }
+  // Ascending indexes in this buffer.
+  std::span<const std::size_t> get_unreadable_blocks() const { return unreadable_blocks_; }
   std::span<char> get_span() { return {reinterpret_cast<char*>(blocks_.get()), block_count_ * kBlockBytes}; }
   std::string_view get_bytes() const { return get_blocks(0, block_count_); }
   std::string_view get_blocks(std::size_t first_block, std::size_t block_count) const {
@@ -58,6 +47,7 @@ class BlockBuffer {
 
   std::unique_ptr<Block[]> blocks_;
   std::size_t block_count_;
+  std::vector<std::size_t> unreadable_blocks_;
 };
 
 }  // namespace tillerkv

@@ -26,8 +26,9 @@ class LogStorage {
  public:
   struct Recovery {
     std::string state;  // Empty if none was saved.
-    // A checksum failed, or a file was missing, in data that had been synced. Only a valid prefix was recovered,
-    // and `state` may be old or empty. The next open reports it again unless save_state has succeeded since.
+    // A checksum failed, or a file was missing or a sector unreadable, in data that had been synced. Only a valid
+    // prefix was recovered, and `state` may be old or empty. The next open reports it again unless save_state has
+    // succeeded since.
     bool is_damaged = false;
   };
 

@@ -88,7 +88,10 @@ Result<std::optional<Manifest>> ManifestSlots::read_manifest(const std::vector<s
       RETURN_IF_ERROR((*file)->write_at(0, content->get_blocks(0, std::min(block_count, content->get_block_count()))));
       RETURN_IF_ERROR((*file)->sync_data());
     }
-    if (content->get_block_count() >= kSlotBlocks) files_[index] = std::move(*file);
+    // Otherwise the next write replaces the file.
+    if (content->get_block_count() >= kSlotBlocks && (copies[index] || content->get_unreadable_blocks().empty())) {
+      files_[index] = std::move(*file);
+    }
   }
   if (copies[0].has_value() != copies[1].has_value()) count_probe("log_manifest_slot_invalid");
   first_slot_ = copies[0] && (!copies[1] || copies[0]->generation > copies[1]->generation) ? 1 : 0;

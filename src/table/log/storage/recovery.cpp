@@ -92,6 +92,8 @@ Result<bool> SegmentedLog::recover_segment(SegmentInfo info, bool is_last, const
                                    content->get_blocks(scan.last_frame_block, scan.end_block - scan.last_frame_block)));
     RETURN_IF_ERROR(file->sync_data());
   }
+  // Its file is neither appended to nor recycled.
+  if (!content->get_unreadable_blocks().empty()) info.is_faulty = true;
   info.end_block = scan.end_block;
   info.allocated_blocks = std::clamp<std::uint64_t>(info.allocated_blocks, info.end_block, content->get_block_count());
   manifest_.segments.push_back(info);

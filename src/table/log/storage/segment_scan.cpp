@@ -17,6 +17,16 @@ bool has_later_append(const BlockBuffer& content, std::uint64_t frame_block, std
   return false;
 }
 
+// A synced frame with an unreadable block must not pass for a torn one.
+bool may_be_unreadable_frame(const BlockBuffer& content, std::uint64_t frame_block, std::uint64_t generation) {
+  const std::span unreadable_blocks = content.get_unreadable_blocks();
+  const auto block = std::ranges::lower_bound(unreadable_blocks, frame_block);
+  if (block == unreadable_blocks.end()) return false;
+  if (*block == frame_block) return true;
+  const auto header = decode_block(content.get_blocks(frame_block, 1), frame_block);
+  return header && header->generation == generation && *block < frame_block + header->frame_block_count;
+}
+
 }  // namespace
 
 SegmentScan scan_segment(const BlockBuffer& content, const SegmentInfo& info,
@@ -35,7 +45,8 @@ SegmentScan scan_segment(const BlockBuffer& content, const SegmentInfo& info,
   }
   scan.is_damaged = scan.end_block < info.end_block ||
                     (tail_generation && (content.get_block_count() < info.allocated_blocks ||
-                                         has_later_append(content, scan.end_block, *tail_generation)));
+                                         has_later_append(content, scan.end_block, *tail_generation) ||
+                                         may_be_unreadable_frame(content, scan.end_block, *tail_generation)));
   return scan;
 }
 
