@@ -78,11 +78,13 @@ bool RepairSources::can_erase_store(bool is_serving) const {
   const bool has_notice = std::ranges::any_of(directory_.get_replicas(), [&](const auto& entry) {
     return entry.second.has_notice && directory_.is_log_member(entry.second);
   });
-  if (required_index_ != 0 && has_notice && directory_.get_highest_base_index() == 0) return true;
+  // The notice of a trim may be in flight.
+  const bool has_waited = loop_.get_time() - start_time_ >= kIdleTimeout;
+  if (has_waited && required_index_ != 0 && has_notice && directory_.get_highest_base_index() == 0) return true;
   // Each status arrives separately, and one that is missing may be that of a repair.
-  const bool has_all_statuses =
-      loop_.get_time() - start_time_ >= kIdleTimeout ||
-      std::ranges::all_of(monitors_, [](const auto& entry) { return entry.second.get_status() != nullptr; });
+  const bool has_all_statuses = has_waited || std::ranges::all_of(monitors_, [](const auto& entry) {
+                                  return entry.second.get_status() != nullptr;
+                                });
   return check_shards([&](const ReplicaCounts& counts) {
     return counts.intact_count > 0 && (!is_serving || (has_all_statuses && counts.earlier_repair_count == 0));
   });

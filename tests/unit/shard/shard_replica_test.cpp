@@ -136,15 +136,98 @@ TEST_F(ShardReplicaTest, RebuildsCorruptStore) {
 
 TEST_F(ShardReplicaTest, KeepsErasedRowsUntilRebuildIsDurable) {
   cluster.log.trim_through(cluster.log.get_point().index);
-  for (const char name : {'b', 'c'}) cluster.stop_server(name);
   fail_operation('a', RowStoreOperation::read, ErrorCode::corruption);
   EXPECT_EQ(get_error_code(cluster.read_direct('a', request_keys({"k000"}))), ErrorCode::unavailable);
   cluster.get_server('a').inject_error = nullptr;
+  ASSERT_TRUE(cluster.scheduler.run_until([&] { return cluster.get_server('a').disk.has_erased_rows; }));
+  for (const char name : {'b', 'c'}) cluster.stop_server(name);
   cluster.run_commits(10s);
   EXPECT_TRUE(cluster.get_server('a').disk.has_erased_rows);
 
   for (const char name : {'b', 'c'}) cluster.start_server(name);
   ASSERT_TRUE(cluster.scheduler.run_until([&] { return !cluster.get_server('a').disk.has_erased_rows; }));
+  EXPECT_TRUE(cluster.is_durable('a'));
+}
+
+class DamagedReplicaTest : public ShardReplicaTest {
+ protected:
+  DamagedReplicaTest() { cluster.log.trim_through(cluster.log.get_point().index); }
+
+  void damage_store(char name) {
+    fail_operation(name, RowStoreOperation::read, ErrorCode::corruption);
+    EXPECT_EQ(get_error_code(cluster.read_direct(name, request_keys({"k000"}))), ErrorCode::unavailable);
+    cluster.get_server(name).inject_error = nullptr;
+  }
+
+  bool is_erased(char name) { return cluster.get_server(name).disk.has_erased_rows; }
+
+  bool wait_until_repaired(char name) {
+    return cluster.scheduler.run_until([&] {
+      return get_status(name).copied_bytes() > 0 && !get_status(name).has_error() && cluster.is_durable(name) &&
+             !is_erased(name);
+    });
+  }
+};
+
+TEST_F(DamagedReplicaTest, LastCopyKeepsServingUntilAnotherReplicaReturns) {
+  for (const char name : {'b', 'c'}) cluster.stop_server(name);
+  damage_store('a');
+  cluster.run_commits(10s);
+  EXPECT_FALSE(is_erased('a'));
+  EXPECT_EQ(decode_error(get_status('a').error()).code, ErrorCode::corruption);
+  EXPECT_EQ(get_error_code(cluster.read_direct('a', request_keys({"k001"}))), ErrorCode{});
+
+  cluster.start_server('b');
+  EXPECT_TRUE(wait_until_repaired('a'));
+}
+
+TEST_F(DamagedReplicaTest, StoreThatCannotOpenIsKeptWithoutAnotherReplica) {
+  for (const char name : {'a', 'b', 'c'}) cluster.stop_server(name);
+  fail_operation('a', RowStoreOperation::open, ErrorCode::corruption);
+  cluster.start_server('a');
+  cluster.run_commits(3s);
+  cluster.get_server('a').inject_error = nullptr;
+  ASSERT_TRUE(cluster.wait_until_durable('a'));
+  EXPECT_FALSE(is_erased('a'));
+}
+
+TEST_F(DamagedReplicaTest, DamagedReplicasDoNotRelyOnEachOtherAndRepairInTurn) {
+  cluster.stop_server('c');
+  for (const char name : {'a', 'b'}) damage_store(name);
+  cluster.run_commits(5s);
+  EXPECT_FALSE(is_erased('a') || is_erased('b'));
+
+  cluster.start_server('c');
+  ASSERT_TRUE(cluster.scheduler.run_until([&] { return is_erased('b'); }));
+  EXPECT_GT(get_status('a').copied_bytes(), 0);
+  EXPECT_TRUE(cluster.is_durable('a'));
+  EXPECT_TRUE(wait_until_repaired('b'));
+}
+
+TEST_F(DamagedReplicaTest, DeletesErasedRowsEarlyOnlyForSpaceAndWithTwoOtherCopies) {
+  cluster.stop_server('c');
+  damage_store('a');
+  fail_operation('a', RowStoreOperation::flush, ErrorCode::out_of_space);
+  ASSERT_TRUE(cluster.scheduler.run_until([&] { return is_erased('a'); }));
+  cluster.get_server('a').disk.is_disk_nearly_full = true;
+  cluster.run_commits(5s);
+  EXPECT_TRUE(is_erased('a'));
+
+  cluster.get_server('a').disk.is_disk_nearly_full = false;
+  cluster.start_server('c');
+  cluster.run_commits(5s);
+  EXPECT_TRUE(is_erased('a'));
+  cluster.get_server('a').disk.is_disk_nearly_full = true;
+  EXPECT_TRUE(cluster.scheduler.run_until([&] { return !is_erased('a'); }));
+}
+
+TEST_F(ShardReplicaTest, RebuildsOnlyCopyFromCompleteLog) {
+  for (const char name : {'b', 'c'}) cluster.stop_server(name);
+  fail_operation('a', RowStoreOperation::read, ErrorCode::corruption);
+  EXPECT_EQ(get_error_code(cluster.read_direct('a', request_keys({"k000"}))), ErrorCode::unavailable);
+  cluster.get_server('a').inject_error = nullptr;
+  cluster.run_commits(5s);
+  EXPECT_FALSE(get_status('a').has_error());
   EXPECT_TRUE(cluster.is_durable('a'));
 }
 
