@@ -1,5 +1,6 @@
 // Damages the files of a row store with history. Every read must return the right rows or an error, and an error
-// other than transaction_too_old must be `corruption`, which makes the replica rebuild the store.
+// other than transaction_too_old must be `corruption`, which makes the replica rebuild the store, or the refusal of
+// a newer table format, which the damage can imitate.
 #include <unistd.h>
 
 #include <filesystem>
@@ -94,6 +95,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
   const Result<void> result = check_rows();
   fs::remove_all(get_directory());
-  if (!result && result.error().code != ErrorCode::corruption) fail_check(__FILE__, __LINE__, result.error().message);
+  if (result || result.error().code == ErrorCode::corruption) return 0;
+  const std::string& message = result.error().message;
+  if (!message.contains("unsupported format_version")) fail_check(__FILE__, __LINE__, message);
   return 0;
 }

@@ -12,6 +12,7 @@
 
 extern "C" long read_link(const char* path, char* target, std::size_t size) asm("readlink");
 extern "C" int get_directory_descriptor(void* directory) asm("dirfd");
+extern "C" long get_directory_position(void* directory) asm("telldir");
 
 namespace tillerkv {
 namespace {
@@ -101,12 +102,24 @@ REPLACE_FUNCTION(int, remove, (const char* path), (path), path, -1, "remove")
 REPLACE_FUNCTION(int, unlinkat, (int parent, const char* path, int flags), (parent, path, flags), parent, -1,
                  "unlinkat")
 REPLACE_FUNCTION(void*, opendir, (const char* path), (path), path, nullptr, "opendir")
-REPLACE_FUNCTION(void*, readdir, (void* directory), (directory), get_directory_descriptor(directory), nullptr,
-                 "readdir")
 REPLACE_FUNCTION(long, write, (int descriptor, const void* bytes, std::size_t size), (descriptor, bytes, size),
                  descriptor, -1, .function = "write", .size = size)
 REPLACE_FUNCTION(std::size_t, fread_unlocked, (void* bytes, std::size_t size, std::size_t count, std::FILE* file),
                  (bytes, size, count, file), fileno(file), 0, .function = "fread", .size = size * count)
+
+// One system call reads a small directory whole, and a second finds its end. Only those two can fail.
+void* replace_readdir(void* directory) asm("readdir");
+void* replace_readdir(void* directory) {
+  static const auto original = find_original(replace_readdir, "readdir");
+  const bool is_first = get_directory_position(directory) == 0;
+  void* const entry = original(directory);
+  const int saved_errno = errno;
+  if ((is_first || entry == nullptr) && select_fault({"readdir"}, get_directory_descriptor(directory)) > 0) {
+    return nullptr;
+  }
+  errno = saved_errno;
+  return entry;
+}
 
 long replace_pread(int descriptor, void* bytes, std::size_t size, long offset) asm("pread");
 long replace_pread(int descriptor, void* bytes, std::size_t size, long offset) {

@@ -86,6 +86,7 @@ TEST_P(SingleFaultTest, KeepsEveryRow) {
     store_.reset();
     if (HasFailure()) ADD_FAILURE() << "after call " << failing_index << " failed for " << failed_path;
   }
+  RecordProperty("failed_call_count", failing_index - 1);
   EXPECT_GT(failing_index, 1) << "the workload never calls this function";
 }
 
