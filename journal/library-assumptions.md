@@ -20,6 +20,8 @@ later releases fixed, or from the error paths near them. Read that list again wh
 | 4. **Corruption deleted the whole store at once.** A rebuild reads every block of its source, so one latent error on each replica deleted every copy in turn. With one table server, one error did. | `erase_directory` and `LogApplier::record_error`. | 60bf614: the database stays as `damaged/` until the rebuild is durable |
 | 5. **A read-only open reported an unsynced flush as durable.** It needs a kill between a manifest's write and its sync, then a full disk. | Source only; no test. | `sync_manifest` |
 
+The fixes of 1 to 3 are now in `rocks_defects.cpp`. Those of 2 and 4 were incomplete; see [storage-errors.md](storage-errors.md).
+
 Options for defect 1. Only the last was built.
 
 | Option | Verdict |
