@@ -45,7 +45,8 @@ was decided.
 Aborting an overtaken commit makes the order safe, but alone it would abort every commit that a reservation holds. So a request joins the
 earlier ones of its session before anything else may delay it: in a reservation, a client row's load, or a long read check.
 My first order of these tests asked the loader first. A `get_outcome` could then start a load, the loader took the later commit, and
-the earlier one arrived behind it. A reservation never holds its owner's session, which would wait for itself.
+the earlier one arrived behind it. A reservation never holds its owner's session, which would wait for itself. The client had a fourth delay: a commit
+that waits for a watch's read took its sequence only afterwards. Later commits of the session now queue behind it.
 
 ## Rows that reopening left
 

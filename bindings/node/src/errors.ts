@@ -18,7 +18,7 @@ export class ConflictError extends TillerKvError {}
 /** The snapshot is older than the history that the cluster keeps. */
 export class TransactionTooOldError extends TillerKvError {}
 
-/** `getOutcome` aborted the sequence before the commit arrived. */
+/** `getOutcome` aborted the sequence before the commit arrived, or a session of its client ID rules it out. */
 export class AbortedError extends TillerKvError {}
 
 /** The version has not been committed. */

@@ -28,7 +28,7 @@ class TransactionTooOldError(Error):
 
 
 class AbortedError(Error):
-    """`get_outcome` aborted the sequence before the commit arrived."""
+    """`get_outcome` aborted the sequence before the commit arrived, or a session of its client ID rules it out."""
 
     code = "aborted"
 

@@ -31,13 +31,9 @@ SessionRegistry::Handle SessionRegistry::add_session(std::string client_id, std:
                                                      std::uint64_t first_sequence) {
   const auto session =
       other_entries_.emplace(other_entries_.end(), std::move(client_id), generation, SequenceTracker(first_sequence));
-  Handle newest = session;
-  if (const auto node = newest_sessions_.extract(session->client_id)) {
-    Handle older = node.mapped();
-    if (older->generation > generation) std::swap(older, newest);
-    mark_fenced(older);
-  }
-  newest_sessions_.emplace(newest->client_id, newest);
+  const auto previous = newest_sessions_.extract(session->client_id);
+  newest_sessions_.emplace(session->client_id, session);
+  if (previous && previous.mapped()->generation < generation) mark_fenced(previous.mapped());
   return session;
 }
 

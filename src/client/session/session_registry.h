@@ -73,7 +73,7 @@ class SessionRegistry {
   // The sessions that may have something to acknowledge, ascending by activity_time, and all others.
   std::list<Entry> queued_entries_;
   std::list<Entry> other_entries_;
-  std::unordered_map<std::string_view, Handle> newest_sessions_;  // By client ID.
+  std::unordered_map<std::string_view, Handle> newest_sessions_;  // The last one added, by client ID.
   std::size_t acknowledging_count_ = 0;
   bool has_recent_commit_ = false;
   bool is_stopped_ = false;

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 
+#include "client/session/commit_queue.h"
 #include "client/session/session_registry.h"
 
 namespace tillerkv::client {
@@ -17,6 +18,7 @@ struct SessionState {
   // Other threads than the loop's may read only the constant members of the entry.
   const SessionRegistry::Handle entry;
   std::atomic<std::uint64_t> last_committed_sequence;
+  CommitQueue waiting_commits{};  // Used only on the loop.
 };
 
 }  // namespace tillerkv::client

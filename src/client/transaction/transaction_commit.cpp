@@ -34,6 +34,7 @@ Result<void> check_caller_id(const CommitId& id, const SessionState* session) {
                                               : ClientIdPool::is_generated_id(id.client_id) &&
                                                     id.sequence % ClientIdPool::kSequenceStride != 0;
   if (!is_reserved || !is_safeguard_enabled("reserved_sequences")) return {};
+  if (session != nullptr) RETURN_IF_ERROR(SessionRegistry::check_session(session->entry));
   return make_error(ErrorCode::invalid_argument,
                     "the library assigns sequence {} of client_id {}, and has not reported it as unknown: number your "
                     "own commits from 1 to {}, under your own client_id",
@@ -76,10 +77,22 @@ void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant d
     commit_id_ = caller_id;
   }
   commit_callback_ = std::move(callback);
-  if (!has_pending_reads()) return send_commit(std::move(caller_id), deadline);
-  wait_for_reads(deadline, [self = shared_from_this(), caller_id = std::move(caller_id), deadline]() mutable {
+  if (!has_pending_reads() && (!session_ || session_->waiting_commits.is_empty() || core_->is_closed())) {
+    return send_commit(std::move(caller_id), deadline);
+  }
+  Task send_task = [self = shared_from_this(), caller_id = std::move(caller_id), deadline]() mutable {
     self->send_commit(std::move(caller_id), deadline);
+  };
+  if (!session_ || core_->is_closed()) return wait_for_reads(deadline, std::move(send_task));
+
+  const std::shared_ptr<CommitQueue> queue(session_, &session_->waiting_commits);
+  const auto entry = std::make_shared<CommitQueue::Entry>(std::move(send_task));
+  DelayQueue& delays = core_->get_delays();
+  wait_for_reads(deadline, [queue, entry, &delays] {
+    entry->is_ready = true;
+    queue->send_ready_commits(delays);
   });
+  CommitQueue::add_entry(queue, entry, delays, deadline);
 }
 
 Result<void> TransactionState::check_size(const TransactionSize& mutation_size) {

@@ -71,6 +71,26 @@ TEST_F(SessionTest, HeldCommitHoldsLaterCommitsOfItsSession) {
   EXPECT_GT(probe_counts["commit_held_behind_session"], 0);
 }
 
+TEST_F(SessionTest, CommitThatWaitsForReadHoldsLaterCommitsUntilTheirTimeout) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  const Database database = connect_client(get_follower());
+  const Session session = require_value(wait_for(database.open_session("actor")));
+  const Transaction first = session.begin();
+  const Transaction second = session.begin();
+  const Future<Version> watch = first.watch("mail", {.timeout = 1s});
+  require_value(first.set("state", "old"));
+  require_value(second.set("state", "new"));
+  Future<Version> first_commit = first.commit();
+  Future<Version> expiring_commit = commit_increment(session, {.timeout = 1us});
+  Future<Version> second_commit = second.commit();
+
+  EXPECT_EQ(get_result_name(wait_for(std::move(expiring_commit))), "timeout");
+  EXPECT_TRUE(is_success(wait_for(std::move(first_commit))));
+  EXPECT_TRUE(is_success(wait_for(std::move(second_commit))));
+  EXPECT_EQ(get_value(database, "state"), "new");
+  EXPECT_EQ(get_value(database, "counter"), std::nullopt);
+}
+
 TEST_F(SessionTest, OvertakenCommitNeverTakesEffect) {
   start_cluster(get_default_options(), /*has_workload=*/false);
   const Database database = connect_client(get_follower());

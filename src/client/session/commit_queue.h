@@ -1,0 +1,31 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "client/delay_queue.h"
+
+namespace tillerkv::client {
+
+// Keeps the commits of a session in the order of their submission while one of them waits for its reads.
+class CommitQueue {
+ public:
+  struct Entry {
+    Task send_commit;  // Empty once it has run.
+    bool is_ready = false;
+    DelayQueue::Handle timeout{};
+  };
+
+  bool is_empty() const { return entries_.empty(); }
+  // Runs `entry->send_commit` once it and all earlier entries are ready, or at `deadline`. `queue` is kept alive until
+  // then.
+  static void add_entry(const std::shared_ptr<CommitQueue>& queue, const std::shared_ptr<Entry>& entry,
+                        DelayQueue& delays, Instant deadline);
+  // Call after setting is_ready.
+  void send_ready_commits(DelayQueue& delays);
+
+ private:
+  std::list<std::shared_ptr<Entry>> entries_;
+};
+
+}  // namespace tillerkv::client
