@@ -5,7 +5,6 @@ namespace {
 
 constexpr std::size_t kRecentVersionCount = 16;
 constexpr Duration kMaxResolutionDelay = 20ms;
-constexpr Duration kWatchTimeout = 100ms;
 
 // A commit error other than these says that the commit has not taken effect and never will.
 Outcome classify_commit_error(const Error& error) {
@@ -200,8 +199,8 @@ Future<Outcome> Recorder::commit_copy(Source source, CommitId id, const char* la
     co_return Outcome::abandoned;
   }
   const Transaction& handle = transaction.get_transaction();
-  // The commit waits for the read of this watch, and may time out before it is sent.
-  if (draw_one_in(8)) std::ignore = handle.watch(options_.key_prefix + "unused", {.timeout = kWatchTimeout});
+  // The commit waits for this read, and may time out before it is sent.
+  if (draw_one_in(8)) std::ignore = handle.get(options_.key_prefix + "unused");
   Result<Version> result =
       co_await handle.commit({.client_id = id.client_id, .sequence = id.sequence, .timeout = draw_commit_timeout()});
   if (!result && result.error().code == ErrorCode::unknown_outcome && draw_one_in(2)) {
