@@ -10,6 +10,10 @@ struct LeaderOptions {
   // Conflict history is kept for this much history time, within this much memory.
   Duration conflict_retention = 30s;
   std::size_t conflict_memory_bytes = std::size_t{1} << 30;
+  // The estimated CPU time after which a large request lets the lease thread do other work.
+  Duration conflict_step_duration = 500us;
+  // Fewer reads are always checked in one step.
+  std::size_t min_stepped_read_count = 33;
   std::size_t max_cached_clients = 4'000'000;
   // A node starts to follow just after a failover, when the table servers are busy with the backlog.
   Duration client_preload_delay = 500ms;

@@ -17,8 +17,9 @@ class ConflictIndex::Implementation {
   using Work = conflict::Work;
 
  public:
-  Implementation(Version floor, std::size_t max_memory_bytes, Executor executor)
-      : floor_(floor),
+  Implementation(Version floor, std::size_t max_memory_bytes, Executor executor, Work step_work)
+      : step_work_(step_work),
+        floor_(floor),
         max_memory_bytes_(max_memory_bytes),
         runs_(max_memory_bytes / kBudgetFractionDivisor, std::move(executor)) {}
 
@@ -36,13 +37,13 @@ class ConflictIndex::Implementation {
   }
 
   bool can_check_in_one_step(std::string_view reads, Version snapshot_version) {
-    const Work work_limit = work_ + conflict::kStepWork;
+    const Work work_limit = work_ + step_work_;
     search_reads(reads, snapshot_version, work_limit);
     return work_ < work_limit && backlog_.is_empty();
   }
 
   bool advance_check(const CheckPointer& check) {
-    for (const Work work_limit = work_ + conflict::kStepWork; work_ < work_limit && !check->is_complete();) {
+    for (const Work work_limit = work_ + step_work_; work_ < work_limit && !check->is_complete();) {
       if (check->has_history()) {
         check->search_history(cleared_ranges_, work_);
       } else if (!check->parse_read(work_)) {
@@ -58,7 +59,7 @@ class ConflictIndex::Implementation {
   }
 
   void add_writes(std::string_view mutations, Version version) {
-    const Work work_limit = work_ + conflict::kStepWork;
+    const Work work_limit = work_ + step_work_;
     const Work old_backlog_work = backlog_.get_work();
     visit_mutations(mutations, [&](const Mutation& mutation) {
       if (mutation.type == MutationType::clear_range && mutation.key >= mutation.operand) return;
@@ -68,7 +69,7 @@ class ConflictIndex::Implementation {
     if (old_backlog_work > 0) {
       // Small writes shorten the backlog. Large ones lengthen it, up to its limit.
       const Work added_work = backlog_.get_work() - old_backlog_work;
-      insert_backlog(std::max(std::min(2 * added_work, conflict::kStepWork), backlog_.get_work() - kMaxBacklogWork));
+      insert_backlog(std::max(std::min(2 * added_work, step_work_), backlog_.get_work() - kMaxBacklogWork));
     }
     prune_cleared_ranges();
     enforce_budget();
@@ -77,7 +78,7 @@ class ConflictIndex::Implementation {
   bool has_backlog() const { return !backlog_.is_empty(); }
 
   void advance_backlog() {
-    for (const Work work_limit = work_ + conflict::kStepWork; work_ < work_limit && has_backlog();) insert_backlog(1);
+    for (const Work work_limit = work_ + step_work_; work_ < work_limit && has_backlog();) insert_backlog(1);
     enforce_budget();
   }
 
@@ -96,7 +97,7 @@ class ConflictIndex::Implementation {
   // A clear_range adds at most two intervals.
   static constexpr int kPrunedIntervalsPerStep = 3;
   // More than the writes of any one valid request.
-  static constexpr Work kMaxBacklogWork = 200 * conflict::kStepWork;
+  static constexpr Work kMaxBacklogWork = 100'000'000;
 
   // Stops, with an incomplete answer, once work_ reaches `work_limit`.
   std::optional<Conflict> search_reads(std::string_view reads, Version snapshot_version, Work work_limit) {
@@ -218,6 +219,7 @@ class ConflictIndex::Implementation {
     }
   }
 
+  Work step_work_;
   Version floor_;
   std::size_t max_memory_bytes_;
   Version last_version_ = 0;
@@ -226,13 +228,13 @@ class ConflictIndex::Implementation {
   std::optional<conflict::Buffer> next_ring_buffer_;
   conflict::RunHistory runs_;
   conflict::ClearedRanges cleared_ranges_;
-  conflict::WriteBacklog backlog_;
+  conflict::WriteBacklog backlog_{step_work_ / 8};
   std::vector<std::weak_ptr<conflict::ReadCheck>> checks_;
   Work work_ = 0;
 };
 
-ConflictIndex::ConflictIndex(Version floor, std::size_t max_memory_bytes, Executor executor)
-    : implementation_(std::make_unique<Implementation>(floor, max_memory_bytes, std::move(executor))) {}
+ConflictIndex::ConflictIndex(Version floor, std::size_t max_memory_bytes, Executor executor, conflict::Work step_work)
+    : implementation_(std::make_unique<Implementation>(floor, max_memory_bytes, std::move(executor), step_work)) {}
 
 ConflictIndex::~ConflictIndex() = default;
 

@@ -13,7 +13,7 @@ namespace tillerkv {
 
 // Maps keys and ranges to the version of their last write. Answers are exact: no missed and no false conflict.
 // Not thread-safe. No call does work in proportion to the size of the whole index.
-// Large requests are divided into steps of about conflict::kStepWork; see journal/large-requests.md.
+// Large requests are divided into steps of about `step_work`; see journal/large-requests.md.
 class ConflictIndex {
  public:
   using Conflict = conflict::Conflict;
@@ -21,7 +21,8 @@ class ConflictIndex {
 
   // The index will hold every write after `floor`. It raises its floor to stay within `max_memory_bytes`.
   // It may use 136 KiB with any budget. `executor` sorts and merges old writes; no call waits for it.
-  ConflictIndex(Version floor, std::size_t max_memory_bytes, Executor executor = {});
+  ConflictIndex(Version floor, std::size_t max_memory_bytes, Executor executor = {},
+                conflict::Work step_work = conflict::kDefaultStepWork);
   ~ConflictIndex();
 
   // Returns one of the packed `reads` that was written after `snapshot_version`.

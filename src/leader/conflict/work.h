@@ -10,8 +10,7 @@ namespace tillerkv::conflict {
 // About one nanosecond.
 using Work = std::int64_t;
 
-// The work after which a call returns, so that its thread can serve others.
-inline constexpr Work kStepWork = 500'000;
+inline constexpr Work kDefaultStepWork = 500'000;
 
 inline Work estimate_comparison(const ReadRange& range) {
   return 10 + static_cast<Work>(range.begin.size() + range.end.size()) / 32;

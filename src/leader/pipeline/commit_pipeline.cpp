@@ -25,7 +25,7 @@ constexpr std::size_t kFullBatchFactor = 4;
 constexpr std::size_t kMaxRequestsPerBatch = 1024;
 constexpr std::size_t kMaxMembershipRequestCount = 64;
 // Nor does it bound the time of old snapshots and of cleared ranges.
-constexpr conflict::Work kMaxConflictWorkPerBatch = 4 * conflict::kStepWork;
+constexpr int kMaxConflictStepsPerBatch = 4;
 
 // Outside a session, a validation needs no client row, and so never waits behind commits.
 bool is_plain_validation(const RequestView& request) {
@@ -145,7 +145,8 @@ void CommitPipeline::form_batches() {
       execute_admin(pending.request, reply);
       replies.emplace_back(pending.origin, make_pending_reply(pending.request, reply));
     }
-    const conflict::Work work_limit = index.get_total_work() + kMaxConflictWorkPerBatch;
+    const conflict::Work work_limit =
+        index.get_total_work() + kMaxConflictStepsPerBatch * (options_.conflict_step_duration / 1ns);
     for (std::size_t count = 0;
          has_more && count < kMaxRequestsPerBatch && resolver_.get_batch_bytes() < options_.max_batch_bytes; ++count) {
       has_more = decide_next_request(replies);

@@ -3,7 +3,6 @@
 #include <xxhash.h>
 
 #include "protocol/operations.h"
-#include "protocol/validation.h"
 
 namespace tillerkv {
 namespace {
@@ -42,9 +41,12 @@ RequestView view_request(const proto::CommitRequest& request) {
   visit_mutations(view.mutations, [&](const Mutation& mutation) {
     view.has_versionstamp |= mutation.type == MutationType::set_versionstamped_key;
   });
-  std::size_t read_count = 0;
-  visit_read_ranges(view.reads, [&](const ReadRange&) { ++read_count; });
-  view.has_many_reads = read_count > kMaxUnsortedReadRangeCount;
+  std::string_view previous_begin;
+  bool is_sorted = true;
+  visit_read_ranges(view.reads, [&](const ReadRange& range) {
+    is_sorted = is_sorted && std::exchange(previous_begin, range.begin) <= range.begin;
+    view.sorted_read_count = is_sorted ? view.sorted_read_count + 1 : 0;
+  });
   return view;
 }
 

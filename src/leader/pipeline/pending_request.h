@@ -39,8 +39,8 @@ struct RequestView {
   // Derived from `mutations`.
   std::uint64_t mutation_hash = 0;
   bool has_versionstamp = false;
-  // More than kMaxUnsortedReadRangeCount, so they are sorted.
-  bool has_many_reads = false;
+  // The number of `reads` if they are ascending, as many of them must be; otherwise 0.
+  std::uint32_t sorted_read_count = 0;
 
   bool needs_conflict_version = false;
 };

@@ -3,17 +3,22 @@
 #include <algorithm>
 
 #include "common/test_hooks.h"
+#include "leader/leader_options.h"
+#include "protocol/validation.h"
 
 namespace tillerkv {
 namespace {
 
 // Several, so that one long check does not delay the short ones. Each adds a search to every write.
 constexpr std::size_t kMaxActiveCheckCount = 4;
+static_assert(LeaderOptions().min_stepped_read_count == kMaxUnsortedReadRangeCount + 1);
 
 }  // namespace
 
-ReadCheckQueue::ReadCheckQueue(EventLoop& loop, ConflictIndex& index, ReleaseHandler handle_release)
+ReadCheckQueue::ReadCheckQueue(EventLoop& loop, ConflictIndex& index, std::size_t min_read_count,
+                               ReleaseHandler handle_release)
     : index_(index),
+      min_read_count_(min_read_count),
       handle_release_(std::move(handle_release)),
       step_timer_(loop.create_timer([this] { run_step(); })) {}
 
@@ -29,7 +34,7 @@ void ReadCheckQueue::hold_request(PendingRequest&& pending) {
   if (const auto entry = groups_by_client_.find(request.client_id); entry != groups_by_client_.end()) {
     return entry->second->push_back(std::move(pending));
   }
-  const bool is_checked = request.has_many_reads && !pending.read_check;
+  const bool is_checked = has_many_reads(request) && !pending.read_check;
   if (is_checked) {
     count_probe("reads_checked_in_steps");
     pending.read_check = ConflictIndex::create_check(request.reads, request.snapshot_version);

@@ -19,7 +19,7 @@ class ReadCheckQueue {
   // Receives requests of one client ID, in their order. The first can now be checked at once.
   using ReleaseHandler = std::function<void(std::vector<PendingRequest>&)>;
 
-  ReadCheckQueue(EventLoop& loop, ConflictIndex& index, ReleaseHandler handle_release);
+  ReadCheckQueue(EventLoop& loop, ConflictIndex& index, std::size_t min_read_count, ReleaseHandler handle_release);
 
   bool holds_client(std::string_view client_id) const {
     return !groups_by_client_.empty() && groups_by_client_.contains(client_id);
@@ -27,17 +27,19 @@ class ReadCheckQueue {
   bool should_hold_request(const PendingRequest& pending) const {
     const RequestView& request = pending.request;
     return holds_client(request.client_id) || (!request.reads.empty() && index_.has_backlog()) ||
-           (request.has_many_reads && needs_check(pending));
+           (has_many_reads(request) && needs_check(pending));
   }
   void hold_request(PendingRequest&& pending);
 
  private:
   using Group = std::vector<PendingRequest>;
 
+  bool has_many_reads(const RequestView& request) const { return request.sorted_read_count >= min_read_count_; }
   bool needs_check(const PendingRequest& pending) const;
   void run_step();
 
   ConflictIndex& index_;
+  std::size_t min_read_count_;
   ReleaseHandler handle_release_;
   // The first request of each has a check. Only the first few are in progress.
   std::list<Group> checking_groups_;

@@ -59,7 +59,8 @@ std::string_view find_abort_reason(const RequestView& request, const ClientRecor
 }  // namespace
 
 Resolver::Resolver(const LeaderOptions& options, const RecordHeader& base, Executor executor)
-    : conflict_index_(base.last_version, options.conflict_memory_bytes, std::move(executor)),
+    : conflict_index_(base.last_version, options.conflict_memory_bytes, std::move(executor),
+                      options.conflict_step_duration / 1ns),
       client_cache_(options.max_cached_clients),
       timeline_(options.conflict_retention),
       last_replayed_(base),

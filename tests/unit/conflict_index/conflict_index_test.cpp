@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 #include <random>
+#include <set>
 #include <span>
 #include <string>
 #include <tuple>
@@ -196,6 +197,62 @@ TEST_P(RandomizedConflictIndexTest, AgreesWithOracle) {
   EXPECT_LT(conflict_count, scenario.transaction_count);
 }
 
+// Writes arrive before the check, between its steps and after it. Few of them conflict, so each one matters.
+TEST_P(RandomizedConflictIndexTest, StepwiseCheckAgreesWithOracle) {
+  SCOPED_TRACE(testing::Message() << "--gtest_random_seed=" << testing::UnitTest::GetInstance()->random_seed());
+  TestExecutor executor(std::get<ExecutorMode>(GetParam()));
+  Version version = 100;
+  ConflictIndex index(version, get_scenario().max_memory_bytes, executor.get_executor(), /*step_work=*/3000);
+  Oracle oracle;
+  const auto commit_mutations = [&](const std::string& mutations) {
+    index.add_writes(mutations, ++version);
+    oracle.add_writes(mutations, version);
+    advance_tasks(executor);
+  };
+  for (int round = 0; round < 60; ++round) {
+    std::set<std::pair<std::string, std::string>> ranges;
+    for (auto count = 1 + draw_integer(1 << draw_integer(11)); count > 0; --count) {
+      const std::string key = draw_key();
+      ranges.emplace(key, draw_integer(2) == 0 ? "" : draw_range_end(key));
+    }
+    std::string reads;
+    for (const auto& [begin, end] : ranges) append_read_range(reads, {begin, end});
+    const auto write_near_reads = [&] {
+      const auto& [begin, end] = *std::next(ranges.begin(), static_cast<int>(draw_integer(ranges.size())));
+      const std::string key = std::array{begin, end, begin + '\0', draw_key()}[draw_integer(4)];
+      commit_mutations(draw_integer(3) == 0 ? pack_mutation(MutationType::clear_range, key, draw_range_end(key))
+                                            : pack_mutation(MutationType::set, key));
+    };
+    const auto write_above_reads = [&](std::uint64_t count) {
+      std::string mutations;
+      while (count-- > 0)
+        mutations += pack_mutation(MutationType::set, fmt::format("{}{}", std::string(20, '\xff'), count));
+      index.add_writes(mutations, ++version);
+    };
+    write_near_reads();
+    const Version snapshot_version = version;
+    const std::uint64_t write_phase = draw_integer(4);
+    if (write_phase == 0) write_near_reads();
+    write_above_reads(draw_integer(1 << draw_integer(15)));
+    const auto check = ConflictIndex::create_check(reads, snapshot_version);
+    const std::uint64_t write_step = draw_integer(1 << draw_integer(8));
+    for (std::uint64_t step = 0; !index.advance_check(check); ++step) {
+      if (write_phase == 1 && step == write_step) write_near_reads();
+      if (step < 100) write_above_reads(draw_integer(30));
+    }
+    if (write_phase == 2) write_near_reads();
+
+    if (const auto conflict = index.find_conflict(reads, snapshot_version)) {
+      ASSERT_GT(conflict->version, snapshot_version);
+      ASSERT_TRUE(oracle.is_written(conflict->range, conflict->version, conflict->version)) << round;
+    } else if (snapshot_version >= index.get_floor()) {
+      visit_read_ranges(reads, [&](const ReadRange& range) {
+        ASSERT_FALSE(oracle.is_written(range, snapshot_version + 1, version)) << round;
+      });
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(
     Scenarios, RandomizedConflictIndexTest,
     testing::Combine(testing::Values(Scenario{"few_keys", kLargeBudget, 30'000, 3, 0, 10, 3, 5'000},
@@ -280,6 +337,38 @@ TEST(ConflictIndexTest, FindsClearedRangeThatCoversManyOthers) {
   EXPECT_TRUE(index.find_conflict(pack_read("inventory/2000/item"), version - 1));
   EXPECT_FALSE(index.find_conflict(pack_read("inventory/2999/item"), version - 1));
   EXPECT_TRUE(index.find_conflict(pack_read("inventory/2999/item"), version - 2));
+}
+
+TEST(ConflictIndexTest, DividesLargestRequestsIntoSteps) {
+  ConflictIndex index(1, kLargeBudget);
+  const auto get_key = [](std::size_t actor, std::string_view name) {
+    return fmt::format("game/prod/eu-west/actor/{:08}/{}", actor, name);
+  };
+  std::string mutations;
+  std::string reads;
+  for (std::size_t actor = 0; actor < kMaxMutationCount; ++actor) {
+    mutations += actor < kMaxClearRangeCount
+                     ? pack_mutation(MutationType::clear_range, get_key(actor, "x"), get_key(actor, "y"))
+                     : pack_mutation(MutationType::set, get_key(actor, "wallet"));
+    reads += pack_read(get_key(actor, "mail/"), get_key(actor, "mail0"));
+  }
+  conflict::Work previous_work = 0;
+  const auto expect_one_step = [&] {
+    ASSERT_LE(index.get_total_work() - previous_work, 2 * conflict::kDefaultStepWork);
+    previous_work = index.get_total_work();
+  };
+  index.add_writes(mutations, 2);
+  for (; index.has_backlog(); index.advance_backlog()) expect_one_step();
+  expect_one_step();
+  EXPECT_FALSE(index.can_check_in_one_step(reads, 1));
+  const auto check = ConflictIndex::create_check(reads, 1);
+  do {
+    expect_one_step();
+  } while (!index.advance_check(check));
+  EXPECT_FALSE(index.find_conflict(reads, 1));
+  expect_one_step();
+  index.add_writes(pack_mutation(MutationType::set, get_key(7, "mail/1")), 3);
+  EXPECT_EQ(index.find_conflict(reads, 1).value().range.begin, get_key(7, "mail/"));
 }
 
 TEST(ConflictIndexTest, KeepsMemoryFlatWhileFloorRisesAndExecutorIsStalled) {
