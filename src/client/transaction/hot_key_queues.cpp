@@ -1,5 +1,11 @@
 #include "client/transaction/hot_key_queues.h"
 
+#include <algorithm>
+#include <vector>
+
+#include "common/keys.h"
+#include "protocol/operations.h"
+
 namespace tillerkv::client {
 namespace {
 
@@ -7,6 +13,31 @@ namespace {
 constexpr Duration kMaxHeadDuration = 500ms;
 
 }  // namespace
+
+std::optional<std::string> find_queue_key(
+    std::string_view reads, std::string_view mutations,
+    const std::function<bool(std::string_view queue_key, std::string_view begin)>& is_selected) {
+  std::vector<ReadRange> candidates;
+  visit_read_ranges(reads, [&](const ReadRange& range) {
+    if (is_selected(range.begin, range.begin) || (!range.end.empty() && is_selected(range.end, range.begin))) {
+      candidates.push_back(range);
+    }
+  });
+  if (candidates.empty()) return std::nullopt;
+  std::vector<std::string_view> written_keys;
+  visit_mutations(mutations, [&](const Mutation& mutation) { written_keys.push_back(mutation.key); });
+  std::ranges::sort(written_keys);
+  for (const auto& [begin, read_end] : candidates) {
+    const std::string successor = get_successor_key(begin);
+    const std::string_view end = read_end.empty() ? successor : read_end;
+    const auto key = std::ranges::lower_bound(written_keys, begin);
+    if (key == written_keys.end() || *key >= end) continue;
+    // The range of a reverse scan with a limit begins at the last row that it returned.
+    const std::string_view queue_key = *key == begin && end != successor ? end : begin;
+    if (is_selected(queue_key, begin)) return std::string(queue_key);
+  }
+  return std::nullopt;
+}
 
 bool HotKeyQueues::has_ticket(const Ticket& ticket) const {
   const auto queue = queues_.find(ticket.key);

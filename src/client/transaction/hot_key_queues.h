@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -8,8 +10,14 @@
 
 namespace tillerkv::client {
 
-// Serializes, in arrival order, this client's runs that read and write one contended key. At most one of any such
-// concurrent attempts can commit, so this costs no throughput. It affects only fairness, never correctness.
+// Finds one of the packed `reads` that the packed `mutations` write to, and that `is_selected` accepts. Returns the key
+// of its queue: the key itself, or the bound at which a scan started, because the other moves as rows are removed.
+std::optional<std::string> find_queue_key(
+    std::string_view reads, std::string_view mutations,
+    const std::function<bool(std::string_view queue_key, std::string_view begin)>& is_selected);
+
+// Serializes, in arrival order, this client's runs that read and write one contended key or range. At most one of any
+// such concurrent attempts can commit, so this costs no throughput. It affects only fairness, never correctness.
 class HotKeyQueues {
  public:
   // A position in the queue of `key`.

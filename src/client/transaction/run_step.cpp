@@ -1,7 +1,5 @@
 #include "client/transaction/run_step.h"
 
-#include <set>
-
 #include "common/keys.h"
 #include "common/test_hooks.h"
 
@@ -65,20 +63,6 @@ void RunStep::release_turn(const std::shared_ptr<ClientCore>& core, const RunPro
   });
 }
 
-template <typename Predicate>
-std::optional<std::string> RunStep::find_modified_key(Predicate predicate) const {
-  std::set<std::string_view> read_keys;
-  visit_read_ranges(attempt_->read_ranges_.get_packed(), [&](const ReadRange& range) {
-    if (range.end.empty() && predicate(range.begin)) read_keys.insert(range.begin);
-  });
-  std::optional<std::string> key;
-  if (read_keys.empty()) return key;
-  visit_mutations(attempt_->mutations_, [&](const Mutation& mutation) {
-    if (!key && read_keys.contains(mutation.key)) key = mutation.key;
-  });
-  return key;
-}
-
 void RunStep::submit_attempt(bool has_function_failed) {
   TransactionState& attempt = *attempt_;
   ClientCore& core = attempt.get_core();
@@ -98,7 +82,8 @@ void RunStep::submit_attempt(bool has_function_failed) {
 
   HotKeyQueues& hot_keys = core.get_hot_keys();
   if (!hot_keys.is_empty() && !attempt.run_->is_reserved && !hot_keys.has_ticket(attempt.run_->ticket)) {
-    if (const auto key = find_modified_key([&](std::string_view read_key) { return hot_keys.has_queue(read_key); })) {
+    const auto has_queue = [&](std::string_view key, std::string_view /*begin*/) { return hot_keys.has_queue(key); };
+    if (const auto key = find_queue_key(attempt.read_ranges_.get_packed(), attempt.mutations_, has_queue)) {
       count_probe("client_defers_to_hot_key_queue");
       Error error =
           format_error(ErrorCode::timeout,
@@ -151,7 +136,9 @@ void RunStep::handle_failure(const Error& error) {
   if (run.is_reserved) return schedule_attempt(error, Duration::zero(), std::nullopt);
   std::optional<std::string> hot_key;
   if (run.rejection_count > 1 && !core.get_hot_keys().has_ticket(run.ticket)) {
-    hot_key = find_modified_key([&](std::string_view key) { return key == error.conflict_begin; });
+    hot_key =
+        find_queue_key(attempt_->read_ranges_.get_packed(), attempt_->mutations_,
+                       [&](std::string_view /*key*/, std::string_view begin) { return begin == error.conflict_begin; });
   }
   schedule_attempt(error, draw_conflict_backoff(core.get_loop(), run.rejection_count), hot_key);
 }

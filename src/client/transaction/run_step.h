@@ -31,10 +31,6 @@ class RunStep {
   void begin_attempt(Version confirmed_version);
   void finish_run(Result<std::optional<Transaction>>&& result);
 
-  // Returns the first key that the attempt both read and wrote, and that satisfies `predicate`.
-  template <typename Predicate>
-  std::optional<std::string> find_modified_key(Predicate predicate) const;
-
   std::shared_ptr<TransactionState> attempt_;
   StepPromise promise_;
 };

@@ -73,13 +73,15 @@ Future<int> repeat_purchases(Database database, bool is_reverse, const bool& is_
   co_return commit_count;
 }
 
-// The parameter is whether the buyers scan in reverse.
-class HotRangeTest : public Scenario, public testing::WithParamInterface<bool> {};
+// The parameters are whether the buyers scan in reverse, and their number in each process.
+class HotRangeTest : public Scenario, public testing::WithParamInterface<std::tuple<bool, int>> {};
 
-INSTANTIATE_TEST_SUITE_P(Directions, HotRangeTest, testing::Bool());
+// With 40, there are more buyers than reservations can hold.
+INSTANTIATE_TEST_SUITE_P(Buyers, HotRangeTest, testing::Combine(testing::Bool(), testing::Values(1, 10, 40)));
 
 TEST_P(HotRangeTest, BuyersOfFirstRowGetEqualShares) {
-  constexpr int kRowCount = 4000;
+  constexpr int kRowCount = 8000;
+  const auto [is_reverse, buyer_count] = GetParam();
   start_cluster(get_default_options(), /*has_workload=*/false);
   const Database database = connect_client(get_follower());
   const Transaction stock = database.begin();
@@ -90,7 +92,8 @@ TEST_P(HotRangeTest, BuyersOfFirstRowGetEqualShares) {
   std::vector<Future<int>> buyers;
   for (int process = 0; process < 8; ++process) {
     const Database client = connect_client(process % 3 == 2 ? get_leader() : get_follower(process % 3));
-    for (int count = 0; count < 10; ++count) buyers.push_back(repeat_purchases(client, GetParam(), is_stopped));
+    for (int count = 0; count < buyer_count; ++count)
+      buyers.push_back(repeat_purchases(client, is_reverse, is_stopped));
   }
   run_for(2500ms);
   is_stopped = true;
