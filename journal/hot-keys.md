@@ -49,6 +49,31 @@ includes every write that was decided before the reservation. The next request w
 Fairness costs throughput on the hot key: the slow process holds it for a quarter of the time, and 4 equal processes lose
 15%.
 
+## The first row of a range
+
+80 buyers in 8 processes each ran `get_range(limit=1)` and cleared that row. Neither mechanism applied. The client's queues knew only
+point reads. The leader reserved the conflicting range, which ends at the row that the winner had just removed, so it never contained
+the next write.
+
+| Option | Assessment |
+| --- | --- |
+| Reserve the whole requested range | Needs a second list in the request, and delays the producers that append to a queue |
+| Hold a commit that scans through a reserved range and writes to what it scanned | Chosen. Works in both directions; appends and mere readers pass |
+| Also queue a client's runs by the bound at which their scan starts | Chosen. Keeps the waiting commits below 256 |
+
+Python threads, 8 s, a timeout of 5 s, one run each at a load average of 35 to 80:
+
+| Buyers | Design | Commits/s | Commits per buyer | Errors |
+| --- | --- | --- | --- | --- |
+| 80 | Before | 269 to 277 (two runs) | 1 to 111 | 49 to 53 |
+| 80 | Leader's rule | 306 | 30 to 32 | 0 |
+| 80 | Both | 277 | 27 to 30 | 0 |
+| 320 | Before | 184 | 1 to 53 | 168 |
+| 320 | Leader's rule | 196 | 0 to 21 | 177 |
+| 320 | Both | 248 | 6 to 7 | 0 |
+
+The leader compares only the first 256 writes and reads of a commit with the reservations, which bounds the cost of a large one.
+
 ## Limits
 
 A function that takes more than 400 ms, more than 256 waiting writers, more than four contended ranges, and

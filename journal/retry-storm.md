@@ -97,3 +97,38 @@ and 1.00 copies. The share therefore depends on the machine, and 90% is not reac
 At cd11b73, twice the peak for 60 s gave 126,700 commits/s, between peaks of 142,600 before it and 130,900 after it: 89% and 97%. That was
 one run, not verified. The peak falls as the data grows, so the earlier shares, all against the preceding peak, probably overstated the loss.
 The generator shares the machine and queues millions of arrivals; its part in the rest was not isolated.
+
+## Short timeouts
+
+All runs above used timeouts of many seconds. With 1 s, goodput under overload fell to nearly zero, and stayed there.
+
+The first guess was the queue of waiting transactions: first in, first out, it starts the ones that are about to expire. That is the
+smallest of three causes. The status showed 65,000 requests in the leader's queue, four times the credits: a commit that expired at its
+node returned its credit, although the leader still had it. And the credits themselves were more than a second of work.
+
+| Change | Goodput without it: blind writes; one read and one write |
+| --- | --- |
+| A node predicts the duration of its backlog. It starts a transaction if that is a quarter of the timeout, and sends a commit if it is half of the remaining time | 0; 0 |
+| A transaction that has waited for a quarter of its timeout yields to newer ones | 1,955; 1,574 |
+| An expired commit keeps its credit until the leader answers, or for 10 s | 1,955; 2,269 |
+
+These are commits/s in `overload_test`, in simulated time, with 6,000/s offered and a peak of 2,210. With all three it is 1,955 and 2,269.
+The last change gains nothing in a steady overload, where the prediction prevents expiry. It
+bounds the leader's queue in a stall, which no prediction foresees.
+
+The prediction is Little's law on the node's own commits: mean latency divided by the mean number in flight. It needs no setting and no
+clock shared with the leader. It is too high on an idle cluster, so a request that fails it waits, and is not refused at once: a burst corrects the
+prediction within a few round trips. 256 requests are always allowed, so that commits held by a reservation do not block the others.
+
+Not built: dropping expired requests in the leader, which leaves those that are about to expire; last in, first out, which starves
+some callers of a closed loop; and refusing stale transactions early, because the client resends them and each refusal costs as much CPU as a read.
+
+On real processes, all six servers shared one core of a machine with a load average of 80 to 95. Three alternating runs of 12 s, second half:
+
+| Offered; timeout | Before | After |
+| --- | --- | --- |
+| 60,000/s; 1 s | 1,543; 540; 887 | 22,623; 21,467; 22,699 |
+| 30,000/s; 30 s, as the peak | | 26,855; 25,823; 24,824 |
+
+That is 83 to 91% of the peak; the same core also receives and refuses the excess. One run with 200 ms gave 18,122/s at 50,000/s
+offered. One with 30 s gave only 16,161/s: the queue of 65,536 is then full, and each excess transaction is refused every 50 ms for 30 s.

@@ -56,6 +56,33 @@ TEST_P(OverloadTest, ShortTimeoutsKeepGoodput) {
   EXPECT_GE(measure_goodput(database, 1s), 0.8 * peak_goodput);
 }
 
+using CreditTest = Scenario;
+
+TEST_F(CreditTest, ExpiredCommitKeepsItsCreditUntilLeaderAnswers) {
+  constexpr int kCreditCount = 10;
+  ClusterOptions options = get_default_options();
+  options.node.leader.total_credit_count = std::size_t{kCreditCount} * options.node_count;
+  start_cluster(options, /*has_workload=*/false);
+  const Machine& node = get_follower();
+  const auto get_counter_value = [&](const std::string& name) { return get_node_status(node).counters().at(name); };
+  const std::uint64_t initial_send_count = get_counter_value("commit_sends_total");
+  intercept_frames(FrameAction::hold, [](const SimulatedFrame& frame) {
+    return frame.service == Service::peer && frame.get_type() == proto::Message::kCommitReply;
+  });
+  for (int index = 0; index < 3 * kCreditCount; ++index, run_for(5ms)) {
+    proto::Message message;
+    message.mutable_commit_request()->set_client_id(fmt::format("client-{}", index));
+    message.mutable_commit_request()->set_sequence(1);
+    message.mutable_commit_request()->set_timeout_ms(1);
+    std::ignore = send_request(node, std::move(message));
+  }
+  EXPECT_EQ(get_counter_value("commit_sends_total") - initial_send_count, kCreditCount);
+
+  release_frames();
+  run_for(100ms);
+  EXPECT_EQ(get_counter_value("held_commits"), 0);
+}
+
 Future<bool> take_row(Transaction transaction, bool is_reverse) {
   const auto rows = co_await transaction.get_range("item/", "item0", 1, is_reverse);
   if (!rows) co_return std::unexpected(rows.error());
