@@ -162,6 +162,7 @@ Result<void> validate_client_id(std::string_view client_id) {
 Result<void> validate_transaction_size(const TransactionSize& size) {
   RETURN_IF_ERROR(validate_size("transaction", size.byte_count, kMaxTransactionBytes));
   RETURN_IF_ERROR(validate_count("clear_range", size.clear_range_count, kMaxClearRangeCount));
+  RETURN_IF_ERROR(validate_count("add", size.add_count, kMaxAddCount));
   RETURN_IF_ERROR(validate_count("write", size.mutation_count, kMaxMutationCount));
   return validate_count("read range", size.read_range_count, kMaxReadRangeCount);
 }

@@ -28,6 +28,7 @@ struct TransactionSize {
     byte_count += std::max<std::size_t>(1, mutation.key.size() + mutation.operand.size());
     ++mutation_count;
     clear_range_count += mutation.type == MutationType::clear_range;
+    add_count += mutation.type == MutationType::add;
   }
   void add_read_range(const ReadRange& range) {
     byte_count += std::max<std::size_t>(1, range.begin.size() + range.end.size());
@@ -35,12 +36,14 @@ struct TransactionSize {
   }
   TransactionSize operator+(const TransactionSize& other) const {
     return {byte_count + other.byte_count, mutation_count + other.mutation_count,
-            clear_range_count + other.clear_range_count, read_range_count + other.read_range_count};
+            clear_range_count + other.clear_range_count, add_count + other.add_count,
+            read_range_count + other.read_range_count};
   }
 
   std::size_t byte_count = 0;
   std::size_t mutation_count = 0;
   std::size_t clear_range_count = 0;
+  std::size_t add_count = 0;
   std::size_t read_range_count = 0;
 };
 

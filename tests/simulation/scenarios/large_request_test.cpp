@@ -89,6 +89,8 @@ TEST_F(LargeRequestTest, NodeRefusesRequestBeyondCountLimit) {
   EXPECT_THAT(
       send_invalid_commit("", repeat_mutation({MutationType::clear_range, "a", "b"}, kMaxClearRangeCount + 1)).message,
       HasSubstr("clear_range count 10001"));
+  EXPECT_THAT(send_invalid_commit("", repeat_mutation({MutationType::add, "a", "12345678"}, kMaxAddCount + 1)).message,
+              HasSubstr("add count 10001"));
   EXPECT_THAT(send_invalid_commit(repeat_read(kMaxReadRangeCount + 1), "").message,
               HasSubstr("read range count 500001"));
   EXPECT_EQ(send_invalid_commit(repeat_read(kMaxUnsortedReadRangeCount + 1), "").code, ErrorCode::protocol_error);
