@@ -105,6 +105,9 @@ std::string format_shard_metrics(const proto::ShardStatus& status) {
   writer.add_value("shard_missing", "Assigned shards that are not yet completely copied.", missing_count);
   writer.add_value("shard_copied_bytes_total", "Bytes copied from other replicas.", status.copied_bytes());
   writer.add_value("shard_disk_bytes", "Size of the row store.", status.disk_bytes());
+  writer.add_value("shard_pinned_bytes", "Disk space that only open snapshots retain.", status.pinned_bytes());
+  writer.add_value("shard_max_pinned_bytes", "Above this, the oldest snapshots fail.", status.max_pinned_bytes());
+  writer.add_value("shard_revoked_pins_total", "Open snapshots whose pin was revoked.", status.revoked_pin_count());
   return writer.get_text();
 }
 

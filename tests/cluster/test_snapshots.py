@@ -61,6 +61,8 @@ def test_snapshot_outlasts_retention(short_cluster):
     with pytest.raises(tillerkv.TransactionTooOldError):
         cluster.database.snapshot(version=closed_version).get(b"item/00000")
     check_snapshots(snapshots)
+    expected_versions = [snapshot.version for snapshot, _ in snapshots]
+    wait_until(lambda: [pin["pinned_version"] for pin in cluster.get_status()["pins"]] == expected_versions, "pins")
 
 
 def test_snapshots_survive_replacement_of_every_disk(short_cluster):

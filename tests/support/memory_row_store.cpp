@@ -124,7 +124,8 @@ class MemoryRowStore final : public RowStore {
 
   RowStoreStatistics get_statistics() override {
     const std::lock_guard lock(mutex_);
-    return {.needs_erased_space = durable_state_.has_erased_rows && durable_state_.is_disk_nearly_full};
+    return {.needs_erased_space = durable_state_.has_erased_rows && durable_state_.is_disk_nearly_full,
+            .pins = options_.get_pin_usage ? options_.get_pin_usage() : PinUsage{}};
   }
 
  private:

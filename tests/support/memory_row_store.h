@@ -27,6 +27,7 @@ enum class RowStoreOperation { open, write, flush, raise_horizon, read };
 struct MemoryRowStoreOptions {
   // Called before each operation. An error is returned to the caller, and the operation has no effect.
   std::function<Result<void>(RowStoreOperation)> inject_error;
+  std::function<PinUsage()> get_pin_usage;  // Optional.
   // Small values make partial replies frequent.
   std::size_t reply_bytes = kReadReplyBytes;
   std::size_t max_scanned_keys = 10'000;  // Per range, tombstones included; at least 1.

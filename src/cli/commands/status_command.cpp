@@ -71,7 +71,28 @@ Json describe_table(const std::string& name, const TableState& table, const prot
          {"copying_shard_count", std::ranges::count(table.shard->shards(), 0U, &proto::ShardReport::readable_from)},
          {"copied_bytes", table.shard->copied_bytes()},
          {"disk_bytes", table.shard->disk_bytes()},
-         {"free_disk_bytes", table.shard->free_disk_bytes()}});
+         {"free_disk_bytes", table.shard->free_disk_bytes()},
+         {"pinned_bytes", table.shard->pinned_bytes()},
+         {"max_pinned_bytes", table.shard->max_pinned_bytes()},
+         {"revoked_pin_count", table.shard->revoked_pin_count()}});
+  }
+  return json;
+}
+
+// Lists the open snapshots, oldest first.
+Json describe_pins(const ClusterState& state) {
+  std::map<Version, proto::PinReport> pins;
+  for (const auto& [name, table] : state.tables) {
+    if (!table.shard) continue;
+    for (const proto::PinReport& pin : table.shard->pins()) {
+      if (proto::PinReport& known = pins[pin.version()]; pin.age_ms() >= known.age_ms()) known = pin;
+    }
+  }
+  Json json = Json::array();
+  for (const auto& [version, pin] : pins) {
+    json.push_back({{"pinned_version", version},
+                    {"age_seconds", pin.age_ms() / 1000},
+                    {"node_address", encode_text(pin.node_address())}});
   }
   return json;
 }
@@ -92,7 +113,8 @@ Json describe_cluster(const ClusterState& state, bool shows_hot_keys) {
               {"shard_replicas", are_replicas_known ? Json(tolerance.shard_replica_count) : Json()}}},
             {"problems", Json::array()},
             {"nodes", Json::array()},
-            {"tables", Json::array()}};
+            {"tables", Json::array()},
+            {"pins", describe_pins(state)}};
   for (const Problem& problem : problems) json["problems"].push_back(problem.description);
   Version version = 0;
   for (const auto& [address, node] : state.nodes) {
@@ -159,6 +181,11 @@ std::string format_status(const Json& status) {
   text += format_columns(status["nodes"], {"address", "role", "epoch", "committed_version"});
   text += format_columns(status["tables"], {"name", "address", "state", "log_role", "last_index", "applied_version",
                                             "shard_count", "copying_shard_count", "copied_bytes", "disk_bytes"});
+  if (!status["pins"].empty()) {
+    text += "\n\nopen snapshots and backups, and the disk space that their pins retain:";
+    text += format_columns(status["pins"], {"pinned_version", "age_seconds", "node_address"});
+    text += format_columns(status["tables"], {"name", "pinned_bytes", "max_pinned_bytes", "revoked_pin_count"});
+  }
   text += format_columns(status.value("hot_keys", Json::array()), {"conflict_count", "begin", "end"});
   if (!status["problems"].empty()) text += "\n\nproblems:";
   for (const Json& problem : status["problems"]) text += "\n- " + format_cell(problem);

@@ -10,6 +10,10 @@ namespace {
 
 // Counted for a seek, in units of one examined key.
 constexpr std::int64_t kSeekCost = 16;
+// Every layer is consulted for each key, and this many cost as much as examining one key.
+constexpr std::int64_t kLayersPerKeyCost = 8;
+// The first seeks in further layers are not counted: they could take the whole budget of every request.
+constexpr std::size_t kMaxCountedLayerCount = 256;
 
 class LayerMerger {
  public:
@@ -61,6 +65,7 @@ class LayerMerger {
     for (const RowLayer* layer : layers_) {
       cursors_.push_back(layer->create_cursor(scan_));
       RETURN_IF_ERROR(seek_cursor(*cursors_.back(), scan_.is_reverse ? scan_.end : scan_.begin));
+      if (cursors_.size() > kMaxCountedLayerCount) budget_.key_count += kSeekCost;
     }
     for (bool is_first_key = true; select_next_key(); is_first_key = false) {
       if (is_suspended_ || (budget_.is_exhausted() && !is_first_key)) {
@@ -82,6 +87,7 @@ class LayerMerger {
         RETURN_IF_ERROR(cursor->advance_key());
         budget_.key_count -= 1 + static_cast<std::int64_t>(cursor->get_position().skipped_count);
       }
+      budget_.key_count -= std::ssize(layers_) / kLayersPerKeyCost;
       if (*value) last_row_key_.swap(key_);
       has_row_ |= value->has_value();
     }

@@ -38,6 +38,10 @@ constexpr Duration kBufferRetention = 200ms;
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kMinFullDiskPollInterval = 10ms;
 constexpr Duration kCompactionPollInterval = 10ms;
+// Most reads of a replaced state end within this time, so its files and its snapshot are released at once.
+constexpr Duration kRetiredReadTimeout = 2ms;
+// A key may have to be sought in any number of history files. After this long, a reply omits the remaining keys.
+constexpr Duration kMaxHistoryReadDuration = 20ms;
 
 class RocksRowStore final : public RowStore {
  public:
@@ -121,6 +125,11 @@ class RocksRowStore final : public RowStore {
     return has_failed_ ? result_ : Result<void>();
   }
 
+  void set_retained_versions(RetainedVersions versions) override {
+    const std::lock_guard lock(mutex_);
+    retained_versions_ = std::move(versions);
+  }
+
   Version get_horizon() const override { return horizon_; }
 
   Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) override {
@@ -160,7 +169,8 @@ class RocksRowStore final : public RowStore {
             .is_write_stalled = is_write_stalled_,
             .is_preloading_cache = is_preloading_cache_,
             .is_out_of_space = is_out_of_space_,
-            .needs_erased_space = is_nearly_full && directory_.has_erased_database()};
+            .needs_erased_space = is_nearly_full && directory_.has_erased_database(),
+            .pins = get_pin_usage()};
   }
 
   void release_erased_rows() override { are_erased_rows_released_ = true; }
@@ -215,6 +225,16 @@ class RocksRowStore final : public RowStore {
     return budget.empty_range ? add_empty_range(*budget.empty_range, budget.is_empty_range_reverse) : Result<void>();
   }
 
+  PinUsage get_pin_usage() const {
+    const std::lock_guard lock(mutex_);
+    return history_usage_.pins;
+  }
+
+  RetainedVersions get_retained_versions(Version horizon) const {
+    const std::lock_guard lock(mutex_);
+    return {std::max(horizon, retained_versions_.retention_version), retained_versions_.pinned_versions};
+  }
+
   bool is_flush_behind() const {
     const std::lock_guard lock(mutex_);
     return sealed_buffers_.size() >= kMaxSealedBufferCount;
@@ -257,6 +277,8 @@ class RocksRowStore final : public RowStore {
   Result<void> read_keys(const ReadView& view, std::string_view packed_keys, Version version, std::string& values) {
     absl::InlinedVector<HashedKey, kPrefetchBatchSize> keys;
     RowSegment segment;
+    const bool is_old = version < view.flushed->version;
+    const Instant deadline = is_old ? std::chrono::steady_clock::now() + kMaxHistoryReadDuration : Instant::max();
     for (ByteReader reader(packed_keys); !reader.is_at_end(); keys.clear()) {
       while (!reader.is_at_end() && keys.size() < kPrefetchBatchSize) {
         const HashedKey& key = keys.emplace_back(reader.read_string());
@@ -268,6 +290,7 @@ class RocksRowStore final : public RowStore {
       if (keys.size() >= kMinCachePrefetchCount) database_.get_cache().prefetch_segments(keys);
       for (const HashedKey& key : keys) {
         if (values.size() > kReadReplyBytes) return {};
+        if (is_old && !values.empty() && std::chrono::steady_clock::now() > deadline) return {};
         RETURN_IF_ERROR(append_value(view, key, version, segment, values));
       }
     }
@@ -399,7 +422,7 @@ class RocksRowStore final : public RowStore {
 
   // Needs no free space.
   Result<void> maintain_files() {
-    RETURN_IF_ERROR(delete_obsolete_history());
+    RETURN_IF_ERROR(maintain_history());
     if (are_erased_rows_released_.exchange(false)) RETURN_IF_ERROR(directory_.delete_erased_database());
     damage_detector_.recheck_read_damage([&](const proto::ReadRequest& request) {
       proto::ReadReply reply;
@@ -443,13 +466,14 @@ class RocksRowStore final : public RowStore {
 
   Result<void> run_background_step() {
     preload_cache();
-    RETURN_IF_ERROR(database_.advance_compaction(*get_view()->flushed));
+    RETURN_IF_ERROR(database_.advance_compaction(history_usage_, retired_states_));
     maintain_reserve();
     const auto sealed = wait_for_sealed_buffer();
     if (!sealed) return {};
     const auto start_time = std::chrono::steady_clock::now();
     const auto retention_deadline = start_time + kBufferRetention;
-    auto state = database_.flush_buffer(*get_view()->flushed, *sealed->buffer, sealed->metadata, horizon_);
+    const Version retention_version = get_retained_versions(horizon_).retention_version;
+    auto state = database_.flush_buffer(*get_view()->flushed, *sealed->buffer, sealed->metadata, retention_version);
     if (!state) flush_retry_time_ = start_time + kFlushRetryFactor * (std::chrono::steady_clock::now() - start_time);
     RETURN_IF_ERROR(state);
     full_disk_poll_interval_ = kMinFullDiskPollInterval;
@@ -460,7 +484,7 @@ class RocksRowStore final : public RowStore {
       state_changed_.notify_all();
       state_changed_.wait_until(lock, retention_deadline, [&] { return is_closing_ || sealed_buffers_.size() > 1; });
     }
-    publish_state(std::move(*state), /*has_flushed_buffer=*/true);
+    publish_state(std::move(*state), /*has_flushed_buffer=*/true, /*obsolete_files=*/{});
     const std::lock_guard lock(mutex_);
     sealed_buffers_.pop_front();
     state_changed_.notify_all();
@@ -481,13 +505,22 @@ class RocksRowStore final : public RowStore {
     return std::nullopt;
   }
 
-  Result<void> delete_obsolete_history() {
+  // Deletes the obsolete files, and measures the others.
+  Result<void> maintain_history() {
+    const Version horizon = horizon_;
+    const RetainedVersions retained = get_retained_versions(horizon);
     FlushedState state = *get_view()->flushed;
-    const RowHistory::Files files = state.history.extract_obsolete_files(horizon_, state.version);
+    RowHistory::Files files = state.history.extract_obsolete_files(horizon, retained, state.version);
     collection_horizon_ = state.history.get_next_collection_horizon(state.version);
-    if (files.empty()) return {};
-    publish_state(std::move(state), /*has_flushed_buffer=*/false);
-    return RowHistory::delete_files(files);
+    if (!files.empty()) publish_state(state, /*has_flushed_buffer=*/false, std::move(files));
+    RETURN_IF_ERROR(retired_states_.release_states());
+    HistoryUsage usage = database_.measure_history(state, retained.retention_version);
+    // A revocation is final, so it takes two measurements: one failed system call can distort either.
+    const Version previous_min_version = std::exchange(measured_min_version_, usage.pins.min_version);
+    usage.pins.min_version = std::min(usage.pins.min_version, previous_min_version);
+    const std::lock_guard lock(mutex_);
+    history_usage_ = usage;
+    return {};
   }
 
   // Returns when a buffer needs a flush.
@@ -500,15 +533,14 @@ class RocksRowStore final : public RowStore {
     is_preloading_cache_ = !preloader_->is_finished();
   }
 
-  // Returns after the last read of the previous state, so that its files and its snapshot are unused, and so that no
-  // read pays for freeing them.
-  void publish_state(FlushedState state, bool has_flushed_buffer) {
+  void publish_state(FlushedState state, bool has_flushed_buffer, RowHistory::Files obsolete_files) {
     std::shared_ptr<const FlushedState> replaced = std::make_shared<FlushedState>(std::move(state));
     modify_view([&](ReadView& view) {
       view.flushed.swap(replaced);
       if (has_flushed_buffer) view.buffers.pop_back();
     });
-    while (replaced.use_count() > 1) std::this_thread::sleep_for(200us);
+    retired_states_.add_state(std::move(replaced), std::move(obsolete_files));
+    retired_states_.wait_for_reads(kRetiredReadTimeout);
   }
 
   const std::size_t write_buffer_bytes_;
@@ -521,7 +553,9 @@ class RocksRowStore final : public RowStore {
   std::optional<CachePreloader> preloader_;
   std::chrono::steady_clock::time_point flush_retry_time_;
   Duration full_disk_poll_interval_ = kMinFullDiskPollInterval;
-  bool is_reserve_in_use_ = false;  // Until the flushes and merges that follow its release have ended.
+  bool is_reserve_in_use_ = false;    // Until the flushes and merges that follow its release have ended.
+  RetiredStates retired_states_;      // Likewise.
+  Version measured_min_version_ = 0;  // Likewise.
   EmptyRanges empty_ranges_;
   std::atomic<bool> is_closing_ = false;
   std::atomic<bool> has_failed_ = false;
@@ -551,6 +585,8 @@ class RocksRowStore final : public RowStore {
   std::uint64_t durable_count_ = 0;
   std::string durable_metadata_;
   Result<void> result_;
+  RetainedVersions retained_versions_;
+  HistoryUsage history_usage_;  // Only the background thread writes it.
 
   alignas(64) mutable AdaptiveMutex view_mutex_;
   std::shared_ptr<const ReadView> view_;

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "client.pb.h"
 #include "common/keys.h"
@@ -21,6 +22,21 @@ struct VersionedMutations {
   std::string_view mutations;  // Packed; without set_versionstamped_key.
 };
 
+// The versions at or above the horizon at which reads are expected.
+struct RetainedVersions {
+  // All from this one on. Only pins keep the horizon below it.
+  Version retention_version = 0;
+  std::vector<Version> pinned_versions;  // Ascending.
+};
+
+// The disk space of the history below RetainedVersions::retention_version.
+struct PinUsage {
+  std::uint64_t bytes = 0;
+  std::uint64_t max_bytes = 0;
+  // The horizon at which that history is within its limits; 0 if it is already.
+  Version min_version = 0;
+};
+
 struct RowStoreStatistics {
   std::uint64_t disk_bytes = 0;
   std::uint64_t free_disk_bytes = 0;  // On the file system of the rows; 0 if unknown.
@@ -30,6 +46,7 @@ struct RowStoreStatistics {
   bool is_preloading_cache = false;  // Reads cost several times as much until the preload ends.
   bool is_out_of_space = false;      // flush_writes would fail without waiting.
   bool needs_erased_space = false;   // The disk is nearly full, and release_erased_rows would free space.
+  PinUsage pins;
 };
 
 // Multi-version rows of one table server. All calls may block.
@@ -54,6 +71,8 @@ class RowStore {
 
   // Allows versions below `horizon` to be discarded. A lower value than before is ignored.
   virtual Result<void> raise_horizon(Version horizon) = 0;
+  // Keeps reads at `versions` fast, and determines PinUsage. It does not affect what is readable.
+  virtual void set_retained_versions(RetainedVersions /*versions*/) {}
   // Never decreases while the store is open. After a restart it is at least as high as any discarded version needs.
   virtual Version get_horizon() const = 0;
 

@@ -227,11 +227,27 @@ void LogApplier::advance_horizon(const ShardPosition& durable_position) {
   if (now - start_time_ < std::min(kPinCollectionDuration, options_.pin_duration / 2)) return;
   if (now - horizon_time_ < options_.version_retention / kHorizonStepsPerRetention) return;
   horizon_time_ = now;
+  revoke_excess_pins(retention_version, now);
   const std::vector<Version> pins = state_.pins.prune_pins(state_.horizon, now);
+  store_->set_retained_versions({retention_version, pins});
   const Version horizon =
       copier_.limit_horizon(pins.empty() ? retention_version : std::min(retention_version, pins.front()));
   if (const Result<void> result = writer_->raise_horizon(horizon, durable_position); !result) {
     record_error(result.error());
+  }
+}
+
+void LogApplier::revoke_excess_pins(Version retention_version, Instant now) {
+  const PinUsage usage = state_.statistics.get_value().pins;
+  if (usage.min_version == 0) return;
+  const std::string reason =
+      usage.bytes > usage.max_bytes
+          ? fmt::format("its history took {} bytes, and the free disk space allows {}", usage.bytes, usage.max_bytes)
+          : "its history spanned too many flushes";
+  const Version version = std::min(usage.min_version, retention_version);
+  if (const std::size_t count = state_.pins.revoke_pins(version, reason, now); count > 0) {
+    LOG_WARNING("revoking the pins of {} open snapshot(s) below version {}, for the oldest: {}", count, version,
+                reason);
   }
 }
 

@@ -43,6 +43,7 @@ class LogApplier {
   void handle_records(std::span<const LogRecordPtr> records);
   void run_maintenance();
   void advance_horizon(const ShardPosition& durable_position);
+  void revoke_excess_pins(Version retention_version, Instant now);
   void flush_if_due(const std::string& durable_metadata, std::uint64_t durable_index);
   void release_if_rebuilt(const ShardPosition& durable_position);
 

@@ -208,7 +208,11 @@ Result<void> ShardReader::read_version(const proto::ReadRequest& request, const 
   if (result.error().code != ErrorCode::transaction_too_old) {
     handlers_.handle_store_error(view_->store_generation, result.error());
   } else if (request.version() != 0) {
-    return result;
+    const std::optional<std::string> reason = state_.pins.find_revocation_reason(request.version());
+    if (!reason) return result;
+    return make_error(ErrorCode::transaction_too_old,
+                      "{}; the table server revoked the oldest snapshot pin, because {}", result.error().message,
+                      *reason);
   }
   return make_error(ErrorCode::unavailable, "the row store cannot read: {}", result.error().message);
 }

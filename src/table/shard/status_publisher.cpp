@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kStatusInterval = 20ms;
 constexpr Duration kShardListInterval = 500ms;
 constexpr Duration kStalledWriteDuration = 250ms;
+constexpr std::size_t kMaxReportedPinCount = 16;
 // A subscriber with more unsent bytes is skipped.
 constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 20;
 
@@ -73,6 +74,12 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
     subscriber = {std::move(durable_metadata), status.topology_index(), view->revocation_count,
                   now + kShardListInterval, subscriber.is_single};
     status.set_has_shards(true);
+    for (proto::PinReport& pin : state_.pins.list_open_snapshots(status.horizon(), kMaxReportedPinCount, now)) {
+      *status.add_pins() = std::move(pin);
+    }
+    status.set_pinned_bytes(statistics.pins.bytes);
+    status.set_max_pinned_bytes(statistics.pins.max_bytes);
+    status.set_revoked_pin_count(state_.pins.get_revoked_count());
     if (view->layout.topology) add_shard_reports(view->layout, durable_position, status);
   }
   return status;

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "protocol/pins.h"
 #include "table/shard/pin_set.h"
 #include "tests/unit/shard/shard_cluster.h"
@@ -138,6 +140,85 @@ TEST_F(PinTest, PinReachesServerThatWasUnreachableWhenItArrived) {
   EXPECT_FALSE(cluster.read_direct('a', request_keys({"k000"}, version)).has_error());
   node.host.crash(CrashMode::reset);
 }
+
+TEST_F(PinTest, RevokesOnlyOldestPinBeyondDiskLimit) {
+  const Version older_version = open_snapshot();
+  const Version newer_version = open_snapshot();
+  cluster.run_commits(3s);
+  const proto::ShardStatus& status = cluster.get_server('a').status;
+  ASSERT_EQ(status.pins_size(), 2);
+  EXPECT_EQ(status.pins(0).version(), older_version);
+  EXPECT_EQ(status.pins(0).node_address(), "node:1");
+  EXPECT_GT(status.pins(0).age_ms(), 2000);
+
+  const PinUsage usage{.bytes = 2000, .max_bytes = 1000, .min_version = older_version + 1};
+  cluster.get_server('a').pin_usage = usage;
+  cluster.run_commits(3s);
+  EXPECT_EQ(status.horizon(), newer_version);
+  EXPECT_EQ(status.pins_size(), 1);
+  EXPECT_EQ(status.revoked_pin_count(), 1);
+  EXPECT_FALSE(cluster.read_routed(request_keys({"k001"}, older_version)).has_error());
+
+  for (const char name : {'b', 'c'}) cluster.get_server(name).pin_usage = usage;
+  cluster.run_commits(1s);
+  const proto::ReadReply reply = cluster.read_routed(request_keys({"k001"}, older_version));
+  EXPECT_EQ(get_error_code(reply), ErrorCode::transaction_too_old);
+  EXPECT_THAT(reply.error().message(), testing::HasSubstr("took 2000 bytes, and the free disk space allows 1000"));
+  EXPECT_FALSE(cluster.read_routed(request_keys({"k001"}, newer_version)).has_error());
+}
+
+TEST_F(PinTest, ForgetsClosedSnapshot) {
+  open_snapshot();
+  cluster.run_commits(1s);
+  snapshots.clear();
+  cluster.run_commits(5s);
+  EXPECT_EQ(cluster.get_server('a').status.pins_size(), 0);
+}
+
+class RandomPinTest : public PinTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RandomPinTest, SnapshotsSurviveMovesCrashesAndLogGaps) {
+  std::mt19937 random(GetParam());
+  std::vector<ShardSpec> shards{{"", "abc"}, {"k100", "abc"}, {"k200", "abc"}};
+  const auto draw_server = [&] { return static_cast<char>('a' + random() % 5); };
+  const auto wait_for_servers = [&] {
+    cluster.run_commits(1s);
+    for (char name = 'a'; name <= 'e'; ++name) ASSERT_TRUE(cluster.wait_until_durable(name));
+  };
+  for (int step = 0; step < 12 && !HasFailure(); ++step) {
+    if (snapshots.size() < 9 && random() % 2 == 0) open_snapshot();
+    ShardSpec& shard = shards[random() % shards.size()];
+    if (const char target = draw_server(); !shard.replicas.contains(target)) shard.incoming = {target};
+    cluster.change_shards(shards);
+    cluster.scheduler.run_for(std::chrono::microseconds(random() % 20'000));
+
+    const char crashed = draw_server();
+    cluster.stop_server(crashed);
+    if (random() % 3 == 0) cluster.get_server(crashed).disk = {};
+    if (random() % 2 == 0) {
+      if (snapshots.size() < 9 && shard.incoming.empty()) open_snapshot();
+      cluster.run_commits(1500ms);
+      cluster.log.trim_through(cluster.log.get_point().index);
+    }
+    cluster.start_server(crashed);
+    wait_for_servers();
+    if (!shard.incoming.empty()) shard.replicas[random() % 3] = std::exchange(shard.incoming, "").front();
+    cluster.change_shards(shards);
+    wait_for_servers();
+
+    for (const Version version : snapshots) {
+      const std::string begin = fmt::format("k{:03}", random() % 300);
+      EXPECT_FALSE(cluster.read_routed(request_range(begin, "z", version)).has_error()) << step << " " << version;
+      // A replica may refuse any of these, and the cluster checks every other reply.
+      for (const Version near_version : {version - 1, version, version + 1}) {
+        cluster.read_direct(draw_server(), request_range(begin, begin + "z", near_version));
+        cluster.read_direct(draw_server(), request_keys({"k150+0", "k100+1"}, near_version));
+      }
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomPinTest, testing::Range(0, 8));
 
 TEST(PinSetTest, KeepsLowestVersionAndLatestExpiryBeyondItsLimit) {
   PinSet pins;

@@ -69,6 +69,7 @@ void ShardCluster::start_server(char name) {
     const auto inject_error = server.inject_error;  // It may block, and be replaced meanwhile.
     return inject_error ? inject_error(operation) : Result<void>();
   };
+  store_options.get_pin_usage = [&server] { return server.pin_usage; };
   server.replica = std::make_unique<ShardReplica>(*server.host, Identity{.name = {name}, .address = get_address(name)},
                                                   std::vector<std::string>{ScriptedLog::kAddress}, options_,
                                                   make_memory_row_store_factory(server.disk, store_options),

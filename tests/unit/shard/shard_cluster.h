@@ -25,7 +25,8 @@ struct ShardSpec {
 struct TestServer {
   MemoryRowState disk;
   std::function<Result<void>(RowStoreOperation)> inject_error;  // Optional; may be replaced at any time.
-  std::unique_ptr<SimulatedHost> host;                          // Null while the server is stopped.
+  PinUsage pin_usage;
+  std::unique_ptr<SimulatedHost> host;  // Null while the server is stopped.
   std::unique_ptr<ShardReplica> replica;
   std::unique_ptr<Link> link;  // From the node: subscribed to the status, and used for direct reads.
   proto::ShardStatus status;   // The newest that has the shards; empty while the link is closed.

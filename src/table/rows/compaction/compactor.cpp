@@ -78,16 +78,16 @@ void Compactor::record_deletions(std::uint64_t bytes, std::vector<KeyRange> clea
 }
 
 Result<void> Compactor::advance_merges(const Conditions& conditions) {
-  RETURN_IF_ERROR(collect_steps(conditions));
-  RETURN_IF_ERROR(delete_cleared_files());
+  RETURN_IF_ERROR(collect_steps());
+  RETURN_IF_ERROR(delete_cleared_files(conditions));
   const Levels levels = list_levels();
   const MergeLimits limits =
-      compute_merge_limits(levels, write_buffer_bytes_, conditions.free_bytes + sum_replaced_bytes());
+      compute_merge_limits(levels, write_buffer_bytes_, conditions.free_bytes + conditions.replaced_bytes);
   const std::uint64_t bytes = sum_level_bytes(levels);
   is_backlog_large_ = count_runs(levels) >= kMaxRunCount ||
                       limits.spare_bytes < std::max(bytes - levels.back().size, bytes / kMinSpareSpaceDivisor);
   for (auto job = jobs_.begin(); job != jobs_.end();) {
-    if (job->step_status.valid() || start_step(*job, levels, limits, conditions.free_bytes)) {
+    if (job->step_status.valid() || start_step(*job, levels, limits, conditions)) {
       ++job;
     } else {
       deleted_bytes_ -= std::min(deleted_bytes_, job->deleted_bytes);
@@ -101,7 +101,7 @@ Result<void> Compactor::advance_merges(const Conditions& conditions) {
     const auto merge = pick_merge(levels, merges, limits, is_full_merge_due(levels, limits));
     if (!merge) break;
     Job job{.merge = *merge, .deleted_bytes = merge->is_full ? deleted_bytes_ : 0};
-    if (!start_step(job, levels, limits, conditions.free_bytes)) deleted_bytes_ -= job.deleted_bytes;
+    if (!start_step(job, levels, limits, conditions)) deleted_bytes_ -= job.deleted_bytes;
     // A merge that cannot start is not kept, because a smaller one may be picked when the disk has less space.
     if (!job.step_status.valid()) break;
     jobs_.push_back(std::move(job));
@@ -125,7 +125,7 @@ Levels Compactor::list_levels() const {
 
 // The range tombstones and all later writes are in the newest file of level 0, which no step has taken yet and which
 // DeleteFilesInRanges ignores. So every row in the deleted files is hidden. Checkpoints keep their own links.
-Result<void> Compactor::delete_cleared_files() {
+Result<void> Compactor::delete_cleared_files(const Conditions& conditions) {
   const std::vector<KeyRange> ranges = std::exchange(cleared_ranges_, {});
   if (ranges.empty()) return {};
   std::vector<rocksdb::Slice> bounds;
@@ -143,33 +143,24 @@ Result<void> Compactor::delete_cleared_files() {
       pointers.emplace_back(begin, &bounds.emplace_back(range->end));
     }
   }
-  if (pointers.empty()) return {};
+  // A read at an older snapshot needs the files. Unless it ends soon, a merge discards their rows instead.
+  if (pointers.empty() || !conditions.wait_for_old_reads()) return {};
   deleted_bytes_ -= std::min(deleted_bytes_, bytes);
   return convert_status(rocksdb::DeleteFilesInRanges(&database_, database_.DefaultColumnFamily(), pointers.data(),
                                                      pointers.size(), /*include_end=*/false));
 }
 
-Result<void> Compactor::collect_steps(const Conditions& conditions) {
+Result<void> Compactor::collect_steps() {
   for (Job& job : jobs_) {
     if (!is_ready(job.step_status)) continue;
     const rocksdb::Status status = job.step_status.get();
-    const std::uint64_t bytes = std::exchange(job.step_bytes, 0);
+    job.step_bytes = 0;
     // delete_cleared_files took an input before the step began. The step is planned again.
     if (status.IsAborted() || (status.IsInvalidArgument() && status.ToString().contains("does not exist"))) continue;
     RETURN_IF_ERROR(convert_status(status));
-    // The history keeps the files of level 0 whether or not they are replaced.
-    if (std::exchange(job.merge.level0_file_count, 0) == 0) replaced_files_.push_back({conditions.generation, bytes});
-  }
-  while (!replaced_files_.empty() && replaced_files_.front().generation <= conditions.oldest_generation) {
-    replaced_files_.pop_front();
+    job.merge.level0_file_count = 0;
   }
   return {};
-}
-
-std::uint64_t Compactor::sum_replaced_bytes() const {
-  std::uint64_t bytes = 0;
-  for (const ReplacedFiles& files : replaced_files_) bytes += files.bytes;
-  return bytes;
 }
 
 bool Compactor::is_full_merge_due(const Levels& levels, const MergeLimits& limits) const {
@@ -183,14 +174,14 @@ bool Compactor::is_full_merge_due(const Levels& levels, const MergeLimits& limit
   });
 }
 
-bool Compactor::start_step(Job& job, const Levels& levels, const MergeLimits& limits, std::uint64_t free_bytes) {
+bool Compactor::start_step(Job& job, const Levels& levels, const MergeLimits& limits, const Conditions& conditions) {
   std::optional<MergeStep> step = plan_step(levels, job.merge, limits);
   if (!step) return false;
   // Replaced files may take half of the spare space. Beyond that, only level 0 is merged until checkpoints expire.
   std::uint64_t required_bytes =
-      step->input_bytes * 5 / 4 + (job.merge.level0_file_count > 0 ? 0 : sum_replaced_bytes());
+      step->input_bytes * 5 / 4 + (job.merge.level0_file_count > 0 ? 0 : conditions.replaced_bytes);
   for (const Job& other : jobs_) required_bytes += other.step_bytes;
-  if (required_bytes > free_bytes) return true;
+  if (required_bytes > conditions.free_bytes) return true;
   job.step_bytes = step->input_bytes;
   job.step_status = std::async(std::launch::async, run_step, std::ref(database_), std::move(*step), limits.file_bytes);
   return true;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <functional>
 #include <future>
 
 #include "table/rows/compaction/merge_planner.h"
@@ -14,9 +14,10 @@ class Compactor {
  public:
   struct Conditions {
     std::uint64_t free_bytes = 0;
-    // The generation of the database, and that of its oldest checkpoint; they are equal if there is no checkpoint.
-    std::uint64_t generation = 0;
-    std::uint64_t oldest_generation = 0;
+    // HistoryUsage::expiring_bytes. What pins retain is not included: it may never become free.
+    std::uint64_t replaced_bytes = 0;
+    // Waits briefly for the reads that began before the last ingestion. Returns whether they have ended.
+    std::function<bool()> wait_for_old_reads;
   };
 
   // Sets the options that a database needs for a Compactor.
@@ -31,7 +32,7 @@ class Compactor {
   // Call after each ingestion, with the size of the rows that it deletes, and the ranges that it clears.
   void record_deletions(std::uint64_t bytes, std::vector<KeyRange> cleared_ranges);
   // Deletes the files inside cleared ranges, collects finished steps and starts new ones. Does not wait for a step.
-  // Requires: every recorded deletion is ingested, and is visible to all snapshots.
+  // Requires: every recorded deletion is ingested.
   Result<void> advance_merges(const Conditions& conditions);
 
   std::uint64_t get_deleted_bytes() const { return deleted_bytes_; }
@@ -50,26 +51,18 @@ class Compactor {
     std::uint64_t step_bytes = 0;
   };
 
-  // The input of a finished step, which the checkpoints below `generation` may still link to.
-  struct ReplacedFiles {
-    std::uint64_t generation;
-    std::uint64_t bytes;
-  };
-
   Levels list_levels() const;
-  Result<void> delete_cleared_files();
-  Result<void> collect_steps(const Conditions& conditions);
-  std::uint64_t sum_replaced_bytes() const;
+  Result<void> delete_cleared_files(const Conditions& conditions);
+  Result<void> collect_steps();
   bool is_full_merge_due(const Levels& levels, const MergeLimits& limits) const;
   // Returns false if the merge of `job` is complete.
-  bool start_step(Job& job, const Levels& levels, const MergeLimits& limits, std::uint64_t free_bytes);
+  bool start_step(Job& job, const Levels& levels, const MergeLimits& limits, const Conditions& conditions);
 
   rocksdb::DB& database_;
   const std::uint64_t write_buffer_bytes_;
   std::uint64_t deleted_bytes_;
   std::vector<KeyRange> cleared_ranges_;
   bool is_backlog_large_ = false;
-  std::deque<ReplacedFiles> replaced_files_;
   std::vector<Job> jobs_;
 };
 

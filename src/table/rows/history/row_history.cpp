@@ -1,5 +1,7 @@
 #include "table/rows/history/row_history.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <array>
 #include <charconv>
@@ -17,7 +19,7 @@ using Type = HistoryFile::Type;
 
 // Bounds the number of layers in a read.
 constexpr std::size_t kFlushesPerCheckpoint = 16;
-// Each checkpoint retains files that compaction has replaced.
+// Each checkpoint retains files that compaction has replaced. Those of pinned versions are not counted.
 constexpr std::size_t kMaxCheckpointCount = 6;
 constexpr std::array<std::string_view, 3> kExtensions = {"checkpoint", "rows", "versions"};
 
@@ -71,6 +73,19 @@ Result<std::unique_ptr<RowLayer>> open_checkpoint(rocksdb::Options options, cons
 
 }  // namespace
 
+std::vector<FileSize> list_file_sizes(const fs::path& path) {
+  struct stat file{};
+  if (lstat(path.c_str(), &file) != 0) return {};
+  if (!S_ISDIR(file.st_mode)) return {{file.st_ino, static_cast<std::uint64_t>(file.st_size)}};
+  std::vector<FileSize> sizes;
+  std::error_code error;
+  for (fs::directory_iterator entry(path, error); !error && entry != fs::directory_iterator(); entry.increment(error)) {
+    if (lstat(entry->path().c_str(), &file) == 0)
+      sizes.push_back({file.st_ino, static_cast<std::uint64_t>(file.st_size)});
+  }
+  return sizes;
+}
+
 HistoryFile::HistoryFile(const fs::path& directory, Type type, std::uint64_t generation, Version version)
     : type(type),
       generation(generation),
@@ -87,6 +102,11 @@ Result<const RowLayer*> HistoryFile::open_layer(const rocksdb::Options& rows_opt
     layer_ = std::move(*layer);
   }
   return layer_.get();
+}
+
+std::span<const FileSize> HistoryFile::get_sizes() {
+  if (sizes_.empty()) sizes_ = list_file_sizes(path);
+  return sizes_;
 }
 
 Result<RowHistory> RowHistory::recover_files(const fs::path& directory, std::uint64_t generation) {
@@ -140,34 +160,57 @@ std::optional<Version> RowHistory::get_oldest_version() const {
   return files_.front()->version;
 }
 
-std::optional<std::uint64_t> RowHistory::get_oldest_generation() const {
-  if (files_.empty()) return std::nullopt;
-  return files_.front()->generation;
+std::size_t RowHistory::find_first_needed_index(Version version, Version flushed_version) const {
+  if (version >= flushed_version) return files_.size();
+  std::size_t first_index = 0;
+  for (const std::size_t index : list_checkpoint_indexes()) {
+    if (files_[index]->version <= version) first_index = index;
+  }
+  return first_index;
 }
 
-bool RowHistory::needs_checkpoint(Version horizon) const {
+void RowHistory::add_file(std::shared_ptr<HistoryFile> file) {
+  has_new_checkpoint_ |= file->is_checkpoint();
+  files_.push_back(std::move(file));
+}
+
+bool RowHistory::needs_checkpoint(Version retention_version) const {
   if (files_.empty()) return true;
   const HistoryFile& checkpoint = *files_[list_checkpoint_indexes().back()];
   const std::uint64_t flush_count = files_.back()->generation - checkpoint.generation;
   // With infrequent flushes, the second condition limits the history to about twice the retention period.
-  return flush_count >= kFlushesPerCheckpoint || (flush_count > 0 && checkpoint.version <= horizon);
+  return flush_count >= kFlushesPerCheckpoint || (flush_count > 0 && checkpoint.version <= retention_version);
 }
 
-RowHistory::Files RowHistory::extract_obsolete_files(Version horizon, Version flushed_version) {
-  if (horizon >= flushed_version) return std::exchange(files_, {});
-  auto first_kept = files_.begin();
-  for (const std::size_t index : list_checkpoint_indexes()) {
-    if (files_[index]->version <= horizon) first_kept = files_.begin() + index;
-  }
+RowHistory::Files RowHistory::extract_obsolete_files(Version horizon, const RetainedVersions& retained,
+                                                     Version flushed_version) {
+  const auto first_kept = files_.begin() + find_first_needed_index(horizon, flushed_version);
   Files obsolete(files_.begin(), first_kept);
   files_.erase(files_.begin(), first_kept);
-  // The oldest checkpoints are the next to allow deletions, and the newest serves the most reads.
-  if (const auto indexes = list_checkpoint_indexes(); indexes.size() > kMaxCheckpointCount) {
-    const auto redundant = files_.begin() + indexes[indexes.size() - 3];
-    obsolete.push_back(*redundant);
-    files_.erase(redundant);
-  }
+  if (has_new_checkpoint_) extract_redundant_checkpoints(retained, flushed_version, obsolete);
   return obsolete;
+}
+
+// A read merges every flush since the last checkpoint below its version, so each pin keeps that checkpoint.
+void RowHistory::extract_redundant_checkpoints(const RetainedVersions& retained, Version flushed_version,
+                                               Files& obsolete) {
+  const std::size_t retained_index = find_first_needed_index(retained.retention_version, flushed_version);
+  const std::vector<std::size_t> indexes = list_checkpoint_indexes();
+  std::vector<std::size_t> redundant_indexes;
+  std::vector<std::size_t> recent_indexes;  // Between the first of the retention period and the newest.
+  for (std::size_t rank = 1; rank + 1 < indexes.size(); ++rank) {
+    const auto pin = std::ranges::lower_bound(retained.pinned_versions, files_[indexes[rank]]->version);
+    const bool is_pinned = pin != retained.pinned_versions.end() && *pin < files_[indexes[rank + 1]]->version;
+    if (is_pinned || indexes[rank] == retained_index) continue;
+    (indexes[rank] < retained_index ? redundant_indexes : recent_indexes).push_back(indexes[rank]);
+  }
+  // The oldest checkpoints are the next to allow deletions, and the newest serves the most reads.
+  if (recent_indexes.size() + 2 > kMaxCheckpointCount)
+    redundant_indexes.push_back(recent_indexes[recent_indexes.size() - 2]);
+  for (const std::size_t index : std::views::reverse(redundant_indexes)) {
+    obsolete.push_back(std::move(files_[index]));
+    files_.erase(files_.begin() + index);
+  }
 }
 
 Version RowHistory::get_next_collection_horizon(Version flushed_version) const {

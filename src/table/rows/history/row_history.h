@@ -5,8 +5,17 @@
 #include <vector>
 
 #include "table/rows/rocksdb/rocks_support.h"
+#include "table/rows/row_store.h"
 
 namespace tillerkv {
+
+struct FileSize {
+  std::uint64_t inode = 0;
+  std::uint64_t bytes = 0;
+};
+
+// Returns the file at `path`, or the files in that directory. Omits what cannot be examined.
+std::vector<FileSize> list_file_sizes(const std::filesystem::path& path);
 
 // A file or directory of the history, opened by the first read that needs it. Thread-safe.
 class HistoryFile {
@@ -17,6 +26,9 @@ class HistoryFile {
   HistoryFile(const std::filesystem::path& directory, Type type, std::uint64_t generation, Version version);
 
   Result<const RowLayer*> open_layer(const rocksdb::Options& rows_options);
+  bool is_checkpoint() const { return type == Type::checkpoint; }
+  // Measures the complete file once. Only the thread that flushes may call it.
+  std::span<const FileSize> get_sizes();
 
   const Type type;
   const std::uint64_t generation;
@@ -26,6 +38,7 @@ class HistoryFile {
  private:
   std::mutex mutex_;
   std::unique_ptr<RowLayer> layer_;
+  std::vector<FileSize> sizes_;
 };
 
 // The files that serve reads below the newest flushed version: checkpoints of the database, and the files of each flush
@@ -42,24 +55,29 @@ class RowHistory {
   Result<void> append_layers(const rocksdb::Options& rows_options, Version version, RowLayers& layers) const;
   // The version of the oldest checkpoint, or nullopt for an empty history.
   std::optional<Version> get_oldest_version() const;
-  // The generation of the oldest checkpoint, likewise.
-  std::optional<std::uint64_t> get_oldest_generation() const;
+  const Files& get_files() const { return files_; }
+  // The index of the oldest file that a read at or above `version` needs, or the file count. `flushed_version` is the
+  // database's highest.
+  std::size_t find_first_needed_index(Version version, Version flushed_version) const;
 
   // Whether the next flush must be preceded by a checkpoint.
-  bool needs_checkpoint(Version horizon) const;
+  bool needs_checkpoint(Version retention_version) const;
   // Files are added in order of age, oldest first; the versions file of a flush precedes its rows file.
-  void add_file(std::shared_ptr<HistoryFile> file) { files_.push_back(std::move(file)); }
-  // Removes and returns the files that no read at or above `horizon` needs. `flushed_version` is the database's
-  // highest.
-  Files extract_obsolete_files(Version horizon, Version flushed_version);
+  void add_file(std::shared_ptr<HistoryFile> file);
+  // Removes and returns the files that no read at or above `horizon` needs, and the checkpoints that shorten few reads
+  // at `retained`, whose retention_version is at least `horizon`.
+  Files extract_obsolete_files(Version horizon, const RetainedVersions& retained, Version flushed_version);
   // The lowest horizon at which a file becomes obsolete.
   Version get_next_collection_horizon(Version flushed_version) const;
 
  private:
   std::vector<std::size_t> list_checkpoint_indexes() const;
+  void extract_redundant_checkpoints(const RetainedVersions& retained, Version flushed_version, Files& obsolete);
 
   // Oldest first. The first is a checkpoint.
   Files files_;
+  // Until then the pins of the recovered checkpoints may be unknown.
+  bool has_new_checkpoint_ = false;
 };
 
 }  // namespace tillerkv

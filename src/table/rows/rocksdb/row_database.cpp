@@ -21,6 +21,7 @@ constexpr std::size_t kBlockCacheDivisor = 4;
 // Beyond this many cleared rows or bytes, their size is estimated. Reading them delays the flush.
 constexpr std::size_t kMaxEnumeratedRows = 500'000;
 constexpr std::uint64_t kMaxEnumeratedBytes = std::uint64_t{8} << 20;
+constexpr Duration kOldReadTimeout = 100ms;
 constexpr std::size_t kMaxSplitKeyBytes = 256;
 constexpr std::size_t kDeletionSampleCount = 1024;
 
@@ -108,11 +109,11 @@ Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
 }
 
 Result<FlushedState> RowDatabase::flush_buffer(const FlushedState& state, const WriteBuffer& buffer,
-                                               std::string_view metadata, Version horizon) {
+                                               std::string_view metadata, Version retention_version) {
   FlushedState next = state;
   next.metadata = metadata;
   RowHistory::Files new_files;
-  const Result<void> result = store_buffer(next, buffer, horizon, new_files);
+  const Result<void> result = store_buffer(next, buffer, retention_version, new_files);
   if (result) return next;
   // Only the new files were read, so the database is not known to be damaged.
   if (result.error().code == ErrorCode::corruption)
@@ -124,7 +125,7 @@ Result<FlushedState> RowDatabase::flush_buffer(const FlushedState& state, const 
   return std::unexpected(result.error());
 }
 
-Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& buffer, Version horizon,
+Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& buffer, Version retention_version,
                                        RowHistory::Files& new_files) {
   // It may be a link to a live table.
   const fs::path ingested_path = history_directory_ / kIngestedName;
@@ -135,7 +136,7 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
   const auto rows_file = make_file(HistoryFile::Type::rows);
   const auto versions_file = make_file(HistoryFile::Type::versions);
   if (!buffer.is_empty()) {
-    if (state.history.needs_checkpoint(horizon)) RETURN_IF_ERROR(add_checkpoint(state, new_files));
+    if (state.history.needs_checkpoint(retention_version)) RETURN_IF_ERROR(add_checkpoint(state, new_files));
     ++state.generation;
     state.version = std::max(state.version, buffer.get_max_version());
     new_files.insert(new_files.end(), {versions_file, rows_file});
@@ -179,14 +180,19 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
   return {};
 }
 
-Result<void> RowDatabase::advance_compaction(const FlushedState& state) {
+HistoryUsage RowDatabase::measure_history(const FlushedState& state, Version retention_version) const {
+  return tillerkv::measure_history(state.history, state.version, retention_version, directory_.get_database_path(),
+                                   {directory_.measure_free_bytes(), write_buffer_bytes_});
+}
+
+Result<void> RowDatabase::advance_compaction(const HistoryUsage& usage, const RetiredStates& retired_states) {
   while (true) {
     const bool is_paused = damage_detector_.are_merges_paused();
     // No step starts without free space.
     const Result<void> result = compactor_->advance_merges(
         {.free_bytes = is_paused ? 0 : directory_.measure_free_bytes(),
-         .generation = state.generation,
-         .oldest_generation = state.history.get_oldest_generation().value_or(state.generation)});
+         .replaced_bytes = usage.expiring_bytes,
+         .wait_for_old_reads = [&] { return retired_states.wait_for_reads(kOldReadTimeout); }});
     if (result && !is_paused && !compactor_->has_running_step()) damage_detector_.handle_merges_finished();
     if (result || !is_writable()) return result;
     RETURN_IF_ERROR(damage_detector_.handle_merge_error(result.error()));

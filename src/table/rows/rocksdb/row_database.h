@@ -2,6 +2,8 @@
 
 #include "table/rows/cache/cached_rows.h"
 #include "table/rows/compaction/compactor.h"
+#include "table/rows/history/history_usage.h"
+#include "table/rows/history/retired_states.h"
 #include "table/rows/layered_scan.h"
 #include "table/rows/rocks_row_store.h"
 #include "table/rows/rocksdb/damage_detector.h"
@@ -25,11 +27,12 @@ class RowDatabase {
   // Makes `buffer` and `metadata` durable atomically, and updates the cache. `state` is the newest.
   // After out_of_space, the call can be repeated with the same buffer if is_writable.
   Result<FlushedState> flush_buffer(const FlushedState& state, const WriteBuffer& buffer, std::string_view metadata,
-                                    Version horizon);
+                                    Version retention_version);
   // Must be called between any two flushes, and after a compaction step ends. Returns the error of a
   // compaction, unless the database can continue without it.
-  // Requires: `state` is the newest, and no other exists.
-  Result<void> advance_compaction(const FlushedState& state);
+  // `retired_states` holds all states but the newest.
+  Result<void> advance_compaction(const HistoryUsage& usage, const RetiredStates& retired_states);
+  HistoryUsage measure_history(const FlushedState& state, Version retention_version) const;
   // False if only a new RowDatabase can flush.
   bool is_writable() const;
   const Compactor& get_compactor() const { return *compactor_; }
@@ -55,7 +58,7 @@ class RowDatabase {
   void take_snapshot(FlushedState& state) const;
   Result<void> add_checkpoint(FlushedState& state, RowHistory::Files& new_files) const;
   // Advances `state` to that after the flush, and lists in `new_files` each file that it may have created.
-  Result<void> store_buffer(FlushedState& state, const WriteBuffer& buffer, Version horizon,
+  Result<void> store_buffer(FlushedState& state, const WriteBuffer& buffer, Version retention_version,
                             RowHistory::Files& new_files);
   std::uint64_t measure_cleared_rows(const FlushedState& state, const ClearedRanges& cleared_ranges) const;
   std::uint64_t estimate_tombstone_bytes(KeyNodes nodes) const;
