@@ -24,6 +24,7 @@ const ARGUMENT_CONVERTERS = {
   getOutcome: (clientId, sequence, timeout) => [clientId, sequence, convertTimeout(timeout)],
   acknowledgeOutcomes: (clientId, sequence, timeout) => [clientId, sequence, convertTimeout(timeout)],
   openSession: (clientId, timeout) => [clientId, convertTimeout(timeout)],
+  close: (timeout) => (timeout === undefined ? [] : [convertTimeout(timeout)]),
 };
 
 function decodeValue(_name, value) {
