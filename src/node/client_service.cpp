@@ -26,19 +26,29 @@ ClientService::ClientService(Host& host, EventLoop& loop, const Identity& identi
                              CommitForwarder& forwarder, CommitPoint& known_point, PointAuthenticator& authenticator,
                              StatusCollector collect_status)
     : loop_(loop),
+      context_(*identity.context),
       store_(store),
       forwarder_(forwarder),
       known_point_(known_point),
       authenticator_(authenticator),
       collect_status_(std::move(collect_status)),
       channels_(host, loop, Service::client, identity, kIdleTimeout, Role::read_only,
-                {.handle_open = [this](ChannelId, Channel& channel) { channel.send_message(node_list_); },
+                {.handle_open = [this](ChannelId, Channel& channel) { handle_open(channel); },
                  .handle_message = std::bind_front(&ClientService::handle_message, this),
                  .handle_close = [this](ChannelId id) { watches_.handle_close(id); }}),
       release_timer_(loop.create_timer([this] { release_delayed_reads(); })),
       node_list_timer_(loop.create_timer([this] { update_node_list(); })) {
   node_list_.mutable_node_list();
   node_list_timer_->start(kNodeListInterval);
+}
+
+void ClientService::handle_open(Channel& channel) {
+  const proto::Hello& peer = channel.get_peer();
+  if (peer.instance_id() != 0 && peer.instance_id() == context_.get_instance_id() &&
+      authenticator_.is_authentic(peer.known_point())) {
+    store_.add_known_point(decode_point(peer.known_point()));
+  }
+  channel.send_message(node_list_);
 }
 
 Result<void> ClientService::handle_message(ChannelId id, Channel& channel, proto::Message& message) {

@@ -29,6 +29,7 @@ class ClientService {
     std::size_t pending_read_count = 0;
   };
 
+  void handle_open(Channel& channel);
   Result<void> handle_message(ChannelId id, Channel& channel, proto::Message& message);
   void handle_commit(ChannelId id, Channel& channel, proto::Message& message);
   void handle_read(ChannelId id, Channel& channel, proto::ReadRequest& request);
@@ -39,6 +40,7 @@ class ClientService {
   void update_node_list();
 
   EventLoop& loop_;
+  const ClusterContext& context_;
   Store& store_;
   CommitForwarder& forwarder_;
   CommitPoint& known_point_;

@@ -1,6 +1,7 @@
 #include "protocol/channel.h"
 
 #include "common/keys.h"
+#include "common/test_hooks.h"
 #include "protocol/conversions.h"
 #include "tillerkv/limits.h"
 
@@ -28,6 +29,9 @@ Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const 
     : connection_(std::move(connection)),
       callbacks_(std::make_shared<Callbacks>(std::move(handlers))),
       cluster_id_(identity.cluster_id),
+      context_(identity.context),
+      is_client_(identity.address.empty()),
+      sent_instance_id_(context_->get_instance_id()),
       required_role_(required_role),
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
       idle_timeout_(idle_timeout),
@@ -41,6 +45,10 @@ Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const 
   hello.set_address(identity.address);
   hello.set_incarnation(identity.incarnation);
   hello.set_idle_timeout_ms(to_milliseconds(idle_timeout));
+  hello.set_instance_id(sent_instance_id_);
+  hello.mutable_disk_ids()->Add(identity.disk_ids.begin(), identity.disk_ids.end());
+  for (std::string& address : context_->get_log_addresses()) hello.add_log_addresses(std::move(address));
+  if (identity.known_point.index() != 0) *hello.mutable_known_point() = identity.known_point;
   send_message(message);
   tick_timer_->start(tick_interval_);
 }
@@ -53,8 +61,35 @@ void Channel::send_message(const proto::Message& message) {
     has_overflowed_ = true;
     return tick_timer_->start(Duration::zero());
   }
+  announce_instance();
   connection_->send_frame(message);
   has_sent_since_tick_ = true;
+}
+
+void Channel::announce_instance() {
+  if (sent_instance_id_ != 0 || context_->get_instance_id() == 0) return;
+  proto::Message message;
+  message.mutable_hello()->set_instance_id(sent_instance_id_ = context_->get_instance_id());
+  connection_->send_frame(message);
+}
+
+Result<void> Channel::accept_instance(std::uint64_t peer_instance_id) {
+  peer_instance_id_ = peer_instance_id;
+  if (peer_) peer_->set_instance_id(peer_instance_id);
+  if (is_client_) context_->bind_instance(peer_instance_id);
+  return check_instance();
+}
+
+Result<void> Channel::check_instance() const {
+  const std::uint64_t instance_id = context_->get_instance_id();
+  if (peer_instance_id_ == instance_id || peer_instance_id_ == 0 || instance_id == 0) return {};
+  if (!is_safeguard_enabled("cluster_instance")) return {};
+  count_probe("other_cluster_instance_refused");
+  return make_error(ErrorCode::wrong_cluster,
+                    "cluster instance {:016x} differs from instance {:016x}: cluster {} was created again; restart "
+                    "the clients and nodes of the earlier one, and erase its table servers",
+                    std::min(instance_id, peer_instance_id_), std::max(instance_id, peer_instance_id_),
+                    quote_key(cluster_id_));
 }
 
 void Channel::handle_frame(std::string_view payload) {
@@ -63,7 +98,12 @@ void Channel::handle_frame(std::string_view payload) {
     return close_with_error(format_error(ErrorCode::protocol_error, "frame of {} bytes is malformed", payload.size()));
   }
   if (message.has_close_reason()) return handle_close(decode_error(message.close_reason()));
-  if (peer_ && payload.empty()) return;
+  const bool is_repeated_hello = peer_ && peer_instance_id_ == 0 && message.hello().instance_id() != 0;
+  if (const Result<void> result = is_repeated_hello ? accept_instance(message.hello().instance_id()) : check_instance();
+      !result) {
+    return close_with_error(result.error());
+  }
+  if (is_repeated_hello || (peer_ && payload.empty())) return;
   const std::shared_ptr<Callbacks> callbacks = callbacks_;
   const Result<void> result = peer_ ? callbacks->handlers.handle_message(message) : handle_hello(message);
   if (!result && !callbacks->is_channel_destroyed) close_with_error(result.error());
@@ -79,6 +119,10 @@ Result<void> Channel::handle_hello(proto::Message& message) {
   peer_role_ = connection_->get_peer_role();
   if (peer_role_ < required_role_) {
     return make_error(ErrorCode::permission_denied, "the certificate's role does not permit this connection");
+  }
+  RETURN_IF_ERROR(accept_instance(hello.instance_id()));
+  if (peer_role_ == Role::server && !hello.log_addresses().empty()) {
+    context_->set_received_log_addresses({hello.log_addresses().begin(), hello.log_addresses().end()});
   }
   is_peer_client_ = required_role_ == Role::read_only || peer_role_ < Role::server;
   connection_->set_max_frame_bytes(is_peer_client_ ? kMaxClientFrameBytes : kMaxFrameBytes);
@@ -105,6 +149,7 @@ void Channel::handle_tick() {
   if (idle_duration_ >= idle_timeout_) {
     return handle_close(format_error(ErrorCode::timeout, "received nothing for {} ms", to_milliseconds(idle_timeout_)));
   }
+  announce_instance();
   if (!std::exchange(has_sent_since_tick_, false)) connection_->send_frame(proto::Message::default_instance());
   tick_timer_->start(tick_interval_);
 }

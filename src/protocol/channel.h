@@ -4,24 +4,31 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "protocol/cluster_context.h"
 #include "runtime/event_loop.h"
 #include "wire.pb.h"
 
 namespace tillerkv {
 
-// Who a process is. A client leaves `name` and `address` empty.
+// Who a process is; see proto::Hello. A client leaves `name` and `address` empty, and joins the first cluster that it
+// reaches. Copies share `context`.
 struct Identity {
   std::string cluster_id;
   std::string name;
   std::string address;
   std::uint64_t incarnation = 0;
+  std::vector<std::uint64_t> disk_ids;
+  proto::CommitPoint known_point;
+  std::shared_ptr<ClusterContext> context = std::make_shared<ClusterContext>();
 };
 
 // The result of a message handler for a message type that it does not accept.
 std::unexpected<Error> reject_message(const proto::Message& message);
 
 // Messages over a connection, with a handshake that checks the cluster ID, and keepalives that detect a silent peer.
+// No message passes between processes of two cluster instances, whenever each of them joined its own.
 // Handlers are never called from inside a method of the channel. Destruction is allowed inside a handler.
 class Channel : private ConnectionHandler {
  public:
@@ -62,6 +69,9 @@ class Channel : private ConnectionHandler {
   void handle_invalid_frame(const Error& error) override { send_close_reason(error); }
   void handle_close(const Error& error) override;
   Result<void> handle_hello(proto::Message& message);
+  Result<void> accept_instance(std::uint64_t peer_instance_id);
+  Result<void> check_instance() const;
+  void announce_instance();
   std::size_t get_max_queued_bytes() const;
   void handle_tick();
   void send_close_reason(const Error& error);
@@ -70,6 +80,10 @@ class Channel : private ConnectionHandler {
   std::unique_ptr<Connection> connection_;
   std::shared_ptr<Callbacks> callbacks_;
   std::string cluster_id_;
+  std::shared_ptr<ClusterContext> context_;
+  bool is_client_;
+  std::uint64_t sent_instance_id_;
+  std::uint64_t peer_instance_id_ = 0;
   Role required_role_;
   Role peer_role_ = Role::read_only;
   std::optional<proto::Hello> peer_;

@@ -7,6 +7,7 @@ namespace tillerkv {
 ChannelServer::ChannelServer(Host& host, EventLoop& loop, Service service, Identity identity, Duration idle_timeout,
                              Role required_role, Handlers handlers)
     : loop_(loop),
+      service_(service),
       identity_(std::move(identity)),
       idle_timeout_(idle_timeout),
       required_role_(required_role),
@@ -30,22 +31,34 @@ void ChannelServer::broadcast_message(const proto::Message& message) const {
   }
 }
 
+Result<void> ChannelServer::check_cluster(const Channel& channel, const proto::Message& message) const {
+  if (service_ == Service::log || message.has_node_status_request() || message.has_shard_status_request()) return {};
+  const ClusterContext& context = *identity_.context;
+  if (context.has_fork()) return make_error(ErrorCode::wrong_cluster, "{}", context.get_fork_reason());
+  // A request that waits in this process would take effect in whichever cluster it joins.
+  if (context.get_instance_id() == 0 && channel.get_peer().instance_id() != 0) {
+    return make_error(ErrorCode::unavailable, "{} has not yet joined a cluster", identity_.address);
+  }
+  return {};
+}
+
 void ChannelServer::accept_connection(std::unique_ptr<Connection> connection) {
   const ChannelId id = ++last_id_;
   std::unique_ptr<Channel>& channel = channels_[id];
-  Channel::Handlers handlers{
-      .handle_open =
-          [this, id, &channel] {
-            if (handlers_.handle_open) handlers_.handle_open(id, *channel);
-          },
-      .handle_message = [this, id,
-                         &channel](proto::Message& message) { return handlers_.handle_message(id, *channel, message); },
-      .handle_close =
-          [this, id](const Error& error) {
-            LOG_DEBUG("accepted connection {} closed: {}", id, error.message);
-            channels_.erase(id);
-            if (handlers_.handle_close) handlers_.handle_close(id);
-          }};
+  Channel::Handlers handlers{.handle_open =
+                                 [this, id, &channel] {
+                                   if (handlers_.handle_open) handlers_.handle_open(id, *channel);
+                                 },
+                             .handle_message = [this, id, &channel](proto::Message& message) -> Result<void> {
+                               RETURN_IF_ERROR(check_cluster(*channel, message));
+                               return handlers_.handle_message(id, *channel, message);
+                             },
+                             .handle_close =
+                                 [this, id](const Error& error) {
+                                   LOG_DEBUG("accepted connection {} closed: {}", id, error.message);
+                                   channels_.erase(id);
+                                   if (handlers_.handle_close) handlers_.handle_close(id);
+                                 }};
   channel = std::make_unique<Channel>(loop_, std::move(connection), identity_, idle_timeout_, required_role_,
                                       std::move(handlers));
 }

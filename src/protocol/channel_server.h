@@ -12,7 +12,8 @@ namespace tillerkv {
 // Identifies an accepted channel. Never 0 and never reused.
 using ChannelId = std::uint64_t;
 
-// Accepts and owns the channels of one service on one loop.
+// Accepts and owns the channels of one service on one loop. After a fork it passes on only status requests, except for
+// the log service, which spreads the report of the fork.
 class ChannelServer {
  public:
   struct Handlers {
@@ -33,8 +34,10 @@ class ChannelServer {
 
  private:
   void accept_connection(std::unique_ptr<Connection> connection);
+  Result<void> check_cluster(const Channel& channel, const proto::Message& message) const;
 
   EventLoop& loop_;
+  Service service_;
   Identity identity_;
   Duration idle_timeout_;
   Role required_role_;

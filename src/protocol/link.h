@@ -24,6 +24,8 @@ class Link {
   bool is_open() const { return channel_ && channel_->is_open(); }
   // Requires is_open().
   const proto::Hello& get_peer() const { return channel_->get_peer(); }
+  // Why the last channel closed.
+  ErrorCode get_last_error_code() const { return last_error_code_; }
   const std::string& get_address() const { return address_; }
   std::size_t get_queued_bytes() const { return channel_ ? channel_->get_queued_bytes() : 0; }
 

@@ -2,7 +2,9 @@
 
 #include <set>
 
+#include "common/test_hooks.h"
 #include "protocol/log_record.h"
+#include "wire.pb.h"
 
 namespace tillerkv {
 
@@ -10,6 +12,24 @@ const proto::Server* find_server(const proto::Topology& topology, std::string_vi
   const auto& servers = topology.servers();
   const auto server = std::find_if(servers.begin(), servers.end(), [&](auto& entry) { return entry.name() == name; });
   return server == servers.end() ? nullptr : &*server;
+}
+
+bool is_disk_bound(const proto::Server& server, const proto::Hello& peer) {
+  if (!is_safeguard_enabled("disk_binding")) return true;
+  return !server.is_disk_revoked() &&
+         (server.disk_id() == 0 || std::ranges::count(peer.disk_ids(), server.disk_id()) != 0);
+}
+
+std::uint64_t get_newest_disk_id(const proto::Hello& peer) {
+  return peer.disk_ids().empty() ? 0 : *peer.disk_ids().rbegin();
+}
+
+proto::Server describe_server(const proto::Hello& peer) {
+  proto::Server server;
+  server.set_name(peer.name());
+  server.set_address(peer.address());
+  server.set_disk_id(get_newest_disk_id(peer));
+  return server;
 }
 
 int find_shard_index(const proto::Topology& topology, std::string_view key) {

@@ -12,6 +12,10 @@
 
 namespace tillerkv {
 
+namespace proto {
+class Hello;
+}
+
 using TopologyPtr = std::shared_ptr<const proto::Topology>;
 
 inline constexpr int kShardReplicaCount = 3;
@@ -34,6 +38,18 @@ inline bool is_shard_assigned(const proto::Shard& shard, std::string_view server
 inline bool is_log_assigned(const proto::Topology& topology, std::string_view server_name) {
   return contains_name(topology.log_members(), server_name) || topology.log_learner() == server_name;
 }
+
+// Never 0. All clusters that were created without an instance ID share one.
+inline std::uint64_t get_instance_id(const proto::Topology& topology) {
+  return std::max<std::uint64_t>(topology.instance_id(), 1);
+}
+
+// Returns whether the process that sent `peer` counts as `server`.
+bool is_disk_bound(const proto::Server& server, const proto::Hello& peer);
+// Returns the ID that only the process that sent `peer` and its verified successors have; 0 if it is no table server.
+std::uint64_t get_newest_disk_id(const proto::Hello& peer);
+// Returns the name, the address and the newest disk ID in `peer`.
+proto::Server describe_server(const proto::Hello& peer);
 
 inline int get_quorum_size(const proto::Topology& topology) { return topology.log_members_size() / 2 + 1; }
 

@@ -59,6 +59,8 @@ class Store {
   virtual const LeaseView& get_lease_view() const = 0;
   virtual std::vector<std::string> get_node_addresses() const = 0;
   virtual CommitPoint get_commit_point() const = 0;
+  // Reports a committed point that a client has received, as evidence against an older or a forked history.
+  virtual void add_known_point(const CommitPoint& /*point*/) {}
   // Starts one attempt, unless one is running or the lease is held. The store renews an acquired lease.
   virtual void acquire_lease() = 0;
   // Ends the attempt or the lease without handle_lease_end. `successor` may be empty.

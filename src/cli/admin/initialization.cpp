@@ -1,5 +1,7 @@
 #include "cli/admin/initialization.h"
 
+#include <random>
+
 #include "cli/admin/query_set.h"
 #include "protocol/log_record.h"
 #include "protocol/topology.h"
@@ -7,9 +9,13 @@
 namespace tillerkv::cli {
 namespace {
 
-// Serializes `topology` without addresses, which may change between attempts.
+// Serializes `topology` without the fields that may change between attempts.
 std::string serialize_membership(proto::Topology topology) {
-  for (proto::Server& server : *topology.mutable_servers()) server.clear_address();
+  for (proto::Server& server : *topology.mutable_servers()) {
+    server.clear_address();
+    server.clear_disk_id();
+  }
+  topology.clear_instance_id();
   return topology.SerializeAsString();
 }
 
@@ -26,8 +32,7 @@ Result<std::vector<TableLog>> query_logs(const std::string& cluster_id, const st
       } else if (reply->message.has_shard_status()) {
         table.applied_index = reply->message.shard_status().applied_point().index();
       } else {
-        table.server.set_name(reply->peer.name());
-        table.server.set_address(reply->peer.address());
+        table.server = describe_server(reply->peer);
         table.status = reply->message.log_status();
       }
     };
@@ -51,6 +56,8 @@ Result<proto::Topology> choose_initial_topology(std::span<const TableLog> tables
   for (const TableLog& table : tables) servers.push_back(table.server);
   proto::Topology topology = create_initial_topology(servers, log_replica_count);
   RETURN_IF_ERROR(validate_topology(topology));
+  std::random_device random;
+  topology.set_instance_id(std::uniform_int_distribution<std::uint64_t>(2)(random));
   for (const auto& [server, status, applied_index] : tables) {
     if (const std::uint64_t index = std::max(status.last_index(), applied_index); index > kGenesisPoint.index) {
       return make_error(ErrorCode::invalid_argument, "the cluster already exists: {} holds data through log index {}",

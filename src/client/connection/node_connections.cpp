@@ -40,11 +40,13 @@ Result<std::vector<std::string>> parse_addresses(std::string_view text) {
 }
 
 NodeConnections::NodeConnections(EventLoop& loop, std::weak_ptr<void> owner, std::vector<std::string> addresses,
-                                 const ConnectOptions& options, Handlers handlers)
+                                 const ConnectOptions& options, const proto::CommitPoint& known_point,
+                                 Handlers handlers)
     : loop_(loop),
       owner_(std::move(owner)),
       handlers_(std::move(handlers)),
       identity_{.cluster_id = options.cluster_id},
+      known_point_(known_point),
       idle_timeout_(options.idle_timeout),
       addresses_(std::move(addresses)),
       given_address_count_(addresses_.size()),
@@ -114,6 +116,7 @@ ConnectionId NodeConnections::open_spare(const std::string& address, std::functi
           },
       .handle_message = [this, id](proto::Message& message) { return handle_message(id, message); },
       .handle_close = [this, id](const Error& error) { handle_close(id, error); }};
+  identity_.known_point = known_point_;
   entries_[id] = {.channel = std::make_unique<Channel>(loop_, loop_.connect(address, Service::client), identity_,
                                                        idle_timeout, Role::server, std::move(handlers)),
                   .address = address,

@@ -30,9 +30,9 @@ class NodeConnections {
     std::function<void(const Error&)> handle_refusal;
   };
 
-  // `owner` owns this object, and is kept alive while a handler runs.
+  // `owner` owns this object, and is kept alive while a handler runs. Each handshake reports `known_point`.
   NodeConnections(EventLoop& loop, std::weak_ptr<void> owner, std::vector<std::string> addresses,
-                  const ConnectOptions& options, Handlers handlers);
+                  const ConnectOptions& options, const proto::CommitPoint& known_point, Handlers handlers);
 
   ConnectionId get_active_id() const { return active_id_; }
   // These three require an active connection.
@@ -86,6 +86,7 @@ class NodeConnections {
   std::weak_ptr<void> owner_;
   Handlers handlers_;
   Identity identity_;
+  const proto::CommitPoint& known_point_;
   Duration idle_timeout_;
   // The given addresses, then the discovered ones in random order.
   std::vector<std::string> addresses_;

@@ -35,7 +35,7 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, const std::weak_ptr<void>&
       delays_(delays),
       counters_(counters),
       watches_(watches),
-      connections_(loop, owner, std::move(addresses), options,
+      connections_(loop, owner, std::move(addresses), options, known_point_,
                    {.handle_activation =
                         [this] {
                           ++counters_.connection_count;

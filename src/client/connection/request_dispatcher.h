@@ -86,8 +86,8 @@ class RequestDispatcher {
   DelayQueue& delays_;
   Counters& counters_;
   WatchSet& watches_;
-  NodeConnections connections_;
   proto::CommitPoint known_point_;  // As received, with its tag.
+  NodeConnections connections_;
   NodeSelector selector_;
   ReadHedge hedge_;
   PinSender pins_{loop_, connections_};

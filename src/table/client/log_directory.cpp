@@ -3,12 +3,13 @@
 #include <set>
 
 #include "common/test_hooks.h"
+#include "protocol/fork_detection.h"
 
 namespace tillerkv {
 namespace {
 
 constexpr Duration kIdleTimeout = 1s;
-constexpr Duration kSeedUpdateInterval = 1s;
+constexpr Duration kTickInterval = 1s;
 
 }  // namespace
 
@@ -19,15 +20,32 @@ LogDirectory::LogDirectory(EventLoop& loop, Identity identity, bool is_node,
       is_node_(is_node),
       handlers_(std::move(handlers)),
       seed_addresses_(seed_addresses),
-      seed_timer_(loop.create_timer([this] { update_seed_links(); })) {
+      introducer_(loop, identity_),
+      tick_timer_(loop.create_timer([this] { handle_tick(); })) {
   for (const std::string& address : seed_addresses) add_replica(address, /*is_only_seed=*/true);
+  tick_timer_->start(kTickInterval);
+}
+
+void LogDirectory::handle_tick() {
+  tick_timer_->start(kTickInterval);
+  join_instance(/*accepts_minority=*/true);
+  send_history_report();
+  // The configured servers may all have been replaced. Any server that has connected to this one knows the new ones.
+  const bool has_source = std::ranges::any_of(selected_replicas_, [this](const auto& entry) {
+    return entry.first != identity_.name && (!topology_ || !entry.second->notice.is_vacant());
+  });
+  if (!has_source && is_safeguard_enabled("received_log_addresses")) {
+    for (const std::string& address : identity_.context->get_received_log_addresses()) add_replica(address);
+  }
+  if (!topology_) return;
   // Table servers keep their links: a new server may know only one that holds no log, and finds the others through it.
-  if (is_node) seed_timer_->start(kSeedUpdateInterval);
+  if (is_node_) return update_seed_links();
+  if (contains_name(topology_->log_members(), identity_.name)) {
+    introducer_.connect_absent_nodes(*topology_, get_node_addresses());
+  }
 }
 
 void LogDirectory::update_seed_links() {
-  seed_timer_->start(kSeedUpdateInterval);
-  if (!topology_) return;
   const auto renewed_count = std::ranges::count_if(topology_->log_members(), [this](const std::string& name) {
     const Replica* replica = find_replica(name);
     return replica && replica->has_notice && replica->notice.is_member() && !replica->notice.is_vacant();
@@ -35,9 +53,11 @@ void LogDirectory::update_seed_links() {
   const bool is_lease_held = renewed_count >= get_quorum_size(*topology_);
   const bool was_lease_held = std::exchange(was_lease_held_, is_lease_held);
   if (is_lease_held) {
-    std::erase_if(replicas_, [](const auto& entry) {
+    std::erase_if(replicas_, [this](const auto& entry) {
       const Replica& replica = entry.second;
-      return replica.is_only_seed && replica.has_notice && replica.notice.last_index() == 0;
+      if (!replica.is_only_seed || !replica.has_notice || replica.notice.last_index() != 0) return false;
+      if (find_replica(replica.name) != &replica) return true;
+      return !is_log_assigned(*topology_, replica.name) && selected_replicas_.erase(replica.name) != 0;
     });
   } else if (!was_lease_held) {
     // This is no ordinary failover: the log may have moved to other servers.
@@ -56,7 +76,9 @@ void LogDirectory::add_replica(const std::string& address, bool is_only_seed) {
     proto::Message message;
     message.mutable_notice_request()->set_is_node(is_node_);
     replica.link->send_message(message);
-    if (handlers_.handle_link_reset) handlers_.handle_link_reset(replica.name);
+    replica.open_time = loop_.get_time();
+    select_replicas();
+    send_history_report();
   };
   handlers.handle_message = [this, &replica](proto::Message& message) -> Result<void> {
     if (message.has_log_notice()) {
@@ -70,10 +92,11 @@ void LogDirectory::add_replica(const std::string& address, bool is_only_seed) {
   };
   handlers.handle_close = [this, &replica](const Error&) {
     if (replica.name.empty()) return;
-    const std::string name = std::exchange(replica.name, {});
+    replica.name.clear();
+    replica.unjoined_topology.reset();
     replica.has_notice = false;
     replica.notice.Clear();
-    if (handlers_.handle_link_reset) handlers_.handle_link_reset(name);
+    select_replicas();
     if (handlers_.handle_change) handlers_.handle_change();
   };
   replica.link = std::make_unique<Link>(loop_, identity_, address, Service::log, kIdleTimeout, std::move(handlers));
@@ -81,15 +104,107 @@ void LogDirectory::add_replica(const std::string& address, bool is_only_seed) {
 
 void LogDirectory::handle_notice(Replica& replica, proto::LogNotice& notice) {
   if (!notice.has_presence()) notice.mutable_presence()->Swap(replica.notice.mutable_presence());
-  if (notice.has_topology() && (!topology_ || notice.topology().index() > topology_->index())) {
-    topology_ = std::make_shared<proto::Topology>(std::move(*notice.mutable_topology()));
-  }
+  TopologyPtr topology;
+  if (notice.has_topology()) topology = std::make_shared<proto::Topology>(std::move(*notice.mutable_topology()));
   notice.clear_topology();
-  commit_point_.advance_to(decode_point(notice.commit_point()));
   replica.notice = std::move(notice);
   replica.has_notice = true;
-  if (topology_) connect_members(*topology_);
+  if (topology_) return adopt_notice(replica, topology);
+  if (topology) replica.unjoined_topology = std::move(topology);
+  join_instance(/*accepts_minority=*/false);
+}
+
+// One seed may be left over from an earlier cluster with the same cluster ID, so the first notice does not decide.
+void LogDirectory::join_instance(bool accepts_minority) {
+  if (topology_) return;
+  ClusterContext& context = *identity_.context;
+  std::map<std::uint64_t, std::size_t> replica_counts;
+  for (const auto& [address, replica] : replicas_) {
+    if (!replica.unjoined_topology) continue;
+    const std::uint64_t instance_id = get_instance_id(*replica.unjoined_topology);
+    if (2 * ++replica_counts[instance_id] > seed_addresses_.size() || !replica.notice.is_vacant()) {
+      context.bind_instance(instance_id);
+    }
+  }
+  if (accepts_minority && !replica_counts.empty()) {
+    context.bind_instance(
+        std::ranges::max_element(replica_counts, {}, [](auto& entry) { return entry.second; })->first);
+  }
+  for (auto& [address, replica] : replicas_) {
+    if (!replica.unjoined_topology || context.get_instance_id() == 0) continue;
+    const TopologyPtr topology = std::exchange(replica.unjoined_topology, nullptr);
+    if (context.bind_instance(get_instance_id(*topology))) adopt_notice(replica, topology);
+  }
+}
+
+void LogDirectory::adopt_notice(const Replica& replica, const TopologyPtr& topology) {
+  const proto::LogNotice& notice = replica.notice;
+  if (topology && (!topology_ || topology->index() > topology_->index())) {
+    topology_ = topology;
+    std::vector<std::string> addresses;
+    for (const std::string& name : topology->log_members()) {
+      if (const proto::Server* server = find_server(*topology, name)) addresses.push_back(server->address());
+    }
+    identity_.context->set_log_addresses(std::move(addresses));
+    select_replicas();
+  }
+  if (!notice.history().fork_reason().empty()) record_fork(notice.history().fork_reason());
+  add_known_point(decode_point(notice.commit_point()));
+  add_known_point(decode_point(notice.history().known_point()));
+  commit_point_.advance_to(decode_point(notice.commit_point()));
+  connect_members(*topology_);
   if (handlers_.handle_change) handlers_.handle_change();
+}
+
+void LogDirectory::add_known_point(const CommitPoint& point) {
+  const auto compare_with = [&](const CommitPoint& other) {
+    if (are_points_forked(point, other)) record_fork(describe_fork(point, other));
+  };
+  compare_with(commit_point_);
+  compare_with(known_point_);
+  if (topology_) {
+    for (const proto::CommitPoint& recovery_point : topology_->recovery_points())
+      compare_with(decode_point(recovery_point));
+  }
+  const bool has_new_epoch = point.epoch > known_point_.epoch;
+  known_point_.advance_to(point);
+  if (has_new_epoch) send_history_report();
+}
+
+void LogDirectory::record_fork(const std::string& reason) {
+  if (identity_.context->record_fork(reason)) send_history_report();
+}
+
+void LogDirectory::send_history_report() const {
+  if (known_point_.index == 0 || identity_.cluster_id.empty()) return;
+  proto::Message message;
+  encode_point(known_point_, *message.mutable_history_report()->mutable_known_point());
+  message.mutable_history_report()->set_fork_reason(identity_.context->get_fork_reason());
+  for (const auto& [address, replica] : replicas_) replica.link->send_message(message);
+}
+
+int LogDirectory::rank_replica(const Replica& replica) const {
+  const proto::Server* server = topology_ ? find_server(*topology_, replica.name) : nullptr;
+  if (!server) return 0;
+  const proto::Hello& peer = replica.link->get_peer();
+  return server->disk_id() == get_newest_disk_id(peer) ? 2 : is_disk_bound(*server, peer) ? 1 : 0;
+}
+
+void LogDirectory::select_replicas() {
+  const auto previous = selected_replicas_;
+  std::erase_if(selected_replicas_, [](const auto& entry) { return entry.second->name.empty(); });
+  for (const auto& [address, replica] : replicas_) {
+    if (replica.name.empty()) continue;
+    const Replica*& selected = selected_replicas_[replica.name];
+    if (!selected || (selected != &replica && rank_replica(replica) > rank_replica(*selected))) selected = &replica;
+  }
+  if (!handlers_.handle_link_reset) return;
+  for (const auto& [name, replica] : previous) {
+    if (find_replica(name) != replica) handlers_.handle_link_reset(name);
+  }
+  for (const auto& [name, replica] : selected_replicas_) {
+    if (!previous.contains(name)) handlers_.handle_link_reset(name);
+  }
 }
 
 void LogDirectory::connect_members(const proto::Topology& topology) {
@@ -98,22 +213,38 @@ void LogDirectory::connect_members(const proto::Topology& topology) {
   }
 }
 
-void LogDirectory::connect_present_servers() {
-  for (const proto::Server& server : get_present_servers()) {
-    add_replica(find_replica(server.name()) ? find_address(server.name()) : server.address());
-  }
+void LogDirectory::connect_all_servers(const proto::Topology& topology) {
+  for (const std::string& address : seed_addresses_) add_replica(address, /*is_only_seed=*/true);
+  for (const proto::Server& server : topology.servers()) add_replica(resolve_address(server), /*is_only_seed=*/true);
+  for (const proto::Server& server : get_present_servers()) add_replica(resolve_address(server), /*is_only_seed=*/true);
 }
 
 const LogDirectory::Replica* LogDirectory::find_replica(std::string_view name) const {
+  const auto entry = selected_replicas_.find(name);
+  return entry == selected_replicas_.end() ? nullptr : entry->second;
+}
+
+bool LogDirectory::has_bound_disk(const proto::Server& present_server) const {
+  const proto::Server* server = topology_ ? find_server(*topology_, present_server.name()) : nullptr;
+  return !server || server->disk_id() == 0 || server->disk_id() == present_server.disk_id();
+}
+
+const proto::Server* LogDirectory::find_present_server(std::string_view name) const {
+  const proto::Server* first = nullptr;
   for (const auto& [address, replica] : replicas_) {
-    if (replica.name == name && replica.link->is_open()) return &replica;
+    for (const proto::Server& server : replica.notice.presence().servers()) {
+      if (server.name() != name) continue;
+      if (has_bound_disk(server)) return &server;
+      if (!first) first = &server;
+    }
   }
-  return nullptr;
+  return first;
 }
 
 // A removed replica never receives the record that removes it, so its own claim counts only if it is the newer one.
 // That happens after a restart of all replicas, when little is known to be committed.
 bool LogDirectory::is_log_member(const Replica& replica) const {
+  if (find_replica(replica.name) != &replica) return false;
   if (!topology_) return replica.notice.is_member();
   return contains_name(topology_->log_members(), replica.name) ||
          (replica.notice.is_member() && replica.notice.newest_topology_index() > topology_->index());
@@ -124,12 +255,11 @@ void LogDirectory::send_message(std::string_view name, const proto::Message& mes
 }
 
 std::string LogDirectory::find_address(std::string_view name) const {
-  if (const Replica* replica = find_replica(name)) return replica->link->get_address();
-  for (const auto& [address, replica] : replicas_) {
-    for (const proto::Server& server : replica.notice.presence().servers()) {
-      if (server.name() == name) return server.address();
-    }
-  }
+  const Replica* replica = find_replica(name);
+  if (replica && has_bound_disk(describe_server(replica->link->get_peer()))) return replica->link->get_address();
+  const proto::Server* present = find_present_server(name);
+  if (replica && !(present && has_bound_disk(*present))) return replica->link->get_address();
+  if (present) return present->address();
   const proto::Server* server = topology_ ? find_server(*topology_, name) : nullptr;
   return server ? server->address() : "";
 }
@@ -148,11 +278,30 @@ std::uint64_t LogDirectory::get_highest_base_index() const {
 std::vector<proto::Server> LogDirectory::get_present_servers() const {
   std::map<std::string_view, const proto::Server*> by_name;
   for (const auto& [address, replica] : replicas_) {
-    for (const proto::Server& server : replica.notice.presence().servers()) by_name.emplace(server.name(), &server);
+    for (const proto::Server& server : replica.notice.presence().servers()) {
+      const proto::Server*& selected = by_name[server.name()];
+      if (!selected ||
+          (selected->disk_id() != server.disk_id() && !has_bound_disk(*selected) && has_bound_disk(server)))
+        selected = &server;
+    }
   }
   std::vector<proto::Server> servers;
   servers.reserve(by_name.size());
   for (const auto& [name, server] : by_name) servers.push_back(*server);
+  return servers;
+}
+
+std::vector<proto::Server> LogDirectory::get_ignored_servers() const {
+  const std::vector<proto::Server> present_servers = get_present_servers();
+  std::vector<proto::Server> servers;
+  for (const auto& [address, replica] : replicas_) {
+    for (const proto::Server& server : replica.notice.presence().servers()) {
+      const auto selected = std::ranges::lower_bound(present_servers, server.name(), {}, &proto::Server::name);
+      const bool is_ignored = selected->address() != server.address() || !has_bound_disk(*selected);
+      if (is_ignored && std::ranges::count(servers, server.address(), &proto::Server::address) == 0)
+        servers.push_back(server);
+    }
+  }
   return servers;
 }
 

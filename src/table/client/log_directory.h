@@ -9,17 +9,19 @@
 #include "protocol/conversions.h"
 #include "protocol/link.h"
 #include "protocol/topology.h"
+#include "table/client/node_introducer.h"
 
 namespace tillerkv {
 
-// A process's view of the table service: links to the log replicas, and what their notices report.
+// A process's view of the table service: links to the log replicas, and what their notices report. It joins the process
+// to a cluster instance, selects one process for each name, and passes evidence of a fork between the replicas.
 class LogDirectory {
  public:
   // All are optional.
   struct Handlers {
     // A notice arrived, or a link closed.
     std::function<void()> handle_change;
-    // The link to replica `name` opened or closed; messages in flight were lost.
+    // The link to replica `name` opened, closed, or leads to another process; messages in flight were lost.
     std::function<void(const std::string& name)> handle_link_reset;
     // Any message other than a notice.
     std::function<Result<void>(const std::string& name, proto::Message&)> handle_message;
@@ -27,10 +29,12 @@ class LogDirectory {
 
   struct Replica {
     std::unique_ptr<Link> link;
-    std::string name;           // Empty until the first handshake.
-    bool has_notice = false;    // False while the link is closed.
-    proto::LogNotice notice;    // Without topology; with the latest presence.
-    bool is_only_seed = false;  // No topology or election has asked for this link.
+    std::string name;  // Empty while the link is closed.
+    Instant open_time;
+    TopologyPtr unjoined_topology;  // From a notice that arrived before the process joined a cluster instance.
+    bool has_notice = false;        // False while the link is closed.
+    proto::LogNotice notice;        // Without topology; with the latest presence.
+    bool is_only_seed = false;      // No topology or election has asked for this link.
   };
 
   // `seed_addresses` are table servers. The other log replicas are found from the topology. While the lease is
@@ -41,6 +45,10 @@ class LogDirectory {
   // The newest topology that is known to be committed; null before the first notice that has one.
   const TopologyPtr& get_topology() const { return topology_; }
   const CommitPoint& get_commit_point() const { return commit_point_; }
+  // The newest committed point that any process has reported, which the reachable log replicas may lack.
+  const CommitPoint& get_known_point() const { return known_point_; }
+  // Reports a committed point from another source than a notice.
+  void add_known_point(const CommitPoint& point);
   // Returns the address at which table server `name` listens now, or an empty string.
   std::string find_address(std::string_view name) const;
   // The same, or else the address in `server`.
@@ -49,12 +57,15 @@ class LogDirectory {
   std::uint64_t get_highest_base_index() const;
   // The table servers, in the topology or not, that are connected to some log replica. Sorted by name.
   std::vector<proto::Server> get_present_servers() const;
+  // The connected table servers that do not count: another process has the name, or another disk is bound to it.
+  std::vector<proto::Server> get_ignored_servers() const;
+  const std::vector<std::string>& get_seed_addresses() const { return seed_addresses_; }
   // The nodes that are connected to some log replica. Sorted.
   std::vector<std::string> get_node_addresses() const;
 
   // By address.
   const std::map<std::string, Replica>& get_replicas() const { return replicas_; }
-  // Returns null unless the link to `name` is open.
+  // Returns null unless a link to `name` is open. Of several processes with that name, it prefers the bound disk.
   const Replica* find_replica(std::string_view name) const;
   // Whether `replica` still receives the log, as far as this process knows.
   bool is_log_member(const Replica& replica) const;
@@ -62,26 +73,40 @@ class LogDirectory {
   void send_message(std::string_view name, const proto::Message& message) const;
   // Opens links to the log members and the learner of `topology`, which need not be committed.
   void connect_members(const proto::Topology& topology);
-  // Connects to every table server that a log replica reports as running.
-  void connect_present_servers();
+  // Connects to the seeds, the servers of `topology`, and every table server that a log replica reports as running.
+  void connect_all_servers(const proto::Topology& topology);
 
   const Identity& get_identity() const { return identity_; }
 
  private:
   void add_replica(const std::string& address, bool is_only_seed = false);
+  void handle_tick();
   void update_seed_links();
   void handle_notice(Replica& replica, proto::LogNotice& notice);
+  void adopt_notice(const Replica& replica, const TopologyPtr& topology);
+  void join_instance(bool accepts_minority);
+  void select_replicas();
+  // Returns a higher rank for a process that the topology identifies more exactly.
+  int rank_replica(const Replica& replica) const;
+  // Returns the present server with `name`, preferably with the bound disk, or null.
+  const proto::Server* find_present_server(std::string_view name) const;
+  bool has_bound_disk(const proto::Server& present_server) const;
+  void record_fork(const std::string& reason);
+  void send_history_report() const;
 
   EventLoop& loop_;
   Identity identity_;
   bool is_node_;
   Handlers handlers_;
   std::map<std::string, Replica> replicas_;
+  std::map<std::string, const Replica*, std::less<>> selected_replicas_;  // By name; their links are open.
   TopologyPtr topology_;
   CommitPoint commit_point_;
+  CommitPoint known_point_;
   std::vector<std::string> seed_addresses_;
   bool was_lease_held_ = true;  // At the last update_seed_links.
-  std::unique_ptr<Timer> seed_timer_;
+  NodeIntroducer introducer_;
+  std::unique_ptr<Timer> tick_timer_;
 };
 
 }  // namespace tillerkv

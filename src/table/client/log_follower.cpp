@@ -86,10 +86,12 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     tick_timer_->start(tick_interval_);
     if (channel_ && now >= source_check_time_) check_source(now);
     // Each connection adds a window to the buffer.
-    if (channel_ || is_paused_) return;
+    if (channel_ || is_paused_ || !can_follow()) return;
     if (const Replica* source = select_source()) connect_source(*source);
   }
 
+  // Records of another cluster instance or of the other side of a fork must not reach the rows.
+  bool can_follow() const { return directory_.get_topology() && !directory_.get_identity().context->has_fork(); }
   bool is_record_awaited() const { return lowest_hint_.index >= next_index_; }
   bool is_source_local() const { return source_name_ == options_.server_name; }
 
@@ -215,6 +217,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
 
   Result<void> handle_message(proto::Message& message) {
     if (!message.has_follow_batch()) return reject_message(message);
+    if (!can_follow()) return make_error(ErrorCode::wrong_cluster, "the history has forked");
     proto::FollowBatch& batch = *message.mutable_follow_batch();
     if (batch.has_base() && batch.base().point().index() >= next_index_) {
       RETURN_IF_ERROR(validate_topology(batch.base().topology()));

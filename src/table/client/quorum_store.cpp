@@ -15,7 +15,7 @@ namespace {
 LeaseView compute_lease_view(const LogDirectory& directory) {
   LeaseView view;
   const TopologyPtr& topology = directory.get_topology();
-  if (!topology) return view;
+  if (!topology || directory.get_identity().context->has_fork()) return view;
   int reachable_count = 0;
   int vacant_count = 0;
   std::tuple<std::uint64_t, bool, std::uint64_t> newest_standbys_rank;
@@ -59,9 +59,11 @@ class QuorumStore : public Store {
   std::vector<std::string> get_node_addresses() const override { return directory_.get_node_addresses(); }
   CommitPoint get_commit_point() const override { return directory_.get_commit_point(); }
 
+  void add_known_point(const CommitPoint& point) override { directory_.add_known_point(point); }
+
   void acquire_lease() override {
     if (election_ || writer_) return;
-    election_ = std::make_unique<Election>(loop_, directory_, holder_, options_.lease_duration,
+    election_ = std::make_unique<Election>(loop_, directory_, holder_, options_,
                                            std::bind_front(&QuorumStore::handle_election_result, this));
   }
 
@@ -138,10 +140,12 @@ class QuorumStore : public Store {
     const TopologyPtr& topology = directory_.get_topology();
     if (!topology) {
       status.set_election_obstacle("no reachable table server holds a log; `tillerkv init` creates a cluster");
+      describe_identity(status);
       for (const proto::Server& server : directory_.get_present_servers()) *status.add_servers() = server;
       return;
     }
     if (!view_.is_reachable) status.set_election_obstacle("this node reaches no quorum of the log replicas");
+    describe_identity(status);
     *status.mutable_topology() = *topology;
     *status.mutable_servers() = topology->servers();
     for (proto::Server& server : *status.mutable_servers()) server.set_address(directory_.find_address(server.name()));
@@ -150,6 +154,19 @@ class QuorumStore : public Store {
  private:
   // Created on demand: a node that never follows the log needs no second set of connections to the shard replicas.
   ReadRouter& get_router() { return router_ ? *router_ : router_.emplace(loop_, directory_); }
+
+  void describe_identity(proto::NodeStatus& status) const {
+    for (const proto::Server& server : directory_.get_ignored_servers()) *status.add_ignored_servers() = server;
+    for (const auto& [address, replica] : directory_.get_replicas()) {
+      if (view_.is_reachable || replica.link->is_open() ||
+          replica.link->get_last_error_code() != ErrorCode::wrong_cluster)
+        continue;
+      status.set_election_obstacle(fmt::format(
+          "table server {} belongs to another cluster; if the cluster was created again, restart this node", address));
+    }
+    status.set_fork_reason(directory_.get_identity().context->get_fork_reason());
+    if (!status.fork_reason().empty()) status.set_election_obstacle(status.fork_reason());
+  }
 
   void update_view() {
     LeaseView view = compute_lease_view(directory_);

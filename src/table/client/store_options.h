@@ -10,6 +10,11 @@ namespace tillerkv {
 struct StoreOptions {
   // Must equal the log replicas' value for a prompt failover. Safety does not depend on it.
   Duration lease_duration = 300ms;
+  // An election without a verified quorum waits this long after it has reached the log members, so that a process that
+  // knows a newer history can connect to them.
+  Duration recovery_delay = 1s;
+  // The same while a known table server is unreachable.
+  Duration absent_server_delay = 5s;
   // Committed records that the lease holder keeps in memory for a lagging log replica.
   std::size_t retained_log_bytes = std::size_t{32} << 20;
   // Unacknowledged bytes to one log replica.

@@ -6,7 +6,8 @@
 namespace tillerkv {
 namespace {
 
-constexpr std::uint32_t kStateFormatVersion = 1;
+constexpr std::uint32_t kStateFormatVersion = 2;
+constexpr int kMaxDiskIdCount = 32;
 // No commit has this version, so an entry with it identifies a base record.
 constexpr Version kBaseRecordVersion = 0;
 
@@ -50,8 +51,8 @@ bool apply_saved_base(LogIndex& index, proto::LogState& state) {
 
 Result<void> parse_state(const std::string& bytes, const Identity& identity, const std::string& directory,
                          proto::LogState& state) {
-  if (!state.ParseFromString(bytes) || state.format_version() != kStateFormatVersion) {
-    return make_error(ErrorCode::corruption, "log state in {} has format version {}, expected {}", directory,
+  if (!state.ParseFromString(bytes) || state.format_version() == 0 || state.format_version() > kStateFormatVersion) {
+    return make_error(ErrorCode::corruption, "log state in {} has format version {}, expected 1 to {}", directory,
                       state.format_version(), kStateFormatVersion);
   }
   if (state.cluster_id() != identity.cluster_id || state.name() != identity.name) {
@@ -62,6 +63,29 @@ Result<void> parse_state(const std::string& bytes, const Identity& identity, con
   return {};
 }
 
+// An unverified directory may be a copy, whose original still runs. The new ID tells the two apart. The earlier IDs
+// stay, since after a power loss the topology binds one of them.
+void add_disk_id(const TopologyPtr& topology, const Identity& identity, proto::LogState& state) {
+  auto& ids = *state.mutable_disk_ids();
+  if (ids.size() >= kMaxDiskIdCount) {
+    const proto::Server* server = topology ? find_server(*topology, identity.name) : nullptr;
+    ids.erase(ids.begin() + (server && server->disk_id() == ids[0] ? 1 : 0));
+  }
+  ids.Add(identity.incarnation);
+}
+
+void restore_identity(RecoveredLog& log, Identity& identity) {
+  proto::LogState& state = log.state;
+  const TopologyPtr topology = log.index.find_topology(log.index.get_last().index);
+  if (state.disk_ids().empty() || (!log.is_verified && is_safeguard_enabled("copied_disk"))) {
+    add_disk_id(topology, identity, state);
+  }
+  identity.disk_ids.assign(state.disk_ids().begin(), state.disk_ids().end());
+  if (topology) state.set_instance_id(get_instance_id(*topology));
+  identity.context->bind_instance(state.instance_id());
+  if (!state.fork_reason().empty()) identity.context->record_fork(state.fork_reason());
+}
+
 }  // namespace
 
 LogRecordPtr create_base_record(const proto::LogBase& base) {
@@ -70,7 +94,7 @@ LogRecordPtr create_base_record(const proto::LogBase& base) {
   return LogRecord::create(get_base_header(base), entries, &base.topology());
 }
 
-Result<RecoveredLog> recover_log(FileSystem& file_system, const Identity& identity, const LogOptions& options) {
+Result<RecoveredLog> recover_log(FileSystem& file_system, Identity& identity, const LogOptions& options) {
   RecoveredLog log;
   LogStorage::Recovery recovery;
   auto storage = LogStorage::open(
@@ -96,6 +120,7 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, const Identity& identi
   state.set_has_lost_state(state.has_lost_state() || recovery.state.empty() || is_damaged || is_behind_marker);
   log.is_verified = has_marker && (!state.has_lost_state() || !is_safeguard_enabled("verify_marker"));
 
+  restore_identity(log, identity);
   state.set_format_version(kStateFormatVersion);
   state.set_cluster_id(identity.cluster_id);
   state.set_name(identity.name);

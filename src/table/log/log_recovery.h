@@ -18,8 +18,9 @@ struct RecoveredLog {
   bool is_verified = false;  // The restart marker showed that the disk is not behind.
 };
 
-// Opens the directory of a log replica, and claims it for `identity.incarnation`.
-Result<RecoveredLog> recover_log(FileSystem& file_system, const Identity& identity, const LogOptions& options);
+// Opens the directory of a log replica, and claims it for `identity.incarnation`. Sets the disk IDs and the cluster
+// context of `identity`.
+Result<RecoveredLog> recover_log(FileSystem& file_system, Identity& identity, const LogOptions& options);
 
 // Returns a stored record that represents `base`: it replaces the whole log in one atomic write.
 LogRecordPtr create_base_record(const proto::LogBase& base);

@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/fork_detection.h"
 #include "table/log/request_validation.h"
 
 namespace tillerkv {
@@ -13,6 +14,12 @@ constexpr Duration kObsoleteCheckDelay = 20ms;
 // One lease holder's window is far smaller; this bounds what successive holders queue on a stalled disk.
 constexpr std::size_t kMaxPendingBytes = std::size_t{128} << 20;
 
+std::uint64_t recover_commit_index(const LogIndex& index, const proto::CommitPoint& saved_point) {
+  const bool is_stored = index.contains_position(saved_point.epoch(), saved_point.index());
+  return std::max({index.get_base().index, std::min(index.get_last().index, kGenesisPoint.index),
+                   is_stored ? saved_point.index() : 0});
+}
+
 }  // namespace
 
 LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, const LogOptions& options,
@@ -22,8 +29,9 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
       cache_bytes_(options.cache_bytes),
       state_(std::move(log.state)),
       index_(std::move(log.index)),
-      commit_index_(std::max(index_.get_base().index, std::min(index_.get_last().index, kGenesisPoint.index))),
+      commit_index_(recover_commit_index(index_, state_.commit_point())),
       is_verified_(log.is_verified),
+      has_saved_fork_(!state_.fork_reason().empty()),
       disk_(host, loop, std::move(log.storage), std::move(log.marker), identity.incarnation, log.is_verified),
       channels_(host, loop, Service::log, identity, kIdleTimeout, Role::admin,
                 {.handle_message = std::bind_front(&LogReplica::handle_message, this),
@@ -45,6 +53,8 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
   RETURN_IF_ERROR(validate_log_request(message, channel, identity_.cluster_id, state_.promised_epoch()));
   switch (message.body_case()) {
     case proto::Message::kAppendRequest:
+      if (has_fork()) return {};
+      RETURN_IF_ERROR(join_instance(channel.get_peer().instance_id()));
       return handle_append(id, *message.mutable_append_request());
     case proto::Message::kVoteRequest:
       handle_vote(id, message.vote_request());
@@ -66,6 +76,11 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
     case proto::Message::kNoticeRequest:
       broadcaster_.add_subscriber(id, channel.get_peer(), message.notice_request().is_node());
       return {};
+    case proto::Message::kHistoryReport:
+      if (channel.get_peer().instance_id() == identity_.context->get_instance_id()) {
+        handle_history_report(message.history_report());
+      }
+      return {};
     case proto::Message::kPing:
       channel.send_message(message);
       return {};
@@ -73,6 +88,10 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
       return handle_initialize(id, message.initialize_request().topology());
     case proto::Message::kTrustRequest:
       LOG_WARNING("an operator declared the disk trusted at last_index={}", index_.get_last().index);
+      is_trusted_ = true;
+      // The service stays stopped until the next start: the other processes would report the fork again.
+      state_.clear_fork_reason();
+      save_state();
       mark_verified();
       disk_.wait_until_durable([this, id] { send_status(id, 0, true, true); });
       return {};
@@ -89,6 +108,7 @@ void LogReplica::handle_close(ChannelId id) {
 
 void LogReplica::handle_tick() {
   tick_timer_->start(kTickInterval);
+  save_cluster_context();
   trim_log();
   update_lag();
   publisher_.schedule_publication();
@@ -96,14 +116,14 @@ void LogReplica::handle_tick() {
 }
 
 bool LogReplica::is_granted_to(std::uint64_t epoch, const proto::Holder& holder) const {
-  return epoch == state_.promised_epoch() && holder.incarnation() == state_.holder().incarnation();
+  return !has_fork() && epoch == state_.promised_epoch() && holder.incarnation() == state_.holder().incarnation();
 }
 
 void LogReplica::handle_vote(ChannelId id, const proto::VoteRequest& request) {
   switch (request.phase()) {
     case proto::VoteRequest::PRE_VOTE: {
       const bool is_available = lease_.is_vacant() || is_granted_to(state_.promised_epoch(), request.holder());
-      return send_status(id, request.request_id(), is_available && !disk_.get_error(), false);
+      return send_status(id, request.request_id(), is_available && !disk_.get_error() && !has_fork(), false);
     }
     case proto::VoteRequest::GRANT:
       return handle_grant(id, request);
@@ -253,9 +273,51 @@ void LogReplica::handle_commit_hint(const proto::CommitPoint& hint) {
 
 void LogReplica::advance_commit(std::uint64_t index) {
   if (index <= commit_index_) return;
-  if (index_.find_topology(index) != index_.find_topology(commit_index_)) broadcaster_.schedule_notice();
+  const TopologyPtr topology = index_.find_topology(index);
+  if (topology != index_.find_topology(commit_index_)) {
+    // After a restart, this replica then still announces the membership that old copies of other disks lack.
+    encode_point(index_.get_header(index).get_point(), *state_.mutable_commit_point());
+    save_state();
+    const proto::Server* server = find_server(*topology, identity_.name);
+    if (server && !server->is_disk_revoked() && server->disk_id() == identity_.disk_ids.back()) is_trusted_ = false;
+    broadcaster_.schedule_notice();
+  }
   commit_index_ = index;
   publisher_.schedule_publication();
+}
+
+Result<void> LogReplica::join_instance(std::uint64_t instance_id) {
+  if (instance_id != 0 && !identity_.context->bind_instance(instance_id)) {
+    return make_error(ErrorCode::wrong_cluster, "{} belongs to cluster instance {:016x}, not to instance {:016x}",
+                      quote_key(identity_.name), identity_.context->get_instance_id(), instance_id);
+  }
+  save_cluster_context();
+  return {};
+}
+
+void LogReplica::handle_history_report(const proto::HistoryReport& report) {
+  if (!report.fork_reason().empty()) identity_.context->record_fork(report.fork_reason());
+  const CommitPoint point = decode_point(report.known_point());
+  detect_fork(point);
+  reported_point_.advance_to(point);
+  save_cluster_context();
+}
+
+void LogReplica::detect_fork(const CommitPoint& point) {
+  const std::uint64_t index = std::clamp(point.index, index_.get_base().index, commit_index_);
+  const CommitPoint own_point = index_.get_header(index).get_point();
+  if (are_points_forked(point, own_point)) identity_.context->record_fork(describe_fork(point, own_point));
+}
+
+// The shard replica changes the context too.
+void LogReplica::save_cluster_context() {
+  const ClusterContext& context = *identity_.context;
+  const bool is_fork_new = has_fork() && !std::exchange(has_saved_fork_, true);
+  if (!is_fork_new && state_.instance_id() == context.get_instance_id()) return;
+  if (is_fork_new) state_.set_fork_reason(context.get_fork_reason());
+  state_.set_instance_id(context.get_instance_id());
+  save_state();
+  broadcaster_.schedule_notice();
 }
 
 proto::Message LogReplica::create_append_reply(std::uint64_t epoch) const {
@@ -265,6 +327,7 @@ proto::Message LogReplica::create_append_reply(std::uint64_t epoch) const {
   reply.set_promised_epoch(state_.promised_epoch());
   reply.set_durable_index(alignment_.durable_index);
   reply.set_is_verified(is_verified_);
+  reply.set_is_trusted(is_trusted_);
   if (disk_.get_error()) encode_error(*disk_.get_error(), *reply.mutable_disk_error());
   return message;
 }
@@ -297,6 +360,7 @@ Result<void> LogReplica::handle_initialize(ChannelId id, const proto::Topology& 
   RETURN_IF_ERROR(validate_topology(topology));
   const bool is_empty = index_.get_last().index == 0 && state_.promised_epoch() == 0;
   if (is_empty) {
+    RETURN_IF_ERROR(join_instance(get_instance_id(topology)));
     LOG_INFO("creating cluster {}", quote_key(identity_.cluster_id));
     const LogRecordPtr genesis =
         LogRecord::create({kGenesisPoint.epoch, kGenesisPoint.index, kGenesisPoint.version, 0}, "", &topology);
@@ -365,6 +429,8 @@ void LogReplica::describe_replica(proto::LogStatus& status) const {
   status.set_promised_epoch(state_.promised_epoch());
   *status.mutable_holder() = state_.holder();
   status.set_is_verified(is_verified_);
+  status.set_is_trusted(is_trusted_);
+  if (has_fork()) status.set_fork_reason(identity_.context->get_fork_reason());
   status.set_has_lost_state(state_.has_lost_state());
   status.set_commit_index(commit_index_);
   status.set_lag_ms(to_milliseconds(lag_.get_lag(loop_.get_time())));
@@ -397,6 +463,8 @@ TopologyPtr LogReplica::describe_notice(proto::LogNotice& notice) const {
   notice.set_is_vacant(lease_.is_vacant());
   for (const std::string& address : lease_.get_standbys()) notice.add_standbys(address);
   encode_point(index_.get_header(commit_index_).get_point(), *notice.mutable_commit_point());
+  encode_point(reported_point_, *notice.mutable_history()->mutable_known_point());
+  if (has_fork()) notice.mutable_history()->set_fork_reason(identity_.context->get_fork_reason());
   notice.set_base_index(index_.get_base().index);
   notice.set_unreadable_index(publisher_.get_unreadable_index());
   notice.set_last_index(index_.get_last().index);

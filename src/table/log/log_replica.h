@@ -55,6 +55,11 @@ class LogReplica {
   void verify_if_caught_up();
   void mark_verified();
   void detect_obsolete_log();
+  Result<void> join_instance(std::uint64_t instance_id);
+  void handle_history_report(const proto::HistoryReport& report);
+  void detect_fork(const CommitPoint& point);
+  void save_cluster_context();
+  bool has_fork() const { return identity_.context->has_fork(); }
   void update_lag();
 
   void describe_replica(proto::LogStatus& status) const;
@@ -71,6 +76,9 @@ class LogReplica {
   std::uint64_t trim_index_ = 0;
   bool is_verified_;
   bool is_verifying_ = false;
+  bool is_trusted_ = false;  // Until a topology that binds this disk is committed.
+  bool has_saved_fork_;
+  CommitPoint reported_point_;  // The newest in a HistoryReport.
   Alignment alignment_;
   TopologyPtr announced_topology_;
   CommitPoint announced_point_;  // Its epoch is 0 if only its index is known.

@@ -19,8 +19,7 @@ NoticeBroadcaster::NoticeBroadcaster(EventLoop& loop, const ChannelServer& chann
 
 void NoticeBroadcaster::add_subscriber(ChannelId id, const proto::Hello& peer, bool is_node) {
   Subscriber& subscriber = subscribers_[id] = {.is_node = is_node};
-  subscriber.server.set_name(peer.name());
-  subscriber.server.set_address(peer.address());
+  subscriber.server = describe_server(peer);
   is_presence_stale_ = true;
   standby_timer_->start(Duration::zero());
 }

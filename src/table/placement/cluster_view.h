@@ -30,6 +30,8 @@ struct ServerView {
   std::shared_ptr<const proto::ShardStatus> status;
   // The address of the open connection.
   std::string address;
+  // Not 0: the connected process has this newest disk ID, and the topology binds another one.
+  std::uint64_t unbound_disk_id = 0;
 };
 
 struct ShardUsage {
@@ -50,6 +52,7 @@ struct ClusterView {
   std::map<std::string, ServerView, std::less<>> servers;
   // The servers, in the topology or not, that are connected to a log replica.
   std::vector<proto::Server> present_servers;
+  std::vector<std::string> node_addresses;  // The same for nodes.
   // For how long each shard has had its range under this lease.
   std::vector<Duration> shard_ages;
   // No log replica is known to have discarded a record after this one.

@@ -11,6 +11,7 @@ namespace tillerkv {
 namespace {
 
 constexpr int kMaxRetiredNames = 1000;
+constexpr int kMaxAbsentNodeCount = 64;
 
 bool has_role(const proto::Topology& topology, const std::string& name) {
   return is_log_assigned(topology, name) || std::ranges::any_of(topology.shards(), [&](const proto::Shard& shard) {
@@ -186,9 +187,35 @@ Result<void> plan_log_replacement(const ClusterView& view, const std::string& ol
   return {};
 }
 
+// The log writer binds the disks of the log members and the learner.
+void plan_disk_binding(const ClusterView& view, const proto::Topology& next, proto::Server& server) {
+  const std::uint64_t disk_id = view.get_server(server.name()).unbound_disk_id;
+  if (is_log_assigned(*view.topology, server.name()) || is_log_assigned(next, server.name())) return;
+  server.set_is_disk_revoked(false);
+  const bool is_bound_disk_present = std::ranges::any_of(view.present_servers, [&](const proto::Server& present) {
+    return present.name() == server.name() && present.disk_id() == server.disk_id();
+  });
+  if (disk_id == 0 || is_bound_disk_present) return;
+  count_probe("shard_disk_bound");
+  server.set_disk_id(disk_id);
+}
+
+void plan_node_list(const ClusterView& view, proto::Topology& next) {
+  auto& addresses = *next.mutable_node_addresses();
+  const int previous_count = addresses.size();
+  for (const std::string& address : view.node_addresses) {
+    if (!contains_name(addresses, address)) *addresses.Add() = address;
+  }
+  if (addresses.size() == previous_count) return;
+  for (auto address = addresses.begin(); addresses.size() > std::ssize(view.node_addresses) + kMaxAbsentNodeCount;) {
+    address = contains_name(view.node_addresses, *address) ? address + 1 : addresses.erase(address);
+  }
+}
+
 }  // namespace
 
 void plan_server_list(const ClusterView& view, proto::Topology& next) {
+  plan_node_list(view, next);
   auto& servers = *next.mutable_servers();
   for (auto server = servers.begin(); server != servers.end();) {
     // The topology that ended the server's last role is committed before the server is removed.
@@ -200,9 +227,10 @@ void plan_server_list(const ClusterView& view, proto::Topology& next) {
       server = servers.erase(server);
       continue;
     }
+    plan_disk_binding(view, next, *server);
     // Only an open connection proves an address: the log replicas may still report an earlier one.
     if (const ServerView& state = view.get_server(server->name());
-        state.is_connected && state.address != server->address()) {
+        state.is_connected && state.unbound_disk_id == 0 && state.address != server->address()) {
       count_probe("server_address_changed");
       server->set_address(state.address);
     }
@@ -215,9 +243,7 @@ void plan_server_list(const ClusterView& view, proto::Topology& next) {
     }
     count_probe("server_added");
     LOG_INFO("adding table server {} at {}", server.name(), server.address());
-    proto::Server& added = *next.add_servers();
-    added.set_name(server.name());
-    added.set_address(server.address());
+    *next.add_servers() = server;
   }
 }
 

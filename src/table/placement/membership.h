@@ -6,7 +6,8 @@
 
 namespace tillerkv {
 
-// Adds present servers to `next`, updates addresses, and removes the servers that have been drained.
+// Adds present servers to `next`, updates addresses, disks and the list of nodes, and removes the servers that have
+// been drained.
 void plan_server_list(const ClusterView& view, proto::Topology& next);
 
 // Takes the next step in replacing a log member: name a learner, add it as a member, remove the outgoing member.

@@ -21,8 +21,9 @@ ServerMonitor::ServerMonitor(EventLoop& loop, Identity identity, std::string nam
       handle_change_(std::move(handle_change)),
       outage_start_(loop.get_time()) {}
 
-void ServerMonitor::update_address(const std::string& address) {
-  if (status_ || (link_ && link_->get_address() == address)) return;
+void ServerMonitor::update_address(const std::string& address, bool is_bound) {
+  if ((status_ && is_bound) || (link_ && link_->get_address() == address)) return;
+  handle_close();
   Channel::Handlers handlers;
   handlers.handle_open = [this] {
     proto::Message message;

@@ -18,8 +18,10 @@ class ServerMonitor {
   ServerMonitor(EventLoop& loop, Identity identity, std::string name, Duration idle_timeout,
                 std::function<void(const ServerMonitor&)> handle_change);
 
-  // Connects to `address`, unless the server is connected already.
-  void update_address(const std::string& address);
+  // Connects to `address`, unless the server is connected already and `is_bound` to its disk.
+  void update_address(const std::string& address, bool is_bound);
+  // The handshake of the connection that delivered get_status(); otherwise null.
+  const proto::Hello* get_peer() const { return status_ ? &link_->get_peer() : nullptr; }
 
   const std::string& get_name() const { return name_; }
   // The newest status from the open connection, without shards; otherwise null.

@@ -80,10 +80,11 @@ void LogApplier::open_store() {
   Result<std::unique_ptr<RowStore>> store = open_store_(std::exchange(should_erase_, false));
   if (!store) return record_error(store.error());
   store_ = std::move(*store);
-  auto writer =
-      ShardWriter::open(loop_, state_, directory_.get_identity().name, store_, store_generation_, notify_readers_);
+  auto writer = ShardWriter::open(loop_, state_, directory_.get_identity(), store_, store_generation_, notify_readers_);
   if (!writer) return record_error(writer.error());
   writer_ = std::move(*writer);
+  directory_.add_known_point(writer_->get_position().point);
+  if (const TopologyPtr& topology = writer_->get_layout().topology) directory_.connect_members(*topology);
   timeline_ = VersionTimeline(options_.version_retention);
   flushed_bytes_ = rebuild_index_ = 0;
   needs_prompt_flush_ = writer_->get_position().point.index == 0 || has_reported_error_;

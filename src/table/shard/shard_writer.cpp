@@ -14,14 +14,19 @@ ShardWriter::ShardWriter(EventLoop& loop, ShardState& state, std::string server_
       notify_readers_(std::move(notify_readers)),
       load_selector_(loop) {}
 
-Result<std::unique_ptr<ShardWriter>> ShardWriter::open(EventLoop& loop, ShardState& state, std::string server_name,
+Result<std::unique_ptr<ShardWriter>> ShardWriter::open(EventLoop& loop, ShardState& state, const Identity& identity,
                                                        std::shared_ptr<RowStore> store, std::uint64_t store_generation,
                                                        std::function<void()> notify_readers) {
   Result<ShardPosition> position = decode_position(store->get_durable_metadata());
   RETURN_IF_ERROR(position);
   Result<ShardLayout> layout = read_layout(*store, *position);
   RETURN_IF_ERROR(layout);
-  std::unique_ptr<ShardWriter> writer(new ShardWriter(loop, state, std::move(server_name), std::move(notify_readers)));
+  if (layout->topology && !identity.context->bind_instance(get_instance_id(*layout->topology))) {
+    return make_error(ErrorCode::wrong_cluster,
+                      "the rows belong to cluster instance {:016x}, not to instance {:016x}; move them away",
+                      get_instance_id(*layout->topology), identity.context->get_instance_id());
+  }
+  std::unique_ptr<ShardWriter> writer(new ShardWriter(loop, state, identity.name, std::move(notify_readers)));
   writer->position_ = *position;
   writer->assigned_ =
       layout->topology ? get_assigned_ranges(*layout->topology, writer->server_name_) : layout->available.get_ranges();

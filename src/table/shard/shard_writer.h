@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "log.pb.h"
+#include "protocol/channel.h"
 #include "protocol/log_record.h"
 #include "table/shard/shard_state.h"
 
@@ -31,7 +32,7 @@ struct Chunk {
 class ShardWriter {
  public:
   // Reads the position and the layout from `store`, and publishes them. `notify_readers` follows each publication.
-  static Result<std::unique_ptr<ShardWriter>> open(EventLoop& loop, ShardState& state, std::string server_name,
+  static Result<std::unique_ptr<ShardWriter>> open(EventLoop& loop, ShardState& state, const Identity& identity,
                                                    std::shared_ptr<RowStore> store, std::uint64_t store_generation,
                                                    std::function<void()> notify_readers);
   // Withdraws the store from the readers.

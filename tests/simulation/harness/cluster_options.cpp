@@ -96,6 +96,8 @@ ClusterOptions get_default_options() {
   options.table.log.storage.segment_bytes = 64 * kBlockBytes;
   options.table.shard.read_thread_count = 2;
   options.table.shard.flush_interval = 500ms;
+  options.node.store.recovery_delay = 300ms;
+  options.node.store.absent_server_delay = 2s;
   options.workload.player_count = 8;
   options.workload.actions_per_second = 50;
   options.workload.leaderless_snapshots_per_second = 10;

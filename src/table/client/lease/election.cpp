@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 
 #include "common/test_hooks.h"
+#include "protocol/log_record.h"
+#include "table/client/lease/recovery_check.h"
 
 namespace tillerkv {
 namespace {
@@ -14,15 +16,19 @@ constexpr Duration kGrantTimeout = 5s;
 constexpr int kRenewalsPerLease = 4;
 // After a refusal, another candidate is probably ahead; the remaining replies get this part of a lease duration.
 constexpr int kContestedTimeoutDivisor = 10;
+// An election without a verified quorum may start a fork. It skips this many epochs and up to 64 times more, so that
+// the two histories do not use the same positions.
+constexpr std::uint64_t kMinRecoveryEpochGap = 1000;
 
 std::pair<std::uint64_t, std::uint64_t> get_position(const proto::LogStatus& status) {
   return {status.epochs().empty() ? 0 : status.epochs().rbegin()->epoch(), status.last_index()};
 }
 
-std::string describe_member(const proto::LogStatus* status) {
+std::string describe_member(const proto::LogStatus* status, bool is_bound) {
   if (!status) return "is unreachable";
   if (status->has_disk_error()) return fmt::format("cannot write: {}", status->disk_error().message());
   if (!status->is_granted()) return "has granted the lease to another node";
+  if (!is_bound && !status->has_lost_state()) return "runs on an old or replaced disk";
   if (status->is_verified()) return "is verified";
   return status->has_lost_state() ? "has an empty, old or damaged disk" : "is unverified after a restart";
 }
@@ -39,15 +45,16 @@ bool has_member_with_lost_state(const auto& statuses) {
 
 }  // namespace
 
-Election::Election(EventLoop& loop, LogDirectory& directory, proto::Holder holder, Duration lease_duration,
+Election::Election(EventLoop& loop, LogDirectory& directory, proto::Holder holder, const StoreOptions& options,
                    Callback handle_done)
     : loop_(loop),
       directory_(directory),
       holder_(std::move(holder)),
-      lease_duration_(lease_duration),
+      options_(options),
+      lease_duration_(options.lease_duration),
       handle_done_(std::move(handle_done)),
       first_request_id_(loop.draw_random() >> 1),
-      deadline_(loop.get_time() + lease_duration),
+      deadline_(loop.get_time() + lease_duration_),
       timer_(loop.create_timer([this] { handle_tick(); })) {
   for (const auto& [address, replica] : directory_.get_replicas()) send_request(replica.name, Request::PRE_VOTE);
   timer_->start(lease_duration_ / kRenewalsPerLease);
@@ -70,11 +77,17 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
   for (const std::string& name : topology.log_members()) {
     const auto entry = statuses.find(name);
     const proto::LogStatus* status = entry == statuses.end() ? nullptr : &entry->second;
-    descriptions.push_back(fmt::format("{} {}", name, describe_member(status)));
+    const LogDirectory::Replica* replica = directory_.find_replica(name);
+    const proto::Server* server = find_server(topology, name);
+    // Without the safeguard `voter_recheck`, a status outlives its link.
+    const bool is_bound =
+        status && server && (!replica || status->is_trusted() || is_disk_bound(*server, replica->link->get_peer()));
+    descriptions.push_back(fmt::format("{} {}", name, describe_member(status, is_bound)));
     if (!status || !status->is_granted()) continue;
     ++granted_count;
-    verified_count += status->is_verified();
-    intact_count += status->is_verified() || !status->has_lost_state();
+    if (!is_bound) count_probe("election_heard_unbound_disk");
+    verified_count += is_bound && status->is_verified();
+    intact_count += is_bound && (status->is_verified() || !status->has_lost_state());
     result.voters.insert(*entry);
   }
   result.voters.insert(*highest);
@@ -84,12 +97,8 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
   // Any committed record is on a quorum, so with a reply from every member, one that holds it is among the intact ones.
   result.verifies_voters = true;
   if (granted_count == topology.log_members_size() && intact_count >= quorum_size) {
-    // Replaced members and old disks can make up all of an earlier membership, which looks like a power loss.
-    const std::uint64_t commit_index = directory_.get_commit_point().index;
-    if (highest->second.last_index() >= commit_index || !is_safeguard_enabled("known_commit_point")) return result;
-    count_probe("election_refused_old_logs");
-    return make_error(ErrorCode::no_leader, "the unverified logs of {} end at index {}, before the committed index {}",
-                      fmt::join(topology.log_members(), ", "), highest->second.last_index(), commit_index);
+    RETURN_IF_ERROR(check_recovery(directory_, options_, highest->second, pre_votes_, loop_.get_time()));
+    return result;
   }
   if (granted_count >= quorum_size && !is_safeguard_enabled("verify_all_replicas")) return result;
   return make_error(ErrorCode::no_leader,
@@ -117,13 +126,17 @@ void Election::handle_pre_vote(const std::string& name) {
     if (pre_votes_[name].is_granted()) send_request(name, Request::GRANT);
     return;
   }
-  if (!count_votes(pre_votes_)) {
+  const Result<ElectionResult> votes = count_votes(pre_votes_);
+  if (!votes) {
     if (!pre_votes_[name].is_granted()) shorten_deadline();
     return;
   }
   phase_ = Request::GRANT;
   deadline_ = loop_.get_time() + kGrantTimeout;
   for (const auto& [voter, status] : pre_votes_) epoch_ = std::max(epoch_, status.promised_epoch() + 1);
+  if (votes->verifies_voters && votes->voters.at(votes->adopted_name).last_index() > kGenesisPoint.index) {
+    epoch_ += kMinRecoveryEpochGap + loop_.draw_random() % (64 * kMinRecoveryEpochGap);
+  }
   request_grants();
 }
 
@@ -189,7 +202,7 @@ void Election::handle_tick() {
     // The logs that named the newer members may be the lost ones.
     if (!votes && phase_ == Request::PRE_VOTE && has_member_with_lost_state(pre_votes_)) {
       count_probe("election_searched_for_members");
-      directory_.connect_present_servers();
+      directory_.connect_all_servers(proto::Topology::default_instance());
     }
   }
   if (is_finished_) {

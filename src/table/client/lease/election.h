@@ -6,6 +6,7 @@
 #include <string>
 
 #include "table/client/log_directory.h"
+#include "table/client/store_options.h"
 
 namespace tillerkv {
 
@@ -14,7 +15,7 @@ struct ElectionResult {
   std::uint64_t epoch = 0;
   std::map<std::string, proto::LogStatus> voters;  // By name. Each was fenced at `epoch` and then rechecked.
   std::string adopted_name;                        // The voter with the highest log position.
-  // The voters are all log members but not a verified quorum; they become verified through `epoch_start`.
+  // All log members voted, but no verified quorum. Those with a bound disk become verified through `epoch_start`.
   bool verifies_voters = false;
 };
 
@@ -23,7 +24,7 @@ class Election {
  public:
   using Callback = std::function<void(Result<ElectionResult>)>;
 
-  Election(EventLoop& loop, LogDirectory& directory, proto::Holder holder, Duration lease_duration,
+  Election(EventLoop& loop, LogDirectory& directory, proto::Holder holder, const StoreOptions& options,
            Callback handle_done);
 
   void handle_status(const std::string& name, proto::LogStatus& status);
@@ -50,6 +51,7 @@ class Election {
   EventLoop& loop_;
   LogDirectory& directory_;
   proto::Holder holder_;
+  const StoreOptions& options_;
   Duration lease_duration_;
   Callback handle_done_;
   std::uint64_t first_request_id_;  // Each phase uses first_request_id_ + its number.

@@ -20,6 +20,7 @@ constexpr Duration kFetchTimeout = 1s;
 constexpr std::uint64_t kMaxCurrentLag = 256;
 // The log is saturated while the uncommitted records fill this part of a replica's window.
 constexpr std::size_t kSaturatedWindowDivisor = 8;
+constexpr int kMaxRecoveryPointCount = 16;
 
 }  // namespace
 
@@ -42,13 +43,16 @@ LogWriter::LogWriter(EventLoop& loop, LogDirectory& directory, proto::Holder hol
   epochs_.emplace_back().set_epoch(epoch_start_.epoch);
   epochs_.back().set_first_index(epoch_start_.index);
   topology_ = std::make_shared<proto::Topology>(adopted.topology());
+  binding_index_ = topology_->index();
+  is_recovery_ = election.verifies_voters && adopted.last_index() > kGenesisPoint.index;
   // The adopted replica is a source of records even if its own newest topology has removed it.
   for (const auto& [name, status] : election.voters) {
     ReplicaProgress& progress = replicas_[name];
     progress.align_with(status, epochs_);
     progress.reply_time = loop.get_time();
     progress.is_verified_by_election = election.verifies_voters;
-    if (election.verifies_voters) {
+    compare_disk(name, progress);
+    if (election.verifies_voters && progress.is_bound) {
       progress.verify_index = is_safeguard_enabled("verify_epoch_start") ? epoch_start_.index : kGenesisPoint.index;
     }
   }
@@ -72,8 +76,55 @@ void LogWriter::update_replica_set() {
   directory_.connect_members(*topology_);
   for (const std::string& name : topology_->log_members()) replicas_.try_emplace(name);
   if (!topology_->log_learner().empty()) replicas_.try_emplace(topology_->log_learner());
+  for (auto& [name, progress] : replicas_) compare_disk(name, progress);
   if (!is_serving()) return;
   std::erase_if(replicas_, [&](const auto& entry) { return !is_log_assigned(*topology_, entry.first); });
+}
+
+void LogWriter::compare_disk(const std::string& name, ReplicaProgress& progress) const {
+  const LogDirectory::Replica* replica = directory_.find_replica(name);
+  const proto::Server* server = find_server(*topology_, name);
+  progress.is_bound = replica && server && is_disk_bound(*server, replica->link->get_peer());
+  progress.has_newest_id_bound =
+      progress.is_bound &&
+      (server->disk_id() == get_newest_disk_id(replica->link->get_peer()) || !is_safeguard_enabled("disk_binding"));
+}
+
+// Replacing a disk is a change of the membership. It takes two records, one that revokes the old disk and one that
+// binds the new one, so that the quorums of consecutive topologies intersect. A newer ID of a bound disk only excludes
+// copies, and takes one record.
+void LogWriter::update_disk_bindings() {
+  if (!can_change_topology()) return;
+  for (const auto& [name, progress] : replicas_) {
+    const LogDirectory::Replica* replica = directory_.find_replica(name);
+    if (!replica || !progress.is_aligned || progress.has_newest_id_bound) continue;
+    // A record that cannot be committed now would still exclude the bound disk when it returns.
+    const auto is_available = [&](const ReplicaProgress& other) {
+      return other.is_counted() && other.is_responsive(options_, loop_.get_time());
+    };
+    if (find_quorum_value(is_available) == 0) return;
+    const bool is_revoked = find_server(*topology_, name)->is_disk_revoked();
+    if (is_revoked && progress.durable_index < topology_->index() && !progress.is_trusted) continue;
+    proto::Topology next = *topology_;
+    proto::Server& server = *std::ranges::find(*next.mutable_servers(), name, &proto::Server::name);
+    const proto::Hello& peer = replica->link->get_peer();
+    server.set_is_disk_revoked(!is_revoked && !progress.is_bound && !progress.is_trusted);
+    server.set_disk_id(get_newest_disk_id(peer));
+    server.set_address(peer.address());
+    count_probe(server.is_disk_revoked() ? "log_disk_revoked" : "log_disk_bound");
+    LOG_INFO("table server {} at {}: {} disk {:016x}", name, peer.address(),
+             server.is_disk_revoked() ? "revoking the bound disk in favor of" : "binding", server.disk_id());
+    append_topology(std::move(next));
+    binding_index_ = topology_->index();
+    return;
+  }
+}
+
+void LogWriter::append_recovery_point() {
+  proto::Topology next = *topology_;
+  if (next.recovery_points_size() >= kMaxRecoveryPointCount) next.mutable_recovery_points()->DeleteSubrange(0, 1);
+  encode_point(epoch_start_.get_point(), *next.add_recovery_points());
+  append_topology(std::move(next));
 }
 
 void LogWriter::append_batch(std::string_view entries, Version last_version, std::uint64_t history_time_ms) {
@@ -277,6 +328,7 @@ void LogWriter::handle_link_reset(const std::string& name) {
   const auto entry = replicas_.find(name);
   if (entry == replicas_.end()) return;
   entry->second = {};
+  compare_disk(name, entry->second);
   // The replica may have been the source of a fetch.
   for (auto& [other_name, progress] : replicas_) progress.fetch_id = 0;
   request_round();
@@ -304,6 +356,7 @@ void LogWriter::handle_append_reply(const std::string& name, const proto::Append
   }
   update_confirmation();
   update_commit();
+  update_disk_bindings();
   schedule_flush();
 }
 
@@ -316,13 +369,15 @@ void LogWriter::update_confirmation() {
                              return progress.is_voter() ? progress.reply_tick : 0;
                            }));
   const std::uint64_t confirmed_round = find_quorum_value(
-      [](const ReplicaProgress& progress) { return progress.is_verified ? progress.acknowledged_round : 0; });
+      [](const ReplicaProgress& progress) { return progress.is_counted() ? progress.acknowledged_round : 0; });
   if (confirmed_round > confirmed_round_) {
     confirmed_round_ = confirmed_round;
     event_timer_->start(Duration::zero());
   }
   for (auto& [name, progress] : replicas_) {
     if (progress.verify_round == 0 || progress.verify_index != 0) continue;
+    // The other replicas must first have excluded the disk that this one replaces, or is a copy of.
+    if (!progress.has_newest_id_bound || binding_index_ > commit_index_) continue;
     if (confirmed_round_ < progress.verify_round && is_safeguard_enabled("verify_confirmation")) continue;
     count_probe("verification_by_catch_up");
     // The records in flight are included: an acknowledgement from before the restart may have been counted for them.
@@ -334,7 +389,7 @@ void LogWriter::update_confirmation() {
 
 void LogWriter::update_commit() {
   const std::uint64_t index = find_quorum_value(
-      [](const ReplicaProgress& progress) { return progress.is_verified ? progress.durable_index : 0; });
+      [](const ReplicaProgress& progress) { return progress.is_counted() ? progress.durable_index : 0; });
   if (index <= commit_index_) return;
   if (index < epoch_start_.index) {
     // A quorum of copies does not commit a record of an earlier epoch: a log with a later epoch can still replace it.
@@ -347,6 +402,7 @@ void LogWriter::update_commit() {
   commit_point_ = tail_.get_record(index).get_header().get_point();
   tail_.evict_records(commit_index_, options_.retained_log_bytes);
   if (!was_serving) update_replica_set();
+  if (!was_serving && is_recovery_) append_recovery_point();
   // The replicas receive the commit point before the clients do, since the clients' next reads wait for them.
   schedule_flush();
   event_timer_->start(Duration::zero());
@@ -409,7 +465,7 @@ bool LogWriter::is_replica_current(std::string_view name) const {
   const ReplicaProgress& progress = entry->second;
   // Without the record that names it, a learner could restart as a member and mark its log as obsolete.
   if (name == topology_->log_learner() && progress.durable_index < learner_change_index_) return false;
-  return progress.is_verified && !progress.disk_error && progress.durable_index >= epoch_start_.index &&
+  return progress.is_counted() && !progress.disk_error && progress.durable_index >= epoch_start_.index &&
          progress.durable_index + kMaxCurrentLag >= commit_index_ && progress.is_responsive(options_, loop_.get_time());
 }
 

@@ -60,6 +60,9 @@ class LogWriter : public LogControl {
 
   void append_record(LogRecordPtr record);
   void update_replica_set();
+  void compare_disk(const std::string& name, ReplicaProgress& progress) const;
+  void update_disk_bindings();
+  void append_recovery_point();
   void schedule_flush();
   void flush_messages();
   proto::AppendRequest& start_request(const ReplicaProgress& progress, proto::Message& message) const;
@@ -87,6 +90,7 @@ class LogWriter : public LogControl {
   Handlers handlers_;
   std::vector<proto::EpochSpan> epochs_;
   RecordHeader epoch_start_;
+  bool is_recovery_ = false;  // No verified quorum elected this writer, and the cluster is not new.
   TopologyPtr topology_;
   std::vector<std::string> standbys_;
   std::map<std::string, ReplicaProgress, std::less<>> replicas_;  // The members and the learner.
@@ -98,6 +102,7 @@ class LogWriter : public LogControl {
   std::uint64_t committed_bytes_ = 0;
   std::uint64_t trim_index_ = 0;
   std::uint64_t learner_change_index_ = 0;  // 0 if the learner has not changed in this epoch.
+  std::uint64_t binding_index_ = 0;         // No later record changes the disk of a member.
   std::uint64_t last_fetch_id_;
   CommitPacer pacer_;
   LearnerPacer learner_pacer_;

@@ -34,8 +34,9 @@ struct ReplicaProgress {
   bool is_responsive(const StoreOptions& options, Instant now) const {
     return now - reply_time < options.lease_duration;
   }
-  // Whether its replies keep the lease. Commits and confirmations require is_verified.
-  bool is_voter() const { return is_verified || is_verified_by_election; }
+  // Whether its replies keep the lease. Commits and confirmations require is_counted.
+  bool is_voter() const { return is_counted() || (is_bound && is_verified_by_election); }
+  bool is_counted() const { return is_verified && (is_bound || is_trusted); }
   // The replica's log is known to match through this index.
   std::uint64_t get_held_index() const { return std::max(aligned_index, durable_index); }
 
@@ -56,6 +57,10 @@ struct ReplicaProgress {
   std::uint64_t reply_tick = 0;  // The writer's tick count at reply_time.
   std::optional<Error> disk_error;
 
+  // The newest topology binds one of the IDs of the replica's disk.
+  bool is_bound = false;
+  bool has_newest_id_bound = false;
+  bool is_trusted = false;
   bool is_verified = false;
   bool is_verified_by_election = false;
   // A quorum must confirm this round, which starts after the replica's restart, before verify_index is set.

@@ -1,0 +1,51 @@
+#include "protocol/cluster_context.h"
+
+#include "common/logging.h"
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+
+bool ClusterContext::bind_instance(std::uint64_t instance_id) {
+  std::uint64_t bound_id = 0;
+  return instance_id_.compare_exchange_strong(bound_id, instance_id) || bound_id == instance_id ||
+         !is_safeguard_enabled("cluster_instance");
+}
+
+std::string ClusterContext::get_fork_reason() const {
+  const std::lock_guard lock(mutex_);
+  return fork_reason_;
+}
+
+bool ClusterContext::record_fork(const std::string& reason) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (has_fork_ || !is_safeguard_enabled("fork_detection")) return false;
+    fork_reason_ = reason;
+    has_fork_ = true;
+  }
+  count_probe("fork_recorded");
+  LOG_ERROR("service has stopped: {}", reason);
+  return true;
+}
+
+std::vector<std::string> ClusterContext::get_log_addresses() const {
+  const std::lock_guard lock(mutex_);
+  return log_addresses_;
+}
+
+void ClusterContext::set_log_addresses(std::vector<std::string> addresses) {
+  const std::lock_guard lock(mutex_);
+  log_addresses_ = std::move(addresses);
+}
+
+std::vector<std::string> ClusterContext::get_received_log_addresses() const {
+  const std::lock_guard lock(mutex_);
+  return received_log_addresses_;
+}
+
+void ClusterContext::set_received_log_addresses(std::vector<std::string> addresses) {
+  const std::lock_guard lock(mutex_);
+  received_log_addresses_ = std::move(addresses);
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <string>
+#include <vector>
+
+namespace tillerkv {
+
+// What all loops and channels of one process know about their cluster. Thread-safe.
+class ClusterContext {
+ public:
+  // The ID that `tillerkv init` generated for the cluster; 0 until bind_instance.
+  std::uint64_t get_instance_id() const { return instance_id_.load(std::memory_order_acquire); }
+  // Binds the process to one cluster for the rest of its lifetime. Returns false if it is bound to another one.
+  bool bind_instance(std::uint64_t instance_id);
+
+  bool has_fork() const { return has_fork_.load(std::memory_order_acquire); }
+  // Empty unless has_fork().
+  std::string get_fork_reason() const;
+  // Records that the cluster has committed two different histories, which ends the service of this process.
+  // Returns false if a fork was recorded before.
+  bool record_fork(const std::string& reason);
+
+  // The addresses of the log members, which each channel passes to its peer.
+  std::vector<std::string> get_log_addresses() const;
+  void set_log_addresses(std::vector<std::string> addresses);
+  // The last such list that a peer has passed.
+  std::vector<std::string> get_received_log_addresses() const;
+  void set_received_log_addresses(std::vector<std::string> addresses);
+
+ private:
+  std::atomic<std::uint64_t> instance_id_ = 0;
+  std::atomic<bool> has_fork_ = false;
+  mutable std::mutex mutex_;
+  std::string fork_reason_;
+  std::vector<std::string> log_addresses_;
+  std::vector<std::string> received_log_addresses_;
+};
+
+}  // namespace tillerkv

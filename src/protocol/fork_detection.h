@@ -1,0 +1,19 @@
+// A fork is two committed histories of one cluster. It begins when old copies of log replicas elect a leader.
+#pragma once
+
+#include <string>
+
+#include "protocol/conversions.h"
+
+namespace tillerkv {
+
+// Returns whether no log can hold both points. A point with epoch 0 is unknown, and contradicts nothing.
+inline bool are_points_forked(const CommitPoint& first, const CommitPoint& second) {
+  if (first.epoch == 0 || second.epoch == 0 || first.epoch == second.epoch) return false;
+  return first.epoch < second.epoch ? first.index >= second.index : second.index >= first.index;
+}
+
+// Returns the message for the operator. Requires are_points_forked(first, second).
+std::string describe_fork(const CommitPoint& first, const CommitPoint& second);
+
+}  // namespace tillerkv

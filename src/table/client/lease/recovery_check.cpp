@@ -1,0 +1,88 @@
+#include "table/client/lease/recovery_check.h"
+
+#include <fmt/ranges.h>
+
+#include "common/test_hooks.h"
+#include "protocol/log_record.h"
+
+namespace tillerkv {
+namespace {
+
+using Statuses = std::map<std::string, proto::LogStatus>;
+
+std::uint64_t get_last_epoch(const proto::LogStatus& status) {
+  return status.epochs().empty() ? 0 : status.epochs().rbegin()->epoch();
+}
+
+Result<void> check_known_history(const LogDirectory& directory, const proto::LogStatus& adopted,
+                                 const Statuses& pre_votes) {
+  const auto& members = adopted.topology().log_members();
+  const CommitPoint& point = directory.get_known_point();
+  if (adopted.last_index() < point.index || get_last_epoch(adopted) < point.epoch) {
+    count_probe("election_refused_old_logs");
+    return make_error(ErrorCode::no_leader,
+                      "the unverified logs of {} are old copies: they end at index {} of epoch {}, and index {} of "
+                      "epoch {} was committed; start the current log members",
+                      fmt::join(members, ", "), adopted.last_index(), get_last_epoch(adopted), point.index,
+                      point.epoch);
+  }
+  for (const auto& [name, status] : pre_votes) {
+    if (contains_name(status.topology().log_members(), name) && !contains_name(members, name) &&
+        std::pair(get_last_epoch(status), status.last_index()) >
+            std::pair(get_last_epoch(adopted), adopted.last_index())) {
+      return make_error(ErrorCode::no_leader, "the unverified logs of {} are older than that of log member {}",
+                        fmt::join(members, ", "), name);
+    }
+  }
+  return {};
+}
+
+// Returns the names, or else the addresses, of the known servers that have not answered.
+std::vector<std::string> find_absent_servers(const LogDirectory& directory, const proto::Topology& topology,
+                                             const Statuses& pre_votes) {
+  std::vector<std::string> names;
+  for (const proto::Server& server : topology.servers()) {
+    if (!pre_votes.contains(server.name())) names.push_back(server.name());
+  }
+  for (const proto::Server& server : directory.get_present_servers()) {
+    if (!pre_votes.contains(server.name()) && !find_server(topology, server.name())) names.push_back(server.name());
+  }
+  std::vector<std::string> addresses;
+  for (const std::string& address : directory.get_seed_addresses()) {
+    if (directory.get_replicas().at(address).name.empty()) addresses.push_back(address);
+  }
+  // A seed can be a drained server, and a second address of one in `names`.
+  return addresses.size() > names.size() + topology.retired_names_size() ? addresses : names;
+}
+
+}  // namespace
+
+Result<void> check_recovery(LogDirectory& directory, const StoreOptions& options, const proto::LogStatus& adopted,
+                            const Statuses& pre_votes, Instant now) {
+  if (!is_safeguard_enabled("known_commit_point")) return {};
+  RETURN_IF_ERROR(check_known_history(directory, adopted, pre_votes));
+  // A new cluster has no earlier membership.
+  if (adopted.last_index() == kGenesisPoint.index || !is_safeguard_enabled("recovery_delay")) return {};
+  const proto::Topology& topology = adopted.topology();
+  directory.connect_all_servers(topology);
+  const std::vector<std::string> absent_servers = find_absent_servers(directory, topology, pre_votes);
+  if (std::ssize(absent_servers) >= std::max(2, get_quorum_size(topology))) {
+    count_probe("recovery_awaits_absent_quorum");
+    return make_error(ErrorCode::no_leader,
+                      "the log members {} are unverified, and the unreachable table servers {} are enough to have "
+                      "replaced them; start those servers, or run `tillerkv trust` on the members",
+                      fmt::join(topology.log_members(), ", "), fmt::join(absent_servers, ", "));
+  }
+  const Duration delay = absent_servers.empty() ? options.recovery_delay : options.absent_server_delay;
+  for (const std::string& name : topology.log_members()) {
+    const LogDirectory::Replica* replica = directory.find_replica(name);
+    if (replica && now - replica->open_time < delay) {
+      return make_error(ErrorCode::no_leader,
+                        "the log members are unverified, and other servers have {} ms to report a newer history",
+                        to_milliseconds(delay));
+    }
+  }
+  return {};
+}
+
+}  // namespace tillerkv
