@@ -13,7 +13,8 @@ constexpr std::uint64_t kIncarnation = 1;
 
 // Returns the records by index, from index 1.
 std::vector<LogRecordPtr> write_log(FuzzedDataProvider& input, FileSystem& disk, const LogOptions& options) {
-  RecoveredLog log = recover_log(disk, {"cluster", "a", "a:1", kIncarnation}, options).value();
+  Identity identity{"cluster", "a", "a:1", kIncarnation};
+  RecoveredLog log = recover_log(disk, identity, options).value();
   proto::Server server;
   server.set_name("a");
   const proto::Topology topology = create_initial_topology({&server, 1}, 1);
@@ -62,7 +63,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   damage_files(input, disk);
   // The second recovery must not forget the damage that the first one found.
   for (const std::uint64_t incarnation : {kIncarnation + 1, kIncarnation + 2}) {
-    const RecoveredLog log = recover_log(disk, {"cluster", "a", "a:1", incarnation}, options).value();
+    Identity identity{"cluster", "a", "a:1", incarnation};
+    const RecoveredLog log = recover_log(disk, identity, options).value();
     const std::uint64_t last_index = log.index.get_last().index;
     CHECK_LE(last_index, records.size());
     CHECK(!log.is_verified ||

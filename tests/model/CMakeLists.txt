@@ -5,7 +5,7 @@ endif()
 
 function(add_model_test name expected_result candidate_count fault_count batch_count)
   add_test(NAME model_${name}
-           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh ${expected_result} -DCANDIDATE_COUNT=${candidate_count}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh lease ${expected_result} -DCANDIDATE_COUNT=${candidate_count}
                    -DMAX_FAULT_COUNT=${fault_count} -DBATCH_COUNT=${batch_count} ${ARGN})
 endfunction()
 
@@ -20,3 +20,9 @@ foreach(rule FENCE SINGLE_GRANT RECHECK ADOPTION ALIGNMENT TRUNCATION_LIMIT VERI
 endforeach()
 add_model_test(WITHOUT_HOLDER_RECHECK fails 2 2 0 -DWITHOUT_HOLDER_RECHECK)
 add_model_test(WITHOUT_FIGURE_8_RULE fails 3 0 0 -DWITHOUT_FIGURE_8_RULE)
+
+add_test(NAME model_disk_replacement COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh disk_replacement holds)
+foreach(rule DISK_BINDING REVOCATION COMMITTED_REVOCATION)
+  add_test(NAME model_WITHOUT_${rule}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh disk_replacement fails -DWITHOUT_${rule})
+endforeach()

@@ -133,7 +133,12 @@ void LogDirectory::join_instance(bool accepts_minority) {
   for (auto& [address, replica] : replicas_) {
     if (!replica.unjoined_topology || context.get_instance_id() == 0) continue;
     const TopologyPtr topology = std::exchange(replica.unjoined_topology, nullptr);
-    if (context.bind_instance(get_instance_id(*topology))) adopt_notice(replica, topology);
+    if (context.bind_instance(get_instance_id(*topology))) {
+      adopt_notice(replica, topology);
+    } else {
+      // The link closes at its next frame.
+      replica.notice.Clear();
+    }
   }
 }
 
@@ -176,7 +181,7 @@ void LogDirectory::record_fork(const std::string& reason) {
 }
 
 void LogDirectory::send_history_report() const {
-  if (known_point_.index == 0 || identity_.cluster_id.empty()) return;
+  if (known_point_.index == 0) return;
   proto::Message message;
   encode_point(known_point_, *message.mutable_history_report()->mutable_known_point());
   message.mutable_history_report()->set_fork_reason(identity_.context->get_fork_reason());

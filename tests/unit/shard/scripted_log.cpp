@@ -48,7 +48,7 @@ Result<void> ScriptedLog::handle_message(ChannelId id, const Channel& channel, c
   } else if (message.has_follow_progress()) {
     const std::uint64_t hinted_index = message.follow_progress().commit_hint().index();
     if (hinted_index <= records_.size()) commit_index_ = std::max(commit_index_, hinted_index);
-  } else {
+  } else if (!message.has_history_report()) {
     return reject_message(message);
   }
   send_records();
