@@ -121,8 +121,8 @@ Result<void> Channel::handle_hello(proto::Message& message) {
     return make_error(ErrorCode::permission_denied, "the certificate's role does not permit this connection");
   }
   RETURN_IF_ERROR(accept_instance(hello.instance_id()));
-  if (peer_role_ == Role::server && !hello.log_addresses().empty()) {
-    context_->set_received_log_addresses({hello.log_addresses().begin(), hello.log_addresses().end()});
+  if (peer_role_ == Role::server) {
+    for (const std::string& address : hello.log_addresses()) context_->add_received_log_address(address);
   }
   is_peer_client_ = required_role_ == Role::read_only || peer_role_ < Role::server;
   connection_->set_max_frame_bytes(is_peer_client_ ? kMaxClientFrameBytes : kMaxFrameBytes);

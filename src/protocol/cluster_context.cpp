@@ -4,6 +4,11 @@
 #include "common/test_hooks.h"
 
 namespace tillerkv {
+namespace {
+
+constexpr std::size_t kMaxReceivedAddressCount = 32;
+
+}  // namespace
 
 bool ClusterContext::bind_instance(std::uint64_t instance_id) {
   std::uint64_t bound_id = 0;
@@ -43,9 +48,12 @@ std::vector<std::string> ClusterContext::get_received_log_addresses() const {
   return received_log_addresses_;
 }
 
-void ClusterContext::set_received_log_addresses(std::vector<std::string> addresses) {
+void ClusterContext::add_received_log_address(const std::string& address) {
   const std::lock_guard lock(mutex_);
-  received_log_addresses_ = std::move(addresses);
+  std::erase(received_log_addresses_, address);
+  if (received_log_addresses_.size() == kMaxReceivedAddressCount)
+    received_log_addresses_.erase(received_log_addresses_.begin());
+  received_log_addresses_.push_back(address);
 }
 
 }  // namespace tillerkv

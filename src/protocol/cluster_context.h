@@ -26,9 +26,9 @@ class ClusterContext {
   // The addresses of the log members, which each channel passes to its peer.
   std::vector<std::string> get_log_addresses() const;
   void set_log_addresses(std::vector<std::string> addresses);
-  // The last such list that a peer has passed.
+  // The addresses that peers have passed most recently.
   std::vector<std::string> get_received_log_addresses() const;
-  void set_received_log_addresses(std::vector<std::string> addresses);
+  void add_received_log_address(const std::string& address);
 
  private:
   std::atomic<std::uint64_t> instance_id_ = 0;

@@ -184,7 +184,8 @@ bool FaultInjector::reserve_loss(Machine& table, bool loses_log, bool loses_rows
   });
   std::erase_if(row_losses_, [&](const auto& loss) {
     const Machine& lost_table = *cluster_.find_machine(loss.first);
-    return !lost_table.row_faults.is_corrupt && monitor_.have_rows_caught_up(lost_table, loss.second);
+    return damage_counts_[loss.first] == 0 && !lost_table.row_faults.is_corrupt &&
+           monitor_.have_rows_caught_up(lost_table, loss.second);
   });
   const auto count_others = [&](const Losses& losses) {
     return static_cast<int>(losses.size() - losses.count(table.name));

@@ -87,6 +87,7 @@ class FaultInjector {
   Task roll_back_disk(Machine& table);
   Task replace_table_disk(Machine& table, DiskCopy copy);
 
+  Task duplicate_server(Machine& table);
   Task add_server(Machine& machine);
   Task drain_server(Machine& table);
   Task drain_server_briefly(Machine& table);
@@ -116,7 +117,7 @@ class FaultInjector {
   // The next fault hits an end of the next frame that this accepts.
   bool (*trigger_)(const SimulatedFrame&) = nullptr;
   std::map<std::string, std::vector<DiskCopy>> disk_copies_;
-  // Bit flips that a running process may not have found yet, by table.
+  // Losses that are still growing, by table: bit flips that a running process may not have found, and duplicates.
   std::map<std::string, int> damage_counts_;
   Losses log_losses_;
   Losses row_losses_;

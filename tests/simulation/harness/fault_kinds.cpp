@@ -65,6 +65,7 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
       {"fault_erase_disk", Target::table, &FaultInjector::erase_disk, true},
       {"fault_restore_old_disk", Target::table, &FaultInjector::restore_old_disk},
       {"fault_roll_back_disk", Target::table, &FaultInjector::roll_back_disk, true},
+      {"fault_duplicate_server", Target::table, &FaultInjector::duplicate_server, true},
       {"fault_add_server", Target::table, &FaultInjector::add_server},
       {"fault_drain_server", Target::table, &FaultInjector::drain_server},
       {"fault_drain_server_briefly", Target::table, &FaultInjector::drain_server_briefly},
@@ -330,6 +331,29 @@ Task FaultInjector::replace_table_disk(Machine& table, DiskCopy copy) {
   if (loses_log) table.disk.restore_image(copy.files);
   if (loses_rows) table.rows = std::move(copy.rows);
   return make_restart_task(table);
+}
+
+// A second process takes the name while `table` is cut off, on an empty disk or on a copy. Both then run until the end
+// of the fault, where the loss of the second one's disk begins.
+Task FaultInjector::duplicate_server(Machine& table) {
+  if (!reserve_loss(table, /*loses_log=*/true, /*loses_rows=*/true)) return nullptr;
+  ++damage_counts_[table.name];
+  Machine& duplicate = cluster_.add_duplicate(table);
+  if (random_.draw_bool(0.5)) cluster_.replace_disk(duplicate, SimulatedCluster::copy_disk(table));
+  cluster_.start_process(duplicate);
+  network_.set_isolated(table.address, true);
+  network_.reset_connections(table.address, "", 1);
+  scheduler_.schedule_task(random_.draw_duration(0ms, maximum_duration_),
+                           [this, &table] { network_.set_isolated(table.address, false); });
+  return [this, &table, &duplicate] {
+    network_.set_isolated(table.address, false);
+    cluster_.kill_process(duplicate);
+    cluster_.cut_power(table);
+    monitor_.reconnect_table(table);
+    --damage_counts_[table.name];
+    log_losses_[table.name] = row_losses_[table.name] = monitor_.get_commit_index() + 1;
+    cluster_.start_process(table);
+  };
 }
 
 Task FaultInjector::add_server(Machine& /*machine*/) {

@@ -25,6 +25,11 @@ SimulatedCluster::SimulatedCluster(SimulatedNetwork& network, ClusterOptions opt
 
 SimulatedCluster::~SimulatedCluster() {
   for (Machine* machine : machines_) kill_process(*machine);
+  for (Machine& duplicate : duplicates_) kill_process(duplicate);
+}
+
+Machine& SimulatedCluster::add_duplicate(const Machine& table) {
+  return duplicates_.emplace_back(scheduler_, table.name, /*is_table=*/true, static_cast<int>(duplicates_.size()) + 2);
 }
 
 void SimulatedCluster::start_process(Machine& machine) {
@@ -146,7 +151,9 @@ proto::Topology SimulatedCluster::get_initial_topology() const {
     servers[index].set_name(tables_[index].name);
     servers[index].set_address(tables_[index].address);
   }
-  return create_initial_topology(servers, options_.log_member_count);
+  proto::Topology topology = create_initial_topology(servers, options_.log_member_count);
+  topology.set_instance_id(instance_id_);
+  return topology;
 }
 
 }  // namespace tillerkv::simulation

@@ -22,8 +22,8 @@ struct RowFaults {
 
 // A node or a table server, with the state that outlives its process.
 struct Machine {
-  Machine(SimulatedScheduler& scheduler, const std::string& name, bool is_table)
-      : name(name), address(name + ":1"), is_table(is_table), disk(scheduler) {}
+  Machine(SimulatedScheduler& scheduler, const std::string& name, bool is_table, int port = 1)
+      : name(name), address(fmt::format("{}:{}", name, port)), is_table(is_table), disk(scheduler) {}
 
   const std::string name;
   const std::string address;
@@ -63,6 +63,12 @@ class SimulatedCluster {
   // Kills the process. An empty `copy` erases the disk.
   void replace_disk(Machine& table, const DiskCopy& copy);
 
+  // Returns a stopped machine with the name of `table`, another address and an empty disk. The caller stops it again:
+  // get_machines and find_machine omit it.
+  Machine& add_duplicate(const Machine& table);
+  // Makes get_initial_topology describe a later cluster with the same cluster ID.
+  void advance_instance_id() { ++instance_id_; }
+
   // Tables beyond options.table_count are spares: they are not in the initial topology.
   std::deque<Machine>& get_tables() { return tables_; }
   std::deque<Machine>& get_nodes() { return nodes_; }
@@ -82,8 +88,10 @@ class SimulatedCluster {
   ClusterOptions options_;
   std::deque<Machine> tables_;
   std::deque<Machine> nodes_;
+  std::deque<Machine> duplicates_;
   std::vector<Machine*> machines_;
   std::vector<std::string> table_addresses_;
+  std::uint64_t instance_id_ = 2;
 };
 
 }  // namespace tillerkv::simulation

@@ -137,7 +137,7 @@ TEST_F(ElectionSafetyTest, CandidateDoesNotCountVoterThatForgotItsGrant) {
   get_network().set_partitioned(candidate.address, get_table(0).address, true);
   intercept_frames(FrameAction::hold, [this](const SimulatedFrame& frame) {
     return frame.target_address == get_table(2).address &&
-           (has_records(frame) || frame.decode_message().vote_request().phase() == proto::VoteRequest::GRANT);
+           frame.decode_message().vote_request().phase() == proto::VoteRequest::GRANT;
   });
   leader.host->set_paused(true);
   wait_until([&] { return get_monitor().get_log_status(get_table(1)).promised_epoch() > epoch; });
@@ -148,7 +148,10 @@ TEST_F(ElectionSafetyTest, CandidateDoesNotCountVoterThatForgotItsGrant) {
   restore_disk(get_table(1), copy);
   run_for(50ms);
   leader.host->set_paused(false);
-  run_for(100ms);
+  wait_until([&] { return get_monitor().get_log_status(get_table(1)).is_verified(); });
+  intercept_frames(FrameAction::hold, [this](const SimulatedFrame& frame) {
+    return frame.target_address == get_table(2).address && has_records(frame);
+  });
   require_value(wait_for(set_value(database, "item", "confirmed")));
 
   get_cluster().kill_process(leader);
@@ -204,6 +207,8 @@ TEST_F(MemberDiscoveryTest, ElectionFindsMemberThatOnlyLostLogsNamed) {
   ClusterOptions options = get_default_options();
   options.spare_table_count = 1;
   start_cluster(options, /*has_workload=*/false);
+  // The handshakes would name the member too.
+  disabled_safeguard = "received_log_addresses";
   get_cluster().start_process(get_table(3));
   wait_until([&] { return find_server(get_monitor().get_topology(), get_table(3).name) != nullptr; });
   run_for(500ms);

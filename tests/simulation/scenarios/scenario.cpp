@@ -30,7 +30,7 @@ void Scenario::start_cluster(ClusterOptions options, bool has_workload) {
 }
 
 void Scenario::TearDown() {
-  if (!simulation_) return;
+  if (!simulation_ || !needs_final_checks_) return;
   release_frames();
   get_network().heal_partitions();
   for (Machine* machine : get_cluster().get_machines()) {

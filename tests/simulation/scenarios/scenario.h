@@ -37,6 +37,8 @@ class Scenario : public testing::Test {
   // Returns once every replica is verified and the standbys follow the log.
   void start_cluster(ClusterOptions options = get_default_options(), bool has_workload = true);
   void TearDown() override;
+  // For a scenario that ends the cluster's history, by a fork or by creating the cluster again.
+  void skip_final_checks() { needs_final_checks_ = false; }
 
   SimulatedCluster& get_cluster() { return simulation_->get_cluster(); }
   SimulatedNetwork& get_network() { return simulation_->get_network(); }
@@ -82,6 +84,7 @@ class Scenario : public testing::Test {
   std::optional<Simulation> simulation_;
   std::vector<std::pair<FrameAction, FramePredicate>> rules_;
   bool has_workload_ = false;
+  bool needs_final_checks_ = true;
 };
 
 // True for a CommitRequest of kind COMMIT from `client_id`.
