@@ -62,7 +62,7 @@ to listen.
 | --- | --- |
 | Wait for every known server | One dead shard server blocks the recovery from a power loss, which is a tolerated failure |
 | Wait a fixed time | Wrong whenever D and E take longer, although the configuration names them |
-| **Both** | Wait without limit if the absent known servers could form a quorum; otherwise 5 s if one is absent, and 1 s for servers, nodes and clients that the copies do not know |
+| **Both** | Wait without limit if the absent known servers could form a quorum; otherwise 5 s if one is absent, and 2 s for servers, nodes and clients that the copies do not know |
 
 D and E knew less than expected: after a reboot a replica announced only its log's base as committed. It now saves the commit
 point of each topology. Shard replicas report their applied point, and clients their newest point, in the handshake.

@@ -121,6 +121,10 @@ Result<void> Channel::handle_hello(proto::Message& message) {
     return make_error(ErrorCode::permission_denied, "the certificate's role does not permit this connection");
   }
   RETURN_IF_ERROR(accept_instance(hello.instance_id()));
+  // The point is evidence only within one cluster instance, so the client must present it again.
+  if (hello.has_known_point() && hello.instance_id() != 0 && context_->get_instance_id() == 0) {
+    return make_error(ErrorCode::unavailable, "the server has not yet joined a cluster");
+  }
   if (peer_role_ == Role::server) {
     for (const std::string& address : hello.log_addresses()) context_->add_received_log_address(address);
   }

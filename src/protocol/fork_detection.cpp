@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace tillerkv {
 
 std::string describe_fork(const CommitPoint& first, const CommitPoint& second) {
@@ -9,6 +11,20 @@ std::string describe_fork(const CommitPoint& first, const CommitPoint& second) {
       "the history has forked: log index {} (version {}) was committed in epoch {}, and index {} (version {}) in "
       "epoch {}, so old copies of table servers have served; see \"Forked history\" in docs/operations.md",
       first.index, first.version, first.epoch, second.index, second.version, second.epoch);
+}
+
+std::string compare_recovery_points(const proto::Topology& first, const proto::Topology& second) {
+  const bool is_first_earlier = first.index() < second.index();
+  const auto& earlier_points = (is_first_earlier ? first : second).recovery_points();
+  const auto& later_points = (is_first_earlier ? second : first).recovery_points();
+  // A later topology without any point contradicts the earlier one's points in its position, which is compared too.
+  if (later_points.empty()) return "";
+  for (const proto::CommitPoint& point : earlier_points) {
+    if (later_points.size() >= kMaxRecoveryPointCount && point.index() < later_points[0].index()) continue;
+    if (std::ranges::count(later_points, point.epoch(), &proto::CommitPoint::epoch) != 0) continue;
+    return describe_fork(decode_point(point), decode_point(*later_points.rbegin()));
+  }
+  return "";
 }
 
 }  // namespace tillerkv

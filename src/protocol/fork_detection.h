@@ -7,13 +7,18 @@
 
 namespace tillerkv {
 
+// The limit of Topology.recovery_points.
+inline constexpr int kMaxRecoveryPointCount = 16;
+
 // Returns whether no log can hold both points. A point with epoch 0 is unknown, and contradicts nothing.
 inline bool are_points_forked(const CommitPoint& first, const CommitPoint& second) {
   if (first.epoch == 0 || second.epoch == 0 || first.epoch == second.epoch) return false;
   return first.epoch < second.epoch ? first.index >= second.index : second.index >= first.index;
 }
 
-// Returns the message for the operator. Requires are_points_forked(first, second).
+// Returns the message for the operator.
 std::string describe_fork(const CommitPoint& first, const CommitPoint& second);
+// Returns such a message if the later of two committed topologies lacks a recovery point of the earlier; else "".
+std::string compare_recovery_points(const proto::Topology& first, const proto::Topology& second);
 
 }  // namespace tillerkv

@@ -14,10 +14,13 @@ const proto::Server* find_server(const proto::Topology& topology, std::string_vi
   return server == servers.end() ? nullptr : &*server;
 }
 
-bool is_disk_bound(const proto::Server& server, const proto::Hello& peer) {
+bool is_disk_bound(const proto::Server& server, std::span<const std::uint64_t> disk_ids) {
   if (!is_safeguard_enabled("disk_binding")) return true;
-  return !server.is_disk_revoked() &&
-         (server.disk_id() == 0 || std::ranges::count(peer.disk_ids(), server.disk_id()) != 0);
+  return !server.is_disk_revoked() && (server.disk_id() == 0 || std::ranges::count(disk_ids, server.disk_id()) != 0);
+}
+
+bool is_disk_bound(const proto::Server& server, const proto::Hello& peer) {
+  return is_disk_bound(server, std::span(peer.disk_ids().data(), peer.disk_ids().size()));
 }
 
 std::uint64_t get_newest_disk_id(const proto::Hello& peer) {

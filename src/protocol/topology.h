@@ -44,7 +44,8 @@ inline std::uint64_t get_instance_id(const proto::Topology& topology) {
   return std::max<std::uint64_t>(topology.instance_id(), 1);
 }
 
-// Returns whether the process that sent `peer` counts as `server`.
+// Returns whether a process with `disk_ids` counts as `server`.
+bool is_disk_bound(const proto::Server& server, std::span<const std::uint64_t> disk_ids);
 bool is_disk_bound(const proto::Server& server, const proto::Hello& peer);
 // Returns the ID that only the process that sent `peer` and its verified successors have; 0 if it is no table server.
 std::uint64_t get_newest_disk_id(const proto::Hello& peer);

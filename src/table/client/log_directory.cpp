@@ -144,6 +144,9 @@ void LogDirectory::join_instance(bool accepts_minority) {
 
 void LogDirectory::adopt_notice(const Replica& replica, const TopologyPtr& topology) {
   const proto::LogNotice& notice = replica.notice;
+  if (topology && topology_) {
+    if (const std::string reason = compare_recovery_points(*topology, *topology_); !reason.empty()) record_fork(reason);
+  }
   if (topology && (!topology_ || topology->index() > topology_->index())) {
     topology_ = topology;
     std::vector<std::string> addresses;

@@ -12,7 +12,7 @@ struct StoreOptions {
   Duration lease_duration = 300ms;
   // An election without a verified quorum waits this long after it has reached the log members, so that a process that
   // knows a newer history can connect to them.
-  Duration recovery_delay = 1s;
+  Duration recovery_delay = 2s;
   // The same while a known table server is unreachable.
   Duration absent_server_delay = 5s;
   // Committed records that the lease holder keeps in memory for a lagging log replica.

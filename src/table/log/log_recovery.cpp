@@ -107,8 +107,10 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, Identity& identity, co
   const bool is_damaged = !apply_saved_base(log.index, state) || recovery.is_damaged;
   if (is_damaged) count_probe("log_recovery_found_damage");
 
+  // The marker proves nothing about a copy in another directory, whose original may still run on this machine.
+  const std::string marker_scope = options.boot_id + ":" + options.storage.directory;
   auto marker =
-      RestartMarker::open(file_system, options.marker_directory, options.boot_id, identity.cluster_id, identity.name);
+      RestartMarker::open(file_system, options.marker_directory, marker_scope, identity.cluster_id, identity.name);
   RETURN_IF_ERROR(marker);
   log.marker = std::move(*marker);
   const auto content = log.marker.read_content();

@@ -430,6 +430,8 @@ void LogReplica::describe_replica(proto::LogStatus& status) const {
   *status.mutable_holder() = state_.holder();
   status.set_is_verified(is_verified_);
   status.set_is_trusted(is_trusted_);
+  const proto::Server* server = announced_topology_ ? find_server(*announced_topology_, identity_.name) : nullptr;
+  status.set_is_replaced(server && !is_trusted_ && !is_disk_bound(*server, identity_.disk_ids));
   if (has_fork()) status.set_fork_reason(identity_.context->get_fork_reason());
   status.set_has_lost_state(state_.has_lost_state());
   status.set_commit_index(commit_index_);

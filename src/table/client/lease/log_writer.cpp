@@ -6,6 +6,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/fork_detection.h"
 
 namespace tillerkv {
 namespace {
@@ -20,7 +21,6 @@ constexpr Duration kFetchTimeout = 1s;
 constexpr std::uint64_t kMaxCurrentLag = 256;
 // The log is saturated while the uncommitted records fill this part of a replica's window.
 constexpr std::size_t kSaturatedWindowDivisor = 8;
-constexpr int kMaxRecoveryPointCount = 16;
 
 }  // namespace
 

@@ -60,11 +60,11 @@ std::vector<std::string> find_absent_servers(const LogDirectory& directory, cons
 Result<void> check_recovery(LogDirectory& directory, const StoreOptions& options, const proto::LogStatus& adopted,
                             const Statuses& pre_votes, Instant now) {
   if (!is_safeguard_enabled("known_commit_point")) return {};
+  const proto::Topology& topology = adopted.topology();
+  directory.connect_all_servers(topology);
   RETURN_IF_ERROR(check_known_history(directory, adopted, pre_votes));
   // A new cluster has no earlier membership.
   if (adopted.last_index() == kGenesisPoint.index || !is_safeguard_enabled("recovery_delay")) return {};
-  const proto::Topology& topology = adopted.topology();
-  directory.connect_all_servers(topology);
   const std::vector<std::string> absent_servers = find_absent_servers(directory, topology, pre_votes);
   if (std::ssize(absent_servers) >= std::max(2, get_quorum_size(topology))) {
     count_probe("recovery_awaits_absent_quorum");
