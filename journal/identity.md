@@ -85,3 +85,9 @@ open a handshake to each absent one every second.
 verification now needs a record on the third, so the test holds them from the verification on. It still fails without the recheck.
 `ElectionFindsMemberThatOnlyLostLogsNamed` passed without the search that it tests, because a handshake named the member; it
 now runs without those addresses.
+
+Four safeguard tests stopped detecting their removed rule, because the new rules prevented the same loss. In two, the client or
+the rows reported the missing commit, so the scenarios now remove these witnesses. The other two rules had become redundant: the
+commit of the binding is a confirmation after the restart, and it follows every record that was in flight then. The separate
+confirmation round is gone, and `verify_confirmation` now removes the wait for the binding. `verify_whole_log` has no schedule
+left that it alone prevents, and its switch is gone.

@@ -157,14 +157,23 @@ void LogDirectory::adopt_notice(const Replica& replica, const TopologyPtr& topol
     select_replicas();
   }
   if (!notice.history().fork_reason().empty()) record_fork(notice.history().fork_reason());
-  add_known_point(decode_point(notice.commit_point()));
-  add_known_point(decode_point(notice.history().known_point()));
+  const std::uint64_t known_index = known_point_.index;
+  merge_point(decode_point(notice.commit_point()));
+  merge_point(decode_point(notice.history().known_point()));
+  // While a leader commits, the periodic report is enough.
+  if (known_point_.index != known_index && notice.is_vacant()) send_history_report();
   commit_point_.advance_to(decode_point(notice.commit_point()));
   connect_members(*topology_);
   if (handlers_.handle_change) handlers_.handle_change();
 }
 
 void LogDirectory::add_known_point(const CommitPoint& point) {
+  const bool is_newer = point.index > known_point_.index;
+  merge_point(point);
+  if (is_newer) send_history_report();
+}
+
+void LogDirectory::merge_point(const CommitPoint& point) {
   const auto compare_with = [&](const CommitPoint& other) {
     if (are_points_forked(point, other)) record_fork(describe_fork(point, other));
   };
@@ -174,9 +183,7 @@ void LogDirectory::add_known_point(const CommitPoint& point) {
     for (const proto::CommitPoint& recovery_point : topology_->recovery_points())
       compare_with(decode_point(recovery_point));
   }
-  const bool has_new_epoch = point.epoch > known_point_.epoch;
   known_point_.advance_to(point);
-  if (has_new_epoch) send_history_report();
 }
 
 void LogDirectory::record_fork(const std::string& reason) {

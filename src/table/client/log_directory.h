@@ -91,6 +91,8 @@ class LogDirectory {
   // Returns the present server with `name`, preferably with the bound disk, or null.
   const proto::Server* find_present_server(std::string_view name) const;
   bool has_bound_disk(const proto::Server& present_server) const;
+  // Compares `point` with the known history, and extends that.
+  void merge_point(const CommitPoint& point);
   void record_fork(const std::string& reason);
   void send_history_report() const;
 

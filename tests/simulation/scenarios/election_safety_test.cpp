@@ -77,9 +77,11 @@ TEST_F(ElectionSafetyTest, AcknowledgedCommitSurvivesImmediatePowerLoss) {
   for (Machine& table : get_cluster().get_tables()) table.disk.get_faults().sync_latency = {20ms, 20ms};
   const Database database = connect_client(get_leader());
   require_value(wait_for(set_value(database, "item", "confirmed")));
+  // The client would report its commit, and so prevent an election that lacks it.
+  database.close();
   for (Machine* machine : get_cluster().get_machines()) get_cluster().cut_power(*machine, PowerLossMode::drop_all);
   for (Machine* machine : get_cluster().get_machines()) get_cluster().start_process(*machine);
-  EXPECT_EQ(get_value(database, "item"), "confirmed");
+  EXPECT_EQ(get_value(connect_client(get_leader()), "item"), "confirmed");
 }
 
 TEST_F(ElectionSafetyTest, MarkerRevealsOldDisk) {
@@ -233,9 +235,12 @@ class MembershipSafetyTest : public Scenario {
  protected:
   void SetUp() override {
     ClusterOptions options = get_default_options();
-    options.table_count = 5;
+    options.spare_table_count = 2;
     start_cluster(options, /*has_workload=*/false);
     for (const Machine& table : get_cluster().get_tables()) copies_.push_back(SimulatedCluster::copy_disk(table));
+    // Neither the copies nor any configuration names these two.
+    for (const int index : {3, 4}) get_cluster().start_process(get_table(index));
+    run_for(1s);
     for (const int index : {0, 1}) {
       replace_log_member(get_table(index), get_table(index + 3));
       run_for(500ms);
@@ -248,7 +253,6 @@ class MembershipSafetyTest : public Scenario {
     get_cluster().start_process(get_table(index));
   }
 
- private:
   std::vector<DiskCopy> copies_;
 };
 
@@ -292,12 +296,15 @@ TEST_F(MembershipSafetyTest, LearnerThatLagsAfterPowerLossKeepsItsIntactDisk) {
 
 TEST_F(MembershipSafetyTest, FormerMembersWithObsoleteLogsElectNoLeader) {
   for (const int index : {0, 1}) restart_from_old_disk(index);
-  require_value(wait_for(set_value(connect_client(get_follower()), "item", "confirmed")));
+  const Database database = connect_client(get_follower());
+  require_value(wait_for(set_value(database, "item", "confirmed")));
+  database.close();
   run_for(1s);
   const std::uint64_t epoch = get_monitor().get_leader_epoch();
 
-  // The new nodes know of no commit, and only the servers of the first membership run.
+  // No node, client or row store knows of the commit, and only the servers of the first membership run.
   for (Machine* machine : get_cluster().get_machines()) get_cluster().cut_power(*machine);
+  for (const int index : {0, 1, 2}) get_table(index).rows = copies_[index].rows;
   restart_from_old_disk(2);
   for (const int index : {0, 1}) get_cluster().start_process(get_table(index));
   for (Machine& node : get_cluster().get_nodes()) get_cluster().start_process(node);

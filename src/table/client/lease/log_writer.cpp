@@ -351,12 +351,10 @@ void LogWriter::handle_append_reply(const std::string& name, const proto::Append
   }
   if (reply.durable_index() > progress.durable_index) recovery_progress_time_ = loop_.get_time();
   progress.record_reply(reply, loop_.get_time(), tick_count_);
-  if (!progress.is_verified && progress.verify_index == 0 && progress.verify_round == 0) {
-    progress.verify_round = request_round();
-  }
   update_confirmation();
   update_commit();
   update_disk_bindings();
+  start_verifications();
   schedule_flush();
 }
 
@@ -374,15 +372,17 @@ void LogWriter::update_confirmation() {
     confirmed_round_ = confirmed_round;
     event_timer_->start(Duration::zero());
   }
+}
+
+// An unverified replica generated its newest disk ID when it started. The commit that binds this ID therefore shows
+// that a quorum accepted this writer after that start, and has excluded the disk that the replica replaces or copies.
+void LogWriter::start_verifications() {
   for (auto& [name, progress] : replicas_) {
-    if (progress.verify_round == 0 || progress.verify_index != 0) continue;
-    // The other replicas must first have excluded the disk that this one replaces, or is a copy of.
-    if (!progress.has_newest_id_bound || binding_index_ > commit_index_) continue;
-    if (confirmed_round_ < progress.verify_round && is_safeguard_enabled("verify_confirmation")) continue;
+    if (!progress.is_aligned || progress.is_verified || progress.verify_index != 0) continue;
+    const bool is_binding_committed = progress.has_newest_id_bound && binding_index_ <= commit_index_;
+    if (!is_binding_committed && is_safeguard_enabled("verify_confirmation")) continue;
     count_probe("verification_by_catch_up");
-    // The records in flight are included: an acknowledgement from before the restart may have been counted for them.
-    progress.verify_index = is_safeguard_enabled("verify_whole_log") ? tail_.get_last().index
-                                                                     : std::max(commit_index_, kGenesisPoint.index);
+    progress.verify_index = tail_.get_last().index;
     send_heartbeat(name, progress);
   }
 }

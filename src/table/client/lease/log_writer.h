@@ -62,6 +62,7 @@ class LogWriter : public LogControl {
   void update_replica_set();
   void compare_disk(const std::string& name, ReplicaProgress& progress) const;
   void update_disk_bindings();
+  void start_verifications();
   void append_recovery_point();
   void schedule_flush();
   void flush_messages();

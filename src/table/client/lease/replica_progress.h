@@ -63,8 +63,6 @@ struct ReplicaProgress {
   bool is_trusted = false;
   bool is_verified = false;
   bool is_verified_by_election = false;
-  // A quorum must confirm this round, which starts after the replica's restart, before verify_index is set.
-  std::uint64_t verify_round = 0;
   std::uint64_t verify_index = 0;
 
   // Until `epoch_start` is committed, the records that this replica lacks may be uncommitted, and are fetched from an
