@@ -49,7 +49,7 @@ client's commit, and forwards it after joining. So an unbound server refuses bou
 it binds. Putting the ID into every request instead would have needed a check in each service, and would miss the next one.
 
 Servers do not take the ID from whoever connects, because an old client would then capture a new node. They take it from a log
-replica's topology, and prefer a majority of the seeds or a held lease to the first answer. Clusters created before this
+replica's topology, and prefer a quorum or a held lease to the first answer. Clusters created before this
 change share the ID 1: generating one in the first new epoch would have bound processes to an uncommitted value, and every
 later cluster differs from 1 anyway.
 

@@ -32,7 +32,10 @@ void LogDirectory::handle_tick() {
   send_history_report();
   // The configured servers may all have been replaced. Any server that has connected to this one knows the new ones.
   const bool has_source = std::ranges::any_of(selected_replicas_, [this](const auto& entry) {
-    return entry.first != identity_.name && (!topology_ || !entry.second->notice.is_vacant());
+    const Replica& replica = *entry.second;
+    // A node whose configured servers await `tillerkv init` must not join another cluster meanwhile.
+    if (!topology_) return is_node_ && replica.link->get_peer().instance_id() == 0;
+    return replica.has_notice && !replica.notice.is_vacant();
   });
   if (!has_source && is_safeguard_enabled("received_log_addresses")) {
     for (const std::string& address : identity_.context->get_received_log_addresses()) add_replica(address);
@@ -118,18 +121,17 @@ void LogDirectory::handle_notice(Replica& replica, proto::LogNotice& notice) {
 void LogDirectory::join_instance(bool accepts_minority) {
   if (topology_) return;
   ClusterContext& context = *identity_.context;
-  std::map<std::uint64_t, std::size_t> replica_counts;
+  std::map<std::uint64_t, int> replica_counts;
+  std::pair<int, std::uint64_t> best_minority;
   for (const auto& [address, replica] : replicas_) {
     if (!replica.unjoined_topology) continue;
     const std::uint64_t instance_id = get_instance_id(*replica.unjoined_topology);
-    if (2 * ++replica_counts[instance_id] > seed_addresses_.size() || !replica.notice.is_vacant()) {
+    const int count = ++replica_counts[instance_id];
+    if (count >= get_quorum_size(*replica.unjoined_topology) || !replica.notice.is_vacant())
       context.bind_instance(instance_id);
-    }
+    if (contains_name(seed_addresses_, address)) best_minority = std::max(best_minority, {count, instance_id});
   }
-  if (accepts_minority && !replica_counts.empty()) {
-    context.bind_instance(
-        std::ranges::max_element(replica_counts, {}, [](auto& entry) { return entry.second; })->first);
-  }
+  if (accepts_minority) context.bind_instance(best_minority.second);
   for (auto& [address, replica] : replicas_) {
     if (!replica.unjoined_topology || context.get_instance_id() == 0) continue;
     const TopologyPtr topology = std::exchange(replica.unjoined_topology, nullptr);
