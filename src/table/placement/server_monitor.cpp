@@ -21,8 +21,14 @@ ServerMonitor::ServerMonitor(EventLoop& loop, Identity identity, std::string nam
       handle_change_(std::move(handle_change)),
       outage_start_(loop.get_time()) {}
 
-void ServerMonitor::update_address(const std::string& address, bool is_bound) {
-  if ((status_ && is_bound) || (link_ && link_->get_address() == address)) return;
+std::uint64_t ServerMonitor::find_unbound_disk_id() const {
+  const std::uint64_t disk_id = status_ ? get_newest_disk_id(link_->get_peer()) : 0;
+  return disk_id == bound_disk_id_ ? 0 : disk_id;
+}
+
+void ServerMonitor::update_address(const proto::Server& server, const std::string& address) {
+  bound_disk_id_ = server.disk_id();
+  if ((status_ && find_unbound_disk_id() == 0) || (link_ && link_->get_address() == address)) return;
   handle_close();
   Channel::Handlers handlers;
   handlers.handle_open = [this] {
@@ -82,14 +88,20 @@ bool ServerMonitor::is_disk_full() const {
 
 ServerView ServerMonitor::create_view() const {
   const std::uint64_t free_bytes = status_ ? status_->free_disk_bytes() : 0;
+  const std::uint64_t unbound_disk_id = find_unbound_disk_id();
+  // The rows on a disk that has replaced the bound one, or was replaced by it, are no copies: they permit no trim, no
+  // end of a move and no erasure elsewhere.
+  const bool is_bound = unbound_disk_id == 0 || bound_disk_id_ == 0 ||
+                        std::ranges::count(link_->get_peer().disk_ids(), bound_disk_id_) != 0;
   return {.is_connected = status_.has_value(),
           .is_healthy = !outage_start_,
           .is_disk_full = is_disk_full(),
           .is_disk_filling = free_bytes != 0 && free_bytes < std::ranges::max(max_free_bytes_) / 2,
           .outage_duration = outage_start_ ? loop_.get_time() - *outage_start_ : Duration(),
           .flushed_index = flushed_index_,
-          .status = status_with_shards_,
-          .address = status_ ? link_->get_address() : ""};
+          .status = is_bound ? status_with_shards_ : nullptr,
+          .address = status_ ? link_->get_address() : "",
+          .unbound_disk_id = unbound_disk_id};
 }
 
 }  // namespace tillerkv

@@ -18,10 +18,8 @@ class ServerMonitor {
   ServerMonitor(EventLoop& loop, Identity identity, std::string name, Duration idle_timeout,
                 std::function<void(const ServerMonitor&)> handle_change);
 
-  // Connects to `address`, unless the server is connected already and `is_bound` to its disk.
-  void update_address(const std::string& address, bool is_bound);
-  // The handshake of the connection that delivered get_status(); otherwise null.
-  const proto::Hello* get_peer() const { return status_ ? &link_->get_peer() : nullptr; }
+  // Connects to `address`, unless the process with the bound disk of `server` is connected already.
+  void update_address(const proto::Server& server, const std::string& address);
 
   const std::string& get_name() const { return name_; }
   // The newest status from the open connection, without shards; otherwise null.
@@ -33,6 +31,7 @@ class ServerMonitor {
  private:
   void handle_status(proto::ShardStatus& status);
   void handle_close();
+  std::uint64_t find_unbound_disk_id() const;
 
   EventLoop& loop_;
   Identity identity_;
@@ -42,6 +41,7 @@ class ServerMonitor {
   std::unique_ptr<Link> link_;
   std::optional<proto::ShardStatus> status_;
   std::shared_ptr<const proto::ShardStatus> status_with_shards_;
+  std::uint64_t bound_disk_id_ = 0;
   std::uint64_t flushed_index_ = 0;
   // The highest free disk space in the current window and in the previous one.
   std::array<std::uint64_t, 2> max_free_bytes_{};

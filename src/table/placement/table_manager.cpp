@@ -110,8 +110,7 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
     history_.add_sample(get_commit_sample());
     adopt_topology();
     for (const proto::Server& server : topology_->servers()) {
-      ServerMonitor& monitor = monitors_.at(server.name());
-      monitor.update_address(directory_.resolve_address(server), find_unbound_disk_id(server, monitor) == 0);
+      monitors_.at(server.name()).update_address(server, directory_.resolve_address(server));
     }
     if (is_planning_ || !log_.can_change_topology()) return;
     is_planning_ = true;
@@ -123,11 +122,6 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
         if (const auto manager = self.lock()) manager->execute_plan(std::move(plan));
       });
     });
-  }
-
-  static std::uint64_t find_unbound_disk_id(const proto::Server& server, const ServerMonitor& monitor) {
-    const std::uint64_t disk_id = monitor.get_peer() ? get_newest_disk_id(*monitor.get_peer()) : 0;
-    return disk_id == server.disk_id() ? 0 : disk_id;
   }
 
   void execute_plan(Plan plan) {
@@ -174,13 +168,8 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
                      .present_servers = directory_.get_present_servers(),
                      .node_addresses = directory_.get_node_addresses(),
                      .trim_index = std::max(trim_index_, directory_.get_highest_base_index())};
-    for (const proto::Server& entry : topology_->servers()) {
-      const std::string& name = entry.name();
-      const ServerMonitor& monitor = monitors_.at(name);
+    for (const auto& [name, monitor] : monitors_) {
       ServerView& server = view.servers[name] = monitor.create_view();
-      server.unbound_disk_id = find_unbound_disk_id(entry, monitor);
-      // The rows on a disk that is not bound are no copies: they permit neither a trim nor the end of a move.
-      if (server.unbound_disk_id != 0) server.status.reset();
       server.is_log_current = log_.is_replica_current(name);
       if (!server.is_healthy) continue;
       const std::int64_t applied_offset = history_.estimate_offset(monitor.get_status()->applied_point().index());

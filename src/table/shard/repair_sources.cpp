@@ -31,7 +31,7 @@ void RepairSources::connect_servers() {
   }
   for (auto& [name, monitor] : monitors_) {
     if (const proto::Server* server = find_server(*topology, name)) {
-      monitor.update_address(directory_.resolve_address(*server));
+      monitor.update_address(*server, directory_.resolve_address(*server));
     }
   }
 }
