@@ -39,6 +39,7 @@ void LogDirectory::handle_tick() {
   });
   if (!has_source && is_safeguard_enabled("received_log_addresses")) {
     for (const std::string& address : identity_.context->get_received_log_addresses()) add_replica(address);
+    if (!topology_) connect_all_servers(proto::Topology::default_instance());
   }
   if (!topology_) return;
   // Table servers keep their links: a new server may know only one that holds no log, and finds the others through it.
