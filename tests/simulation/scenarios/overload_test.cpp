@@ -125,6 +125,7 @@ TEST_P(HotRangeTest, BuyersOfFirstRowGetEqualShares) {
   run_for(2500ms);
   is_stopped = true;
   std::vector<int> commit_counts;
+  commit_counts.reserve(buyers.size());
   for (Future<int>& buyer : buyers) commit_counts.push_back(require_value(wait_for(std::move(buyer))));
 
   EXPECT_LE(std::ranges::max(commit_counts), 3 * std::ranges::min(commit_counts));
