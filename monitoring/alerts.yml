@@ -34,6 +34,13 @@ groups:
           summary: "No node reaches a leader, so commits are refused"
           runbook: docs/operations.md#tillerkvnoleader
 
+      - alert: TillerkvForkedHistory
+        expr: max by (job) (tillerkv_health_problems{kind="forked"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster has committed two histories, and has stopped its service"
+          runbook: docs/operations.md#tillerkvforkedhistory
+
       - alert: TillerkvNoStandby
         expr: sum by (job) (tillerkv_node_role{role="standby"}) == 0
         for: 5m

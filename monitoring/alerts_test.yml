@@ -420,6 +420,21 @@ tests:
               summary: a does not know the state of the cluster
               runbook: docs/operations.md#tillerkvhealthunknown
 
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_health_problems{job="tillerkv-healthy",instance="a",kind="forked"}'
+        values: 0x120
+      - series: 'tillerkv_health_problems{job="tillerkv",instance="a",kind="forked"}'
+        values: 1x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvForkedHistory
+        exp_alerts:
+          - exp_labels: {job: tillerkv, severity: critical}
+            exp_annotations:
+              summary: The cluster has committed two histories, and has stopped its service
+              runbook: docs/operations.md#tillerkvforkedhistory
+
   # Servers that are down have no series, which must not silence the alerts about the whole cluster.
   - interval: 10s
     input_series:

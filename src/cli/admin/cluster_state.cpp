@@ -52,7 +52,7 @@ class StateCollector {
  private:
   struct NamedTable {
     std::string name;
-    std::uint64_t incarnation = 0;
+    proto::Hello peer;
     TableState state;
   };
 
@@ -90,6 +90,7 @@ class StateCollector {
     queried_nodes_.insert(reply.peer.address());
     if (status.topology().index() > state_.topology.index()) state_.topology = status.topology();
     for (const proto::Server& server : status.servers()) query_server(server);
+    for (const proto::Server& server : status.ignored_servers()) query_server(server);
     if (!request_.discovers_nodes) return;
     query_node(status.leader_address());
     for (const std::string& address : status.node_addresses()) query_node(address);
@@ -99,7 +100,7 @@ class StateCollector {
     const proto::LogStatus& status = *table.state.log;
     state_.cluster_id = peer.cluster_id();
     table.name = peer.name();
-    table.incarnation = peer.incarnation();
+    table.peer = peer;
     for (const proto::Server& server : status.presence().servers()) query_server(server);
     if (status.topology().index() <= logged_topology_.index()) return;
     logged_topology_ = status.topology();
@@ -120,14 +121,22 @@ class StateCollector {
   // One process may have replied at several addresses, and several processes under one name.
   void add_replying_tables() {
     std::set<std::pair<std::string, std::uint64_t>> processes;
-    for (const bool is_listed : {true, false}) {
-      for (const auto& [address, table] : tables_by_address_) {
-        const proto::Server* server = find_server(state_.topology, table.name);
-        if (is_listed != (server && server->address() == address) || !table.state.log || !is_reported(table)) continue;
-        if (!processes.emplace(table.name, table.incarnation).second) continue;
-        const auto [entry, is_first] = state_.tables.emplace(table.name, table.state);
-        if (!is_first) entry->second.duplicate_addresses.push_back(address);
+    for (auto& [address, table] : tables_by_address_) {
+      if (!table.state.log || !is_reported(table)) continue;
+      if (!processes.emplace(table.name, table.peer.incarnation()).second) continue;
+      const proto::Server* server = find_server(state_.topology, table.name);
+      table.state.is_disk_bound = !server || table.state.log->is_trusted() || is_disk_bound(*server, table.peer);
+      const auto [entry, is_first] = state_.tables.emplace(table.name, table.state);
+      if (is_first) continue;
+      const auto get_rank = [&](const TableState& process) {
+        return std::pair(process.is_disk_bound, server && server->address() == process.address);
+      };
+      TableState& preferred = entry->second;
+      if (get_rank(table.state) > get_rank(preferred)) {
+        std::swap(preferred, table.state);
+        preferred.duplicate_addresses = table.state.duplicate_addresses;
       }
+      preferred.duplicate_addresses.push_back(table.state.address);
     }
   }
 

@@ -20,6 +20,7 @@ struct TableState {
   Result<proto::LogStatus> log = make_error(ErrorCode::unavailable, "its address is unknown");
   Result<proto::ShardStatus> shard = make_error(ErrorCode::unavailable, "its address is unknown");
   bool is_requested = false;                     // It is in StateRequest::table_addresses.
+  bool is_disk_bound = true;                     // The topology lets this process count under its name.
   std::vector<std::string> duplicate_addresses;  // Of other processes that replied under the same name.
   // For kCatchUpTimeout, the log of this member or the rows have not reached ClusterState::committed_index.
   bool is_log_behind = false;

@@ -27,7 +27,8 @@ bool holds_shard(const proto::ShardStatus& status, const proto::Topology& topolo
 }
 
 bool serves_current_reads(const TableState& table) {
-  if (!table.shard || table.are_rows_behind) return false;
+  if (!table.shard || table.are_rows_behind || !table.is_disk_bound) return false;
+  if (table.log && !table.log->fork_reason().empty()) return false;
   // A replica with a full disk applies records in memory, and serves reads for as long as they fit.
   return !table.shard->has_error() || decode_error(table.shard->error()).code == ErrorCode::out_of_space;
 }
@@ -75,6 +76,7 @@ struct ServerProblems {
 void add_log_problems(const ClusterState& state, const TableState& table, const ServerProblems& output) {
   if (!table.log) return output.add_query_failure(table.log.error());
   const proto::LogStatus& log = *table.log;
+  if (!log.fork_reason().empty()) output.add_problem(ProblemKind::failing, "has stopped its service after a fork");
   if (log.has_disk_error()) {
     output.add_problem(ProblemKind::failing, "cannot write its log: " + describe_error(log.disk_error()));
   }
@@ -87,6 +89,9 @@ void add_log_problems(const ClusterState& state, const TableState& table, const 
     output.add_problem(ProblemKind::unverified,
                        fmt::format("is unverified{} and counts in no quorum until it has caught up from a leader",
                                    log.has_lost_state() ? " (its disk is empty, old or damaged)" : ""));
+  } else if (!table.is_disk_bound) {
+    output.add_problem(ProblemKind::unverified,
+                       "has a disk that counts for nothing: it is new or was replaced, and no leader has admitted it");
   }
   if (log.lag_ms() >= kMaxLogLagMs || (table.is_log_behind && log.is_verified())) {
     output.add_problem(
@@ -128,8 +133,8 @@ void add_table_problems(const ClusterState& state, const TableState& table, cons
   if (!table.log) return;
   if (!table.duplicate_addresses.empty()) {
     output.add_problem(ProblemKind::duplicate,
-                       fmt::format("runs more than once, at {} and {}: stop all processes with this name but one",
-                                   table.address, fmt::join(table.duplicate_addresses, " and ")));
+                       fmt::format("runs more than once, at {} and {}: stop all but the first", table.address,
+                                   fmt::join(table.duplicate_addresses, " and ")));
   }
   if (state.topology.index() != 0 && !find_server(state.topology, output.server)) {
     output.add_problem(ProblemKind::joining, "has not joined the cluster yet; a leader adds it");
@@ -187,6 +192,16 @@ void add_replication_problems(const ClusterState& state, std::vector<Problem>& p
     problems.push_back({ProblemKind::under_replicated, "",
                         fmt::format("{} shard(s) have fewer than {} replicas", shard_count, expected_count)});
   }
+}
+
+std::string find_fork_reason(const ClusterState& state) {
+  for (const auto& [name, table] : state.tables) {
+    if (table.log && !table.log->fork_reason().empty()) return table.log->fork_reason();
+  }
+  for (const auto& [address, node] : state.nodes) {
+    if (node && !node->fork_reason().empty()) return node->fork_reason();
+  }
+  return "";
 }
 
 // The leader itself may refuse this caller, or be cut off from it, so the other nodes' word counts too.
@@ -266,7 +281,12 @@ FailureTolerance get_failure_tolerance(const ClusterState& state) {
 
 std::vector<Problem> find_problems(const ClusterState& state) {
   std::vector<Problem> problems;
-  add_leader_problems(state, problems);
+  const std::string fork_reason = find_fork_reason(state);
+  if (!fork_reason.empty()) {
+    problems.push_back({ProblemKind::forked, "", fork_reason});
+  } else {
+    add_leader_problems(state, problems);
+  }
   if (is_restore_incomplete(state.topology.restore())) {
     problems.push_back({ProblemKind::incomplete_restore, "", make_restore_refusal(state.topology.restore()).message});
   }
@@ -277,7 +297,8 @@ std::vector<Problem> find_problems(const ClusterState& state) {
                                     refusal->code == ErrorCode::permission_denied ? " without the admin role" : "",
                                     refusal->message)});
   } else if (state.topology.index() != 0) {
-    add_replication_problems(state, problems);
+    // The remedies for a missing quorum could destroy one of two histories.
+    if (fork_reason.empty()) add_replication_problems(state, problems);
   } else if (!state.cluster_id.empty()) {
     problems.push_back({ProblemKind::no_log_quorum, "",
                         "no table server that replied holds a log. For a new cluster, run `tillerkv init`"});

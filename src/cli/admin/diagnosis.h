@@ -12,6 +12,7 @@ namespace tillerkv::cli {
 
 enum class ProblemKind {
   // Outages: clients get errors, or it is unknown whether they do.
+  forked,
   unobservable,
   no_leader,
   no_log_quorum,
@@ -33,11 +34,23 @@ enum class ProblemKind {
 };
 
 // Indexed by ProblemKind.
-inline constexpr std::array<std::string_view, 16> kProblemKindNames = {
-    "unobservable", "no_leader",        "no_log_quorum", "unreadable_shard", "incomplete_restore",
-    "throttled",    "under_replicated", "unreachable",   "unknown",          "duplicate",
-    "failing",      "unverified",       "lagging",       "joining",          "copying",
-    "slow"};
+inline constexpr std::array<std::string_view, 17> kProblemKindNames = {"forked",
+                                                                       "unobservable",
+                                                                       "no_leader",
+                                                                       "no_log_quorum",
+                                                                       "unreadable_shard",
+                                                                       "incomplete_restore",
+                                                                       "throttled",
+                                                                       "under_replicated",
+                                                                       "unreachable",
+                                                                       "unknown",
+                                                                       "duplicate",
+                                                                       "failing",
+                                                                       "unverified",
+                                                                       "lagging",
+                                                                       "joining",
+                                                                       "copying",
+                                                                       "slow"};
 static_assert(kProblemKindNames.size() == static_cast<std::size_t>(ProblemKind::slow) + 1);
 
 inline std::string_view get_kind_name(ProblemKind kind) { return kProblemKindNames.at(static_cast<std::size_t>(kind)); }

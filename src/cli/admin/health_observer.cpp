@@ -1,6 +1,7 @@
 #include "cli/admin/health_observer.h"
 
 #include <condition_variable>
+#include <ranges>
 
 #include "cli/admin/diagnosis.h"
 #include "monitoring/metric_writer.h"
@@ -34,6 +35,10 @@ std::string format_health_metrics(const ClusterState& state, const std::vector<P
   return writer.get_text();
 }
 
+bool is_own_table_refused(const TableState& table) {
+  return table.is_requested && !table.log && table.log.error().code == ErrorCode::wrong_cluster;
+}
+
 }  // namespace
 
 HealthReport create_health_report(const ClusterState& state, const ObservedServer& server) {
@@ -65,7 +70,10 @@ HealthObserver::HealthObserver(std::string cluster_id, ObservedServer server, st
     std::mutex mutex;
     std::unique_lock lock(mutex);
     for (std::condition_variable_any condition; !stop_token.stop_requested();) {
-      monitor.set_health_report(create_health_report(collect_cluster_state(queries_, request), server));
+      const ClusterState state = collect_cluster_state(queries_, request);
+      monitor.set_health_report(create_health_report(state, server));
+      // A server of an earlier cluster with the same ID may have replied before this one had joined its own.
+      if (std::ranges::any_of(state.tables | std::views::values, is_own_table_refused)) queries_.forget_instance();
       condition.wait_for(lock, stop_token, kObservationInterval, [] { return false; });
     }
   });

@@ -50,6 +50,13 @@ void QuerySet::run_queries() {
   completion.wait();
 }
 
+void QuerySet::forget_instance() {
+  loop_.post([this] {
+    peers_.clear();
+    identity_ = {.cluster_id = identity_.cluster_id};
+  });
+}
+
 void QuerySet::start_query(Query query, Handler handler) {
   const auto idle_peer = std::ranges::find_if(peers_, [&](const Peer& peer) {
     return !peer.handler && peer.query.address == query.address && peer.query.service == query.service;

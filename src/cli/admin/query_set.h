@@ -43,6 +43,8 @@ class QuerySet {
   void add_query(Query query, Handler handler);
   // Blocks until the handler of every added query has returned.
   void run_queries();
+  // Closes the connections, and lets the next reply decide which instance of the cluster is queried.
+  void forget_instance();
 
  private:
   struct Peer {

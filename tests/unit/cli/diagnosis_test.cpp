@@ -143,6 +143,22 @@ TEST(DiagnosisTest, DoesNotDenyLeaderThatRefusesQuery) {
   EXPECT_EQ(get_failure_tolerance(state).node_count, 1);
 }
 
+TEST(DiagnosisTest, DoesNotCountReplacedDisk) {
+  ClusterState state = make_healthy_state();
+  state.tables["b"].is_disk_bound = false;
+  EXPECT_THAT(get_unready_reasons(state, "b"), testing::ElementsAre(HasSubstr("no leader has admitted it")));
+  EXPECT_EQ(get_failure_tolerance(state).log_replica_count, 0);
+  EXPECT_EQ(get_failure_tolerance(state).shard_replica_count, 1);
+}
+
+TEST(DiagnosisTest, ForkMakesEveryServerUnreadyAndSuggestsNoTrust) {
+  ClusterState state = make_healthy_state();
+  state.tables["a"].log->set_is_verified(false);
+  state.tables["b"].log->set_fork_reason("the history has forked");
+  EXPECT_THAT(get_unready_reasons(state, "c"), testing::ElementsAre("the history has forked"));
+  EXPECT_THAT(list_problems(state), testing::Not(Contains(HasSubstr("tillerkv trust"))));
+}
+
 TEST(DiagnosisTest, IgnoresDeposedLeader) {
   ClusterState state = make_healthy_state();
   state.nodes["node:2"] = state.nodes["node:1"];
