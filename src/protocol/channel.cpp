@@ -49,7 +49,9 @@ Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const 
   hello.mutable_disk_ids()->Add(identity.disk_ids.begin(), identity.disk_ids.end());
   for (std::string& address : context_->get_log_addresses()) hello.add_log_addresses(std::move(address));
   if (identity.known_point.index() != 0) *hello.mutable_known_point() = identity.known_point;
-  send_message(message);
+  // Not by send_message: if another thread has bound the instance meanwhile, the repeated Hello would come first.
+  connection_->send_frame(message);
+  has_sent_since_tick_ = true;
   tick_timer_->start(tick_interval_);
 }
 
