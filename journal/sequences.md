@@ -68,6 +68,21 @@ that is committing therefore sends at most 32 such requests per second, and a qu
 Each commit rewrites the inline outcomes. Version 2 stores each relative to the previous one: 11 bytes for a commit, of which 8 are the hash.
 The generation costs nothing while it equals the row's. Caller-owned outcomes keep the limit of 4, since many callers never acknowledge.
 
+## Checks
+
+The workload now mixes all kinds of identity on one client ID. With one rule switched off, the first failing seed was:
+
+| Rule | Seed |
+| --- | --- |
+| `session_sequence_gap` | 3 |
+| `outcome_generation`, `reserved_sequences` | 4 |
+| `unknown_session_opening` | 10 |
+| `sessionless_abort` | 25 |
+| `session_order` | None in 70 s of seeds: connections keep their order, and a node resends oldest first. A scenario drops the first commit instead. |
+
+The workload first delayed a commit with a watch. That broke two scenarios that count registrations, so it uses a read.
+After 10 and after 100 logins of each of 20 actors, a backup has the same 42 rows.
+
 ## Smaller decisions
 
 - **Retryable rejections under a caller-owned ID.** Making only the first retryable would keep loops working that take a new sequence.

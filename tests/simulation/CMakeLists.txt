@@ -24,7 +24,9 @@ add_test(NAME simulation_replay COMMAND bash -c "
 
 # Each test passes only if a check fails without the safeguard.
 foreach(safeguard check_readable_from complete_client_cache conflict_floor copy_after_gap durable_abort fence gap_conflicts
-                  replay_after_chunk same_batch_deduplication skip_unavailable_mutations wait_for_read_version)
+                  replay_after_chunk same_batch_deduplication skip_unavailable_mutations wait_for_read_version
+                  keep_caller_id outcome_generation reserved_sequences session_sequence_gap sessionless_abort
+                  unknown_session_opening)
   add_test(NAME safeguard_${safeguard} COMMAND simulator --count 2000 --jobs 2 --disable-safeguard ${safeguard})
 endforeach()
 
@@ -45,9 +47,11 @@ add_scripted_safeguard_test(fork_detection ReturningMembersStopForkedCluster)
 add_scripted_safeguard_test(received_log_addresses ServersWithReplacedSeedsRejoin)
 add_scripted_safeguard_test(recovery_delay OldCopiesWaitForMembersThatStartLater)
 add_scripted_safeguard_test(figure_8 QuorumOfCopiesDoesNotCommitRecordOfEarlierEpoch)
+add_scripted_safeguard_test(hold_session_successors HeldCommitHoldsLaterCommitsOfItsSession)
 add_scripted_safeguard_test(known_commit_point OldDisksOfEarlierMembershipElectNoLeader)
 add_scripted_safeguard_test(obsolete_log FormerMembersWithObsoleteLogsElectNoLeader)
 add_scripted_safeguard_test(read_only_confirmation ResumedLeaderNeitherCommitsNorConfirmsThroughUnfencedReplica)
+add_scripted_safeguard_test(session_order OvertakenCommitNeverTakesEffect)
 add_scripted_safeguard_test(sync AcknowledgedCommitSurvivesImmediatePowerLoss)
 add_scripted_safeguard_test(verify_all_replicas UnverifiedQuorumElectsNoLeader)
 add_scripted_safeguard_test(verify_confirmation DeposedLeaderCannotVerifyOldDisk)

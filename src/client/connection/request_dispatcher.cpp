@@ -128,6 +128,7 @@ void RequestDispatcher::send_request(std::uint64_t id, Request& request) {
   } else {
     proto::CommitRequest& commit = *request.message.mutable_commit_request();
     commit.set_id(id);
+    if (request.may_have_committed) commit.set_is_repeated(true);
     commit.set_timeout_ms(to_milliseconds(std::min(hold, kMaxCommitHold)));
   }
   if (request.send_count++ > 0) ++counters_.resend_count;

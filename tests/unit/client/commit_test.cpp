@@ -49,6 +49,14 @@ TEST_F(CommitTest, RefusalIsUnknownAfterOneForwardedCopy) {
   EXPECT_EQ(result.error().client_id, first.commits.front().client_id());
 }
 
+TEST_F(CommitTest, CopyAfterForwardedOneIsMarkedAsRepeated) {
+  first.add_error(ErrorCode::overloaded, /*was_forwarded=*/false);
+  first.add_error(ErrorCode::overloaded, /*was_forwarded=*/true);
+  ASSERT_TRUE(commit_write(database));
+  EXPECT_THAT(first.commits, ElementsAre(Property(&Request::is_repeated, false), Property(&Request::is_repeated, false),
+                                         Property(&Request::is_repeated, true)));
+}
+
 TEST_F(CommitTest, RefusalIsUnknownAfterLostConnection) {
   first.script.emplace_back();
   first.add_error(ErrorCode::no_leader, /*was_forwarded=*/false, 1000);
