@@ -15,8 +15,6 @@ constexpr Duration kReleaseInterval = 1ms;
 constexpr Duration kAdmissionWindow = 250ms;
 constexpr Duration kOverloadRetryDelay = 50ms;
 constexpr std::uint32_t kMaxReadTimeoutMs = 10'000;
-// Beyond this, a client that reads slowly gets refusals, well before its channel closes.
-constexpr std::size_t kMaxUnsentBytes = std::size_t{32} << 20;
 constexpr std::size_t kMaxDelayedCount = 65'536;
 constexpr std::size_t kMaxDelayedBytes = std::size_t{64} << 20;
 
@@ -35,7 +33,11 @@ ClientService::ClientService(Host& host, EventLoop& loop, const Identity& identi
       channels_(host, loop, Service::client, identity, kIdleTimeout, Role::read_only,
                 {.handle_open = [this](ChannelId, Channel& channel) { handle_open(channel); },
                  .handle_message = std::bind_front(&ClientService::handle_message, this),
-                 .handle_close = [this](ChannelId id) { watches_.handle_close(id); }}),
+                 .handle_close =
+                     [this](ChannelId id) {
+                       watches_.handle_close(id);
+                       read_limiter_.handle_close(id);
+                     }}),
       release_timer_(loop.create_timer([this] { release_delayed_reads(); })),
       node_list_timer_(loop.create_timer([this] { update_node_list(); })) {
   node_list_.mutable_node_list();
@@ -167,11 +169,6 @@ void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
   admission_window_.pending_read_count += request.starts_transaction();
   const auto send_reply = [this, id, request_id, window_end_time](proto::ReadReply& reply) {
     if (window_end_time == admission_window_.end_time) --admission_window_.pending_read_count;
-    if (const Channel* channel = channels_.find_channel(id); channel && channel->get_queued_bytes() > kMaxUnsentBytes) {
-      reply.Clear();
-      encode_error(format_error(ErrorCode::overloaded, "more than {} reply bytes are unsent", kMaxUnsentBytes),
-                   *reply.mutable_error());
-    }
     read_error_count_ += reply.has_error();
     if (!reply.has_error()) known_point_.advance_to(decode_point(reply.known_point()));
     authenticator_.encode_tagged_point(known_point_, *reply.mutable_known_point());
@@ -180,11 +177,12 @@ void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
     *message.mutable_read_reply() = std::move(reply);
     channels_.send_message(id, message);
   };
-  if (!is_latency_sample(++started_read_count_)) return store_.read_rows(std::move(request), send_reply);
-  store_.read_rows(std::move(request), [this, send_reply, start_time = loop_.get_time()](proto::ReadReply& reply) {
-    read_latency_.add_duration(loop_.get_time() - start_time);
-    send_reply(reply);
-  });
+  if (!is_latency_sample(++started_read_count_)) return read_limiter_.read_rows(id, std::move(request), send_reply);
+  read_limiter_.read_rows(id, std::move(request),
+                          [this, send_reply, start_time = loop_.get_time()](proto::ReadReply& reply) {
+                            read_latency_.add_duration(loop_.get_time() - start_time);
+                            send_reply(reply);
+                          });
 }
 
 void ClientService::refuse_read(ChannelId id, const proto::ReadRequest& request, const Error& error) {

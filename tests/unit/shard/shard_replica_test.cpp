@@ -272,6 +272,20 @@ TEST_F(ShardReplicaTest, ReportsExactLoadSplitKeyFromLargeSample) {
   EXPECT_EQ(get_status('a').shards(0).load_split_key(), "k005");
 }
 
+TEST(FlushRequestTest, FlushesBeforeTheInterval) {
+  ShardCluster cluster({{"", "abc"}}, {.read_thread_count = 1, .flush_interval = 1h});
+  cluster.run_commits(2s);
+  TestServer& server = cluster.get_server('d');
+  ASSERT_LT(server.status.flushed_index(), cluster.log.get_point().index);
+  cluster.node.loop.post([&] {
+    proto::Message message;
+    message.mutable_shard_status_request()->set_flush_index(server.status.flushed_index() + 1);
+    server.link->send_message(message);
+  });
+  cluster.scheduler.run_for(500ms);
+  EXPECT_EQ(server.status.flushed_index(), cluster.log.get_point().index);
+}
+
 class RateLimitedCopyTest : public ShardReplicaTest {
  protected:
   static constexpr int kCopiedBytes = kRowCount * 12;

@@ -18,6 +18,7 @@ constexpr Duration kCheckInterval = 2ms;
 constexpr Duration kMaintenanceInterval = 20ms;
 constexpr int kTicksPerAddressRefresh = 10;
 constexpr Duration kMaxRetryDelay = 100ms;
+constexpr std::size_t kMaxSmallReplyBytes = 4096;
 constexpr std::int64_t kMinBacklogCount = 32;
 // How long a definite refusal by some replicas waits for the reply of a silent one.
 constexpr Duration kRefusalDelay = 100ms;
@@ -166,16 +167,28 @@ class ReadRouter::Implementation {
     struct Merge {
       SplitRead split;
       Callback callback;  // Null after a part has failed.
+      std::size_t reply_bytes = 0;
     };
     const auto merge = std::make_shared<Merge>(Merge{SplitRead(routes, request), std::move(read->callback)});
     std::size_t part_index = 0;
     for (proto::ReadRequest& part : merge->split.take_parts()) {
-      Callback callback = [merge, index = part_index++](proto::ReadReply& reply) {
+      Callback callback = [this, merge, index = part_index++](proto::ReadReply& reply) {
         if (!merge->callback) return;
-        if (reply.has_error()) return std::exchange(merge->callback, nullptr)(reply);
-        if (!merge->split.add_reply(index, reply)) return;
-        proto::ReadReply merged = merge->split.merge_replies();
-        merge->callback(merged);
+        const std::size_t reply_bytes = reply.ByteSizeLong();
+        // Otherwise every read that has a part on a slow shard would keep its other parts until its timeout.
+        if (held_reply_bytes_ > options_.max_pending_bytes && merge->reply_bytes + reply_bytes > kMaxSmallReplyBytes) {
+          reply = create_error_reply(
+              format_error(ErrorCode::overloaded, "{} reply bytes wait for other shards", held_reply_bytes_));
+        }
+        if (!reply.has_error() && !merge->split.add_reply(index, reply)) {
+          merge->reply_bytes += reply_bytes;
+          held_reply_bytes_ += reply_bytes;
+          return;
+        }
+        held_reply_bytes_ -= merge->reply_bytes;
+        proto::ReadReply result = reply.has_error() ? std::move(reply) : merge->split.merge_replies();
+        merge->split.discard_replies();
+        std::exchange(merge->callback, nullptr)(result);
       };
       start_read(std::move(part), std::move(callback), deadline, now);
     }
@@ -367,6 +380,7 @@ class ReadRouter::Implementation {
   std::priority_queue<Check, std::vector<Check>, std::greater<>> checks_;
   std::vector<Callback> rejected_callbacks_;
   std::size_t pending_bytes_ = 0;
+  std::size_t held_reply_bytes_ = 0;  // Of the parts of unfinished split reads.
   std::uint64_t last_id_ = 0;
   std::uint64_t tick_count_ = 0;
   CommitPoint newest_point_;  // From table servers only: a request's point may come from a client.

@@ -15,7 +15,7 @@ struct ReadRouterOptions {
   Duration affinity_margin = 2ms;
   // A table server that gets no reads: the one that owns the router.
   std::string excluded_server;
-  // Beyond either limit, a read fails with `overloaded`.
+  // Beyond either limit, a read fails with `overloaded`. The second also applies to the replies of unfinished reads.
   std::size_t max_pending_count = 65'536;
   std::size_t max_pending_bytes = std::size_t{256} << 20;
 };

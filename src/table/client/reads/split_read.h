@@ -21,6 +21,8 @@ class SplitRead {
   // Returns the values of the longest prefix of the keys that the replies hold, and a result for each range, within the
   // size of one reply.
   proto::ReadReply merge_replies();
+  // Frees the replies. No other method may follow.
+  void discard_replies() { replies_.clear(); }
 
  private:
   struct RangeSource {

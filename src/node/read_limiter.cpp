@@ -1,0 +1,147 @@
+#include "node/read_limiter.h"
+
+#include "common/test_hooks.h"
+#include "protocol/conversions.h"
+
+namespace tillerkv {
+namespace {
+
+// Of one client: the expected size of the replies in flight, plus the unsent bytes.
+constexpr std::size_t kWindowBytes = std::size_t{8} << 20;
+constexpr std::size_t kReplySizeSampleCount = 8;
+constexpr Duration kPeriod = 100ms;
+constexpr Duration kPollInterval = 1ms;
+// The window rests on an estimate, so replies are also refused beyond these. The first is well below the size at which
+// a channel closes. The second covers all clients, and spares small replies and the clients that keep up.
+constexpr std::size_t kMaxUnsentBytes = std::size_t{32} << 20;
+constexpr std::size_t kMaxTotalUnsentBytes = std::size_t{128} << 20;
+constexpr std::size_t kMinBacklogBytes = std::size_t{64} << 10;
+constexpr std::size_t kMaxWaitingCount = 65'536;  // Of one client.
+constexpr std::size_t kMaxWaitingBytes = std::size_t{64} << 20;
+constexpr std::size_t kWaitingReadOverheadBytes = 256;
+
+std::size_t measure_reply(const proto::ReadReply& reply) {
+  std::size_t bytes = reply.values().size();
+  for (const proto::RangeReply& range : reply.ranges()) bytes += range.rows().size();
+  return bytes;
+}
+
+void refuse_read(Store::ReadCallback& callback, const Error& error) {
+  count_probe("client_read_refused_for_memory");
+  proto::ReadReply reply;
+  encode_error(error, *reply.mutable_error());
+  callback(reply);
+}
+
+}  // namespace
+
+ReadLimiter::ReadLimiter(EventLoop& loop, const ChannelServer& channels, ReadFunction start_read)
+    : loop_(loop),
+      channels_(channels),
+      start_read_(std::move(start_read)),
+      timer_(loop.create_timer([this] { release_reads(); })) {}
+
+void ReadLimiter::read_rows(ChannelId id, proto::ReadRequest request, Store::ReadCallback callback) {
+  const Instant now = loop_.get_time();
+  Client& client = clients_[id];
+  const auto backlog = backlogs_.find(id);
+  const std::size_t waiting_count = backlog == backlogs_.end() ? 0 : backlog->second.reads.size();
+  if (waiting_count == 0 && can_start_read(id, client, now)) {
+    return start_read(id, client, std::move(request), std::move(callback));
+  }
+  if (waiting_count >= kMaxWaitingCount || waiting_bytes_ >= kMaxWaitingBytes) {
+    return refuse_read(
+        callback, format_error(ErrorCode::overloaded, "reads of {} bytes wait for earlier replies", waiting_bytes_));
+  }
+  count_probe("client_read_delayed");
+  const std::size_t request_bytes = request.ByteSizeLong() + kWaitingReadOverheadBytes;
+  const Instant deadline = now + std::chrono::milliseconds(request.timeout_ms());
+  waiting_bytes_ += request_bytes;
+  update_backlog(id).reads.push_back({std::move(request), std::move(callback), deadline, request_bytes});
+}
+
+void ReadLimiter::handle_close(ChannelId id) { clients_.erase(id); }
+
+bool ReadLimiter::can_start_read(ChannelId id, Client& client, Instant now) const {
+  if (const std::int64_t period_index = now.time_since_epoch() / kPeriod; period_index != client.period_index) {
+    client.previous_count = period_index == client.period_index + 1 ? client.current_count : 0;
+    client.current_count = 0;
+    client.period_index = period_index;
+  }
+  const Channel* channel = channels_.find_channel(id);
+  const std::size_t unsent_bytes = channel ? channel->get_queued_bytes() : 0;
+  return (client.current_count + client.previous_count) * client.expected_reply_bytes + unsent_bytes < kWindowBytes &&
+         (unsent_bytes < kMinBacklogBytes || unsent_bytes_ < kMaxTotalUnsentBytes / 2);
+}
+
+void ReadLimiter::start_read(ChannelId id, Client& client, proto::ReadRequest&& request,
+                             Store::ReadCallback&& callback) {
+  ++client.current_count;
+  start_read_(std::move(request),
+              [this, id, period_index = client.period_index, callback = std::move(callback)](
+                  proto::ReadReply& reply) mutable { handle_reply(id, period_index, reply, callback); });
+}
+
+void ReadLimiter::handle_reply(ChannelId id, std::int64_t period_index, proto::ReadReply& reply,
+                               Store::ReadCallback& callback) {
+  const auto entry = clients_.find(id);
+  const Channel* channel = channels_.find_channel(id);
+  if (entry == clients_.end() || !channel) return callback(reply);
+  Client& client = entry->second;
+  if (period_index == client.period_index) --client.current_count;
+  if (period_index + 1 == client.period_index) --client.previous_count;
+  const std::size_t reply_bytes = measure_reply(reply);
+  if (!reply.has_error()) {
+    client.expected_reply_bytes =
+        (client.expected_reply_bytes * (kReplySizeSampleCount - 1) + reply_bytes) / kReplySizeSampleCount;
+  }
+  const std::size_t unsent_bytes = channel->get_queued_bytes();
+  const bool is_large = unsent_bytes + reply_bytes >= kMinBacklogBytes;
+  if (unsent_bytes > kMaxUnsentBytes || (is_large && unsent_bytes_ > kMaxTotalUnsentBytes && unsent_bytes > 0)) {
+    return refuse_read(callback, format_error(ErrorCode::overloaded, "{} reply bytes are unsent", unsent_bytes));
+  }
+  callback(reply);
+  if (is_large) update_backlog(id);
+  // The reply may have made room for a waiting read.
+  if (backlogs_.contains(id)) timer_->start(Duration::zero());
+}
+
+ReadLimiter::Backlog& ReadLimiter::update_backlog(ChannelId id) {
+  Backlog& backlog = backlogs_[id];
+  const Channel* channel = channels_.find_channel(id);
+  unsent_bytes_ -= std::exchange(backlog.unsent_bytes, channel ? channel->get_queued_bytes() : 0);
+  unsent_bytes_ += backlog.unsent_bytes;
+  if (!timer_->is_pending()) timer_->start(kPollInterval);
+  return backlog;
+}
+
+void ReadLimiter::release_reads() {
+  const Instant now = loop_.get_time();
+  for (auto entry = backlogs_.begin(); entry != backlogs_.end();) {
+    const ChannelId id = entry->first;
+    Backlog& backlog = update_backlog(id);
+    const auto client = clients_.find(id);
+    for (; !backlog.reads.empty(); backlog.reads.pop_front()) {
+      WaitingRead& read = backlog.reads.front();
+      const bool is_abandoned = client == clients_.end() || read.deadline <= now;
+      if (!is_abandoned && !can_start_read(id, client->second, now)) break;
+      waiting_bytes_ -= read.request_bytes;
+      if (is_abandoned) {
+        refuse_read(read.callback,
+                    format_error(ErrorCode::overloaded, "the read waited for earlier replies for timeout_ms={}",
+                                 read.request.timeout_ms()));
+      } else {
+        read.request.set_timeout_ms(std::max<std::int64_t>(1, to_milliseconds(read.deadline - now)));
+        start_read(id, client->second, std::move(read.request), std::move(read.callback));
+      }
+    }
+    if (!backlog.reads.empty() || backlog.unsent_bytes >= kMinBacklogBytes) {
+      ++entry;
+    } else {
+      unsent_bytes_ -= backlog.unsent_bytes;
+      entry = backlogs_.erase(entry);
+    }
+  }
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "protocol/channel_server.h"
+#include "store/store.h"
+
+namespace tillerkv {
+
+// Bounds the reply bytes that each client has in flight from the store or unsent, by delaying its further reads. Large
+// reads of one client then neither fill the node's memory nor queue ahead of other clients' on a table server.
+class ReadLimiter {
+ public:
+  using ReadFunction = std::function<void(proto::ReadRequest, Store::ReadCallback)>;
+
+  ReadLimiter(EventLoop& loop, const ChannelServer& channels, ReadFunction start_read);
+
+  // As Store::read_rows, for the client on channel `id`; `callback` sends the reply there. It may be called from inside
+  // this call, with `overloaded`. Requires: request.timeout_ms is not 0.
+  void read_rows(ChannelId id, proto::ReadRequest request, Store::ReadCallback callback);
+  void handle_close(ChannelId id);
+
+ private:
+  static constexpr std::size_t kInitialReplyBytes = std::size_t{128} << 10;
+
+  struct WaitingRead {
+    proto::ReadRequest request;
+    Store::ReadCallback callback;
+    Instant deadline;
+    std::size_t request_bytes;
+  };
+
+  struct Client {
+    // The size of a reply is unknown until it arrives, so a moving average of the earlier ones stands for it.
+    std::size_t expected_reply_bytes = kInitialReplyBytes;
+    // Reads in flight that started in period `period_index`, and in the one before. Older ones are not counted, so that
+    // those of an unavailable shard do not delay the others.
+    std::int64_t period_index = 0;
+    std::size_t current_count = 0;
+    std::size_t previous_count = 0;
+  };
+
+  struct Backlog {
+    std::deque<WaitingRead> reads;
+    std::size_t unsent_bytes = 0;  // At the last poll or reply.
+  };
+
+  bool can_start_read(ChannelId id, Client& client, Instant now) const;
+  void start_read(ChannelId id, Client& client, proto::ReadRequest&& request, Store::ReadCallback&& callback);
+  void handle_reply(ChannelId id, std::int64_t period_index, proto::ReadReply& reply, Store::ReadCallback& callback);
+  Backlog& update_backlog(ChannelId id);
+  void release_reads();
+
+  EventLoop& loop_;
+  const ChannelServer& channels_;
+  ReadFunction start_read_;
+  std::map<ChannelId, Client> clients_;
+  // Of the clients with waiting reads or many unsent bytes.
+  std::map<ChannelId, Backlog> backlogs_;
+  std::size_t waiting_bytes_ = 0;
+  std::size_t unsent_bytes_ = 0;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace tillerkv
