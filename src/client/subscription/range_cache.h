@@ -1,0 +1,77 @@
+// Key ranges whose committed rows a client keeps in memory. Everything here is callable only on the client's loop.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "common/keys.h"
+#include "tillerkv/database.h"
+
+namespace tillerkv::client {
+
+class ClientCore;
+
+// While it is usable, it holds exactly the rows that were committed at get_version(). Its state, rows and version
+// change only between tasks of the loop, never inside a call of the owner.
+class CachedRange {
+ public:
+  enum class State : std::uint8_t {
+    loading,   // Has no rows yet, or reloads them.
+    usable,    // Also while no replica reports its writes: its version then stands still.
+    uncached,  // Does not fit, has failed to load repeatedly, or the client is closed. It may become usable later.
+  };
+
+  class Listener {
+   public:
+    // The state of `range` has changed, or writes were applied to it. Not called if only its version advances. It may
+    // add and remove ranges.
+    virtual void handle_range_change(CachedRange& range) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  // Returns whether to continue. The views are valid during the call.
+  using RowVisitor = std::function<bool(std::string_view key, std::string_view value)>;
+
+  virtual const KeyRange& get_bounds() const = 0;
+  virtual State get_state() const = 0;
+  bool is_usable() const { return get_state() == State::usable; }
+
+  // The remaining methods require is_usable().
+
+  // Never decreases, even across a reload, and is at least the min_version of add_range.
+  virtual Version get_version() const = 0;
+  // Requires that `key` is inside the bounds. The view is valid until the current task ends.
+  virtual std::optional<std::string_view> find_value(std::string_view key) const = 0;
+  // Visits the rows that are inside both [begin, end) and the bounds.
+  virtual void scan_rows(std::string_view begin, std::string_view end, bool is_reverse,
+                         const RowVisitor& visit) const = 0;
+
+ protected:
+  ~CachedRange() = default;
+};
+
+// Loads ranges and keeps them current, within one memory limit. Ranges may overlap, and share nothing if they do.
+class RangeCache {
+ public:
+  RangeCache(const std::shared_ptr<ClientCore>& core, std::size_t limit_bytes);
+  ~RangeCache();
+
+  // `bounds` is a valid range that is not empty. `min_version` is one that this client has seen committed, or 0. The
+  // result and `listener` must stay valid until remove_range, or the cache's destruction. Calls no listener.
+  CachedRange& add_range(KeyRange bounds, Version min_version, CachedRange::Listener& listener);
+  // Frees `range`. Calls no listener. Allowed after `close`.
+  void remove_range(CachedRange& range);
+  std::size_t get_used_bytes() const;
+  // Makes every range uncached, and calls no listener.
+  void close();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tillerkv::client
