@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "tillerkv/transaction.h"
 
@@ -24,6 +25,25 @@ struct ConnectOptions {
   Timeout idle_timeout = std::chrono::milliseconds(300);
   // A directory with ca.crt, tls.crt and tls.key. Empty: the one that TILLERKV_TLS_DIR names, or else plaintext.
   std::string tls_directory = {};
+  // The limit for the cached rows of all sessions. A range that does not fit is read from the servers.
+  std::size_t cache_memory_bytes = std::size_t{1} << 30;
+};
+
+// The keys in [begin, end).
+struct CacheRange {
+  std::string begin;
+  std::string end;
+};
+
+struct SessionOptions {
+  // Unless this is empty, the session is a cached session; see Session. The ranges may overlap, and anyone may write to
+  // them. At most kMaxCacheRangeCount.
+  std::vector<CacheRange> cache_ranges = {};
+  // The number of commits that a cached session may have pending: 1 to kMaxPipelineDepth. Its rate is at most this
+  // number divided by the commit latency.
+  std::size_t pipeline_depth = 16;
+  // Bounds open_session.
+  Timeout timeout = kDefaultTimeout;
 };
 
 struct SnapshotOptions {
@@ -53,6 +73,18 @@ struct ClientStatistics {
 // One generation of a client ID. Its commits fail with session_fenced once a newer session has been opened.
 // A thread-safe handle. Commits may be concurrent: they take effect in the order of their submission, or are aborted.
 // Destroying its last copy and its transactions closes it in the background.
+//
+// A cached session keeps the rows of its cache_ranges in the client, and pipelines its commits:
+// - Concurrent calls of `run` execute in call order, one function at a time. A function starts when the previous one's
+//   commit has been submitted, and sees its writes. Reads inside cache_ranges need no message.
+// - A call returns when its commit has landed, also if the function has only read or has failed.
+// - After a rejection, that call and all later ones run again, in order. An attempt that is discarded may have seen a
+//   mixed state, and its reads may fail with `aborted`; whatever it returns is ignored.
+// - The timeout covers queueing and all attempts. A call whose commit is then pending with writes fails with
+//   unknown_outcome, and any other with a retryable error. A function that awaits another call of its own session may
+//   block until the timeout.
+// - A transaction from `begin` reads from the servers. Its commit queues as a call with one attempt, and a caller-owned
+//   sequence is invalid_argument.
 class Session : public TransactionSource<Session> {
  public:
   explicit Session(std::shared_ptr<client::SessionState> state) : state_(std::move(state)) {}
@@ -63,8 +95,13 @@ class Session : public TransactionSource<Session> {
   // since; 0 if none.
   std::uint64_t get_last_committed_sequence() const;
 
+  // Completes once a newer session of the client ID has been opened. ErrorCode::timeout changes nothing, and does not
+  // prove that the session is current. Closing the session ends the wait with ErrorCode::closed.
+  Future<void> wait_until_fenced(const WatchOptions& options = {}) const;
+
   // Makes further commits fail with ErrorCode::closed, waits for the pending ones, and acknowledges the outcomes that
-  // the session has delivered. After a timeout that continues in the background.
+  // the session has delivered. After a timeout that continues in the background. A cached session first waits until
+  // its earlier calls have returned, and frees its cache.
   Future<void> close(Timeout timeout = kDefaultTimeout) const;
 
  private:
@@ -92,7 +129,11 @@ class Database : public TransactionSource<Database> {
   Future<void> acknowledge_outcomes(std::string_view client_id, std::uint64_t sequence,
                                     Timeout timeout = kDefaultTimeout) const;
   // Fences the older sessions of `client_id`. After unknown_outcome it may have done so, or may still do so.
-  Future<Session> open_session(std::string_view client_id, Timeout timeout = kDefaultTimeout) const;
+  // Also loads options.cache_ranges.
+  Future<Session> open_session(std::string_view client_id, SessionOptions options) const;
+  Future<Session> open_session(std::string_view client_id, Timeout timeout = kDefaultTimeout) const {
+    return open_session(client_id, SessionOptions{.timeout = timeout});
+  }
 
   // Runs `task` later on the client's thread, where calls need no cross-thread hop. Drops it if the client is closed.
   void post(std::move_only_function<void()> task) const;

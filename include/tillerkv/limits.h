@@ -16,5 +16,8 @@ inline constexpr std::size_t kMaxAddCount = 10'000;
 // The distinct keys and ranges that a transaction with writes, or one from `begin`, has read.
 inline constexpr std::size_t kMaxReadRangeCount = 500'000;
 inline constexpr std::size_t kMaxClientIdBytes = 255;
+// Per session; see SessionOptions.
+inline constexpr std::size_t kMaxCacheRangeCount = 64;
+inline constexpr std::size_t kMaxPipelineDepth = 256;
 
 }  // namespace tillerkv

@@ -62,19 +62,36 @@ class Transaction : public Reader {
   // Makes the commit fail with invalid_argument and `reason`. Does nothing after the commit has been called.
   void invalidate(std::string_view reason) const;
 
-  // 0 until a read has chosen the snapshot.
+  // 0 until a read has chosen the snapshot. An attempt in a cached session may also read at other versions.
   Version get_snapshot_version() const;
   // Set once a commit has been assigned an identity. Read-only transactions have none.
   std::optional<CommitId> get_commit_id() const;
   // The result of the last commit or validation, also of an attempt of `run`; std::nullopt if none has ended.
   std::optional<Result<Version>> get_commit_result() const;
 
-  // The step of `run` that follows each call of the function; see TransactionSource::begin_run. Commits, or only
-  // validates the reads if `has_function_failed`. Yields the transaction for the next call, or std::nullopt if the
-  // function's own result or error is final.
+  // The steps of `run`, for language bindings; see TransactionSource::begin_run. Any thread may call them.
+  //
+  //   Transaction attempt = source.begin_run(timeout);  // Fixes the call's position in a cached session's order.
+  //   if (attempt.is_queued()) await attempt.wait_for_turn();
+  //   loop: call the function with `attempt`; next = await attempt.finish_attempt(has_failed);
+  //         without `next`, return the function's result or error; otherwise attempt = next.
+  //
+  // The error of an awaited step is the call's final error. In a cached session the steps complete only when it is the
+  // attempt's turn, so a binding needs no queue of its own, and a rerun after another call's rejection is just `next`.
+
+  // True if the function must not be called before wait_for_turn has succeeded. Always false without a cache.
+  bool is_queued() const;
+  // Call at most once, on the transaction from begin_run.
+  Future<void> wait_for_turn() const;
+  // Follows each call of the function. Commits, or only validates the reads if `has_function_failed`. Yields the
+  // transaction for the next call, or std::nullopt if the function's own result or error is final.
   Future<std::optional<Transaction>> finish_attempt(bool has_function_failed) const;
-  // Ends the `run` of this attempt without a further attempt, so that other runs do not wait for it. A submitted commit
-  // continues. Destroying an unfinished attempt does the same.
+  // Only in a cached session; call at most once per `run`. Completes when the call ends, with the error of its last
+  // step, also while the function is still running, as after a timeout.
+  Future<void> wait_for_run_end() const;
+  // Cancels the `run` of this attempt, so that other runs do not wait for it. A submitted commit continues. Destroying
+  // an unfinished attempt does the same. In a cached session, a step in progress then completes at once: with the
+  // result that it already had, with unknown_outcome and the commit's identity, or with ErrorCode::cancelled.
   void abandon_run() const;
 };
 
@@ -87,6 +104,11 @@ inline constexpr bool kIsFuture<Future<T>> = true;
 
 template <typename T, typename Function>
 Future<T> run_asynchronously(Transaction transaction, Function function) {
+  if (transaction.is_queued()) {
+    Future<void> turn = transaction.wait_for_turn();
+    Result<void> started = co_await turn;
+    if (!started) co_return std::unexpected(std::move(started.error()));
+  }
   while (true) {
     Future<T> attempt = function(transaction);
     Result<T> result = co_await attempt;
@@ -104,6 +126,11 @@ FunctionResult run_synchronously(Transaction transaction, Function& function) {
     Error error;
     error.message = "the blocking form of run was called on the client's thread: pass a function that returns a Future";
     return std::unexpected(std::move(error));
+  }
+  if (transaction.is_queued()) {
+    if (Result<void> started = transaction.wait_for_turn().wait(); !started) {
+      return std::unexpected(std::move(started.error()));
+    }
   }
   while (true) {
     std::optional<FunctionResult> result;

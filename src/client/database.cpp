@@ -87,6 +87,11 @@ const std::string& Session::get_client_id() const { return state_->entry->client
 std::uint64_t Session::get_generation() const { return state_->entry->generation; }
 std::uint64_t Session::get_last_committed_sequence() const { return state_->last_committed_sequence; }
 
+Future<void> Session::wait_until_fenced(const WatchOptions& /*options*/) const {
+  return make_failed_future<void>(
+      format_error(ErrorCode::invalid_argument, "wait_until_fenced is not implemented yet"));
+}
+
 Future<void> Session::close(Timeout timeout) const {
   ClientCore& core = *state_->core;
   return core.start_operation<void>([state = state_, deadline = core.compute_deadline(timeout)](Promise<void> promise) {
@@ -156,7 +161,12 @@ Future<void> Database::acknowledge_outcomes(std::string_view client_id, std::uin
                             });
 }
 
-Future<Session> Database::open_session(std::string_view client_id, Timeout timeout) const {
+Future<Session> Database::open_session(std::string_view client_id, SessionOptions options) const {
+  const Timeout timeout = options.timeout;
+  if (!options.cache_ranges.empty()) {
+    return make_failed_future<Session>(
+        format_error(ErrorCode::invalid_argument, "cache_ranges is not implemented yet"));
+  }
   if (Result<void> valid = validate_client_id(client_id); !valid) {
     return make_failed_future<Session>(std::move(valid.error()));
   }

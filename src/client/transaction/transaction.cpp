@@ -161,6 +161,14 @@ Version Transaction::get_snapshot_version() const { return get_state().get_snaps
 std::optional<CommitId> Transaction::get_commit_id() const { return get_state().get_commit_id(); }
 std::optional<Result<Version>> Transaction::get_commit_result() const { return get_state().get_commit_result(); }
 
+bool Transaction::is_queued() const { return false; }
+
+Future<void> Transaction::wait_for_turn() const { co_return {}; }
+
+Future<void> Transaction::wait_for_run_end() const {
+  co_return make_error(ErrorCode::invalid_argument, "wait_for_run_end requires a call of a cached session");
+}
+
 Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function_failed) const {
   TransactionState& state = get_state();
   // Checked on the caller's thread: by the time the loop gets to the attempt, the read may have ended.
