@@ -245,7 +245,7 @@ def read_peak_memory(server):
     return int(line.split()[1]) * 1024
 
 
-def test_client_that_does_not_read_gets_overloaded(cluster):
+def test_reads_of_client_that_does_not_read_wait_until_their_timeout(cluster):
     key, node = cluster.write_row(MEBIBYTE), cluster.nodes[0]
     connection = open_channel(cluster, "client", server=node)
     read_count = 1500
@@ -253,8 +253,12 @@ def test_client_that_does_not_read_gets_overloaded(cluster):
         connection.send_message(read_request={"keys": pack_strings(key)})
         if index % 10 == 0:
             cluster.write_row()
-    codes = [connection.receive_body("read_reply").error.code for _ in range(read_count)]
-    assert set(codes) == {0, OVERLOADED}
+    connection.send_message(read_request={"id": 1, "keys": pack_strings(key), "timeout_ms": 1})
+    codes = {0: set(), 1: set()}
+    for _ in range(read_count + 1):
+        reply = connection.receive_body("read_reply")
+        codes[reply.id].add(reply.error.code)
+    assert codes[0] - {OVERLOADED} == {0} and codes[1] == {OVERLOADED}
     assert read_peak_memory(node) < 512 * MEBIBYTE
 
 

@@ -125,9 +125,9 @@ class RocksRowStore final : public RowStore {
     return has_failed_ ? result_ : Result<void>();
   }
 
-  void set_retained_versions(RetainedVersions versions) override {
+  void set_retained_versions(const RetainedVersions& versions) override {
     const std::lock_guard lock(mutex_);
-    retained_versions_ = std::move(versions);
+    retained_versions_ = versions;
   }
 
   Version get_horizon() const override { return horizon_; }

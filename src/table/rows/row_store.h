@@ -72,7 +72,7 @@ class RowStore {
   // Allows versions below `horizon` to be discarded. A lower value than before is ignored.
   virtual Result<void> raise_horizon(Version horizon) = 0;
   // Keeps reads at `versions` fast, and determines PinUsage. It does not affect what is readable.
-  virtual void set_retained_versions(RetainedVersions /*versions*/) {}
+  virtual void set_retained_versions(const RetainedVersions& /*versions*/) {}
   // Never decreases while the store is open. After a restart it is at least as high as any discarded version needs.
   virtual Version get_horizon() const = 0;
 

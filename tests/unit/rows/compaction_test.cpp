@@ -128,6 +128,26 @@ TEST_F(SmallDiskTest, DeletesExpiredHistoryAfterDiskIsFull) {
   EXPECT_TRUE(wait_until([&] { return store_->get_statistics().free_disk_bytes > kRowsBytes; }));
 }
 
+TEST_F(SmallDiskTest, AsksToRevokePinWhileFlushesStillSucceed) {
+  const std::string mutations = pack_mutations({{MutationType::set, "key", std::string(kValueBytes * 8, 'v')}});
+  write_version(++version_, mutations);
+  const Version pinned_version = version_;
+  // The history of the pin then takes about two thirds of the disk.
+  for (std::uint64_t bytes = 0; bytes < kRowsBytes * 5 / 4; bytes += 25 * mutations.size()) {
+    EXPECT_TRUE(bytes > kRowsBytes * 2 / 3 || store_->get_statistics().pins.min_version == 0) << bytes;
+    for (int count = 0; count < 25; ++count) write_version(++version_, mutations);
+    store_->set_retained_versions({version_, {pinned_version}});
+    require_success(store_->flush_writes());
+  }
+  ASSERT_TRUE(wait_until([&] { return store_->get_statistics().pins.min_version > pinned_version; }));
+  const PinUsage usage = store_->get_statistics().pins;
+  EXPECT_GT(usage.bytes, usage.max_bytes);
+  EXPECT_TRUE(read_value(*store_, "key", pinned_version).has_value());
+
+  require_success(store_->raise_horizon(version_));
+  EXPECT_TRUE(wait_until([&] { return store_->get_statistics().pins.bytes == 0; }));
+}
+
 class MergePlannerTest : public testing::Test {
  protected:
   MergePlannerTest() {
