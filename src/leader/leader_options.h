@@ -17,11 +17,14 @@ struct LeaderOptions {
   std::size_t max_cached_clients = 4'000'000;
   // A node starts to follow just after a failover, when the table servers are busy with the backlog.
   Duration client_preload_delay = 500ms;
-  std::size_t max_batches_in_flight = 4;
+  // The limit follows the round trip to the log replicas, up to this.
+  std::size_t max_batches_in_flight = 32;
   std::size_t max_batch_bytes = std::size_t{256} << 10;
-  // Shared equally by the nodes.
+  // Shared by the nodes, according to their demand.
   std::size_t total_credit_count = 16'384;
   std::size_t total_credit_bytes = std::size_t{64} << 20;
+  // The batches that all nodes together send in one round trip. Each costs the leader packets in both directions.
+  std::size_t total_node_batch_count = 80;
   // How much of the log a node replays when it starts to follow.
   std::size_t replay_tail_bytes = std::size_t{8} << 20;
   Duration broadcast_interval = 10ms;

@@ -6,6 +6,12 @@
 
 namespace tillerkv {
 
+Duration AdmissionQueue::get_queue_delay(Instant now) const {
+  if (!has_fresh_read()) return Duration::max();
+  const Read& read = fresh_reads_.front();
+  return now - (read.deadline - std::chrono::milliseconds(read.request.timeout_ms()));
+}
+
 void AdmissionQueue::push_read(ChannelId channel_id, proto::ReadRequest request, Instant now) {
   const Instant deadline = now + std::chrono::milliseconds(request.timeout_ms());
   byte_count_ += request.ByteSizeLong();

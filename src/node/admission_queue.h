@@ -35,6 +35,8 @@ class AdmissionQueue {
   std::size_t get_read_count() const { return fresh_reads_.size() + stale_reads_.size(); }
   std::size_t get_byte_count() const { return byte_count_; }
   bool has_fresh_read() const { return !fresh_reads_.empty(); }
+  // Returns how long the read that starts next has waited; Duration::max() if only stale reads wait.
+  Duration get_queue_delay(Instant now) const;
 
   void push_read(ChannelId channel_id, proto::ReadRequest request, Instant now);
   // Call until it returns nothing, before pop_admitted_read.

@@ -61,6 +61,8 @@ Result<void> ClientService::handle_message(ChannelId id, Channel& channel, proto
     case proto::Message::kCommitRequest:
       handle_commit(id, channel, message);
       return {};
+    case proto::Message::kCreditDemand:  // From a node that relays through this one, whose own demand includes it.
+      return {};
     case proto::Message::kWatchRequest:
       watches_.handle_request(id, message.watch_request());
       return {};
@@ -124,9 +126,11 @@ void ClientService::handle_read(ChannelId id, Channel& channel, proto::ReadReque
     return start_read(id, std::move(request));
   }
   if (delayed_reads_.get_read_count() >= kMaxDelayedCount || delayed_reads_.get_byte_count() >= kMaxDelayedBytes) {
+    // A client that returned before the queue has moved would only be refused again.
     return refuse_read(
         id, request,
-        format_error(ErrorCode::overloaded, "{} transactions wait to start", delayed_reads_.get_read_count()));
+        format_error(ErrorCode::overloaded, "{} transactions wait to start", delayed_reads_.get_read_count()),
+        std::min(delayed_reads_.get_queue_delay(loop_.get_time()), AdmissionQueue::get_max_delay(request)));
   }
   count_probe("transaction_start_delayed");
   delayed_reads_.push_read(id, std::move(request), loop_.get_time());
@@ -149,7 +153,9 @@ void ClientService::release_delayed_reads() {
   while (auto read = delayed_reads_.pop_admitted_read(now, can_start)) {
     if (channels_.find_channel(read->channel_id)) start_read(read->channel_id, std::move(read->request));
   }
-  if (delayed_reads_.get_read_count() > 0) release_timer_->start(kReleaseInterval);
+  if (delayed_reads_.get_read_count() == 0) return;
+  forwarder_.report_waiting_transactions(delayed_reads_.get_read_count() + admission_window_.pending_read_count);
+  release_timer_->start(kReleaseInterval);
 }
 
 // A point from a client serves only that client's read: the node adopts points from servers alone.
@@ -185,14 +191,16 @@ void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
                           });
 }
 
-void ClientService::refuse_read(ChannelId id, const proto::ReadRequest& request, const Error& error) {
+void ClientService::refuse_read(ChannelId id, const proto::ReadRequest& request, const Error& error,
+                                Duration min_retry_delay) {
   ++read_error_count_;
   proto::Message message;
   proto::ReadReply& reply = *message.mutable_read_reply();
   reply.set_id(request.id());
   encode_error(error, *reply.mutable_error());
-  if (error.code == ErrorCode::overloaded)
-    reply.mutable_error()->set_retry_delay_ms(to_milliseconds(kOverloadRetryDelay));
+  if (error.code == ErrorCode::overloaded) {
+    reply.mutable_error()->set_retry_delay_ms(to_milliseconds(std::max(min_retry_delay, kOverloadRetryDelay)));
+  }
   channels_.send_message(id, message);
 }
 

@@ -37,7 +37,7 @@ class ClientService {
   void start_read(ChannelId id, proto::ReadRequest request);
   bool can_start_transaction(Duration max_delay) const;
   void release_delayed_reads();
-  void refuse_read(ChannelId id, const proto::ReadRequest& request, const Error& error);
+  void refuse_read(ChannelId id, const proto::ReadRequest& request, const Error& error, Duration min_retry_delay = {});
   void update_node_list();
 
   EventLoop& loop_;

@@ -7,12 +7,15 @@
 namespace tillerkv {
 namespace {
 
-constexpr Duration kExpiryInterval = 50ms;
+constexpr Duration kTickInterval = 50ms;
 constexpr Duration kOverloadRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 500ms;
+// For each class of requests.
 constexpr std::size_t kMaxHeldCount = 65'536;
 constexpr std::size_t kMaxHeldBytes = std::size_t{256} << 20;
 constexpr std::size_t kMaxLookupCount = 1024;
+// A demand below this part of the credits is not reported.
+constexpr std::size_t kDemandReportDivisor = 4;
 // Transactions keep starting during an election until at least this many commits are held. A held commit costs the next
 // leader several times as much as a new one, because of its old snapshot and new client ID. See journal/retry-storm.md.
 constexpr std::size_t kElectionBacklogCount = 2048;
@@ -26,62 +29,97 @@ CommitForwarder::CommitForwarder(EventLoop& loop, Store& store, CommitPoint& kno
       authenticator_(authenticator),
       outcomes_(store, known_point),
       send_timer_(loop.create_timer([this] { send_requests(); })),
-      expiry_timer_(loop.create_timer([this] { expire_requests(); })) {}
+      batch_timer_(loop.create_timer([this] { send_requests(); })),
+      tick_timer_(loop.create_timer([this] { handle_tick(); })) {}
+
+CommitForwarder::RequestClass CommitForwarder::classify_request(const proto::CommitRequest& request) {
+  if (is_membership_request(request)) return RequestClass::control;
+  if (request.kind() != proto::CommitRequest::VALIDATE || request.generation() != 0) return RequestClass::commit;
+  // A probe that waited for a credit would make a backlogged node look as if it were cut off.
+  const bool is_probe = request.is_probe() && request.reads().empty() && request.mutations().empty();
+  return is_probe ? RequestClass::control : RequestClass::validation;
+}
 
 void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id, proto::Message message) {
   const proto::CommitRequest& request = message.commit_request();
   const Duration timeout = request.timeout_ms() == 0 ? kMaxCommitHold : std::chrono::milliseconds(request.timeout_ms());
   const std::uint64_t original_id = request.id();
   const std::size_t bytes = request.reads().size() + request.mutations().size();
-  const bool is_membership = is_membership_request(request);
-  const bool is_write = request.kind() != proto::CommitRequest::VALIDATE && !is_membership;
+  const RequestClass request_class = classify_request(request);
+  const bool is_write = request.kind() != proto::CommitRequest::VALIDATE && request_class == RequestClass::commit;
   const bool has_reads = !request.reads().empty();
-  // A probe that waited for a credit would make a backlogged node look as if it were cut off.
-  const bool is_probe =
-      request.is_probe() && request.kind() == proto::CommitRequest::VALIDATE && bytes == 0 && request.generation() == 0;
   const Instant now = loop_.get_time();
   auto entry = std::make_unique<Entry>(&channels, id, original_id, std::move(message), bytes, now,
-                                       now + std::min(timeout, kMaxCommitHold), has_reads);
+                                       now + std::min(timeout, kMaxCommitHold), has_reads, request_class);
   ++submitted_count_;
   if (write_error_ && is_write) return answer_without_leader(*entry, *write_error_);
-  if (held_count_ >= kMaxHeldCount || held_bytes_ >= kMaxHeldBytes) {
-    return refuse_request(
-        *entry, format_error(ErrorCode::overloaded, "the node holds {} commits of {} bytes", held_count_, held_bytes_));
+  Queue& queue = get_queue(request_class);
+  if (queue.held_count >= kMaxHeldCount || queue.held_bytes >= kMaxHeldBytes) {
+    // A sender that returned before the queue has moved would only be refused again.
+    const Duration queue_delay = now - entries_.front()->arrival_time;
+    return refuse_request(*entry,
+                          format_error(ErrorCode::overloaded, "the node holds {} commits of {} bytes", queue.held_count,
+                                       queue.held_bytes),
+                          std::min(queue_delay, (entry->deadline - now) / kAdmissionTimeoutDivisor));
   }
-  entry->message.mutable_commit_request()->set_id(first_id_ + entries_.size());
-  // This copy needs no credit. The entry is still sent in its turn, unless the reply arrives first.
-  if ((is_membership || is_probe) && sender_ && held_count_ > 0) {
-    entry->was_forwarded = true;
-    sender_(entry->message);
-  }
+  queue.unsent_ids.push_back(first_id_ + entries_.size());
+  entry->message.mutable_commit_request()->set_id(queue.unsent_ids.back());
   entries_.push_back(std::move(entry));
-  ++held_count_;
+  ++queue.held_count;
+  queue.held_bytes += bytes;
   held_with_reads_count_ += has_reads;
-  held_bytes_ += bytes;
+  schedule_send();
+  if (!tick_timer_->is_pending()) tick_timer_->start(kTickInterval);
+}
+
+CommitForwarder::Entry* CommitForwarder::find_entry(std::uint64_t id) const {
+  return id >= first_id_ && id - first_id_ < entries_.size() ? entries_[id - first_id_].get() : nullptr;
+}
+
+bool CommitForwarder::can_send_request(RequestClass request_class) const {
+  const Queue& queue = get_queue(request_class);
+  // While nothing can commit, credits are never returned, and no new request is a write.
+  return sender_ && !queue.unsent_ids.empty() &&
+         (request_class == RequestClass::control || !can_commit() || queue.window.has_credit());
+}
+
+void CommitForwarder::schedule_send() {
   if (!send_timer_->is_pending()) send_timer_->start(Duration::zero());
-  if (!expiry_timer_->is_pending()) expiry_timer_->start(kExpiryInterval);
 }
 
 void CommitForwarder::send_requests() {
   const Instant now = loop_.get_time();
-  while (sender_ && next_unsent_id_ < first_id_ + entries_.size()) {
-    Entry* entry = entries_[next_unsent_id_ - first_id_].get();
-    if (!entry) {
-      ++next_unsent_id_;
-      continue;
-    }
-    // While nothing can commit, credits are never returned, and no new request is a write.
-    if (!write_error_ && (in_flight_count_ >= credit_count_ || in_flight_bytes_ >= credit_bytes_)) return;
+  Duration delay = can_send_request(RequestClass::control) ? Duration::zero() : Duration::max();
+  for (const RequestClass request_class : {RequestClass::validation, RequestClass::commit}) {
+    if (can_send_request(request_class)) delay = std::min(delay, get_queue(request_class).window.get_batch_delay(now));
+  }
+  if (delay == Duration::max()) return;
+  if (delay > Duration::zero()) return batch_timer_->start(delay);
+  batch_timer_->cancel();
+  ++batch_count_;
+  // The classes that are not due share the packet.
+  for (const RequestClass request_class : {RequestClass::control, RequestClass::validation, RequestClass::commit}) {
+    send_batch(request_class, now);
+  }
+}
+
+void CommitForwarder::send_batch(RequestClass request_class, Instant now) {
+  Queue& queue = get_queue(request_class);
+  for (; can_send_request(request_class); queue.unsent_ids.pop_front()) {
+    Entry* entry = find_entry(queue.unsent_ids.front());
+    if (!entry) continue;
     const Duration remaining = entry->deadline - now;
-    if (write_error_ || backlog_model_.can_finish_within(remaining / 2, in_flight_count_)) {
+    const std::size_t in_flight_count = queue.window.get_in_flight_count();
+    if (request_class != RequestClass::commit || !can_commit() ||
+        backlog_model_.can_finish_within(remaining / 2, in_flight_count)) {
       send_request(*entry, now);
     } else if (now - entry->arrival_time < (entry->deadline - entry->arrival_time) / kAdmissionTimeoutDivisor) {
       return;
     } else {
       // Sending it would spend the leader's time on an outcome that its sender does not learn.
       count_probe("commit_refused_before_deadline");
-      refuse_request(*take_entry(next_unsent_id_),
-                     format_error(ErrorCode::overloaded, "{} commits are in flight, and {} ms remain", in_flight_count_,
+      refuse_request(*take_entry(queue.unsent_ids.front()),
+                     format_error(ErrorCode::overloaded, "{} commits are in flight, and {} ms remain", in_flight_count,
                                   to_milliseconds(std::max(remaining, Duration::zero()))),
                      std::min(remaining / 2, kMaxRetryDelay));
     }
@@ -89,48 +127,72 @@ void CommitForwarder::send_requests() {
 }
 
 void CommitForwarder::send_request(Entry& entry, Instant now) {
-  ++next_unsent_id_;
+  SendWindow& window = get_queue(entry.request_class).window;
+  window.record_send(entry.message.commit_request().id(), entry.bytes, now);
+  entry.is_in_flight = true;
   entry.send_time = now;
-  entry.backlog_count = ++in_flight_count_;
-  in_flight_bytes_ += entry.bytes;
+  entry.backlog_count = window.get_in_flight_count();
   ++sent_count_;
   if (is_latency_sample(sent_count_)) hold_latency_.add_duration(now - entry.arrival_time);
   if (std::exchange(entry.was_forwarded, true)) count_probe("commit_resent_by_node");
   sender_(entry.message);
 }
 
-void CommitForwarder::set_route(Sender sender) {
-  for (std::uint64_t id = first_id_; id < next_unsent_id_; id = std::max(id + 1, first_id_)) {
-    if (const Entry* entry = entries_[id - first_id_].get(); entry && entry->is_abandoned) take_entry(id);
+void CommitForwarder::report_waiting_transactions(std::size_t count) {
+  waiting_transaction_count_ = std::max(waiting_transaction_count_, count);
+  if (!tick_timer_->is_pending()) tick_timer_->start(kTickInterval);
+}
+
+void CommitForwarder::send_demand() {
+  const Queue& commits = get_queue(RequestClass::commit);
+  const Queue& validations = get_queue(RequestClass::validation);
+  const std::size_t count = commits.held_count + validations.held_count + std::exchange(waiting_transaction_count_, 0);
+  const std::size_t bytes = commits.held_bytes + validations.held_bytes;
+  if (!sender_ || (count <= backlog_limit_ / kDemandReportDivisor && bytes <= credit_bytes_ / kDemandReportDivisor)) {
+    return;
   }
+  proto::Message message;
+  message.mutable_credit_demand()->set_count(count);
+  message.mutable_credit_demand()->set_bytes(bytes);
+  sender_(message);
+}
+
+void CommitForwarder::set_route(Sender sender) {
+  for (Queue& queue : queues_) queue.unsent_ids.clear();
+  for (std::uint64_t id = first_id_; id < first_id_ + entries_.size(); id = std::max(id + 1, first_id_)) {
+    Entry* entry = find_entry(id);
+    if (!entry) continue;
+    entry->is_in_flight = false;
+    if (entry->is_abandoned) {
+      take_entry(id);
+    } else {
+      get_queue(entry->request_class).unsent_ids.push_back(id);
+    }
+  }
+  for (Queue& queue : queues_) queue.window.reset_route();
   sender_ = std::move(sender);
-  next_unsent_id_ = first_id_;
-  in_flight_count_ = in_flight_bytes_ = 0;
   set_limits({});
 }
 
 void CommitForwarder::set_limits(const proto::Announcement& announcement) {
-  credit_count_ = announcement.credit_count();
-  if (credit_count_ > 0) backlog_limit_ = credit_count_;
+  for (Queue& queue : queues_) queue.window.set_limits(announcement);
+  if (announcement.credit_count() > 0) backlog_limit_ = announcement.credit_count();
   credit_bytes_ = announcement.credit_bytes();
   write_error_.reset();
   if (announcement.has_write_error()) write_error_ = decode_error(announcement.write_error());
-  send_timer_->start(Duration::zero());
+  schedule_send();
 }
 
 std::unique_ptr<CommitForwarder::Entry> CommitForwarder::take_entry(std::uint64_t id) {
-  if (id < first_id_ || id - first_id_ >= entries_.size() || !entries_[id - first_id_]) return nullptr;
+  if (!find_entry(id)) return nullptr;
   std::unique_ptr<Entry> entry = std::move(entries_[id - first_id_]);
-  --held_count_;
+  Queue& queue = get_queue(entry->request_class);
+  --queue.held_count;
+  queue.held_bytes -= entry->bytes;
   held_with_reads_count_ -= entry->has_reads;
-  held_bytes_ -= entry->bytes;
-  if (id < next_unsent_id_) {
-    --in_flight_count_;
-    in_flight_bytes_ -= entry->bytes;
-  }
+  if (entry->is_in_flight) queue.window.return_credit(entry->bytes);
   for (; !entries_.empty() && !entries_.front(); ++first_id_) entries_.pop_front();
-  next_unsent_id_ = std::max(next_unsent_id_, first_id_);
-  if (held_count_ > in_flight_count_ && !send_timer_->is_pending()) send_timer_->start(Duration::zero());
+  if (!queue.unsent_ids.empty()) schedule_send();
   return entry;
 }
 
@@ -139,7 +201,12 @@ void CommitForwarder::handle_reply(proto::CommitReply& reply) {
   const std::unique_ptr<Entry> entry = take_entry(reply.id());
   if (!entry) return;
   const Instant now = loop_.get_time();
-  if (entry->backlog_count > 0) backlog_model_.add_sample(now - entry->send_time, entry->backlog_count);
+  if (entry->is_in_flight) {
+    get_queue(entry->request_class).window.record_reply(reply.id(), now);
+    if (entry->request_class == RequestClass::commit) {
+      backlog_model_.add_sample(now - entry->send_time, entry->backlog_count);
+    }
+  }
   if (entry->is_abandoned) return;
   if (is_latency_sample(reply.id())) commit_latency_.add_duration(now - entry->arrival_time);
   proto::Message message;
@@ -147,13 +214,18 @@ void CommitForwarder::handle_reply(proto::CommitReply& reply) {
   send_reply(*entry, message);
 }
 
-void CommitForwarder::expire_requests() {
+void CommitForwarder::handle_tick() {
   const Instant now = loop_.get_time();
   for (std::uint64_t id = first_id_; id < first_id_ + entries_.size(); id = std::max(id + 1, first_id_)) {
-    if (Entry* entry = entries_[id - first_id_].get(); entry && entry->deadline <= now) expire_request(id, *entry);
+    if (Entry* entry = find_entry(id); entry && entry->deadline <= now) expire_request(id, *entry);
   }
+  for (Queue& queue : queues_) {
+    queue.window.grow_stalled_window(now);
+    std::erase_if(queue.unsent_ids, [this](std::uint64_t id) { return !find_entry(id); });
+  }
+  send_demand();
   if (entries_.empty()) return;
-  expiry_timer_->start(kExpiryInterval);
+  tick_timer_->start(kTickInterval);
   send_requests();
 }
 
@@ -169,7 +241,7 @@ void CommitForwarder::expire_request(std::uint64_t id, Entry& entry) {
       refuse_request(entry, format_error(ErrorCode::overloaded, "the leader did not decide before the deadline"));
     }
   }
-  if (id >= next_unsent_id_ || entry.deadline >= entry.arrival_time + kMaxCommitHold) {
+  if (!entry.is_in_flight || entry.deadline >= entry.arrival_time + kMaxCommitHold) {
     take_entry(id);
     return;
   }
@@ -216,7 +288,7 @@ void CommitForwarder::send_reply(const Entry& entry, proto::Message& message) {
 
 bool CommitForwarder::can_start_transaction(std::size_t starting_count, Duration max_delay) const {
   if (write_error_) return starting_count < kMaxHeldCount;
-  if (held_bytes_ >= kMaxHeldBytes / 2) return false;
+  if (get_queue(RequestClass::commit).held_bytes >= kMaxHeldBytes / 2) return false;
   const std::size_t backlog_count = held_with_reads_count_ + starting_count;
   if (!sender_) return backlog_count < std::max(backlog_limit_, kElectionBacklogCount);
   return backlog_count < backlog_limit_ && backlog_model_.can_finish_within(max_delay, backlog_count);
@@ -229,8 +301,11 @@ void CommitForwarder::describe_forwarder(proto::NodeStatus& status) const {
   counters["commit_requests_total"] = submitted_count_;
   counters["commit_sends_total"] = sent_count_;
   counters["commit_refusals_total"] = refused_count_;
-  counters["held_commits"] = held_count_;
-  counters["held_commit_bytes"] = held_bytes_;
+  counters["commit_batches_total"] = batch_count_;
+  for (const Queue& queue : queues_) {
+    counters["held_commits"] += queue.held_count;
+    counters["held_commit_bytes"] += queue.held_bytes;
+  }
 }
 
 }  // namespace tillerkv

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -8,17 +9,19 @@
 #include "node/backlog_model.h"
 #include "node/outcome_lookup.h"
 #include "node/point_authenticator.h"
+#include "node/send_window.h"
 #include "protocol/channel_server.h"
 #include "protocol/conversions.h"
 #include "protocol/latency_histogram.h"
 
 namespace tillerkv {
 
-// Owns a node's requests to the leader: sends them within the leader's credits, holds them through an election, and
-// resends them, oldest first, when the route changes. There is no per-request retry timer.
+// Owns a node's requests to the leader: sends them in batches within the leader's credits, holds them through an
+// election, and resends them, oldest first, when the route changes. There is no per-request retry timer.
 class CommitForwarder {
  public:
-  // Delivers a Message with a commit_request, without calling back into the forwarder's other methods.
+  // Delivers a Message with a commit_request or a credit_demand, without calling back into the forwarder's other
+  // methods.
   using Sender = std::function<void(const proto::Message&)>;
 
   // `known_point` is the node's; replies advance and carry it.
@@ -35,9 +38,23 @@ class CommitForwarder {
   // False if the commit of one more transaction, after `starting_count` others, would only wait here while its snapshot
   // ages, or would take longer than `max_delay`.
   bool can_start_transaction(std::size_t starting_count, Duration max_delay) const;
+  // Counts transactions that will need credits, but have no commit yet, in the next report of this node's demand.
+  void report_waiting_transactions(std::size_t count);
   void describe_forwarder(proto::NodeStatus& status) const;
 
  private:
+  // Requests keep their order within a class, and wait for no request of another class.
+  enum class RequestClass {
+    control,     // Probes and membership changes. They need no credit, and are sent at once.
+    validation,  // Outside a session.
+    commit,      // All others.
+  };
+  struct Queue {
+    std::deque<std::uint64_t> unsent_ids;  // May include those of answered requests.
+    SendWindow window;
+    std::size_t held_count = 0;
+    std::size_t held_bytes = 0;
+  };
   struct Entry {
     const ChannelServer* channels;
     ChannelId channel_id;
@@ -47,6 +64,8 @@ class CommitForwarder {
     Instant arrival_time;
     Instant deadline;
     bool has_reads;
+    RequestClass request_class;
+    bool is_in_flight = false;  // On the present route.
     bool was_forwarded = false;
     // The sender has its refusal. The entry keeps its credit, because the leader still has the request.
     bool is_abandoned = false;
@@ -54,9 +73,19 @@ class CommitForwarder {
     std::size_t backlog_count = 0;  // In flight at send_time.
   };
 
+  static RequestClass classify_request(const proto::CommitRequest& request);
+  auto& get_queue(this auto& self, RequestClass request_class) {
+    return self.queues_[std::to_underlying(request_class)];
+  }
+  Entry* find_entry(std::uint64_t id) const;
+  bool can_commit() const { return !write_error_; }
+  bool can_send_request(RequestClass request_class) const;
+  void schedule_send();
   void send_requests();
+  void send_batch(RequestClass request_class, Instant now);
   void send_request(Entry& entry, Instant now);
-  void expire_requests();
+  void send_demand();
+  void handle_tick();
   void expire_request(std::uint64_t id, Entry& entry);
   // Refuses a request that no leader can decide now, unless its outcome is stored.
   void answer_without_leader(const Entry& entry, const Error& error);
@@ -71,29 +100,27 @@ class CommitForwarder {
   std::size_t lookup_count_ = 0;
   std::size_t lookup_bytes_ = 0;
   Sender sender_;
-  std::size_t credit_count_ = 0;
   std::size_t credit_bytes_ = 0;
   std::size_t backlog_limit_ = 0;  // The most recent credit count above 0.
   std::optional<Error> write_error_;
   BacklogModel backlog_model_;
 
-  // By ID, from first_id_; null once answered. Those below next_unsent_id_ are in flight on the present route.
+  // By ID, from first_id_; null once answered.
   std::deque<std::unique_ptr<Entry>> entries_;
   std::uint64_t first_id_ = 1;
-  std::uint64_t next_unsent_id_ = 1;
-  std::size_t held_count_ = 0;
+  std::array<Queue, 3> queues_;  // By RequestClass.
   // Other requests never waited for admission, so counting them could starve the transactions that do.
   std::size_t held_with_reads_count_ = 0;
-  std::size_t held_bytes_ = 0;
-  std::size_t in_flight_count_ = 0;
-  std::size_t in_flight_bytes_ = 0;
+  std::size_t waiting_transaction_count_ = 0;
   std::unique_ptr<Timer> send_timer_;
-  std::unique_ptr<Timer> expiry_timer_;
+  std::unique_ptr<Timer> batch_timer_;
+  std::unique_ptr<Timer> tick_timer_;
 
   LatencyHistogram hold_latency_;
   LatencyHistogram commit_latency_;
   std::uint64_t submitted_count_ = 0;
   std::uint64_t sent_count_ = 0;
+  std::uint64_t batch_count_ = 0;
   std::uint64_t refused_count_ = 0;
 };
 

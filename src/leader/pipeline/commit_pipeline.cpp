@@ -174,7 +174,9 @@ void CommitPipeline::form_batches() {
 bool CommitPipeline::can_form_batch() const {
   // More batches in flight than the log can sync only make each batch smaller, unless they are full anyway.
   const bool is_full = waiting_bytes_ >= options_.max_batch_bytes;
-  return !is_stopped_ && batches_.size() < (is_full ? kFullBatchFactor : 1) * options_.max_batches_in_flight;
+  const std::size_t limit = std::min(options_.max_batches_in_flight, append_window_.get_batch_limit());
+  const std::size_t full_limit = kFullBatchFactor * std::min(limit, AppendWindow::kMinBatchCount);
+  return !is_stopped_ && batches_.size() < (is_full ? std::max(limit, full_limit) : limit);
 }
 
 bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
@@ -259,7 +261,9 @@ void CommitPipeline::handle_commit(const CommitPoint& point) {
   commit_point_.advance_to(point);
   resolver_.set_committed_version(commit_point_.version);
   while (!batches_.empty() && batches_.front().last_version <= commit_point_.version) {
-    replication_latency_.add_duration(loop_.get_time() - batches_.front().append_time);
+    const Instant now = loop_.get_time();
+    replication_latency_.add_duration(now - batches_.front().append_time);
+    append_window_.add_sample(now - batches_.front().append_time, now);
     for (HeldReply& held : batches_.front().replies) release_reply(held);
     batches_.pop_front();
   }

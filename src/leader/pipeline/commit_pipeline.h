@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "leader/outcomes/client_loader.h"
+#include "leader/pipeline/append_window.h"
 #include "leader/pipeline/hot_keys.h"
 #include "leader/pipeline/read_check_queue.h"
 #include "leader/pipeline/request_prefetcher.h"
@@ -90,6 +91,7 @@ class CommitPipeline {
   ReadCheckQueue read_checks_{loop_, resolver_.get_conflict_index(), options_.min_stepped_read_count,
                               std::bind_front(&CommitPipeline::release_checked_requests, this)};
   std::deque<Batch> batches_;
+  AppendWindow append_window_;
   std::deque<Validation> validations_;
   std::unique_ptr<Timer> batch_timer_;
   std::unique_ptr<Timer> history_timer_;

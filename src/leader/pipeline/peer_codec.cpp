@@ -7,6 +7,7 @@ namespace tillerkv {
 
 Result<PeerCodec::Input> PeerCodec::decode_message(proto::Message& message) {
   if (message.has_peer_report()) return std::move(*message.mutable_peer_report());
+  if (message.has_credit_demand()) return std::move(*message.mutable_credit_demand());
   if (!message.has_commit_request()) return reject_message(message);
   RETURN_IF_ERROR(validate_commit_request(message.commit_request(), Role::server));
   return packer_.pack_request(*message.mutable_commit_request());

@@ -12,7 +12,7 @@ namespace tillerkv {
 class PeerCodec {
  public:
   // The origin of a request is unset.
-  using Input = std::variant<PendingRequest, proto::PeerReport>;
+  using Input = std::variant<PendingRequest, proto::PeerReport, proto::CreditDemand>;
   using Output = std::variant<PendingReply, proto::Message>;
 
   Result<Input> decode_message(proto::Message& message);

@@ -1,10 +1,16 @@
 #include "leader/role/peer_service.h"
 
+#include "leader/pipeline/credit_allocator.h"
+
 namespace tillerkv {
 namespace {
 
 constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kTickInterval = 100ms;
+constexpr std::uint64_t kDemandLifetimeTicks = 3;
+// A node that has sent no request for this long gets no share of the batches.
+constexpr std::uint64_t kActivityLifetimeTicks = 10;
+constexpr std::size_t kMinBatchCountPerNode = 2;
 
 }  // namespace
 
@@ -27,7 +33,7 @@ PeerService::PeerService(Host& host, EventLoop& loop, const Identity& identity, 
 
 void PeerService::handle_open(ChannelId id, const proto::Hello& hello) {
   peers_[id].address = hello.address();
-  channels_.send_output(id, create_announcement());
+  update_announcement();
 }
 
 void PeerService::handle_close(ChannelId id) {
@@ -36,12 +42,17 @@ void PeerService::handle_close(ChannelId id) {
 }
 
 void PeerService::handle_input(ChannelId id, PeerCodec::Input& input) {
-  auto* pending = std::get_if<PendingRequest>(&input);
-  if (pending == nullptr) {
-    peers_.at(id).report = std::get<proto::PeerReport>(input);
+  Peer& peer = peers_.at(id);
+  if (auto* report = std::get_if<proto::PeerReport>(&input)) {
+    peer.report = std::move(*report);
+  } else if (auto* demand = std::get_if<proto::CreditDemand>(&input)) {
+    peer.demand = std::move(*demand);
+    peer.demand_age = 0;
   } else if (CommitPipeline* pipeline = candidacy_.get_pipeline()) {
-    pending->origin = id;
-    pipeline->submit_request(std::move(*pending));
+    auto& pending = std::get<PendingRequest>(input);
+    pending.origin = id;
+    has_new_active_peer_ |= std::exchange(peer.request_age, 0) > kActivityLifetimeTicks;
+    pipeline->submit_request(std::move(pending));
   }
   // Otherwise the sender is about to receive the announcement that this node no longer leads, and will resend.
 }
@@ -55,6 +66,10 @@ void PeerService::send_reply(OriginId origin, PendingReply& reply) {
 
 void PeerService::handle_leadership_change() {
   succession_.reset();
+  for (auto& [id, peer] : peers_) {
+    peer.demand.Clear();
+    peer.request_age = 0;
+  }
   if (candidacy_.get_pipeline()) {
     succession_.emplace(store_.get_lease_view().list_inherited_standbys(address_), loop_.get_time());
     broadcast_timer_->start(options_.broadcast_interval);
@@ -74,34 +89,56 @@ proto::Announcement PeerService::describe_leadership(const CommitPipeline& pipel
   announcement.set_epoch(pipeline.get_commit_point().epoch);
   announcement.set_is_leader(true);
   announcement.set_leader_address(address_);
-  const std::size_t node_count = std::max({std::size_t{1}, peers_.size(), store_.get_node_addresses().size()});
-  announcement.set_credit_count(std::max<std::size_t>(1, options_.total_credit_count / node_count));
-  announcement.set_credit_bytes(std::max<std::size_t>(1, options_.total_credit_bytes / node_count));
   if (const auto error = store_.find_write_error()) encode_error(*error, *announcement.mutable_write_error());
   return announcement;
 }
 
-void PeerService::update_announcement() {
-  const CommitPipeline* pipeline = candidacy_.get_pipeline();
-  proto::Announcement announcement = pipeline ? describe_leadership(*pipeline) : relay_announcement_;
-  if (announcement.SerializeAsString() == announcement_.SerializeAsString()) return;
-  announcement_ = std::move(announcement);
-  for (const auto& [id, peer] : peers_) channels_.send_output(id, create_announcement());
+std::vector<proto::Announcement> PeerService::grant_credits(const proto::Announcement& announcement) const {
+  std::vector<std::size_t> count_demands;
+  std::vector<std::size_t> byte_demands;
+  // The nodes that are not connected yet keep their shares.
+  const std::size_t node_count = std::max(peers_.size(), store_.get_node_addresses().size());
+  std::size_t active_count = node_count;
+  for (const auto& [id, peer] : peers_) {
+    count_demands.push_back(peer.demand.count());
+    byte_demands.push_back(peer.demand.bytes());
+    active_count -= peer.request_age > kActivityLifetimeTicks;
+  }
+  count_demands.resize(node_count);
+  byte_demands.resize(node_count);
+  const std::vector<std::size_t> counts = allocate_credits(options_.total_credit_count, count_demands);
+  const std::vector<std::size_t> bytes = allocate_credits(options_.total_credit_bytes, byte_demands);
+  std::vector announcements(peers_.size(), announcement);
+  for (std::size_t index = 0; index < announcements.size(); ++index) {
+    announcements[index].set_credit_count(counts[index]);
+    announcements[index].set_credit_bytes(bytes[index]);
+    announcements[index].set_batch_count(
+        std::max(kMinBatchCountPerNode, options_.total_node_batch_count / std::max<std::size_t>(1, active_count)));
+  }
+  return announcements;
 }
 
-proto::Message PeerService::create_announcement() const {
-  proto::Message message;
-  *message.mutable_announcement() = announcement_;
-  if (const CommitPipeline* pipeline = candidacy_.get_pipeline()) {
-    encode_point(pipeline->get_commit_point(), *message.mutable_announcement()->mutable_known_point());
+void PeerService::update_announcement() {
+  const CommitPipeline* pipeline = candidacy_.get_pipeline();
+  std::vector<proto::Announcement> announcements =
+      pipeline ? grant_credits(describe_leadership(*pipeline)) : std::vector(peers_.size(), relay_announcement_);
+  auto announcement = announcements.begin();
+  for (auto& [id, peer] : peers_) {
+    proto::Message message;
+    *message.mutable_announcement() = std::move(*announcement++);
+    std::string serialized = message.announcement().SerializeAsString();
+    if (peer.sent_announcement == serialized) continue;
+    peer.sent_announcement = std::move(serialized);
+    if (pipeline) encode_point(pipeline->get_commit_point(), *message.mutable_announcement()->mutable_known_point());
+    channels_.send_output(id, std::move(message));
   }
-  return message;
 }
 
 // Replies carry the committed version too, so only the nodes that got none since the last broadcast need one.
 void PeerService::broadcast_version() {
   if (!candidacy_.get_pipeline()) return;
   broadcast_timer_->start(options_.broadcast_interval);
+  if (std::exchange(has_new_active_peer_, false)) update_announcement();
   const CommitPoint& point = candidacy_.get_pipeline()->get_commit_point();
   proto::Message message;
   message.mutable_announcement()->set_is_broadcast(true);
@@ -126,6 +163,10 @@ void PeerService::handle_tick() {
   tick_timer_->start(kTickInterval);
   if (!succession_) return send_report_(create_report());
   update_succession();
+  for (auto& [id, peer] : peers_) {
+    ++peer.request_age;
+    if (++peer.demand_age > kDemandLifetimeTicks) peer.demand.Clear();
+  }
   update_announcement();
 }
 

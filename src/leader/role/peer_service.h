@@ -32,7 +32,12 @@ class PeerService {
   struct Peer {
     std::string address;
     std::optional<proto::PeerReport> report;
-    std::uint64_t sent_index = 0;  // Of the newest commit point that the peer was sent.
+    std::uint64_t sent_index = 0;                  // Of the newest commit point that the peer was sent.
+    std::optional<std::string> sent_announcement;  // Serialized, without its point.
+    proto::CreditDemand demand;
+    // In ticks.
+    std::uint64_t demand_age = 0;
+    std::uint64_t request_age = 0;
   };
 
   void handle_open(ChannelId id, const proto::Hello& hello);
@@ -41,10 +46,11 @@ class PeerService {
   void handle_tick();
   void update_succession();
   proto::Announcement describe_leadership(const CommitPipeline& pipeline) const;
+  // Returns one announcement for each of peers_, in their order.
+  std::vector<proto::Announcement> grant_credits(const proto::Announcement& announcement) const;
   void update_announcement();
   void broadcast_version();
   proto::PeerReport create_report() const;
-  proto::Message create_announcement() const;
 
   EventLoop& loop_;
   std::string address_;
@@ -55,8 +61,8 @@ class PeerService {
   ChannelHub<PeerCodec> channels_;
   std::map<ChannelId, Peer> peers_;
   proto::Announcement relay_announcement_;
-  proto::Announcement announcement_;
   std::uint64_t broadcast_index_ = 0;
+  bool has_new_active_peer_ = false;
   std::optional<Succession> succession_;
   std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Timer> broadcast_timer_;

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "common/time.h"
+#include "node.pb.h"
+
+namespace tillerkv {
+
+// Decides how many of one class of requests a node has in flight, and when it sends the next batch of them.
+//
+// The window is the leader's credits. On a new route it starts small and doubles in each round trip, so that a new
+// leader answers every node before it works on any backlog. Batches are spaced evenly over the measured round trip,
+// because a leader is limited by packets before it is limited by requests. See journal/flow-control.md.
+class SendWindow {
+ public:
+  // Starts a new route, on which nothing is in flight.
+  void reset_route() { route_ = {}; }
+
+  void set_limits(const proto::Announcement& announcement) {
+    credit_count_ = announcement.credit_count();
+    credit_bytes_ = announcement.credit_bytes();
+    batch_count_ = std::max<std::size_t>(1, announcement.batch_count());
+  }
+
+  // Called periodically. Grows the initial window without a reply, because the leader may hold all of its requests.
+  void grow_stalled_window(Instant now) {
+    if (route_.in_flight_count == 0 || now - route_.last_send_time < kStallDuration) return;
+    route_.added_count = 2 * get_count_limit();
+    route_.added_bytes = 2 * get_byte_limit();
+  }
+
+  std::size_t get_in_flight_count() const { return route_.in_flight_count; }
+  bool has_credit() const {
+    return route_.in_flight_count < get_count_limit() && route_.in_flight_bytes < get_byte_limit();
+  }
+
+  // Returns the time until the next batch is due, which is zero or less if it is due now.
+  Duration get_batch_delay(Instant now) const {
+    if (route_.in_flight_count == 0) return Duration::zero();
+    const Duration round_trip = std::max(round_trip_, route_.timed ? now - route_.timed->send_time : Duration::zero());
+    return route_.last_send_time + std::min<Duration>(round_trip / batch_count_, kMaxBatchInterval) - now;
+  }
+
+  // Requests are sent in the order of their IDs.
+  void record_send(std::uint64_t id, std::size_t bytes, Instant now) {
+    ++route_.in_flight_count;
+    route_.in_flight_bytes += bytes;
+    route_.last_send_time = now;
+    if (!route_.timed) route_.timed = {id, now};
+  }
+
+  // The request is no longer in flight, with or without a reply.
+  void return_credit(std::size_t bytes) {
+    --route_.in_flight_count;
+    route_.in_flight_bytes -= bytes;
+    ++route_.added_count;
+    route_.added_bytes += bytes;
+  }
+
+  // A reply to a later request also ends the sample, so that a request which the leader holds does not distort it.
+  void record_reply(std::uint64_t id, Instant now) {
+    if (!route_.timed || id < route_.timed->id) return;
+    const Duration sample = now - route_.timed->send_time;
+    route_.timed.reset();
+    // A stall is one sample, and raises the estimate by at most an eighth.
+    if (round_trip_ == Duration::zero()) round_trip_ = std::min(sample, kMaxBatchInterval);
+    round_trip_ += (std::min(sample, 2 * round_trip_) - round_trip_) / (sample < round_trip_ ? 4 : 8);
+  }
+
+ private:
+  static constexpr Duration kMaxBatchInterval = 10ms;
+  static constexpr Duration kStallDuration = 50ms;
+  // The initial window, for each batch of a round trip.
+  static constexpr std::size_t kInitialCountPerBatch = 4;
+  static constexpr std::size_t kInitialBytesPerBatch = std::size_t{16} << 10;
+
+  struct TimedRequest {
+    std::uint64_t id;
+    Instant send_time;
+  };
+  struct Route {
+    std::size_t in_flight_count = 0;
+    std::size_t in_flight_bytes = 0;
+    // Beyond the initial window.
+    std::size_t added_count = 0;
+    std::size_t added_bytes = 0;
+    Instant last_send_time{};
+    std::optional<TimedRequest> timed;
+  };
+
+  std::size_t get_count_limit() const {
+    return std::min(credit_count_, kInitialCountPerBatch * batch_count_ + route_.added_count);
+  }
+  std::size_t get_byte_limit() const {
+    return std::min(credit_bytes_, kInitialBytesPerBatch * batch_count_ + route_.added_bytes);
+  }
+
+  std::size_t credit_count_ = 0;
+  std::size_t credit_bytes_ = 0;
+  std::size_t batch_count_ = 1;
+  Duration round_trip_{};
+  Route route_;
+};
+
+}  // namespace tillerkv
