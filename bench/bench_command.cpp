@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/arcade/benchmark.h"
+#include "tillerkv/limits.h"
 
 namespace tillerkv {
 namespace {
@@ -39,11 +40,12 @@ void add_data_options(CLI::App& command, BenchOptions& options) {
 void add_traffic_options(CLI::App& command, BenchOptions& options) {
   auto* rate = command.add_option("--rate", options.rate, "Open loop: actions per second, over all parts")
                    ->check(CLI::Range(0.001, 1e8));
-  command.add_option("--concurrency", options.concurrency, "Closed loop: actions in flight, over all parts")
-      ->check(CLI::Range(1, 1'000'000))
-      ->excludes(rate);
+  auto* concurrency =
+      command.add_option("--concurrency", options.concurrency, "Closed loop: actions in flight, over all parts")
+          ->check(CLI::Range(1, 1'000'000))
+          ->excludes(rate);
   command.add_option("--duration", options.duration_seconds, "Seconds of traffic")->check(CLI::Range(0.01, 86'400.0));
-  command.add_option("--threads", options.thread_count, "Client threads")->check(CLI::Range(1, 256));
+  auto* threads = command.add_option("--threads", options.thread_count, "Client threads")->check(CLI::Range(1, 256));
   command.add_option("--seed", options.seed, "Seed of the traffic; default: a new one");
   command.add_option("--zipf", options.zipf_exponent, "Zipf exponent; a higher one causes more conflicts")
       ->check(CLI::Range(0.0, 1.5));
@@ -51,16 +53,26 @@ void add_traffic_options(CLI::App& command, BenchOptions& options) {
       ->check(CLI::Range(1, 10'000'000));
   command.add_option("--drain-timeout", options.drain_timeout_seconds, "Seconds to wait for the backlog at the end")
       ->check(CLI::Range(1.0, 3'600.0));
-  command.add_flag("--sessions", options.uses_sessions, "Give each actor its own client ID and session");
   command.add_option("--long-transactions", options.long_transaction_count, "Transactions held open for 10 s each")
       ->check(CLI::Range(0, 100'000));
   command.add_option("--snapshot-rate", options.snapshot_rate, "Concurrent snapshot reads per second, over all parts")
       ->check(CLI::Range(0.0, 1e7));
-  command.add_option_function<std::string>(
+  auto* part = command.add_option_function<std::string>(
       "--part", [&options](const std::string& text) { parse_part(text, options); },
       "I/N: run only the actors with actor_id mod N = I; verify afterwards with --verify-only");
   command.add_option("--start-time", options.start_unix_seconds, "Unix time at which the traffic starts")
       ->check(CLI::Range(0.0, 4e9));
+  command.add_flag("--single-actor", options.has_single_actor, "Run update_state on one actor, as fast as it can")
+      ->excludes(rate, concurrency, threads, part);
+}
+
+void add_session_options(CLI::App& command, BenchOptions& options) {
+  command.add_flag("--sessions", options.uses_sessions, "Give each actor its own client ID and session");
+  auto* cached = command.add_flag("--cached-sessions", options.caches_sessions,
+                                  "Give each actor a session that caches its rows and pipelines its commits");
+  command.add_option("--pipeline-depth", options.pipeline_depth, "Pending commits of each cached session")
+      ->check(CLI::Range(std::size_t{1}, kMaxPipelineDepth))
+      ->needs(cached);
 }
 
 void add_report_options(CLI::App& command, BenchOptions& options) {
@@ -75,7 +87,9 @@ void add_report_options(CLI::App& command, BenchOptions& options) {
       ->delimiter(',');
 }
 
-void execute_command(const BenchOptions& options) {
+void execute_command(BenchOptions options) {
+  if (options.caches_sessions) options.uses_sessions = true;
+  if (options.has_single_actor) options.thread_count = options.concurrency = 1;
   const Result<nlohmann::ordered_json> report = bench::run_benchmark(options);
   if (!report) {
     fmt::print(stderr, "error: {}\n", report.error().message);
@@ -100,6 +114,7 @@ void add_bench_command(CLI::App& app) {
   command.option_defaults()->always_capture_default();
   add_data_options(command, *options);
   add_traffic_options(command, *options);
+  add_session_options(command, *options);
   add_report_options(command, *options);
   command.callback([options] { execute_command(*options); });
 }

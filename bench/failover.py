@@ -7,6 +7,7 @@ and the packages iproute2 and nftables.
 import argparse
 import json
 import random
+import re
 import signal
 import socket
 import statistics
@@ -20,7 +21,6 @@ from bench.local_cluster import DEFAULT_BINARY, Json, LocalCluster, Server, read
 
 FAULT_SECONDS = 1.5
 WARM_UP_SECONDS = 4.0
-SESSION_OPENING_SECONDS = 20
 SUMMARIZED_FIELDS = ("stall_ms", "recovery_ms", "surviving_recovery_ms", "p99_before_ms")
 
 
@@ -103,11 +103,9 @@ def summarize_values(values: list[float | None]) -> Json:
 def measure_fault(cluster: LocalCluster, name: str, options: argparse.Namespace, bench_arguments: list[str]) -> Json:
     times_path = cluster.directory / f"{name}.times"
     times_path.touch()
-    start_time = time.time() + (SESSION_OPENING_SECONDS if "--sessions" in bench_arguments else 3)
     duration = WARM_UP_SECONDS + options.count * options.interval
-    arguments = ["--start-time", start_time, "--duration", duration, "--fault-times", times_path, *bench_arguments]
-    arguments.append("--skip-verification")
-    with cluster.start_bench("--actors", options.actors, "--rate", options.rate, *arguments) as bench:
+    arguments = ["--duration", duration, "--fault-times", times_path, "--skip-verification", *bench_arguments]
+    with cluster.start_traffic("--actors", options.actors, "--rate", options.rate, *arguments) as (bench, start_time):
         for index in range(options.count):
             fault_time = start_time + WARM_UP_SECONDS + index * options.interval
             time.sleep(max(0, fault_time - 0.5 - time.time()))
@@ -121,7 +119,7 @@ def measure_fault(cluster: LocalCluster, name: str, options: argparse.Namespace,
     for field in faults[0]:
         if field in SUMMARIZED_FIELDS or "snapshot" in field:
             summary[field] = summarize_values([fault[field] for fault in faults])
-    return summary | {field: value for field, value in report.items() if "error" in field}
+    return summary | {field: value for field, value in report.items() if re.search("error|session|mode|abort", field)}
 
 
 def main() -> None:

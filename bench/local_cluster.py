@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -112,13 +113,26 @@ class LocalCluster:
         return wait_until(find_healthy_status, "a healthy cluster")
 
     @contextlib.contextmanager
-    def start_bench(self, *arguments: object) -> Iterator[subprocess.Popen[str]]:
+    def start_bench(self, *arguments: object, stderr: int | None = None) -> Iterator[subprocess.Popen[str]]:
         """Runs `tillerkv bench` during the block; `read_report` waits for its result."""
-        with subprocess.Popen(self.build_command("bench", *arguments), stdout=subprocess.PIPE, text=True) as process:
+        command = self.build_command("bench", *arguments)
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=stderr, text=True) as process:
             try:
                 yield process
             finally:
                 process.kill()
+
+    @contextlib.contextmanager
+    def start_traffic(self, *arguments: object) -> Iterator[tuple[subprocess.Popen[str], float]]:
+        """Like `start_bench`, but waits until the sessions are open, and also yields the Unix time of the start."""
+        with self.start_bench(*arguments, stderr=subprocess.PIPE) as process:
+            lines = []
+            for line in process.stderr or ():
+                if match := re.fullmatch(r"running: .* start time ([\d.]+)\n", line):
+                    yield process, float(match[1])
+                    return
+                lines.append(line)
+            raise RuntimeError(f"bench exited before its traffic started: {''.join(lines)}")
 
     def run_bench(self, *arguments: object) -> Json:
         with self.start_bench(*arguments) as process:
@@ -126,9 +140,9 @@ class LocalCluster:
 
 
 def read_report(bench: subprocess.Popen[str]) -> Json:
-    output = bench.communicate()[0]
+    output, errors = bench.communicate()
     if bench.returncode != 0:
-        raise RuntimeError(f"bench exited with status {bench.returncode}: {output}")
+        raise RuntimeError(f"bench exited with status {bench.returncode}: {output}{errors or ''}")
     report: Json = json.loads(output.splitlines()[-1])
     return report
 

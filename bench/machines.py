@@ -27,6 +27,12 @@ METRICS_ADDRESS = "127.0.0.1:7101"
 CLOCK_MARGIN_SECONDS = 0.1
 ROLE_QUERY_SECONDS = 0.15
 PART_FIELDS = ("p50_ms", "p99_ms", "p999_ms", "max_stall_ms", "long_stall_total_ms", "abort_ratio")
+SESSION_FIELDS = (
+    "session_open_ms",
+    "max_session_reopen_ms",
+    "client_bytes_per_actor_at_end",
+    "client_cpu_us_per_actor_second",
+)
 SUMMED_FIELDS = ("commits_per_second", "error_count", "abandoned_count", "failed_count")
 
 
@@ -156,10 +162,10 @@ def summarize_run(directory: Path, label: str) -> None:
     results = [json.loads(path.read_text()) for path in directory.rglob(f"{label}.json")]
     reports = [result["report"] for result in results if result["report"]]
     summary: Json = {field: round(sum(report[field] for report in reports)) for field in SUMMED_FIELDS}
-    for field in PART_FIELDS:
-        values = [report[field] for report in reports]
-        summary[field] = {"median": statistics.median_high(values), "worst": max(values)}
-    print(json.dumps({"label": label, "part_count": len(reports)} | summary))
+    for field in (*PART_FIELDS, *SESSION_FIELDS):
+        if values := [report[field] for report in reports if field in report]:
+            summary[field] = {"median": statistics.median_high(values), "worst": max(values)}
+    print(json.dumps({"label": label, "mode": reports[0].get("mode"), "part_count": len(reports)} | summary))
     for name in dict.fromkeys(results[0]["names"]):
         print(json.dumps(summarize_fault(name, results)))
 

@@ -15,6 +15,7 @@ from bench.floor import measure_floor
 from bench.local_cluster import DEFAULT_BINARY, Json, LocalCluster, read_report, start_cluster
 
 REPORTED_FIELDS = ("commits_per_second", "p50_ms", "p99_ms", "p999_ms", "max_stall_ms", "abort_ratio", "verified")
+SESSION_FIELDS = ("mode", "session_open_ms", "client_bytes_per_actor_at_end", "client_cpu_us_per_actor_second")
 
 
 def read_thread_seconds(cluster: LocalCluster, leader_address: str) -> collections.Counter[str]:
@@ -37,12 +38,9 @@ def run_step(cluster: LocalCluster, step: str, bench_arguments: list[str]) -> Js
     if step == "floor":
         return measure_floor(cluster.directory)
     kind, level, duration = step.split(":")
+    step_arguments = ["--single-actor", "--cached-sessions", "--pipeline-depth"] if kind == "depth" else [f"--{kind}"]
     leader = cluster.wait_until_healthy()["leader"]
-    start_time = time.time() + 3
-    with cluster.start_bench(
-        f"--{kind}", level, "--duration", duration, "--start-time", start_time, *bench_arguments
-    ) as bench:
-        time.sleep(start_time - time.time())
+    with cluster.start_traffic(*step_arguments, level, "--duration", duration, *bench_arguments) as (bench, start_time):
         before = read_thread_seconds(cluster, leader["address"])
         time.sleep(max(0, start_time + float(duration) - time.time()))
         seconds = read_thread_seconds(cluster, leader["address"]) - before
@@ -51,6 +49,7 @@ def run_step(cluster: LocalCluster, step: str, bench_arguments: list[str]) -> Js
     return {
         "step": step,
         **{field: report[field] for field in REPORTED_FIELDS},
+        **{field: report[field] for field in SESSION_FIELDS if field in report},
         "elections": cluster.wait_until_healthy()["leader"]["epoch"] - leader["epoch"],
         "cpu_us": round(seconds.total() * scale, 1),
         "client_cpu_us": report["client_cpu_us_per_commit"],
@@ -60,7 +59,8 @@ def run_step(cluster: LocalCluster, step: str, bench_arguments: list[str]) -> Js
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options are passed to `tillerkv bench`.")
-    parser.add_argument("--steps", nargs="+", required=True, help="rate:N:SECONDS, concurrency:N:SECONDS or floor")
+    steps_help = "rate:N:SECONDS, concurrency:N:SECONDS, depth:N:SECONDS (one actor's cached session) or floor"
+    parser.add_argument("--steps", nargs="+", required=True, help=steps_help)
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--cluster", default="--nodes 40", help="options of `tillerkv cluster`")
     parser.add_argument("--actors", default="2000000")

@@ -24,6 +24,7 @@ struct Action {
   std::uint64_t value_seed = 0;
 };
 
+Action draw_state_update(ActorId actor, Random& random);
 // Requires at least two actors. `all_actors` is the distribution of trade partners.
 Action draw_action(ActorId actor, const DataSet& data_set, const ActorDistribution& all_actors, Random& random);
 

@@ -21,6 +21,7 @@ struct Observations {
       this->*counter += other.*counter;
     }
     end_time = std::max(end_time, other.end_time);
+    longest_reopening = std::max(longest_reopening, other.longest_reopening);
     if (first_failure.empty()) first_failure = std::move(other.first_failure);
     if (first_error.empty()) first_error = std::move(other.first_error);
   }
@@ -30,6 +31,8 @@ struct Observations {
   CommitRecording commits;
   // When the last action ended.
   Duration end_time{};
+  // From a client's change of node until all its actors had new sessions.
+  Duration longest_reopening{};
 
   std::int64_t commit_count = 0;
   std::int64_t increment_count = 0;

@@ -7,6 +7,7 @@
 
 #include "bench/arcade/schema.h"
 #include "common/time.h"
+#include "tillerkv/database.h"
 
 namespace tillerkv::bench {
 
@@ -30,6 +31,11 @@ struct BenchOptions {
   std::uint32_t max_in_flight = 100'000;
   double drain_timeout_seconds = 30;
   bool uses_sessions = false;
+  bool caches_sessions = false;  // Requires uses_sessions.
+  std::size_t pipeline_depth = SessionOptions().pipeline_depth;
+  // Only actor 0 acts, and it always has an update_state action waiting. Requires a thread_count, part_count and
+  // concurrency of 1.
+  bool has_single_actor = false;
   std::uint32_t long_transaction_count = 0;
   double snapshot_rate = 0;
   std::uint32_t part_index = 0;
@@ -45,6 +51,9 @@ struct BenchOptions {
   DataSet get_data_set() const {
     return {actor_count, static_cast<std::uint32_t>((cold_bytes_per_actor + kArchiveRowBytes - 1) / kArchiveRowBytes)};
   }
+
+  // The actors with lower IDs act.
+  std::uint32_t get_active_actor_count() const { return has_single_actor ? 1 : actor_count; }
 
   // Returns the address list of a client that prefers node `first_index`. Clients with different `variant` values try
   // the other nodes in different orders.

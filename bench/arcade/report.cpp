@@ -31,6 +31,27 @@ Duration get_run_end(const BenchOptions& options, const Observations& observatio
   return std::max(convert_seconds(options.duration_seconds), observations.end_time);
 }
 
+const char* get_mode_name(const BenchOptions& options) {
+  if (options.caches_sessions) return "cached-sessions";
+  return options.uses_sessions ? "sessions" : "stateless";
+}
+
+Json build_session_report(const BenchOptions& options, const TrafficResult& traffic) {
+  const Observations& observed = traffic.observations;
+  const auto actor_count = static_cast<double>(traffic.actor_count);
+  const double actor_seconds = actor_count * to_seconds(get_run_end(options, observed));
+  return {
+      {"session_count", traffic.actor_count},
+      {"session_open_ms", to_report_milliseconds(traffic.opening_duration)},
+      {"session_open_cpu_us", divide(traffic.opening_cpu_time / 1us, actor_count, 2)},
+      {"reopened_session_count", observed.reopened_session_count},
+      {"max_session_reopen_ms", to_report_milliseconds(observed.longest_reopening)},
+      {"client_bytes_per_actor_at_start", std::llround(traffic.added_bytes_at_start / actor_count)},
+      {"client_bytes_per_actor_at_end", std::llround(traffic.added_bytes_at_end / actor_count)},
+      {"client_cpu_us_per_actor_second", divide(traffic.client_cpu_time / 1us, actor_seconds, 3)},
+  };
+}
+
 }  // namespace
 
 Result<std::vector<Fault>> parse_faults(std::istream& input, const BenchOptions& options, double start_unix_seconds) {
@@ -58,6 +79,7 @@ Json build_report(const BenchOptions& options, const TrafficResult& traffic) {
   const auto commit_count = static_cast<double>(observed.commit_count);
   const std::vector<Duration> quantiles = observed.latencies.compute_quantiles({0.5, 0.99, 0.999, 1});
   Json report = {
+      {"mode", get_mode_name(options)},
       {"commits_per_second", divide(commit_count, to_seconds(get_run_end(options, observed)), 1)},
       {"p50_ms", to_report_milliseconds(quantiles[0])},
       {"p99_ms", to_report_milliseconds(quantiles[1])},
@@ -80,7 +102,7 @@ Json build_report(const BenchOptions& options, const TrafficResult& traffic) {
   if (observed.error_count > 0) report["first_error"] = observed.first_error;
   if (!options.server_pids.empty())
     report["cpu_us_per_commit"] = divide(traffic.server_cpu_time / 1us, commit_count, 2);
-  if (options.uses_sessions) report["reopened_session_count"] = observed.reopened_session_count;
+  if (options.uses_sessions) report.update(build_session_report(options, traffic));
   if (options.snapshot_rate > 0) {
     report["snapshot_count"] = observed.snapshot_count;
     report["snapshot_error_count"] = observed.snapshot_error_count;

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 #include <thread>
 #include <tuple>
 
@@ -22,7 +23,7 @@ class WorkerGroup {
  public:
   WorkerGroup(std::unique_ptr<PosixHost> host, const BenchOptions& options, std::uint64_t seed)
       : host_(std::move(host)),
-        probabilities_(compute_actor_probabilities(options.actor_count, options.zipf_exponent)),
+        probabilities_(compute_actor_probabilities(options.get_active_actor_count(), options.zipf_exponent)),
         all_actors_(probabilities_) {
     for (std::uint32_t thread = 0; thread < options.thread_count; ++thread) {
       loops_.push_back(&host_->create_loop("bench"));
@@ -62,6 +63,13 @@ class WorkerGroup {
   std::deque<Worker> workers_;
 };
 
+std::int64_t read_resident_bytes() {
+  std::int64_t mapped_page_count = 0;
+  std::int64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count;
+  return resident_page_count * ::sysconf(_SC_PAGESIZE);
+}
+
 Result<void> prepare_workers(WorkerGroup& workers) {
   Result<void> result;
   for (Future<void>& future : workers.start_on_all<void>([](Worker& worker) { return worker.prepare(); })) {
@@ -92,9 +100,16 @@ Result<TrafficResult> run_traffic(const BenchOptions& options, std::uint64_t see
   if (!host) return std::unexpected(host.error());
   WorkerGroup workers(std::move(*host), options, seed);
   if (options.uses_sessions) fmt::print(stderr, "opening sessions\n");
-  RETURN_IF_ERROR(prepare_workers(workers));
-
   TrafficResult result;
+  result.actor_count = (options.get_active_actor_count() - options.part_index - 1) / options.part_count + 1;
+  const std::int64_t initial_bytes = read_resident_bytes();
+  const Instant opening_time = std::chrono::steady_clock::now();
+  CpuMeter opening_meter = CpuMeter::start({::getpid()}).value();
+  RETURN_IF_ERROR(prepare_workers(workers));
+  result.opening_duration = std::chrono::steady_clock::now() - opening_time;
+  result.opening_cpu_time = opening_meter.sample_cpu_time();
+  result.added_bytes_at_start = read_resident_bytes() - initial_bytes;
+
   const Result<Instant> start_time = wait_for_start(options, result);
   if (!start_time) return std::unexpected(start_time.error());
   Result<CpuMeter> server_meter = CpuMeter::start(options.server_pids);
@@ -119,6 +134,7 @@ Result<TrafficResult> run_traffic(const BenchOptions& options, std::uint64_t see
                (count - std::exchange(printed_count, count)) / (kPollsPerProgressLine * kPollInterval / 1s));
   }
   result.client_cpu_time = client_meter.sample_cpu_time();
+  result.added_bytes_at_end = read_resident_bytes() - initial_bytes;
   for (Future<void>& run : long_runs) std::ignore = run.wait();
   result.long_transaction_count = long_counts.started_count;
   result.long_transaction_commit_count = long_counts.committed_count;

@@ -11,6 +11,13 @@ namespace tillerkv::bench {
 struct TrafficResult {
   Observations observations;
   double start_unix_seconds = 0;
+  std::int64_t actor_count = 0;  // Of this part.
+  // For connecting, and opening the sessions before the traffic.
+  Duration opening_duration{};
+  Duration opening_cpu_time{};
+  // The growth of this process's resident memory since before the sessions were opened.
+  std::int64_t added_bytes_at_start = 0;
+  std::int64_t added_bytes_at_end = 0;
   Duration server_cpu_time{};
   Duration client_cpu_time{};
   std::int64_t long_transaction_count = 0;

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kMinArrivalInterval = 100us;
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kSnapshotTimeout = 5s;
-constexpr std::size_t kReopenTasksPerHome = 256;
+constexpr std::size_t kReopenTasksPerHome = 1024;
 
 // The limit prevents an overflow at a tiny rate.
 Duration draw_arrival_interval(Random& random, double mean_seconds, const BenchOptions& options) {
@@ -34,7 +34,7 @@ Worker::Worker(EventLoop& loop, const BenchOptions& options, std::uint32_t parti
       homes_(options.addresses.size()) {}
 
 Result<void> Worker::create_homes() {
-  for (ActorId actor = partition_index_; actor < data_set_.actor_count; actor += partition_count_) {
+  for (ActorId actor = partition_index_; actor < options_.get_active_actor_count(); actor += partition_count_) {
     const std::size_t node = get_home_node(actor);
     if (!homes_[node]) {
       Result<Database> client = create_database(loop_, options_.join_addresses(node, partition_index_));
@@ -75,7 +75,9 @@ Future<Observations> Worker::run_traffic(Instant start_time) {
   if (options_.snapshot_rate > 0) track_task(generate_snapshot_reads());
   while (task_count_ > 0) {
     (void)co_await sleep_until(loop_.get_time() + kPollInterval);
-    detect_reconnections();
+    for (std::optional<Home>& home : homes_) {
+      if (home) detect_reconnection(*home);
+    }
   }
   for (const std::optional<Home>& home : homes_) {
     if (!home) continue;
@@ -165,17 +167,15 @@ Future<void> Worker::read_snapshot(ActorId actor, Instant arrival) {
   co_return {};
 }
 
-void Worker::detect_reconnections() {
-  for (std::optional<Home>& home : homes_) {
-    if (!home) continue;
-    const std::uint64_t connection_count = home->client.get_statistics().connection_count;
-    if (std::exchange(home->connection_count, connection_count) == connection_count) continue;
-    ++observations_.reconnect_count;
-    start_reopening(*home);
-  }
+void Worker::detect_reconnection(Home& home) {
+  const std::uint64_t connection_count = home.client.get_statistics().connection_count;
+  if (std::exchange(home.connection_count, connection_count) == connection_count) return;
+  ++observations_.reconnect_count;
+  start_reopening(home);
 }
 
 void Worker::start_reopening(Home& home) {
+  if (std::exchange(home.stale_session_count, home.actors.size()) == 0) home.connection_time = loop_.get_time();
   home.next_reopen_index = 0;
   while (home.reopen_task_count < kReopenTasksPerHome && home.next_reopen_index < home.actors.size()) {
     ++home.reopen_task_count;

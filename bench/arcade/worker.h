@@ -40,11 +40,16 @@ class Worker {
     std::uint64_t connection_count = 0;
     std::size_t next_reopen_index = 0;
     std::size_t reopen_task_count = 0;
+    // The actors that have yet to open a session on this connection, and when the connection was detected.
+    std::size_t stale_session_count = 0;
+    Instant connection_time;
   };
 
   struct ActorSession {
     std::optional<Session> session;
     std::uint64_t connection_count = 0;
+    // The actions of a cached session that have started and not ended.
+    std::uint32_t pipelined_action_count = 0;
   };
 
   // Traffic generation, in worker.cpp.
@@ -54,7 +59,7 @@ class Worker {
   Future<void> run_closed_loop();
   void start_ready_actors();
   Future<void> read_snapshot(ActorId actor, Instant arrival);
-  void detect_reconnections();
+  void detect_reconnection(Home& home);
   void start_reopening(Home& home);
   Future<void> reopen_sessions(Home& home);
   // Counts `task` as running until it completes.
@@ -63,6 +68,10 @@ class Worker {
 
   // The work of one actor, in worker_actor.cpp.
   Future<void> run_actor(ActorId actor);
+  Future<void> run_action(Action action, Instant arrival, std::optional<Promise<void>> first_attempt = {});
+  Future<void> run_pipelined_action(Action action, Instant arrival, Promise<void> first_attempt);
+  std::optional<Instant> take_arrival(ActorId actor);
+  Future<void> replace_session(ActorId actor);
   Future<void> open_session(ActorId actor);
   Future<bool> resolve_outcome(Database client, Error error);
   void record_error(const Error& error);
@@ -89,7 +98,8 @@ class Worker {
   // No attempt starts after this time.
   Instant drain_deadline_ = Instant::max();
 
-  // The arrival times of the actions that have not started, for each actor that is running or ready.
+  // The arrival times of the actions that have not started, for each actor that is running or ready. An actor with a
+  // cached session is running until the commit of its last action is submitted.
   absl::flat_hash_map<ActorId, std::list<Instant>> busy_actors_;
   std::deque<ActorId> ready_actors_;
   std::size_t running_actor_count_ = 0;

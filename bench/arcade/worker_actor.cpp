@@ -6,60 +6,131 @@ namespace tillerkv::bench {
 namespace {
 
 constexpr Duration kRetryDelay = 10ms;
+constexpr Duration kPipelinePollInterval = 1ms;
 constexpr int kMaxOpenAttempts = 3;
+
+template <typename Callback>
+Future<void> call_after(Future<void> future, Callback callback) {
+  Result<void> result = co_await future;
+  callback();
+  co_return result;
+}
 
 }  // namespace
 
-// Requires an entry in `busy_actors_`, and removes it once its actions have ended.
+// Requires an entry in `busy_actors_`, and removes it once the actor can start another action. Completes when the last
+// action that it started has ended.
 Future<void> Worker::run_actor(ActorId actor) {
-  const Database& client = get_home(actor).client;
+  std::optional<Future<void>> last_pipelined_action;
   while (true) {
     Result<void> opened;
-    if (needs_session(actor) && loop_.get_time() < drain_deadline_) opened = co_await open_session(actor);
-    const auto entry = busy_actors_.find(actor);
-    if (entry->second.empty()) {
-      busy_actors_.erase(entry);
-      co_return {};
+    if (needs_session(actor) && loop_.get_time() < drain_deadline_) opened = co_await replace_session(actor);
+    const std::optional<Instant> arrival = take_arrival(actor);
+    if (!arrival) break;
+    const Action action = options_.has_single_actor ? draw_state_update(actor, action_random_)
+                                                    : draw_action(actor, data_set_, all_actors_, action_random_);
+    if (!opened) {
+      record_action(action, *arrival, std::unexpected(opened.error()));
+    } else if (!options_.caches_sessions) {
+      (void)co_await run_action(action, *arrival);
+    } else {
+      if (last_pipelined_action) track_task(std::move(*last_pipelined_action));
+      const Promise<void> first_attempt;
+      last_pipelined_action = run_pipelined_action(action, *arrival, first_attempt);
+      (void)co_await first_attempt.get_future();
     }
-    const Instant arrival = entry->second.front();
-    entry->second.pop_front();
-
-    const Action action = draw_action(actor, data_set_, all_actors_, action_random_);
-    const auto execute = [&action](Transaction& transaction) { return execute_action(transaction, action); };
-    Result<bool> is_committed = opened ? Result<bool>(false) : std::unexpected(opened.error());
-    for (Duration timeout; is_committed == false && (timeout = drain_deadline_ - loop_.get_time()) > Duration();) {
-      timeout = std::min(timeout, kDefaultTimeout);
-      const Result<void> result = co_await (options_.uses_sessions ? get_session(actor).session->run(execute, timeout)
-                                                                   : client.run(execute, timeout));
-      if (result) {
-        is_committed = true;
-        continue;
-      }
-      record_error(result.error());
-      if (result.error().code == ErrorCode::unknown_outcome) {
-        is_committed = co_await resolve_outcome(client, result.error());
-      } else {
-        (void)co_await sleep_until(loop_.get_time() + kRetryDelay);
-        if (!result.error().is_retryable) is_committed = std::unexpected(result.error());
-      }
-    }
-    record_action(action, arrival, is_committed);
   }
+  busy_actors_.erase(actor);
+  if (last_pipelined_action) (void)co_await *last_pipelined_action;
+  co_return {};
+}
+
+std::optional<Instant> Worker::take_arrival(ActorId actor) {
+  std::list<Instant>& arrivals = busy_actors_.at(actor);
+  if (!arrivals.empty()) {
+    const Instant arrival = arrivals.front();
+    arrivals.pop_front();
+    return arrival;
+  }
+  if (!options_.has_single_actor) return std::nullopt;
+  const Instant now = loop_.get_time();
+  return now < arrival_end_ ? std::optional(now) : std::nullopt;
+}
+
+Future<void> Worker::run_pipelined_action(Action action, Instant arrival, Promise<void> first_attempt) {
+  ActorSession& state = get_session(action.actor);
+  ++state.pipelined_action_count;
+  (void)co_await run_action(action, arrival, std::move(first_attempt));
+  --state.pipelined_action_count;
+  co_return {};
+}
+
+// Completes `first_attempt` when the action's function has returned for the first time, or the action has ended.
+Future<void> Worker::run_action(Action action, Instant arrival, std::optional<Promise<void>> first_attempt) {
+  const Database& client = get_home(action.actor).client;
+  const auto report_attempt = [&first_attempt] {
+    if (first_attempt) std::exchange(first_attempt, std::nullopt)->set_result({});
+  };
+  const auto execute = [&](Transaction& transaction) {
+    Future<void> attempt = execute_action(transaction, action);
+    if (!first_attempt) return attempt;
+    return call_after(std::move(attempt), report_attempt);
+  };
+  Result<bool> is_committed = false;
+  for (Duration timeout; is_committed == false && (timeout = drain_deadline_ - loop_.get_time()) > Duration();) {
+    timeout = std::min(timeout, kDefaultTimeout);
+    const Result<void> result =
+        co_await (options_.uses_sessions ? get_session(action.actor).session->run(execute, timeout)
+                                         : client.run(execute, timeout));
+    if (result) {
+      is_committed = true;
+      continue;
+    }
+    record_error(result.error());
+    if (result.error().code == ErrorCode::unknown_outcome) {
+      is_committed = co_await resolve_outcome(client, result.error());
+    } else {
+      (void)co_await sleep_until(loop_.get_time() + kRetryDelay);
+      if (!result.error().is_retryable) is_committed = std::unexpected(result.error());
+    }
+  }
+  record_action(action, arrival, is_committed);
+  report_attempt();
+  co_return {};
 }
 
 bool Worker::needs_session(ActorId actor) {
   return options_.uses_sessions && get_session(actor).connection_count != get_home(actor).connection_count;
 }
 
-// An actor that has moved to another node also reloads its state. After a failure, the previous session stays.
-Future<void> Worker::open_session(ActorId actor) {
+// After a failure, the previous session stays.
+Future<void> Worker::replace_session(ActorId actor) {
   Home& home = get_home(actor);
   ActorSession& state = get_session(actor);
+  // The new session would fence these actions.
+  while (state.pipelined_action_count > 0) (void)co_await sleep_until(loop_.get_time() + kPipelinePollInterval);
+  const bool is_reopening = state.session.has_value();
   state.connection_count = home.connection_count;
+  const Result<void> opened = co_await open_session(actor);
+  if (opened && is_reopening) ++observations_.reopened_session_count;
+  if (!needs_session(actor) && --home.stale_session_count == 0 && is_reopening) {
+    observations_.longest_reopening =
+        std::max(observations_.longest_reopening, loop_.get_time() - home.connection_time);
+  }
+  co_return opened;
+}
+
+// An actor that has moved to another node also reloads its rows, with or without a cache.
+Future<void> Worker::open_session(ActorId actor) {
+  ActorSession& state = get_session(actor);
+  const KeyRange range = make_live_range(actor);
   for (int attempt = 1;; ++attempt) {
-    Result<Session> session = co_await home.client.open_session(make_key("actor-", actor));
+    SessionOptions session_options{.pipeline_depth = options_.pipeline_depth};
+    if (options_.caches_sessions) session_options.cache_ranges.emplace_back(range.begin, range.end);
+    Result<Session> session =
+        co_await get_home(actor).client.open_session(make_key("actor-", actor), std::move(session_options));
     if (session) {
-      if (!std::exchange(state.session, *session)) co_return {};
+      if (!std::exchange(state.session, *session) || options_.caches_sessions) co_return {};
       break;
     }
     record_error(session.error());
@@ -67,8 +138,6 @@ Future<void> Worker::open_session(ActorId actor) {
     if (observations_.first_failure.empty()) observations_.first_failure = "open_session: " + session.error().message;
     co_return std::unexpected(session.error());
   }
-  ++observations_.reopened_session_count;
-  const KeyRange range = make_live_range(actor);
   const Transaction transaction = state.session->begin({.allow_stale = true});
   if (const auto rows = co_await transaction.get_range(range.begin, range.end); !rows) record_error(rows.error());
   co_return {};
