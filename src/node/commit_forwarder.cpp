@@ -2,6 +2,7 @@
 
 #include "common/test_hooks.h"
 #include "node/admission_queue.h"
+#include "protocol/operations.h"
 #include "protocol/validation.h"
 
 namespace tillerkv {
@@ -19,6 +20,16 @@ constexpr std::size_t kDemandReportDivisor = 4;
 // Transactions keep starting during an election until at least this many commits are held. A held commit costs the next
 // leader several times as much as a new one, because of its old snapshot and new client ID. See journal/retry-storm.md.
 constexpr std::size_t kElectionBacklogCount = 2048;
+
+// Excludes a commit of a session, which must not overtake the refused ones before it.
+bool is_deletion(const proto::CommitRequest& request) {
+  bool has_other_mutation = false;
+  visit_mutations(request.mutations(), [&](const Mutation& mutation) {
+    has_other_mutation |= mutation.type != MutationType::clear && mutation.type != MutationType::clear_range;
+  });
+  return request.kind() == proto::CommitRequest::COMMIT && request.generation() == 0 && !request.mutations().empty() &&
+         !has_other_mutation;
+}
 
 }  // namespace
 
@@ -52,7 +63,9 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
   auto entry = std::make_unique<Entry>(&channels, id, original_id, std::move(message), bytes, now,
                                        now + std::min(timeout, kMaxCommitHold), has_reads, request_class);
   ++submitted_count_;
-  if (write_error_ && is_write) return answer_without_leader(*entry, *write_error_);
+  if (write_error_ && is_write && !(accepts_deletions_ && is_deletion(entry->message.commit_request()))) {
+    return answer_without_leader(*entry, *write_error_);
+  }
   Queue& queue = get_queue(request_class);
   if (queue.held_count >= kMaxHeldCount || queue.held_bytes >= kMaxHeldBytes) {
     // A sender that returned before the queue has moved would only be refused again.
@@ -178,6 +191,7 @@ void CommitForwarder::set_limits(const proto::Announcement& announcement) {
   for (Queue& queue : queues_) queue.window.set_limits(announcement);
   if (announcement.credit_count() > 0) backlog_limit_ = announcement.credit_count();
   credit_bytes_ = announcement.credit_bytes();
+  accepts_deletions_ = announcement.accepts_deletions();
   write_error_.reset();
   if (announcement.has_write_error()) write_error_ = decode_error(announcement.write_error());
   schedule_send();

@@ -78,7 +78,7 @@ class CommitForwarder {
     return self.queues_[std::to_underlying(request_class)];
   }
   Entry* find_entry(std::uint64_t id) const;
-  bool can_commit() const { return !write_error_; }
+  bool can_commit() const { return !write_error_ || accepts_deletions_; }
   bool can_send_request(RequestClass request_class) const;
   void schedule_send();
   void send_requests();
@@ -103,6 +103,7 @@ class CommitForwarder {
   std::size_t credit_bytes_ = 0;
   std::size_t backlog_limit_ = 0;  // The most recent credit count above 0.
   std::optional<Error> write_error_;
+  bool accepts_deletions_ = false;
   BacklogModel backlog_model_;
 
   // By ID, from first_id_; null once answered.

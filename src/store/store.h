@@ -75,8 +75,10 @@ class Store {
   virtual const std::string& get_throttle_reason() const = 0;
   // True while the store needs a batch now and then, even an empty one, to advance the history time.
   virtual bool needs_history_time() const { return false; }
-  // Why no batch can become durable, if that is known.
+  // Why commits must be refused, if that is known.
   virtual std::optional<Error> find_write_error() const = 0;
+  // True if there is a write error that deletions can end: batches become durable, but the rows lack space.
+  virtual bool needs_deletions() const { return false; }
   // The change is durable once a later batch is.
   virtual Result<void> execute_admin(const proto::AdminRequest& request) = 0;
 

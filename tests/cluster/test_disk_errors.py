@@ -1,5 +1,6 @@
 """Full, failing and stalled disks (F09, F10, F11 and F16)."""
 
+import contextlib
 import errno
 import shutil
 import subprocess
@@ -78,6 +79,37 @@ def test_drains_end_refusal_of_commits_by_full_row_disks(small_disks, cluster):
 
     old_tables[2].stop_process()
     cluster.write_row()
+    cluster.check_rows()
+
+
+def test_deletion_frees_full_row_disks(small_disks, cluster):
+    for table in cluster.tables:
+        table.argv += ["--version-retention", "1"]
+    move_to_disks(cluster, small_disks, keeps_log=True)
+
+    def write_if_accepted():
+        """A burst can fill the disks until its history has expired."""
+        with contextlib.suppress(tillerkv.OutOfSpaceError):
+            cluster.write_row(MEBIBYTE)
+            return True
+
+    for _ in range(120):
+        wait_until(write_if_accepted, "a commit")
+    wait_until(lambda: all((disk / "data/rows/reserve/12").exists() for disk in small_disks), "the reserves")
+
+    def is_every_disk_full():
+        """Expiring history frees space for a while."""
+        write_until_refused(cluster, small_disks)
+        problems = [text for text in cluster.get_status()["problems"] if "out_of_space" in text]
+        return all(any(get_option(table, "--name") in text for text in problems) for table in cluster.tables)
+
+    wait_until(is_every_disk_full, "out_of_space")
+
+    cluster.database.run(lambda transaction: transaction.clear_range(b"row/", b"row0"))
+    cluster.value_sizes.clear()
+    wait_until(lambda: all(shutil.disk_usage(disk).free > 100 * MEBIBYTE for disk in small_disks), "free space")
+    cluster.wait_until_healthy()
+    cluster.write_mebibytes(20)
     cluster.check_rows()
 
 

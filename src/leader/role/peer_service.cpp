@@ -90,6 +90,7 @@ proto::Announcement PeerService::describe_leadership(const CommitPipeline& pipel
   announcement.set_is_leader(true);
   announcement.set_leader_address(address_);
   if (const auto error = store_.find_write_error()) encode_error(*error, *announcement.mutable_write_error());
+  announcement.set_accepts_deletions(store_.needs_deletions());
   return announcement;
 }
 

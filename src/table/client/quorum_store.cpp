@@ -92,7 +92,10 @@ class QuorumStore : public Store {
     const CommitPacer& pacer = writer_->get_pacer();
     return pacer.should_wait(loop_.get_time()) ? pacer.get_reason() : manager_->get_throttle_reason();
   }
-  bool needs_history_time() const override { return manager_ && manager_->has_pending_moves(); }
+  bool needs_history_time() const override { return manager_ && manager_->needs_history_time(); }
+  bool needs_deletions() const override {
+    return manager_ && manager_->find_write_error() && !writer_->find_write_error();
+  }
   std::optional<Error> find_write_error() const override {
     const std::optional<Error> error = writer_->find_write_error();
     return error || !manager_ ? error : manager_->find_write_error();

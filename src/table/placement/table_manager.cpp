@@ -80,8 +80,14 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
     return std::nullopt;
   }
 
-  bool has_pending_moves() const {
-    return std::ranges::any_of(log_.get_topology()->shards(), &proto::Shard::incoming_size);
+  // Rows that were deleted to relieve full disks take space until their history has expired.
+  bool needs_history_time() const {
+    const auto has_old_history = [this](const auto& entry) {
+      const proto::ShardStatus* const status = entry.second.get_status();
+      return status != nullptr && status->horizon() < full_disk_version_;
+    };
+    return std::ranges::any_of(log_.get_topology()->shards(), &proto::Shard::incoming_size) ||
+           std::ranges::any_of(monitors_, has_old_history);
   }
 
   Result<void> execute_admin(const proto::AdminRequest& request) {
@@ -108,6 +114,8 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
   void run_planning() {
     planning_timer_->start(options_.planning_interval);
     history_.add_sample(get_commit_sample());
+    const bool is_full = find_write_error().has_value();
+    if (std::exchange(was_full_, is_full) || is_full) full_disk_version_ = log_.get_commit_point().version;
     adopt_topology();
     for (const proto::Server& server : topology_->servers()) {
       monitors_.at(server.name()).update_address(server, directory_.resolve_address(server));
@@ -233,6 +241,9 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
   std::vector<Instant> shard_creation_times_;      // Of topology_, by shard index.
   bool is_planning_ = false;
   std::uint64_t trim_index_ = 0;
+  bool was_full_ = false;
+  // The commit version when full disks last refused commits.
+  Version full_disk_version_ = 0;
   std::int64_t limit_offset_ = std::numeric_limits<std::int64_t>::max();
   std::string limit_reason_;
   std::int64_t disk_limit_offset_ = std::numeric_limits<std::int64_t>::max();
@@ -250,7 +261,7 @@ const std::string& TableManager::get_throttle_reason() const { return implementa
 
 std::optional<Error> TableManager::find_write_error() const { return implementation_->find_write_error(); }
 
-bool TableManager::has_pending_moves() const { return implementation_->has_pending_moves(); }
+bool TableManager::needs_history_time() const { return implementation_->needs_history_time(); }
 
 Result<void> TableManager::execute_admin(const proto::AdminRequest& request) {
   return implementation_->execute_admin(request);

@@ -24,8 +24,9 @@ class TableManager {
   const std::string& get_throttle_reason() const;
   // Returns out_of_space while most replicas of a shard have a full disk.
   std::optional<Error> find_write_error() const;
-  // A move ends only when the new replica has a whole retention period of history, which passes only with batches.
-  bool has_pending_moves() const;
+  // History time passes only with batches. A move ends only when the new replica has a whole retention period of
+  // history, and a deletion frees a full disk only after one.
+  bool needs_history_time() const;
   // Starts the operation by appending a topology, or refuses it. Idempotent. `overloaded` means: ask again shortly.
   Result<void> execute_admin(const proto::AdminRequest& request);
 

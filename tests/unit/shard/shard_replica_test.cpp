@@ -214,6 +214,8 @@ TEST_F(DamagedReplicaTest, DeletesErasedRowsEarlyOnlyForSpaceAndWithTwoOtherCopi
   EXPECT_TRUE(is_erased('a'));
 
   cluster.get_server('a').disk.is_disk_nearly_full = false;
+  // The statistics are sampled periodically.
+  cluster.run_commits(1s);
   cluster.start_server('c');
   cluster.run_commits(5s);
   EXPECT_TRUE(is_erased('a'));
