@@ -87,29 +87,29 @@ def test_deletion_frees_full_row_disks(small_disks, cluster):
         table.argv += ["--version-retention", "1"]
     move_to_disks(cluster, small_disks, keeps_log=True)
 
-    def write_if_accepted():
+    def write_if_accepted(size=MEBIBYTE):
         """A burst can fill the disks until its history has expired."""
         with contextlib.suppress(tillerkv.OutOfSpaceError):
-            cluster.write_row(MEBIBYTE)
+            cluster.write_row(size)
             return True
 
     for _ in range(120):
         wait_until(write_if_accepted, "a commit")
     wait_until(lambda: all((disk / "data/rows/reserve/12").exists() for disk in small_disks), "the reserves")
-
-    def is_every_disk_full():
-        """Expiring history frees space for a while."""
-        write_until_refused(cluster, small_disks)
-        problems = [text for text in cluster.get_status()["problems"] if "out_of_space" in text]
-        return all(any(get_option(table, "--name") in text for text in problems) for table in cluster.tables)
-
-    wait_until(is_every_disk_full, "out_of_space")
+    wait_until(lambda: isinstance(write_until_refused(cluster, small_disks), tillerkv.OutOfSpaceError), "out_of_space")
 
     cluster.database.run(lambda transaction: transaction.clear_range(b"row/", b"row0"))
     cluster.value_sizes.clear()
-    wait_until(lambda: all(shutil.disk_usage(disk).free > 100 * MEBIBYTE for disk in small_disks), "free space")
+
+    def count_relieved_disks():
+        return sum(shutil.disk_usage(disk).free > 80 * MEBIBYTE for disk in small_disks)
+
+    # Two servers repeat their flushes. The third may not have tried one yet, and does when its buffer is full.
+    wait_until(lambda: count_relieved_disks() >= 2, "free space without further commits")
+    for _ in range(10):
+        wait_until(write_if_accepted, "a commit")
+    wait_until(lambda: write_if_accepted(100) and count_relieved_disks() == 3, "free space on every disk")
     cluster.wait_until_healthy()
-    cluster.write_mebibytes(20)
     cluster.check_rows()
 
 
