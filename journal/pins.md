@@ -105,3 +105,5 @@ A server flushed after 30 s or 1 GiB of its own writes, and the log was kept for
 | Never trim past a connected server | The log has no bound if its flush hangs, and the trim still follows the moment that it restarts |
 | Flush every few seconds | Many small files on every idle server |
 | **The leader requests a flush at a quarter of the limit** | Chosen. A server receives only its own part of the log, so only the leader knows the size |
+
+A test with a simulated server covers this. A real run at 160 MiB/s was stopped after about 15 s for lack of disk space, so it shows only that the log was first trimmed at about 1 GiB.

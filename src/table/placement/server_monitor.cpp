@@ -49,6 +49,12 @@ void ServerMonitor::update_address(const proto::Server& server, const std::strin
   link_ = std::make_unique<Link>(loop_, identity_, address, Service::shard, idle_timeout_, std::move(handlers));
 }
 
+void ServerMonitor::request_flush(std::uint64_t index) {
+  proto::Message message;
+  message.mutable_shard_status_request()->set_flush_index(index);
+  link_->send_message(message);
+}
+
 void ServerMonitor::handle_status(proto::ShardStatus& status) {
   if (status.has_shards()) {
     google::protobuf::RepeatedPtrField<proto::ShardReport> shards;

@@ -21,6 +21,9 @@ class ServerMonitor {
   // Connects to `address`, unless the process with the bound disk of `server` is connected already.
   void update_address(const proto::Server& server, const std::string& address);
 
+  // Asks the server to make its rows durable through `index`. Requires: get_status() is not null.
+  void request_flush(std::uint64_t index);
+
   const std::string& get_name() const { return name_; }
   // The newest status from the open connection, without shards; otherwise null.
   const proto::ShardStatus* get_status() const { return status_ ? &*status_ : nullptr; }

@@ -20,6 +20,8 @@ namespace {
 constexpr std::uint64_t kSamplesPerLagWindow = 64;
 // An update is linear in the number of replica sets, so one covers all the statuses of this period.
 constexpr Duration kThrottleUpdateDelay = 2ms;
+// A working server uses this fraction of the retained log, which leaves the rest for its flush and for a restart.
+constexpr std::uint64_t kFlushesPerRetainedLog = 4;
 
 struct Plan {
   std::uint64_t topology_index = 0;  // The plan is valid only while this topology is the newest.
@@ -120,6 +122,7 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
     for (const proto::Server& server : topology_->servers()) {
       monitors_.at(server.name()).update_address(server, directory_.resolve_address(server));
     }
+    request_flushes();
     if (is_planning_ || !log_.can_change_topology()) return;
     is_planning_ = true;
     // The view is immutable, and is released on planning_loop_ too.
@@ -130,6 +133,22 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
         if (const auto manager = self.lock()) manager->execute_plan(std::move(plan));
       });
     });
+  }
+
+  // A server flushes by the size of its own writes, which says nothing about the log that it would need after a
+  // restart.
+  void request_flushes() {
+    for (auto& [name, monitor] : monitors_) {
+      const proto::ShardStatus* status = monitor.get_status();
+      if (!status || status->has_error() || status->applied_point().index() <= status->flushed_index()) continue;
+      const std::uint64_t applied_index = status->applied_point().index();
+      const std::int64_t bytes =
+          history_.estimate_offset(applied_index) - history_.estimate_offset(status->flushed_index());
+      if (std::cmp_greater(bytes, options_.max_retained_log_bytes / kFlushesPerRetainedLog) ||
+          applied_index - status->flushed_index() > options_.max_retained_log_records / kFlushesPerRetainedLog) {
+        monitor.request_flush(status->flushed_index() + 1);
+      }
+    }
   }
 
   void execute_plan(Plan plan) {

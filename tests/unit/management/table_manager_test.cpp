@@ -39,7 +39,10 @@ class FakeShardServer {
   FakeShardServer(SimulatedNetwork& network, const std::string& name)
       : host(network, name + ":1"),
         server_(host, host.create_loop("status"), Service::shard, {"cluster", name}, 2s, Role::server,
-                {.handle_message = [](ChannelId, Channel&, proto::Message&) { return Result<void>(); }}) {}
+                {.handle_message = [this](ChannelId, Channel&, proto::Message& message) {
+                  if (message.shard_status_request().flush_index() > flushed_index) flushed_index = applied_index;
+                  return Result<void>();
+                }}) {}
 
   void run_step(const FakeLog& log) {
     host.get_loops()[0]->post([this, &log] {
@@ -47,7 +50,8 @@ class FakeShardServer {
       proto::Message message;
       proto::ShardStatus& status = *message.mutable_shard_status();
       status.mutable_applied_point()->set_index(applied_index);
-      status.set_flushed_index(applied_index);
+      if (!flushes_only_on_request) flushed_index = applied_index;
+      status.set_flushed_index(flushed_index);
       status.set_topology_index(log.topology->index());
       status.set_has_shards(true);
       status.add_shards()->set_end(std::string(kKeySpaceEnd));
@@ -59,6 +63,8 @@ class FakeShardServer {
 
   SimulatedHost host;
   std::uint64_t applied_index = 10'000;
+  std::uint64_t flushed_index = applied_index;
+  bool flushes_only_on_request = false;
   std::uint64_t records_per_step = 1000;
   std::optional<Error> error;
 
@@ -104,6 +110,17 @@ class TableManagerTest : public testing::Test {
                         log_,
                         {.max_apply_lag_bytes = 100 * kRecordBytes, .max_retained_log_bytes = 2000 * kRecordBytes}};
 };
+
+TEST_F(TableManagerTest, NeverTrimsPastWorkingServerThatHasNoReasonToFlush) {
+  servers_[2].flushes_only_on_request = true;
+  for (int step = 0; step < 1000; ++step) {
+    run_steps(1);
+    ASSERT_LE(log_.trim_index, servers_[2].flushed_index);
+    // More than half of the retained log is left for a restart.
+    ASSERT_LT(log_.commit_index - servers_[2].flushed_index, 1000);
+  }
+  EXPECT_GT(log_.trim_index, log_.commit_index - 2000);
+}
 
 TEST_F(TableManagerTest, NeitherThrottlesNorTrimsBeforeFirstReport) {
   network_.set_isolated("node:1", true);
