@@ -17,8 +17,13 @@ constexpr std::size_t kMaxCountedLayerCount = 256;
 
 class LayerMerger {
  public:
-  LayerMerger(std::span<const RowLayer* const> layers, const Scan& scan, ReadBudget& budget)
-      : layers_(layers), whole_scan_(scan), budget_(budget), key_count_at_row_(budget.key_count) {}
+  LayerMerger(std::span<const RowLayer* const> layers, const Scan& scan, DeltaResolver resolve_delta,
+              ReadBudget& budget)
+      : layers_(layers),
+        whole_scan_(scan),
+        resolve_delta_(resolve_delta),
+        budget_(budget),
+        key_count_at_row_(budget.key_count) {}
 
   // Scans the parts between the known empty ranges.
   Result<void> scan_rows(std::uint32_t limit, proto::RangeReply& reply) {
@@ -125,7 +130,7 @@ class LayerMerger {
   Result<std::optional<std::string_view>> resolve_key() {
     for (std::size_t index = 0; index < layers_.size(); ++index) {
       const LayerCursor::Position& position = cursors_[index]->get_position();
-      if (is_at_key(*cursors_[index]) && position.row) return position.row->value;
+      if (is_at_key(*cursors_[index]) && position.row) return position.row->delta ? read_sum() : position.row->value;
       const auto cleared = layers_[index]->find_cleared_range(key_, scan_.version);
       if (!cleared) continue;
       const std::string_view bound = scan_.is_reverse ? cleared->begin : cleared->end;
@@ -138,8 +143,17 @@ class LayerMerger {
     return std::nullopt;
   }
 
+  Result<std::optional<std::string_view>> read_sum() {
+    budget_.key_count -= kSeekCost * std::ssize(layers_);
+    Result<std::string> value = resolve_delta_(key_);
+    RETURN_IF_ERROR(value);
+    return sum_ = std::move(*value);
+  }
+
   const std::span<const RowLayer* const> layers_;
   const Scan& whole_scan_;
+  const DeltaResolver resolve_delta_;
+  std::string sum_;
   Scan scan_;  // The current part.
   ReadBudget& budget_;
   std::int64_t key_count_at_row_;
@@ -153,23 +167,36 @@ class LayerMerger {
 }  // namespace
 
 Result<void> scan_layers(std::span<const RowLayer* const> layers, const Scan& scan, std::uint32_t limit,
-                         ReadBudget& budget, proto::RangeReply& reply) {
-  return LayerMerger(layers, scan, budget).scan_rows(limit, reply);
+                         DeltaResolver resolve_delta, ReadBudget& budget, proto::RangeReply& reply) {
+  return LayerMerger(layers, scan, resolve_delta, budget).scan_rows(limit, reply);
+}
+
+bool ValueBuilder::add_row(const RowVersion& row) {
+  if (row.delta) delta_ = Delta{row.delta->sum + (delta_ ? delta_->sum : 0), row.delta->first_version};
+  if (row.needs_base()) return false;
+  delta_ ? append_optional_value(values_, add_to_value(row.value, delta_->sum))
+         : append_optional_value(values_, row.value);
+  return true;
 }
 
 Result<void> append_layered_value(std::span<const RowLayer* const> layers, std::string_view key, Version version,
-                                  std::string& values) {
+                                  ValueBuilder& value) {
   const std::string end = get_successor_key(key);
   for (const RowLayer* layer : layers) {
-    const auto cursor = layer->create_cursor({.begin = key, .end = end, .version = version});
-    RETURN_IF_ERROR(cursor->seek_key(key));
-    if (const auto& position = cursor->get_position(); !position.is_at_end && position.row) {
-      append_optional_value(values, position.row->value);
-      return {};
+    for (Version layer_version = version;;) {
+      const auto cursor = layer->create_cursor({.begin = key, .end = end, .version = layer_version});
+      RETURN_IF_ERROR(cursor->seek_key(key));
+      const LayerCursor::Position& position = cursor->get_position();
+      if (position.is_at_end || !position.row) break;
+      if (value.add_row(*position.row)) return {};
+      // The base of the delta may be in the same layer.
+      const Version first_version = position.row->delta.value_or(Delta{}).first_version;
+      if (first_version == 0) break;
+      layer_version = first_version - 1;
     }
     if (layer->find_cleared_range(key, version)) break;
   }
-  append_optional_value(values, std::nullopt);
+  value.add_row({});
   return {};
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <span>
 
 #include "client.pb.h"
@@ -20,13 +22,31 @@ struct ReadBudget {
   bool is_empty_range_reverse = false;
 };
 
+// Returns the value, at the version of a scan, of a key whose newest write is a delta.
+using DeltaResolver = absl::FunctionRef<Result<std::string>(std::string_view key)>;
+
 // Adds to `reply` the rows of `scan` in `layers`, which are newest first. A `limit` of 0 is no limit.
 // Makes progress even if `budget` is exhausted.
 Result<void> scan_layers(std::span<const RowLayer* const> layers, const Scan& scan, std::uint32_t limit,
-                         ReadBudget& budget, proto::RangeReply& reply);
+                         DeltaResolver resolve_delta, ReadBudget& budget, proto::RangeReply& reply);
 
-// Appends the optional value of `key` at `version` in `layers` to `values`.
+// Appends a key's optional value to the values of a reply, after the deltas of newer layers.
+class ValueBuilder {
+ public:
+  explicit ValueBuilder(std::string& values) : values_(values) {}
+
+  // Takes the states of the key, newest first. Returns true if the value is complete, and was appended.
+  bool add_row(const RowVersion& row);
+  // Whether a state that was last changed at `version` precedes all deltas so far.
+  bool is_before_deltas(Version version) const { return !delta_ || version < delta_->first_version; }
+
+ private:
+  std::string& values_;
+  std::optional<Delta> delta_;
+};
+
+// Completes `value` with the states of `key` at `version` in `layers`.
 Result<void> append_layered_value(std::span<const RowLayer* const> layers, std::string_view key, Version version,
-                                  std::string& values);
+                                  ValueBuilder& value);
 
 }  // namespace tillerkv

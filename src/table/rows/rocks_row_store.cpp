@@ -261,19 +261,6 @@ class RocksRowStore final : public RowStore {
     state_changed_.notify_all();
   }
 
-  Result<void> append_value(const ReadView& view, const HashedKey& key, Version version, RowSegment& segment,
-                            std::string& values) {
-    for (const auto& buffer : view.buffers) {
-      if (const auto row = buffer->find_row(key, version)) {
-        append_optional_value(values, row->value);
-        return {};
-      }
-    }
-    if (key.bytes < kRowKeyLimit) return database_.append_value(view, key, version, segment, values);
-    append_optional_value(values, std::nullopt);
-    return {};
-  }
-
   Result<void> read_keys(const ReadView& view, std::string_view packed_keys, Version version, std::string& values) {
     absl::InlinedVector<HashedKey, kPrefetchBatchSize> keys;
     RowSegment segment;
@@ -291,7 +278,7 @@ class RocksRowStore final : public RowStore {
       for (const HashedKey& key : keys) {
         if (values.size() > kReadReplyBytes) return {};
         if (is_old && !values.empty() && std::chrono::steady_clock::now() > deadline) return {};
-        RETURN_IF_ERROR(append_value(view, key, version, segment, values));
+        RETURN_IF_ERROR(database_.append_value(view, key, version, segment, values));
       }
     }
     return {};
@@ -313,7 +300,9 @@ class RocksRowStore final : public RowStore {
     layers.push_back(view->flushed->newest_rows.get());
     ReadBudget budget{kReadReplyBytes, 2 * kMaxScannedKeys, std::numeric_limits<std::int64_t>::max()};
     proto::RangeReply reply;
-    const Result<void> result = scan_layers(layers, scan, /*limit=*/1, budget, reply);
+    // Only the key of a row matters.
+    const auto omit_value = [](std::string_view /*key*/) -> Result<std::string> { return {}; };
+    const Result<void> result = scan_layers(layers, scan, /*limit=*/1, omit_value, budget, reply);
     KeyRange empty_range = result ? candidate : KeyRange{};
     std::string& bound = is_reverse ? empty_range.begin : empty_range.end;
     if (result && reply.has_resume_key()) bound = reply.resume_key();
@@ -359,12 +348,13 @@ class RocksRowStore final : public RowStore {
     } else if (key.bytes >= kRowKeyLimit || type == MutationType::set_versionstamped_key) {
       return make_error(ErrorCode::invalid_argument, "mutation type {} is invalid for key {} at version {}",
                         static_cast<int>(type), quote_key(key.bytes), version);
-    } else if (is_add(type)) {
-      if (type == MutationType::add && active_buffer_->try_add_in_place(key, version, operand)) return {};
+    } else if (type == MutationType::add) {
+      active_buffer_->add_to_row(key, version, ByteReader(operand).read_fixed64());
+    } else if (type == MutationType::truncating_add) {
       std::string old_value;
       RETURN_IF_ERROR(damage_detector_.repeat_read([&] {
         RowSegment segment;
-        return append_value(*get_view(), mutation.key, kNewestVersion, segment, old_value);
+        return database_.append_value(*get_view(), mutation.key, kNewestVersion, segment, old_value);
       }));
       ByteReader reader(old_value);
       active_buffer_->write_row(key, {version, apply_add(read_optional_value(reader).value_or(""), operand, type)});

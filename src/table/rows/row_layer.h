@@ -10,6 +10,7 @@
 
 #include "common/keys.h"
 #include "common/result.h"
+#include "protocol/operations.h"
 
 namespace tillerkv {
 
@@ -23,11 +24,28 @@ struct HashedKey {
   std::uint64_t hash = 0;
 };
 
-// The state of a key from `version` on. No value: the key is absent.
+// Consecutive adds to one key within one layer.
+struct Delta {
+  std::uint64_t sum = 0;
+  // Of the first add. If the same layer holds the value before it, that has a lower version.
+  Version first_version = 0;
+};
+
+// The state of a key from `version` on. Without a value and a delta, the key is absent.
 struct RowVersion {
+  // Whether the delta applies to an earlier state that is not at hand.
+  bool needs_base() const { return delta && !value; }
+
   Version version = 0;
   std::optional<std::string_view> value;
+  // Still to be applied to `value`, or to the earlier state.
+  std::optional<Delta> delta;
 };
+
+// Returns `value` after an add of `sum`.
+inline std::string add_to_value(std::optional<std::string_view> value, std::uint64_t sum) {
+  return apply_add(value.value_or(""), {reinterpret_cast<const char*>(&sum), sizeof(sum)});
+}
 
 class EmptyRanges;
 

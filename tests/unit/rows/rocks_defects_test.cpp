@@ -56,7 +56,9 @@ class RocksDefectsTest : public RowStoreTest {
     const RocksLayer layer([this](rocksdb::ReadOptions& options) { return database_->NewIterator(options); });
     ReadBudget budget{.reply_bytes = 1 << 20, .key_count = 1 << 20};
     proto::RangeReply reply;
-    const Result<void> result = scan_layers(RowLayers{&layer}, {"a", "z", is_reverse, 1}, /*limit=*/0, budget, reply);
+    const auto omit_value = [](std::string_view /*key*/) -> Result<std::string> { return {}; };
+    const Result<void> result =
+        scan_layers(RowLayers{&layer}, {"a", "z", is_reverse, 1}, /*limit=*/0, omit_value, budget, reply);
     ASSERT_FALSE(result) << "the scan returned " << reply.row_count() << " rows without an error";
     EXPECT_EQ(result.error().code, ErrorCode::corruption);
   }

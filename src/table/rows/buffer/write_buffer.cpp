@@ -5,8 +5,6 @@
 #include <bit>
 #include <mutex>
 
-#include "protocol/operations.h"
-
 namespace tillerkv {
 namespace {
 
@@ -16,6 +14,8 @@ using VersionNode = WriteBuffer::VersionNode;
 constexpr std::uint32_t kSkipInterval = 256;
 constexpr std::size_t kExpectedBytesPerBucket = 256;
 
+// An add copies a value of up to this size, and otherwise refers to it.
+constexpr std::size_t kMaxCopiedValueBytes = 64;
 constexpr std::size_t kBytesPerClearedRange = 256;
 constexpr std::uint64_t kPointerMask = (std::uint64_t{1} << 48) - 1;
 
@@ -112,14 +112,19 @@ void WriteBuffer::write_row(const HashedKey& key, const RowVersion& row) {
   if (unindexed_keys_.size() == KeyIndex<KeyNode>::kMaxBatchSize) index_new_keys();
 }
 
-bool WriteBuffer::try_add_in_place(const HashedKey& key, Version version, std::string_view operand) {
+void WriteBuffer::add_to_row(const HashedKey& key, Version version, std::uint64_t addend) {
   const KeyNode* node = find_node(key);
-  if (node == nullptr) return false;
-  const RowVersion row = node->get_newest()->get_row();
-  if (row.version != version || !row.value || row.value->size() < sizeof(std::int64_t)) return false;
-  const std::string sum = apply_add(row.value->substr(0, sizeof(std::int64_t)), operand);
+  if (node == nullptr && !cleared_ranges_.contains_key(key.bytes)) {
+    return write_row(key, {version, std::nullopt, Delta{addend, version}});
+  }
+  const RowVersion row = node == nullptr ? RowVersion{} : node->get_newest()->get_row();
+  if (row.delta) return write_row(key, {version, row.value, Delta{row.delta->sum + addend, row.delta->first_version}});
+  if (!row.value || row.value->size() <= kMaxCopiedValueBytes) {
+    return write_row(key, {version, add_to_value(row.value, addend)});
+  }
+  if (row.version < version) return write_row(key, {version, row.value, Delta{addend, version}});
+  const std::string sum = add_to_value(row.value->substr(0, sizeof(addend)), addend);
   sum.copy(const_cast<char*>(row.value->data()), sum.size());
-  return true;
 }
 
 void WriteBuffer::index_new_keys() {
@@ -213,13 +218,16 @@ KeyNode* WriteBuffer::find_node(const HashedKey& key) const {
 }
 
 void WriteBuffer::add_version(KeyNode& node, const RowVersion& row) {
-  const std::string_view value = row.value.value_or("");
+  const VersionNode::StoredDelta stored{row.delta.value_or(Delta{}), row.value};
+  const std::string_view value =
+      row.delta ? std::string_view(reinterpret_cast<const char*>(&stored), sizeof(stored)) : row.value.value_or("");
   auto* version_node = new (arena_.allocate_bytes(sizeof(VersionNode) + value.size()))
       VersionNode{.older = node.newest.load(std::memory_order_relaxed),
                   .skip_target = node.skip_target,
                   .version = row.version,
                   .value_size = static_cast<std::uint32_t>(value.size()),
-                  .is_tombstone = !row.value};
+                  .is_tombstone = !row.value && !row.delta,
+                  .is_delta = row.delta.has_value()};
   value.copy(reinterpret_cast<char*>(version_node + 1), value.size());
   if (++node.version_count % kSkipInterval == 0) node.skip_target = version_node;
   node.newest.store(version_node, std::memory_order_release);

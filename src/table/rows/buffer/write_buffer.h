@@ -17,11 +17,18 @@ namespace tillerkv {
 // lock. A hash table finds a key, and only the first write to a key touches the ordered index.
 class WriteBuffer final : public RowLayer {
  public:
-  // Followed in memory by the value.
+  // Followed in memory by the value, or by a StoredDelta.
   struct VersionNode {
+    struct StoredDelta {
+      Delta delta;
+      std::optional<std::string_view> base;
+    };
+
     RowVersion get_row() const {
       if (is_tombstone) return {version, std::nullopt};
-      return {version, std::string_view(reinterpret_cast<const char*>(this + 1), value_size)};
+      if (!is_delta) return {version, std::string_view(reinterpret_cast<const char*>(this + 1), value_size)};
+      const auto& stored = *reinterpret_cast<const StoredDelta*>(this + 1);
+      return {version, stored.base, stored.delta};
     }
 
     const VersionNode* older;
@@ -30,6 +37,7 @@ class WriteBuffer final : public RowLayer {
     Version version;
     std::uint32_t value_size;
     bool is_tombstone;
+    bool is_delta;
   };
 
   // Followed in memory by the key.
@@ -48,10 +56,11 @@ class WriteBuffer final : public RowLayer {
   WriteBuffer(MappingPool& pool, std::size_t expected_bytes);
 
   // For the writing thread, and for any thread after the last write.
+  // With a delta, the value is not copied: it must be one of this buffer.
   void write_row(const HashedKey& key, const RowVersion& row);
-  // Applies an `add` without copying the value, if this buffer holds one of at least 8 bytes at `version`, which must
-  // not be readable yet. Otherwise returns false.
-  bool try_add_in_place(const HashedKey& key, Version version, std::string_view operand);
+  // Takes constant time and memory, whatever the size of the value and wherever it is. `version` must not be readable
+  // yet.
+  void add_to_row(const HashedKey& key, Version version, std::uint64_t addend);
   // Must follow a sequence of write_row calls, before anything but find_row depends on them.
   void index_new_keys();
   // Returns the number of keys that it examined. It examines a key again only after another write to it.
@@ -72,7 +81,7 @@ class WriteBuffer final : public RowLayer {
   // Thread-safe.
   void prefetch_bucket(const HashedKey& key) const { __builtin_prefetch(&get_bucket(key)); }
   void prefetch_node(const HashedKey& key) const;
-  // Returns the state of `key` at `version`, unless older layers determine it.
+  // Returns the state of `key` at `version`, unless older layers alone determine it.
   std::optional<RowVersion> find_row(const HashedKey& key, Version version) const;
   std::unique_ptr<LayerCursor> create_cursor(const Scan& scan) const override;
   std::optional<KeyRange> find_cleared_range(std::string_view key, Version version) const override;

@@ -1,5 +1,7 @@
 #include "table/rows/cache/cache_leaf.h"
 
+#include <forward_list>
+
 #include "common/cache_line.h"
 #include "table/rows/key_prefix.h"
 
@@ -14,19 +16,24 @@ std::size_t estimate_memory(std::size_t size) {
   return (size + step - 1) & ~(step - 1);
 }
 
-// Returns `content` after `writes`. The result refers to `rows`.
+// Returns `content` after `writes`. The result refers to `rows` and `sums`.
 SegmentContent merge_writes(SegmentContent content, std::span<const CacheLeaf::Write> writes,
-                            std::vector<SegmentRow>& rows) {
+                            std::vector<SegmentRow>& rows, std::forward_list<std::string>& sums) {
   rows.clear();
   auto old_row = content.rows.begin();
   for (const auto& [key, row] : writes) {
     const std::string_view key_suffix = key.substr(content.prefix_size);
+    std::optional<std::string_view> value = row.value;
     for (; old_row != content.rows.end(); ++old_row) {
       const int order = old_row->key_suffix.compare(key_suffix);
       if (order > 0) break;
       if (order < 0) rows.push_back(*old_row);
+      if (order == 0 && row.needs_base()) value = old_row->value;
     }
-    if (row.value) rows.push_back({key_suffix, *row.value, row.version});
+    // A longer value is too large either way.
+    if (row.delta)
+      value = sums.emplace_front(add_to_value(value.value_or("").substr(0, SegmentRow::kMaxBytes + 1), row.delta->sum));
+    if (value) rows.push_back({key_suffix, *value, row.version});
     content.version = std::max(content.version, row.version);
   }
   rows.insert(rows.end(), old_row, content.rows.end());
@@ -68,6 +75,7 @@ void CacheLeaf::apply_writes(std::span<const Write> writes) {
   }
   std::vector<SegmentRow> old_rows;
   std::vector<SegmentRow> new_rows;
+  std::forward_list<std::string> sums;
   std::vector<RowSegment> segments;
   // Descending, so that a split does not move the remaining slots.
   for (; !groups.empty(); groups.pop_back()) {
@@ -81,7 +89,7 @@ void CacheLeaf::apply_writes(std::span<const Write> writes) {
     if (group_writes.empty()) continue;
     const SegmentContent content = slot.segment.decode_content(old_rows);
     new_rows.reserve(old_rows.capacity());
-    RowSegment::split_content(merge_writes(content, group_writes, new_rows), segments);
+    RowSegment::split_content(merge_writes(content, group_writes, new_rows, sums), segments);
     replace_slots(slot_index, slot_index + 1, segments, slot.use_count);
   }
 }

@@ -4,12 +4,33 @@
 #include <rocksdb/table.h>
 
 #include "protocol/rows.h"
+#include "tillerkv/limits.h"
 
 namespace tillerkv {
 namespace {
 
 // A group of versions of one key ends when it reaches this size.
 constexpr std::size_t kVersionGroupBytes = 2048;
+
+// Takes the position of an optional value's length, and exceeds every length.
+constexpr std::uint64_t kDeltaTag = std::uint64_t{1} << 27;
+static_assert(kDeltaTag > kMaxValueBytes + 1);
+
+void append_version(std::string& group, const RowVersion& row) {
+  append_varint(group, row.version);
+  if (!row.delta) return append_optional_value(group, row.value);
+  append_varint(group, kDeltaTag);
+  append_varint(group, row.version - row.delta->first_version);
+  append_fixed64(group, row.delta->sum);
+}
+
+RowVersion read_version(ByteReader& group) {
+  const Version version = group.read_varint();
+  if (ByteReader(group).read_varint() != kDeltaTag) return {version, read_optional_value(group)};
+  group.read_varint();
+  const Version first_version = version - group.read_varint();
+  return {version, std::nullopt, Delta{group.read_fixed64(), first_version}};
+}
 
 void encode_group_key(std::string_view key, Version oldest_version, std::string& output) {
   output = key;
@@ -68,6 +89,9 @@ class TableWriter {
   void put_value(std::string_view key, std::string_view value) {
     if (status_.ok()) status_ = writer_.Put(key, value);
   }
+  void merge_value(std::string_view key, std::string_view operand) {
+    if (status_.ok()) status_ = writer_.Merge(key, operand);
+  }
   void delete_key(std::string_view key) {
     if (status_.ok()) status_ = writer_.Delete(key);
   }
@@ -120,7 +144,7 @@ class VersionsCursor final : public LayerCursor {
       if (!is_at_key()) return convert_status(iterator_->status());
     }
     for (ByteReader group(iterator_->value().ToStringView()); !group.is_at_end() && !position_.row;) {
-      const RowVersion row{group.read_varint(), read_optional_value(group)};
+      const RowVersion row = read_version(group);
       if (row.version <= scan_.version) position_.row = row;
     }
     return {};
@@ -166,9 +190,9 @@ Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, cons
   };
   visit_key_nodes(nodes, [&](const WriteBuffer::KeyNode& node) {
     mark_ranges_below(node.get_key());
-    if (const RowVersion row = node.get_newest()->get_row(); row.value) {
+    if (const RowVersion row = node.get_newest()->get_row(); row.value || row.delta) {
       encode_row(row, encoded_row);
-      writer.put_value(node.get_key(), encoded_row);
+      row.value ? writer.put_value(node.get_key(), encoded_row) : writer.merge_value(node.get_key(), encoded_row);
     } else {
       writer.delete_key(node.get_key());
     }
@@ -186,13 +210,12 @@ Result<std::uint64_t> write_versions_file(const rocksdb::Options& rows_options, 
   std::string group;
   visit_key_nodes(nodes, [&](const WriteBuffer::KeyNode& node) {
     const WriteBuffer::VersionNode* next = node.get_newest();
-    for (bool is_in_rows_file = !next->is_tombstone; next != nullptr; is_in_rows_file = false) {
+    for (bool is_in_rows_file = next->get_row().value.has_value(); next != nullptr; is_in_rows_file = false) {
       const RowVersion row = next->get_row();
       // Of several writes at one version only the last is visible.
       while (next != nullptr && next->version == row.version) next = next->older;
       if (is_in_rows_file) continue;
-      append_varint(group, row.version);
-      append_optional_value(group, row.value);
+      append_version(group, row);
       if (next != nullptr && group.size() < kVersionGroupBytes) continue;
       encode_group_key(node.get_key(), row.version, group_key);
       writer.put_value(group_key, group);
@@ -206,7 +229,7 @@ Result<std::uint64_t> write_versions_file(const rocksdb::Options& rows_options, 
 
 Result<std::unique_ptr<RowLayer>> open_rows_file(const rocksdb::Options& rows_options,
                                                  const std::filesystem::path& path) {
-  auto file = std::make_shared<rocksdb::SstFileReader>(rows_options);
+  auto file = std::make_shared<rocksdb::SstFileReader>(make_history_options(rows_options));
   RETURN_IF_ERROR(convert_status(file->Open(path)));
   return std::make_unique<RocksLayer>([file](rocksdb::ReadOptions& options) { return file->NewIterator(options); });
 }

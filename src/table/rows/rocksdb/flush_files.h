@@ -13,8 +13,8 @@ Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, cons
                                       KeyNodes nodes, std::span<const KeyRange> cleared_ranges,
                                       std::string_view state_record);
 
-// Writes and syncs what an iterator over the rows file does not return: overwritten versions, tombstones and cleared
-// ranges. Returns the size of the file.
+// Writes and syncs what an iterator over the rows file does not return: overwritten versions, tombstones, deltas and
+// cleared ranges. Returns the size of the file.
 Result<std::uint64_t> write_versions_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
                                           KeyNodes nodes, const ClearedRanges& cleared_ranges);
 

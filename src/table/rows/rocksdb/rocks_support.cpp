@@ -2,6 +2,7 @@
 
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/merge_operator.h>
 #include <rocksdb/perf_context.h>
 #include <rocksdb/table.h>
 
@@ -14,6 +15,43 @@ namespace {
 
 // Far above the number of entries that one key can have in all sorted runs, so a suspended cursor has made progress.
 constexpr std::uint64_t kMaxSkippedEntries = 20'000;
+
+// An operand is encoded as the row that it yields for an absent key.
+class AddOperator final : public rocksdb::MergeOperator {
+ public:
+  explicit AddOperator(bool should_hide_rows) : should_hide_rows_(should_hide_rows) {}
+
+  const char* Name() const override { return "tillerkv.Add.1"; }
+
+  bool FullMergeV2(const MergeOperationInput& input, MergeOperationOutput* output) const override {
+    RowVersion row = sum_operands(input.operand_list);
+    if (input.existing_value != nullptr) row.value = decode_row(input.existing_value->ToStringView()).value;
+    if (should_hide_rows_) row.version = kNewestVersion;
+    encode_row(row, output->new_value);
+    return true;
+  }
+
+  bool PartialMergeMulti(const rocksdb::Slice& /*key*/, const std::deque<rocksdb::Slice>& operands, std::string* output,
+                         rocksdb::Logger* /*logger*/) const override {
+    encode_row(sum_operands(operands), *output);
+    return true;
+  }
+
+ private:
+  // `operands` are oldest first.
+  static RowVersion sum_operands(const auto& operands) {
+    Delta delta;
+    Version version = 0;
+    for (const rocksdb::Slice& operand : operands) {
+      ByteReader reader(operand.ToStringView());
+      version = reader.read_varint();
+      delta.sum += reader.read_fixed64();
+    }
+    return {version, std::nullopt, delta};
+  }
+
+  const bool should_hide_rows_;
+};
 
 class RocksCursor final : public LayerCursor {
  public:
@@ -115,6 +153,7 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
 
   rocksdb::Options options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.merge_operator = std::make_shared<AddOperator>(/*should_hide_rows=*/false);
   options.create_if_missing = true;
   // No memtable is used, but RocksDB pins the index and filter of a level 0 file only up to 1.5 times this size.
   options.write_buffer_size = write_buffer_bytes;
@@ -142,6 +181,11 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
   return options;
 }
 
+rocksdb::Options make_history_options(rocksdb::Options rows_options) {
+  rows_options.merge_operator = std::make_shared<AddOperator>(/*should_hide_rows=*/true);
+  return rows_options;
+}
+
 Result<std::unique_ptr<rocksdb::DB>> open_database(const rocksdb::Options& options,
                                                    const std::filesystem::path& directory, bool is_read_only) {
   rocksdb::DB* database = nullptr;
@@ -153,7 +197,7 @@ Result<std::unique_ptr<rocksdb::DB>> open_database(const rocksdb::Options& optio
 void encode_row(const RowVersion& row, std::string& output) {
   output.clear();
   append_varint(output, row.version);
-  output += *row.value;
+  row.delta ? output += add_to_value(row.value, row.delta->sum) : output += row.value.value_or("");
 }
 
 RowVersion decode_row(std::string_view bytes) {

@@ -24,7 +24,10 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
 Result<std::unique_ptr<rocksdb::DB>> open_database(const rocksdb::Options& options,
                                                    const std::filesystem::path& directory, bool is_read_only);
 
-// Replaces `output`. Requires: `row` has a value.
+// For a reader of one rows file, whose deltas lack their bases: it skips them.
+rocksdb::Options make_history_options(rocksdb::Options rows_options);
+
+// Replaces `output`. Requires: `row` has a value or a delta. A delta without its base becomes a merge operand.
 void encode_row(const RowVersion& row, std::string& output);
 RowVersion decode_row(std::string_view bytes);
 

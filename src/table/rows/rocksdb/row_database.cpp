@@ -14,7 +14,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uint64_t kFormatVersion = 2;
+constexpr std::uint64_t kFormatVersion = 3;
+// It differs only in having no deltas.
+constexpr std::uint64_t kMinFormatVersion = 2;
 constexpr std::string_view kIngestedName = "ingested.tmp";
 // The block cache gets this fraction of cache_bytes, and the row cache the rest.
 constexpr std::size_t kBlockCacheDivisor = 4;
@@ -89,9 +91,11 @@ Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
   if (const auto status = database_->Get({}, kReservedKey, &record); !status.IsNotFound()) {
     RETURN_IF_ERROR(convert_status(status));
     ByteReader reader(record);
-    if (const std::uint64_t format_version = reader.read_varint(); format_version != kFormatVersion) {
-      return make_error(ErrorCode::invalid_argument, "directory {} has row format version {}; the supported one is {}",
-                        path.string(), format_version, kFormatVersion);
+    if (const std::uint64_t format_version = reader.read_varint();
+        format_version < kMinFormatVersion || format_version > kFormatVersion) {
+      return make_error(ErrorCode::invalid_argument,
+                        "directory {} has row format version {}; the supported ones are {} to {}", path.string(),
+                        format_version, kMinFormatVersion, kFormatVersion);
     }
     state.generation = reader.read_varint();
     state.version = reader.read_varint();
@@ -205,10 +209,23 @@ bool RowDatabase::is_writable() const {
 
 Result<void> RowDatabase::append_value(const ReadView& view, const HashedKey& key, Version version, RowSegment& segment,
                                        std::string& values) {
+  ValueBuilder value(values);
+  for (const auto& buffer : view.buffers) {
+    if (const auto row = buffer->find_row(key, version); row && value.add_row(*row)) return {};
+  }
+  if (key.bytes < kRowKeyLimit) return append_flushed_value(view, key, version, segment, value);
+  value.add_row({});
+  return {};
+}
+
+Result<void> RowDatabase::append_flushed_value(const ReadView& view, const HashedKey& key, Version version,
+                                               RowSegment& segment, ValueBuilder& value) {
   if (!segment.contains_key(key.bytes)) segment = get_cache().find_segment({key.bytes});
   if (segment) {
-    if (const RowVersion row = segment.find_row(key.bytes); row.version <= version) {
-      append_optional_value(values, row.value);
+    // The cache may already include the deltas of a buffer.
+    if (const RowVersion row = segment.find_row(key.bytes);
+        row.version <= version && value.is_before_deltas(row.version)) {
+      value.add_row(row);
       return {};
     }
   }
@@ -224,12 +241,12 @@ Result<void> RowDatabase::append_value(const ReadView& view, const HashedKey& ke
   }
   if (row.version <= version) {
     if (!segment) cached_rows_.fill_row(view, key, row);
-    append_optional_value(values, row.value);
+    value.add_row(row);
     return {};
   }
   RowLayers layers;
   RETURN_IF_ERROR(state.history.append_layers(rows_options_, version, layers));
-  return append_layered_value(layers, key.bytes, version, values);
+  return append_layered_value(layers, key.bytes, version, value);
 }
 
 Result<void> RowDatabase::scan_rows(const ReadView& view, const Scan& scan, std::uint32_t limit, ReadBudget& budget,
@@ -237,13 +254,20 @@ Result<void> RowDatabase::scan_rows(const ReadView& view, const Scan& scan, std:
   const FlushedState& state = *view.flushed;
   RowLayers layers;
   for (const auto& buffer : view.buffers) layers.push_back(buffer.get());
+  const CachedRows::Layer flushed_rows(cached_rows_, view);
   if (scan.version < state.version) {
     RETURN_IF_ERROR(state.history.append_layers(rows_options_, scan.version, layers));
-    return scan_layers(layers, scan, limit, budget, reply);
+  } else {
+    layers.push_back(&flushed_rows);
   }
-  const CachedRows::Layer flushed_rows(cached_rows_, view);
-  layers.push_back(&flushed_rows);
-  return scan_layers(layers, scan, limit, budget, reply);
+  RowSegment segment;
+  const auto resolve_delta = [&](std::string_view key) -> Result<std::string> {
+    std::string values;
+    RETURN_IF_ERROR(append_value(view, HashedKey(key), scan.version, segment, values));
+    ByteReader reader(values);
+    return std::string(read_optional_value(reader).value_or(""));
+  };
+  return scan_layers(layers, scan, limit, resolve_delta, budget, reply);
 }
 
 std::uint64_t RowDatabase::estimate_size(std::string_view begin, std::string_view end) const {

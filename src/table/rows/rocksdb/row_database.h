@@ -38,7 +38,7 @@ class RowDatabase {
   const Compactor& get_compactor() const { return *compactor_; }
 
   RowCache& get_cache() { return cached_rows_.get_cache(); }
-  // Appends the optional value of `key` at `version` in the flushed state of `view` to `values`. `segment` is null, or
+  // Appends the optional value of `key` at `version` in all layers of `view` to `values`. `segment` is null, or
   // as the previous call for `view` left it: it often holds the next key too.
   Result<void> append_value(const ReadView& view, const HashedKey& key, Version version, RowSegment& segment,
                             std::string& values);
@@ -55,6 +55,8 @@ class RowDatabase {
  private:
   class Listener;
 
+  Result<void> append_flushed_value(const ReadView& view, const HashedKey& key, Version version, RowSegment& segment,
+                                    ValueBuilder& value);
   void take_snapshot(FlushedState& state) const;
   Result<void> add_checkpoint(FlushedState& state, RowHistory::Files& new_files) const;
   // Advances `state` to that after the flush, and lists in `new_files` each file that it may have created.
