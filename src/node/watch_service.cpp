@@ -38,7 +38,7 @@ void WatchService::handle_close(ChannelId channel_id) {
 }
 
 Result<void> WatchService::add_watch(ChannelId channel_id, Client& client, const proto::WatchRequest& request) {
-  RETURN_IF_ERROR(validate_range(request.begin(), request.end()));
+  RETURN_IF_ERROR(validate_watched_range(request.begin(), request.end()));
   if (request.begin() == request.end()) return make_error(ErrorCode::invalid_argument, "the watched range is empty");
   const std::size_t bound_bytes = request.begin().size() + request.end().size();
   RETURN_IF_ERROR(client.quota.check_capacity(bound_bytes));

@@ -17,6 +17,10 @@ inline constexpr std::uint64_t kMaxSessionSequence = kSessionSequenceBase + (std
 // A session stays less than this far above the highest of its sequences that it knows the leader has recorded.
 inline constexpr std::uint64_t kSessionSequenceGap = 1'000'000;
 
+// Followed by a client ID, the key of a row that holds its newest generation as a varint. Unlike the client row, it
+// changes only when a session opens, and any client may read and watch it.
+inline constexpr std::string_view kGenerationRowPrefix = "\xff/g/";
+
 constexpr bool is_session_sequence(std::uint64_t sequence) { return sequence > kSessionSequenceBase; }
 
 // Returns the end of the sequences that belong to a session whose highest recorded one is `recorded_sequence`. The next

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "common/keys.h"
+#include "protocol/read_groups.h"
 #include "protocol/rows.h"
 #include "tillerkv/limits.h"
 
@@ -37,6 +38,10 @@ Result<void> validate_range_below(std::string_view begin, std::string_view end, 
                     quote_key(end), quote_key(limit_key));
 }
 
+bool is_generation_key(std::string_view key) {
+  return key.starts_with(kGenerationRowPrefix) && key.size() <= kGenerationRowPrefix.size() + kMaxClientIdBytes;
+}
+
 Result<void> validate_versionstamped_key(std::string_view key) {
   std::uint32_t offset = 0;
   if (key.size() < sizeof(offset)) return make_error(ErrorCode::invalid_argument, "versionstamped key has no offset");
@@ -54,6 +59,8 @@ Result<void> validate_operations(const proto::CommitRequest& request) {
   TransactionSize size;
   ReadRange previous_range;
   bool are_reads_sorted = true;
+  bool is_first_in_group = true;
+  std::size_t group_count = 0;
   const auto check_mutation = [&](const Mutation& mutation) {
     size.add_mutation(mutation);
     if (result && size.mutation_count <= kMaxMutationCount) result = validate_mutation(mutation);
@@ -62,13 +69,22 @@ Result<void> validate_operations(const proto::CommitRequest& request) {
     size.add_read_range(range);
     if (!result || size.read_range_count > kMaxReadRangeCount) return;
     result = range.end.empty() ? validate_key(range.begin) : validate_range(range.begin, range.end);
-    are_reads_sorted =
-        are_reads_sorted && (size.read_range_count == 1 ||
-                             std::tie(previous_range.begin, previous_range.end) < std::tie(range.begin, range.end));
+    are_reads_sorted &= std::exchange(is_first_in_group, false) ||
+                        std::tie(previous_range.begin, previous_range.end) < std::tie(range.begin, range.end);
     previous_range = range;
   };
-  if (!visit_mutations(request.mutations(), check_mutation) || !visit_read_ranges(request.reads(), check_read_range)) {
-    return make_error(ErrorCode::protocol_error, "mutations or read ranges are malformed");
+  const auto check_group = [&](const ReadOrigin& /*origin*/, std::string_view reads) {
+    is_first_in_group = true;
+    return ++group_count <= kMaxReadGroupCount && visit_read_ranges(reads, check_read_range);
+  };
+  const GroupedReads reads{request.reads(), request.read_groups(), request.snapshot_version(), request.sequence()};
+  if (!visit_mutations(request.mutations(), check_mutation) || !reads.visit_groups(check_group)) {
+    return make_error(ErrorCode::protocol_error, "mutations, read ranges or read groups are malformed");
+  }
+  if ((request.is_pipelined() || !request.read_groups().empty()) &&
+      (request.kind() != proto::CommitRequest::COMMIT || request.generation() == 0 ||
+       !is_session_sequence(request.sequence()))) {
+    return make_error(ErrorCode::protocol_error, "is_pipelined and read_groups require a sequence of a session");
   }
   RETURN_IF_ERROR(result);
   RETURN_IF_ERROR(validate_transaction_size(size));
@@ -131,6 +147,11 @@ Result<void> validate_range(std::string_view begin, std::string_view end) {
   return validate_range_below(begin, end, kSystemKeyBegin);
 }
 
+Result<void> validate_watched_range(std::string_view begin, std::string_view end) {
+  if (is_generation_key(begin) && end == get_successor_key(begin)) return {};
+  return validate_range(begin, end);
+}
+
 Result<void> validate_mutation(const Mutation& mutation) {
   switch (mutation.type) {
     case MutationType::clear_range:
@@ -174,7 +195,8 @@ Result<void> validate_read_request(const proto::ReadRequest& request, Role role)
     if (key_count > kMaxKeysPerRead) {
       return make_error(ErrorCode::too_large, "key count exceeds the limit of {} per request", kMaxKeysPerRead);
     }
-    RETURN_IF_ERROR(validate_key_below(keys.read_string(), limit_key));
+    const std::string_view key = keys.read_string();
+    if (!is_generation_key(key)) RETURN_IF_ERROR(validate_key_below(key, limit_key));
   }
   if (!keys.is_valid()) return make_error(ErrorCode::protocol_error, "key list is malformed");
   if (static_cast<std::size_t>(request.ranges_size()) > kMaxRangesPerRead) {

@@ -18,8 +18,8 @@ inline constexpr Duration kMaxCommitHold = 10s;
 // Leaves a restored cluster 2^62 versions that fit in a signed 64-bit integer.
 inline constexpr Version kMaxRestoredVersion = Version{1} << 62;
 
-// A request with more read ranges lists them distinct and ascending by (begin, end), so that the leader can search
-// them.
+// A request with more read ranges lists them distinct and ascending by (begin, end), within each group, so that the
+// leader can search them.
 inline constexpr std::size_t kMaxUnsortedReadRangeCount = 32;
 
 // What the limits of a transaction count.
@@ -50,6 +50,8 @@ struct TransactionSize {
 Result<void> validate_key(std::string_view key);
 // An empty range is valid. `end` may be kSystemKeyBegin, and a bound may be one byte longer than a key.
 Result<void> validate_range(std::string_view begin, std::string_view end);
+// Also accepts the key of one generation row.
+Result<void> validate_watched_range(std::string_view begin, std::string_view end);
 Result<void> validate_mutation(const Mutation& mutation);
 Result<void> validate_client_id(std::string_view client_id);
 Result<void> validate_transaction_size(const TransactionSize& size);
@@ -63,7 +65,7 @@ inline bool is_membership_request(const proto::CommitRequest& request) {
   return request.kind() == proto::CommitRequest::ADMIN && is_membership_request(request.admin());
 }
 
-// System rows are readable with Role::admin.
+// System rows other than generation rows are readable only with Role::admin.
 Result<void> validate_read_request(const proto::ReadRequest& request, Role role);
 Result<void> validate_commit_request(const proto::CommitRequest& request, Role role);
 

@@ -14,9 +14,10 @@ constexpr std::size_t kClientsPerPartition = 7167;
 
 }  // namespace
 
-ClientCache::ClientCache(std::size_t max_client_count)
+ClientCache::ClientCache(std::size_t max_client_count, Version base_version)
     : partitions_(max_client_count / kClientsPerPartition + 1),
-      max_partition_size_(std::max<std::size_t>(1, max_client_count / partitions_.size())) {}
+      max_partition_size_(std::max<std::size_t>(1, max_client_count / partitions_.size())),
+      last_forgotten_version_(base_version) {}
 
 ClientCache::HashedId::HashedId(std::string_view client_id)
     : text(client_id), hash(XXH3_64bits(client_id.data(), client_id.size())) {}
@@ -50,6 +51,8 @@ void ClientCache::put_entry(std::string_view client_id, const Entry& entry, Vers
   if (position == partition.entries.end()) {
     if (partition.entries.size() >= max_partition_size_) evict_entries(partition, committed_version);
     position = partition.entries.try_emplace(StoredId{{client_id.begin(), client_id.end()}}).first;
+  } else if (entry.write_version == 0) {
+    last_forgotten_version_ = std::max(last_forgotten_version_, committed_version);
   }
   position->second.bytes.assign(entry.row.begin(), entry.row.end());
   position->second.write_version = entry.write_version;
@@ -66,13 +69,14 @@ void ClientCache::preload_row(std::string_view client_id, std::string_view row) 
 }
 
 // Evicts the least recently written half. Erasing in place would leave tombstones, which make the table grow.
-void ClientCache::evict_entries(Partition& partition, Version committed_version) const {
+void ClientCache::evict_entries(Partition& partition, Version committed_version) {
   std::vector<Version> versions;
   versions.reserve(partition.entries.size());
   for (const auto& [id, row] : partition.entries) versions.push_back(row.write_version);
   const auto median = versions.begin() + (std::ssize(versions) - 1) / 2;
   std::ranges::nth_element(versions, median);
   const Version last_evicted_version = std::min(*median, committed_version);
+  last_forgotten_version_ = std::max(last_forgotten_version_, last_evicted_version);
   Entries retained(max_partition_size_);
   for (auto& [id, row] : partition.entries) {
     if (row.write_version > last_evicted_version) retained.try_emplace(id, std::move(row));

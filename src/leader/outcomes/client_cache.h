@@ -23,13 +23,19 @@ class ClientCache {
     Version write_version = 0;  // The store holds `row` once this version is committed.
   };
 
-  explicit ClientCache(std::size_t max_client_count);
+  // Every row written after `base_version` will be put into the cache.
+  explicit ClientCache(std::size_t max_client_count, Version base_version = 0);
 
   // Two steps that start to load an entry. The second reads what the first loads.
   void prefetch_index(std::string_view client_id) const;
   void prefetch_entry(std::string_view client_id) const;
   // The row is valid until the cache changes. An unused client ID has an empty row.
   std::optional<Entry> find_entry(std::string_view client_id) const;
+  // Returns a version after which the row of `entry` has not changed, or for a row of the open batch, one in that
+  // batch.
+  Version get_write_version_bound(const Entry& entry) const {
+    return entry.write_version != 0 ? entry.write_version : last_forgotten_version_;
+  }
   // Never evicts an entry whose write_version is above `committed_version`.
   void put_entry(std::string_view client_id, const Entry& entry, Version committed_version);
   // Adds a row that the store held at some version since the cache's creation, unless it could be outdated.
@@ -77,12 +83,13 @@ class ClientCache {
     bool has_dropped_row = false;
   };
 
-  void evict_entries(Partition& partition, Version committed_version) const;
+  void evict_entries(Partition& partition, Version committed_version);
   // The table uses the low bits of the hash.
   std::size_t find_partition_index(const HashedId& id) const { return ((id.hash >> 32) * partitions_.size()) >> 32; }
 
   std::vector<Partition> partitions_;
   std::size_t max_partition_size_;
+  Version last_forgotten_version_;  // Every row written after it has an entry with its write_version.
   bool is_preloaded_ = false;
 };
 

@@ -67,10 +67,11 @@ std::uint64_t ClientRecord::get_session_end() const {
   return std::min(compute_session_end(recorded_sequence_), kMaxSessionSequence - 1);
 }
 
-void ClientRecord::add_outcome(std::string_view client_id, const StoredOutcome& outcome, std::string& mutations) {
+void ClientRecord::add_outcome(std::string_view client_id, const StoredOutcome& outcome, std::string& mutations,
+                               bool is_pipelined) {
   record_sequence(outcome.sequence);
   (is_session_sequence(outcome.sequence) ? session_outcomes_ : caller_outcomes_)
-      .add_outcome(client_id, outcome, mutations);
+      .add_outcome(client_id, outcome, mutations, is_pipelined);
 }
 
 void ClientRecord::discard_outcomes(std::string_view client_id, std::uint64_t first, std::uint64_t last,

@@ -25,7 +25,8 @@ class ClientRecord {
     return is_session_sequence(sequence) ? session_outcomes_ : caller_outcomes_;
   }
   // Requires: the sequence is undecided, and is_assignable.
-  void add_outcome(std::string_view client_id, const StoredOutcome& outcome, std::string& mutations);
+  void add_outcome(std::string_view client_id, const StoredOutcome& outcome, std::string& mutations,
+                   bool is_pipelined = false);
   // Discards the outcomes from `first` through `last`, within the range that contains `last`. Those sequences are never
   // executed. The sequences of future sessions are left out.
   void discard_outcomes(std::string_view client_id, std::uint64_t first, std::uint64_t last, std::string& mutations);

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "common/test_hooks.h"
+#include "tillerkv/limits.h"
 
 namespace tillerkv {
 namespace {
@@ -217,10 +218,12 @@ void OutcomeSet::write_overflow_row(std::string_view client_id, const StoredOutc
   last_overflow_sequence_ = std::max(last_overflow_sequence_, last_sequence);
 }
 
-void OutcomeSet::add_outcome(std::string_view client_id, const StoredOutcome& outcome, std::string& mutations) {
+void OutcomeSet::add_outcome(std::string_view client_id, const StoredOutcome& outcome, std::string& mutations,
+                             bool is_pipelined) {
   if (!outcome.error_code) last_committed_sequence_ = std::max(last_committed_sequence_, outcome.sequence);
   outcomes_.insert(std::ranges::upper_bound(outcomes_, outcome.sequence, {}, &StoredOutcome::sequence), outcome);
   if (outcomes_.size() <= (base_ == 0 ? kMaxInlineCallerOutcomes : kMaxInlineOutcomes)) return;
+  if (is_pipelined && outcomes_.back().sequence - outcomes_.front().sequence < kMaxPipelineDepth) return;
   write_overflow_row(client_id, outcomes_.front(), outcomes_.front().sequence, mutations);
   outcomes_.erase(outcomes_.begin());
 }

@@ -15,7 +15,7 @@ namespace tillerkv {
 
 // The version of the client rows and overflow rows that are written. Version 1 is still read. See docs/row-format.md.
 inline constexpr std::uint64_t kClientRowFormatVersion = 2;
-// Of a session's automatic sequences. It is at least the depth of a session's pipeline.
+// Of a session's automatic sequences. A pipelined commit also keeps those of the last kMaxPipelineDepth sequences.
 inline constexpr std::size_t kMaxInlineOutcomes = 16;
 
 struct StoredOutcome {
@@ -62,13 +62,14 @@ class OutcomeSet {
   // Returns nothing if `sequence` is undecided. A discarded outcome has the code outcome_discarded.
   // `overflow_row` is the value of that first row, or empty; it is used only if needs_overflow_row(sequence).
   Result<std::optional<StoredOutcome>> find_outcome(std::uint64_t sequence, std::string_view overflow_row) const;
+  const StoredOutcome* find_inline_outcome(std::uint64_t sequence) const;
   // 0 if none has committed.
   std::uint64_t get_last_committed_sequence() const {
     return last_committed_sequence_ == base_ ? 0 : last_committed_sequence_;
   }
 
   // Requires: the sequence is undecided.
-  void add_outcome(std::string_view client_id, const StoredOutcome& outcome, std::string& mutations);
+  void add_outcome(std::string_view client_id, const StoredOutcome& outcome, std::string& mutations, bool is_pipelined);
   // Discards the outcomes from `first` through `last`; those sequences are never executed. Unless the range extends the
   // watermark, a part of it that lies below an overflowed run is kept.
   void discard_outcomes(std::string_view client_id, std::uint64_t first, std::uint64_t last, std::string& mutations);
@@ -86,7 +87,6 @@ class OutcomeSet {
 
   void validate_fields(ByteReader& reader) const;
   bool is_discarded(std::uint64_t sequence) const;
-  const StoredOutcome* find_inline_outcome(std::uint64_t sequence) const;
   void write_overflow_row(std::string_view client_id, const StoredOutcome& outcome, std::uint64_t last_sequence,
                           std::string& mutations);
   void clear_overflow_rows(std::string_view client_id, Run range, std::string& mutations) const;

@@ -11,9 +11,9 @@ namespace {
 constexpr std::size_t kBlockBytes = (std::size_t{14} << 10) - 64;
 constexpr std::size_t kMaxPackedBytes = kBlockBytes / 4;
 
-// Copies the three byte strings of `request` to `target`, and points `request` to them.
+// Copies the byte strings of `request` to `target`, and points `request` to them.
 void relocate_fields(RequestView& request, char* target) {
-  for (std::string_view* field : {&request.client_id, &request.reads, &request.mutations}) {
+  for (std::string_view* field : {&request.client_id, &request.reads, &request.mutations, &request.read_groups}) {
     *field = {target, field->copy(target, field->size())};
     target += field->size();
   }
@@ -35,17 +35,21 @@ RequestView view_request(const proto::CommitRequest& request) {
                    .client_id = request.client_id(),
                    .reads = request.reads(),
                    .mutations = request.mutations(),
+                   .read_groups = request.read_groups(),
                    .admin = request.kind() == proto::CommitRequest::ADMIN ? &request.admin() : nullptr,
                    .mutation_hash = XXH3_64bits(request.mutations().data(), request.mutations().size())};
   view.needs_conflict_version = request.needs_conflict_version();
+  view.is_pipelined = request.is_pipelined();
   visit_mutations(view.mutations, [&](const Mutation& mutation) {
     view.has_versionstamp |= mutation.type == MutationType::set_versionstamped_key;
   });
-  std::string_view previous_begin;
   bool is_sorted = true;
-  visit_read_ranges(view.reads, [&](const ReadRange& range) {
-    is_sorted = is_sorted && std::exchange(previous_begin, range.begin) <= range.begin;
-    view.sorted_read_count = is_sorted ? view.sorted_read_count + 1 : 0;
+  view.get_grouped_reads().visit_groups([&](const ReadOrigin& /*origin*/, std::string_view reads) {
+    std::string_view previous_begin;
+    return visit_read_ranges(reads, [&](const ReadRange& range) {
+      is_sorted = is_sorted && std::exchange(previous_begin, range.begin) <= range.begin;
+      view.sorted_read_count = is_sorted ? view.sorted_read_count + 1 : 0;
+    });
   });
   return view;
 }
@@ -63,7 +67,8 @@ PendingRequest make_pending_request(proto::CommitRequest request) {
 }
 
 PendingRequest RequestPacker::pack_request(proto::CommitRequest& request) {
-  const std::size_t size = request.client_id().size() + request.reads().size() + request.mutations().size();
+  const std::size_t size =
+      request.client_id().size() + request.reads().size() + request.mutations().size() + request.read_groups().size();
   if (request.kind() != proto::CommitRequest::COMMIT || size > kMaxPackedBytes) {
     return make_pending_request(std::move(request));
   }

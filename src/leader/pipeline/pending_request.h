@@ -5,10 +5,12 @@
 #include <cstdint>
 #include <memory>
 #include <string_view>
+#include <vector>
 
 #include "client.pb.h"
 #include "common/time.h"
 #include "protocol/conversions.h"
+#include "protocol/read_groups.h"
 
 namespace tillerkv {
 
@@ -34,30 +36,38 @@ struct RequestView {
   std::string_view client_id;
   std::string_view reads;
   std::string_view mutations;
+  std::string_view read_groups;
   const proto::AdminRequest* admin = nullptr;  // Set for the kind ADMIN.
 
   // Derived from `mutations`.
   std::uint64_t mutation_hash = 0;
   bool has_versionstamp = false;
-  // The number of `reads` if they are ascending, as many of them must be; otherwise 0.
+  // The number of `reads` if each group is ascending, as many of them must be; otherwise 0.
   std::uint32_t sorted_read_count = 0;
 
   bool needs_conflict_version = false;
+  bool is_pipelined = false;
+
+  GroupedReads get_grouped_reads() const { return {reads, read_groups, snapshot_version, sequence}; }
 };
 
 RequestView view_request(const proto::CommitRequest& request);
 
 struct PendingRequest {
+  using ReadChecks = std::vector<std::shared_ptr<conflict::ReadCheck>>;
+
   OriginId origin = 0;
   RequestView request;
-  std::shared_ptr<const void> storage;              // Owns what `request` points to.
-  std::shared_ptr<conflict::ReadCheck> read_check;  // Set by ReadCheckQueue.
-  Instant arrival_time{};                           // Set only on the requests that are timed.
-  Instant hold_deadline{};                          // Set when a reservation first holds the request.
+  std::shared_ptr<const void> storage;      // Owns what `request` points to.
+  std::shared_ptr<ReadChecks> read_checks;  // One for each group. Set by ReadCheckQueue.
+  Instant arrival_time{};                   // Set only on the requests that are timed.
+  Instant hold_deadline{};                  // Set when a reservation first holds the request.
   bool has_bypassed_reservation = false;
   bool is_storage_shared = false;
 
-  std::size_t count_bytes() const { return request.reads.size() + request.mutations.size(); }
+  std::size_t count_bytes() const {
+    return request.reads.size() + request.mutations.size() + request.read_groups.size();
+  }
   // Call before holding a request out of arrival order, so that it does not retain the bytes of other requests.
   void unshare_storage();
 };

@@ -24,7 +24,7 @@ ReadCheckQueue::ReadCheckQueue(EventLoop& loop, ConflictIndex& index, std::size_
 
 bool ReadCheckQueue::needs_check(const PendingRequest& pending) const {
   const RequestView& request = pending.request;
-  return !pending.read_check && request.snapshot_version >= index_.get_floor() &&
+  return !pending.read_checks && request.read_groups.empty() && request.snapshot_version >= index_.get_floor() &&
          (index_.has_backlog() || !index_.can_check_in_one_step(request.reads, request.snapshot_version));
 }
 
@@ -34,10 +34,11 @@ void ReadCheckQueue::hold_request(PendingRequest&& pending) {
   if (const auto entry = groups_by_client_.find(request.client_id); entry != groups_by_client_.end()) {
     return entry->second->push_back(std::move(pending));
   }
-  const bool is_checked = has_many_reads(request) && !pending.read_check;
+  const bool is_checked = has_many_reads(request) && !pending.read_checks && request.read_groups.empty();
   if (is_checked) {
     count_probe("reads_checked_in_steps");
-    pending.read_check = ConflictIndex::create_check(request.reads, request.snapshot_version);
+    pending.read_checks = std::make_shared<PendingRequest::ReadChecks>(
+        1, ConflictIndex::create_check(request.reads, request.snapshot_version));
   }
   Group& group = (is_checked ? checking_groups_ : blocked_groups_).emplace_back();
   group.push_back(std::move(pending));
@@ -50,7 +51,7 @@ void ReadCheckQueue::run_step() {
   if (!checking_groups_.empty()) {
     const std::size_t active_count = std::min(kMaxActiveCheckCount, checking_groups_.size());
     const auto group = std::next(checking_groups_.begin(), static_cast<std::ptrdiff_t>(++step_count_ % active_count));
-    if (index_.advance_check(group->front().read_check))
+    if (index_.advance_check(group->front().read_checks->front()))
       blocked_groups_.splice(blocked_groups_.end(), checking_groups_, group);
   }
   while (!index_.has_backlog() && !blocked_groups_.empty()) {

@@ -53,7 +53,22 @@ std::string_view find_abort_reason(const RequestView& request, const ClientRecor
     count_probe("overtaken_commit_aborted");
     return "a later commit of the session has taken effect";
   }
+  if (request.is_pipelined && request.sequence != record.get_last_committed_sequence() + 1 &&
+      is_safeguard_enabled("pipelined_predecessor")) {
+    count_probe("pipelined_commit_aborted");
+    return "the preceding commit of its pipeline has not taken effect";
+  }
   return {};
+}
+
+// Returns the version that `origin` stands for, which may be in flight, or nothing if its commit is unknown or
+// rejected.
+std::optional<Version> resolve_origin(const ReadOrigin& origin, const ClientRecord* record) {
+  if (!origin.is_sequence) return origin.number;
+  const StoredOutcome* outcome =
+      record != nullptr ? record->get_outcomes(origin.number).find_inline_outcome(origin.number) : nullptr;
+  if (outcome == nullptr || outcome->error_code) return std::nullopt;
+  return outcome->version;
 }
 
 }  // namespace
@@ -61,7 +76,7 @@ std::string_view find_abort_reason(const RequestView& request, const ClientRecor
 Resolver::Resolver(const LeaderOptions& options, const RecordHeader& base, Executor executor)
     : conflict_index_(base.last_version, options.conflict_memory_bytes, std::move(executor),
                       options.conflict_step_duration / 1ns),
-      client_cache_(options.max_cached_clients),
+      client_cache_(options.max_cached_clients, base.last_version),
       timeline_(options.conflict_retention),
       last_replayed_(base),
       committed_version_(base.last_version),
@@ -139,7 +154,7 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
       is_changed = true;
       break;
     case Request::OPEN_SESSION:
-      is_changed = open_session(request, *record, reply);
+      is_changed = open_session(request, client_cache_.get_write_version_bound(*entry), *record, reply);
       break;
     default:
       check_generation(request, *record, reply);
@@ -148,10 +163,18 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
   // Rewriting the row makes the reply depend on a new batch, which a deposed leader cannot commit.
   if (is_changed || is_ahead) {
     const std::string_view row = record->encode_row(row_buffer_);
-    append_mutation(system_mutations_, {MutationType::set, key_buffer_.assign(kClientRecordPrefix) += client_id, row});
+    if (!request.is_pipelined) {
+      write_client_row(client_id, row);
+    } else if (!deferred_client_ids_.contains(client_id)) {
+      deferred_client_ids_.emplace(client_id);
+    }
     add_client_row(client_id, {row, sealed_version_ + 1});
   }
   return std::nullopt;
+}
+
+void Resolver::write_client_row(std::string_view client_id, std::string_view row) {
+  append_mutation(system_mutations_, {MutationType::set, key_buffer_.assign(kClientRecordPrefix) += client_id, row});
 }
 
 bool Resolver::decide_sequence(const RequestView& request, std::string_view overflow_row, ClientRecord& record,
@@ -188,14 +211,14 @@ bool Resolver::decide_sequence(const RequestView& request, std::string_view over
   } else if (const std::string_view reason = find_abort_reason(request, record); !reason.empty()) {
     set_error(reply, ErrorCode::aborted, "sequence {} of client {} is aborted: {}", request.sequence,
               quote_key(request.client_id), reason);
-  } else if (check_reads(request, reply)) {
+  } else if (check_reads(request, reply, &record)) {
     reply.set_version(commit_mutations(request.mutations, request.has_versionstamp));
   }
   outcome.version = reply.version();
   if (reply.has_error()) outcome.error_code = static_cast<ErrorCode>(reply.error().code());
   if (reply.has_conflict_range()) outcome.conflict_range_hash = hash_conflict_range(reply.conflict_range());
   record.discard_outcomes(request.client_id, request.delivered_first, request.delivered_last, system_mutations_);
-  record.add_outcome(request.client_id, outcome, system_mutations_);
+  record.add_outcome(request.client_id, outcome, system_mutations_, request.is_pipelined);
   return true;
 }
 
@@ -212,12 +235,20 @@ void Resolver::acknowledge_outcomes(const RequestView& request, ClientRecord& re
   }
 }
 
-bool Resolver::open_session(const RequestView& request, ClientRecord& record, proto::CommitReply& reply) {
+bool Resolver::open_session(const RequestView& request, Version write_version, ClientRecord& record,
+                            proto::CommitReply& reply) {
   const bool is_repeated =
-      record.get_generation() == request.generation + 1 && record.get_session_token() == request.session_token;
+      record.get_generation() > request.generation && record.get_session_token() == request.session_token;
   // Opening is conditional, so that a delayed copy cannot fence a session that was opened after it.
-  const bool is_opened = !is_repeated && request.generation == record.get_generation();
-  if (is_opened) record.open_session(request.client_id, request.session_token, system_mutations_);
+  const bool is_opened = !is_repeated && (request.generation == record.get_generation() ||
+                                          (request.snapshot_version != 0 && write_version <= request.snapshot_version));
+  if (is_opened) {
+    record.open_session(request.client_id, request.session_token, system_mutations_);
+    std::string generation;
+    append_varint(generation, record.get_generation());
+    append_mutation(system_mutations_,
+                    {MutationType::set, key_buffer_.assign(kGenerationRowPrefix) += request.client_id, generation});
+  }
   if (!is_opened && !is_repeated) {
     set_error(reply, ErrorCode::conflict, "the session generation is {}", record.get_generation());
   }
@@ -227,21 +258,50 @@ bool Resolver::open_session(const RequestView& request, ClientRecord& record, pr
   return is_opened;
 }
 
-bool Resolver::check_reads(const RequestView& request, proto::CommitReply& reply) const {
-  if (request.reads.empty()) return true;
-  const Version snapshot_version = request.snapshot_version;
-  if (snapshot_version > committed_version_) {
-    set_error(reply, ErrorCode::future_version, "snapshot version {} is above the committed version {}",
-              snapshot_version, committed_version_);
-    return false;
+Resolver::ReadGroups Resolver::resolve_read_groups(const RequestView& request) const {
+  std::optional<ClientRecord> record;
+  if (const auto entry = request.read_groups.empty() ? std::nullopt : client_cache_.find_entry(request.client_id)) {
+    if (Result<ClientRecord> decoded = ClientRecord::decode_row(entry->row)) record = std::move(*decoded);
   }
+  ReadGroups groups;
+  const bool is_resolved =
+      request.get_grouped_reads().visit_groups([&](const ReadOrigin& origin, std::string_view reads) {
+        const std::optional<Version> version = resolve_origin(origin, record ? &*record : nullptr);
+        groups.push_back({reads, version.value_or(0)});
+        return version && *version >= conflict_index_.get_floor();
+      });
+  if (!is_resolved) groups.clear();
+  return groups;
+}
+
+bool Resolver::check_reads(const RequestView& request, proto::CommitReply& reply, const ClientRecord* record) const {
+  return request.get_grouped_reads().visit_groups([&](const ReadOrigin& origin, std::string_view reads) {
+    if (origin.is_sequence && !is_safeguard_enabled("sequence_read_check")) return true;
+    const std::optional<Version> version = resolve_origin(origin, record);
+    if (!version) {
+      count_probe("read_names_missing_outcome");
+      set_error(reply, ErrorCode::aborted, "a read names sequence {}, which is not known to have committed",
+                origin.number);
+      return false;
+    }
+    if (!origin.is_sequence && *version > committed_version_) {
+      set_error(reply, ErrorCode::future_version, "snapshot version {} is above the committed version {}", *version,
+                committed_version_);
+      return false;
+    }
+    return check_read_group(request, {reads, *version}, reply);
+  });
+}
+
+bool Resolver::check_read_group(const RequestView& request, const ReadGroup& group, proto::CommitReply& reply) const {
+  const Version snapshot_version = group.version;
   if (snapshot_version < conflict_index_.get_floor() && is_safeguard_enabled("conflict_floor")) {
     count_probe("snapshot_below_conflict_floor");
     set_error(reply, ErrorCode::transaction_too_old, "snapshot version {} is below the conflict history's floor {}",
               snapshot_version, conflict_index_.get_floor());
     return false;
   }
-  const auto conflict = conflict_index_.find_conflict(request.reads, snapshot_version);
+  const auto conflict = conflict_index_.find_conflict(group.reads, snapshot_version);
   if (!conflict) return true;
   const ReadRange& range = conflict->range;
   encode_conflict_range(range, *reply.mutable_conflict_range());
@@ -270,6 +330,10 @@ Version Resolver::commit_mutations(std::string_view mutations, bool has_versions
 }
 
 Resolver::Batch Resolver::seal_batch(std::uint64_t history_time_ms) {
+  // The cache evicts no row of the open batch.
+  for (const std::string& client_id : std::exchange(deferred_client_ids_, {})) {
+    write_client_row(client_id, client_cache_.find_entry(client_id)->row);
+  }
   // The system rows share the version of the batch's last commit.
   sealed_version_ = assigned_version_ = std::max(assigned_version_, sealed_version_ + 1);
   if (!system_mutations_.empty()) append_entry(entries_, sealed_version_, system_mutations_);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "client.pb.h"
@@ -26,6 +27,12 @@ class Resolver {
     std::optional<ClientCache::Entry> entry;
   };
 
+  struct ReadGroup {
+    std::string_view reads;
+    Version version;
+  };
+  using ReadGroups = absl::InlinedVector<ReadGroup, 4>;
+
   struct Batch {
     std::string_view entries;  // Valid until the next batch is sealed.
     Version last_version = 0;
@@ -43,7 +50,11 @@ class Resolver {
   std::optional<MissingRows> decide_request(const RequestView& request, const std::string* overflow_row,
                                             proto::CommitReply& reply);
   // Sets the error of `reply` and returns false if the reads of `request` are not current.
-  bool check_reads(const RequestView& request, proto::CommitReply& reply) const;
+  // `record` is needed if they name sequences.
+  bool check_reads(const RequestView& request, proto::CommitReply& reply, const ClientRecord* record = nullptr) const;
+  // Returns what check_reads would now search for. That is nothing if the client's row is missing, or if a group is
+  // rejected without a search.
+  ReadGroups resolve_read_groups(const RequestView& request) const;
   void add_client_row(std::string_view client_id, const ClientCache::Entry& entry);
 
   // True unless it is certain that no row is written after `version`, by the open batch included.
@@ -53,7 +64,9 @@ class Resolver {
   // Adds `mutations`, which set either user rows or system rows, to the open batch.
   void restore_rows(std::string_view mutations);
 
-  std::size_t get_batch_bytes() const { return entries_.size() + system_mutations_.size(); }
+  std::size_t get_batch_bytes() const {
+    return entries_.size() + system_mutations_.size() + deferred_client_ids_.size();
+  }
   // Returns the open batch, which always has a new version, and opens the next.
   Batch seal_batch(std::uint64_t history_time_ms);
   void set_committed_version(Version version) { committed_version_ = version; }
@@ -68,8 +81,11 @@ class Resolver {
   // Each returns true if it changed `record`.
   bool decide_sequence(const RequestView& request, std::string_view overflow_row, ClientRecord& record,
                        proto::CommitReply& reply);
-  bool open_session(const RequestView& request, ClientRecord& record, proto::CommitReply& reply);
+  // The record has not changed after `write_version`.
+  bool open_session(const RequestView& request, Version write_version, ClientRecord& record, proto::CommitReply& reply);
 
+  bool check_read_group(const RequestView& request, const ReadGroup& group, proto::CommitReply& reply) const;
+  void write_client_row(std::string_view client_id, std::string_view row);
   void acknowledge_outcomes(const RequestView& request, ClientRecord& record, proto::CommitReply& reply);
   Version commit_mutations(std::string_view mutations, bool has_versionstamp);
   void cache_client_rows(std::string_view mutations, Version write_version);
@@ -86,6 +102,8 @@ class Resolver {
   std::string entries_;
   std::string sealed_entries_;
   std::string system_mutations_;
+  // The open batch writes the rows of these clients when it is sealed: once, however many commits of a pipeline it has.
+  std::set<std::string, std::less<>> deferred_client_ids_;
   std::string key_buffer_;
   std::string row_buffer_;
 };

@@ -56,7 +56,7 @@ Result<void> WatchNotifier::handle_message(ChannelId channel_id, Channel& /*chan
   if (request.id() == 0) {
     send_reply(id, state_.applied_point.load_point(), /*is_registered=*/false);
   } else if (!request.is_cancellation()) {
-    RETURN_IF_ERROR(validate_range(request.begin(), request.end()));
+    RETURN_IF_ERROR(validate_watched_range(request.begin(), request.end()));
     const Result<CommitPoint> point = register_watch(id, {request.begin(), request.end()});
     send_reply(id, point, point.has_value());
   }
