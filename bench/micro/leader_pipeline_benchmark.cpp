@@ -130,13 +130,13 @@ class EncodingStore final : public Store {
   const LeaseView& get_lease_view() const override { std::abort(); }
   std::vector<std::string> get_node_addresses() const override { std::abort(); }
   CommitPoint get_commit_point() const override { std::abort(); }
-  void acquire_lease() override { std::abort(); }
+  std::uint64_t acquire_lease(bool /*is_successor*/) override { std::abort(); }
   void release_lease(const std::string& /*successor*/) override { std::abort(); }
   std::uint64_t confirm_lease() override { std::abort(); }
   void set_standbys(std::vector<std::string> /*addresses*/) override { std::abort(); }
   std::optional<Error> find_write_error() const override { std::abort(); }
   Result<void> execute_admin(const proto::AdminRequest& /*request*/) override { std::abort(); }
-  void follow_log(std::size_t /*tail_bytes*/) override { std::abort(); }
+  void follow_log(std::uint64_t /*next_index*/, std::size_t /*tail_bytes*/) override { std::abort(); }
   void stop_following() override { std::abort(); }
   Duration get_latency() const override { std::abort(); }
   void read_rows(proto::ReadRequest /*request*/, ReadCallback /*callback*/) override { std::abort(); }
@@ -167,7 +167,7 @@ class Leader {
       : loop_(host.create_loop("lease")),
         resolver_(options_, kBase, make_executor(host.create_loop("index"))),
         store_(loop_, [this](const CommitPoint& point) { pipeline_.handle_commit(point); }),
-        pipeline_(loop_, store_, options_, resolver_,
+        pipeline_(loop_, store_, options_, resolver_, kBase.get_point(),
                   [this](OriginId origin, PendingReply& reply) { channels_.send_output(origin, std::move(reply)); }),
         channels_(host, loop_, options_.io_thread_count, Service::peer, {}, kIdleTimeout, Role::server,
                   {.handle_open = [](ChannelId, const proto::Hello&) {},

@@ -28,7 +28,9 @@ class LeaseHost : private Store::Listener {
   void handle_commit(const CommitPoint& point) override { candidacy_.handle_commit(point); }
   void handle_confirmation(std::uint64_t round) override;
   void handle_log_gap(const RecordHeader& base) override { candidacy_.handle_log_gap(base); }
-  void handle_log_records(std::span<const LogRecordPtr> records) override { candidacy_.handle_log_records(records); }
+  void handle_log_records(std::span<const LogRecordPtr> records, bool is_committed) override {
+    candidacy_.handle_log_records(records, is_committed);
+  }
 
   void finish_shutdown();
 

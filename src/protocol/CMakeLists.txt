@@ -1,1 +1,1 @@
-tillerkv_add_library(protocol tillerkv_common tillerkv_proto)
+tillerkv_add_library(protocol tillerkv_runtime tillerkv_proto)

@@ -106,6 +106,10 @@ void Channel::handle_frame(std::string_view payload) {
     return close_with_error(result.error());
   }
   if (is_repeated_hello || (peer_ && payload.empty())) return;
+  if (peer_ && message.has_ping() && !message.ping().is_reply()) {
+    message.mutable_ping()->set_is_reply(true);
+    return send_message(message);
+  }
   const std::shared_ptr<Callbacks> callbacks = callbacks_;
   const Result<void> result = peer_ ? callbacks->handlers.handle_message(message) : handle_hello(message);
   if (!result && !callbacks->is_channel_destroyed) close_with_error(result.error());

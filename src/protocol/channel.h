@@ -29,6 +29,7 @@ std::unexpected<Error> reject_message(const proto::Message& message);
 
 // Messages over a connection, with a handshake that checks the cluster ID, and keepalives that detect a silent peer.
 // No message passes between processes of two cluster instances, whenever each of them joined its own.
+// It answers the peer's pings itself.
 // Handlers are never called from inside a method of the channel. Destruction is allowed inside a handler.
 class Channel : private ConnectionHandler {
  public:

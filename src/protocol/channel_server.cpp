@@ -31,6 +31,12 @@ void ChannelServer::broadcast_message(const proto::Message& message) const {
   }
 }
 
+void ChannelServer::send_to_process(std::uint64_t incarnation, const proto::Message& message) const {
+  for (const auto& [id, channel] : channels_) {
+    if (channel->is_open() && channel->get_peer().incarnation() == incarnation) channel->send_message(message);
+  }
+}
+
 Result<void> ChannelServer::check_cluster(const Channel& channel, const proto::Message& message) const {
   if (service_ == Service::log || message.has_node_status_request() || message.has_shard_status_request()) return {};
   const ClusterContext& context = *identity_.context;

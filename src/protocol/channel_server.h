@@ -31,6 +31,8 @@ class ChannelServer {
   void send_message(ChannelId id, const proto::Message& message) const;
   // Sends `message` on every open channel.
   void broadcast_message(const proto::Message& message) const;
+  // Sends `message` on every open channel from the process with `incarnation`.
+  void send_to_process(std::uint64_t incarnation, const proto::Message& message) const;
 
  private:
   void accept_connection(std::unique_ptr<Connection> connection);

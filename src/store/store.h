@@ -39,7 +39,8 @@ class Store {
 
     // The remaining events follow only from acquire_lease and follow_log.
 
-    // The lease exists: `epoch_start` is committed, and fixes the end of all earlier epochs.
+    // The epoch is won, and batches may be appended after `epoch_start`. The lease exists, and the earlier records
+    // are committed, only from the first handle_commit on.
     virtual void handle_lease_acquired(const RecordHeader& /*epoch_start*/) {}
     // The attempt failed, or the lease was lost. Batches that were not reported as committed may still commit.
     virtual void handle_lease_end() {}
@@ -49,7 +50,8 @@ class Store {
     virtual void handle_confirmation(std::uint64_t /*round*/) {}
     // The followed log continues after `base`, and not after the previous record.
     virtual void handle_log_gap(const RecordHeader& /*base*/) {}
-    virtual void handle_log_records(std::span<const LogRecordPtr> /*records*/) {}
+    // Uncommitted records follow handle_lease_acquired, end with `epoch_start`, and end the following.
+    virtual void handle_log_records(std::span<const LogRecordPtr> /*records*/, bool /*is_committed*/) {}
   };
   using WatchCallback = std::move_only_function<void(proto::WatchReply&)>;
   using ReadCallback = std::move_only_function<void(proto::ReadReply&)>;
@@ -62,11 +64,12 @@ class Store {
   // Reports a committed point that a client has received, as evidence against an older or a forked history.
   virtual void add_known_point(const CommitPoint& /*point*/) {}
   // Starts one attempt, unless one is running or the lease is held. The store renews an acquired lease.
-  virtual void acquire_lease() = 0;
+  // A successor's attempt may rely on the lease view. Returns the requested epoch if that is known already, or 0.
+  virtual std::uint64_t acquire_lease(bool is_successor) = 0;
   // Ends the attempt or the lease without handle_lease_end. `successor` may be empty.
   virtual void release_lease(const std::string& successor) = 0;
 
-  // These require the lease.
+  // These require handle_lease_acquired.
   virtual void append_batch(std::string_view entries, Version last_version, std::uint64_t history_time_ms) = 0;
   // Returns the number of a round that starts after this call.
   virtual std::uint64_t confirm_lease() = 0;
@@ -85,8 +88,9 @@ class Store {
   // With the lease, the newest state in the log. Otherwise a committed one, which may be stale.
   virtual const proto::RestoreState& get_restore_state() const = 0;
 
-  // Delivers committed records, starting about `tail_bytes` before the end, until stop_following.
-  virtual void follow_log(std::size_t tail_bytes) = 0;
+  // Delivers the records from `next_index` on, until stop_following. If that is 0 or trimmed, they start about
+  // `tail_bytes` before the end.
+  virtual void follow_log(std::uint64_t next_index, std::size_t tail_bytes) = 0;
   virtual void stop_following() = 0;
   // The recent round trip to the store, including this process's own delays. It is measured while the node follows
   // the log or holds the lease, and is zero until then.

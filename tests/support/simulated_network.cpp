@@ -29,14 +29,19 @@ struct SimulatedNetwork::Machine {
   };
   std::map<std::string, LimitedLink> limited_links;  // By target address.
 
-  // Returns the time until the frame has left the link.
-  Duration enqueue_frame(const Machine& target, std::size_t frame_bytes, Duration now) {
+  struct Transfer {
+    Duration delay{};     // Until the frame has left the link.
+    Duration duration{};  // From its first byte to its last.
+  };
+
+  Transfer enqueue_frame(const Machine& target, std::size_t frame_bytes, Duration now) {
     const auto entry = limited_links.find(target.address);
-    if (entry == limited_links.end() || entry->second.bytes_per_second == 0) return Duration::zero();
+    if (entry == limited_links.end() || entry->second.bytes_per_second == 0) return {};
     LimitedLink& link = entry->second;
     const std::chrono::duration<double> transfer(static_cast<double>(frame_bytes) / link.bytes_per_second);
-    link.idle_time = std::max(link.idle_time, now) + std::chrono::duration_cast<Duration>(transfer);
-    return link.idle_time - now;
+    const auto duration = std::chrono::duration_cast<Duration>(transfer);
+    link.idle_time = std::max(link.idle_time, now) + duration;
+    return {link.idle_time - now, duration};
   }
 
   bool can_reach(const Machine& target) const {
@@ -51,6 +56,7 @@ struct SimulatedNetwork::Segment {
 
   Kind kind;
   std::string payload;  // With `close`: the reason.
+  Duration transfer_duration{};
   Duration arrival_time{};
 };
 
@@ -101,7 +107,16 @@ class SimulatedNetwork::SimulatedConnection : public Connection {
   std::size_t get_queued_bytes() const override {
     return socket_->output_bytes + (peer_ ? std::max(peer_->unread_bytes, kSocketBufferBytes) - kSocketBufferBytes : 0);
   }
-  std::uint64_t get_received_bytes() const override { return socket_->received_bytes; }
+  std::uint64_t get_received_bytes() const override {
+    const Socket& socket = *socket_;
+    if (socket.in_flight.empty() || !socket.input.empty() || !socket.peer_machine.can_reach(socket.machine)) {
+      return socket.received_bytes;
+    }
+    const Segment& next = socket.in_flight.front();
+    const Duration remaining = next.arrival_time - network_.scheduler_.get_time();
+    if (remaining <= Duration::zero() || remaining >= next.transfer_duration) return socket.received_bytes;
+    return socket.received_bytes + next.payload.size() * (next.transfer_duration - remaining) / next.transfer_duration;
+  }
   Role get_peer_role() const override { return Role::server; }
 
  private:
@@ -225,8 +240,8 @@ void SimulatedNetwork::write_output(const SocketPtr& socket) {
       scheduler_.extend_trace(XXH3_64bits(payload.data(), payload.size()));
       peer->unread_bytes += payload.size();
       if (payload.size() > kMaxFrameBytes) abort_socket(socket, /*should_notify_peer=*/true);
-      const Duration queue_delay = socket->machine.enqueue_frame(peer->machine, payload.size(), scheduler_.get_time());
-      send_segment(peer, {Segment::Kind::frame, std::move(payload)}, latency + queue_delay);
+      const auto transfer = socket->machine.enqueue_frame(peer->machine, payload.size(), scheduler_.get_time());
+      send_segment(peer, {Segment::Kind::frame, std::move(payload), transfer.duration}, latency + transfer.delay);
     }
     if (scheduler_.get_random().draw_bool(options_.reset_probability))
       abort_socket(socket, /*should_notify_peer=*/true);

@@ -46,7 +46,7 @@ void add_server_options(CLI::App& command, ServerArguments& arguments, Duration&
   add_identifier_option(command, "--cluster-id", arguments.cluster_id, "The same on every server")->required();
   add_addresses_option(command, "--tables", arguments.table_addresses, "Table servers; list all that hold the log")
       ->required();
-  add_duration_option(command, "--lease-ms", lease_duration, 1ms, "Lease duration; the same on every server");
+  add_duration_option(command, "--lease-ms", lease_duration, 1ms, "Time after which a stuck leader is replaced");
   command.add_option("--max-connections", arguments.max_client_count, "Limit on clients; servers have their own")
       ->check(CLI::Range(1, 1'000'000));
   command

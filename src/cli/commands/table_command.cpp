@@ -144,6 +144,10 @@ void add_table_command(CLI::App& app) {
       ->required()
       ->check(check_local_path);
   add_server_options(command, arguments->server, options.log.lease_duration);
+  add_duration_option(command, "--min-suspicion-ms", options.log.min_suspicion, 1ms,
+                      "Least silence after which the leader is suspected; the timeout follows the network");
+  add_duration_option(command, "--max-suspicion-ms", options.log.max_suspicion, 1ms, "Greatest such silence")
+      ->default_str("--lease-ms");
   command.add_option("--log-dir", options.log.storage.directory, "Directory for the log, for example on its own disk")
       ->check([](const std::string& path) { return path.empty() ? "" : check_local_path(path); });
   command.add_flag("--accept-empty-log", arguments->accepts_empty_log,

@@ -36,6 +36,7 @@ std::optional<ClientCache::Entry> ClientCache::find_entry(std::string_view clien
   const HashedId id(client_id);
   const Partition& partition = partitions_[find_partition_index(id)];
   if (const auto found = partition.entries.find(id); found != partition.entries.end()) {
+    if (found->second.write_version == kInvalidVersion) return std::nullopt;
     return Entry{{found->second.bytes.data(), found->second.bytes.size()}, found->second.write_version};
   }
   if (!is_preloaded_ || (partition.has_dropped_row && is_safeguard_enabled("complete_client_cache")))

@@ -38,6 +38,8 @@ class ClientCache {
   }
   // Never evicts an entry whose write_version is above `committed_version`.
   void put_entry(std::string_view client_id, const Entry& entry, Version committed_version);
+  // The next find_entry misses, until put_entry.
+  void invalidate_entry(std::string_view client_id) { put_entry(client_id, {.write_version = kInvalidVersion}, 0); }
   // Adds a row that the store held at some version since the cache's creation, unless it could be outdated.
   void preload_row(std::string_view client_id, std::string_view row);
   // Every row that the store held at the cache's creation has been passed to preload_row.
@@ -45,6 +47,9 @@ class ClientCache {
   std::size_t count_entries() const;
 
  private:
+  // Erasing an entry instead would make its client ID look unused.
+  static constexpr Version kInvalidVersion = ~Version{0};
+
   // Typical IDs and rows are stored in the table's slot, so that a lookup follows no pointer.
   struct StoredId {
     std::string_view get_text() const { return {bytes.data(), bytes.size()}; }

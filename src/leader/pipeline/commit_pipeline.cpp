@@ -35,18 +35,23 @@ bool is_plain_validation(const RequestView& request) {
 }  // namespace
 
 CommitPipeline::CommitPipeline(EventLoop& loop, Store& store, const LeaderOptions& options, Resolver& resolver,
-                               ReplySender send_reply)
+                               const CommitPoint& commit_point, ReplySender send_reply)
     : loop_(loop),
       store_(store),
       options_(options),
       resolver_(resolver),
       send_reply_(std::move(send_reply)),
-      commit_point_(resolver.get_last_replayed().get_point()),
+      commit_point_(commit_point),
       history_origin_(loop.get_time() - std::chrono::milliseconds(resolver.get_last_replayed().history_time_ms)),
       loader_(loop, store, commit_point_, [this] { schedule_batch(); }),
       batch_timer_(loop.create_timer([this] { form_batches(); })),
       history_timer_(loop.create_timer([this] { advance_history_time(); })) {
   history_timer_->start(kHistoryTimeInterval);
+  const RecordHeader& epoch_start = resolver.get_last_replayed();
+  // A reply that changes nothing may repeat an outcome in the adopted records.
+  if (commit_point.index < epoch_start.index && is_safeguard_enabled("await_epoch_start")) {
+    batches_.push_back({.last_version = epoch_start.last_version, .append_time = loop.get_time()});
+  }
 }
 
 void CommitPipeline::advance_history_time() {
@@ -107,7 +112,7 @@ void CommitPipeline::validate_reads(const PendingRequest& pending) {
   if (const proto::RestoreState& restore = store_.get_restore_state(); is_restore_incomplete(restore)) {
     encode_error(make_restore_refusal(restore), *reply.mutable_error());
   } else if (resolver_.check_reads(pending.request, reply)) {
-    reply.set_version(commit_point_.version);
+    reply.set_version(resolver_.get_committed_version());
   }
   validations_.emplace_back(round, HeldReply{pending.origin, make_pending_reply(pending.request, reply)});
   if (!is_safeguard_enabled("read_only_confirmation")) {

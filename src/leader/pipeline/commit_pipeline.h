@@ -23,9 +23,10 @@ class CommitPipeline {
   // May move from `reply`. It must not destroy the pipeline.
   using ReplySender = std::function<void(OriginId origin, PendingReply& reply)>;
 
-  // `resolver` has replayed the log through the `epoch_start` of the lease that `store` holds.
+  // `resolver` has replayed the log through the `epoch_start` of the lease that `store` holds. `commit_point` may
+  // precede that record; no decision is then released before handle_commit.
   CommitPipeline(EventLoop& loop, Store& store, const LeaderOptions& options, Resolver& resolver,
-                 ReplySender send_reply);
+                 const CommitPoint& commit_point, ReplySender send_reply);
 
   // `pending.request` is valid. Never sends a reply from inside this call, except `overloaded`.
   void submit_request(PendingRequest&& pending);

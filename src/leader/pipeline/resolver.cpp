@@ -80,21 +80,60 @@ Resolver::Resolver(const LeaderOptions& options, const RecordHeader& base, Execu
       timeline_(options.conflict_retention),
       last_replayed_(base),
       committed_version_(base.last_version),
+      durable_version_(base.last_version),
       sealed_version_(base.last_version),
       assigned_version_(base.last_version),
       last_write_version_(base.last_version) {}
 
-void Resolver::replay_record(const LogRecord& record) {
+void Resolver::replay_record(const LogRecord& record, bool is_committed) {
   const RecordHeader& header = record.get_header();
   CHECK_EQ(header.index, last_replayed_.index + 1);
   last_replayed_ = header;
-  committed_version_ = sealed_version_ = assigned_version_ = header.last_version;
+  // The versions in the conflict index never decrease.
+  const Version min_index_version = rolled_back_versions_.empty() ? 0 : rolled_back_versions_.back().last;
+  committed_version_ = sealed_version_ = header.last_version;
+  assigned_version_ = std::max(header.last_version, min_index_version);
+  if (is_committed) durable_version_ = header.last_version;
   record.visit_entries([&](Version version, std::string_view mutations) {
     last_write_version_ = version;
-    if (!is_system_entry(mutations)) return conflict_index_.add_writes(mutations, version);
+    if (!is_system_entry(mutations)) return conflict_index_.add_writes(mutations, std::max(version, min_index_version));
     cache_client_rows(mutations, version);
+    if (!is_committed) uncommitted_rows_.emplace_back(header.last_version, std::string(mutations));
   });
   advance_history(header.last_version, header.history_time_ms);
+}
+
+void Resolver::set_committed_version(Version version) {
+  durable_version_ = version;
+  committed_version_ = std::max(committed_version_, version);
+  while (!uncommitted_rows_.empty() && uncommitted_rows_.front().version <= version) uncommitted_rows_.pop_front();
+}
+
+// The conflict index cannot remove a write. Keeping it can only reject a transaction that read the key just before the
+// rollback; see journal/takeover.md.
+void Resolver::roll_back(const CommitPoint& point) {
+  CHECK_EQ(point.version, durable_version_);
+  CHECK_EQ(get_batch_bytes(), 0U);
+  for (const UncommittedRows& rows : std::exchange(uncommitted_rows_, {})) {
+    visit_mutations(rows.system_mutations, [&](const Mutation& mutation) {
+      if (!mutation.key.starts_with(kClientRecordPrefix) || !is_safeguard_enabled("roll_back_outcomes")) return;
+      count_probe("client_row_rolled_back");
+      client_cache_.invalidate_entry(mutation.key.substr(kClientRecordPrefix.size()));
+    });
+  }
+  while (!rolled_back_versions_.empty() && rolled_back_versions_.front().last <= conflict_index_.get_floor() &&
+         rolled_back_versions_.front().last <= point.version) {
+    rolled_back_versions_.pop_front();
+  }
+  if (assigned_version_ > point.version) rolled_back_versions_.push_back({point.version + 1, assigned_version_});
+  last_replayed_ = {point.epoch, point.index, point.version};
+  committed_version_ = sealed_version_ = point.version;
+}
+
+bool Resolver::is_rolled_back(Version version) const {
+  return std::ranges::any_of(rolled_back_versions_, [&](const VersionInterval& interval) {
+    return interval.first <= version && version <= interval.last;
+  });
 }
 
 void Resolver::cache_client_rows(std::string_view mutations, Version write_version) {
@@ -119,7 +158,7 @@ void Resolver::advance_history(Version version, std::uint64_t history_time_ms) {
 }
 
 void Resolver::add_client_row(std::string_view client_id, const ClientCache::Entry& entry) {
-  client_cache_.put_entry(client_id, entry, committed_version_);
+  client_cache_.put_entry(client_id, entry, durable_version_);
 }
 
 std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView& request,
@@ -303,6 +342,13 @@ bool Resolver::check_read_group(const RequestView& request, const ReadGroup& gro
   }
   const auto conflict = conflict_index_.find_conflict(group.reads, snapshot_version);
   if (!conflict) return true;
+  if (is_rolled_back(conflict->version)) {
+    count_probe("conflict_with_rolled_back_write");
+    set_error(reply, ErrorCode::transaction_too_old,
+              "snapshot version {} precedes a leader change at version {}, which left the conflict history inexact",
+              snapshot_version, conflict->version);
+    return false;
+  }
   const ReadRange& range = conflict->range;
   encode_conflict_range(range, *reply.mutable_conflict_range());
   const std::string subject = range.end.empty()
@@ -336,8 +382,11 @@ Resolver::Batch Resolver::seal_batch(std::uint64_t history_time_ms) {
   }
   // The system rows share the version of the batch's last commit.
   sealed_version_ = assigned_version_ = std::max(assigned_version_, sealed_version_ + 1);
-  if (!system_mutations_.empty()) append_entry(entries_, sealed_version_, system_mutations_);
-  system_mutations_.clear();
+  if (const std::size_t bytes = system_mutations_.size(); bytes > 0) {
+    append_entry(entries_, sealed_version_, system_mutations_);
+    uncommitted_rows_.emplace_back(sealed_version_, std::exchange(system_mutations_, {}));
+    system_mutations_.reserve(bytes);
+  }
   if (!entries_.empty()) last_write_version_ = sealed_version_;
   advance_history(sealed_version_, history_time_ms);
   sealed_entries_.swap(entries_);

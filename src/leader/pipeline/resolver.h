@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <optional>
 #include <set>
 #include <string>
@@ -17,8 +18,8 @@
 namespace tillerkv {
 
 // Decides commits: deduplicates, checks conflicts, assigns versions and encodes the batch. Performs no I/O.
-// A standby builds the same state by replaying committed records. Once it has decided a request, its state includes
-// uncommitted writes, so it must be discarded with the lease.
+// A standby builds the same state by replaying records. A leader's state includes uncommitted writes, so it must be
+// rolled back when the lease ends.
 class Resolver {
  public:
   // What must be read from the store before a request can be decided.
@@ -41,7 +42,10 @@ class Resolver {
   // The log continues after `base`. `executor` is that of the conflict index.
   Resolver(const LeaderOptions& options, const RecordHeader& base, Executor executor = {});
 
-  void replay_record(const LogRecord& record);
+  // An uncommitted record is in the log that this node has adopted, and is committed before any reply is released.
+  void replay_record(const LogRecord& record, bool is_committed = true);
+  // Undoes the batches and records after `point`, the last committed one. The replay then continues after it.
+  void roll_back(const CommitPoint& point);
   const RecordHeader& get_last_replayed() const { return last_replayed_; }
 
   // Decides `request`, which is valid and has a client ID, into the open batch. `reply` may be released once every
@@ -69,7 +73,8 @@ class Resolver {
   }
   // Returns the open batch, which always has a new version, and opens the next.
   Batch seal_batch(std::uint64_t history_time_ms);
-  void set_committed_version(Version version) { committed_version_ = version; }
+  void set_committed_version(Version version);
+  // Includes the adopted records.
   Version get_committed_version() const { return committed_version_; }
 
   ConflictIndex& get_conflict_index() { return conflict_index_; }
@@ -78,6 +83,18 @@ class Resolver {
   const ClientCache& get_client_cache() const { return client_cache_; }
 
  private:
+  struct UncommittedRows {
+    Version version;
+    std::string system_mutations;
+  };
+  // The conflict index keeps the writes that roll_back has undone, at these versions.
+  struct VersionInterval {
+    Version first;
+    Version last;
+  };
+
+  // Whether a write at `version` in the conflict index may never have happened, or at another version.
+  bool is_rolled_back(Version version) const;
   // Each returns true if it changed `record`.
   bool decide_sequence(const RequestView& request, std::string_view overflow_row, ClientRecord& record,
                        proto::CommitReply& reply);
@@ -96,9 +113,12 @@ class Resolver {
   VersionTimeline timeline_;
   RecordHeader last_replayed_;
   Version committed_version_;
+  Version durable_version_;  // Lower only while adopted records are uncommitted.
   Version sealed_version_;
   Version assigned_version_;
   Version last_write_version_;  // No sealed batch above it has an entry.
+  std::deque<UncommittedRows> uncommitted_rows_;
+  std::deque<VersionInterval> rolled_back_versions_;  // Ascending by `last`.
   std::string entries_;
   std::string sealed_entries_;
   std::string system_mutations_;

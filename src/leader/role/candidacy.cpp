@@ -13,9 +13,11 @@ constexpr Duration kFollowerJitter = 100ms;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr int kMaxRetryDoublings = 5;
 constexpr Duration kRecoveryTimeout = 5s;
+// A candidate that can receive but not send must not keep the nodes from a leader that it has wrongly suspected.
+constexpr Duration kAnnouncementTimeout = 100ms;
 constexpr Duration kHandoverTimeout = 20ms;
 constexpr Duration kHandoverDeferral = 300ms;
-// A standby keeps its state this long after it was last named, since a new leader may name it again.
+// A standby or a deposed leader keeps its state this long, since a new leader may name it as a standby.
 constexpr Duration kDemotionDelay = 2s;
 // A standby lags if it is behind by this many times replay_tail_bytes. See journal/standby-lag.md.
 constexpr double kMaxLagRatio = 4;
@@ -50,8 +52,9 @@ void Candidacy::update_following() {
   const bool is_standby = contains_name(store_.get_lease_view().standbys, address_) && !is_withdrawn_;
   if (pipeline_ || is_standby || state_ == State::recovering) {
     demotion_timer_->cancel();
-    if (!pipeline_ && !std::exchange(is_following_, true)) store_.follow_log(options_.replay_tail_bytes);
-  } else if (is_following_ && !demotion_timer_->is_pending()) {
+    if (pipeline_ || std::exchange(is_following_, true)) return;
+    store_.follow_log(resolver_ ? commit_point_.index + 1 : 0, options_.replay_tail_bytes);
+  } else if ((is_following_ || resolver_) && !demotion_timer_->is_pending()) {
     demotion_timer_->start(kDemotionDelay);
   }
 }
@@ -81,13 +84,31 @@ void Candidacy::schedule_election() {
 }
 
 void Candidacy::handle_state_timer() {
-  if (state_ == State::idle) {
-    state_ = State::electing;
-    ++attempt_count_;
-    return store_.acquire_lease();
-  }
+  if (state_ == State::idle) return start_election();
+  if (state_ == State::electing) return set_announced_epoch(0);
   if (state_ == State::recovering) LOG_WARNING("replay through epoch_start of epoch {} timed out", epoch_start_.epoch);
   end_lease(std::exchange(successor_, {}));
+}
+
+void Candidacy::start_election() {
+  state_ = State::electing;
+  ++attempt_count_;
+  // The pre-vote remains for the other nodes, whose notices are delayed, and after a failed attempt.
+  const bool is_successor =
+      failure_count_ == 0 && resolver_ && contains_name(store_.get_lease_view().standbys, address_);
+  set_announced_epoch(store_.acquire_lease(is_successor));
+  if (announced_epoch_ != 0) state_timer_->start(kAnnouncementTimeout);
+}
+
+void Candidacy::set_announced_epoch(std::uint64_t epoch) {
+  if (std::exchange(announced_epoch_, epoch) == epoch) return;
+  early_requests_.clear();
+  handlers_.handle_leadership_change();
+}
+
+void Candidacy::submit_request(PendingRequest&& pending) {
+  if (pipeline_) return pipeline_->submit_request(std::move(pending));
+  if (announced_epoch_ != 0) early_requests_.push_back(std::move(pending));
 }
 
 void Candidacy::handle_lease_acquired(const RecordHeader& epoch_start) {
@@ -102,21 +123,22 @@ void Candidacy::handle_lease_acquired(const RecordHeader& epoch_start) {
     discard_resolver();
   }
   count_probe(resolver_ ? "takeover_by_standby" : "takeover_without_standby");
-  state_timer_->start(kRecoveryTimeout);
+  state_timer_->cancel();
   update_following();
-  serve_if_recovered();
 }
 
 void Candidacy::handle_log_gap(const RecordHeader& base) {
   discard_resolver();
   resolver_ = std::make_unique<Resolver>(options_, base, make_executor(index_loop_));
+  commit_point_ = base.get_point();
   preloader_.emplace(loop_, store_, options_, resolver_->get_client_cache(), base.get_point());
   serve_if_recovered();
 }
 
-void Candidacy::handle_log_records(std::span<const LogRecordPtr> records) {
+void Candidacy::handle_log_records(std::span<const LogRecordPtr> records, bool is_committed) {
   for (const LogRecordPtr& record : records) {
-    resolver_->replay_record(*record);
+    resolver_->replay_record(*record, is_committed);
+    if (is_committed) commit_point_ = record->get_header().get_point();
     mean_record_bytes_ += (static_cast<double>(record->get_bytes().size()) - mean_record_bytes_) / kRecordSampleCount;
   }
   advance_index_backlog();
@@ -132,18 +154,32 @@ void Candidacy::advance_index_backlog() {
 void Candidacy::serve_if_recovered() {
   if (state_ != State::recovering || !resolver_ || resolver_->get_last_replayed().index < epoch_start_.index) return;
   if (resolver_->get_last_replayed().epoch != epoch_start_.epoch) return end_lease("");
-  LOG_INFO("serving as the leader of epoch {} from version {}", epoch_start_.epoch, epoch_start_.last_version);
   state_ = State::serving;
   state_timer_->cancel();
+  stop_following();
+  pipeline_ =
+      std::make_unique<CommitPipeline>(loop_, store_, options_, *resolver_, commit_point_, handlers_.send_reply);
+  announced_epoch_ = epoch_start_.epoch;
+  handlers_.handle_leadership_change();
+  if (is_epoch_start_committed()) count_lease();
+  if (store_commit_point_.index > commit_point_.index) handle_commit(store_commit_point_);
+  for (PendingRequest& pending : std::exchange(early_requests_, {})) pipeline_->submit_request(std::move(pending));
+}
+
+void Candidacy::count_lease() {
+  LOG_INFO("serving as the leader of epoch {} from version {}", epoch_start_.epoch, epoch_start_.last_version);
   failure_count_ = 0;
   ++lease_count_;
-  stop_following();
-  pipeline_ = std::make_unique<CommitPipeline>(loop_, store_, options_, *resolver_, handlers_.send_reply);
-  handlers_.handle_leadership_change();
 }
 
 void Candidacy::handle_commit(const CommitPoint& point) {
-  if (!pipeline_) return;
+  if (!pipeline_) {
+    store_commit_point_ = point;
+    if (!state_timer_->is_pending()) state_timer_->start(kRecoveryTimeout);
+    return;
+  }
+  if (!is_epoch_start_committed()) count_lease();
+  commit_point_.advance_to(point);
   pipeline_->handle_commit(point);
   if (state_ == State::handing_over && !pipeline_->has_batches_in_flight()) state_timer_->start(Duration::zero());
 }
@@ -174,10 +210,9 @@ void Candidacy::end_lease(const std::string& successor) {
   state_ = State::idle;
   if (pipeline_) {
     pipeline_.reset();
-    stop_following();
-    discard_resolver();
-    handlers_.handle_leadership_change();
+    resolver_->roll_back(commit_point_);
   }
+  set_announced_epoch(0);
   update_following();
   schedule_election();
 }
@@ -195,9 +230,10 @@ void Candidacy::discard_resolver() {
 void Candidacy::describe_candidacy(proto::NodeStatus& status) const {
   const LeaseView& view = store_.get_lease_view();
   const char* idle_role = contains_name(view.standbys, address_) ? "standby" : "follower";
-  status.set_role(pipeline_ ? "leader" : state_ == State::recovering ? "recovering" : idle_role);
+  const bool is_leader = pipeline_ && is_epoch_start_committed();
+  status.set_role(is_leader ? "leader" : pipeline_ || state_ == State::recovering ? "recovering" : idle_role);
   // A deposed leader may already route to its successor, and must not claim the successor's epoch.
-  if (pipeline_) status.set_epoch(epoch_start_.epoch);
+  if (is_leader) status.set_epoch(epoch_start_.epoch);
   for (const std::string& address : view.standbys) status.add_standbys(address);
   auto& counters = *status.mutable_counters();
   counters["election_attempts_total"] = attempt_count_;

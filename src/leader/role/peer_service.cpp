@@ -48,13 +48,12 @@ void PeerService::handle_input(ChannelId id, PeerCodec::Input& input) {
   } else if (auto* demand = std::get_if<proto::CreditDemand>(&input)) {
     peer.demand = std::move(*demand);
     peer.demand_age = 0;
-  } else if (CommitPipeline* pipeline = candidacy_.get_pipeline()) {
+  } else {
     auto& pending = std::get<PendingRequest>(input);
     pending.origin = id;
     has_new_active_peer_ |= std::exchange(peer.request_age, 0) > kActivityLifetimeTicks;
-    pipeline->submit_request(std::move(pending));
+    candidacy_.submit_request(std::move(pending));
   }
-  // Otherwise the sender is about to receive the announcement that this node no longer leads, and will resend.
 }
 
 void PeerService::send_reply(OriginId origin, PendingReply& reply) {
@@ -84,9 +83,9 @@ void PeerService::set_relay_announcement(proto::Announcement announcement) {
   update_announcement();
 }
 
-proto::Announcement PeerService::describe_leadership(const CommitPipeline& pipeline) const {
+proto::Announcement PeerService::describe_leadership() const {
   proto::Announcement announcement;
-  announcement.set_epoch(pipeline.get_commit_point().epoch);
+  announcement.set_epoch(candidacy_.get_announced_epoch());
   announcement.set_is_leader(true);
   announcement.set_leader_address(address_);
   if (const auto error = store_.find_write_error()) encode_error(*error, *announcement.mutable_write_error());
@@ -121,8 +120,9 @@ std::vector<proto::Announcement> PeerService::grant_credits(const proto::Announc
 
 void PeerService::update_announcement() {
   const CommitPipeline* pipeline = candidacy_.get_pipeline();
-  std::vector<proto::Announcement> announcements =
-      pipeline ? grant_credits(describe_leadership(*pipeline)) : std::vector(peers_.size(), relay_announcement_);
+  std::vector<proto::Announcement> announcements = candidacy_.get_announced_epoch() != 0
+                                                       ? grant_credits(describe_leadership())
+                                                       : std::vector(peers_.size(), relay_announcement_);
   auto announcement = announcements.begin();
   for (auto& [id, peer] : peers_) {
     proto::Message message;

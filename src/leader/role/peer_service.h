@@ -45,7 +45,7 @@ class PeerService {
   void handle_close(ChannelId id);
   void handle_tick();
   void update_succession();
-  proto::Announcement describe_leadership(const CommitPipeline& pipeline) const;
+  proto::Announcement describe_leadership() const;
   // Returns one announcement for each of peers_, in their order.
   std::vector<proto::Announcement> grant_credits(const proto::Announcement& announcement) const;
   void update_announcement();

@@ -1,9 +1,11 @@
 #include "table/client/quorum_store.h"
 
 #include "common/logging.h"
+#include "common/test_hooks.h"
 #include "table/client/lease/election.h"
 #include "table/client/lease/latency_probe.h"
 #include "table/client/lease/log_writer.h"
+#include "table/client/lease/tail_fetcher.h"
 #include "table/client/log_follower.h"
 #include "table/client/reads/read_router.h"
 #include "table/client/watch_router.h"
@@ -61,10 +63,13 @@ class QuorumStore : public Store {
 
   void add_known_point(const CommitPoint& point) override { directory_.add_known_point(point); }
 
-  void acquire_lease() override {
-    if (election_ || writer_) return;
-    election_ = std::make_unique<Election>(loop_, directory_, holder_, options_,
+  std::uint64_t acquire_lease(bool is_successor) override {
+    if (election_ || writer_) return 0;
+    election_ = std::make_unique<Election>(loop_, directory_, holder_, options_, is_successor,
                                            std::bind_front(&QuorumStore::handle_election_result, this));
+    if (follower_ && next_index_ != 0) tail_.emplace(loop_, directory_, next_index_);
+    if (tail_ && election_->get_epoch() != 0) tail_->prefetch_records();
+    return election_->get_epoch();
   }
 
   void release_lease(const std::string& successor) override {
@@ -72,6 +77,7 @@ class QuorumStore : public Store {
     manager_.reset();
     writer_.reset();
     election_.reset();
+    tail_.reset();
     update_probe();
     if (epoch == 0) return;
     proto::Message message;
@@ -90,36 +96,42 @@ class QuorumStore : public Store {
   const std::string& get_throttle_reason() const override {
     if (probe_->is_holding_batches()) return probe_throttle_reason_;
     const CommitPacer& pacer = writer_->get_pacer();
-    return pacer.should_wait(loop_.get_time()) ? pacer.get_reason() : manager_->get_throttle_reason();
+    return pacer.should_wait(loop_.get_time()) || !manager_ ? pacer.get_reason() : manager_->get_throttle_reason();
   }
   bool needs_history_time() const override { return manager_ && manager_->needs_history_time(); }
   bool needs_deletions() const override {
     return manager_ && manager_->find_write_error() && !writer_->find_write_error();
   }
   std::optional<Error> find_write_error() const override {
+    if (!writer_) return std::nullopt;
     const std::optional<Error> error = writer_->find_write_error();
     return error || !manager_ ? error : manager_->find_write_error();
   }
-  Result<void> execute_admin(const proto::AdminRequest& request) override { return manager_->execute_admin(request); }
+  Result<void> execute_admin(const proto::AdminRequest& request) override {
+    if (!manager_) return make_error(ErrorCode::overloaded, "epoch_start is being committed");
+    return manager_->execute_admin(request);
+  }
 
   const proto::RestoreState& get_restore_state() const override {
     const TopologyPtr& topology = writer_ ? writer_->get_topology() : directory_.get_topology();
     return topology ? topology->restore() : proto::RestoreState::default_instance();
   }
 
-  void follow_log(std::size_t tail_bytes) override {
+  void follow_log(std::uint64_t next_index, std::size_t tail_bytes) override {
     get_router();
+    tail_.reset();
+    next_index_ = next_index;
     follower_ = std::make_unique<LogFollower>(
-        loop_, directory_, LogFollower::Options{.tail_bytes = tail_bytes},
-        LogFollower::Handlers{
-            .handle_gap = [this](const proto::LogBase& base) { listener_.handle_log_gap(get_base_header(base)); },
-            .handle_records = std::bind_front(&Listener::handle_log_records, &listener_)});
+        loop_, directory_, LogFollower::Options{.next_index = next_index, .tail_bytes = tail_bytes},
+        LogFollower::Handlers{.handle_gap = std::bind_front(&QuorumStore::handle_log_gap, this),
+                              .handle_records = std::bind_front(&QuorumStore::handle_log_records, this)});
     if (manager_) follower_->add_commit_hint(writer_->get_commit_point());
     update_probe();
   }
 
   void stop_following() override {
     follower_.reset();
+    tail_.reset();
     update_probe();
   }
 
@@ -188,6 +200,33 @@ class QuorumStore : public Store {
     }
   }
 
+  void handle_log_gap(const proto::LogBase& base) {
+    tail_.reset();
+    next_index_ = base.point().index() + 1;
+    listener_.handle_log_gap(get_base_header(base));
+  }
+
+  void handle_log_records(std::span<const LogRecordPtr> records) {
+    next_index_ = records.back()->get_header().index + 1;
+    listener_.handle_log_records(records, /*is_committed=*/true);
+  }
+
+  void adopt_tail(const ElectionResult& result) {
+    // A recovery appends its recovery point before any batch.
+    if (result.verifies_voters) tail_.reset();
+    if (tail_) tail_->adopt_log(result.adopted_name, result.voters.at(result.adopted_name));
+  }
+
+  void deliver_tail() {
+    if (!writer_ || !tail_ || !tail_->is_complete() || next_index_ > writer_->get_epoch_start().index) return;
+    count_probe("adopted_tail_replayed");
+    std::vector<LogRecordPtr> records = tail_->get_records();
+    std::erase_if(records, [this](const LogRecordPtr& record) { return record->get_header().index < next_index_; });
+    records.push_back(LogRecord::create(writer_->get_epoch_start(), "", nullptr));
+    stop_following();
+    listener_.handle_log_records(records, /*is_committed=*/false);
+  }
+
   void handle_link_reset(const std::string& name) {
     if (election_) election_->handle_link_reset(name);
     if (writer_) writer_->handle_link_reset(name);
@@ -199,9 +238,13 @@ class QuorumStore : public Store {
         if (writer_) writer_->handle_append_reply(name, message.append_reply());
         return {};
       case proto::Message::kFetchReply:
+        if (tail_) RETURN_IF_ERROR(tail_->handle_reply(*message.mutable_fetch_reply()));
+        deliver_tail();
         return writer_ ? writer_->handle_fetch_reply(*message.mutable_fetch_reply()) : Result<void>();
       case proto::Message::kLogStatus:
-        if (election_) election_->handle_status(name, *message.mutable_log_status());
+        if (!election_) return {};
+        election_->handle_status(name, *message.mutable_log_status());
+        if (const ElectionResult* result = election_->find_granted_result()) adopt_tail(*result);
         return {};
       case proto::Message::kPing:
         if (probe_) probe_->handle_reply(message.ping());
@@ -219,12 +262,16 @@ class QuorumStore : public Store {
       return listener_.handle_lease_end();
     }
     election_.reset();
+    adopt_tail(*result);
     writer_ = std::make_unique<LogWriter>(
         loop_, directory_, holder_, options_, *result,
+        tail_ && tail_->is_complete() ? tail_->get_records() : std::span<const LogRecordPtr>(),
         LogWriter::Handlers{.handle_progress = [this] { handle_writer_progress(); },
                             .handle_failure = [this](const std::string& reason) { handle_writer_failure(reason); }});
     writer_->set_standbys(view_.list_inherited_standbys(holder_.address()));
     update_probe();
+    listener_.handle_lease_acquired(RecordHeader(writer_->get_epoch_start()));
+    deliver_tail();
   }
 
   // Each listener call may release the lease.
@@ -232,9 +279,8 @@ class QuorumStore : public Store {
     if (!manager_) {
       manager_ = std::make_unique<TableManager>(loop_, planning_loop_, directory_, *writer_, options_.management);
       if (follower_) follower_->add_commit_hint(writer_->get_commit_point());
-      listener_.handle_lease_acquired(RecordHeader(writer_->get_epoch_start()));
     }
-    if (writer_) listener_.handle_commit(writer_->get_commit_point());
+    listener_.handle_commit(writer_->get_commit_point());
     if (writer_) listener_.handle_confirmation(writer_->get_confirmed_round());
   }
 
@@ -260,6 +306,8 @@ class QuorumStore : public Store {
   std::unique_ptr<LogWriter> writer_;
   std::unique_ptr<TableManager> manager_;
   std::unique_ptr<LogFollower> follower_;
+  std::uint64_t next_index_ = 0;  // Of the record that follower_ delivers next; 0 before its first base.
+  std::optional<TailFetcher> tail_;
   std::unique_ptr<LatencyProbe> probe_;
 };
 

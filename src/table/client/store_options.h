@@ -8,7 +8,7 @@
 namespace tillerkv {
 
 struct StoreOptions {
-  // Must equal the log replicas' value for a prompt failover. Safety does not depend on it.
+  // Sets the interval of the renewals. The log replicas learn it from them. Safety does not depend on it.
   Duration lease_duration = 300ms;
   // An election without a verified quorum waits this long after it has reached the log members, so that a process that
   // knows a newer history can connect to them.

@@ -7,20 +7,29 @@ namespace tillerkv {
 namespace {
 
 constexpr int kChecksPerLease = 8;
-// A holder that sends this much between two checks is in the middle of an append.
+// A holder that sends this much without a renewal is in the middle of an append.
 constexpr std::uint64_t kMinTransferBytes = 4096;
+// The grant writes two manifest slots, and the first batch one frame.
+constexpr int kSyncsPerTakeover = 3;
 
 }  // namespace
 
-LeaseState::LeaseState(EventLoop& loop, const ChannelServer& channels, Duration duration, Handlers handlers)
+LeaseState::LeaseState(EventLoop& loop, const ChannelServer& channels, const LogOptions& options, Handlers handlers)
     : loop_(loop),
       channels_(channels),
-      duration_(duration),
+      min_duration_(options.lease_duration),
+      duration_(options.lease_duration),
       handlers_(std::move(handlers)),
-      check_timer_(loop.create_timer([this] { check_expiry(); })) {}
+      check_timer_(loop.create_timer([this] { check_expiry(); })),
+      detector_(loop, {options.min_suspicion, std::min(options.max_suspicion, options.lease_duration)},
+                {.send_probe = std::bind_front(&LeaseState::send_probe, this),
+                 .handle_change = handlers_.handle_change,
+                 .is_receiving = [this] { return detect_transfer(); },
+                 .get_fixed_cost = [this] { return kSyncsPerTakeover * handlers_.get_sync_duration(); }}) {}
 
 void LeaseState::start_epoch() {
   is_released_ = false;
+  detector_.stop_monitoring();
   handlers_.handle_change();
 }
 
@@ -35,8 +44,24 @@ void LeaseState::renew_lease(ChannelId channel_id, Duration silence) {
   if (!check_timer_->is_pending()) schedule_check(now);
 }
 
+void LeaseState::set_idle(bool is_idle) {
+  if (!is_idle) return detector_.start_monitoring();
+  const bool was_vacant = is_vacant();
+  detector_.stop_monitoring();
+  if (was_vacant != is_vacant()) handlers_.handle_change();
+}
+
+void LeaseState::send_probe(std::uint64_t id) const {
+  const Channel* channel = channels_.find_channel(channel_id_);
+  if (!channel) return;
+  proto::Message message;
+  message.mutable_ping()->set_id(id);
+  channels_.send_to_process(channel->get_peer().incarnation(), message);
+}
+
 void LeaseState::release_lease(const std::string& successor) {
   is_released_ = true;
+  detector_.stop_monitoring();
   if (!successor.empty()) {
     std::erase(standbys_, successor);
     standbys_.insert(standbys_.begin(), successor);
@@ -53,6 +78,7 @@ void LeaseState::set_standbys(const google::protobuf::RepeatedPtrField<std::stri
 void LeaseState::handle_channel_close(ChannelId channel_id) {
   if (channel_id != channel_id_) return;
   channel_id_ = 0;
+  detector_.stop_monitoring();
   handlers_.handle_change();
 }
 
@@ -72,14 +98,18 @@ void LeaseState::schedule_check(Instant now) {
   check_timer_->start(check_time_ - now);
 }
 
+// One large append can take longer than the lease.
+bool LeaseState::detect_transfer() {
+  if (count_received_bytes() < received_bytes_ + kMinTransferBytes) return false;
+  received_bytes_ = count_received_bytes();
+  extend_lease(loop_.get_time());
+  handlers_.handle_partial_append();
+  return true;
+}
+
 void LeaseState::check_expiry() {
+  if (detect_transfer()) detector_.record_arrival();
   const Instant now = loop_.get_time();
-  // One large append can take longer than the lease.
-  const std::uint64_t previous_bytes = std::exchange(received_bytes_, count_received_bytes());
-  if (received_bytes_ >= previous_bytes + kMinTransferBytes) {
-    extend_lease(now);
-    handlers_.handle_partial_append();
-  }
   // A check that is late shows that this process did not run, and so could not receive. That time does not count.
   const Duration delay = now - std::max(check_time_, renewal_time_);
   if (delay > duration_ / kChecksPerLease) expiry_ += delay;

@@ -6,11 +6,16 @@
 #include <vector>
 
 #include "protocol/channel_server.h"
+#include "runtime/failure_detector.h"
+#include "table/log/log_options.h"
 
 namespace tillerkv {
 
 // One log replica's volatile view of whether the holder of its promised epoch is alive. It decides only when an
 // election may start; safety rests on the promised epoch alone.
+//
+// A silent process or machine is suspected within milliseconds. Any of the holder's threads can answer a probe, so one
+// that is busy causes no suspicion; if that is the deciding thread and it stays stuck, the lease expires.
 class LeaseState {
  public:
   struct Handlers {
@@ -18,18 +23,26 @@ class LeaseState {
     std::function<void()> handle_change;
     // An append that is still arriving has renewed the lease.
     std::function<void()> handle_partial_append;
+    std::function<Duration()> get_sync_duration;
   };
 
-  LeaseState(EventLoop& loop, const ChannelServer& channels, Duration duration, Handlers handlers);
+  LeaseState(EventLoop& loop, const ChannelServer& channels, const LogOptions& options, Handlers handlers);
 
-  bool is_vacant() const { return is_released_ || channel_id_ == 0 || is_expired_; }
+  bool is_vacant() const { return is_released_ || channel_id_ == 0 || is_expired_ || detector_.is_suspected(); }
   // The channel on which the holder last renewed; 0 if it has closed.
   ChannelId get_channel_id() const { return channel_id_; }
   const std::vector<std::string>& get_standbys() const { return standbys_; }
+  Duration get_suspicion_timeout() const { return detector_.get_timeout(); }
 
   void start_epoch();
+  void set_holder_duration(Duration duration) { duration_ = std::max(min_duration_, duration); }
   // `silence` is for how long the holder has received no reply from a quorum.
   void renew_lease(ChannelId channel_id, Duration silence = {});
+  // Call after renew_lease, for a message that the holder sends only while it hears from the replicas.
+  void record_progress() { detector_.record_arrival(); }
+  // Call after renew_lease, for a heartbeat.
+  void set_idle(bool is_idle);
+  void handle_probe_reply(std::uint64_t id) { detector_.record_probe_reply(id); }
   // `successor` may be empty.
   void release_lease(const std::string& successor);
   void set_standbys(const google::protobuf::RepeatedPtrField<std::string>& addresses);
@@ -40,9 +53,12 @@ class LeaseState {
   std::uint64_t count_received_bytes() const;
   void schedule_check(Instant now);
   void check_expiry();
+  void send_probe(std::uint64_t id) const;
+  bool detect_transfer();
 
   EventLoop& loop_;
   const ChannelServer& channels_;
+  Duration min_duration_;
   Duration duration_;
   Handlers handlers_;
   Instant expiry_;
@@ -52,9 +68,10 @@ class LeaseState {
   bool is_expired_ = true;
   bool is_released_ = false;
   ChannelId channel_id_ = 0;
-  std::uint64_t received_bytes_ = 0;  // On that channel, at the last renewal or check.
+  std::uint64_t received_bytes_ = 0;  // On that channel, at the last renewal or detected transfer.
   std::vector<std::string> standbys_;
   std::unique_ptr<Timer> check_timer_;
+  FailureDetector detector_;
 };
 
 }  // namespace tillerkv

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kPrepareInterval = 50ms;
+constexpr int kSyncSampleCount = 16;
 
 }  // namespace
 
@@ -68,7 +69,11 @@ void LogDisk::handle_progress(std::size_t completed_count, std::optional<Error> 
   if (error && !error_) LOG_ERROR("log write failed and will be repeated: {}", error->message);
   if (!error && error_) LOG_INFO("log writes have resumed");
   error_ = std::move(error);
-  if (completed_count > 0) sync_latency_.add_duration(get_pending_duration());
+  if (completed_count > 0) {
+    const Duration duration = get_pending_duration();
+    sync_latency_.add_duration(duration);
+    mean_sync_duration_ += (duration - mean_sync_duration_) / kSyncSampleCount;
+  }
   for (; completed_count > 0; --completed_count) {
     PendingOperation operation = std::move(pending_.front());
     pending_.pop_front();

@@ -38,6 +38,8 @@ class LogDisk {
   const std::optional<Error>& get_error() const { return error_; }
   std::size_t get_pending_bytes() const { return pending_bytes_; }
   Duration get_pending_duration() const;
+  // A moving average of the last few syncs, or the age of the pending one if that is more.
+  Duration get_recent_sync_duration() const { return std::max(mean_sync_duration_, get_pending_duration()); }
   // For each sync, how long its oldest write was pending.
   const LatencyHistogram& get_sync_latency() const { return sync_latency_; }
 
@@ -75,6 +77,7 @@ class LogDisk {
   std::size_t pending_bytes_ = 0;
   std::optional<Error> error_;
   LatencyHistogram sync_latency_;
+  Duration mean_sync_duration_{};
 
   // Owned by the writer's loop.
   RestartMarker marker_;

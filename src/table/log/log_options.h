@@ -13,7 +13,12 @@ struct LogOptions {
   std::string marker_directory = "/dev/shm";
   // Differs after every boot of the machine. A marker that was written under another boot_id is ignored.
   std::string boot_id;
+  // A holder whose deciding thread renews nothing for this long, or for its own lease duration if that is longer, loses
+  // the lease.
   Duration lease_duration = 300ms;
+  // Bounds on the silence after which a holder's process is suspected. The lease duration bounds it too.
+  Duration min_suspicion = 10ms;
+  Duration max_suspicion = Duration::max();
   // Committed records that stay in memory for followers.
   std::size_t cache_bytes = std::size_t{64} << 20;
 };

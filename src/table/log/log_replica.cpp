@@ -38,10 +38,11 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
                  .handle_close = std::bind_front(&LogReplica::handle_close, this)}),
       publisher_(loop, channels_, index_, disk_, commit_index_),
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
-      lease_(loop, channels_, options.lease_duration,
+      lease_(loop, channels_, options,
              {.handle_change = [this] { broadcaster_.schedule_notice(); },
               // The reply tells the holder that its append is arriving.
-              .handle_partial_append = [this] { reply_timer_->start(Duration::zero()); }}),
+              .handle_partial_append = [this] { reply_timer_->start(Duration::zero()); },
+              .get_sync_duration = [this] { return disk_.get_recent_sync_duration(); }}),
       broadcaster_(loop, channels_, [this](proto::LogNotice& notice) { return describe_notice(notice); }),
       obsolete_check_timer_(loop.create_timer([this] { detect_obsolete_log(); })),
       reply_timer_(loop.create_timer(
@@ -82,7 +83,7 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
       }
       return {};
     case proto::Message::kPing:
-      channel.send_message(message);
+      lease_.handle_probe_reply(message.ping().id());
       return {};
     case proto::Message::kInitializeRequest:
       return handle_initialize(id, message.initialize_request().topology());
@@ -129,7 +130,7 @@ void LogReplica::handle_vote(ChannelId id, const proto::VoteRequest& request) {
       return handle_grant(id, request);
     case proto::VoteRequest::RECHECK: {
       const bool is_granted = is_granted_to(request.epoch(), request.holder());
-      if (is_granted) lease_.renew_lease(id);
+      if (is_granted) renew_grant(id, request);
       return send_status(id, request.request_id(), is_granted, false);
     }
     default: {
@@ -148,10 +149,16 @@ void LogReplica::handle_grant(ChannelId id, const proto::VoteRequest& request) {
     promise_epoch(request.epoch(), request.holder());
   }
   if (!is_granted_to(request.epoch(), request.holder())) return send_status(id, request.request_id(), false, false);
-  lease_.renew_lease(id);
+  renew_grant(id, request);
   disk_.wait_until_durable([this, id, request] {
     send_status(id, request.request_id(), is_granted_to(request.epoch(), request.holder()), true);
   });
+}
+
+void LogReplica::renew_grant(ChannelId id, const proto::VoteRequest& request) {
+  lease_.set_holder_duration(std::chrono::milliseconds(request.lease_ms()));
+  lease_.renew_lease(id);
+  lease_.set_idle(false);
 }
 
 void LogReplica::promise_epoch(std::uint64_t epoch, const proto::Holder& holder) {
@@ -159,6 +166,7 @@ void LogReplica::promise_epoch(std::uint64_t epoch, const proto::Holder& holder)
   *state_.mutable_holder() = holder;
   save_state();
   alignment_ = {};
+  ++failed_epoch_count_;
   lease_.start_epoch();
 }
 
@@ -176,8 +184,14 @@ Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& reque
   if (epoch > state_.promised_epoch() || (request.has_holder() && !is_granted_to(epoch, request.holder()))) {
     promise_epoch(epoch, request.holder());
   }
+  if (request.has_holder()) lease_.set_holder_duration(std::chrono::milliseconds(request.lease_ms()));
   lease_.renew_lease(id, std::chrono::milliseconds(request.silence_ms()));
-  if (request.has_holder()) lease_.set_standbys(request.standbys());
+  // Heartbeats continue in a one-way partition, and records do not.
+  if (!request.records().empty()) lease_.record_progress();
+  if (request.has_holder()) {
+    lease_.set_idle(request.is_idle());
+    lease_.set_standbys(request.standbys());
+  }
 
   bool is_refused = false;
   if (!request.needs_status()) {
@@ -283,6 +297,7 @@ void LogReplica::advance_commit(std::uint64_t index) {
     broadcaster_.schedule_notice();
   }
   commit_index_ = index;
+  failed_epoch_count_ = 0;
   publisher_.schedule_publication();
 }
 
@@ -430,8 +445,7 @@ void LogReplica::describe_replica(proto::LogStatus& status) const {
   *status.mutable_holder() = state_.holder();
   status.set_is_verified(is_verified_);
   status.set_is_trusted(is_trusted_);
-  const proto::Server* server = announced_topology_ ? find_server(*announced_topology_, identity_.name) : nullptr;
-  status.set_is_replaced(server && !is_trusted_ && !is_disk_bound(*server, identity_.disk_ids));
+  status.set_suspicion_timeout_us(lease_.get_suspicion_timeout() / 1us);
   if (has_fork()) status.set_fork_reason(identity_.context->get_fork_reason());
   status.set_has_lost_state(state_.has_lost_state());
   status.set_commit_index(commit_index_);
@@ -463,6 +477,8 @@ TopologyPtr LogReplica::describe_notice(proto::LogNotice& notice) const {
   notice.set_promised_epoch(state_.promised_epoch());
   notice.set_holder_address(state_.holder().address());
   notice.set_is_vacant(lease_.is_vacant());
+  notice.set_can_vote(is_verified_ && !disk_.get_error() && !has_fork());
+  notice.set_failed_epoch_count(failed_epoch_count_);
   for (const std::string& address : lease_.get_standbys()) notice.add_standbys(address);
   encode_point(index_.get_header(commit_index_).get_point(), *notice.mutable_commit_point());
   encode_point(reported_point_, *notice.mutable_history()->mutable_known_point());

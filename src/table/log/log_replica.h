@@ -38,6 +38,7 @@ class LogReplica {
 
   void handle_vote(ChannelId id, const proto::VoteRequest& request);
   void handle_grant(ChannelId id, const proto::VoteRequest& request);
+  void renew_grant(ChannelId id, const proto::VoteRequest& request);
   bool is_granted_to(std::uint64_t epoch, const proto::Holder& holder) const;
   void promise_epoch(std::uint64_t epoch, const proto::Holder& holder);
 
@@ -74,6 +75,7 @@ class LogReplica {
   LogIndex index_;
   std::uint64_t commit_index_;
   std::uint64_t trim_index_ = 0;
+  std::uint32_t failed_epoch_count_ = 0;
   bool is_verified_;
   bool is_verifying_ = false;
   bool is_trusted_ = false;  // Until a topology that binds this disk is committed.

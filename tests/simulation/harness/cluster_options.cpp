@@ -115,6 +115,8 @@ ClusterOptions draw_cluster_options(SimulatedRandom& random) {
   vary_workload_options(random, options.workload);
   vary_value(random, options.table.log.lease_duration, 60ms, 300ms);
   options.node.store.lease_duration = options.table.log.lease_duration;
+  // A bound near the round trip causes many wrong suspicions.
+  if (random.draw_bool(0.2)) options.table.log.max_suspicion = random.draw_logarithmic(Duration(4ms), Duration(30ms));
   vary_value(random, options.rows.reply_bytes, 100, 5'000);
   vary_value(random, options.rows.max_scanned_keys, 4, 100);
   options.row_flush_probability = random.draw_bool(0.5) ? 0.1 : 0;

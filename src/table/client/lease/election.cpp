@@ -12,7 +12,8 @@ namespace {
 using Request = proto::VoteRequest;
 
 // A grant waits for a sync, which a slow disk delays far beyond the lease duration.
-constexpr Duration kGrantTimeout = 5s;
+constexpr Duration kMinDiskTimeout = 5s;
+constexpr std::uint32_t kMaxTimeoutDoublings = 8;
 constexpr int kRenewalsPerLease = 4;
 // After a refusal, another candidate is probably ahead; the remaining replies get this part of a lease duration.
 constexpr int kContestedTimeoutDivisor = 10;
@@ -46,7 +47,7 @@ bool has_member_with_lost_state(const auto& statuses) {
 }  // namespace
 
 Election::Election(EventLoop& loop, LogDirectory& directory, proto::Holder holder, const StoreOptions& options,
-                   Callback handle_done)
+                   bool is_successor, Callback handle_done)
     : loop_(loop),
       directory_(directory),
       holder_(std::move(holder)),
@@ -56,8 +57,49 @@ Election::Election(EventLoop& loop, LogDirectory& directory, proto::Holder holde
       first_request_id_(loop.draw_random() >> 1),
       deadline_(loop.get_time() + lease_duration_),
       timer_(loop.create_timer([this] { handle_tick(); })) {
-  for (const auto& [address, replica] : directory_.get_replicas()) send_request(replica.name, Request::PRE_VOTE);
   timer_->start(lease_duration_ / kRenewalsPerLease);
+  has_skipped_pre_vote_ = is_successor && adopt_notices();
+  if (has_skipped_pre_vote_) {
+    count_probe("pre_vote_skipped");
+    start_grants(/*epoch_gap=*/0);
+    return;
+  }
+  for (const auto& [address, replica] : directory_.get_replicas()) send_request(replica.name, Request::PRE_VOTE);
+}
+
+bool Election::adopt_notices() {
+  const TopologyPtr& topology = directory_.get_topology();
+  if (!topology) return false;
+  Statuses statuses;
+  std::map<std::uint64_t, int> vacancy_counts;  // By epoch.
+  for (const std::string& name : topology->log_members()) {
+    const LogDirectory::Replica* replica = directory_.find_replica(name);
+    const proto::Server* server = find_server(*topology, name);
+    if (!replica || !replica->has_notice || !server) continue;
+    const proto::LogNotice& notice = replica->notice;
+    if (notice.newest_topology_index() > topology->index()) return false;
+    const bool can_vote = notice.can_vote() && is_disk_bound(*server, replica->link->get_peer());
+    vacancy_counts[notice.promised_epoch()] += can_vote && notice.is_vacant();
+    // A member that has not yet suspected the holder is asked too, since it may be the faster voter.
+    statuses[name].set_is_granted(can_vote);
+    statuses[name].set_promised_epoch(notice.promised_epoch());
+  }
+  if (vacancy_counts.empty() || vacancy_counts.rbegin()->second < get_quorum_size(*topology)) return false;
+  pre_votes_ = std::move(statuses);
+  return true;
+}
+
+void Election::start_grants(std::uint64_t epoch_gap) {
+  std::uint32_t failure_count = 0;
+  for (const auto& [address, replica] : directory_.get_replicas()) {
+    if (directory_.is_log_member(replica)) failure_count = std::max(failure_count, replica.notice.failed_epoch_count());
+  }
+  disk_timeout_ = kMinDiskTimeout * (1 << std::min(failure_count, kMaxTimeoutDoublings));
+  phase_ = Request::GRANT;
+  deadline_ = loop_.get_time() + disk_timeout_;
+  for (const auto& [voter, status] : pre_votes_) epoch_ = std::max(epoch_, status.promised_epoch() + 1);
+  epoch_ += epoch_gap;
+  request_grants();
 }
 
 Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
@@ -96,7 +138,7 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
   if (verified_count >= quorum_size) return result;
   // Any committed record is on a quorum, so with a reply from every member, one that holds it is among the intact ones.
   result.verifies_voters = true;
-  if (granted_count == topology.log_members_size() && intact_count >= quorum_size) {
+  if (granted_count == topology.log_members_size() && intact_count >= quorum_size && !has_skipped_pre_vote_) {
     RETURN_IF_ERROR(check_recovery(directory_, options_, highest->second, pre_votes_, loop_.get_time()));
     return result;
   }
@@ -131,13 +173,9 @@ void Election::handle_pre_vote(const std::string& name) {
     if (!pre_votes_[name].is_granted()) shorten_deadline();
     return;
   }
-  phase_ = Request::GRANT;
-  deadline_ = loop_.get_time() + kGrantTimeout;
-  for (const auto& [voter, status] : pre_votes_) epoch_ = std::max(epoch_, status.promised_epoch() + 1);
-  if (votes->verifies_voters && votes->voters.at(votes->adopted_name).last_index() > kGenesisPoint.index) {
-    epoch_ += kMinRecoveryEpochGap + loop_.draw_random() % (64 * kMinRecoveryEpochGap);
-  }
-  request_grants();
+  const bool is_recovery =
+      votes->verifies_voters && votes->voters.at(votes->adopted_name).last_index() > kGenesisPoint.index;
+  start_grants(is_recovery ? kMinRecoveryEpochGap + loop_.draw_random() % (64 * kMinRecoveryEpochGap) : 0);
 }
 
 void Election::handle_grant(const std::string& name) {
@@ -150,6 +188,7 @@ void Election::handle_grant(const std::string& name) {
     return;
   }
   result_->epoch = epoch_;
+  result_->disk_timeout = disk_timeout_;
   if (result_->verifies_voters) count_probe("election_heard_all_replicas");
   if (!is_safeguard_enabled("voter_recheck")) return finish_election(std::move(result_));
   // A voter that restarts from an old disk loses its grant. If it still holds the grant after all grants were
@@ -226,6 +265,7 @@ void Election::send_request(const std::string& name, Phase phase) {
   request.set_request_id(first_request_id_ + phase);
   request.set_phase(phase);
   request.set_epoch(epoch_);
+  request.set_lease_ms(to_milliseconds(lease_duration_));
   if (phase == Request::GRANT) request.set_observed_epoch(pre_votes_.at(name).promised_epoch());
   *request.mutable_holder() = holder_;
   directory_.send_message(name, message);

@@ -17,20 +17,27 @@ struct ElectionResult {
   std::string adopted_name;                        // The voter with the highest log position.
   // All log members voted, but no verified quorum. Those with a bound disk become verified through `epoch_start`.
   bool verifies_voters = false;
+  // For each step that waits for disks. It doubles with each epoch that committed nothing.
+  Duration disk_timeout{};
 };
 
 // One attempt to win an epoch: pre-vote, grant, recheck. Calls `handle_done` once, from a timer; it may destroy this.
+// With `is_successor`, a quorum's notices that the lease is vacant replace the pre-vote.
 class Election {
  public:
   using Callback = std::function<void(Result<ElectionResult>)>;
 
   Election(EventLoop& loop, LogDirectory& directory, proto::Holder holder, const StoreOptions& options,
-           Callback handle_done);
+           bool is_successor, Callback handle_done);
 
   void handle_status(const std::string& name, proto::LogStatus& status);
   void handle_link_reset(const std::string& name);
   // 0 until a grant has been requested.
   std::uint64_t get_epoch() const { return epoch_; }
+  // Null until a quorum has granted the epoch. The result stands only once the recheck has passed.
+  const ElectionResult* find_granted_result() const {
+    return phase_ == proto::VoteRequest::RECHECK && result_ ? &*result_ : nullptr;
+  }
 
  private:
   using Phase = proto::VoteRequest::Phase;
@@ -39,6 +46,9 @@ class Election {
   // Returns the result that the granting replicas among `statuses` support, or what is missing.
   Result<ElectionResult> count_votes(const Statuses& statuses) const;
 
+  // Returns false, and changes nothing, unless a verified quorum has announced a vacancy in the newest epoch.
+  bool adopt_notices();
+  void start_grants(std::uint64_t epoch_gap);
   void handle_pre_vote(const std::string& name);
   void handle_grant(const std::string& name);
   void handle_recheck(const std::string& name, const proto::LogStatus& status);
@@ -61,7 +71,9 @@ class Election {
   Statuses grants_;
   std::vector<std::string> unchecked_names_;
   Result<ElectionResult> result_;
+  bool has_skipped_pre_vote_ = false;
   bool is_finished_ = false;
+  Duration disk_timeout_{};
   Instant deadline_;
   std::unique_ptr<Timer> timer_;
 };

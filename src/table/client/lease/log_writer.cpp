@@ -15,7 +15,7 @@ constexpr int kHeartbeatsPerLease = 8;
 // Replicas that run let the lease expire after one duration. If they were all paused, no other node can win either.
 constexpr std::uint64_t kMaxTicksWithoutQuorum = 2 * std::uint64_t{kHeartbeatsPerLease};
 constexpr std::size_t kMaxRequestBytes = std::size_t{1} << 20;
-constexpr Duration kRecoveryTimeout = 5s;
+constexpr Duration kIdleDelay = 10s;
 constexpr Duration kFetchTimeout = 1s;
 // A replica that lacks at most this many committed records is current.
 constexpr std::uint64_t kMaxCurrentLag = 256;
@@ -25,7 +25,7 @@ constexpr std::size_t kSaturatedWindowDivisor = 8;
 }  // namespace
 
 LogWriter::LogWriter(EventLoop& loop, LogDirectory& directory, proto::Holder holder, const StoreOptions& options,
-                     const ElectionResult& election, Handlers handlers)
+                     const ElectionResult& election, std::span<const LogRecordPtr> adopted_tail, Handlers handlers)
     : loop_(loop),
       directory_(directory),
       holder_(std::move(holder)),
@@ -33,6 +33,7 @@ LogWriter::LogWriter(EventLoop& loop, LogDirectory& directory, proto::Holder hol
       handlers_(std::move(handlers)),
       last_fetch_id_(loop.draw_random() >> 1),
       pacer_(loop.get_time()),
+      disk_timeout_(election.disk_timeout),
       recovery_progress_time_(loop.get_time()),
       flush_timer_(loop.create_timer([this] { flush_messages(); })),
       event_timer_(loop.create_timer([this] { report_events(); })),
@@ -57,6 +58,7 @@ LogWriter::LogWriter(EventLoop& loop, LogDirectory& directory, proto::Holder hol
     }
   }
   update_replica_set();
+  for (const LogRecordPtr& record : adopted_tail) tail_.append_record(record);
   append_record(LogRecord::create(epoch_start_, "", nullptr));
   request_round();
   tick_timer_->start(get_tick_interval());
@@ -130,6 +132,7 @@ void LogWriter::append_recovery_point() {
 void LogWriter::append_batch(std::string_view entries, Version last_version, std::uint64_t history_time_ms) {
   const RecordHeader& last = tail_.get_last();
   CHECK_LT(last.last_version, last_version);
+  use_time_ = loop_.get_time();
   append_record(LogRecord::create({last.epoch, last.index + 1, last_version, history_time_ms}, entries, nullptr));
 }
 
@@ -159,6 +162,7 @@ void LogWriter::append_record(LogRecordPtr record) {
 }
 
 std::uint64_t LogWriter::request_round() {
+  use_time_ = loop_.get_time();
   requested_round_ = started_round_ + 1;
   schedule_flush();
   return requested_round_;
@@ -314,6 +318,8 @@ void LogWriter::send_heartbeat(const std::string& name, ReplicaProgress& progres
   proto::AppendRequest& request = start_request(progress, message);
   *request.mutable_holder() = holder_;
   request.set_round(started_round_);
+  request.set_lease_ms(to_milliseconds(options_.lease_duration));
+  request.set_is_idle(loop_.get_time() - use_time_ > kIdleDelay);
   request.set_trim_index(trim_index_);
   request.set_needs_status(!progress.is_aligned);
   for (const std::string& address : standbys_) request.add_standbys(address);
@@ -434,7 +440,7 @@ void LogWriter::handle_tick() {
     const bool has_source = std::ranges::any_of(replicas_, [&](const auto& entry) {
       return entry.second.is_aligned && entry.second.get_held_index() + 1 >= epoch_start_.index;
     });
-    if (now - recovery_progress_time_ > (has_source ? kRecoveryTimeout : options_.lease_duration)) {
+    if (now - recovery_progress_time_ > (has_source ? disk_timeout_ : options_.lease_duration)) {
       return report_failure("epoch_start did not reach a quorum of log replicas");
     }
   }

@@ -24,8 +24,9 @@ class LogWriter : public LogControl {
     std::function<void(const std::string& reason)> handle_failure;
   };
 
+  // `adopted_tail` is empty, or ends with the last record of the adopted log. It spares a lagging voter a fetch.
   LogWriter(EventLoop& loop, LogDirectory& directory, proto::Holder holder, const StoreOptions& options,
-            const ElectionResult& election, Handlers handlers);
+            const ElectionResult& election, std::span<const LogRecordPtr> adopted_tail, Handlers handlers);
 
   void handle_append_reply(const std::string& name, const proto::AppendReply& reply);
   Result<void> handle_fetch_reply(proto::FetchReply& reply);
@@ -115,7 +116,9 @@ class LogWriter : public LogControl {
   // Ticks and not the clock, so that a pause of this process is not attributed to the replicas.
   std::uint64_t tick_count_ = 0;
   std::uint64_t contact_tick_ = 0;  // Since this tick, a quorum has replied.
+  Duration disk_timeout_;
   Instant recovery_progress_time_;
+  Instant use_time_;  // Of the last batch or requested round.
   std::string failure_reason_;
 
   bool has_new_large_record_ = false;

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "runtime/event_loop.h"
+
+namespace tillerkv {
+
+// Suspects a peer that is silent for about as long as its replacement would take. A silent peer is probed, so it needs
+// no heartbeat. The timeout is the larger of that cost, which follows the measured round trip, and the longest recent
+// silence that ended by itself; it backs off after a wrong suspicion. No safety property may depend on the result.
+// See journal/failure-detector.md.
+class FailureDetector {
+ public:
+  struct Options {
+    Duration min_timeout;
+    // A longer silence was a failure, and says nothing about the noise.
+    Duration max_timeout;
+  };
+
+  // They run from a timer or from record_ methods, and must not destroy the detector.
+  struct Handlers {
+    // Sends a request with `id` that the peer answers at once.
+    std::function<void(std::uint64_t id)> send_probe;
+    // is_suspected has changed.
+    std::function<void()> handle_change;
+    // Optional. Whether a long message from the peer has made progress since the last call.
+    std::function<bool()> is_receiving;
+    // Optional. The part of the replacement's cost that is not round trips.
+    std::function<Duration()> get_fixed_cost;
+  };
+
+  FailureDetector(EventLoop& loop, const Options& options, Handlers handlers);
+
+  // Does nothing while the peer is monitored or suspected.
+  void start_monitoring() {
+    if (!check_timer_->is_pending() && !is_suspected_) record_arrival();
+  }
+  // Reports a message that shows that the peer both receives and sends. Starts the monitoring if it is stopped.
+  void record_arrival();
+  // Accepts duplicates, and the late reply of an earlier peer.
+  void record_probe_reply(std::uint64_t id);
+  // Ends any suspicion without handle_change, and forgets the peer but not the measurements.
+  void stop_monitoring();
+
+  bool is_suspected() const { return is_suspected_; }
+  // The silence after which a peer is suspected now.
+  Duration get_timeout() const;
+  // The median of the recent probes; zero before the first reply.
+  Duration get_round_trip() const { return round_trip_; }
+
+ private:
+  struct Probe {
+    std::uint64_t id;
+    Instant send_time;
+    bool has_caused_suspicion = false;
+  };
+
+  void check_peer();
+  void schedule_check(Instant time, Instant now);
+  void record_delay(const Probe& probe, Instant now);
+  Duration get_noise_timeout(Instant now) const;
+
+  EventLoop& loop_;
+  Options options_;
+  Handlers handlers_;
+  std::unique_ptr<Timer> check_timer_;
+  Instant check_time_;
+  Instant arrival_time_;
+  bool is_suspected_ = false;
+
+  std::uint64_t last_probe_id_ = 0;
+  Instant last_probe_time_;
+  Instant wait_start_;                  // The peer has had a reason to send since then.
+  std::optional<Probe> probe_;          // At most one is unanswered, so that one silence gives one sample.
+  std::optional<Probe> earlier_probe_;  // The one that a suspected earlier peer has not answered.
+
+  std::array<Duration, 9> round_trips_{};
+  std::size_t round_trip_count_ = 0;
+  Duration round_trip_{};
+  Duration noise_timeout_{};  // As of noise_time_.
+  Instant noise_time_;
+};
+
+}  // namespace tillerkv
