@@ -45,9 +45,10 @@ struct Report {
   std::uint64_t operation_count = 0;
   std::uint64_t commit_count = 0;  // Distinct committed write transactions.
   std::uint64_t rejection_count = 0;
-  std::uint64_t unknown_count = 0;  // Commit calls that returned an unknown outcome.
-  std::uint64_t epoch_count = 0;    // Distinct epochs in the committed log.
-  std::vector<Outage> outages;      // Ascending by `begin`; filled if checks_availability is set.
+  std::uint64_t unknown_count = 0;      // Commit calls that returned an unknown outcome.
+  std::uint64_t cached_call_count = 0;  // Calls of cached sessions that took effect, also read-only ones.
+  std::uint64_t epoch_count = 0;        // Distinct epochs in the committed log.
+  std::vector<Outage> outages;          // Ascending by `begin`; filled if checks_availability is set.
 
   Verdict& get_verdict(Promise promise) { return verdicts[static_cast<std::size_t>(promise)]; }
   const Verdict& get_verdict(Promise promise) const { return verdicts[static_cast<std::size_t>(promise)]; }

@@ -31,6 +31,10 @@ void OperationList::append_operation(const Operation& operation) {
     case OperationKind::add:
       encode_integer(bytes, operation.delta);
       break;
+    case OperationKind::set_versionstamped_key:
+      encode_integer(bytes, operation.offset);
+      encode_string(bytes, operation.value.value_or(""));
+      break;
   }
 }
 
@@ -38,7 +42,7 @@ std::vector<Operation> OperationList::parse_operations() const {
   std::vector<Operation> operations;
   for (Decoder decoder(bytes); !decoder.is_at_end();) {
     Operation& operation = operations.emplace_back();
-    operation.kind = decoder.decode_enumerator(OperationKind::add);
+    operation.kind = decoder.decode_enumerator(OperationKind::set_versionstamped_key);
     operation.key = decoder.decode_string();
     switch (operation.kind) {
       case OperationKind::get:
@@ -61,6 +65,13 @@ std::vector<Operation> OperationList::parse_operations() const {
         break;
       case OperationKind::add:
         operation.delta = static_cast<std::int64_t>(decoder.decode_integer());
+        break;
+      case OperationKind::set_versionstamped_key:
+        operation.offset = decoder.decode_integer();
+        operation.value = decoder.decode_string();
+        if (operation.offset + sizeof(std::uint64_t) > operation.key.size()) {
+          throw std::runtime_error("the history holds a versionstamp outside its key");
+        }
         break;
     }
   }

@@ -20,15 +20,16 @@ using Rows = std::vector<std::pair<std::string, std::string>>;
 constexpr bool is_session_sequence(std::uint64_t sequence) { return sequence > std::uint64_t{1} << 63; }
 
 // The numbers of all enumerators in this file are part of the file format.
-enum class OperationKind : std::uint8_t { get, get_range, set, clear, clear_range, add };
+enum class OperationKind : std::uint8_t { get, get_range, set, clear, clear_range, add, set_versionstamped_key };
 
 // A write, or a successful read with its result.
 struct Operation {
   OperationKind kind = OperationKind::get;
   std::string key;                   // For a range: its begin.
   std::string end;                   // get_range, clear_range.
-  std::optional<std::string> value;  // get: the result. set: the argument.
+  std::optional<std::string> value;  // get: the result. set, set_versionstamped_key: the argument.
   std::int64_t delta = 0;            // add.
+  std::uint32_t offset = 0;          // set_versionstamped_key.
   std::uint32_t limit = 0;           // get_range; 0 for no limit.
   bool is_reverse = false;           // get_range.
   Rows rows;                         // get_range: the result.
@@ -55,6 +56,7 @@ enum class EventKind : std::uint8_t {
   open_session,
   // An injected fault that exceeds the tolerated set from `invocation` to `completion`. P5 does not apply during it.
   excess_fault,
+  wait_until_fenced,
 };
 
 enum class Outcome : std::uint8_t {
@@ -92,7 +94,12 @@ struct Event {
   // For counterexamples only: the action, the error or the fault.
   std::string label;
   OperationList operations;
-  bool is_fenced = false;  // The call failed with session_fenced.
+  bool is_fenced = false;  // The call failed with session_fenced, or wait_until_fenced succeeded.
+  // Ascends in the call order of a cached session, and is the same in all attempts of one call. 0 outside that order.
+  std::uint64_t call_index = 0;
+  // An attempt of `run` in a cached session. It has no snapshot_version, and its reads must hold only if it takes
+  // effect.
+  bool has_cached_reads = false;
 };
 
 // A record that a log replica reported as committed. One record may be reported any number of times.

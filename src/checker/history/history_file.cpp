@@ -23,11 +23,14 @@ std::string encode_event(const Event& event) {
   encode_string(payload, event.label);
   encode_string(payload, event.operations.bytes);
   encode_integer(payload, event.is_fenced);
+  encode_integer(payload, event.call_index);
+  encode_integer(payload, event.has_cached_reads);
   return payload;
 }
 
 Event decode_event(Decoder decoder) {
-  return {.kind = decoder.decode_enumerator(EventKind::excess_fault),
+  const auto decode_optional_field = [&] { return decoder.is_at_end() ? 0 : decoder.decode_integer(); };
+  return {.kind = decoder.decode_enumerator(EventKind::wait_until_fenced),
           .outcome = decoder.decode_enumerator(Outcome::discarded),
           .invocation = static_cast<Time>(decoder.decode_integer()),
           .completion = static_cast<Time>(decoder.decode_integer()),
@@ -38,7 +41,9 @@ Event decode_event(Decoder decoder) {
           .session_id = decoder.decode_integer(),
           .label = std::string(decoder.decode_string()),
           .operations = {std::string(decoder.decode_string())},
-          .is_fenced = !decoder.is_at_end() && decoder.decode_integer() != 0};
+          .is_fenced = decode_optional_field() != 0,
+          .call_index = decode_optional_field(),
+          .has_cached_reads = decode_optional_field() != 0};
 }
 
 std::string encode_record(const CommittedRecord& record) {

@@ -1,5 +1,7 @@
 #include "checker/history/model_store.h"
 
+#include <algorithm>
+
 namespace tillerkv::checker {
 
 std::int64_t decode_counter(std::string_view value) {
@@ -28,6 +30,15 @@ void ModelStore::apply_write(const Operation& write, std::uint64_t version, Undo
     for (auto row = cells_.lower_bound(write.key); row != cells_.end() && row->first < end; row = cells_.erase(row)) {
       if (undo_log) undo_log->emplace_back(row->first, row->second);
     }
+    return;
+  }
+  if (write.kind == OperationKind::set_versionstamped_key) {
+    // A transaction's own reads do not see the row.
+    if (undo_log) return;
+    std::string versionstamp = encode_counter(static_cast<std::int64_t>(version));
+    std::ranges::reverse(versionstamp);
+    const std::string key = std::string(write.key).replace(write.offset, versionstamp.size(), versionstamp);
+    cells_[key] = {.value = write.value.value_or(""), .write_version = version};
     return;
   }
   const auto [row, is_new] = cells_.try_emplace(write.key);

@@ -38,6 +38,9 @@ class UncertainKeys {
       for (const Operation& operation : transaction->operations.parse_operations()) {
         if (operation.kind == OperationKind::clear_range) {
           ranges_.emplace(operation.key, operation.end);
+        } else if (operation.kind == OperationKind::set_versionstamped_key) {
+          const std::string prefix = operation.key.substr(0, operation.offset);
+          ranges_.emplace(prefix, prefix + '\xff');
         } else if (operation.is_write()) {
           keys_.insert(operation.key);
         }
@@ -93,6 +96,7 @@ class Replay {
   void check_snapshot_reads(const Event& event) {
     const std::vector<Operation> operations = event.operations.parse_operations();
     report_.operation_count += operations.size();
+    if (event.has_cached_reads) return;
     for (const Operation& operation : operations) {
       if (!operation.is_write()) count_check(report_, Promise::durability);
     }
@@ -106,9 +110,11 @@ class Replay {
  private:
   std::optional<std::string> find_overwritten_read(const Event& event, const std::vector<Operation>& operations) {
     if (inconsistent_events_.contains(&event)) return std::nullopt;
-    const auto mismatch = store_.find_mismatch(operations, event.snapshot_version);
+    const auto mismatch =
+        store_.find_mismatch(operations, event.has_cached_reads ? kMaxVersion : event.snapshot_version);
     if (!mismatch || uncertain_keys_.contains_key(mismatch->key)) return std::nullopt;
-    return "a read was overwritten: " + describe_mismatch(*mismatch);
+    return (event.has_cached_reads ? "a cached read was not current: " : "a read was overwritten: ") +
+           describe_mismatch(*mismatch);
   }
 
   static bool has_written_observed_value(const Event& event, const Mismatch& mismatch) {

@@ -1,6 +1,8 @@
 // P4: a newer session of a client ID fences the older ones, nothing else does, and a session's commits land in order.
+// The calls of a cached session take effect at most once, in call order.
 #include <algorithm>
 #include <map>
+#include <tuple>
 
 #include "checker/history/findings.h"
 #include "checker/history/stages.h"
@@ -40,11 +42,14 @@ void check_fence_reports(const History& history, Report& report) {
   for (const Event& event : history.events) {
     if (!event.is_fenced) continue;
     count_check(report, Promise::exactly_once);
+    const std::vector<const Event*>& candidates = openings[event.client_id];
+    const auto own = std::ranges::find(candidates, event.session_id, &Event::session_id);
     const auto may_have_fenced = [&](const Event* opening) {
-      return opening->session_id != event.session_id &&
-             opening->invocation <= event.completion + history.clock_uncertainty;
+      const bool is_older = opening->outcome == Outcome::succeeded &&
+                            opening->completion + history.clock_uncertainty < (*own)->invocation;
+      return opening != *own && !is_older && opening->invocation <= event.completion + history.clock_uncertainty;
     };
-    if (event.session_id == 0 || std::ranges::none_of(openings[event.client_id], may_have_fenced)) {
+    if (own == candidates.end() || std::ranges::none_of(candidates, may_have_fenced)) {
       add_violation(report, Promise::exactly_once, "no newer session explains session_fenced in ", event);
     }
   }
@@ -63,11 +68,43 @@ void check_commit_order(const Decisions& decisions, Report& report) {
   }
 }
 
+void check_call_order(const Decisions& decisions, Report& report) {
+  struct Effect {
+    const Event* call;
+    std::uint64_t version;
+    bool is_write;
+  };
+  std::vector<Effect> effects;
+  for (const Commit& commit : decisions.commits) {
+    if (commit.first_copy->call_index != 0) effects.push_back({commit.first_copy, commit.version, true});
+  }
+  for (const Event* call : decisions.read_only_transactions) {
+    if (call->call_index != 0 && call->version != 0) effects.push_back({call, call->version, false});
+  }
+  report.cached_call_count = effects.size();
+  std::ranges::sort(effects, {}, [](const Effect& effect) {
+    return std::tie(effect.call->session_id, effect.call->call_index, effect.version);
+  });
+  for (std::size_t index = 1; index < effects.size(); ++index) {
+    const Effect& previous = effects[index - 1];
+    const Effect& next = effects[index];
+    if (previous.call->session_id != next.call->session_id) continue;
+    count_check(report, Promise::exactly_once);
+    if (previous.call->call_index == next.call->call_index) {
+      add_violation(report, Promise::exactly_once, "one call took effect twice: ", *previous.call, " and ", *next.call);
+    } else if (next.version < previous.version + next.is_write) {
+      add_violation(report, Promise::exactly_once, "call order: ", *next.call, " took effect at version ", next.version,
+                    ", before ", *previous.call, " at version ", previous.version);
+    }
+  }
+}
+
 }  // namespace
 
 void check_sessions(const History& history, const Decisions& decisions, Report& report) {
   check_fence_reports(history, report);
   check_commit_order(decisions, report);
+  check_call_order(decisions, report);
   std::map<std::string_view, ClientSessions> clients;
   for (const Event& event : history.events) {
     if (event.kind != EventKind::open_session || event.outcome != Outcome::succeeded) continue;
@@ -76,8 +113,11 @@ void check_sessions(const History& history, const Decisions& decisions, Report& 
   }
   for (auto& [client_id, sessions] : clients) sessions.build_index();
 
-  for (const Commit& commit : decisions.commits) {
-    const Event& transaction = *commit.first_copy;
+  std::vector<const Event*> transactions;
+  for (const Commit& commit : decisions.commits) transactions.push_back(commit.first_copy);
+  std::ranges::copy_if(decisions.read_only_transactions, std::back_inserter(transactions), &Event::has_cached_reads);
+  for (const Event* event : transactions) {
+    const Event& transaction = *event;
     const auto client = clients.find(transaction.client_id);
     if (transaction.session_id == 0 || client == clients.end()) continue;
     const auto opening = client->second.openings_by_id.find(transaction.session_id);

@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "checker/workload/actor.h"
+
 namespace tillerkv::checker {
 namespace {
 
@@ -10,6 +12,8 @@ constexpr std::uint64_t kSequencesPerClientId = 32;
 }  // namespace
 
 Future<void> Actions::execute_random_action() {
+  if (recorder_.draw_below(100) < options_.actor_percent)
+    return run_actor(recorder_, game_, options_, create_client_id());
   const std::uint64_t percentile = recorder_.draw_below(100);
   if (percentile < 3) return use_sessions();
   if (percentile < 5) return mix_session_calls();

@@ -1,6 +1,8 @@
 #include "checker/workload/game.h"
 
+#include <array>
 #include <set>
+#include <stdexcept>
 
 #include "checker/history/model_store.h"
 
@@ -23,7 +25,30 @@ Operation make_prefix_scan(const std::string& prefix, std::uint32_t limit, bool 
 
 }  // namespace
 
+Game Game::create_actor_game() {
+  Game game = *this;
+  game.actor_player_ = draw_player();
+  return game;
+}
+
+std::vector<CacheRange> Game::draw_cache_ranges() {
+  std::vector<CacheRange> ranges;
+  if (!recorder_.draw_one_in(4)) ranges.push_back({actor_player_, actor_player_ + '~'});
+  while (ranges.empty() || recorder_.draw_one_in(3)) {
+    const std::string player = draw_player();
+    const std::string note_key = draw_note_key(player);
+    const std::array<CacheRange, 4> choices = {{{player, note_key},
+                                                {note_key, player + '~'},
+                                                {note_key, note_key + '\0'},
+                                                // Up to 16 players, and often several shards.
+                                                {player, player.substr(0, player.size() - 2) + '~'}}};
+    ranges.push_back(choices[recorder_.draw_below(choices.size())]);
+  }
+  return ranges;
+}
+
 std::string Game::draw_player() {
+  if (!actor_player_.empty() && !recorder_.draw_one_in(6)) return actor_player_;
   // The hot players' transactions are serial, so their share shrinks in a key space that is sized for a high rate.
   const bool is_hot = recorder_.draw_one_in(std::max<std::uint64_t>(64, options_.player_count / 16));
   const std::uint64_t count = is_hot ? std::min(kHotPlayerCount, options_.player_count) : options_.player_count;
@@ -35,7 +60,7 @@ std::string Game::draw_note_key(const std::string& player) {
 }
 
 std::string Game::create_unique_value() {
-  std::string value = fmt::format("{}.{}.", options_.name, ++value_count_);
+  std::string value = fmt::format("{}.{}.", options_.name, recorder_.create_serial_number());
   const std::size_t size = value.size() + recorder_.draw_below(options_.max_value_padding_bytes + 1);
   while (value.size() < size) value += fmt::format("{:x}", recorder_.draw_below(UINT64_MAX));
   value.resize(size);
@@ -45,7 +70,7 @@ std::string Game::create_unique_value() {
 Operation Game::draw_read(const std::string& player) {
   const bool is_reverse = recorder_.draw_one_in(2);
   const auto limit = static_cast<std::uint32_t>(recorder_.draw_below(4));
-  switch (recorder_.draw_below(8)) {
+  switch (recorder_.draw_below(9)) {
     case 0:
       return make_get(player + "counter");
     case 1:
@@ -61,13 +86,15 @@ Operation Game::draw_read(const std::string& player) {
               .limit = 1 + 4 * limit,
               .is_reverse = is_reverse};
     }
+    case 4:
+      return make_prefix_scan(player + "mail/", limit, is_reverse);
     default:
       return make_get(draw_note_key(player));
   }
 }
 
 void Game::write_randomly(RecordedTransaction& transaction, const std::string& player) {
-  switch (recorder_.draw_below(8)) {
+  switch (recorder_.draw_below(9)) {
     case 0:
       return transaction.clear(draw_note_key(player));
     case 1: {
@@ -80,6 +107,9 @@ void Game::write_randomly(RecordedTransaction& transaction, const std::string& p
     case 3:
       // The note may be absent, or of any length.
       return transaction.add(draw_note_key(player), 1);
+    case 4:
+      if (recorder_.draw_one_in(3)) return transaction.clear_range(player + "mail/", player + "mail/~");
+      return transaction.set_versionstamped_key(player + "mail/", create_unique_value());
     default: {
       std::string key = draw_note_key(player);
       return transaction.set(std::move(key), create_unique_value());
@@ -149,6 +179,17 @@ Future<void> Game::mix_operations(RecordedTransaction& transaction) {
     }
   }
   co_return {};
+}
+
+Future<void> Game::throw_after_operations(RecordedTransaction& transaction) {
+  if (Result<void> result = co_await mix_operations(transaction); !result) co_return result;
+  throw std::runtime_error("the function has failed");
+}
+
+Future<void> Game::count_call(TransactionBody body, RecordedTransaction& transaction) {
+  const Result<void> result = co_await body(transaction);
+  if (transaction.has_writes()) transaction.add(actor_player_ + "calls", 1);
+  co_return result;
 }
 
 Future<void> Game::hold_open(RecordedTransaction& transaction) {

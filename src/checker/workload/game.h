@@ -4,6 +4,8 @@
 //   counter       changed by add, and by read-modify-write
 //   note/<0..7>   changed by blind writes, clears and clear_range
 //   seat/<0..7>   at most one exists: it is inserted only into the empty range
+//   mail/<version>  versionstamped keys, which clear_range removes
+//   calls         changed only by add, so that a second application of a call stays visible
 #pragma once
 
 #include "checker/workload/recorder.h"
@@ -14,12 +16,21 @@ class Game {
  public:
   Game(Recorder& recorder, const WorkloadOptions& options) : recorder_(recorder), options_(options) {}
 
+  // Returns a copy whose transactions mostly use the rows of one random player.
+  Game create_actor_game();
+  // Returns ranges that cover all or some of that player's rows, and sometimes others. They may overlap.
+  std::vector<CacheRange> draw_cache_ranges();
+
   Future<void> trade_item(RecordedTransaction& transaction);
   Future<void> increment_counter(RecordedTransaction& transaction);
   Future<void> write_blindly(RecordedTransaction& transaction);
   Future<void> toggle_seat(RecordedTransaction& transaction);
   // Interleaves random writes and reads on the same keys.
   Future<void> mix_operations(RecordedTransaction& transaction);
+  // The same, and then throws an exception.
+  Future<void> throw_after_operations(RecordedTransaction& transaction);
+  // Calls `body`, and counts the call in a row if it has written.
+  Future<void> count_call(TransactionBody body, RecordedTransaction& transaction);
   // Reads, waits, reads again, and writes elsewhere.
   Future<void> hold_open(RecordedTransaction& transaction);
   Future<void> read_players(RecordedReader& reader);
@@ -39,7 +50,7 @@ class Game {
 
   Recorder& recorder_;
   const WorkloadOptions& options_;
-  std::uint64_t value_count_ = 0;
+  std::string actor_player_;  // Empty outside an actor.
 };
 
 }  // namespace tillerkv::checker

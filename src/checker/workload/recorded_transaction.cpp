@@ -74,6 +74,15 @@ void RecordedTransaction::add(std::string key, std::int64_t delta) {
   record_write({.kind = OperationKind::add, .key = std::move(key), .delta = delta});
 }
 
+void RecordedTransaction::set_versionstamped_key(const std::string& prefix, std::string value) {
+  const Operation write{.kind = OperationKind::set_versionstamped_key,
+                        .key = prefix + std::string(sizeof(Version), '?'),
+                        .value = std::move(value),
+                        .offset = static_cast<std::uint32_t>(prefix.size())};
+  std::ignore = transaction_.set_versionstamped_key(write.key, write.offset, *write.value);
+  record_write(write);
+}
+
 void RecordedTransaction::record_write(const Operation& write) {
   if (!read_prefix_bytes_) read_prefix_bytes_ = get_operations().bytes.size();
   get_mutable_operations().append_operation(write);

@@ -21,11 +21,17 @@ Outcome classify_commit_error(const Error& error) {
 }
 
 bool is_explained_by_faults(ErrorCode code) {
-  return code < ErrorCode::invalid_argument || code == ErrorCode::closed || code == ErrorCode::application_error;
+  return code < ErrorCode::invalid_argument || code == ErrorCode::closed || code == ErrorCode::application_error ||
+         code == ErrorCode::cancelled;
 }
 
 Transaction begin_transaction(const Database& database, const Source& source, const BeginOptions& options) {
   return source.session ? source.session->begin(options) : database.begin(options);
+}
+
+// Returns the position in the serial order that `run` reports for its last attempt, or 0.
+Version get_serial_version(const RecordedTransaction& attempt) {
+  return attempt.get_transaction().get_commit_result().value_or(Version{0}).value_or(0);
 }
 
 }  // namespace
@@ -91,9 +97,21 @@ void Recorder::note_unexpected_error(const Event& event, std::string_view descri
 }
 
 void Recorder::finish_transaction_event(Event event, const RecordedTransaction& transaction, Outcome outcome) {
-  event.snapshot_version = transaction.get_transaction().get_snapshot_version();
+  if (!event.has_cached_reads) event.snapshot_version = transaction.get_transaction().get_snapshot_version();
   event.operations = transaction.get_operations();
   finish_event(std::move(event), outcome);
+}
+
+void Recorder::record_application_error(Event event, const RecordedTransaction& attempt, const Error& error) {
+  if (attempt.has_writes()) finish_transaction_event(event, attempt, Outcome::abandoned);
+  note_error(event, error);
+  if (event.has_cached_reads) {
+    event.version = get_serial_version(attempt);
+  } else {
+    event.snapshot_version = attempt.get_transaction().get_snapshot_version();
+  }
+  event.operations = attempt.get_initial_reads();
+  finish_event(std::move(event), Outcome::succeeded);
 }
 
 Outcome Recorder::record_commit(Event event, const Source& source, const RecordedTransaction& transaction,
@@ -131,19 +149,56 @@ Future<void> Recorder::run_transaction(Source source, const char* label, Transac
   const Result<void> result = co_await (source.session ? source.session->run(call_body, timeout)
                                                        : databases_[source.database_index].run(call_body, timeout));
   if (result) {
-    const Result<Version> version = attempt->get_transaction().get_commit_result().value_or(Version{0});
-    record_commit(std::move(event), source, *attempt, version.value_or(0));
+    record_commit(std::move(event), source, *attempt, get_serial_version(*attempt));
   } else if (result.error().code == ErrorCode::application_error) {
-    // The error is a result like any other: it counts as a read-only transaction, and its writes must not take effect.
-    if (attempt->has_writes()) finish_transaction_event(event, *attempt, Outcome::abandoned);
-    note_error(event, result.error());
-    event.snapshot_version = attempt->get_transaction().get_snapshot_version();
-    event.operations = attempt->get_initial_reads();
-    finish_event(std::move(event), Outcome::succeeded);
+    record_application_error(std::move(event), *attempt, result.error());
   } else if (record_commit(std::move(event), source, *attempt, std::unexpected(result.error())) == Outcome::unknown) {
     co_await resolve_outcome({result.error().client_id, result.error().sequence});
   }
   co_return {};
+}
+
+Future<std::uint64_t> Recorder::run_cached_call(Source source, const char* label, TransactionBody body) {
+  Event event = start_transaction_event(source, label);
+  event.call_index = create_serial_number();
+  event.has_cached_reads = true;
+  std::optional<RecordedTransaction> attempt;
+  const auto call_body = [&](Transaction& transaction) {
+    if (attempt) finish_transaction_event(event, *attempt, Outcome::rejected);
+    return body(attempt.emplace(transaction));
+  };
+  const auto start_call = [&] {
+    if (!draw_one_in(24)) return source.session->run(call_body, draw_commit_timeout());
+    // As a language binding cancels a call.
+    const Transaction first = source.session->begin_run(options_.timeout);
+    sleep_up_to(options_.max_short_timeout).then([first](const Result<void>&) { first.abandon_run(); });
+    return detail::run_asynchronously<void>(first, call_body);
+  };
+  const Result<void> result = co_await start_call();
+  if (result) {
+    record_commit(std::move(event), source, *attempt, get_serial_version(*attempt));
+    co_return 0;
+  }
+  const Error& error = result.error();
+  if (error.code == ErrorCode::application_error) {
+    record_application_error(std::move(event), *attempt, error);
+    co_return 0;
+  }
+  if (error.code == ErrorCode::unknown_outcome && attempt && attempt->has_writes()) {
+    event.sequence = error.sequence;
+    record_commit(std::move(event), source, *attempt, std::unexpected(error));
+    // At once, get_outcome mostly races against the commit. Later, it finds the outcome that the session has kept.
+    if (draw_one_in(2)) co_await sleep_up_to(4 * options_.max_short_timeout);
+    co_await resolve_outcome({error.client_id, error.sequence});
+    co_return error.sequence;
+  }
+  if (!error.is_retryable && error.code != ErrorCode::session_fenced && error.code != ErrorCode::closed) {
+    note_unexpected_error(event, "error that is not retryable, without pending writes", error);
+  }
+  note_error(event, error);
+  if (attempt) event.operations = attempt->get_operations();
+  finish_event(std::move(event), Outcome::rejected);
+  co_return 0;
 }
 
 Future<void> Recorder::commit_transaction(Source source, const char* label, TransactionBody body) {
@@ -162,7 +217,10 @@ Future<void> Recorder::commit_transaction(Source source, const char* label, Tran
     finish_transaction_event(std::move(event), transaction, Outcome::abandoned);
     co_return {};
   }
-  if (transaction.has_writes()) event.invocation = options_.get_time();
+  if (transaction.has_writes()) {
+    event.invocation = options_.get_time();
+    if (source.is_cached) event.call_index = create_serial_number();
+  }
   const Transaction& handle = transaction.get_transaction();
   const Result<Version> result = co_await handle.commit({.timeout = draw_commit_timeout()});
   if (record_commit(event, source, transaction, result) != Outcome::unknown) co_return {};
@@ -252,13 +310,15 @@ Future<Outcome> Recorder::acknowledge_outcomes(CommitId id) {
   co_return finish_event(std::move(event), result ? Outcome::succeeded : Outcome::unknown);
 }
 
-Future<Source> Recorder::open_session(std::string client_id) {
+Future<Source> Recorder::open_session(std::string client_id, SessionOptions options) {
   Source source = draw_source();
+  source.is_cached = !options.cache_ranges.empty();
+  options.timeout = draw_commit_timeout();
   source.session_id = loop_.draw_random() | 1;
   Event event = start_event(EventKind::open_session, "open_session", {client_id, 0});
   event.session_id = source.session_id;
   const Result<Session> session =
-      co_await databases_[source.database_index].open_session(client_id, draw_commit_timeout());
+      co_await databases_[source.database_index].open_session(client_id, std::move(options));
   if (!session) {
     note_error(event, session.error());
     finish_event(std::move(event), session.error().is_retryable ? Outcome::rejected : Outcome::unknown);
@@ -268,6 +328,19 @@ Future<Source> Recorder::open_session(std::string client_id) {
   finish_event(std::move(event), Outcome::succeeded);
   source.session = *session;
   co_return source;
+}
+
+Future<void> Recorder::wait_until_fenced(Source source) {
+  Event event = start_event(EventKind::wait_until_fenced, "wait_until_fenced", {source.session->get_client_id(), 0});
+  event.session_id = source.session_id;
+  Result<void> result;
+  do {
+    result = co_await source.session->wait_until_fenced({.timeout = options_.timeout});
+  } while (!result && result.error().code == ErrorCode::timeout && !is_expired());
+  if (!result) note_error(event, result.error());
+  event.is_fenced = result.has_value();
+  finish_event(std::move(event), result ? Outcome::succeeded : Outcome::unknown);
+  co_return {};
 }
 
 Future<void> Recorder::read_snapshot(Source source, const char* label, SnapshotOptions options,

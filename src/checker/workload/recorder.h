@@ -39,6 +39,8 @@ class RecordedTransaction : public RecordedReader {
   void clear(std::string key);
   void clear_range(std::string begin, std::string end);
   void add(std::string key, std::int64_t delta);
+  // Sets the key that consists of `prefix` and the commit version.
+  void set_versionstamped_key(const std::string& prefix, std::string value);
 
   const Transaction& get_transaction() const { return transaction_; }
   bool has_writes() const { return read_prefix_bytes_.has_value(); }
@@ -60,6 +62,7 @@ struct Source {
   std::size_t database_index = 0;
   std::optional<Session> session;
   std::uint64_t session_id = 0;
+  bool is_cached = false;
 };
 
 // The futures of this class never fail, unless stated. A `label` is a string literal.
@@ -72,10 +75,15 @@ class Recorder {
   bool draw_one_in(std::uint64_t count) { return draw_below(count) == 0; }
   Source draw_source() { return {.database_index = draw_below(databases_.size())}; }
   Duration draw_commit_timeout();
+  // Returns a number above all that it has returned before.
+  std::uint64_t create_serial_number() { return ++serial_number_; }
   Future<void> sleep_up_to(Duration limit);
 
   // Calls `run`, then resolves an unknown outcome.
   Future<void> run_transaction(Source source, const char* label, TransactionBody body);
+  // Calls `run` of a cached session, and sometimes cancels it. Resolves an unknown outcome, and yields its sequence, or
+  // 0.
+  Future<std::uint64_t> run_cached_call(Source source, const char* label, TransactionBody body);
   // Calls `begin` and `commit` once, then resolves an unknown outcome.
   Future<void> commit_transaction(Source source, const char* label, TransactionBody body);
   // Calls `begin` and `commit` with a caller-owned ID, and does not resolve the outcome.
@@ -90,7 +98,9 @@ class Recorder {
   Future<void> resolve_outcome(CommitId id);
   Future<Outcome> acknowledge_outcomes(CommitId id);
   // Fails if the call does.
-  Future<Source> open_session(std::string client_id);
+  Future<Source> open_session(std::string client_id, SessionOptions options = {});
+  // Repeats the call until it succeeds or the deadline has passed. Requires that a newer session has been opened.
+  Future<void> wait_until_fenced(Source source);
   // Fails if `snapshot` or `body` does.
   Future<void> read_snapshot(Source source, const char* label, SnapshotOptions options,
                              std::function<Future<void>(RecordedReader&)> body);
@@ -111,6 +121,8 @@ class Recorder {
   void note_error(Event& event, const Error& error);
   void note_unexpected_error(const Event& event, std::string_view description, const Error& error);
   void finish_transaction_event(Event event, const RecordedTransaction& transaction, Outcome outcome);
+  // The application error of `run` counts as a read-only transaction, and the writes of `attempt` must not take effect.
+  void record_application_error(Event event, const RecordedTransaction& attempt, const Error& error);
   Outcome record_commit(Event event, const Source& source, const RecordedTransaction& transaction,
                         const Result<Version>& result);
 
@@ -122,6 +134,7 @@ class Recorder {
   Instant deadline_ = Instant::max();
   bool is_closed_ = false;
   std::uint64_t commit_count_ = 0;
+  std::uint64_t serial_number_ = 0;
   std::optional<Error> unexpected_error_;
 };
 

@@ -15,6 +15,8 @@ namespace {
 
 constexpr double kActionsPerSecondPerThread = 10'000;
 constexpr std::size_t kMaxDatabasesPerThread = 5;
+// One database of each thread has this limit, so that ranges are evicted.
+constexpr std::size_t kSmallCacheBytes = 16 << 10;
 constexpr Duration kFinishTimeout = 60s;
 // An action that is in progress for this long still does not reduce the rate.
 constexpr Duration kActionDurationAllowance = 200ms;
@@ -51,7 +53,9 @@ Result<std::unique_ptr<RecordedLoad>> RecordedLoad::start_load(const LoadArgumen
     Worker& worker = load->workers_.emplace_back();
     worker.loop = &load->host_->create_loop("load");
     while (worker.databases.size() < std::min(addresses.size(), kMaxDatabasesPerThread)) {
-      Result<Database> database = create_database(*worker.loop, fmt::format("{}", fmt::join(addresses, ",")));
+      ConnectOptions options;
+      if (worker.databases.size() == 1) options.cache_memory_bytes = kSmallCacheBytes;
+      Result<Database> database = create_database(*worker.loop, fmt::format("{}", fmt::join(addresses, ",")), options);
       RETURN_IF_ERROR(database);
       worker.databases.push_back(std::move(*database));
       std::ranges::rotate(addresses, addresses.begin() + 1);

@@ -23,6 +23,7 @@ struct ClusterOptions {
   NodeOptions node;
   MemoryRowStoreOptions rows;
   double row_flush_probability = 0;  // For each write.
+  ConnectOptions client;
   checker::WorkloadOptions workload;
   Duration fault_duration = 1s;  // Of the phase in which run_seed injects faults.
   DelayDistribution network_latency{.minimum = 50us, .maximum = 250us};

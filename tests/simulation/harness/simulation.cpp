@@ -63,7 +63,7 @@ Database Simulation::connect_client(const Machine& node) {
   for (const Machine& other : cluster_.get_nodes()) {
     if (&other != &node) addresses += "," + other.address;
   }
-  return databases_.emplace_back(create_database(client_loop_, addresses).value());
+  return databases_.emplace_back(create_database(client_loop_, addresses, cluster_.get_options().client).value());
 }
 
 Result<void> Simulation::start_cluster() {

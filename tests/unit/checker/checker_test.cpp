@@ -66,6 +66,18 @@ class CheckerTest : public testing::Test {
     event.session_id = session_id;
     return event;
   }
+  // Adds a call of the cached session 1. All such calls are concurrent.
+  Event& add_cached_call(std::uint64_t call_index, std::uint64_t version, const std::vector<Operation>& operations) {
+    Event& event = add_event({.outcome = Outcome::succeeded,
+                              .version = version,
+                              .client_id = "client",
+                              .session_id = 1,
+                              .call_index = call_index,
+                              .has_cached_reads = true},
+                             operations);
+    event.completion = kSecond;
+    return event;
+  }
 
   void expect_no_violation() {
     const Report report = check_history(history, options);
@@ -298,6 +310,63 @@ TEST_F(CheckerTest, DetectsSessionCommitsOutOfOrder) {
   expect_only_violation(Promise::exactly_once, "session order");
 }
 
+TEST_F(CheckerTest, DetectsFenceByOlderSession) {
+  add_session(1);
+  add_session(2);
+  add_event({.kind = EventKind::wait_until_fenced, .client_id = "client", .session_id = 2, .is_fenced = true});
+  expect_only_violation(Promise::exactly_once, "no newer session");
+}
+
+TEST_F(CheckerTest, ReplaysVersionstampedKeyAndHidesItFromItsTransaction) {
+  const Operation write{.kind = OperationKind::set_versionstamped_key, .key = "m00000000!", .value = "1", .offset = 1};
+  add_commit(5, 0x0102, {write, make_scan({})});
+  add_snapshot(0x0102, {make_scan({{"m" + std::string(6, '\0') + "\x01\x02!", "1"}})});
+  expect_no_violation();
+  add_snapshot(0x0102, {make_scan({})});
+  expect_only_violation(Promise::durability, "was read as absent");
+}
+
+TEST_F(CheckerTest, ChecksCachedReadsOnlyOfAttemptThatTookEffect) {
+  add_cached_call(1, 10, {make_set("a", "1")});
+  add_cached_call(2, 0, {make_get("a", "discarded"), make_set("b", "1")}).outcome = Outcome::rejected;
+  add_cached_call(2, 12, {make_get("a", "1"), make_set("b", "2")});
+  expect_no_violation();
+  add_commit(0, 11, {make_set("a", "2")});
+  expect_only_violation(Promise::serializability, "cached read was not current");
+}
+
+TEST_F(CheckerTest, DetectsStaleResultOfReadOnlyCachedCall) {
+  add_cached_call(1, 10, {make_set("a", "1")});
+  add_cached_call(2, 11, {make_get("a", std::nullopt)});
+  expect_only_violation(Promise::serializability, "cached read was not current");
+}
+
+TEST_F(CheckerTest, DetectsCachedCallsOutOfCallOrder) {
+  add_cached_call(1, 10, {make_set("a", "1")});
+  Event& reader = add_cached_call(2, 10, {make_get("b", std::nullopt)});
+  Event& writer = add_cached_call(3, 12, {make_set("c", "1")});
+  expect_no_violation();
+  reader.version = 9;
+  expect_only_violation(Promise::exactly_once, "call order");
+  reader.version = writer.version;
+  expect_only_violation(Promise::exactly_once, "call order");
+}
+
+TEST_F(CheckerTest, DetectsCachedCallThatTookEffectTwice) {
+  add_cached_call(1, 10, {make_set("a", "1")});
+  add_cached_call(1, 11, {make_set("a", "2")});
+  expect_only_violation(Promise::exactly_once, "took effect twice");
+}
+
+TEST_F(CheckerTest, DetectsEmptyCallOfFencedCachedSession) {
+  add_session(1);
+  add_cached_call(1, 10, {});
+  add_session(2);
+  expect_no_violation();
+  add_cached_call(2, 11, {});
+  expect_only_violation(Promise::exactly_once, "fenced session");
+}
+
 TEST_F(CheckerTest, DetectsDivergentReplicas) {
   history.records = {{"first", 2, 7, 100}, {"second", 2, 7, 100}, {"second", 3, 8, 101}};
   expect_no_violation();
@@ -344,7 +413,10 @@ TEST_F(CheckerTest, FileRoundTripKeepsEveryFieldAndRejectsTruncation) {
              .client_id = "client",
              .sequence = 5,
              .session_id = 6,
-             .label = "label"},
+             .label = "label",
+             .is_fenced = true,
+             .call_index = 7,
+             .has_cached_reads = true},
             {make_scan({{"a", "1"}}, 2, true), make_add("b", -1)});
   history.records = {{"first", 2, 7, UINT64_MAX}};
   std::stringstream file;
@@ -355,6 +427,8 @@ TEST_F(CheckerTest, FileRoundTripKeepsEveryFieldAndRejectsTruncation) {
   std::stringstream copy;
   write_history(merged, copy);
   EXPECT_EQ(copy.str(), file.str());
+  EXPECT_EQ(merged.events.at(0).call_index, 7);
+  EXPECT_TRUE(merged.events.at(0).has_cached_reads);
   EXPECT_THAT(merged.events.at(0).operations.parse_operations(),
               ElementsAre(make_scan({{"a", "1"}}, 2, true), make_add("b", -1)));
   for (std::size_t size = 0; size < file.str().size(); ++size) {

@@ -1,0 +1,121 @@
+#include "checker/workload/actor.h"
+
+#include <algorithm>
+#include <array>
+
+namespace tillerkv::checker {
+namespace {
+
+constexpr std::array<std::size_t, 6> kPipelineDepths = {1, 2, 4, 16, 16, 64};
+constexpr std::uint64_t kMaxBurstCount = 6;
+
+class Actor {
+ public:
+  Actor(Recorder& recorder, Game game, const WorkloadOptions& options, std::string client_id)
+      : recorder_(recorder), game_(std::move(game)), options_(options), client_id_(std::move(client_id)) {}
+
+  Future<void> execute_bursts() {
+    AWAIT_OR_RETURN(source, open_session());
+    for (std::uint64_t count = 1 + recorder_.draw_below(kMaxBurstCount); count > 0 && !recorder_.is_expired();
+         --count) {
+      co_await start_burst(source);
+      const std::uint64_t choice = recorder_.draw_below(8);
+      if (choice == 0) {
+        co_await replace_session(source);
+      } else if (choice == 1) {
+        co_await recorder_.sleep_up_to(options_.max_open_duration);
+      } else if (choice < 6) {
+        co_await finish_calls();
+      }
+    }
+    co_await finish_calls();
+    if (recorder_.draw_one_in(2)) std::ignore = co_await source.session->close(options_.timeout);
+    co_return {};
+  }
+
+ private:
+  struct LabeledBody {
+    const char* label;
+    TransactionBody body;
+  };
+
+  Future<Source> open_session() {
+    SessionOptions options{.cache_ranges = game_.draw_cache_ranges()};
+    options.pipeline_depth = kPipelineDepths[recorder_.draw_below(kPipelineDepths.size())];
+    return recorder_.open_session(client_id_, std::move(options));
+  }
+
+  LabeledBody draw_body() {
+    const std::uint64_t percentile = recorder_.draw_below(100);
+    if (percentile < 2) return {"empty", [](RecordedTransaction&) -> Future<void> { co_return {}; }};
+    if (percentile < 7) return {"throw", std::bind_front(&Game::throw_after_operations, &game_)};
+    if (percentile < 20) return {"read_only", std::bind_front(&Game::read_players, &game_)};
+    if (percentile < 50) return {"mix", std::bind_front(&Game::mix_operations, &game_)};
+    if (percentile < 58) return {"toggle_seat", std::bind_front(&Game::toggle_seat, &game_)};
+    if (percentile < 73) return {"increment", std::bind_front(&Game::increment_counter, &game_)};
+    if (percentile < 88) return {"write_blindly", std::bind_front(&Game::write_blindly, &game_)};
+    return {"trade", std::bind_front(&Game::trade_item, &game_)};
+  }
+
+  void start_call(const Source& source) {
+    auto [label, body] = draw_body();
+    if (recorder_.draw_one_in(2)) body = std::bind_front(&Game::count_call, &game_, std::move(body));
+    if (recorder_.draw_one_in(16)) {
+      transactions_.push_back(recorder_.commit_transaction(source, label, std::move(body)));
+    } else {
+      cached_calls_.push_back(recorder_.run_cached_call(source, label, std::move(body)));
+    }
+  }
+
+  Future<void> start_burst(Source source) {
+    const bool has_other_writers = recorder_.draw_one_in(2);
+    for (std::uint64_t count = 1 + recorder_.draw_below(recorder_.draw_one_in(16) ? 40 : 6); count > 0; --count) {
+      start_call(source);
+      if (has_other_writers && recorder_.draw_one_in(3)) {
+        auto [label, body] = draw_body();
+        transactions_.push_back(recorder_.run_transaction(recorder_.draw_source(), label, std::move(body)));
+      }
+      if (recorder_.draw_one_in(4)) co_await recorder_.sleep_up_to(options_.max_short_timeout);
+    }
+    co_return {};
+  }
+
+  // The old copy of the actor continues to call, during the opening and after it.
+  Future<void> replace_session(Source& source) {
+    Future<Source> opening = open_session();
+    co_await start_burst(source);
+    AWAIT_OR_RETURN(successor, opening);
+    const Source fenced = std::exchange(source, std::move(successor));
+    if (recorder_.draw_one_in(2)) transactions_.push_back(recorder_.wait_until_fenced(fenced));
+    co_return co_await start_burst(fenced);
+  }
+
+  // Once all outcomes are known, acknowledging them loses none. A resend may then get outcome_discarded.
+  Future<void> finish_calls() {
+    std::uint64_t last_unknown_sequence = 0;
+    for (Future<std::uint64_t>& call : std::exchange(cached_calls_, {})) {
+      last_unknown_sequence = std::max(last_unknown_sequence, (co_await call).value_or(0));
+    }
+    for (Future<void>& transaction : std::exchange(transactions_, {})) co_await transaction;
+    if (last_unknown_sequence != 0 && !recorder_.is_expired() && recorder_.draw_one_in(2)) {
+      co_await recorder_.acknowledge_outcomes({client_id_, last_unknown_sequence});
+    }
+    co_return {};
+  }
+
+  Recorder& recorder_;
+  Game game_;
+  const WorkloadOptions& options_;
+  std::string client_id_;
+  std::vector<Future<std::uint64_t>> cached_calls_;
+  std::vector<Future<void>> transactions_;
+};
+
+}  // namespace
+
+Future<void> run_actor(Recorder& recorder, Game& game, const WorkloadOptions& options, std::string client_id) {
+  Actor actor(recorder, game.create_actor_game(), options, std::move(client_id));
+  co_return co_await actor.execute_bursts();
+}
+
+}  // namespace tillerkv::checker
