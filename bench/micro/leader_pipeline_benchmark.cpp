@@ -142,6 +142,9 @@ class EncodingStore final : public Store {
   void read_rows(proto::ReadRequest /*request*/, ReadCallback /*callback*/) override { std::abort(); }
   void pin_version(Version /*version*/) override { std::abort(); }
   Result<std::uint64_t> add_watch(const KeyRange& /*range*/, WatchCallback /*callback*/) override { std::abort(); }
+  std::unique_ptr<SubscriptionSource> create_subscription_source(SubscriptionSource::ReplySender /*sender*/) override {
+    return nullptr;
+  }
   void cancel_watch(std::uint64_t /*id*/) override { std::abort(); }
   void describe_store(proto::NodeStatus& /*status*/) const override { std::abort(); }
 

@@ -32,8 +32,9 @@ std::shared_ptr<ClientCore> ClientCore::create_core(EventLoop& loop, std::unique
   auto core = std::make_shared<ClientCore>(loop, std::move(thread));
   core->delays_.emplace(loop, core);
   core->watches_.emplace(core);
-  core->dispatcher_.emplace(loop, core, *core->delays_, core->counters_, *core->watches_, std::move(addresses),
-                            options);
+  core->range_cache_.emplace(core, options.cache_memory_bytes);
+  core->dispatcher_.emplace(loop, core, *core->delays_, core->counters_, *core->watches_, *core->range_cache_,
+                            std::move(addresses), options);
   core->client_ids_.emplace(loop);
   core->sessions_.emplace(loop, core, *core->dispatcher_, *core->delays_);
   core->hot_keys_.emplace(loop, *core->delays_);
@@ -71,6 +72,7 @@ void ClientCore::close() {
   }
   sessions_->stop_acknowledgements();
   hot_keys_->close();
+  range_cache_->close();
   watches_->close();
   dispatcher_->close();
   delays_->close();

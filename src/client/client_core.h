@@ -9,6 +9,7 @@
 #include "client/error_classes.h"
 #include "client/session/client_id_pool.h"
 #include "client/session/session_registry.h"
+#include "client/subscription/range_cache.h"
 #include "client/subscription/watch_set.h"
 #include "client/transaction/hot_key_queues.h"
 
@@ -71,6 +72,7 @@ class ClientCore {
   SessionRegistry& get_sessions() { return *sessions_; }
   HotKeyQueues& get_hot_keys() { return *hot_keys_; }
   WatchSet& get_watches() { return *watches_; }
+  RangeCache& get_range_cache() { return *range_cache_; }
   // `is_urgent`: the version may be about to expire.
   void add_pin(Version version, bool is_urgent) { dispatcher_->get_pins().add_pin(version, is_urgent); }
   void remove_pin(Version version) { dispatcher_->get_pins().remove_pin(version); }
@@ -86,6 +88,7 @@ class ClientCore {
   bool is_closed_ = false;
   std::optional<DelayQueue> delays_;
   std::optional<WatchSet> watches_;
+  std::optional<RangeCache> range_cache_;
   std::optional<RequestDispatcher> dispatcher_;
   std::optional<ClientIdPool> client_ids_;
   std::optional<SessionRegistry> sessions_;

@@ -36,6 +36,7 @@ ClientService::ClientService(Host& host, EventLoop& loop, const Identity& identi
                  .handle_close =
                      [this](ChannelId id) {
                        watches_.handle_close(id);
+                       subscriptions_.handle_close(id);
                        read_limiter_.handle_close(id);
                      }}),
       release_timer_(loop.create_timer([this] { release_delayed_reads(); })),
@@ -66,6 +67,8 @@ Result<void> ClientService::handle_message(ChannelId id, Channel& channel, proto
     case proto::Message::kWatchRequest:
       watches_.handle_request(id, message.watch_request());
       return {};
+    case proto::Message::kSubscriptionRequest:
+      return subscriptions_.handle_request(id, message.subscription_request());
     case proto::Message::kPinRequest:
       if (std::cmp_greater(message.pin_request().versions_size(), kMaxPinsPerClient)) return reject_message(message);
       for (const Version version : message.pin_request().versions()) store_.pin_version(version);

@@ -6,6 +6,7 @@
 #include "node/admission_queue.h"
 #include "node/commit_forwarder.h"
 #include "node/read_limiter.h"
+#include "node/subscription_service.h"
 #include "node/watch_service.h"
 #include "store/store.h"
 
@@ -50,6 +51,7 @@ class ClientService {
   ChannelServer channels_;
   WatchService watches_{loop_, store_, channels_, authenticator_};
   ReadLimiter read_limiter_{loop_, channels_, std::bind_front(&Store::read_rows, &store_)};
+  SubscriptionService subscriptions_{store_, channels_, authenticator_};
   proto::Message node_list_;
   AdmissionQueue delayed_reads_;
   AdmissionWindow admission_window_;

@@ -6,13 +6,15 @@
 
 namespace tillerkv {
 
-// Counts watches and the bytes of their range bounds against a limit.
+// Counts watches or subscriptions, and the bytes of their range bounds against a limit.
 class WatchQuota {
  public:
   // For a client, and for its connection to a node.
   static WatchQuota create_for_client() { return {500'000, std::size_t{64} << 20}; }
   // For a node or a shard replica.
   static WatchQuota create_for_server() { return {2'000'000, std::size_t{256} << 20}; }
+  // For a shard replica, which may have to take over the subscriptions of the others.
+  static WatchQuota create_for_subscriptions() { return {4'000'000, std::size_t{512} << 20}; }
 
   // Returns `overloaded` if a watch of `bound_bytes` would exceed the limit.
   Result<void> check_capacity(std::size_t bound_bytes) const {

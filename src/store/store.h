@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -9,6 +10,7 @@
 #include "node.pb.h"
 #include "protocol/log_record.h"
 #include "runtime/event_loop.h"
+#include "store/subscription_source.h"
 #include "watch.pb.h"
 
 namespace tillerkv {
@@ -103,6 +105,7 @@ class Store {
   // for cancel_watch, after which no reply follows.
   virtual Result<std::uint64_t> add_watch(const KeyRange& range, WatchCallback callback) = 0;
   virtual void cancel_watch(std::uint64_t id) = 0;
+  virtual std::unique_ptr<SubscriptionSource> create_subscription_source(SubscriptionSource::ReplySender sender) = 0;
 
   // Sets the fields that describe the table service.
   virtual void describe_store(proto::NodeStatus& status) const = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/error_classes.h"
+#include "client/subscription/range_cache.h"
 #include "client/subscription/watch_set.h"
 #include "common/test_hooks.h"
 #include "protocol/validation.h"
@@ -28,13 +29,14 @@ constexpr Duration kDelayScanIntervalPerRequest = 2us;
 }  // namespace
 
 RequestDispatcher::RequestDispatcher(EventLoop& loop, const std::weak_ptr<void>& owner, DelayQueue& delays,
-                                     Counters& counters, WatchSet& watches, std::vector<std::string> addresses,
-                                     const ConnectOptions& options)
+                                     Counters& counters, WatchSet& watches, RangeCache& range_cache,
+                                     std::vector<std::string> addresses, const ConnectOptions& options)
     : loop_(loop),
       owner_(owner),
       delays_(delays),
       counters_(counters),
       watches_(watches),
+      range_cache_(range_cache),
       connections_(loop, owner, std::move(addresses), options, known_point_,
                    {.handle_activation =
                         [this] {
@@ -42,6 +44,7 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, const std::weak_ptr<void>&
                           selector_.handle_activation();
                           hedge_.handle_activation();
                           pins_.send_pins();
+                          range_cache_.handle_activation();
                           send_queued_requests();
                         },
                     .handle_reply = std::bind_front(&RequestDispatcher::handle_reply, this),
@@ -162,6 +165,11 @@ void RequestDispatcher::send_hedge(const Request& request) {
 }
 
 Result<void> RequestDispatcher::handle_reply(ConnectionId connection_id, proto::Message& message) {
+  if (message.has_subscription_reply()) {
+    const proto::SubscriptionReply& reply = message.subscription_reply();
+    if (reply.point().index() > known_point_.index()) known_point_ = reply.point();
+    return range_cache_.handle_reply(connection_id, reply);
+  }
   if (message.has_watch_reply()) {
     if (message.watch_reply().point().index() > known_point_.index()) known_point_ = message.watch_reply().point();
     watches_.handle_reply(message.watch_reply());

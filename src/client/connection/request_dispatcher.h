@@ -14,6 +14,7 @@
 
 namespace tillerkv::client {
 
+class RangeCache;
 class WatchSet;
 
 struct Response {
@@ -33,7 +34,8 @@ class RequestDispatcher {
 
   // `owner` owns this object and `delays`, and is kept alive while callbacks run.
   RequestDispatcher(EventLoop& loop, const std::weak_ptr<void>& owner, DelayQueue& delays, Counters& counters,
-                    WatchSet& watches, std::vector<std::string> addresses, const ConnectOptions& options);
+                    WatchSet& watches, RangeCache& range_cache, std::vector<std::string> addresses,
+                    const ConnectOptions& options);
 
   // Sets the request's id, timeout_ms and known_point. Calls `callback` exactly once: before returning if the
   // dispatcher is closed or full.
@@ -86,6 +88,7 @@ class RequestDispatcher {
   DelayQueue& delays_;
   Counters& counters_;
   WatchSet& watches_;
+  RangeCache& range_cache_;
   proto::CommitPoint known_point_;  // As received, with its tag.
   NodeConnections connections_;
   NodeSelector selector_;

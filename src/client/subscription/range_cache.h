@@ -7,7 +7,8 @@
 #include <string_view>
 
 #include "common/keys.h"
-#include "tillerkv/database.h"
+#include "subscription.pb.h"
+#include "tillerkv/error.h"
 
 namespace tillerkv::client {
 
@@ -61,13 +62,17 @@ class RangeCache {
   ~RangeCache();
 
   // `bounds` is a valid range that is not empty. `min_version` is one that this client has seen committed, or 0. The
-  // result and `listener` must stay valid until remove_range, or the cache's destruction. Calls no listener.
+  // result is valid until remove_range or the cache's destruction, and `listener` must be. Calls no listener.
   CachedRange& add_range(KeyRange bounds, Version min_version, CachedRange::Listener& listener);
   // Frees `range`. Calls no listener. Allowed after `close`.
   void remove_range(CachedRange& range);
   std::size_t get_used_bytes() const;
   // Makes every range uncached, and calls no listener.
   void close();
+
+  // For the dispatcher.
+  void handle_activation();
+  Result<void> handle_reply(std::uint64_t connection_id, const proto::SubscriptionReply& reply);
 
  private:
   class Implementation;

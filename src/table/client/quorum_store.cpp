@@ -8,6 +8,7 @@
 #include "table/client/lease/tail_fetcher.h"
 #include "table/client/log_follower.h"
 #include "table/client/reads/read_router.h"
+#include "table/client/subscription_router.h"
 #include "table/client/watch_router.h"
 #include "table/placement/table_manager.h"
 
@@ -145,6 +146,9 @@ class QuorumStore : public Store {
     return watches_.add_watch(range, std::move(callback));
   }
   void cancel_watch(std::uint64_t id) override { watches_.cancel_watch(id); }
+  std::unique_ptr<SubscriptionSource> create_subscription_source(SubscriptionSource::ReplySender sender) override {
+    return std::make_unique<SubscriptionRouter>(loop_, directory_, std::move(sender));
+  }
 
   void describe_store(proto::NodeStatus& status) const override {
     status.set_election_obstacle(election_obstacle_);

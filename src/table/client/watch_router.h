@@ -4,10 +4,10 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <optional>
+#include <string>
 #include <vector>
 
-#include "table/client/log_directory.h"
+#include "table/client/notifier_pool.h"
 
 namespace tillerkv {
 
@@ -26,14 +26,7 @@ class WatchRouter {
   void cancel_watch(std::uint64_t id);
 
  private:
-  struct Replica {
-    std::unique_ptr<Channel> channel;
-    std::optional<Instant> failure_time;
-    std::uint64_t first_live_id = 0;  // Watches with lower IDs were sent on channels that have closed.
-    std::uint64_t applied_index = 0;
-    // Consecutive progress checks at which the replica was behind the log and had applied nothing.
-    int stalled_check_count = 0;
-  };
+  using Replica = NotifierPool::Replica;
 
   struct Watch {
     Callback callback;
@@ -51,23 +44,20 @@ class WatchRouter {
     std::uint64_t end_id;
   };
 
-  // Returns null if no replica of `shard` has an address.
-  Replica* select_replica(const proto::Shard& shard);
   Result<void> handle_message(Replica& replica, proto::Message& message);
   void drop_replica(Replica& replica, const Error& cause);
   // Reports a bounded part of the losses, because the loop also serves commits.
   void report_losses();
-  void check_progress();
   Watches::iterator remove_watch(Watches::iterator entry);
 
-  EventLoop& loop_;
   const LogDirectory& directory_;
-  std::map<std::string, Replica> replicas_;  // By name. Never erased.
+  NotifierPool pool_;
+  // By replica name. Watches with lower IDs were sent on channels that have closed.
+  std::map<std::string, std::uint64_t> first_live_ids_;
   Watches watches_;
   std::uint64_t next_id_ = 1;
   int failure_count_ = 0;  // Since the last registration that succeeded.
   std::deque<Loss> losses_;
-  std::unique_ptr<Timer> progress_timer_;
   std::unique_ptr<Timer> loss_timer_;
 };
 

@@ -83,6 +83,7 @@ void LogApplier::open_store() {
   auto writer = ShardWriter::open(loop_, state_, directory_.get_identity(), store_, store_generation_, notify_readers_);
   if (!writer) return record_error(writer.error());
   writer_ = std::move(*writer);
+  watches_.publish_restart(writer_->get_position().point);
   directory_.add_known_point(writer_->get_position().point);
   if (const TopologyPtr& topology = writer_->get_layout().topology) directory_.connect_members(*topology);
   timeline_ = VersionTimeline(options_.version_retention);
@@ -184,6 +185,7 @@ void LogApplier::handle_gap(const proto::LogBase& base) {
               applied_index + 1, base.point().index());
   const std::vector<KeyRange> filter = writer_->get_assigned();
   if (const Result<void> result = writer_->skip_to_base(base); !result) return record_error(result.error());
+  watches_.publish_restart(writer_->get_position().point);
   needs_prompt_flush_ = true;
   if (writer_->get_assigned() != filter) return follow_log();
   copier_.restart_copying(writer_.get());

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kIdleTimeout = 10s;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{128} << 20;
+// Without registrations, the loop is woken for this many bytes of records.
+constexpr std::size_t kWakeupBytes = std::size_t{256} << 10;
 
 std::size_t count_bound_bytes(const KeyRange& range) { return range.begin.size() + range.end.size(); }
 
@@ -21,42 +23,118 @@ WatchNotifier::WatchNotifier(Host& host, EventLoop& loop, ShardState& state, con
                .handle_close = std::bind_front(&WatchNotifier::handle_close, this)}) {}
 
 void WatchNotifier::publish_records(std::span<const LogRecordPtr> records) {
-  if (!has_watches_) return;
+  const std::lock_guard lock(mutex_);
   if (queued_bytes_ > kMaxQueuedBytes) {
     count_probe("watch_queue_overflowed");
-    if (is_reset_posted_.exchange(true)) return;
-    return loop_.post([this] {
-      is_reset_posted_ = false;
-      retain_watches({}, format_error(ErrorCode::overloaded, "more than {} log bytes await matching", kMaxQueuedBytes));
-    });
+    std::erase_if(events_, [](const Event& event) { return !std::holds_alternative<Revocation>(event); });
+    events_.emplace_back(records.back()->get_header().get_point());
+    queued_bytes_ = 0;
+    return;
   }
-  std::size_t record_bytes = 0;
-  for (const LogRecordPtr& record : records) record_bytes += record->get_bytes().size();
-  queued_bytes_ += record_bytes;
-  loop_.post([this, record_bytes, queued_records = std::vector(records.begin(), records.end())] {
-    for (const LogRecordPtr& record : queued_records) match_record(*record);
-    queued_bytes_ -= record_bytes;
-  });
+  for (const LogRecordPtr& record : records) {
+    events_.emplace_back(record);
+    queued_bytes_ += record->get_bytes().size();
+  }
+  if (has_registrations_ || queued_bytes_ >= kWakeupBytes) wake_loop();
 }
+
+void WatchNotifier::publish_restart(const CommitPoint& point) { push_event(point); }
 
 void WatchNotifier::notify_change() {
   const std::uint64_t revocation_count = state_.revocation_count;
   if (std::exchange(notified_revocation_count_, revocation_count) == revocation_count) return;
   // The ranges of this moment: a later view may hold a range again, after writes that were copied and not applied.
-  loop_.post([this, available = state_.view.get_value()->layout.available] {
-    retain_watches(available, format_error(ErrorCode::wrong_shard, "the replica no longer holds the watched keys"));
+  push_event(Revocation{revocation_count, state_.view.get_value()->layout.available});
+}
+
+void WatchNotifier::push_event(Event event) {
+  const std::lock_guard lock(mutex_);
+  events_.push_back(std::move(event));
+  wake_loop();
+}
+
+void WatchNotifier::wake_loop() {
+  if (!std::exchange(is_wakeup_posted_, true)) loop_.post([this] { handle_events(); });
+}
+
+void WatchNotifier::handle_events() {
+  std::vector<Event> events;
+  {
+    const std::lock_guard lock(mutex_);
+    events.swap(events_);
+    queued_bytes_ = 0;
+    is_wakeup_posted_ = false;
+  }
+  for (const Event& event : events) std::visit([this](const auto& value) { handle_event(value); }, event);
+}
+
+void WatchNotifier::handle_event(const LogRecordPtr& record) {
+  const Result<CommitPoint> point = record->get_header().get_point();
+  record->visit_entries([&](Version version, std::string_view mutations) {
+    visit_mutations(mutations, [&](const Mutation& mutation) {
+      const bool is_range = mutation.type == MutationType::clear_range;
+      if (is_range && mutation.key >= mutation.operand) return;
+      const std::string_view end = is_range ? mutation.operand : "";
+      if (!mutation.key.starts_with(kSystemKeyBegin)) subscriptions_.add_write(version, mutation, end);
+      if (!index_.is_empty()) end_watches(mutation.key, end, point);
+    });
   });
+  point_ = *point;
+  subscriptions_.handle_point_change();
+}
+
+void WatchNotifier::handle_event(const CommitPoint& restart_point) {
+  end_registrations({"", std::string(kKeySpaceEnd)},
+                    format_error(ErrorCode::wrong_shard, "the replica did not match the records through index {}",
+                                 restart_point.index));
+  point_ = restart_point;
+  subscriptions_.clear_history();
+}
+
+void WatchNotifier::handle_event(const Revocation& revocation) {
+  revocation_count_ = revocation.count;
+  const Error error = format_error(ErrorCode::wrong_shard, "the replica no longer holds the watched keys");
+  for (auto missing = revocation.remaining.find_missing("", kKeySpaceEnd); missing;
+       missing = revocation.remaining.find_missing(missing->end, kKeySpaceEnd)) {
+    end_registrations(*missing, error);
+  }
+}
+
+void WatchNotifier::end_registrations(const KeyRange& range, const Error& error) {
+  end_watches(range.begin, range.end, std::unexpected(error));
+  if (is_safeguard_enabled("cache_revocation")) subscriptions_.end_subscriptions(range);
+}
+
+// A range enters the view after the records through its copy's version are published, so `point_` includes them.
+ShardViewPtr WatchNotifier::synchronize_view() {
+  // This store precedes taking the events, so that each later one wakes the loop.
+  has_registrations_ = true;
+  while (true) {
+    ShardViewPtr view = state_.view.get_value();
+    handle_events();
+    if (point_.index == 0) return std::make_shared<ShardView>();
+    if (view->revocation_count >= revocation_count_) return view;
+  }
 }
 
 Result<void> WatchNotifier::handle_message(ChannelId channel_id, Channel& /*channel*/, proto::Message& message) {
-  if (!message.has_watch_request()) return reject_message(message);
-  const proto::WatchRequest& request = message.watch_request();
+  if (!message.has_watch_request() && !message.has_subscription_request()) return reject_message(message);
+  Result<void> result = message.has_watch_request()
+                            ? handle_watch_request(channel_id, message.watch_request())
+                            : subscriptions_.handle_request(channel_id, message.subscription_request(),
+                                                            synchronize_view()->layout.available);
+  has_registrations_ = !watches_.empty() || subscriptions_.has_streams();
+  return result;
+}
+
+Result<void> WatchNotifier::handle_watch_request(ChannelId channel_id, const proto::WatchRequest& request) {
   const WatchId id{channel_id, request.id()};
   if (const auto entry = watches_.find(id); entry != watches_.end()) remove_watch(entry);
   if (request.id() == 0) {
     send_reply(id, state_.applied_point.load_point(), /*is_registered=*/false);
   } else if (!request.is_cancellation()) {
     RETURN_IF_ERROR(validate_watched_range(request.begin(), request.end()));
+    if (request.begin() == request.end()) return make_error(ErrorCode::invalid_argument, "the watched range is empty");
     const Result<CommitPoint> point = register_watch(id, {request.begin(), request.end()});
     send_reply(id, point, point.has_value());
   }
@@ -65,54 +143,35 @@ Result<void> WatchNotifier::handle_message(ChannelId channel_id, Channel& /*chan
 
 Result<CommitPoint> WatchNotifier::register_watch(WatchId id, KeyRange range) {
   RETURN_IF_ERROR(quota_.check_capacity(count_bound_bytes(range)));
-  if (!state_.view.get_value()->layout.available.find_range(range.begin, range.end)) {
+  if (!synchronize_view()->layout.available.find_range(range.begin, range.end)) {
     return make_error(ErrorCode::wrong_shard, "the replica does not hold all watched keys");
   }
-  // This store precedes the load of the applied point, and the apply loop does the reverse: a record is either
-  // included in `point` or published.
-  has_watches_ = true;
-  const CommitPoint point = state_.applied_point.load_point();
   quota_.add_watch(count_bound_bytes(range));
-  index_.add_watch(watches_[id] = {id, std::move(range), point.version});
-  return point;
+  index_.add_range(watches_[id] = {{std::move(range), ++registration_count_}, id});
+  return point_;
 }
 
 void WatchNotifier::handle_close(ChannelId channel_id) {
   auto entry = watches_.lower_bound({channel_id, 0});
   while (entry != watches_.end() && entry->first.first == channel_id) entry = remove_watch(entry);
+  subscriptions_.handle_close(channel_id);
+  has_registrations_ = !watches_.empty() || subscriptions_.has_streams();
 }
 
-void WatchNotifier::match_record(const LogRecord& record) {
-  std::vector<const RegisteredWatch*> matches;
-  record.visit_entries([&](Version version, std::string_view mutations) {
-    visit_mutations(mutations, [&](const Mutation& mutation) {
-      matches.clear();
-      index_.find_watches(mutation.key, mutation.type == MutationType::clear_range ? mutation.operand : "", matches);
-      for (const RegisteredWatch* watch : matches) {
-        if (version <= watch->version) continue;
-        send_reply(watch->id, record.get_header().get_point(), /*is_registered=*/false);
-        remove_watch(watches_.find(watch->id));
-      }
-    });
-  });
-}
-
-void WatchNotifier::retain_watches(const AvailableRanges& available, const Error& error) {
-  for (auto entry = watches_.begin(); entry != watches_.end();) {
-    if (available.find_range(entry->second.range.begin, entry->second.range.end)) {
-      ++entry;
-      continue;
-    }
-    count_probe("watch_revoked");
-    send_reply(entry->first, std::unexpected(error), /*is_registered=*/false);
-    entry = remove_watch(entry);
+void WatchNotifier::end_watches(std::string_view begin, std::string_view end, const Result<CommitPoint>& result) {
+  std::vector<IndexedRange*> matches;
+  index_.find_ranges(begin, end, matches);
+  for (const IndexedRange* match : matches) {
+    if (!result) count_probe("watch_revoked");
+    const WatchId id = static_cast<const Watch*>(match)->id;
+    send_reply(id, result, /*is_registered=*/false);
+    remove_watch(watches_.find(id));
   }
 }
 
 WatchNotifier::Watches::iterator WatchNotifier::remove_watch(Watches::iterator entry) {
-  index_.remove_watch(entry->second);
-  quota_.remove_watch(count_bound_bytes(entry->second.range));
-  if (watches_.size() == 1) has_watches_ = false;
+  index_.remove_range(entry->second);
+  quota_.remove_watch(count_bound_bytes(entry->second.bounds));
   return watches_.erase(entry);
 }
 

@@ -1,0 +1,258 @@
+#include "client/subscription/range_cache.h"
+
+#include <set>
+
+#include "client/client_core.h"
+#include "client/subscription/range_loader.h"
+#include "client/subscription/range_subscriber.h"
+#include "common/test_hooks.h"
+
+namespace tillerkv::client {
+namespace {
+
+using State = CachedRange::State;
+
+constexpr Duration kStepInterval = 1ms;
+constexpr Duration kMinRetryDelay = 4ms;
+constexpr int kMaxRetryDoublings = 8;
+// After this many failures, about 60 ms of retry delays, nobody should wait for the range.
+constexpr int kMaxLoadingFailureCount = 5;
+// The state of a range, its bounds' allocations, and its entries in the tables.
+constexpr std::size_t kRangeOverheadBytes = sizeof(RangeState) + 192;
+// Loads leave this fraction of the limit free, so that the ranges in use can grow.
+constexpr std::size_t kGrowthReserveDivisor = 16;
+
+}  // namespace
+
+// A range subscribes, loads its rows unless every subscription has resumed from its version, and then applies writes.
+// Any failure ends its attempt: it keeps its rows at their version, and starts again.
+class RangeCache::Implementation final : private RangeSubscriber::Listener, private RangeLoader::Listener {
+ public:
+  Implementation(const std::shared_ptr<ClientCore>& core, std::size_t limit_bytes)
+      : core_(*core),
+        owner_(core),
+        limit_bytes_(limit_bytes),
+        step_timer_(core_.get_loop().create_timer([this] { run_step(); })) {}
+
+  std::size_t get_used_bytes() const { return used_bytes_; }
+
+  RangeState& add_range(KeyRange bounds, Version min_version, CachedRange::Listener& listener) {
+    RangeState& range = ranges_.add_range(std::make_unique<RangeState>(std::move(bounds), min_version, listener));
+    if (core_.is_closed()) {
+      range.state = State::uncached;
+    } else {
+      subscriber_.enqueue_range(range);
+      schedule_step();
+    }
+    return range;
+  }
+
+  void remove_range(RangeState& range) {
+    subscriber_.cancel_subscriptions(range);
+    used_bytes_ -= range.charged_bytes;
+    if (range.is_change_queued) *std::ranges::find(changed_ranges_, &range) = nullptr;
+    evicted_ids_.erase({range.evicted_bytes, range.attempt_id});
+    ranges_.remove_range(range);
+    readmit_ranges();
+    schedule_step();
+  }
+
+  Result<void> handle_reply(ConnectionId connection_id, const proto::SubscriptionReply& reply) {
+    Result<void> result = subscriber_.handle_reply(connection_id, reply);
+    for (const AttemptId id : std::exchange(buffering_ids_, {})) {
+      if (RangeState* range = ranges_.find_range(id)) apply_buffered_writes(*range);
+    }
+    finish_task();
+    return result;
+  }
+
+  void schedule_step() {
+    if (core_.is_closed() || step_timer_->is_pending() || (!subscriber_.has_work() && !loader_.has_work())) return;
+    step_timer_->start(std::max(Duration::zero(), step_time_ + kStepInterval - core_.get_loop().get_time()));
+  }
+
+  void close() {
+    step_timer_.reset();
+    for (const std::unique_ptr<RangeState>& range : ranges_.list_ranges()) {
+      subscriber_.cancel_subscriptions(*range);
+      range->state = State::uncached;
+      range->rows.clear_rows();
+      std::string().swap(range->buffered_writes);
+      update_charge(*range);
+    }
+  }
+
+ private:
+  void run_step() {
+    const std::shared_ptr<ClientCore> owner = owner_.lock();
+    step_time_ = core_.get_loop().get_time();
+    subscriber_.run_step();
+    finish_task();
+  }
+
+  // Runs once all ranges are consistent again, because a listener may read any of them.
+  void finish_task() {
+    loader_.start_reads();
+    while (!changed_ranges_.empty() && !core_.is_closed()) {
+      RangeState* range = changed_ranges_.front();
+      changed_ranges_.pop_front();
+      if (!range) continue;
+      range->is_change_queued = false;
+      range->listener.handle_range_change(*range);
+    }
+    schedule_step();
+  }
+
+  void queue_change(RangeState& range) {
+    if (!std::exchange(range.is_change_queued, true)) changed_ranges_.push_back(&range);
+  }
+
+  void set_state(RangeState& range, State state) {
+    if (std::exchange(range.state, state) != state) queue_change(range);
+  }
+
+  void handle_write(RangeState& range, const SubscribedWrite& write) override {
+    if (write.version <= range.base_version) return;
+    if (range.is_usable() && range.subscriptions.size() == 1 && range.is_confirmed()) {
+      range.rows.apply_mutation(write.mutation);
+      queue_change(range);
+    } else if (range.is_usable() || is_safeguard_enabled("cache_writes_during_load")) {
+      append_subscribed_write(range.buffered_writes, write);
+      if (range.is_usable()) buffering_ids_.insert(range.attempt_id);
+    }
+    enforce_limit(range);
+  }
+
+  void apply_buffered_writes(RangeState& range) {
+    if (range.buffered_writes.empty() || !range.is_usable() || !range.is_confirmed()) return;
+    const Version version = range.get_version();
+    std::string later_writes;
+    visit_subscribed_writes(range.buffered_writes, [&](const SubscribedWrite& write) {
+      if (write.version <= range.base_version) return;
+      if (write.version > version) return append_subscribed_write(later_writes, write);
+      range.rows.apply_mutation(write.mutation);
+      queue_change(range);
+    });
+    range.buffered_writes.swap(later_writes);
+    if (!range.buffered_writes.empty()) buffering_ids_.insert(range.attempt_id);
+    enforce_limit(range);
+  }
+
+  void handle_gap(RangeState& range, Version version) override {
+    range.base_version = std::max(range.base_version, version);
+    if (!range.is_usable()) return;
+    count_probe("cached_range_reloaded");
+    set_state(range, State::loading);
+    range.rows.clear_rows();
+    update_charge(range);
+  }
+
+  void handle_confirmation(RangeState& range) override {
+    if (!range.is_usable()) return loader_.enqueue_range(range);
+    count_probe("cached_range_resumed");
+    range.failure_count = 0;
+    apply_buffered_writes(range);
+  }
+
+  void handle_loaded_rows(RangeState& range, Version version, bool is_complete) override {
+    if (!enforce_limit(range) || !is_complete) return;
+    range.base_version = version;
+    range.failure_count = 0;
+    set_state(range, State::usable);
+    apply_buffered_writes(range);
+    update_charge(range);
+  }
+
+  void handle_load_failure(RangeState& range) override { handle_interruption(range, /*is_failure=*/true); }
+  void handle_load_reply() override { finish_task(); }
+
+  void handle_interruption(RangeState& range, bool is_failure) override {
+    end_attempt(range);
+    if (is_failure) {
+      range.split_keys.clear();
+      range.failure_count = std::min(range.failure_count + 1, kMaxRetryDoublings + 2);
+    }
+    if (range.failure_count >= kMaxLoadingFailureCount && !range.is_usable()) set_state(range, State::uncached);
+    if (!is_failure || range.failure_count == 1) return subscriber_.enqueue_range(range);
+    const Duration delay = kMinRetryDelay * (1 << (range.failure_count - 2));
+    core_.get_delays().schedule_task(core_.get_loop().get_time() + delay, [this, id = range.attempt_id] {
+      if (const RangeState* waiting_range = ranges_.find_range(id)) subscriber_.enqueue_range(*waiting_range);
+      schedule_step();
+    });
+  }
+
+  void end_attempt(RangeState& range) {
+    range.base_version = range.get_version();
+    if (!range.is_usable()) range.rows.clear_rows();
+    std::string().swap(range.buffered_writes);
+    subscriber_.cancel_subscriptions(range);
+    ranges_.renew_attempt_id(range);
+    update_charge(range);
+  }
+
+  void update_charge(RangeState& range) {
+    std::size_t byte_count = range.rows.get_allocated_bytes();
+    if (!range.buffered_writes.empty()) byte_count += range.buffered_writes.capacity();
+    if (byte_count > 0 || range.is_usable()) {
+      byte_count += kRangeOverheadBytes + range.bounds.begin.size() + range.bounds.end.size();
+    }
+    used_bytes_ += byte_count - std::exchange(range.charged_bytes, byte_count);
+  }
+
+  std::size_t get_load_limit() const { return limit_bytes_ - limit_bytes_ / kGrowthReserveDivisor; }
+
+  // Evicts `range`, and returns false, if it has grown beyond the limit.
+  bool enforce_limit(RangeState& range) {
+    const std::size_t old_bytes = range.charged_bytes;
+    update_charge(range);
+    const std::size_t limit = range.is_usable() ? limit_bytes_ : get_load_limit();
+    if (used_bytes_ <= limit || range.charged_bytes <= old_bytes) return true;
+    count_probe("cached_range_evicted");
+    range.evicted_bytes = range.charged_bytes;
+    set_state(range, State::uncached);
+    end_attempt(range);
+    evicted_ids_.emplace(range.evicted_bytes, range.attempt_id);
+    return false;
+  }
+
+  // A range that was evicted during its load may need much more than it had. Doubling bounds the wasted reads.
+  void readmit_ranges() {
+    std::size_t expected_bytes = used_bytes_;
+    while (!evicted_ids_.empty() && (expected_bytes += 2 * evicted_ids_.begin()->first) <= get_load_limit()) {
+      subscriber_.enqueue_range(*ranges_.find_range(evicted_ids_.extract(evicted_ids_.begin()).value().second));
+    }
+  }
+
+  ClientCore& core_;
+  std::weak_ptr<ClientCore> owner_;
+  std::size_t limit_bytes_;
+  std::size_t used_bytes_ = 0;
+  RangeTable ranges_;
+  RangeSubscriber subscriber_{core_, ranges_, *this};
+  RangeLoader loader_{core_, ranges_, *this};
+  std::set<AttemptId> buffering_ids_;                        // Usable ranges with buffered writes.
+  std::set<std::pair<std::size_t, AttemptId>> evicted_ids_;  // By evicted_bytes.
+  std::deque<RangeState*> changed_ranges_;                   // Their listeners are to be called. Null: removed.
+  Instant step_time_{};
+  std::unique_ptr<Timer> step_timer_;
+};
+
+RangeCache::RangeCache(const std::shared_ptr<ClientCore>& core, std::size_t limit_bytes)
+    : implementation_(std::make_unique<Implementation>(core, limit_bytes)) {}
+
+RangeCache::~RangeCache() = default;
+
+CachedRange& RangeCache::add_range(KeyRange bounds, Version min_version, CachedRange::Listener& listener) {
+  return implementation_->add_range(std::move(bounds), min_version, listener);
+}
+
+void RangeCache::remove_range(CachedRange& range) { implementation_->remove_range(static_cast<RangeState&>(range)); }
+std::size_t RangeCache::get_used_bytes() const { return implementation_->get_used_bytes(); }
+void RangeCache::close() { implementation_->close(); }
+void RangeCache::handle_activation() { implementation_->schedule_step(); }
+
+Result<void> RangeCache::handle_reply(std::uint64_t connection_id, const proto::SubscriptionReply& reply) {
+  return implementation_->handle_reply(connection_id, reply);
+}
+
+}  // namespace tillerkv::client

@@ -1,0 +1,89 @@
+#include "client/subscription/range_loader.h"
+
+#include "client/client_core.h"
+#include "protocol/rows.h"
+
+namespace tillerkv::client {
+namespace {
+
+// The replies of commits share the connection, and wait behind at most this many replies of 1 MiB.
+constexpr std::size_t kMaxReadCount = 16;
+constexpr Duration kReadTimeout = 5s;
+
+// Returns whether the rows of `reply` ascend inside [begin, end), and its resume key follows them.
+bool is_valid_reply(const proto::RangeReply& reply, std::string_view begin, std::string_view end) {
+  if (reply.has_resume_key() && (reply.resume_key() < begin || reply.resume_key() > end)) return false;
+  if (reply.has_resume_key()) end = reply.resume_key();
+  ByteReader rows(reply.rows());
+  for (bool is_first = true; !rows.is_at_end(); is_first = false) {
+    const std::string_view key = rows.read_string();
+    rows.read_string();
+    if ((is_first ? key < begin : key <= begin) || key >= end) return false;
+    begin = key;
+  }
+  return rows.is_valid();
+}
+
+}  // namespace
+
+RangeLoader::RangeLoader(ClientCore& core, const RangeTable& ranges, Listener& listener)
+    : core_(core), ranges_(ranges), listener_(listener) {}
+
+bool RangeLoader::has_work() const { return !queued_ids_.empty() && read_count_ < kMaxReadCount; }
+
+void RangeLoader::start_reads() {
+  while (has_work() && !core_.is_closed()) {
+    std::vector<Scan> scans;
+    for (; !queued_ids_.empty() && scans.size() < kMaxRangesPerRead; queued_ids_.pop_front()) {
+      const RangeState* range = ranges_.find_range(queued_ids_.front());
+      if (range) scans.push_back({range->attempt_id, range->bounds.begin});
+    }
+    send_read(std::move(scans), /*version=*/0);
+  }
+}
+
+void RangeLoader::send_read(std::vector<Scan> scans, Version version) {
+  std::erase_if(scans, [this](const Scan& scan) { return !ranges_.find_range(scan.attempt_id); });
+  if (scans.empty()) return;
+  proto::Message message;
+  message.mutable_read_request()->set_version(version);
+  for (const Scan& scan : scans) {
+    proto::RangeRequest& request = *message.mutable_read_request()->add_ranges();
+    request.set_begin(scan.next_key);
+    request.set_end(ranges_.find_range(scan.attempt_id)->bounds.end);
+  }
+  ++read_count_;
+  core_.get_dispatcher().submit_request(std::move(message), core_.get_loop().get_time() + kReadTimeout,
+                                        [this, scans = std::move(scans)](Response& response) mutable {
+                                          --read_count_;
+                                          if (core_.is_closed()) return;
+                                          handle_response(scans, response);
+                                          listener_.handle_load_reply();
+                                        });
+}
+
+void RangeLoader::handle_response(std::vector<Scan>& scans, const Response& response) {
+  const proto::ReadReply& reply = response.error ? proto::ReadReply::default_instance() : response.reply->read_reply();
+  std::vector<Scan> remaining_scans;
+  for (int index = 0; index < std::ssize(scans); ++index) {
+    Scan& scan = scans[index];
+    RangeState* range = ranges_.find_range(scan.attempt_id);
+    if (!range) continue;
+    const proto::RangeReply* rows = index < reply.ranges_size() ? &reply.ranges(index) : nullptr;
+    if (reply.ranges().empty() || reply.version() < range->base_version ||
+        (rows && !is_valid_reply(*rows, scan.next_key, range->bounds.end))) {
+      listener_.handle_load_failure(*range);
+      continue;
+    }
+    if (rows) {
+      range->rows.append_rows(rows->rows());
+      listener_.handle_loaded_rows(*range, reply.version(), /*is_complete=*/!rows->has_resume_key());
+      if (!rows->has_resume_key()) continue;
+      scan.next_key = rows->resume_key();
+    }
+    remaining_scans.push_back(std::move(scan));
+  }
+  send_read(std::move(remaining_scans), reply.version());
+}
+
+}  // namespace tillerkv::client

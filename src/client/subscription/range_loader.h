@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "client/connection/request_dispatcher.h"
+#include "client/subscription/range_state.h"
+
+namespace tillerkv::client {
+
+class ClientCore;
+
+// Reads the rows of ranges through the ordinary read path: many ranges in one request, and few requests at a time.
+class RangeLoader {
+ public:
+  class Listener {
+   public:
+    // Rows were appended to `range`. If `is_complete`, it now has all those of `version`.
+    virtual void handle_loaded_rows(RangeState& range, Version version, bool is_complete) = 0;
+    virtual void handle_load_failure(RangeState& range) = 0;
+    // Follows the other calls for one reply.
+    virtual void handle_load_reply() = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  RangeLoader(ClientCore& core, const RangeTable& ranges, Listener& listener);
+
+  // `range` has no rows. It is read at a version no lower than its base_version.
+  void enqueue_range(const RangeState& range) { queued_ids_.push_back(range.attempt_id); }
+  bool has_work() const;
+  void start_reads();
+
+ private:
+  struct Scan {
+    AttemptId attempt_id;
+    std::string next_key;
+  };
+
+  // `version` is 0 for the first read of these scans.
+  void send_read(std::vector<Scan> scans, Version version);
+  void handle_response(std::vector<Scan>& scans, const Response& response);
+
+  ClientCore& core_;
+  const RangeTable& ranges_;
+  Listener& listener_;
+  std::deque<AttemptId> queued_ids_;
+  std::size_t read_count_ = 0;
+};
+
+}  // namespace tillerkv::client

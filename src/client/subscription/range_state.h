@@ -1,0 +1,105 @@
+// What the parts of the RangeCache share.
+#pragma once
+
+#include <algorithm>
+#include <limits>
+#include <memory>
+#include <ranges>
+#include <unordered_map>
+#include <vector>
+
+#include "client/subscription/row_map.h"
+
+namespace tillerkv::client {
+
+struct RangeState;
+
+// The subscriptions that one replica serves. Each confirmed one has received all its writes through `version`.
+struct SubscriptionStream {
+  Version version = 0;
+  std::unordered_map<std::uint64_t, RangeState*> ranges;  // By subscription ID.
+  std::string cancelled_ids;                              // Not yet sent.
+};
+
+// The subscription to a range, or to a part of it.
+struct RangeSubscription {
+  std::uint64_t id;
+  SubscriptionStream* stream;
+  bool is_confirmed = false;
+};
+
+// Names a range until it is removed, or loses its subscriptions.
+using AttemptId = std::uint64_t;
+
+struct RangeState final : CachedRange {
+  RangeState(KeyRange range, Version min_version, Listener& listener)
+      : bounds(std::move(range)),
+        listener(listener),
+        rows({bounds.begin.begin(), std::ranges::mismatch(bounds.begin, bounds.end).in1}),
+        base_version(min_version) {}
+  RangeState(const RangeState&) = delete;
+
+  const KeyRange& get_bounds() const override { return bounds; }
+  State get_state() const override { return state; }
+
+  // The streams advance the version, with no work per range.
+  Version get_version() const override {
+    if (!is_confirmed()) return base_version;
+    Version version = std::numeric_limits<Version>::max();
+    for (const RangeSubscription& part : subscriptions) version = std::min(version, part.stream->version);
+    return std::max(version, base_version);
+  }
+
+  std::optional<std::string_view> find_value(std::string_view key) const override { return rows.find_value(key); }
+
+  void scan_rows(std::string_view begin, std::string_view end, bool is_reverse,
+                 const RowVisitor& visit) const override {
+    begin = std::max<std::string_view>(begin, bounds.begin);
+    end = std::min<std::string_view>(end, bounds.end);
+    if (begin < end) rows.scan_rows(begin, end, is_reverse, visit);
+  }
+
+  bool is_confirmed() const {
+    return !subscriptions.empty() && std::ranges::all_of(subscriptions, &RangeSubscription::is_confirmed);
+  }
+
+  const KeyRange bounds;
+  Listener& listener;
+  RowMap rows;
+  // The rows include every write through this version. Without rows: the minimum version of the load.
+  Version base_version;
+  AttemptId attempt_id = 0;
+  std::vector<RangeSubscription> subscriptions;
+  std::vector<std::string> split_keys;  // Ascending: where the next subscriptions divide the range.
+  // Packed writes that are received and not applied: the rows are loading, or another subscription is behind.
+  std::string buffered_writes;
+  std::size_t charged_bytes = 0;
+  std::size_t evicted_bytes = 0;  // What it had reached at its last eviction.
+  State state = State::loading;
+  std::uint8_t failure_count = 0;  // Since the range was last usable and confirmed.
+  bool is_change_queued = false;
+};
+
+// Owns the ranges of a cache. Deferred work names a range by its attempt ID, so it needs no cancellation.
+class RangeTable {
+ public:
+  // Returns null if the attempt has ended.
+  RangeState* find_range(AttemptId id) const {
+    const auto entry = ranges_.find(id);
+    return entry == ranges_.end() ? nullptr : entry->second.get();
+  }
+
+  RangeState& add_range(std::unique_ptr<RangeState> range) {
+    range->attempt_id = ++last_id_;
+    return *(ranges_[last_id_] = std::move(range));
+  }
+  void renew_attempt_id(RangeState& range) { add_range(std::move(ranges_.extract(range.attempt_id).mapped())); }
+  void remove_range(RangeState& range) { ranges_.extract(range.attempt_id); }
+  auto list_ranges() const { return ranges_ | std::views::values; }
+
+ private:
+  std::unordered_map<AttemptId, std::unique_ptr<RangeState>> ranges_;
+  AttemptId last_id_ = 0;
+};
+
+}  // namespace tillerkv::client

@@ -1,0 +1,228 @@
+#include "client/subscription/range_subscriber.h"
+
+#include "client/client_core.h"
+#include "common/test_hooks.h"
+
+namespace tillerkv::client {
+namespace {
+
+// Each takes the client and the node about 0.5 ms, which is what a commit can wait behind.
+constexpr std::size_t kRangesPerStep = 1024;
+constexpr std::size_t kRequestBytes = kMaxSubscriptionRequestBytes / 8;
+// Large, because a replica checks all the waiting subscriptions in one pass over its write history.
+constexpr std::size_t kMaxUnconfirmedCount = 32'768;
+constexpr std::size_t kMaxUnansweredRequestCount = 16;
+
+RangeState* find_range(const SubscriptionStream& stream, std::uint64_t id) {
+  const auto entry = stream.ranges.find(id);
+  return entry == stream.ranges.end() ? nullptr : entry->second;
+}
+
+RangeSubscription& get_subscription(RangeState& range, std::uint64_t id) {
+  return range.subscriptions.at(id - range.subscriptions.front().id);
+}
+
+bool is_valid_write(const Mutation& mutation, const KeyRange& bounds) {
+  if (mutation.key < bounds.begin || mutation.key >= bounds.end) return false;
+  if (mutation.type == MutationType::clear_range)
+    return mutation.key < mutation.operand && mutation.operand <= bounds.end;
+  return mutation.type == MutationType::set || mutation.type == MutationType::clear || is_add(mutation.type);
+}
+
+}  // namespace
+
+RangeSubscriber::RangeSubscriber(ClientCore& core, const RangeTable& ranges, Listener& listener)
+    : core_(core), ranges_(ranges), listener_(listener) {}
+
+NodeConnections& RangeSubscriber::get_connections() const { return core_.get_dispatcher().get_connections(); }
+
+bool RangeSubscriber::has_work() const {
+  if (connection_id_ != get_connections().get_active_id() || !ended_streams_.empty() || has_cancellations_) return true;
+  return connection_id_ != 0 && !queued_ids_.empty() && unconfirmed_count_ < kMaxUnconfirmedCount &&
+         unanswered_request_count_ < kMaxUnansweredRequestCount;
+}
+
+void RangeSubscriber::run_step() {
+  follow_active_connection();
+  interrupt_ended_ranges();
+  send_cancellations();
+  send_subscriptions();
+}
+
+void RangeSubscriber::follow_active_connection() {
+  if (connection_id_ == get_connections().get_active_id()) return;
+  if (!streams_.empty() || unanswered_request_count_ > 0) {
+    proto::Message message;
+    message.mutable_subscription_request()->set_ends_stream(true);
+    get_connections().send_message(connection_id_, message);
+  }
+  connection_id_ = get_connections().get_active_id();
+  unanswered_request_count_ = 0;
+  ended_streams_.push_back(std::exchange(unrouted_, std::make_unique<Stream>()));
+  for (auto& [id, stream] : std::exchange(streams_, {})) ended_streams_.push_back(std::move(stream));
+}
+
+void RangeSubscriber::interrupt_ended_ranges() {
+  for (std::size_t count = 0; count < kRangesPerStep && !ended_streams_.empty(); ++count) {
+    const Stream& stream = *ended_streams_.front();
+    if (stream.ranges.empty()) {
+      ended_streams_.pop_front();
+    } else {
+      listener_.handle_interruption(*stream.ranges.begin()->second, /*is_failure=*/true);
+    }
+  }
+}
+
+void RangeSubscriber::send_subscriptions() {
+  if (connection_id_ == 0 || unanswered_request_count_ >= kMaxUnansweredRequestCount) return;
+  std::vector<std::string> batches;
+  for (std::size_t count = 0; count < kRangesPerStep && batches.size() < 2; ++count) {
+    if (queued_ids_.empty() || unconfirmed_count_ >= kMaxUnconfirmedCount) break;
+    RangeState* range = ranges_.find_range(queued_ids_.front());
+    queued_ids_.pop_front();
+    if (!range) continue;
+    const std::vector<std::string>& keys = range->split_keys;
+    for (std::size_t index = 0; index <= keys.size(); ++index) {
+      if (batches.empty() || batches.back().size() >= kRequestBytes) batches.emplace_back();
+      append_subscription(batches.back(), {.id = ++last_subscription_id_,
+                                           .version = range->is_usable() ? range->base_version : 0,
+                                           .begin = index == 0 ? range->bounds.begin : keys[index - 1],
+                                           .end = index == keys.size() ? range->bounds.end : keys[index]});
+      range->subscriptions.push_back({last_subscription_id_, unrouted_.get()});
+      unrouted_->ranges[last_subscription_id_] = range;
+      ++unconfirmed_count_;
+    }
+  }
+  for (std::string& batch : batches) {
+    proto::Message message;
+    message.mutable_subscription_request()->set_subscriptions(std::move(batch));
+    get_connections().send_message(connection_id_, message);
+    ++unanswered_request_count_;
+  }
+}
+
+void RangeSubscriber::cancel_subscriptions(RangeState& range) {
+  for (const RangeSubscription& subscription : std::exchange(range.subscriptions, {})) {
+    unconfirmed_count_ -= !subscription.is_confirmed;
+    subscription.stream->ranges.erase(subscription.id);
+    // An unrouted subscription is cancelled when its route arrives.
+    if (subscription.stream != unrouted_.get()) append_varint(subscription.stream->cancelled_ids, subscription.id);
+    has_cancellations_ = true;
+  }
+}
+
+void RangeSubscriber::send_cancellations() {
+  if (!std::exchange(has_cancellations_, false)) return;
+  for (auto entry = streams_.begin(); entry != streams_.end();) {
+    Stream& stream = *entry->second;
+    proto::Message message;
+    proto::SubscriptionRequest& request = *message.mutable_subscription_request();
+    request.set_stream_id(entry->first);
+    // The node may have added the subscriptions of an unanswered request to this stream.
+    request.set_ends_stream(stream.ranges.empty() && unanswered_request_count_ == 0);
+    if (!request.ends_stream()) {
+      ByteReader ids(stream.cancelled_ids);
+      for (std::size_t count = 0; count < kRequestBytes / kMaxVarintBytes && !ids.is_at_end(); ++count) {
+        append_varint(*request.mutable_cancelled_ids(), ids.read_varint());
+      }
+      stream.cancelled_ids = std::string(ids.get_remaining());
+      has_cancellations_ |= !stream.cancelled_ids.empty();
+    }
+    if (request.ends_stream() || !request.cancelled_ids().empty()) {
+      get_connections().send_message(connection_id_, message);
+    }
+    entry = request.ends_stream() ? streams_.erase(entry) : std::next(entry);
+  }
+}
+
+Result<void> RangeSubscriber::handle_reply(ConnectionId connection_id, const proto::SubscriptionReply& reply) {
+  if (connection_id != connection_id_) return {};
+  if (reply.updates_size() > 1) return make_error(ErrorCode::protocol_error, "the reply has several updates");
+  if (reply.has_routes()) handle_routes(reply.routes());
+  for (const proto::StreamUpdate& update : reply.updates()) {
+    const auto entry = streams_.find(update.stream_id());
+    if (entry != streams_.end()) RETURN_IF_ERROR(handle_update(*entry->second, update, reply.point().version()));
+  }
+  for (const std::uint64_t stream_id : reply.ended_stream_ids()) {
+    if (auto entry = streams_.extract(stream_id)) ended_streams_.push_back(std::move(entry.mapped()));
+  }
+  return {};
+}
+
+void RangeSubscriber::handle_routes(const proto::SubscriptionRoutes& routes) {
+  if (unanswered_request_count_ > 0) --unanswered_request_count_;
+  has_cancellations_ = true;
+  for (const proto::SubscriptionRoutes::Route& route : routes.routes()) {
+    if (route.stream_id() == 0) {
+      visit_ids(route.ids(), [&](std::uint64_t id) {
+        if (RangeState* range = find_range(*unrouted_, id)) listener_.handle_interruption(*range, /*is_failure=*/true);
+      });
+      continue;
+    }
+    std::unique_ptr<Stream>& stream = streams_[route.stream_id()];
+    if (!stream) stream = std::make_unique<Stream>();
+    visit_ids(route.ids(), [&](std::uint64_t id) {
+      auto entry = unrouted_->ranges.extract(id);
+      if (!entry) return append_varint(stream->cancelled_ids, id);
+      get_subscription(*entry.mapped(), id).stream = stream.get();
+      stream->ranges.insert(std::move(entry));
+    });
+  }
+  for (const proto::SubscriptionRoutes::Split& split : routes.splits()) handle_split(split);
+}
+
+void RangeSubscriber::handle_split(const proto::SubscriptionRoutes::Split& split) {
+  RangeState* range = find_range(*unrouted_, split.id());
+  if (!range) return;
+  count_probe("cached_range_split");
+  std::vector<std::string>& keys = range->split_keys;
+  const std::size_t old_count = keys.size();
+  for (const std::string& key : split.keys()) {
+    const auto next = std::ranges::lower_bound(keys, key);
+    const bool is_inside = key > range->bounds.begin && key < range->bounds.end;
+    if (is_inside && (next == keys.end() || *next != key)) keys.insert(next, key);
+  }
+  listener_.handle_interruption(*range, /*is_failure=*/keys.size() == old_count);
+}
+
+Result<void> RangeSubscriber::handle_update(Stream& stream, const proto::StreamUpdate& update, Version version) {
+  // Nothing of an invalid update is applied, so that every range stays true at the stream's previous version.
+  std::vector<std::pair<RangeState*, SubscribedWrite>> writes;
+  bool are_writes_valid = true;
+  const bool is_well_formed = visit_subscribed_writes(update.writes(), [&](const SubscribedWrite& write) {
+    RangeState* range = find_range(stream, write.id);
+    if (!range) return;
+    are_writes_valid &= is_valid_write(write.mutation, range->bounds);
+    writes.emplace_back(range, write);
+  });
+  if (!is_well_formed || !are_writes_valid) {
+    return make_error(ErrorCode::protocol_error, "the update of stream {} has an invalid write", update.stream_id());
+  }
+
+  visit_ids(update.ended_ids(), [&](std::uint64_t id) {
+    if (RangeState* range = find_range(stream, id)) listener_.handle_interruption(*range, /*is_failure=*/true);
+  });
+  // Only a later step subscribes again, so a range that has subscriptions still has the same ones.
+  for (const auto& [range, write] : writes) {
+    if (!range->subscriptions.empty()) listener_.handle_write(*range, write);
+  }
+  stream.version = version;
+  visit_ids(update.resumed_ids(), [&](std::uint64_t id) {
+    if (RangeState* range = find_range(stream, id)) confirm_subscription(*range, id);
+  });
+  visit_ids(update.started_ids(), [&](std::uint64_t id) {
+    RangeState* range = find_range(stream, id);
+    if (!range) return;
+    listener_.handle_gap(*range, version);
+    confirm_subscription(*range, id);
+  });
+  return {};
+}
+
+void RangeSubscriber::confirm_subscription(RangeState& range, std::uint64_t id) {
+  if (range.subscriptions.empty() || std::exchange(get_subscription(range, id).is_confirmed, true)) return;
+  --unconfirmed_count_;
+  if (range.is_confirmed()) listener_.handle_confirmation(range);
+}
+
+}  // namespace tillerkv::client

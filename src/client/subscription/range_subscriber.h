@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "client/connection/node_connections.h"
+#include "client/subscription/range_state.h"
+#include "protocol/subscriptions.h"
+
+namespace tillerkv::client {
+
+class ClientCore;
+
+// Subscribes to ranges through the active node, in paced batches, and tracks the stream that serves each subscription.
+class RangeSubscriber {
+ public:
+  class Listener {
+   public:
+    // `write` is inside the bounds of `range`.
+    virtual void handle_write(RangeState& range, const SubscribedWrite& write) = 0;
+    // Called before a subscription counts as confirmed: the writes through `version` will not arrive.
+    virtual void handle_gap(RangeState& range, Version version) = 0;
+    // All subscriptions of `range` are confirmed.
+    virtual void handle_confirmation(RangeState& range) = 0;
+    // A subscription has ended, or must be replaced because of new split_keys. This must call cancel_subscriptions.
+    virtual void handle_interruption(RangeState& range, bool is_failure) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  RangeSubscriber(ClientCore& core, const RangeTable& ranges, Listener& listener);
+
+  bool has_work() const;
+  // Does a bounded part of the work.
+  void run_step();
+  void enqueue_range(const RangeState& range) { queued_ids_.push_back(range.attempt_id); }
+  void cancel_subscriptions(RangeState& range);
+  Result<void> handle_reply(ConnectionId connection_id, const proto::SubscriptionReply& reply);
+
+ private:
+  using Stream = SubscriptionStream;
+
+  NodeConnections& get_connections() const;
+  // Ends all streams if another connection has become active.
+  void follow_active_connection();
+  void interrupt_ended_ranges();
+  void send_subscriptions();
+  void send_cancellations();
+  void handle_routes(const proto::SubscriptionRoutes& routes);
+  void handle_split(const proto::SubscriptionRoutes::Split& split);
+  Result<void> handle_update(Stream& stream, const proto::StreamUpdate& update, Version version);
+  void confirm_subscription(RangeState& range, std::uint64_t id);
+
+  ClientCore& core_;
+  const RangeTable& ranges_;
+  Listener& listener_;
+  std::deque<AttemptId> queued_ids_;
+  ConnectionId connection_id_ = 0;
+  std::unique_ptr<Stream> unrouted_ = std::make_unique<Stream>();  // The node has not yet named their streams.
+  std::map<std::uint64_t, std::unique_ptr<Stream>> streams_;
+  // Their versions stand still, and their ranges are interrupted in steps.
+  std::deque<std::unique_ptr<Stream>> ended_streams_;
+  std::uint64_t last_subscription_id_ = 0;
+  std::size_t unconfirmed_count_ = 0;
+  std::size_t unanswered_request_count_ = 0;
+  bool has_cancellations_ = false;
+};
+
+}  // namespace tillerkv::client

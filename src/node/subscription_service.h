@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+
+#include "node/point_authenticator.h"
+#include "protocol/channel_server.h"
+#include "store/store.h"
+
+namespace tillerkv {
+
+// Connects the subscriptions of clients to the store. It validates requests, and ends the streams of a slow client.
+class SubscriptionService {
+ public:
+  SubscriptionService(Store& store, const ChannelServer& channels, PointAuthenticator& authenticator);
+
+  Result<void> handle_request(ChannelId channel_id, const proto::SubscriptionRequest& request);
+  void handle_close(ChannelId channel_id) { source_->remove_client(channel_id); }
+
+ private:
+  bool send_reply(ChannelId channel_id, proto::SubscriptionReply& reply);
+
+  const ChannelServer& channels_;
+  PointAuthenticator& authenticator_;
+  std::unique_ptr<SubscriptionSource> source_;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,79 @@
+#include "table/client/notifier_pool.h"
+
+#include <xxhash.h>
+
+#include <tuple>
+
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kIdleTimeout = 1s;
+constexpr Duration kProgressInterval = 500ms;
+constexpr int kMaxStalledCheckCount = 4;
+constexpr Duration kAvoidanceDuration = 10s;
+
+}  // namespace
+
+NotifierPool::NotifierPool(EventLoop& loop, const LogDirectory& directory, Handlers handlers)
+    : loop_(loop),
+      directory_(directory),
+      handlers_(std::move(handlers)),
+      progress_timer_(loop.create_timer([this] { check_progress(); })) {}
+
+NotifierPool::Replica* NotifierPool::select_replica(const proto::Shard& shard) {
+  const Instant now = loop_.get_time();
+  Replica* selected = nullptr;
+  std::tuple<std::optional<Instant>, bool, std::uint64_t> lowest_rank;
+  for (const std::string& name : shard.replicas()) {
+    Replica& replica = replicas_[name];
+    replica.name = name;
+    if (replica.failure_time && now - *replica.failure_time > kAvoidanceDuration) replica.failure_time.reset();
+    const std::tuple rank(replica.failure_time, contains_name(shard.outgoing(), name),
+                          XXH3_64bits_withSeed(name.data(), name.size(), directory_.get_identity().incarnation));
+    if ((selected && rank >= lowest_rank) || (!replica.channel && directory_.find_address(name).empty())) continue;
+    selected = &replica;
+    lowest_rank = rank;
+  }
+  if (!progress_timer_->is_pending()) progress_timer_->start(kProgressInterval);
+  if (!selected || selected->channel) return selected;
+  selected->stalled_check_count = 0;
+  selected->channel = std::make_unique<Channel>(
+      loop_, loop_.connect(directory_.find_address(selected->name), Service::watch), directory_.get_identity(),
+      kIdleTimeout, Role::server,
+      Channel::Handlers{.handle_message = std::bind_front(&NotifierPool::handle_message, this, std::ref(*selected)),
+                        .handle_close = std::bind_front(&NotifierPool::handle_close, this, std::ref(*selected))});
+  return selected;
+}
+
+Result<void> NotifierPool::handle_message(Replica& replica, proto::Message& message) {
+  if (!message.has_watch_reply() || message.watch_reply().id() != 0) return handlers_.handle_message(replica, message);
+  const std::uint64_t index = message.watch_reply().point().index();
+  const bool is_stalled =
+      std::exchange(replica.applied_index, index) == index && index < directory_.get_commit_point().index;
+  replica.stalled_check_count = is_stalled ? replica.stalled_check_count + 1 : 0;
+  if (replica.stalled_check_count < kMaxStalledCheckCount) return {};
+  count_probe("watch_replica_stalled");
+  return make_error(ErrorCode::unavailable, "the replica applies no record after index {}", index);
+}
+
+void NotifierPool::handle_close(Replica& replica, const Error& cause) {
+  count_probe("watch_replica_lost");
+  replica.channel.reset();
+  avoid_replica(replica);
+  handlers_.handle_loss(replica, cause);
+}
+
+// A replica that is cut off from the log keeps its connections, and would never report a write.
+void NotifierPool::check_progress() {
+  if (!handlers_.has_registrations()) return;
+  progress_timer_->start(kProgressInterval);
+  proto::Message message;
+  message.mutable_watch_request();
+  for (const auto& [name, replica] : replicas_) {
+    if (replica.channel) replica.channel->send_message(message);
+  }
+}
+
+}  // namespace tillerkv

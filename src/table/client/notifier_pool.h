@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "table/client/log_directory.h"
+
+namespace tillerkv {
+
+// Connections to the Service::watch of shard replicas, opened on demand. A replica that applies nothing while the log
+// grows is disconnected, and one that has failed is avoided for a while.
+class NotifierPool {
+ public:
+  // Lives as long as the pool.
+  struct Replica {
+    std::string name;
+    std::unique_ptr<Channel> channel;  // Null after a loss, until the replica is selected again.
+    std::optional<Instant> failure_time;
+    std::uint64_t applied_index = 0;
+    // Consecutive progress checks at which the replica was behind the log and had applied nothing.
+    int stalled_check_count = 0;
+  };
+
+  struct Handlers {
+    std::function<Result<void>(Replica&, proto::Message&)> handle_message;
+    std::function<void(Replica&, const Error& cause)> handle_loss;
+    // Progress is checked from a selection until this returns false.
+    std::function<bool()> has_registrations;
+  };
+
+  NotifierPool(EventLoop& loop, const LogDirectory& directory, Handlers handlers);
+
+  // Returns a replica that has a channel, or null if no replica of `shard` has an address. Each node prefers the
+  // servers in its own random order, so that it needs few connections and the nodes spread over all servers.
+  Replica* select_replica(const proto::Shard& shard);
+  void avoid_replica(Replica& replica) { replica.failure_time = loop_.get_time(); }
+
+ private:
+  Result<void> handle_message(Replica& replica, proto::Message& message);
+  void handle_close(Replica& replica, const Error& cause);
+  void check_progress();
+
+  EventLoop& loop_;
+  const LogDirectory& directory_;
+  Handlers handlers_;
+  std::map<std::string, Replica> replicas_;  // By name.
+  std::unique_ptr<Timer> progress_timer_;
+};
+
+}  // namespace tillerkv

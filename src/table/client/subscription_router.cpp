@@ -1,0 +1,176 @@
+#include "table/client/subscription_router.h"
+
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+namespace {
+
+// The minimum for a stream without updates. A replica sends its point at least every 100 ms.
+constexpr Duration kPointInterval = 80ms;
+constexpr std::size_t kMaxUnsentBytes = std::size_t{16} << 20;
+// The last part of a range may be split again.
+constexpr int kMaxSplitKeyCount = 64;
+constexpr std::size_t kMaxSplitBytesPerReply = std::size_t{1} << 20;
+
+}  // namespace
+
+SubscriptionRouter::SubscriptionRouter(EventLoop& loop, const LogDirectory& directory, ReplySender send_reply)
+    : loop_(loop),
+      directory_(directory),
+      send_reply_(std::move(send_reply)),
+      pool_(loop, directory,
+            {.handle_message = std::bind_front(&SubscriptionRouter::handle_message, this),
+             .handle_loss =
+                 [this](Replica& replica, const Error& /*cause*/) {
+                   for (const std::uint64_t id : list_streams(replica)) end_stream(id, /*notifies_client=*/true);
+                 },
+             .has_registrations = [this] { return !streams_.empty(); }}) {}
+
+void SubscriptionRouter::handle_request(std::uint64_t client_id, const proto::SubscriptionRequest& request) {
+  if (request.ends_stream() && request.stream_id() == 0) remove_client(client_id);
+  if (client_streams_.contains({client_id, request.stream_id()})) {
+    if (request.ends_stream()) {
+      end_stream(request.stream_id(), /*notifies_client=*/false);
+    } else {
+      proto::Message message;
+      message.mutable_subscription_request()->set_stream_id(request.stream_id());
+      message.mutable_subscription_request()->set_cancelled_ids(request.cancelled_ids());
+      streams_.at(request.stream_id()).replica->channel->send_message(message);
+    }
+  }
+  if (!request.subscriptions().empty()) route_subscriptions(client_id, request.subscriptions());
+}
+
+void SubscriptionRouter::remove_client(std::uint64_t client_id) {
+  auto entry = client_streams_.lower_bound({client_id, 0});
+  while (entry != client_streams_.end() && entry->first == client_id) {
+    end_stream((entry++)->second, /*notifies_client=*/false);
+  }
+}
+
+void SubscriptionRouter::route_subscriptions(std::uint64_t client_id, std::string_view subscriptions) {
+  struct Batch {
+    std::string ids;
+    std::string subscriptions;
+  };
+  std::map<std::uint64_t, Batch> batches;  // By stream ID.
+  proto::SubscriptionReply reply;
+  proto::SubscriptionRoutes& routes = *reply.mutable_routes();
+  ReplicaSelection selection;
+  std::size_t split_bytes = 0;
+  visit_subscriptions(subscriptions, [&](const Subscription& subscription) {
+    proto::SubscriptionRoutes::Split split;
+    Replica* replica = split_bytes < kMaxSplitBytesPerReply ? route_range(subscription, selection, split) : nullptr;
+    if (replica && split.keys_size() > 0) {
+      split.set_id(subscription.id);
+      split_bytes += split.ByteSizeLong();
+      *routes.add_splits() = std::move(split);
+      return;
+    }
+    Batch& batch = batches[replica ? open_stream(client_id, *replica) : 0];
+    append_varint(batch.ids, subscription.id);
+    append_subscription(batch.subscriptions, subscription);
+  });
+  for (auto& [stream_id, batch] : batches) {
+    proto::SubscriptionRoutes::Route& route = *routes.add_routes();
+    route.set_stream_id(stream_id);
+    route.set_ids(std::move(batch.ids));
+    if (stream_id == 0) continue;
+    proto::Message message;
+    message.mutable_subscription_request()->set_stream_id(stream_id);
+    message.mutable_subscription_request()->set_subscriptions(std::move(batch.subscriptions));
+    streams_.at(stream_id).replica->channel->send_message(message);
+  }
+  send_reply_(client_id, reply);
+}
+
+SubscriptionRouter::Replica* SubscriptionRouter::select_replica(int shard_index, ReplicaSelection& selection) {
+  const auto [entry, is_new] = selection.try_emplace(shard_index);
+  if (is_new) {
+    Replica* replica = pool_.select_replica(directory_.get_topology()->shards(shard_index));
+    if (replica && replica->channel->get_queued_bytes() <= kMaxUnsentBytes) entry->second = replica;
+  }
+  return entry->second;
+}
+
+SubscriptionRouter::Replica* SubscriptionRouter::route_range(const Subscription& subscription,
+                                                             ReplicaSelection& selection,
+                                                             proto::SubscriptionRoutes::Split& split) {
+  const TopologyPtr& topology = directory_.get_topology();
+  if (!topology) return nullptr;
+  int index = find_shard_index(*topology, subscription.begin);
+  Replica* const first_replica = select_replica(index, selection);
+  for (const Replica* replica = first_replica; replica && ++index < topology->shards_size();) {
+    const proto::Shard& shard = topology->shards(index);
+    if (shard.begin() >= subscription.end || split.keys_size() == kMaxSplitKeyCount) break;
+    if (contains_name(shard.replicas(), replica->name)) continue;
+    split.add_keys(shard.begin());
+    replica = select_replica(index, selection);
+  }
+  return first_replica;
+}
+
+std::uint64_t SubscriptionRouter::open_stream(std::uint64_t client_id, Replica& replica) {
+  for (auto entry = client_streams_.lower_bound({client_id, 0});
+       entry != client_streams_.end() && entry->first == client_id; ++entry) {
+    if (streams_.at(entry->second).replica == &replica) return entry->second;
+  }
+  streams_[++last_stream_id_] = {client_id, &replica};
+  client_streams_.emplace(client_id, last_stream_id_);
+  return last_stream_id_;
+}
+
+Result<void> SubscriptionRouter::handle_message(Replica& replica, proto::Message& message) {
+  if (!message.has_subscription_reply()) return reject_message(message);
+  proto::SubscriptionReply& reply = *message.mutable_subscription_reply();
+  for (proto::StreamUpdate& update : *reply.mutable_updates()) {
+    if (!update.ended_ids().empty()) pool_.avoid_replica(replica);
+    forward_update(update, reply.point());
+  }
+  const Instant now = loop_.get_time();
+  Instant& point_time = point_times_[replica.name];
+  if (now - point_time < kPointInterval || !is_safeguard_enabled("cache_idle_version")) return {};
+  point_time = now;
+  for (const std::uint64_t stream_id : list_streams(replica)) {
+    if (streams_.at(stream_id).sent_version == reply.point().version()) continue;
+    proto::StreamUpdate update;
+    update.set_stream_id(stream_id);
+    forward_update(update, reply.point());
+  }
+  return {};
+}
+
+void SubscriptionRouter::forward_update(proto::StreamUpdate& update, const proto::CommitPoint& point) {
+  const auto entry = streams_.find(update.stream_id());
+  if (entry == streams_.end()) return;
+  entry->second.sent_version = point.version();
+  proto::SubscriptionReply reply;
+  *reply.add_updates() = std::move(update);
+  *reply.mutable_point() = point;
+  if (!send_reply_(entry->second.client_id, reply)) end_stream(entry->first, /*notifies_client=*/true);
+}
+
+std::vector<std::uint64_t> SubscriptionRouter::list_streams(const Replica& replica) const {
+  std::vector<std::uint64_t> ids;
+  for (const auto& [id, stream] : streams_) {
+    if (stream.replica == &replica) ids.push_back(id);
+  }
+  return ids;
+}
+
+void SubscriptionRouter::end_stream(std::uint64_t stream_id, bool notifies_client) {
+  const Stream stream = streams_.extract(stream_id).mapped();
+  client_streams_.erase({stream.client_id, stream_id});
+  if (stream.replica->channel) {
+    proto::Message message;
+    message.mutable_subscription_request()->set_stream_id(stream_id);
+    message.mutable_subscription_request()->set_ends_stream(true);
+    stream.replica->channel->send_message(message);
+  }
+  if (!notifies_client) return;
+  proto::SubscriptionReply reply;
+  reply.add_ended_stream_ids(stream_id);
+  send_reply_(stream.client_id, reply);
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "protocol/subscriptions.h"
+#include "store/subscription_source.h"
+#include "table/client/notifier_pool.h"
+
+namespace tillerkv {
+
+// Passes each subscription to a replica that holds its range, and each update to its client without decoding it. It has
+// state for streams only, none for subscriptions, and it never retries: the client does.
+class SubscriptionRouter : public SubscriptionSource {
+ public:
+  SubscriptionRouter(EventLoop& loop, const LogDirectory& directory, ReplySender send_reply);
+
+  void handle_request(std::uint64_t client_id, const proto::SubscriptionRequest& request) override;
+  void remove_client(std::uint64_t client_id) override;
+
+ private:
+  using Replica = NotifierPool::Replica;
+
+  struct Stream {
+    std::uint64_t client_id;
+    Replica* replica;
+    Version sent_version = 0;
+  };
+
+  // For one request: the replica of each shard index, or null.
+  using ReplicaSelection = std::map<int, Replica*>;
+
+  void route_subscriptions(std::uint64_t client_id, std::string_view subscriptions);
+  Replica* select_replica(int shard_index, ReplicaSelection& selection);
+  // Returns the replica for the beginning of the range, or null. Adds the keys at which another replica must take over.
+  Replica* route_range(const Subscription& subscription, ReplicaSelection& selection,
+                       proto::SubscriptionRoutes::Split& split);
+  std::uint64_t open_stream(std::uint64_t client_id, Replica& replica);
+  Result<void> handle_message(Replica& replica, proto::Message& message);
+  void forward_update(proto::StreamUpdate& update, const proto::CommitPoint& point);
+  std::vector<std::uint64_t> list_streams(const Replica& replica) const;
+  void end_stream(std::uint64_t stream_id, bool notifies_client);
+
+  EventLoop& loop_;
+  const LogDirectory& directory_;
+  ReplySender send_reply_;
+  NotifierPool pool_;
+  std::map<std::uint64_t, Stream> streams_;
+  std::set<std::pair<std::uint64_t, std::uint64_t>> client_streams_;  // Client ID, then stream ID.
+  std::uint64_t last_stream_id_ = 0;
+  std::map<std::string, Instant> point_times_;  // By replica name: when its streams without updates got its point.
+};
+
+}  // namespace tillerkv
