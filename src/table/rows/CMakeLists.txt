@@ -4,10 +4,11 @@ foreach(name rocksdb snappy lz4 zstd bz2 z)
 endforeach()
 tillerkv_add_library(rows tillerkv_protocol ${rocksdb_libraries})
 
-# See rocksdb/rocks_defects.cpp. The symbols are BlockFetcher::ReadBlockContents, NewErrorInternalIterator<Slice> and
-# DataBlockHashIndex::Initialize.
+# See rocksdb/rocks_defects.cpp and compaction/step_runner.cpp. The symbols are BlockFetcher::ReadBlockContents,
+# NewErrorInternalIterator<Slice>, DataBlockHashIndex::Initialize and Compaction::KeyNotExistsBeyondOutputLevel.
 function(wrap_rocksdb_symbol macro symbol)
-  set_property(SOURCE rocksdb/rocks_defects.cpp APPEND PROPERTY COMPILE_DEFINITIONS "${macro}=\"${symbol}\"")
+  set_property(SOURCE rocksdb/rocks_defects.cpp compaction/step_runner.cpp
+               APPEND PROPERTY COMPILE_DEFINITIONS "${macro}=\"${symbol}\"")
   target_link_options(tillerkv_rows INTERFACE LINKER:--wrap=${symbol})
 endfunction()
 
@@ -15,3 +16,5 @@ wrap_rocksdb_symbol(ROCKSDB_READ_BLOCK _ZN7rocksdb12BlockFetcher17ReadBlockConte
 wrap_rocksdb_symbol(ROCKSDB_ERROR_ITERATOR
                     _ZN7rocksdb24NewErrorInternalIteratorINS_5SliceEEEPNS_20InternalIteratorBaseIT_EERKNS_6StatusEPNS_5ArenaE)
 wrap_rocksdb_symbol(ROCKSDB_HASH_INDEX _ZN7rocksdb18DataBlockHashIndex10InitializeEPKctPt)
+wrap_rocksdb_symbol(ROCKSDB_KEY_ABSENT_BELOW
+                    _ZNK7rocksdb10Compaction29KeyNotExistsBeyondOutputLevelERKNS_5SliceEPSt6vectorImSaImEE)

@@ -11,11 +11,13 @@
 #include "table/rows/adaptive_mutex.h"
 #include "table/rows/buffer/arena.h"
 #include "table/rows/key_prefix.h"
+#include "table/rows/row_layer.h"
 
 namespace tillerkv {
 
 // A B+ tree of pointers to nodes that have `get_key()`. It searches for a batch of keys one level at a
-// time, so that their cache misses overlap. Not thread-safe, except as insert_entries describes.
+// time, so that their cache misses overlap. If the nodes have `get_deleted_version()`, a search can skip the pages
+// whose nodes are all deleted. Not thread-safe, except as insert_entries describes.
 template <typename Node>
 class KeyIndex {
  public:
@@ -48,7 +50,8 @@ class KeyIndex {
       Page& leaf = *pages[index];
       const std::size_t position = count_entries_below(leaf, entries[index]);
       // After a split in this batch, a key above all entries may belong to a following leaf.
-      if (leaf.entry_count < kCapacity && (position < leaf.entry_count || leaf.split_batch != batch_count_)) {
+      if (leaf.entry_count < kCapacity && leaf.deleted_version == kNewestVersion &&
+          (position < leaf.entry_count || leaf.split_batch != batch_count_)) {
         insert_at(leaf, position, entries[index]);
       } else {
         insert_from_root(entries[index]);
@@ -68,6 +71,16 @@ class KeyIndex {
   void erase_node(const Node& node) {
     erase_below(*root_, height_, PrefixedKey(node.get_key()));
     --entry_count_;
+  }
+
+  // Call after `node` was deleted or restored. Omitting it after a deletion only makes searches slower.
+  void update_deleted_versions(const Node& node) { update_below(*root_, height_, PrefixedKey(node.get_key())); }
+
+  // Like visit_entries, but omits pages whose nodes are all deleted at `version`. Returns whether it omitted any.
+  bool visit_present_entries(const PrefixedKey& bound, bool is_reverse, Version version, auto&& visit) const {
+    Search search{&bound, is_reverse, version};
+    visit_page(*root_, height_, search, visit);
+    return search.has_omitted_page;
   }
 
   // Returns the last node below `key`, or with `is_inclusive`, at or below it. Requires: one exists.
@@ -106,9 +119,13 @@ class KeyIndex {
   static constexpr std::size_t kCapacity = 15;
 
   struct Page {
-    std::size_t entry_count = 0;
-    // The last batch that split this page.
-    std::size_t split_batch = 0;
+    std::uint16_t entry_count = 0;
+    // Of a leaf. If false, none of its nodes is known to be deleted.
+    bool has_deletions = false;
+    // The last batch that split this page, modulo 2^32.
+    std::uint32_t split_batch = 0;
+    // All nodes below are deleted from this version on. It is at least that of each child.
+    Version deleted_version = kNewestVersion;
     std::array<Entry, kCapacity> entries;
   };
   struct Leaf : Page {
@@ -124,6 +141,68 @@ class KeyIndex {
     Entry first_entry;
     Page* page = nullptr;
   };
+
+  struct Search {
+    // Null after the descent to the first page.
+    const PrefixedKey* bound;
+    bool is_reverse;
+    Version version;
+    bool has_omitted_page = false;
+  };
+
+  // Returns false if `visit` did.
+  static bool visit_page(const Page& page, std::size_t level, Search& search, auto& visit) {
+    const PrefixedKey* const bound = std::exchange(search.bound, nullptr);
+    if (page.deleted_version <= search.version && page.deleted_version != kNewestVersion) {
+      search.has_omitted_page = true;
+      return true;
+    }
+    std::size_t position = bound ? count_entries_below(page, *bound) : search.is_reverse ? page.entry_count : 0;
+    const std::size_t last_position = search.is_reverse ? 0 : page.entry_count;
+    if (level == 0) {
+      while (position != last_position) {
+        if (!visit(page.entries[search.is_reverse ? --position : position++])) return false;
+      }
+      return true;
+    }
+    const auto& children = static_cast<const Branch&>(page).children;
+    prefetch_bytes(children[position], level > 1 ? sizeof(Branch) : sizeof(Leaf));
+    for (search.bound = bound; visit_page(*children[position], level - 1, search, visit);) {
+      if (position == last_position) return true;
+      search.is_reverse ? --position : ++position;
+      if (position != last_position)
+        prefetch_bytes(children[search.is_reverse ? position - 1 : position + 1], sizeof(Leaf));
+    }
+    return false;
+  }
+
+  static void compute_deleted_version(Page& page, std::size_t level) {
+    if constexpr (requires(const Node& node) { node.get_deleted_version(); }) {
+      if (level == 0 && !page.has_deletions) return;
+      Version version = 0;
+      for (std::size_t index = 0; index < page.entry_count + (level > 0 ? 1U : 0U) && version != kNewestVersion;
+           ++index) {
+        version = std::max(version, level > 0 ? static_cast<Branch&>(page).children[index]->deleted_version
+                                              : page.entries[index].node->get_deleted_version());
+      }
+      page.deleted_version = version;
+    }
+  }
+
+  // Returns whether the deleted version of `page` changed.
+  static bool update_below(Page& page, std::size_t level, const PrefixedKey& key) {
+    if (level == 0) {
+      page.has_deletions = true;
+    } else {
+      const std::size_t position = count_entries_below(page, key);
+      Page* child = static_cast<Branch&>(page).children[position + (has_key_at(page, position, key) ? 1 : 0)];
+      prefetch_bytes(child, level > 1 ? sizeof(Branch) : sizeof(Leaf));
+      if (!update_below(*child, level - 1, key)) return false;
+    }
+    const Version old_version = page.deleted_version;
+    compute_deleted_version(page, level);
+    return page.deleted_version != old_version;
+  }
 
   template <typename Type>
   Type* create_page() {
@@ -187,13 +266,18 @@ class KeyIndex {
     Page* page = root_;
     for (std::size_t level = height_; level > 0; --level) {
       auto& branch = static_cast<Branch&>(*page);
+      branch.deleted_version = kNewestVersion;
       const std::size_t position = count_entries_below(branch, entry);
       page = branch.children[position];
       if (page->entry_count < kCapacity) continue;
       const Split split = level > 1 ? split_branch(static_cast<Branch&>(*page)) : split_leaf(static_cast<Leaf&>(*page));
       insert_child(branch, position, split);
+      split.page->has_deletions = page->has_deletions;
+      compute_deleted_version(*page, level - 1);
+      compute_deleted_version(*split.page, level - 1);
       if (is_below(split.first_entry, entry)) page = split.page;
     }
+    page->deleted_version = kNewestVersion;
     insert_at(*page, count_entries_below(*page, entry), entry);
   }
 
@@ -255,7 +339,7 @@ class KeyIndex {
   // Levels of branches.
   std::size_t height_ = 0;
   std::size_t entry_count_ = 0;
-  std::size_t batch_count_ = 1;
+  std::uint32_t batch_count_ = 1;
 };
 
 }  // namespace tillerkv

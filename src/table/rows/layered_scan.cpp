@@ -132,6 +132,7 @@ class LayerMerger {
       const LayerCursor::Position& position = cursors_[index]->get_position();
       if (is_at_key(*cursors_[index]) && position.row) return position.row->delta ? read_sum() : position.row->value;
       const auto cleared = layers_[index]->find_cleared_range(key_, scan_.version);
+      if (!cleared && cursors_[index]->omits_tombstones() && layers_[index]->has_tombstone(key_, scan_.version)) break;
       if (!cleared) continue;
       const std::string_view bound = scan_.is_reverse ? cleared->begin : cleared->end;
       for (const auto& cursor : std::span(cursors_).subspan(index + 1)) {

@@ -336,7 +336,7 @@ class RocksRowStore final : public RowStore {
       }
     }
     apply_batch();
-    active_buffer_->index_new_keys();
+    active_buffer_->update_index();
     return result;
   }
 

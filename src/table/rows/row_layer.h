@@ -79,9 +79,12 @@ class LayerCursor {
   virtual Result<void> seek_key(std::string_view bound) = 0;
   virtual Result<void> advance_key() = 0;
   const Position& get_position() const { return position_; }
+  // Whether it may have passed tombstones that hide the rows of older layers. RowLayer::has_tombstone finds them.
+  bool omits_tombstones() const { return omits_tombstones_; }
 
  protected:
   Position position_;
+  bool omits_tombstones_ = false;
 };
 
 // Thread-safe.
@@ -91,6 +94,7 @@ class RowLayer {
 
   // The cursor is unpositioned. The layer and the bounds of `scan` must outlive it.
   virtual std::unique_ptr<LayerCursor> create_cursor(const Scan& scan) const = 0;
+  virtual bool has_tombstone(std::string_view /*key*/, Version /*version*/) const { return false; }
   // Returns a range around `key` in which this layer hides all older layers at `version`.
   virtual std::optional<KeyRange> find_cleared_range(std::string_view /*key*/, Version /*version*/) const {
     return std::nullopt;

@@ -41,6 +41,9 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
 
   std::string draw_mutations(const KeyRange& partition) {
     std::string mutations;
+    for (auto count = has_clear_bursts_ && draw_below(8) == 0 ? draw_below(400) : 0; count > 0; --count) {
+      append_mutation(mutations, {MutationType::clear, draw_key(partition), ""});
+    }
     for (auto count = draw_below(8); count > 0; --count) {
       const std::string key = draw_key(partition);
       if (const auto choice = draw_below(100); choice < 60) {
@@ -119,35 +122,44 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
         << quote_key(range.begin) << " to " << quote_key(range.end) << " at " << version;
   }
 
+  void run_random_steps() {
+    options_.write_buffer_bytes = std::size_t{8} << (10 + GetParam() % 4);
+    options_.cache_bytes = GetParam() % 3 == 0 ? 8'000 : 4'000'000;
+    options_.min_empty_range_cost = GetParam() % 5 == 3 ? options_.min_empty_range_cost : 2;
+    // A long retention accumulates more checkpoints than the history keeps.
+    const Version retention = GetParam() % 4 == 0 ? 1'000'000 : 600;
+    reopen_store();
+    rebuild_reference();
+    for (int step = 0; step < 1500 && !HasFailure(); ++step) {
+      if (const auto choice = draw_below(1000); choice < 500) {
+        write_random_entries();
+      } else if (choice < 970) {
+        compare_reads();
+      } else if (choice < 987) {
+        const Version version = std::ranges::min(get_versions());
+        require_success(store_->raise_horizon(version - std::min(version, draw_below(retention) + retention / 100)));
+      } else if (choice < 996) {
+        require_success(store_->flush_writes());
+        ASSERT_EQ(get_durable_write_count(), writes_.size());
+      } else {
+        crash_store();
+      }
+    }
+  }
+
+  bool has_clear_bursts_ = false;
   std::mt19937_64 random_{static_cast<std::uint64_t>(GetParam())};
   std::deque<Write> writes_;
   MemoryRowState reference_state_;
   std::unique_ptr<RowStore> reference_;
 };
 
-TEST_P(DifferentialTest, MatchesReferenceAcrossFlushesCompactionsAndCrashes) {
-  options_.write_buffer_bytes = std::size_t{8} << (10 + GetParam() % 4);
-  options_.cache_bytes = GetParam() % 3 == 0 ? 8'000 : 4'000'000;
-  options_.min_empty_range_cost = GetParam() % 5 == 3 ? options_.min_empty_range_cost : 2;
-  // A long retention accumulates more checkpoints than the history keeps.
-  const Version retention = GetParam() % 4 == 0 ? 1'000'000 : 600;
-  reopen_store();
-  rebuild_reference();
-  for (int step = 0; step < 1500 && !HasFailure(); ++step) {
-    if (const auto choice = draw_below(1000); choice < 500) {
-      write_random_entries();
-    } else if (choice < 970) {
-      compare_reads();
-    } else if (choice < 987) {
-      const Version version = std::ranges::min(get_versions());
-      require_success(store_->raise_horizon(version - std::min(version, draw_below(retention) + retention / 100)));
-    } else if (choice < 996) {
-      require_success(store_->flush_writes());
-      ASSERT_EQ(get_durable_write_count(), writes_.size());
-    } else {
-      crash_store();
-    }
-  }
+TEST_P(DifferentialTest, MatchesReferenceAcrossFlushesCompactionsAndCrashes) { run_random_steps(); }
+
+// Whole pages of the buffer's index are deleted, and flushes and merges drop tombstones.
+TEST_P(DifferentialTest, MatchesReferenceWhenMostRowsAreDeleted) {
+  has_clear_bursts_ = true;
+  run_random_steps();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DifferentialTest, testing::Range(0, get_seed_count()));

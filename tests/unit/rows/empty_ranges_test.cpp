@@ -26,11 +26,13 @@ class DeletedRowsTest : public RowStoreTest, public testing::WithParamInterface<
       if (make_key(index) != last_key_) append_mutation(clears, {MutationType::clear, make_key(index), ""});
     }
     write_version(1, sets);
-    write_version(2, clears);
     // Enough live data that no full compaction removes the tombstones.
-    for (int index = 0; index < 32; ++index) {
-      write_version(2, pack_mutations({{MutationType::set, fmt::format("z{}", index), std::string(1 << 20, 'x')}}));
+    for (int index = 0; index < 48; ++index) {
+      write_version(1, pack_mutations({{MutationType::set, fmt::format("z{}", index), std::string(1 << 20, 'x')}}));
     }
+    // Tombstones that hide no flushed row would cost the first scan nothing.
+    require_success(store_->flush_writes());
+    write_version(2, clears);
     if (std::get<1>(GetParam())) {
       require_success(store_->flush_writes());
       reopen_store();

@@ -42,7 +42,7 @@ TEST_P(KeyIndexTest, VisitsSameKeysAsOrderedSet) {
       buffer.write_row(HashedKey(key), {1, ""});
       expected_keys.insert(key);
     }
-    buffer.index_new_keys();
+    buffer.update_index();
     const std::string begin = draw_key();
     const std::string end = begin + 'b';
     std::vector<std::string> expected(expected_keys.lower_bound(begin), expected_keys.lower_bound(end));
@@ -119,7 +119,7 @@ class RowCacheTest : public RandomKeyTest {
       }
       last_written_key_ = range.begin;
     }
-    buffer.index_new_keys();
+    buffer.update_index();
     cache_->apply_flush(version_, buffer, buffer.list_keys());
     if (const RowSegment segment = cache_->find_segment({last_written_key_}); segment && !buffer.is_empty()) {
       EXPECT_EQ(segment.get_version(), version_);

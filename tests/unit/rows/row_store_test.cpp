@@ -99,6 +99,8 @@ TEST_F(RowStoreTest, BoundsScanOverTombstones) {
   // The large rows keep the tombstones below the threshold of a full compaction.
   write_version(1, pack_rows(kRowCount + 1, kRowCount + 31, MutationType::set, std::string(1 << 20, 'v')));
   write_version(2, pack_rows(0, kRowCount + 1, MutationType::set));
+  // Scans skip tombstones that hide no flushed row.
+  require_success(store_->flush_writes());
   write_version(3, pack_rows(1, kRowCount, MutationType::clear));
   for (int pass = 0; pass < 2; ++pass) {
     for (const bool is_reverse : {false, true}) {

@@ -16,6 +16,8 @@ constexpr std::size_t kExpectedBytesPerBucket = 256;
 
 // An add copies a value of up to this size, and otherwise refers to it.
 constexpr std::size_t kMaxCopiedValueBytes = 64;
+// Each costs a search of the index. Scans skip the keys of a larger clear through EmptyRanges.
+constexpr std::size_t kMaxToggledKeysPerClear = 256;
 constexpr std::size_t kBytesPerClearedRange = 256;
 constexpr std::uint64_t kPointerMask = (std::uint64_t{1} << 48) - 1;
 
@@ -63,11 +65,12 @@ class WriteBuffer::Cursor final : public LayerCursor {
     batch_index_ = 0;
     const PrefixedKey limit(scan_.is_reverse ? scan_.begin : scan_.end);
     const std::lock_guard lock(buffer_.index_mutex_);
-    buffer_.index_.visit_entries(bound, scan_.is_reverse, [&](const auto& entry) {
-      if (PrefixedKeyOrder()(entry, limit) == scan_.is_reverse) return false;
-      __builtin_prefetch(batch_.emplace_back(entry.node));
-      return batch_.size() < batch_size;
-    });
+    omits_tombstones_ |=
+        buffer_.index_.visit_present_entries(bound, scan_.is_reverse, scan_.version, [&](const auto& entry) {
+          if (PrefixedKeyOrder()(entry, limit) == scan_.is_reverse) return false;
+          __builtin_prefetch(batch_.emplace_back(entry.node));
+          return batch_.size() < batch_size;
+        });
     has_more_keys_ = batch_.size() == batch_size;
   }
 
@@ -95,8 +98,10 @@ WriteBuffer::WriteBuffer(MappingPool& pool, std::size_t expected_bytes)
 void WriteBuffer::write_row(const HashedKey& key, const RowVersion& row) {
   record_version(row.version);
   if (KeyNode* node = find_node(key)) {
-    if (row.value && node->get_newest()->is_tombstone) track_refilled_key(*node);
+    const bool was_tombstone = node->get_newest()->is_tombstone;
+    if (row.value && was_tombstone) track_refilled_key(*node);
     add_version(*node, row);
+    if (node->get_newest()->is_tombstone != was_tombstone) toggled_keys_.push_back(node);
     return;
   }
   std::atomic<std::uint64_t>& bucket = get_bucket(key);
@@ -106,10 +111,11 @@ void WriteBuffer::write_row(const HashedKey& key, const RowVersion& row) {
   key.bytes.copy(reinterpret_cast<char*>(node + 1), key.bytes.size());
   add_version(*node, row);
   if (row.value) track_refilled_key(*node);
+  if (node->get_newest()->is_tombstone) toggled_keys_.push_back(node);
   bucket.store((old_bucket & ~kPointerMask) | get_filter_bit(key) | std::bit_cast<std::uint64_t>(node),
                std::memory_order_release);
   unindexed_keys_.push_back({PrefixedKey(key.bytes).prefix, node});
-  if (unindexed_keys_.size() == KeyIndex<KeyNode>::kMaxBatchSize) index_new_keys();
+  if (unindexed_keys_.size() == KeyIndex<KeyNode>::kMaxBatchSize) update_index();
 }
 
 void WriteBuffer::add_to_row(const HashedKey& key, Version version, std::uint64_t addend) {
@@ -127,20 +133,26 @@ void WriteBuffer::add_to_row(const HashedKey& key, Version version, std::uint64_
   sum.copy(const_cast<char*>(row.value->data()), sum.size());
 }
 
-void WriteBuffer::index_new_keys() {
-  if (unindexed_keys_.empty()) return;
-  index_.insert_entries(unindexed_keys_, index_mutex_);
+void WriteBuffer::update_index() {
+  if (!unindexed_keys_.empty()) index_.insert_entries(unindexed_keys_, index_mutex_);
   unindexed_keys_.clear();
+  for (const KeyNode* node : toggled_keys_) {
+    const std::lock_guard lock(index_mutex_);
+    index_.update_deleted_versions(*node);
+  }
+  toggled_keys_.clear();
 }
 
 std::size_t WriteBuffer::clear_range(std::string_view begin, std::string_view end, Version version) {
   if (begin >= end) return 0;
   record_version(version);
   std::size_t step_count = 0;
-  index_new_keys();
+  update_index();
   const auto clear_key = [&](KeyNode& node) {
-    if (!node.get_newest()->is_tombstone) add_version(node, {version, std::nullopt});
     ++step_count;
+    if (node.get_newest()->is_tombstone) return;
+    add_version(node, {version, std::nullopt});
+    if (step_count <= kMaxToggledKeysPerClear) toggled_keys_.push_back(&node);
   };
   const auto first_refilled = refilled_keys_.lower_bound(begin);
   auto refilled = first_refilled;
@@ -201,6 +213,12 @@ std::optional<RowVersion> WriteBuffer::find_row(const HashedKey& key, Version ve
 
 std::unique_ptr<LayerCursor> WriteBuffer::create_cursor(const Scan& scan) const {
   return std::make_unique<Cursor>(*this, scan);
+}
+
+bool WriteBuffer::has_tombstone(std::string_view key, Version version) const {
+  const KeyNode* node = find_node(HashedKey(key));
+  const std::optional<RowVersion> row = node == nullptr ? std::nullopt : find_version(*node, version);
+  return row && !row->value && !row->delta;
 }
 
 std::optional<KeyRange> WriteBuffer::find_cleared_range(std::string_view key, Version version) const {

@@ -44,6 +44,7 @@ class WriteBuffer final : public RowLayer {
   struct KeyNode {
     std::string_view get_key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
     const VersionNode* get_newest() const { return newest.load(std::memory_order_acquire); }
+    Version get_deleted_version() const { return get_newest()->is_tombstone ? get_newest()->version : kNewestVersion; }
 
     KeyNode* next_in_bucket;
     std::atomic<const VersionNode*> newest;
@@ -62,7 +63,7 @@ class WriteBuffer final : public RowLayer {
   // yet.
   void add_to_row(const HashedKey& key, Version version, std::uint64_t addend);
   // Must follow a sequence of write_row calls, before anything but find_row depends on them.
-  void index_new_keys();
+  void update_index();
   // Returns the number of keys that it examined. It examines a key again only after another write to it.
   std::size_t clear_range(std::string_view begin, std::string_view end, Version version);
   std::size_t get_charged_bytes() const {
@@ -84,6 +85,7 @@ class WriteBuffer final : public RowLayer {
   // Returns the state of `key` at `version`, unless older layers alone determine it.
   std::optional<RowVersion> find_row(const HashedKey& key, Version version) const;
   std::unique_ptr<LayerCursor> create_cursor(const Scan& scan) const override;
+  bool has_tombstone(std::string_view key, Version version) const override;
   std::optional<KeyRange> find_cleared_range(std::string_view key, Version version) const override;
 
  private:
@@ -101,6 +103,8 @@ class WriteBuffer final : public RowLayer {
 
   Arena arena_;
   std::vector<KeyIndex<KeyNode>::Entry> unindexed_keys_;
+  // Deleted or restored since the last update of the index.
+  std::vector<const KeyNode*> toggled_keys_;
   // Includes every key inside cleared_ranges_ whose newest version is a row.
   absl::btree_map<std::string_view, KeyNode*> refilled_keys_;
   std::size_t extra_bytes_ = 0;

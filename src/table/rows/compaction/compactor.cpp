@@ -1,9 +1,10 @@
 #include "table/rows/compaction/compactor.h"
 
 #include <rocksdb/convenience.h>
-#include <rocksdb/sst_partitioner.h>
 
 #include <algorithm>
+
+#include "table/rows/compaction/step_runner.h"
 
 namespace tillerkv {
 namespace {
@@ -16,47 +17,6 @@ constexpr std::uint64_t kMinSpareSpaceDivisor = 8;
 // A full merge after this time reclaims what no estimate detects, such as large values replaced by small ones.
 constexpr std::chrono::seconds kMaxUnmergedAge = std::chrono::days(7);
 
-// Of the step that this thread runs. CompactFiles works in the calling thread.
-thread_local std::span<const std::string> step_boundary_keys;
-
-class BoundaryPartitioner final : public rocksdb::SstPartitioner {
- public:
-  const char* Name() const override { return "tillerkv.BoundaryPartitioner"; }
-  bool CanDoTrivialMove(const rocksdb::Slice& /*first_key*/, const rocksdb::Slice& /*last_key*/) override {
-    return false;
-  }
-
-  rocksdb::PartitionerResult ShouldPartition(const rocksdb::PartitionerRequest& request) override {
-    bool should_partition = false;
-    for (; !keys_.empty() && keys_.front() < request.current_user_key->ToStringView(); keys_ = keys_.subspan(1)) {
-      should_partition = keys_.front() >= request.prev_user_key->ToStringView();
-    }
-    return should_partition ? rocksdb::kRequired : rocksdb::kNotRequired;
-  }
-
- private:
-  std::span<const std::string> keys_ = step_boundary_keys;
-};
-
-class BoundaryPartitionerFactory final : public rocksdb::SstPartitionerFactory {
- public:
-  const char* Name() const override { return "tillerkv.BoundaryPartitionerFactory"; }
-  std::unique_ptr<rocksdb::SstPartitioner> CreatePartitioner(
-      const rocksdb::SstPartitioner::Context& /*context*/) const override {
-    return std::make_unique<BoundaryPartitioner>();
-  }
-};
-
-rocksdb::Status run_step(rocksdb::DB& database, const MergeStep& step, std::uint64_t file_bytes) {
-  pthread_setname_np(pthread_self(), "row-compact");
-  step_boundary_keys = step.boundary_keys;
-  rocksdb::CompactionOptions options;
-  options.compression = rocksdb::kNoCompression;
-  options.output_file_size_limit = file_bytes;
-  options.max_subcompactions = 1;
-  return database.CompactFiles(options, step.input_files, step.output_level);
-}
-
 bool is_ready(const std::future<rocksdb::Status>& status) {
   return status.valid() && status.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
 }
@@ -67,7 +27,7 @@ void Compactor::configure_database(rocksdb::Options& options) {
   // With this style, every ingested file goes to level 0.
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
   options.disable_auto_compactions = true;
-  options.sst_partitioner_factory = std::make_shared<BoundaryPartitionerFactory>();
+  configure_merge_steps(options);
 }
 
 Compactor::~Compactor() { rocksdb::CancelAllBackgroundWork(&database_, /*wait=*/false); }
@@ -183,7 +143,8 @@ bool Compactor::start_step(Job& job, const Levels& levels, const MergeLimits& li
   for (const Job& other : jobs_) required_bytes += other.step_bytes;
   if (required_bytes > conditions.free_bytes) return true;
   job.step_bytes = step->input_bytes;
-  job.step_status = std::async(std::launch::async, run_step, std::ref(database_), std::move(*step), limits.file_bytes);
+  job.step_status =
+      std::async(std::launch::async, run_merge_step, std::ref(database_), std::move(*step), levels, limits.file_bytes);
   return true;
 }
 

@@ -4,6 +4,7 @@
 #include <rocksdb/table.h>
 
 #include "protocol/rows.h"
+#include "table/rows/compaction/tombstone_filter.h"
 #include "tillerkv/limits.h"
 
 namespace tillerkv {
@@ -177,29 +178,32 @@ class VersionsLayer final : public RowLayer {
 }  // namespace
 
 Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
-                                      KeyNodes nodes, std::span<const KeyRange> cleared_ranges,
+                                      KeyNodes nodes, const RangeDeletions& deletions, const RowLayer& older_rows,
                                       std::string_view state_record) {
   TableWriter writer(make_ingested_options(rows_options), path);
   std::string encoded_row;
-  // Compaction can end a file only at a key. Without one at each range, a file of range tombstones could span all rows.
-  auto next_range = cleared_ranges.begin();
-  const auto mark_ranges_below = [&](std::string_view key) {
-    for (; next_range != cleared_ranges.end() && next_range->begin <= key; ++next_range) {
-      if (next_range->begin != key) writer.delete_key(next_range->begin);
-    }
+  const auto older_cursor = older_rows.create_cursor({.begin = "", .end = kRowKeyLimit});
+  TombstoneFilter tombstones([&](std::string_view key) { return find_next_row(*older_cursor, key); });
+  // Writes the deleted keys below `key`, and returns whether `key` is one too.
+  auto delete_keys_below = [&, next = deletions.keys.begin()](std::string_view key) mutable {
+    for (; next != deletions.keys.end() && *next < key; ++next) writer.delete_key(*next);
+    const bool is_deleted = next != deletions.keys.end() && *next == key;
+    if (is_deleted) ++next;
+    return is_deleted;
   };
   visit_key_nodes(nodes, [&](const WriteBuffer::KeyNode& node) {
-    mark_ranges_below(node.get_key());
+    const bool is_deleted = delete_keys_below(node.get_key());
     if (const RowVersion row = node.get_newest()->get_row(); row.value || row.delta) {
+      tombstones.count_row();
       encode_row(row, encoded_row);
       row.value ? writer.put_value(node.get_key(), encoded_row) : writer.merge_value(node.get_key(), encoded_row);
-    } else {
+    } else if (is_deleted || !tombstones.can_drop_tombstone(node.get_key())) {
       writer.delete_key(node.get_key());
     }
   });
-  mark_ranges_below(kReservedKey);
+  delete_keys_below(kReservedKey);
   writer.put_value(kReservedKey, state_record);
-  for (const KeyRange& range : cleared_ranges) writer.delete_range(range);
+  for (const KeyRange& range : deletions.ranges) writer.delete_range(range);
   return writer.finish_file();
 }
 

@@ -4,13 +4,14 @@
 #include <rocksdb/sst_file_reader.h>
 
 #include "table/rows/buffer/write_buffer.h"
+#include "table/rows/rocksdb/range_deletions.h"
 #include "table/rows/rocksdb/rocks_support.h"
 
 namespace tillerkv {
 
-// Writes and syncs the newest version of each key, for RocksDB to ingest. Returns the size of the file.
+// Writes and syncs the newest version of each key, for RocksDB to ingest above `older_rows`. Returns the file's size.
 Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
-                                      KeyNodes nodes, std::span<const KeyRange> cleared_ranges,
+                                      KeyNodes nodes, const RangeDeletions& deletions, const RowLayer& older_rows,
                                       std::string_view state_record);
 
 // Writes and syncs what an iterator over the rows file does not return: overwritten versions, tombstones, deltas and

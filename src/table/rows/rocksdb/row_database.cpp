@@ -20,9 +20,6 @@ constexpr std::uint64_t kMinFormatVersion = 2;
 constexpr std::string_view kIngestedName = "ingested.tmp";
 // The block cache gets this fraction of cache_bytes, and the row cache the rest.
 constexpr std::size_t kBlockCacheDivisor = 4;
-// Beyond this many cleared rows or bytes, their size is estimated. Reading them delays the flush.
-constexpr std::size_t kMaxEnumeratedRows = 500'000;
-constexpr std::uint64_t kMaxEnumeratedBytes = std::uint64_t{8} << 20;
 constexpr Duration kOldReadTimeout = 100ms;
 constexpr std::size_t kMaxSplitKeyBytes = 256;
 constexpr std::size_t kDeletionSampleCount = 1024;
@@ -148,22 +145,21 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
   const std::vector<const WriteBuffer::KeyNode*> nodes = buffer.list_keys();
 
   ++state.flush_count;
-  const std::uint64_t cleared_bytes = measure_cleared_rows(state, buffer.get_cleared_ranges());
   const bool is_cached = std::exchange(cached_flush_count_, state.flush_count) == state.flush_count;
   auto versions_task = std::async(std::launch::async, [&]() -> Result<std::uint64_t> {
     if (!is_cached) get_cache().apply_flush(state.flush_count, buffer, nodes);
     if (buffer.is_empty()) return 0;
     return write_versions_file(rows_options_, versions_file->path, nodes, buffer.get_cleared_ranges());
   });
-  const std::uint64_t new_deleted_bytes = cleared_bytes + estimate_tombstone_bytes(nodes);
+  RangeDeletions deletions = plan_deletions(state, buffer);
+  const std::uint64_t new_deleted_bytes = deletions.deleted_bytes + estimate_tombstone_bytes(nodes);
   const std::uint64_t deleted_bytes = compactor_->get_deleted_bytes() + new_deleted_bytes;
-  const std::vector<KeyRange> cleared_ranges = buffer.get_cleared_ranges().list_ranges();
 
   std::string record;
   for (const auto field : {kFormatVersion, state.generation, state.version, deleted_bytes})
     append_varint(record, field);
   record += state.metadata;
-  const auto rows_bytes = write_rows_file(rows_options_, ingested_path, nodes, cleared_ranges, record);
+  const auto rows_bytes = write_rows_file(rows_options_, ingested_path, nodes, deletions, *state.newest_rows, record);
   const auto versions_bytes = versions_task.get();
   RETURN_IF_ERROR(rows_bytes);
   RETURN_IF_ERROR(versions_bytes);
@@ -179,7 +175,7 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
   }
   // The commit point of the flush.
   RETURN_IF_ERROR(convert_status(ingest_file(*database_, ingested_path)));
-  compactor_->record_deletions(new_deleted_bytes, cleared_ranges);
+  compactor_->record_deletions(new_deleted_bytes, std::move(deletions.ranges));
   take_snapshot(state);
   return {};
 }
@@ -300,7 +296,7 @@ std::string RowDatabase::find_split_key(const KeyRange& range) const {
 std::uint64_t RowDatabase::get_written_bytes() const { return listener_->written_bytes; }
 
 std::uint64_t RowDatabase::estimate_deleted_bytes(const FlushedState& state, const WriteBuffer& buffer) const {
-  return measure_cleared_rows(state, buffer.get_cleared_ranges()) + estimate_tombstone_bytes(buffer.list_keys());
+  return plan_deletions(state, buffer).deleted_bytes + estimate_tombstone_bytes(buffer.list_keys());
 }
 
 void RowDatabase::take_snapshot(FlushedState& state) const {
@@ -326,28 +322,13 @@ Result<void> RowDatabase::add_checkpoint(FlushedState& state, RowHistory::Files&
   return {};
 }
 
-// Returns the size of the rows that `cleared_ranges` removes from `state`. Unreadable rows do not prevent a flush.
-std::uint64_t RowDatabase::measure_cleared_rows(const FlushedState& state, const ClearedRanges& cleared_ranges) const {
-  std::size_t row_count = 0;
-  std::uint64_t cleared_bytes = 0;
-  for (const KeyRange& range : cleared_ranges.list_ranges()) {
-    const auto cursor = state.newest_rows->create_cursor({range.begin, range.end, false, kNewestVersion});
-    Result<void> result = cursor->seek_key(range.begin);
-    for (const LayerCursor::Position& position = cursor->get_position(); result && !position.is_at_end;) {
-      row_count += 1 + position.skipped_count;
-      if (position.is_suspended || row_count > kMaxEnumeratedRows || cleared_bytes > kMaxEnumeratedBytes) {
-        cleared_bytes += estimate_size(position.key, range.end);
-        break;
-      }
-      cleared_bytes += position.key.size() + position.row->value->size();
-      result = cursor->advance_key();
-    }
-    if (!result) cleared_bytes += estimate_size(range.begin, range.end);
-  }
-  return cleared_bytes;
+RangeDeletions RowDatabase::plan_deletions(const FlushedState& state, const WriteBuffer& buffer) const {
+  return plan_range_deletions(
+      buffer.get_cleared_ranges().list_ranges(), *state.newest_rows,
+      [this](std::string_view begin, std::string_view end) { return estimate_size(begin, end); });
 }
 
-// Extrapolates from a sample the size of the tombstones in `nodes` and of the readable rows that they delete.
+// Extrapolates from a sample the size of the readable rows that `nodes` delete, and of their tombstones.
 std::uint64_t RowDatabase::estimate_tombstone_bytes(KeyNodes nodes) const {
   const std::size_t stride = nodes.size() / kDeletionSampleCount + 1;
   std::uint64_t sampled_bytes = 0;
@@ -355,7 +336,7 @@ std::uint64_t RowDatabase::estimate_tombstone_bytes(KeyNodes nodes) const {
     if (!nodes[index]->get_newest()->is_tombstone) continue;
     rocksdb::PinnableSlice row;
     const bool is_found = database_->Get({}, database_->DefaultColumnFamily(), nodes[index]->get_key(), &row).ok();
-    sampled_bytes += 2 * nodes[index]->key_size + (is_found ? row.size() : 0);
+    if (is_found) sampled_bytes += 2 * nodes[index]->key_size + row.size();
   }
   return sampled_bytes * stride;
 }

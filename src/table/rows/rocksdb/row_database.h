@@ -62,7 +62,7 @@ class RowDatabase {
   // Advances `state` to that after the flush, and lists in `new_files` each file that it may have created.
   Result<void> store_buffer(FlushedState& state, const WriteBuffer& buffer, Version retention_version,
                             RowHistory::Files& new_files);
-  std::uint64_t measure_cleared_rows(const FlushedState& state, const ClearedRanges& cleared_ranges) const;
+  RangeDeletions plan_deletions(const FlushedState& state, const WriteBuffer& buffer) const;
   std::uint64_t estimate_tombstone_bytes(KeyNodes nodes) const;
 
   RowsDirectory directory_;

@@ -1,0 +1,80 @@
+#include "table/rows/rocksdb/range_deletions.h"
+
+namespace tillerkv {
+namespace {
+
+// Each range may read this much, and is small if that is all of it.
+constexpr std::size_t kMaxSmallRowCount = 64;
+constexpr std::uint64_t kMaxSmallBytes = std::uint64_t{64} << 10;
+// The other ranges together may read this much. The size of their remaining rows is estimated.
+constexpr std::size_t kMaxEnumeratedRows = 500'000;
+constexpr std::uint64_t kMaxEnumeratedBytes = std::uint64_t{8} << 20;
+constexpr std::size_t kMaxKeyMemoryBytes = std::size_t{64} << 20;
+// Added to the deleted bytes, so that a full merge starts before range tombstones take much memory.
+constexpr std::uint64_t kChargePerRangeTombstone = std::uint64_t{8} << 10;
+
+class DeletionPlanner {
+ public:
+  DeletionPlanner(const RowLayer& flushed_rows, SizeEstimator estimate_size)
+      : flushed_rows_(flushed_rows), estimate_size_(estimate_size) {}
+
+  void add_range(KeyRange range) {
+    const std::size_t old_key_count = deletions_.keys.size();
+    if (list_small_range(range)) return;
+    deletions_.keys.resize(old_key_count);
+    deletions_.keys.push_back(range.begin);
+    deletions_.deleted_bytes += kChargePerRangeTombstone;
+    deletions_.ranges.push_back(std::move(range));
+  }
+
+  RangeDeletions take_deletions() { return std::move(deletions_); }
+
+ private:
+  // Counts the deleted bytes of any range. Returns true if it appended all keys.
+  bool list_small_range(const KeyRange& range) {
+    const auto cursor = flushed_rows_.create_cursor({range.begin, range.end, false, kNewestVersion});
+    const LayerCursor::Position& position = cursor->get_position();
+    std::size_t row_count = 0;
+    std::size_t key_memory_bytes = key_memory_bytes_;
+    std::uint64_t bytes = 0;
+    bool is_small = true;
+    Result<void> result = cursor->seek_key(range.begin);
+    for (; result && !position.is_at_end && !position.is_suspended; result = cursor->advance_key()) {
+      const std::uint64_t row_bytes = position.key.size() + position.row->value->size();
+      key_memory_bytes += sizeof(std::string) + position.key.size();
+      is_small &= ++row_count <= kMaxSmallRowCount && bytes <= kMaxSmallBytes && key_memory_bytes <= kMaxKeyMemoryBytes;
+      if (is_small) {
+        deletions_.keys.emplace_back(position.key);
+      } else {
+        enumerated_row_count_ += 1 + position.skipped_count;
+        enumerated_bytes_ += row_bytes;
+        if (enumerated_row_count_ > kMaxEnumeratedRows || enumerated_bytes_ > kMaxEnumeratedBytes) break;
+      }
+      bytes += row_bytes;
+    }
+    const bool is_complete = result && position.is_at_end;
+    if (!is_complete) bytes += estimate_size_(result ? position.key : range.begin, range.end);
+    deletions_.deleted_bytes += bytes;
+    if (!is_complete || !is_small) return false;
+    key_memory_bytes_ = key_memory_bytes;
+    return true;
+  }
+
+  const RowLayer& flushed_rows_;
+  const SizeEstimator estimate_size_;
+  RangeDeletions deletions_;
+  std::size_t key_memory_bytes_ = 0;
+  std::size_t enumerated_row_count_ = 0;
+  std::uint64_t enumerated_bytes_ = 0;
+};
+
+}  // namespace
+
+RangeDeletions plan_range_deletions(std::vector<KeyRange> cleared_ranges, const RowLayer& flushed_rows,
+                                    SizeEstimator estimate_size) {
+  DeletionPlanner planner(flushed_rows, estimate_size);
+  for (KeyRange& range : cleared_ranges) planner.add_range(std::move(range));
+  return planner.take_deletions();
+}
+
+}  // namespace tillerkv

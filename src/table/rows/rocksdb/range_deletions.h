@@ -1,0 +1,29 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+#include <vector>
+
+#include "table/rows/row_layer.h"
+
+namespace tillerkv {
+
+// The tombstones that a flush writes for its cleared ranges. RocksDB keeps each range tombstone in memory until a full
+// merge, so a range of few rows gets point tombstones instead, and an empty one gets none.
+struct RangeDeletions {
+  // Ascending. Includes the first key of each of `ranges`: a merge can end a file only at a key, so a file of range
+  // tombstones could otherwise span all rows.
+  std::vector<std::string> keys;
+  std::vector<KeyRange> ranges;
+  // Estimates what a full merge would free.
+  std::uint64_t deleted_bytes = 0;
+};
+
+using SizeEstimator = absl::FunctionRef<std::uint64_t(std::string_view begin, std::string_view end)>;
+
+// `cleared_ranges` are disjoint and ascending. Unreadable parts of `flushed_rows` get range tombstones.
+RangeDeletions plan_range_deletions(std::vector<KeyRange> cleared_ranges, const RowLayer& flushed_rows,
+                                    SizeEstimator estimate_size);
+
+}  // namespace tillerkv
