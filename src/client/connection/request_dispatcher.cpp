@@ -68,16 +68,18 @@ std::vector<std::uint64_t> RequestDispatcher::select_requests(Predicate predicat
   return ids;
 }
 
-void RequestDispatcher::submit_request(proto::Message message, Instant deadline, Callback callback) {
+std::uint64_t RequestDispatcher::submit_request(proto::Message message, Instant deadline, Callback callback) {
   if (is_closed_ || requests_.size() >= kMaxPendingRequests || pending_bytes_ >= kMaxPendingBytes) {
     Response response{.request = message, .error = make_closed_error()};
     if (!is_closed_) {
       response.error = format_error(ErrorCode::overloaded, "the client has {} pending requests of {} bytes",
                                     requests_.size(), pending_bytes_);
     }
-    return callback(response);
+    callback(response);
+    return 0;
   }
-  Request& request = requests_[++last_id_];
+  const std::uint64_t id = ++last_id_;
+  Request& request = requests_[id];
   request.payload_bytes = message.has_read_request()
                               ? message.read_request().keys().size()
                               : message.commit_request().mutations().size() + message.commit_request().reads().size();
@@ -87,7 +89,13 @@ void RequestDispatcher::submit_request(proto::Message message, Instant deadline,
   request.node_deadline = deadline - std::clamp((deadline - loop_.get_time()) / 2, Duration::zero(), kMaxReplyMargin);
   pending_bytes_ += request.payload_bytes;
   if (deadline < expiry_time_) schedule_expiry(deadline);
-  enqueue_request(last_id_);
+  enqueue_request(id);
+  return id;
+}
+
+void RequestDispatcher::cancel_request(std::uint64_t id) {
+  if (requests_.contains(id))
+    finish_request(id, nullptr, format_error(ErrorCode::cancelled, "the request was cancelled"));
 }
 
 void RequestDispatcher::close() {

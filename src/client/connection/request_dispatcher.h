@@ -38,8 +38,12 @@ class RequestDispatcher {
                     const ConnectOptions& options);
 
   // Sets the request's id, timeout_ms and known_point. Calls `callback` exactly once: before returning if the
-  // dispatcher is closed or full.
-  void submit_request(proto::Message message, Instant deadline, Callback callback);
+  // dispatcher is closed or full. Returns the request's ID, or then 0.
+  std::uint64_t submit_request(proto::Message message, Instant deadline, Callback callback);
+  // Ends the request with ErrorCode::cancelled, unless it has ended. A copy that was sent may still take effect.
+  void cancel_request(std::uint64_t id);
+  // Of the newest commit point that this client has received.
+  Version get_known_version() const { return known_point_.version(); }
   PinSender& get_pins() { return pins_; }
   NodeConnections& get_connections() { return connections_; }
   NodeSelector& get_selector() { return selector_; }

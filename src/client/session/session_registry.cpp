@@ -1,6 +1,7 @@
 #include "client/session/session_registry.h"
 
 #include "client/error_classes.h"
+#include "client/session/session_pipeline.h"
 #include "common/keys.h"
 #include "common/test_hooks.h"
 
@@ -38,6 +39,9 @@ SessionRegistry::Handle SessionRegistry::add_session(std::string client_id, std:
 }
 
 void SessionRegistry::remove_session(Handle session) {
+  // A call keeps its session's handle, so a pipeline stops at once.
+  if (session->pipeline) session->pipeline->close();
+  session->closing_source.request_stop();
   session->has_handle = false;
   session->is_closed = true;
   if (const auto newest = newest_sessions_.find(session->client_id);
@@ -137,7 +141,6 @@ void SessionRegistry::finish_session(Handle session) {
 }
 
 void SessionRegistry::close_session(Handle session, Instant deadline, CloseCallback callback) {
-  session->is_closed = true;
   const auto shared_callback = std::make_shared<CloseCallback>(std::move(callback));
   const DelayQueue::Handle timeout = delays_.schedule_task(deadline, [this, shared_callback] {
     std::exchange(*shared_callback, nullptr)(std::unexpected(
@@ -149,6 +152,13 @@ void SessionRegistry::close_session(Handle session, Instant deadline, CloseCallb
     delays_.cancel_task(timeout);
     if (*shared_callback) std::exchange(*shared_callback, nullptr)({});
   });
+  session->is_closing = true;
+  session->closing_source.request_stop();
+  session->pipeline && !session->is_closed ? session->pipeline->close() : end_session(session);
+}
+
+void SessionRegistry::end_session(Handle session) {
+  session->is_closed = true;
   acknowledge_outcomes(session);
 }
 

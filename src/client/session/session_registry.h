@@ -3,6 +3,7 @@
 #include <functional>
 #include <list>
 #include <memory>
+#include <stop_token>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -11,6 +12,8 @@
 #include "client/session/sequence_tracker.h"
 
 namespace tillerkv::client {
+
+class SessionPipeline;
 
 // The sessions of a client. It acknowledges the delivered outcomes that no later commit does: those of idle sessions,
 // and of sessions that have ended. An ended session also gives up its unused sequences, and then leaves nothing stored.
@@ -25,11 +28,14 @@ class SessionRegistry {
     SequenceTracker sequences;
     Instant activity_time{};
     bool is_fenced = false;
-    bool is_closed = false;
+    bool is_closing = false;
+    bool is_closed = false;  // A cached session is closing until its calls have returned.
     bool has_handle = true;
     bool is_queued = false;  // It is in queued_entries_.
     bool is_acknowledging = false;
-    std::vector<Task> close_tasks;  // Run when it has ended, and its outcomes are acknowledged.
+    std::vector<Task> close_tasks;                      // Run when it has ended, and its outcomes are acknowledged.
+    std::shared_ptr<SessionPipeline> pipeline;          // Only in a cached session.
+    std::stop_source closing_source{std::nostopstate};  // Created by the first wait for a fence.
   };
   using Handle = std::list<Entry>::iterator;
 
@@ -50,6 +56,8 @@ class SessionRegistry {
   // Refuses further commits, waits for the pending ones, and acknowledges their outcomes. If `deadline` passes first,
   // `callback` gets `timeout`, and the rest continues.
   void close_session(Handle session, Instant deadline, CloseCallback callback);
+  // Continues the closing of a session that has no call left.
+  void end_session(Handle session);
   // Closes the sessions that have no pending commit, and runs `task` when that has finished, or at `deadline`.
   void close_all_sessions(Instant deadline, Task task);
   // Call before the dispatcher is closed. Sends nothing further.

@@ -18,6 +18,7 @@ struct SessionState {
   // Other threads than the loop's may read only the constant members of the entry.
   const SessionRegistry::Handle entry;
   std::atomic<std::uint64_t> last_committed_sequence;
+  const bool is_cached;           // The entry has a pipeline.
   CommitQueue waiting_commits{};  // Used only on the loop.
 };
 

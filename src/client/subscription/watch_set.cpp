@@ -59,11 +59,12 @@ WatchSet::Digest WatchSet::compute_digest(const ReadResult& result) {
   return {digest.high64, digest.low64};
 }
 
-void WatchSet::add_watch(const std::shared_ptr<TransactionState>& reader, std::size_t mutation_offset, KeyRange range,
-                         bool is_single_key, const WatchOptions& options, Promise<Version> promise) {
+std::uint64_t WatchSet::create_watch(KeyRange range, bool is_single_key, const WatchOptions& options,
+                                     Promise<Version> promise) {
   const std::size_t bound_bytes = range.begin.size() + range.end.size();
   if (Result<void> capacity = quota_.check_capacity(bound_bytes); !capacity) {
-    return promise.set_result(std::unexpected(std::move(capacity.error())));
+    promise.set_result(std::unexpected(std::move(capacity.error())));
+    return 0;
   }
   quota_.add_watch(bound_bytes);
   const std::uint64_t id = ++last_id_;
@@ -78,6 +79,23 @@ void WatchSet::add_watch(const std::shared_ptr<TransactionState>& reader, std::s
       finish_watch(id, make_error(ErrorCode::cancelled, "the watch was cancelled"));
     });
   });
+  return id;
+}
+
+Future<Version> WatchSet::watch_value(const std::string& key, std::string value, const WatchOptions& options) {
+  const Promise<Version> promise;
+  if (const std::uint64_t id = create_watch({key, get_successor_key(key)}, /*is_single_key=*/true, options, promise)) {
+    watches_.at(id).digest = compute_digest({.values = {std::move(value)}});
+    enqueue_watch(id, Cause::creation);
+  }
+  return promise.get_future();
+}
+
+void WatchSet::add_watch(const std::shared_ptr<TransactionState>& reader, std::size_t mutation_offset, KeyRange range,
+                         bool is_single_key, const WatchOptions& options, Promise<Version> promise) {
+  const std::uint64_t id = create_watch(std::move(range), is_single_key, options, std::move(promise));
+  if (id == 0) return;
+  Watch& watch = watches_.at(id);
   // The read of a transaction must keep its order among that transaction's other calls.
   if (!reader->is_snapshot()) return read_initial_rows(id, watch, *reader, mutation_offset);
   watch.unread_snapshot = reader;
@@ -87,12 +105,13 @@ void WatchSet::add_watch(const std::shared_ptr<TransactionState>& reader, std::s
 void WatchSet::read_initial_rows(std::uint64_t id, const Watch& new_watch, TransactionState& reader,
                                  std::size_t mutation_offset) {
   // The pending read keeps `reader` alive.
-  auto handle_rows = [this, id, &reader, has_writes = mutation_offset != 0](Result<ReadResult>&& result) {
+  auto handle_rows = [this, id, &reader,
+                      has_writes = mutation_offset != 0 || reader.has_cached_reads()](Result<ReadResult>&& result) {
     Watch* watch = find_watch(id);
     if (!watch) return;
     if (!result) return finish_watch(id, std::unexpected(std::move(result.error())));
     watch->digest = compute_digest(*result);
-    // The digest includes the transaction's writes, which no stored version has yet.
+    // The digest includes the writes of the transaction or its session, which no stored version has yet.
     if (has_writes) return reader.defer_watch(id);
     watch->compared_version = reader.get_snapshot_version();
     reader.is_snapshot() ? register_watch(id, *watch) : enqueue_watch(id, Cause::creation);

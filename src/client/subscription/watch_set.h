@@ -30,6 +30,9 @@ class WatchSet {
   static Future<Version> start_watch(TransactionState& reader, KeyRange range, bool is_single_key,
                                      WatchOptions options);
 
+  // Yields a version at which `key` does not have `value`. It had that value at a version that this client has seen.
+  Future<Version> watch_value(const std::string& key, std::string value, const WatchOptions& options);
+
   void handle_reply(const proto::WatchReply& reply);
   void handle_loss(ConnectionId connection_id) { recover_registrations(connection_id, /*first_id=*/0); }
   // Starts a watch that waits for the commit of its transaction, or cancels it. Does nothing if the watch has ended.
@@ -61,6 +64,8 @@ class WatchSet {
   };
 
   static Digest compute_digest(const ReadResult& result);
+  // Returns the ID of a watch that has no digest yet, or 0 after failing `promise`.
+  std::uint64_t create_watch(KeyRange range, bool is_single_key, const WatchOptions& options, Promise<Version> promise);
   void add_watch(const std::shared_ptr<TransactionState>& reader, std::size_t mutation_offset, KeyRange range,
                  bool is_single_key, const WatchOptions& options, Promise<Version> promise);
   void read_initial_rows(std::uint64_t id, const Watch& new_watch, TransactionState& reader,

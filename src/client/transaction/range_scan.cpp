@@ -1,12 +1,20 @@
 #include "client/transaction/range_scan.h"
 
+#include <limits>
+
 #include "common/keys.h"
 #include "common/test_hooks.h"
+#include "protocol/rows.h"
 
 namespace tillerkv::client {
 namespace {
 
 constexpr std::uint32_t kMaxGrownRequestLimit = 1 << 16;
+
+// Returns the context in which the reads of a cached session name `origin`.
+ReadContext name_origin(const ReadContext& context, const ReadOrigin& origin) {
+  return {.writes = context.writes, .read_ranges = &context.cached_reads->get_group(origin)};
+}
 
 }  // namespace
 
@@ -19,6 +27,82 @@ bool RangeScan::advance_locally(const ReadContext& context) {
   return !is_full() && begin_ < end_;
 }
 
+template <typename ScanRows>
+ReadDependency RangeScan::scan_overlaid_rows(const std::string& bound, Version row_version, const ReadContext& context,
+                                             ScanRows scan_rows) {
+  using Kind = WriteOverlay::Write::Kind;
+  WriteOverlay& overlay = context.cached_reads->get_cache().get_overlay();
+  const std::string& begin = is_reverse_ ? bound : begin_;
+  const std::string& end = is_reverse_ ? end_ : bound;
+  while (!is_full() && begin < end) {
+    std::optional<WriteOverlay::Span> span = overlay.find_span(begin, end, is_reverse_, row_version);
+    if (!span || (is_reverse_ ? span->end < end : begin < span->begin)) {
+      if (!scan_rows(!span ? bound : is_reverse_ ? span->end : span->begin)) return ReadDependency::servers;
+    } else if (span->write.kind == Kind::opaque) {
+      return span->write.is_pending() ? ReadDependency::pending_commit : ReadDependency::servers;
+    } else {
+      std::string row;
+      if (span->write.kind == Kind::set) append_row(row, span->begin, span->write.value);
+      scan_segment(row, std::move(is_reverse_ ? span->begin : span->end),
+                   name_origin(context, span->write.get_origin()));
+    }
+  }
+  return ReadDependency::none;
+}
+
+ReadDependency RangeScan::advance_in_cache(const ReadContext& context) {
+  const SessionCache& cache = context.cached_reads->get_cache();
+  ReadDependency dependency = ReadDependency::none;
+  while (dependency == ReadDependency::none && advance_locally(context)) {
+    const CachedRange* range = is_reverse_ ? cache.find_range_below(end_) : cache.find_range(begin_);
+    if (range == nullptr) {
+      // The rows that the servers will return lack only pending writes.
+      return scan_overlaid_rows(is_reverse_ ? begin_ : end_, std::numeric_limits<Version>::max(), context,
+                                [](const std::string& /*gap_bound*/) { return false; });
+    }
+    const KeyRange& bounds = range->get_bounds();
+    dependency = scan_overlaid_rows(is_reverse_ ? std::max(begin_, bounds.begin) : std::min(end_, bounds.end),
+                                    range->get_version(), context, [&](const std::string& gap_bound) {
+                                      scan_cached_rows(*range, gap_bound, context);
+                                      return true;
+                                    });
+  }
+  return dependency;
+}
+
+void RangeScan::scan_cached_rows(const CachedRange& range, const std::string& bound, const ReadContext& context) {
+  struct {
+    std::string packed_rows;
+    std::size_t remaining_count;
+    std::optional<std::string> bound;
+  } segment{.remaining_count = limit_ != 0 ? limit_ - rows_.size() : std::numeric_limits<std::size_t>::max()};
+  range.scan_rows(is_reverse_ ? bound : begin_, is_reverse_ ? end_ : bound, is_reverse_,
+                  [this, &segment](std::string_view key, std::string_view value) {
+                    append_row(segment.packed_rows, key, value);
+                    if (--segment.remaining_count == 0) segment.bound = get_bound_after(key);
+                    return !segment.bound;
+                  });
+  scan_segment(segment.packed_rows, std::move(segment.bound).value_or(bound),
+               name_origin(context, {range.get_version()}));
+}
+
+void RangeScan::scan_received_rows(std::string_view& packed_rows, Version version, const std::string& bound,
+                                   const ReadContext& context) {
+  // Returns the leading rows that precede `limit` in scan order, and removes them.
+  const auto take_rows_before = [&](std::string_view limit) {
+    std::size_t size = 0;
+    for (ByteReader reader(packed_rows); !reader.is_at_end();
+         size = packed_rows.size() - reader.get_remaining().size()) {
+      if ((reader.read_string() < limit) == is_reverse_) break;
+      reader.read_string();
+    }
+    return std::exchange(packed_rows, packed_rows.substr(size)).substr(0, size);
+  };
+  // The overlay has replaced these.
+  take_rows_before(is_reverse_ ? end_ : begin_);
+  scan_segment(take_rows_before(bound), bound, name_origin(context, {version}));
+}
+
 void RangeScan::fill_request(proto::RangeRequest& request) {
   request.set_begin(begin_);
   request.set_end(end_);
@@ -27,7 +111,7 @@ void RangeScan::fill_request(proto::RangeRequest& request) {
   request.set_limit(request_limit_);
 }
 
-bool RangeScan::merge_reply(const proto::RangeReply& reply, const ReadContext& context) {
+bool RangeScan::merge_reply(const proto::RangeReply& reply, Version version, const ReadContext& context) {
   ByteReader reader(reply.rows());
   std::string_view last_key;
   std::size_t row_count = 0;
@@ -42,7 +126,16 @@ bool RangeScan::merge_reply(const proto::RangeReply& reply, const ReadContext& c
                                              : end_;
   if (!reader.is_valid() || bound < begin_ || bound > end_) return false;
   if (rows_.empty()) rows_.reserve(row_count);
-  scan_segment(reply.rows(), std::move(bound), context);
+  if (context.cached_reads != nullptr) {
+    // The rows after a write that only the servers can resolve are requested again.
+    std::string_view packed_rows = reply.rows();
+    scan_overlaid_rows(bound, version, context, [&](const std::string& gap_bound) {
+      scan_received_rows(packed_rows, version, gap_bound, context);
+      return true;
+    });
+  } else {
+    scan_segment(reply.rows(), std::move(bound), context);
+  }
   // If the scan is not full although the request was, the transaction has cleared some rows, and may have more.
   request_limit_ = has_reached_limit ? std::min(request_limit_, kMaxGrownRequestLimit) * 2 : 0;
   return true;

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "client.pb.h"
-#include "client/transaction/read_ranges.h"
+#include "client/transaction/cached_reads.h"
 #include "client/transaction/write_index.h"
 #include "tillerkv/reader.h"
 
@@ -13,8 +13,9 @@ namespace tillerkv::client {
 
 // What a read consults and updates in its transaction.
 struct ReadContext {
-  WriteIndex* writes = nullptr;       // Null if nothing has been written.
-  ReadRanges* read_ranges = nullptr;  // Null for a snapshot.
+  WriteIndex* writes = nullptr;         // Null if nothing has been written.
+  ReadRanges* read_ranges = nullptr;    // Null for a snapshot.
+  CachedReads* cached_reads = nullptr;  // Set in a cached session, where it replaces read_ranges.
 };
 
 // One range read: merges stored rows with the transaction's writes, and records exactly the scanned part.
@@ -25,9 +26,11 @@ class RangeScan {
 
   // Scans as far as possible without stored rows. Returns true if a request is needed.
   bool advance_locally(const ReadContext& context);
+  // The same with the cache and the overlay of a cached session.
+  ReadDependency advance_in_cache(const ReadContext& context);
   void fill_request(proto::RangeRequest& request);
   // Returns false if `reply` is malformed.
-  bool merge_reply(const proto::RangeReply& reply, const ReadContext& context);
+  bool merge_reply(const proto::RangeReply& reply, Version version, const ReadContext& context);
   std::vector<KeyValue> take_rows() { return std::move(rows_); }
 
  private:
@@ -36,6 +39,15 @@ class RangeScan {
   std::string get_bound_after(std::string_view key) const;
   // Scans up to `bound`, given all the stored rows up to there.
   void scan_segment(std::string_view packed_rows, std::string bound, const ReadContext& context);
+  // Scans towards `bound`, and records each part under its own origin (R2). Between the overlay's writes that rows of
+  // `row_version` lack, `scan_rows(gap_bound)` scans such rows, or returns false if there are none to scan.
+  template <typename ScanRows>
+  ReadDependency scan_overlaid_rows(const std::string& bound, Version row_version, const ReadContext& context,
+                                    ScanRows scan_rows);
+  void scan_cached_rows(const CachedRange& range, const std::string& bound, const ReadContext& context);
+  // Scans the part of `packed_rows` that precedes `bound`, and removes it.
+  void scan_received_rows(std::string_view& packed_rows, Version version, const std::string& bound,
+                          const ReadContext& context);
   // Returns the first stored key that is not masked.
   template <typename WriteIterator>
   std::optional<std::string_view> merge_rows(std::string_view packed_rows, WriteIterator write,

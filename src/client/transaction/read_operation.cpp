@@ -36,6 +36,52 @@ void ReadOperation::start_read(const ReadContext& context) {
   }
 }
 
+void ReadOperation::set_value(std::size_t value_index, std::string_view key,
+                              std::optional<std::string_view> stored_value) {
+  if (const WriteIndex::Write* write = context_.writes ? context_.writes->find_write(key) : nullptr) {
+    result_.values[value_index] = write->resolve_value(stored_value.value_or(""));
+  } else {
+    result_.values[value_index] = stored_value;
+  }
+}
+
+ReadDependency ReadOperation::read_keys_from_cache() {
+  if (!needs_cache_lookup_) return answered_key_bytes_ < keys_.size() ? ReadDependency::servers : ReadDependency::none;
+  ReadDependency strongest = ReadDependency::none;
+  std::string remaining_keys;
+  std::vector<std::size_t> remaining_indexes;
+  ByteReader reader(keys_);
+  for (std::size_t index = 0; !reader.is_at_end(); ++index) {
+    const std::string_view key = reader.read_string();
+    std::optional<std::string_view> value;
+    const ReadDependency dependency = context_.cached_reads->read_key(key, value);
+    strongest = std::max(strongest, dependency);
+    if (dependency == ReadDependency::none) {
+      set_value(get_value_index(index), key, value);
+    } else {
+      append_string(remaining_keys, key);
+      remaining_indexes.push_back(get_value_index(index));
+    }
+  }
+  keys_ = std::move(remaining_keys);
+  value_indexes_ = std::move(remaining_indexes);
+  needs_cache_lookup_ = strongest == ReadDependency::pending_commit;
+  return strongest;
+}
+
+ReadDependency ReadOperation::read_from_cache() {
+  ReadDependency strongest = read_keys_from_cache();
+  std::size_t unfinished_count = 0;
+  // fill_request takes no more unfinished scans than this.
+  for (std::size_t index = finished_scan_count_; index < scans_.size() && unfinished_count < kMaxRangesPerRead;
+       ++index) {
+    const ReadDependency dependency = scans_[index].advance_in_cache(context_);
+    strongest = std::max(strongest, dependency);
+    unfinished_count += dependency != ReadDependency::none ? 1 : 0;
+  }
+  return strongest;
+}
+
 bool ReadOperation::fill_request(proto::ReadRequest& request) {
   const std::string_view remaining_keys = std::string_view(keys_).substr(answered_key_bytes_);
   ByteReader reader(remaining_keys);
@@ -60,22 +106,19 @@ Result<void> ReadOperation::merge_reply(const proto::ReadReply& reply) {
   ByteReader values(reply.values());
   for (; !values.is_at_end() && !keys.is_at_end(); ++answered_key_count_) {
     const std::string_view key = keys.read_string();
-    const std::optional<std::string_view> value = read_optional_value(values);
-    std::optional<std::string>& output =
-        result_.values[value_indexes_.empty() ? answered_key_count_ : value_indexes_[answered_key_count_]];
-    if (const WriteIndex::Write* write = context_.writes ? context_.writes->find_write(key) : nullptr) {
-      output = write->resolve_value(value.value_or(""));
-    } else {
-      output = value;
+    set_value(get_value_index(answered_key_count_), key, read_optional_value(values));
+    if (context_.cached_reads) {
+      context_.cached_reads->get_group({reply.version()}).add_range({key});
+    } else if (context_.read_ranges) {
+      context_.read_ranges->add_range({key});
     }
-    if (context_.read_ranges) context_.read_ranges->add_range({key});
   }
   answered_key_bytes_ = keys_.size() - keys.get_remaining().size();
 
   bool is_valid =
       values.is_valid() && values.is_at_end() && std::cmp_less_equal(reply.ranges_size(), requested_scans_.size());
   for (int index = 0; is_valid && index < reply.ranges_size(); ++index) {
-    is_valid = requested_scans_[index]->merge_reply(reply.ranges(index), context_);
+    is_valid = requested_scans_[index]->merge_reply(reply.ranges(index), reply.version(), context_);
   }
   if (!is_valid) return make_error(ErrorCode::protocol_error, "the node's read reply does not match the request");
   return {};

@@ -4,32 +4,6 @@
 #include "common/test_hooks.h"
 
 namespace tillerkv::client {
-namespace {
-
-constexpr std::uint32_t kMaxBackoffRejections = 5;
-constexpr Duration kBaseBackoff = 500us;
-constexpr std::uint32_t kMaxBackoffDoublings = 8;
-constexpr std::uint32_t kRejectionsBeforeReservation = 2;
-// The leader reserves a range for at most 500 ms, in which the rejection must arrive and the next attempt must end.
-constexpr Duration kMaxReservedAttemptDuration = 400ms;
-constexpr Duration kReservationMargin = 100ms;
-
-void plan_reservation(EventLoop& loop, RunProgress& run) {
-  const Duration attempt_duration = loop.get_time() - run.attempt_start_time;
-  if (run.reservation_token == 0) run.reservation_token = loop.draw_random();
-  run.reservation_duration =
-      attempt_duration <= kMaxReservedAttemptDuration ? 2 * attempt_duration + kReservationMargin : Duration::zero();
-}
-
-// The limit doubles for a few conflicts and then falls again. If it kept growing, the callers that have waited longest
-// would try least often.
-Duration draw_conflict_backoff(EventLoop& loop, std::uint32_t rejection_count) {
-  if (rejection_count == 1) return Duration::zero();
-  if (rejection_count <= kMaxBackoffRejections) return loop.draw_jitter(kBaseBackoff * (1 << (rejection_count - 1)));
-  return rejection_count % 2 == 0 ? Duration::zero() : loop.draw_jitter(2 * kBaseBackoff);
-}
-
-}  // namespace
 
 void RunStep::finish_attempt(std::shared_ptr<TransactionState> attempt, bool has_function_failed, StepPromise promise) {
   TransactionState& state = *attempt;
@@ -46,21 +20,7 @@ void RunStep::abandon_run(std::shared_ptr<TransactionState> attempt) {
   while (std::shared_ptr<TransactionState> next = attempt->next_attempt_.lock()) attempt = std::move(next);
   attempt->is_run_abandoned_ = true;
   // A sealed attempt has a step, which ends the run.
-  if (attempt->seal_transaction()) release_turn(attempt->core_, *attempt->run_);
-}
-
-void RunStep::release_turn(const std::shared_ptr<ClientCore>& core, const RunProgress& run) {
-  if (run.ticket.number == 0 && !run.is_reserved) return;
-  core->post_task([core, run] {
-    if (core->is_closed()) return;
-    core->get_hot_keys().remove_ticket(run.ticket);
-    if (!run.is_reserved) return;
-    proto::Message message;
-    message.mutable_commit_request()->set_kind(proto::CommitRequest::VALIDATE);
-    message.mutable_commit_request()->set_reservation_token(run.reservation_token);
-    core->get_dispatcher().submit_request(std::move(message), core->compute_deadline(kMaxReservedAttemptDuration),
-                                          [](Response&) {});
-  });
+  if (attempt->seal_transaction()) attempt->run_->release_turn(attempt->core_);
 }
 
 void RunStep::submit_attempt(bool has_function_failed) {
@@ -91,7 +51,7 @@ void RunStep::submit_attempt(bool has_function_failed) {
       return schedule_attempt(classify_unapplied_error(std::move(error)), Duration::zero(), key);
     }
   }
-  if (attempt.run_->rejection_count >= kRejectionsBeforeReservation) plan_reservation(core.get_loop(), *attempt.run_);
+  attempt.run_->plan_reservation(core.get_loop());
   attempt.start_commit(std::nullopt, attempt.run_->deadline, [step = *this](const Result<Version>& result) mutable {
     result ? step.finish_run(std::nullopt) : step.handle_failure(result.error());
   });
@@ -99,7 +59,8 @@ void RunStep::submit_attempt(bool has_function_failed) {
 
 void RunStep::validate_attempt() {
   TransactionState& attempt = *attempt_;
-  if (attempt.run_->is_snapshot_confirmed || attempt.get_snapshot_version() == 0) {
+  // Without reads, only a fence can invalidate the result.
+  if (attempt.run_->is_snapshot_confirmed || (attempt.get_snapshot_version() == 0 && !attempt.session_)) {
     if (attempt.run_->is_snapshot_confirmed) attempt.record_commit_result(attempt.get_snapshot_version());
     return finish_run(std::nullopt);
   }
@@ -127,20 +88,15 @@ void RunStep::handle_failure(const Error& error) {
   // The dispatcher has resent a refused request for as long as the deadline allows.
   if (!is_decided_rejection(error.code) || core.is_closed()) return finish_run(std::unexpected(error));
   RunProgress& run = *attempt_->run_;
-  ++run.rejection_count;
-  if (error.code != ErrorCode::conflict) {
-    const Duration limit = kBaseBackoff * (1 << std::min(run.rejection_count, kMaxBackoffDoublings));
-    return schedule_attempt(error, core.get_loop().draw_jitter(limit), std::nullopt);
-  }
-  // Other writers are waiting for the next attempt.
-  if (run.is_reserved) return schedule_attempt(error, Duration::zero(), std::nullopt);
+  const Duration backoff = run.draw_backoff(core.get_loop(), error.code);
+  if (error.code != ErrorCode::conflict || run.is_reserved) return schedule_attempt(error, backoff, std::nullopt);
   std::optional<std::string> hot_key;
   if (run.rejection_count > 1 && !core.get_hot_keys().has_ticket(run.ticket)) {
     hot_key =
         find_queue_key(attempt_->read_ranges_.get_packed(), attempt_->mutations_,
                        [&](std::string_view /*key*/, std::string_view begin) { return begin == error.conflict_begin; });
   }
-  schedule_attempt(error, draw_conflict_backoff(core.get_loop(), run.rejection_count), hot_key);
+  schedule_attempt(error, backoff, hot_key);
 }
 
 void RunStep::schedule_attempt(const Error& error, Duration delay, const std::optional<std::string>& hot_key) {
@@ -175,7 +131,7 @@ void RunStep::begin_attempt(Version confirmed_version) {
 
 void RunStep::finish_run(Result<std::optional<Transaction>>&& result) {
   if (attempt_->run_->ticket.number != 0) attempt_->get_core().get_hot_keys().remove_ticket(attempt_->run_->ticket);
-  if (attempt_->run_->is_reserved) release_turn(attempt_->core_, *attempt_->run_);
+  if (attempt_->run_->is_reserved) attempt_->run_->release_turn(attempt_->core_);
   promise_.set_result(std::move(result));
 }
 

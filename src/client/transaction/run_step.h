@@ -16,8 +16,6 @@ class RunStep {
   static void finish_attempt(std::shared_ptr<TransactionState> attempt, bool has_function_failed, StepPromise promise);
   // Implements Transaction::abandon_run.
   static void abandon_run(std::shared_ptr<TransactionState> attempt);
-  // Callable from any thread. Gives up the hot-key ticket and the reservation of an attempt that will not finish.
-  static void release_turn(const std::shared_ptr<ClientCore>& core, const RunProgress& run);
 
  private:
   RunStep(std::shared_ptr<TransactionState> attempt, StepPromise promise)

@@ -3,6 +3,7 @@
 
 #include <bit>
 
+#include "client/session/session_pipeline.h"
 #include "client/transaction/run_step.h"
 #include "protocol/validation.h"
 
@@ -161,12 +162,25 @@ Version Transaction::get_snapshot_version() const { return get_state().get_snaps
 std::optional<CommitId> Transaction::get_commit_id() const { return get_state().get_commit_id(); }
 std::optional<Result<Version>> Transaction::get_commit_result() const { return get_state().get_commit_result(); }
 
-bool Transaction::is_queued() const { return false; }
+bool Transaction::is_queued() const { return get_state().get_call() != nullptr; }
 
-Future<void> Transaction::wait_for_turn() const { co_return {}; }
+Future<void> Transaction::wait_for_turn() const {
+  const std::shared_ptr<client::PipelineCall>& call = get_state().get_call();
+  if (call && call->turn_future) return *std::exchange(call->turn_future, std::nullopt);
+  Promise<void> promise;
+  promise.set_result(call ? make_error(ErrorCode::invalid_argument, "wait_for_turn was called twice") : Result<void>());
+  return promise.get_future();
+}
 
 Future<void> Transaction::wait_for_run_end() const {
-  co_return make_error(ErrorCode::invalid_argument, "wait_for_run_end requires a call of a cached session");
+  TransactionState& state = get_state();
+  if (!state.get_call()) {
+    return make_failed_future<void>(format_error(
+        ErrorCode::invalid_argument, "wait_for_run_end requires an attempt in a session with cache_ranges"));
+  }
+  return state.get_core().start_operation<void>([call = state.get_call()](Promise<void> promise) {
+    client::SessionPipeline::wait_for_run_end(*call, std::move(promise));
+  });
 }
 
 Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function_failed) const {
@@ -181,6 +195,8 @@ Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function
   }
   return state.get_core().start_operation<std::optional<Transaction>>(
       [state = state.shared_from_this(), has_function_failed](client::RunStep::StepPromise promise) mutable {
+        if (state->get_call())
+          return state->get_pipeline().finish_attempt(state, has_function_failed, std::move(promise));
         client::RunStep::finish_attempt(std::move(state), has_function_failed, std::move(promise));
       });
 }
@@ -188,7 +204,10 @@ Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function
 void Transaction::abandon_run() const {
   TransactionState& state = get_state();
   if (!state.is_run_attempt()) return;
-  state.get_core().post_task([attempt = state.shared_from_this()] { client::RunStep::abandon_run(attempt); });
+  state.get_core().post_task([attempt = state.shared_from_this()] {
+    attempt->get_call() ? client::SessionPipeline::abandon_run(attempt->get_call())
+                        : client::RunStep::abandon_run(attempt);
+  });
 }
 
 }  // namespace tillerkv

@@ -1,4 +1,5 @@
 // The commit of a transaction: its identity, and what its result tells the caller.
+#include "client/session/session_pipeline.h"
 #include "client/transaction/transaction_state.h"
 #include "common/keys.h"
 #include "common/test_hooks.h"
@@ -7,22 +8,6 @@
 
 namespace tillerkv::client {
 namespace {
-
-std::unexpected<Error> make_unknown_outcome(const CommitId& id, const Error& cause) {
-  Error error = format_error(ErrorCode::unknown_outcome,
-                             "the outcome of client_id {} sequence {} is unknown ({}: {}); commit again with these, or "
-                             "call get_outcome",
-                             quote_key(id.client_id), id.sequence, get_error_name(cause.code), cause.message);
-  error.client_id = id.client_id;
-  error.sequence = id.sequence;
-  return std::unexpected(std::move(error));
-}
-
-void encode_reservation(const RunProgress& run, proto::CommitRequest& request) {
-  if (run.reservation_duration == Duration::zero() && !run.is_reserved) return;
-  request.set_reservation_token(run.reservation_token);
-  request.set_reservation_ms(to_milliseconds(run.reservation_duration));
-}
 
 // Refuses an identity that the library may assign to another commit. `session` may be null.
 Result<void> check_caller_id(const CommitId& id, const SessionState* session) {
@@ -43,6 +28,16 @@ Result<void> check_caller_id(const CommitId& id, const SessionState* session) {
 
 }  // namespace
 
+std::unexpected<Error> make_unknown_outcome(const CommitId& id, const Error& cause) {
+  Error error = format_error(ErrorCode::unknown_outcome,
+                             "the outcome of client_id {} sequence {} is unknown ({}: {}); commit again with these, or "
+                             "call get_outcome",
+                             quote_key(id.client_id), id.sequence, get_error_name(cause.code), cause.message);
+  error.client_id = id.client_id;
+  error.sequence = id.sequence;
+  return std::unexpected(std::move(error));
+}
+
 Result<void> validate_commit_id(std::string_view client_id, std::uint64_t sequence) {
   RETURN_IF_ERROR(validate_client_id(client_id));
   return validate_sequence(sequence);
@@ -59,6 +54,15 @@ void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant d
       second(result);
     };
     return;
+  }
+  const bool is_cached = session_ && session_->is_cached;
+  if (is_cached && caller_id && caller_id != commit_id_) {
+    return callback(make_error(ErrorCode::invalid_argument,
+                               "a session with cache_ranges numbers its commits itself: omit client_id and sequence"));
+  }
+  if (is_cached && !is_decided_) {
+    commit_callback_ = std::move(callback);
+    return get_pipeline().commit_transaction(shared_from_this(), deadline);
   }
   if (is_decided_ || is_outcome_unknown_ || (has_caller_id_ && is_safeguard_enabled("keep_caller_id"))) {
     if (caller_id && caller_id != commit_id_) {
@@ -146,7 +150,7 @@ void TransactionState::send_commit(std::optional<CommitId> caller_id, Instant de
   request.set_sequence(id.sequence);
   if (session_) request.set_generation(session_->entry->generation);
   request.set_snapshot_version(get_snapshot_version());
-  if (run_) encode_reservation(*run_, request);
+  if (run_) run_->encode_reservation(request);
   // The response returns both lists.
   request.mutable_reads()->swap(read_ranges_.get_packed());
   request.mutable_mutations()->swap(mutations_);

@@ -1,7 +1,8 @@
 // The writes and reads of a transaction.
 #include "client/transaction/transaction_state.h"
 
-#include "client/transaction/run_step.h"
+#include "client/session/session_pipeline.h"
+#include "common/test_hooks.h"
 #include "protocol/validation.h"
 
 namespace tillerkv::client {
@@ -13,7 +14,8 @@ constexpr std::size_t kInitialMutationBytes = 512;
 
 TransactionState::~TransactionState() {
   release_watches(/*is_committed=*/false);
-  if (run_ && !is_sealed_) RunStep::release_turn(core_, *run_);
+  if (run_ && !is_sealed_) run_->release_turn(core_);
+  if (call_ && !is_sealed_) core_->post_task([call = call_] { SessionPipeline::abandon_run(call); });
   if (!is_snapshot_) return;
   core_->post_task([core = core_, version = get_snapshot_version()] { core->remove_pin(version); });
 }
@@ -104,15 +106,20 @@ void TransactionState::start_read(ReadSet reads, std::size_t mutation_offset, In
   // Another thread's commit overtook this read on the way to the loop.
   if (has_submitted_)
     return callback(make_error(ErrorCode::invalid_argument, "the transaction has ended: begin a new one"));
+  if (call_ && !has_turn_) {
+    return callback(make_error(ErrorCode::invalid_argument, "a read was started before wait_for_turn succeeded"));
+  }
   auto read = std::make_unique<PendingRead>(shared_from_this(), ReadOperation(std::move(reads)), mutation_offset,
                                             deadline, std::move(callback));
   if (waiting_reads_.empty() && can_start_read(*read)) return activate_read(std::move(read));
   waiting_reads_.push_back(std::move(read));
 }
 
-// The first read chooses the snapshot for the others, and the index must not change under an active read.
+// The first read chooses the snapshot for the others, unless each names its own version. The index must not change
+// under an active read.
 bool TransactionState::can_start_read(const PendingRead& read) const {
-  return active_read_count_ == 0 || (get_snapshot_version() != 0 && read.mutation_offset <= indexed_offset_);
+  return active_read_count_ == 0 ||
+         ((get_snapshot_version() != 0 || cached_reads_) && read.mutation_offset <= indexed_offset_);
 }
 
 void TransactionState::activate_read(std::unique_ptr<PendingRead> read) {
@@ -124,7 +131,9 @@ void TransactionState::activate_read(std::unique_ptr<PendingRead> read) {
     indexed_offset_ = read->mutation_offset;
   }
   ++active_read_count_;
-  read->operation.start_read({.writes = writes_.get(), .read_ranges = is_snapshot_ ? nullptr : &read_ranges_});
+  read->operation.start_read({.writes = writes_.get(),
+                              .read_ranges = is_snapshot_ ? nullptr : &read_ranges_,
+                              .cached_reads = cached_reads_ ? &*cached_reads_ : nullptr});
   continue_read(std::move(read));
 }
 
@@ -144,22 +153,36 @@ void TransactionState::confirm_version(std::unique_ptr<PendingRead> read) {
 }
 
 void TransactionState::continue_read(std::unique_ptr<PendingRead> read) {
+  if (discard_error_) return finish_read(std::move(read), std::unexpected(*discard_error_));
+  const ReadDependency dependency = cached_reads_ ? read->operation.read_from_cache() : ReadDependency::servers;
+  if (dependency == ReadDependency::pending_commit) {
+    count_probe("read_waits_for_pending_commit");
+    return blocked_reads_.push_back(std::move(read));
+  }
   proto::Message message;
-  proto::ReadRequest& request = *message.mutable_read_request();
-  if (!read->operation.fill_request(request)) {
+  if (dependency == ReadDependency::none || !read->operation.fill_request(*message.mutable_read_request())) {
     Result<ReadResult> result = read->operation.take_result();
     return finish_read(std::move(read), std::move(result));
   }
   if (needs_confirmation_) return confirm_version(std::move(read));
-  request.set_version(get_snapshot_version());
-  request.set_starts_transaction(request.version() == 0);
+  proto::ReadRequest& request = *message.mutable_read_request();
+  // A node chooses no version older than the commits whose replies this client has received.
+  const bool is_outdated =
+      cached_reads_ && get_snapshot_version() < cached_reads_->get_cache().get_min_server_version();
+  request.set_version(is_outdated ? 0 : get_snapshot_version());
+  request.set_starts_transaction(get_snapshot_version() == 0);
   const Instant deadline = read->deadline;
   core_->get_dispatcher().submit_request(
       std::move(message), deadline,
       [this, read = std::move(read)](Response& response) mutable { handle_read_response(std::move(read), response); });
 }
 
+void TransactionState::resume_blocked_reads() {
+  for (std::unique_ptr<PendingRead>& read : std::exchange(blocked_reads_, {})) continue_read(std::move(read));
+}
+
 void TransactionState::handle_read_response(std::unique_ptr<PendingRead> read, Response& response) {
+  if (discard_error_) return continue_read(std::move(read));
   if (response.error) {
     return finish_read(std::move(read), std::unexpected(classify_unapplied_error(std::move(*response.error))));
   }
@@ -169,10 +192,13 @@ void TransactionState::handle_read_response(std::unique_ptr<PendingRead> read, R
                        make_error(ErrorCode::protocol_error, "the node read version {}, below the confirmed version {}",
                                   reply.version(), confirmed_version_));
   }
-  if (get_snapshot_version() == 0) snapshot_version_.store(reply.version(), std::memory_order_relaxed);
-  if (reply.version() == 0 || reply.version() != get_snapshot_version()) {
+  const Version requested_version = response.request.read_request().version();
+  if (requested_version == 0 && reply.version() > get_snapshot_version()) {
+    snapshot_version_.store(reply.version(), std::memory_order_relaxed);
+  }
+  if (reply.version() == 0 || (requested_version != 0 && reply.version() != requested_version)) {
     return finish_read(std::move(read), make_error(ErrorCode::protocol_error, "the node read version {} instead of {}",
-                                                   reply.version(), get_snapshot_version()));
+                                                   reply.version(), requested_version));
   }
   if (Result<void> merged = read->operation.merge_reply(reply); !merged) {
     return finish_read(std::move(read), std::unexpected(std::move(merged.error())));

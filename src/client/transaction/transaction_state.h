@@ -9,24 +9,14 @@
 #include "client/client_core.h"
 #include "client/session/session_state.h"
 #include "client/transaction/read_operation.h"
+#include "client/transaction/run_progress.h"
 
 namespace tillerkv::client {
 
 Result<void> validate_commit_id(std::string_view client_id, std::uint64_t sequence);
+std::unexpected<Error> make_unknown_outcome(const CommitId& id, const Error& cause);
 
-// What one attempt of `run` passes to the next.
-struct RunProgress {
-  Instant deadline;
-  std::uint32_t rejection_count = 0;
-  // A leader confirmed the attempt's snapshot during this run, so that its reads need no validation.
-  bool is_snapshot_confirmed = false;
-  HotKeyQueues::Ticket ticket;
-  Instant attempt_start_time{};  // Of a repeated attempt.
-  // See CommitRequest.reservation_token.
-  std::uint64_t reservation_token = 0;
-  Duration reservation_duration{};  // Zero: the attempt requests none.
-  bool is_reserved = false;
-};
+struct PipelineCall;
 
 // A transaction or a snapshot: its writes, its reads and its commit.
 // Writes are appended on the caller's thread. Everything else runs on the loop.
@@ -54,6 +44,9 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   ClientCore& get_core() const { return *core_; }
   bool is_snapshot() const { return is_snapshot_; }
   bool is_run_attempt() const { return run_.has_value(); }
+  // Null unless this is an attempt of `run` in a cached session.
+  const std::shared_ptr<PipelineCall>& get_call() const { return call_; }
+  SessionPipeline& get_pipeline() const { return *session_->entry->pipeline; }
   Instant compute_deadline(std::optional<Timeout> timeout = std::nullopt) const;
   Result<void> add_mutation(const Mutation& mutation);
   std::uint32_t allocate_append_index() { return append_count_++; }
@@ -76,11 +69,14 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   void start_read(ReadSet reads, std::size_t mutation_offset, Instant deadline, ReadCallback callback);
   // Requires seal_transaction(). `caller_id` has been validated.
   void start_commit(std::optional<CommitId> caller_id, Instant deadline, CommitCallback callback);
+  // True if the reads may see pending writes of the session, which no stored version has yet.
+  bool has_cached_reads() const { return cached_reads_.has_value(); }
   // Passes the result of the commit to WatchSet::handle_commit_result.
   void defer_watch(std::uint64_t id) { deferred_watch_ids_.push_back(id); }
 
  private:
   friend class RunStep;
+  friend class SessionPipeline;
 
   struct PendingRead {
     std::shared_ptr<TransactionState> transaction;
@@ -99,6 +95,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   bool can_start_read(const PendingRead& read) const;
   void activate_read(std::unique_ptr<PendingRead> read);
   void continue_read(std::unique_ptr<PendingRead> read);
+  void resume_blocked_reads();
   void handle_read_response(std::unique_ptr<PendingRead> read, Response& response);
   void finish_read(std::unique_ptr<PendingRead> read, Result<ReadResult>&& result);
   bool has_pending_reads() const { return active_read_count_ > 0 || !waiting_reads_.empty(); }
@@ -151,6 +148,14 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   std::unique_ptr<Error> read_error_;  // The first.
   Task reads_finished_task_;
   DelayQueue::Handle reads_finished_timeout_;
+
+  // Only for an attempt of `run` in a cached session.
+  std::shared_ptr<PipelineCall> call_;
+  bool has_turn_ = false;
+  // Replaces read_ranges_, unless the attempt reads only from the servers.
+  std::optional<CachedReads> cached_reads_;
+  std::vector<std::unique_ptr<PendingRead>> blocked_reads_;  // Active ones that wait for a pending commit (R3).
+  std::unique_ptr<Error> discard_error_;                     // The attempt cannot commit, and its reads fail with this.
 
   std::vector<std::uint64_t> deferred_watch_ids_;
   CommitCallback commit_callback_;  // Set while a commit is in progress.

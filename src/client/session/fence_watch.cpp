@@ -1,0 +1,57 @@
+#include "client/session/fence_watch.h"
+
+#include "client/session/session_pipeline.h"
+#include "protocol/sequences.h"
+
+namespace tillerkv::client {
+namespace {
+
+// Ends a watch when its caller cancels it, or when its session closes.
+struct Cancellation {
+  struct Forwarder {
+    void operator()() const { source->request_stop(); }
+    std::stop_source* source;
+  };
+
+  Cancellation(const std::stop_token& caller_token, std::stop_token closing_token)
+      : closing_token(std::move(closing_token)),
+        caller_callback(caller_token, Forwarder{&source}),
+        closing_callback(this->closing_token, Forwarder{&source}) {}
+
+  std::stop_source source;
+  std::stop_token closing_token;
+  std::stop_callback<Forwarder> caller_callback;
+  std::stop_callback<Forwarder> closing_callback;
+};
+
+}  // namespace
+
+void watch_for_fence(const std::shared_ptr<SessionState>& session, const WatchOptions& options, Promise<void> promise) {
+  SessionRegistry::Entry& entry = *session->entry;
+  if (entry.is_fenced) return promise.set_result({});
+  if (entry.is_closing) return promise.set_result(make_error(ErrorCode::closed, "the session is closed"));
+  if (!entry.closing_source.stop_possible()) entry.closing_source = std::stop_source();
+  auto cancellation = std::make_unique<Cancellation>(options.stop_token, entry.closing_source.get_token());
+  std::string generation;
+  append_varint(generation, entry.generation);
+  Future<Version> change = session->core->get_watches().watch_value(
+      std::string(kGenerationRowPrefix) + entry.client_id, std::move(generation),
+      {.timeout = options.timeout, .stop_token = cancellation->source.get_token()});
+  change.then([weak_session = std::weak_ptr(session), cancellation = std::move(cancellation),
+               promise = std::move(promise)](Result<Version> result) {
+    if (!result && result.error().code == ErrorCode::cancelled && cancellation->closing_token.stop_requested()) {
+      return promise.set_result(make_error(ErrorCode::closed, "the session is closed"));
+    }
+    if (!result && result.error().code == ErrorCode::timeout) {
+      return promise.set_result(make_error(ErrorCode::timeout, "no newer session was seen within the timeout"));
+    }
+    if (!result) return promise.set_result(std::unexpected(std::move(result.error())));
+    if (const std::shared_ptr<SessionState> fenced = weak_session.lock()) {
+      fenced->core->get_sessions().mark_fenced(fenced->entry);
+      if (fenced->entry->pipeline) fenced->entry->pipeline->advance();
+    }
+    promise.set_result({});
+  });
+}
+
+}  // namespace tillerkv::client

@@ -1,0 +1,88 @@
+#include "client/session/session_cache.h"
+
+#include <algorithm>
+
+#include "common/test_hooks.h"
+
+namespace tillerkv::client {
+namespace {
+
+// Beyond this, a range that lacks the session's landed writes is read from the servers until it has caught up.
+constexpr std::size_t kMaxLandedBytes = std::size_t{4} << 20;
+
+bool may_write_to_range(std::string_view mutations, const KeyRange& range) {
+  bool has_write = false;
+  visit_mutations(mutations, [&](const Mutation& mutation) {
+    if (has_write) return;
+    WriteOverlay::visit_written_keys(mutation, [&](std::string_view begin, std::string_view end) {
+      has_write = begin < range.end && (end.empty() ? begin >= range.begin : end > range.begin);
+    });
+  });
+  return has_write;
+}
+
+}  // namespace
+
+void SessionCache::add_ranges(RangeCache& cache, std::vector<CacheRange> bounds, Version min_version,
+                              CachedRange::Listener& listener) {
+  min_server_version_ = min_version;
+  std::erase_if(bounds, [](const CacheRange& range) { return range.begin == range.end; });
+  std::ranges::sort(bounds, {}, &CacheRange::begin);
+  ranges_.reserve(bounds.size());
+  for (auto next = bounds.begin(); next != bounds.end();) {
+    KeyRange merged{std::move(next->begin), std::move(next->end)};
+    for (++next; next != bounds.end() && next->begin < merged.end; ++next) merged.end = std::max(merged.end, next->end);
+    ranges_.push_back({&cache.add_range(std::move(merged), min_version, listener), min_version});
+  }
+}
+
+void SessionCache::remove_ranges(RangeCache& cache) {
+  for (const Range& range : std::exchange(ranges_, {})) cache.remove_range(*range.rows);
+}
+
+bool SessionCache::is_loading() const {
+  return std::ranges::any_of(ranges_,
+                             [](const Range& range) { return range.rows->get_state() == CachedRange::State::loading; });
+}
+
+const CachedRange* SessionCache::find_range(std::string_view key) const {
+  const auto range =
+      std::ranges::partition_point(ranges_, [&](const Range& range) { return range.rows->get_bounds().end <= key; });
+  return range != ranges_.end() && range->rows->get_bounds().begin <= key && range->is_readable() ? range->rows
+                                                                                                  : nullptr;
+}
+
+const CachedRange* SessionCache::find_range_below(std::string_view end) const {
+  const auto range =
+      std::ranges::partition_point(ranges_, [&](const Range& range) { return range.rows->get_bounds().end < end; });
+  return range != ranges_.end() && range->rows->get_bounds().begin < end && range->is_readable() ? range->rows
+                                                                                                 : nullptr;
+}
+
+void SessionCache::mark_landed(std::uint64_t sequence, Version version) {
+  overlay_.mark_landed(sequence, version);
+  min_server_version_ = std::max(min_server_version_, version);
+}
+
+void SessionCache::raise_min_version(Version version) {
+  min_server_version_ = std::max(min_server_version_, version);
+  if (!is_safeguard_enabled("read_after_rejection")) return;
+  for (Range& range : ranges_) range.min_version = min_server_version_;
+}
+
+void SessionCache::prune_overlay() {
+  while (const WriteOverlay::Commit* commit = overlay_.get_oldest_landed()) {
+    for (Range& range : ranges_) {
+      const bool is_usable = range.rows->is_usable();
+      if (range.min_version >= commit->version || (is_usable && range.rows->get_version() >= commit->version) ||
+          !may_write_to_range(commit->mutations, range.rows->get_bounds())) {
+        continue;
+      }
+      if (is_usable && overlay_.get_landed_bytes() <= kMaxLandedBytes) return;
+      range.min_version = commit->version;
+    }
+    overlay_.remove_oldest_landed();
+  }
+}
+
+}  // namespace tillerkv::client

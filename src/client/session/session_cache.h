@@ -1,0 +1,49 @@
+#pragma once
+
+#include <vector>
+
+#include "client/session/write_overlay.h"
+#include "client/subscription/range_cache.h"
+#include "tillerkv/database.h"
+
+namespace tillerkv::client {
+
+// What the reads of a cached session consult: its cached ranges, and the overlay of its own writes (I13).
+// Use it only on the loop.
+class SessionCache {
+ public:
+  // `bounds` are valid, and may overlap. Reads use at least `min_version`.
+  void add_ranges(RangeCache& cache, std::vector<CacheRange> bounds, Version min_version,
+                  CachedRange::Listener& listener);
+  // Unless this is called, the ranges last as long as `cache`.
+  void remove_ranges(RangeCache& cache);
+  bool is_loading() const;
+
+  // Each returns a range that reads may use, or null: the one that contains `key`, or the keys immediately below `end`.
+  const CachedRange* find_range(std::string_view key) const;
+  const CachedRange* find_range_below(std::string_view end) const;
+  WriteOverlay& get_overlay() { return overlay_; }
+  // Rows that the servers return at this version or later include every commit of the session that has landed.
+  Version get_min_server_version() const { return min_server_version_; }
+
+  // The oldest pending commit has landed.
+  void mark_landed(std::uint64_t sequence, Version version);
+  // All further reads use at least `version`, and the session's last commit (R4).
+  void raise_min_version(Version version);
+  // Removes the landed commits that the cached ranges include. Call it between attempts, whose reads may name them.
+  void prune_overlay();
+
+ private:
+  struct Range {
+    bool is_readable() const { return rows->is_usable() && rows->get_version() >= min_version; }
+
+    CachedRange* rows;
+    Version min_version;  // Below it, the range may lack writes that the overlay no longer has.
+  };
+
+  std::vector<Range> ranges_;  // Disjoint and ascending.
+  WriteOverlay overlay_;
+  Version min_server_version_ = 0;
+};
+
+}  // namespace tillerkv::client

@@ -1,0 +1,289 @@
+// The calls of a cached session: their order, attempts, timeouts and results.
+#include "client/session/session_pipeline.h"
+
+#include "client/transaction/transaction_state.h"
+#include "common/test_hooks.h"
+
+namespace tillerkv::client {
+namespace {
+
+using Stage = PipelineCall::Stage;
+
+template <typename T>
+void complete_step(std::optional<Promise<T>>& promise, const PipelineCall& call) {
+  if (!promise) return;
+  std::exchange(promise, std::nullopt)->set_result(call.error ? Result<T>(std::unexpect, *call.error) : Result<T>());
+}
+
+Error make_timeout_error() {
+  return format_error(ErrorCode::timeout, "the timeout expired before the call's commit was decided");
+}
+
+}  // namespace
+
+void SessionPipeline::load_ranges(std::vector<CacheRange> ranges, Version min_version, Instant deadline, Task task) {
+  cache_.add_ranges(core_.get_range_cache(), std::move(ranges), min_version, *this);
+  if (!cache_.is_loading()) return task();
+  loaded_task_ = std::move(task);
+  load_timeout_ = core_.get_delays().schedule_task(
+      deadline, [self = shared_from_this()] { std::exchange(self->loaded_task_, nullptr)(); });
+}
+
+void SessionPipeline::handle_range_change(CachedRange& /*range*/) {
+  if (!running_call_) cache_.prune_overlay();
+  if (!loaded_task_ || cache_.is_loading()) return;
+  core_.get_delays().cancel_task(load_timeout_);
+  std::exchange(loaded_task_, nullptr)();
+}
+
+std::shared_ptr<TransactionState> SessionPipeline::begin_run(std::shared_ptr<SessionState> session, Timeout timeout) {
+  ClientCore& core = *session->core;
+  const auto call = std::make_shared<PipelineCall>();
+  call->run.deadline = core.compute_deadline(timeout);
+  auto attempt =
+      std::make_shared<TransactionState>(session->core, session, BeginOptions{.allow_stale = true}, call->run);
+  attempt->call_ = call;
+  call->attempt = attempt;
+  call->turn_future = core.start_operation<void>([call, session = std::move(session)](Promise<void> promise) mutable {
+    call->turn_promise = std::move(promise);
+    call->session = std::move(session);
+    call->session->entry->pipeline->add_call(call);
+  });
+  return attempt;
+}
+
+void SessionPipeline::commit_transaction(const std::shared_ptr<TransactionState>& transaction, Instant deadline) {
+  const auto call = std::make_shared<PipelineCall>();
+  call->session = transaction->session_;
+  call->run.deadline = deadline;
+  call->is_run = false;
+  call->attempt = call->sealed_attempt = transaction;
+  if (transaction->is_outcome_unknown_) {
+    PendingCommit* commit = find_commit(transaction->commit_id_->sequence);
+    // The session has been closed.
+    if (commit == nullptr) return transaction->finish_commit(Result<Version>(*transaction->commit_result_));
+    commit->call = call;
+    call->stage = Stage::submitted;
+  }
+  add_call(call);
+}
+
+void SessionPipeline::add_call(const CallPointer& call) {
+  PipelineCall::List& calls = calls_[std::to_underlying(call->stage)];
+  call->position = calls.insert(calls.end(), call);
+  if (is_closing_ && call->stage == Stage::waiting) {
+    return_call(call, make_error(ErrorCode::closed, "the session is closed"));
+  } else {
+    // The call outlives this task, which its return cancels.
+    call->timeout = core_.get_delays().schedule_task(call->run.deadline, [this, &expired = *call] {
+      interrupt_call(CallPointer(*expired.position), core_.is_closed() ? make_closed_error() : make_timeout_error());
+      advance();
+    });
+  }
+  advance();
+}
+
+void SessionPipeline::finish_attempt(const std::shared_ptr<TransactionState>& attempt, bool has_function_failed,
+                                     PipelineCall::StepPromise promise) {
+  const CallPointer call = attempt->call_;
+  call->step_promise = std::move(promise);
+  if (call->stage == Stage::returned) return complete_step(call->step_promise, *call);
+  if (call != running_call_) {
+    return_call(call,
+                make_error(ErrorCode::invalid_argument, "finish_attempt was called before wait_for_turn succeeded"));
+    return advance();
+  }
+  call->sealed_attempt = attempt;
+  call->has_function_failed = has_function_failed;
+  end_attempt(call);
+}
+
+void SessionPipeline::end_attempt(const CallPointer& call) {
+  const auto submit = [this, call] {
+    // A call that has returned may have outlived this pipeline.
+    if (call->stage == Stage::returned) return;
+    running_call_ = nullptr;
+    submit_attempt(call);
+    advance();
+  };
+  TransactionState& attempt = *call->sealed_attempt;
+  attempt.has_pending_reads() ? attempt.wait_for_reads(call->run.deadline, submit) : submit();
+}
+
+void SessionPipeline::wait_for_run_end(PipelineCall& call, Promise<void> promise) {
+  call.end_promise = std::move(promise);
+  if (call.stage == Stage::returned) complete_step(call.end_promise, call);
+}
+
+void SessionPipeline::abandon_run(const CallPointer& call) {
+  if (!call->session || call->stage == Stage::returned) return;
+  SessionPipeline& pipeline = *call->session->entry->pipeline;
+  pipeline.interrupt_call(call, format_error(ErrorCode::cancelled, "the run was cancelled"));
+  pipeline.advance();
+}
+
+void SessionPipeline::close() {
+  is_closing_ = true;
+  advance();
+}
+
+void SessionPipeline::advance() {
+  if (std::exchange(is_advancing_, true)) return;
+  const std::shared_ptr<SessionPipeline> self = shared_from_this();
+  while (handle_oldest_reply() || deliver_result() || resume_blocked_reads() || fail_unservable_call() ||
+         start_attempt()) {
+  }
+  is_advancing_ = false;
+  if (!running_call_) cache_.prune_overlay();
+  if (is_stopped_) return;
+  if (entry_->is_fenced) cache_.remove_ranges(core_.get_range_cache());
+  if (is_closing_ && std::ranges::all_of(calls_, &PipelineCall::List::empty)) stop_pipeline();
+}
+
+bool SessionPipeline::deliver_result() {
+  PipelineCall::List& returned_calls = calls_[std::to_underlying(Stage::returned)];
+  if (returned_calls.empty()) return false;
+  const CallPointer call = std::move(returned_calls.front());
+  returned_calls.pop_front();
+  const std::shared_ptr<SessionState> session = std::move(call->session);
+  const std::shared_ptr<TransactionState> attempt = call->attempt.lock();
+  call->sealed_attempt = nullptr;
+  if (!call->is_run) {
+    attempt->finish_commit(call->error ? Result<Version>(std::unexpect, *call->error) : call->version);
+    return true;
+  }
+  if (attempt) {
+    attempt->release_watches(/*is_committed=*/!call->error && !call->has_function_failed);
+    attempt->resume_blocked_reads();
+  }
+  complete_step(call->turn_promise, *call);
+  complete_step(call->step_promise, *call);
+  complete_step(call->end_promise, *call);
+  return true;
+}
+
+bool SessionPipeline::resume_blocked_reads() {
+  if (!std::exchange(has_unblocked_reads_, false) || !running_call_) return false;
+  if (const auto attempt = running_call_->attempt.lock()) attempt->resume_blocked_reads();
+  return true;
+}
+
+// T3.
+bool SessionPipeline::fail_unservable_call() {
+  const PipelineCall::List& waiting_calls = calls_[std::to_underlying(Stage::waiting)];
+  if (waiting_calls.empty()) return false;
+  Result<void> checked =
+      core_.is_closed() ? std::unexpected(make_closed_error()) : SessionRegistry::check_session(entry_);
+  if (checked) return false;
+  return_call(CallPointer(waiting_calls.front()), std::unexpected(std::move(checked.error())));
+  return true;
+}
+
+// C1.
+bool SessionPipeline::start_attempt() {
+  const PipelineCall::List& waiting_calls = calls_[std::to_underlying(Stage::waiting)];
+  if (running_call_ || waiting_calls.empty() || pending_commits_.size() >= depth_) return false;
+  const CallPointer call = waiting_calls.front();
+  // Reads from the servers alone see no pending write.
+  if (call->needs_confirmation && !pending_commits_.empty()) return false;
+  if (!call->turn_promise) {
+    call->run.attempt_start_time = core_.get_loop().get_time();
+    if (call->run.attempt_start_time < call->backoff_end) return false;
+  }
+  cache_.prune_overlay();
+  running_call_ = call;
+  if (!call->is_run) {
+    end_attempt(call);
+    return true;
+  }
+
+  std::shared_ptr<TransactionState> attempt = call->attempt.lock();
+  if (!call->turn_promise) {
+    attempt = std::make_shared<TransactionState>(call->session->core, call->session,
+                                                 BeginOptions{.allow_stale = !call->needs_confirmation},
+                                                 RunProgress{.deadline = call->run.deadline});
+    attempt->call_ = call;
+    attempt->snapshot_version_ = call->confirmed_version;
+    call->attempt = attempt;
+    if (const auto previous = std::move(call->sealed_attempt)) previous->release_watches(/*is_committed=*/false);
+  }
+  // Its destruction abandons the call.
+  if (!attempt) return true;
+  attempt->has_turn_ = true;
+  if (call->confirmed_version == 0 && !call->needs_confirmation) attempt->cached_reads_.emplace(cache_);
+  if (call->turn_promise) {
+    std::exchange(call->turn_promise, std::nullopt)->set_result({});
+  } else {
+    std::exchange(call->step_promise, std::nullopt)->set_result(Transaction(std::move(attempt)));
+  }
+  return true;
+}
+
+void SessionPipeline::discard_running_attempt(const Error& error) {
+  if (!running_call_ || !running_call_->is_run) return;
+  const std::shared_ptr<TransactionState> attempt = running_call_->attempt.lock();
+  if (!attempt || attempt->discard_error_) return;
+  count_probe("running_attempt_discarded");
+  attempt->discard_error_ = std::make_unique<Error>(error);
+  has_unblocked_reads_ = true;
+}
+
+void SessionPipeline::interrupt_call(const CallPointer& call, Error cause) {
+  const auto commit = std::ranges::find(pending_commits_, call, &PendingCommit::call);
+  if (commit != pending_commits_.end()) {
+    commit->call = nullptr;
+    if (commit->last_refusal && cause.code == ErrorCode::timeout) cause = *commit->last_refusal;
+    if (commit->has_mutations) {
+      count_probe("client_reports_unknown_outcome");
+      ++core_.get_counters().unknown_outcome_count;
+      commit->is_reported_unknown = call->sealed_attempt->is_outcome_unknown_ = true;
+      const Result<Version> unknown = make_unknown_outcome({entry_->client_id, commit->sequence}, cause);
+      call->sealed_attempt->record_commit_result(unknown);
+      return return_call(call, unknown);
+    }
+  }
+  cause.is_retryable = cause.code != ErrorCode::closed;
+  return_call(call, std::unexpected(std::move(cause)));
+}
+
+void SessionPipeline::retry_call(const CallPointer& call, const Error& error) {
+  move_call(*call, Stage::waiting, /*is_first=*/true);
+  if (error.code == ErrorCode::aborted) return;
+  const Duration backoff = call->run.draw_backoff(core_.get_loop(), error.code);
+  call->backoff_end = core_.get_loop().get_time() + backoff;
+  if (call->backoff_end >= call->run.deadline) return return_call(call, std::unexpected(error));
+  if (backoff == Duration::zero() || core_.is_closed()) return;
+  core_.get_delays().schedule_task(call->backoff_end, [self = shared_from_this()] { self->advance(); });
+}
+
+void SessionPipeline::return_call(const CallPointer& call, Result<Version> result) {
+  if (call == running_call_) {
+    discard_running_attempt(result.error());
+    running_call_ = nullptr;
+  }
+  call->version = result.value_or(0);
+  call->error = result ? nullptr : std::make_unique<Error>(std::move(result.error()));
+  core_.get_delays().cancel_task(call->timeout);
+  call->run.release_turn(call->session->core);
+  move_call(*call, Stage::returned);
+}
+
+void SessionPipeline::move_call(PipelineCall& call, Stage stage, bool is_first) {
+  PipelineCall::List& target = calls_[std::to_underlying(stage)];
+  target.splice(is_first ? target.begin() : target.end(), calls_[std::to_underlying(std::exchange(call.stage, stage))],
+                call.position);
+}
+
+void SessionPipeline::stop_pipeline() {
+  is_stopped_ = true;
+  cache_.remove_ranges(core_.get_range_cache());
+  for (const PendingCommit& commit : std::exchange(pending_commits_, {})) {
+    cache_.get_overlay().remove_pending_commit(commit.sequence);
+    core_.get_dispatcher().cancel_request(commit.request_id);
+    core_.get_sessions().finish_sequence(entry_, commit.sequence, !commit.is_reported_unknown, /*is_recorded=*/false);
+  }
+  cache_.prune_overlay();
+  core_.get_sessions().end_session(entry_);
+}
+
+}  // namespace tillerkv::client

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/session/pipeline_call.h"
+#include "client/session/session_cache.h"
+
+namespace tillerkv::client {
+
+// Runs the calls of a cached session in order, and pipelines their commits (I14). See docs/architecture.md, whose rules
+// the comments name. Use it only on the loop; the session's registry entry owns it.
+//
+// An input changes the state and calls `advance`, which alone continues callers' code, one step at a time. That code
+// may therefore call any method.
+class SessionPipeline final : public std::enable_shared_from_this<SessionPipeline>, private CachedRange::Listener {
+ public:
+  using CallPointer = std::shared_ptr<PipelineCall>;
+
+  SessionPipeline(const std::shared_ptr<SessionState>& session, std::size_t depth)
+      : core_(*session->core), entry_(session->entry), session_(session), depth_(depth) {}
+
+  // Runs `task` when no range is loading, or at `deadline`.
+  void load_ranges(std::vector<CacheRange> ranges, Version min_version, Instant deadline, Task task);
+
+  // Callable from any thread. Returns the first attempt of a new call.
+  static std::shared_ptr<TransactionState> begin_run(std::shared_ptr<SessionState> session, Timeout timeout);
+  // These implement the methods of Transaction. `attempt` is sealed.
+  void finish_attempt(const std::shared_ptr<TransactionState>& attempt, bool has_function_failed,
+                      PipelineCall::StepPromise promise);
+  static void wait_for_run_end(PipelineCall& call, Promise<void> promise);
+  static void abandon_run(const CallPointer& call);
+  // Ends with TransactionState::finish_commit. After unknown_outcome, waits for the same commit again.
+  void commit_transaction(const std::shared_ptr<TransactionState>& transaction, Instant deadline);
+
+  // Refuses further calls. Once all have returned, stops resending, frees the cache, and closes the registry entry.
+  void close();
+  // Does whatever has become possible, also by a change to the registry entry.
+  void advance();
+
+ private:
+  struct PendingCommit {
+    std::uint64_t sequence = 0;
+    bool has_mutations = false;
+    // Null once the call has returned.
+    CallPointer call;
+    std::weak_ptr<TransactionState> transaction;
+    bool is_reported_unknown = false;
+    bool may_have_committed = false;
+    std::uint64_t request_id = 0;  // Of the dispatcher's request, if it has one.
+    std::unique_ptr<Error> last_refusal;
+    // Its reply, which may arrive before those of older commits.
+    std::optional<Result<Version>> result;
+    Version known_version = 0;
+    bool is_reserved = false;
+  };
+
+  // session_pipeline.cpp: the calls.
+  void handle_range_change(CachedRange& range) override;
+  void add_call(const CallPointer& call);
+  // Each of these steps returns false if it has nothing to do.
+  bool deliver_result();
+  bool fail_unservable_call();
+  bool resume_blocked_reads();
+  bool start_attempt();
+  void end_attempt(const CallPointer& call);
+  void discard_running_attempt(const Error& error);
+  // `cause` is a timeout, a cancellation or the client's closing (T1).
+  void interrupt_call(const CallPointer& call, Error cause);
+  // Makes `call` the first to run again, after the backoff that `error` calls for.
+  void retry_call(const CallPointer& call, const Error& error);
+  void return_call(const CallPointer& call, Result<Version> result);
+  void move_call(PipelineCall& call, PipelineCall::Stage stage, bool is_first = false);
+  void stop_pipeline();
+
+  // session_pipeline_commits.cpp
+  void submit_attempt(const CallPointer& call);
+  void submit_commit(const CallPointer& call, bool has_reads, bool has_mutations);
+  void send_commit(PendingCommit& commit, proto::Message message);
+  PendingCommit* find_commit(std::uint64_t sequence);
+  void handle_response(Response& response);
+  bool handle_oldest_reply();
+  void reject_commits(PendingCommit& rejected);
+  // Ends the sequence of a commit that has left pending_commits_, and tells its transaction `result`.
+  void finish_commit(PendingCommit& commit, const Result<Version>& result, bool is_recorded);
+
+  ClientCore& core_;
+  const SessionRegistry::Handle entry_;  // Valid until is_stopped_.
+  const std::weak_ptr<SessionState> session_;
+  const std::size_t depth_;
+  SessionCache cache_;
+  // The calls that need an attempt, in call order; those with a pending commit; those whose callers have not been told.
+  std::array<PipelineCall::List, 3> calls_;
+  // The waiting call whose function is running, or whose reads are ending. Its attempt may have been discarded.
+  CallPointer running_call_;
+  std::list<PendingCommit> pending_commits_;  // With consecutive sequences.
+  Task loaded_task_;
+  DelayQueue::Handle load_timeout_;
+  bool has_unblocked_reads_ = false;
+  bool is_advancing_ = false;
+  bool is_closing_ = false;
+  bool is_stopped_ = false;
+};
+
+}  // namespace tillerkv::client

@@ -1,0 +1,233 @@
+// The commits of a cached session: their submission, and their replies.
+#include <ranges>
+
+#include "client/session/session_pipeline.h"
+#include "client/transaction/transaction_state.h"
+#include "common/test_hooks.h"
+
+namespace tillerkv::client {
+namespace {
+
+using Stage = PipelineCall::Stage;
+
+// For the refusals after which the dispatcher does not resend by itself.
+constexpr Duration kResendDelay = 100ms;
+
+}  // namespace
+
+// C2.
+void SessionPipeline::submit_attempt(const CallPointer& call) {
+  TransactionState& attempt = *call->sealed_attempt;
+  const bool is_confirmed = std::exchange(call->confirmed_version, 0) != 0;
+  const bool has_confirmation = std::exchange(call->needs_confirmation, false);
+  call->error = nullptr;
+  // The call stays in its position. If the session has ended, `advance` fails it.
+  if (attempt.discard_error_ || core_.is_closed() || !SessionRegistry::check_session(entry_)) return;
+  if (core_.get_loop().get_time() >= call->run.deadline) {
+    return interrupt_call(call, format_error(ErrorCode::timeout, "the timeout expired before the call could commit"));
+  }
+  if (!call->is_run) {
+    if (Result<void> checked = attempt.check_commit_preconditions(); !checked) {
+      return return_call(call, std::unexpected(classify_unapplied_error(std::move(checked.error()))));
+    }
+    return submit_commit(call, /*has_reads=*/true, !attempt.mutations_.empty());
+  }
+  // Whatever the function made of a failed read, it did not see the data that it asked for.
+  if (const Error* error = attempt.read_error_.get()) {
+    return is_decided_rejection(error->code) ? retry_call(call, *error) : return_call(call, std::unexpected(*error));
+  }
+
+  // An invalid call or an excessive size may result from outdated reads, so it too is reported only after their commit.
+  bool has_mutations = !call->has_function_failed && !attempt.mutations_.empty();
+  if (!call->has_function_failed && attempt.write_error_) {
+    call->error = std::make_unique<Error>(*attempt.write_error_);
+    has_mutations = false;
+  }
+  const TransactionSize mutation_size = has_mutations ? attempt.mutation_size_ : TransactionSize();
+  if (attempt.cached_reads_) {
+    const std::optional<TransactionSize> read_size = attempt.cached_reads_->normalize_groups();
+    if (read_size && validate_transaction_size(mutation_size + *read_size)) {
+      return submit_commit(call, /*has_reads=*/true, has_mutations);
+    }
+    count_probe("cached_reads_exceed_request");
+    call->needs_confirmation = true;
+    return;
+  }
+  if (Result<void> checked = has_mutations ? attempt.check_size(mutation_size) : Result<void>(); !checked) {
+    call->error = std::make_unique<Error>(std::move(checked.error()));
+    has_mutations = false;
+  }
+  // Without mutations, reads at a confirmed version need no validation (C5). Only a commit reveals a fence, though.
+  if (has_mutations || has_confirmation || !is_confirmed) return submit_commit(call, has_mutations, has_mutations);
+  const Result<Version> result =
+      call->error ? Result<Version>(std::unexpect, *call->error) : attempt.get_snapshot_version();
+  attempt.record_commit_result(result);
+  return_call(call, result);
+}
+
+void SessionPipeline::submit_commit(const CallPointer& call, bool has_reads, bool has_mutations) {
+  proto::Message message;
+  proto::CommitRequest& request = *message.mutable_commit_request();
+  if (Result<void> assigned = core_.get_sessions().assign_sequence(entry_, request); !assigned) {
+    return return_call(call, std::unexpected(classify_unapplied_error(std::move(assigned.error()))));
+  }
+  request.set_client_id(entry_->client_id);
+  request.set_generation(entry_->generation);
+  request.set_is_pipelined(!pending_commits_.empty() && is_safeguard_enabled("pipelined_commit"));
+  TransactionState& attempt = *call->sealed_attempt;
+  attempt.has_submitted_ = true;
+  if (attempt.cached_reads_) {
+    attempt.cached_reads_->encode_reads(request);
+  } else if (has_reads) {
+    request.set_snapshot_version(attempt.get_snapshot_version());
+    request.mutable_reads()->swap(attempt.read_ranges_.get_packed());
+  }
+  call->run.reservation_duration = Duration::zero();
+  if (has_mutations) {
+    call->run.plan_reservation(core_.get_loop());
+    cache_.get_overlay().add_commit(request.sequence(), attempt.mutations_);
+    request.mutable_mutations()->swap(attempt.mutations_);
+    const std::lock_guard lock(attempt.mutex_);
+    attempt.commit_id_ = {entry_->client_id, request.sequence()};
+  }
+  call->run.encode_reservation(request);
+  // The decision of this commit ends or renews the reservation.
+  call->run.is_reserved = false;
+  move_call(*call, Stage::submitted);
+  ++core_.get_counters().commit_attempt_count;
+  pending_commits_.push_back({.sequence = request.sequence(),
+                              .has_mutations = has_mutations,
+                              .call = call,
+                              .transaction = call->sealed_attempt});
+  send_commit(pending_commits_.back(), std::move(message));
+}
+
+// A commit is resent for as long as it is pending, whatever the deadline of its call (T2).
+void SessionPipeline::send_commit(PendingCommit& commit, proto::Message message) {
+  const std::uint64_t sequence = commit.sequence;
+  const std::uint64_t request_id = core_.get_dispatcher().submit_request(
+      std::move(message), core_.compute_deadline(Timeout::max()),
+      [self = shared_from_this()](Response& response) { self->handle_response(response); });
+  // A dispatcher that is closed or full has already responded.
+  if (PendingCommit* sent = find_commit(sequence)) sent->request_id = request_id;
+}
+
+SessionPipeline::PendingCommit* SessionPipeline::find_commit(std::uint64_t sequence) {
+  if (!pending_commits_.empty() && pending_commits_.back().sequence == sequence) return &pending_commits_.back();
+  const auto commit = std::ranges::find(pending_commits_, sequence, &PendingCommit::sequence);
+  return commit != pending_commits_.end() ? &*commit : nullptr;
+}
+
+// C3.
+void SessionPipeline::handle_response(Response& response) {
+  proto::CommitRequest& request = *response.request.mutable_commit_request();
+  PendingCommit* commit = find_commit(request.sequence());
+  if (commit == nullptr) return;
+  commit->request_id = 0;
+  commit->may_have_committed |= response.may_have_committed;
+  Result<Version> result = TransactionState::decode_commit_result(response);
+  const bool is_decided = result || is_decided_rejection(result.error().code) || is_identity_error(result.error().code);
+  // An error that a resend would repeat is final only if no copy can take effect.
+  if (!is_decided && (commit->may_have_committed || is_refusal(result.error().code))) {
+    // The timeouts of the calls run when the client closes.
+    if (core_.is_closed()) return;
+    commit->last_refusal = std::make_unique<Error>(std::move(result.error()));
+    request.set_is_repeated(commit->may_have_committed);
+    core_.get_delays().schedule_task(core_.get_loop().get_time() + kResendDelay,
+                                     [self = shared_from_this(), message = std::move(response.request)]() mutable {
+                                       PendingCommit* resent = self->find_commit(message.commit_request().sequence());
+                                       if (resent != nullptr && !self->core_.is_closed())
+                                         self->send_commit(*resent, std::move(message));
+                                     });
+    return;
+  }
+  if (!result) {
+    result.error().client_id = request.client_id();
+    result.error().sequence = request.sequence();
+  }
+  commit->result = std::move(result);
+  if (response.reply != nullptr) {
+    commit->known_version = response.reply->commit_reply().known_point().version();
+    commit->is_reserved = response.reply->commit_reply().is_reserved();
+  }
+  advance();
+}
+
+bool SessionPipeline::handle_oldest_reply() {
+  if (pending_commits_.empty() || !pending_commits_.front().result) return false;
+  PendingCommit commit = std::move(pending_commits_.front());
+  pending_commits_.pop_front();
+  has_unblocked_reads_ = true;
+  const Result<Version>& result = *commit.result;
+  if (result) {
+    ++core_.get_counters().commit_count;
+    if (const auto session = session_.lock()) session->last_committed_sequence = commit.sequence;
+    cache_.mark_landed(commit.sequence, *result);
+    finish_commit(commit, result, /*is_recorded=*/true);
+    if (commit.call) {
+      return_call(commit.call, commit.call->error ? Result<Version>(std::unexpect, *commit.call->error) : result);
+    }
+    return true;
+  }
+  cache_.raise_min_version(commit.known_version);
+  if (result.error().code == ErrorCode::outcome_discarded || result.error().code == ErrorCode::sequence_reused) {
+    // C6: it may have landed, and so may its successors.
+    finish_commit(commit, result, /*is_recorded=*/false);
+    if (commit.call) return_call(commit.call, result);
+  } else {
+    reject_commits(commit);
+  }
+  return true;
+}
+
+// C4.
+void SessionPipeline::reject_commits(PendingCommit& rejected) {
+  const Error& error = rejected.result->error();
+  const bool is_rejection = is_decided_rejection(error.code);
+  if (error.code == ErrorCode::session_fenced) core_.get_sessions().mark_fenced(entry_);
+  if (is_rejection) ++core_.get_counters().abort_count;
+  finish_commit(rejected, *rejected.result, /*is_recorded=*/is_rejection);
+
+  const Result<Version> cascade = std::unexpected(
+      entry_->is_fenced ? SessionRegistry::check_session(entry_).error()
+                        : classify_unapplied_error(format_error(
+                              ErrorCode::aborted, "sequence {}, an earlier commit of the session, has the outcome {}",
+                              rejected.sequence, get_error_name(error.code))));
+  discard_running_attempt(cascade.error());
+  std::list<PendingCommit> successors = std::exchange(pending_commits_, {});
+  for (PendingCommit& commit : successors) {
+    count_probe("pending_commit_discarded");
+    ++core_.get_counters().abort_count;
+    core_.get_dispatcher().cancel_request(commit.request_id);
+    finish_commit(commit, cascade, /*is_recorded=*/false);
+    if (commit.call && !commit.call->is_run) return_call(std::exchange(commit.call, nullptr), cascade);
+  }
+  for (const PendingCommit& commit : std::views::reverse(successors)) {
+    if (commit.call) move_call(*commit.call, Stage::waiting, /*is_first=*/true);
+  }
+
+  const CallPointer& call = rejected.call;
+  if (!call) return;
+  call->run.is_reserved = rejected.is_reserved;
+  if (!call->is_run || !is_rejection) return return_call(call, *rejected.result);
+  if (rejected.has_mutations || (error.code != ErrorCode::conflict && error.code != ErrorCode::transaction_too_old)) {
+    return retry_call(call, error);
+  }
+  // C5.
+  count_probe("client_reruns_at_confirmed_version");
+  call->confirmed_version = cache_.get_min_server_version();
+  move_call(*call, Stage::waiting, /*is_first=*/true);
+}
+
+void SessionPipeline::finish_commit(PendingCommit& commit, const Result<Version>& result, bool is_recorded) {
+  cache_.get_overlay().remove_pending_commit(commit.sequence);
+  core_.get_sessions().finish_sequence(entry_, commit.sequence, !commit.is_reported_unknown, is_recorded);
+  const std::shared_ptr<TransactionState> transaction = commit.transaction.lock();
+  // The result of an attempt whose call has returned is final. A transaction may ask again.
+  if (!transaction || (!commit.call && transaction->is_run_attempt())) return;
+  transaction->is_decided_ = true;
+  transaction->is_outcome_unknown_ = false;
+  transaction->record_commit_result(result);
+}
+
+}  // namespace tillerkv::client

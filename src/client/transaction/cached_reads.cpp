@@ -1,0 +1,67 @@
+#include "client/transaction/cached_reads.h"
+
+#include <limits>
+
+#include "common/test_hooks.h"
+
+namespace tillerkv::client {
+
+ReadRanges& CachedReads::get_group(const ReadOrigin& origin) {
+  // The attempt cannot commit any more.
+  if (groups_.size() > kMaxReadGroupCount) return groups_.back().ranges;
+  const auto group = std::ranges::find(groups_, origin, &Group::origin);
+  return group != groups_.end() ? group->ranges : groups_.emplace_back(origin).ranges;
+}
+
+ReadDependency CachedReads::read_key(std::string_view key, std::optional<std::string_view>& value) {
+  using Kind = WriteOverlay::Write::Kind;
+  const CachedRange* range = cache_.find_range(key);
+  const Version row_version = range != nullptr ? range->get_version() : std::numeric_limits<Version>::max();
+  const WriteOverlay::Write* write = cache_.get_overlay().find_write(key);
+  if (write != nullptr && write->is_missing_at(row_version)) {
+    if (write->kind == Kind::opaque)
+      return write->is_pending() ? ReadDependency::pending_commit : ReadDependency::servers;
+    value = write->kind == Kind::set ? std::optional(write->value) : std::nullopt;
+    get_group(write->get_origin()).add_range({key});
+    return ReadDependency::none;
+  }
+  if (range == nullptr) return ReadDependency::servers;
+  value = range->find_value(key);
+  // Without the safeguard, the read names the session's last commit, as if the cache could not be behind.
+  const bool is_exact = is_safeguard_enabled("cached_read_version");
+  get_group({is_exact ? row_version : std::max(row_version, cache_.get_min_server_version())}).add_range({key});
+  return ReadDependency::none;
+}
+
+std::optional<TransactionSize> CachedReads::normalize_groups() {
+  if (groups_.size() > kMaxReadGroupCount) return std::nullopt;
+  const auto compute_size = [this] {
+    TransactionSize size;
+    for (const Group& group : groups_) size = size + group.ranges.get_size();
+    return size;
+  };
+  if (const TransactionSize size = compute_size(); size.read_range_count <= kMaxUnsortedReadRangeCount) return size;
+  for (Group& group : groups_) group.ranges.remove_duplicates();
+  return compute_size();
+}
+
+void CachedReads::encode_reads(proto::CommitRequest& request) {
+  std::string& reads = *request.mutable_reads();
+  for (Group& group : groups_) {
+    std::string& packed = group.ranges.get_packed();
+    if (packed.empty()) continue;
+    const ReadOrigin origin = cache_.get_overlay().update_origin(group.origin);
+    if (&group == &groups_.back() && !origin.is_sequence) {
+      request.set_snapshot_version(origin.number);
+    } else {
+      append_read_group(*request.mutable_read_groups(), request.sequence(), origin, packed.size());
+    }
+    if (reads.empty()) {
+      reads.swap(packed);
+    } else {
+      reads += packed;
+    }
+  }
+}
+
+}  // namespace tillerkv::client

@@ -1,0 +1,57 @@
+#include "client/transaction/run_progress.h"
+
+namespace tillerkv::client {
+namespace {
+
+constexpr std::uint32_t kMaxBackoffRejections = 5;
+constexpr Duration kBaseBackoff = 500us;
+constexpr std::uint32_t kMaxBackoffDoublings = 8;
+constexpr std::uint32_t kRejectionsBeforeReservation = 2;
+// The leader reserves a range for at most 500 ms, in which the rejection must arrive and the next attempt must end.
+constexpr Duration kMaxReservedAttemptDuration = 400ms;
+constexpr Duration kReservationMargin = 100ms;
+
+}  // namespace
+
+void RunProgress::plan_reservation(EventLoop& loop) {
+  if (rejection_count < kRejectionsBeforeReservation) return;
+  const Duration attempt_duration = loop.get_time() - attempt_start_time;
+  if (reservation_token == 0) reservation_token = loop.draw_random();
+  reservation_duration =
+      attempt_duration <= kMaxReservedAttemptDuration ? 2 * attempt_duration + kReservationMargin : Duration::zero();
+}
+
+void RunProgress::encode_reservation(proto::CommitRequest& request) const {
+  if (reservation_duration == Duration::zero() && !is_reserved) return;
+  request.set_reservation_token(reservation_token);
+  request.set_reservation_ms(to_milliseconds(reservation_duration));
+}
+
+Duration RunProgress::draw_backoff(EventLoop& loop, ErrorCode code) {
+  ++rejection_count;
+  if (code != ErrorCode::conflict) {
+    return loop.draw_jitter(kBaseBackoff * (1 << std::min(rejection_count, kMaxBackoffDoublings)));
+  }
+  // With a reservation, other writers are waiting for the next attempt.
+  if (is_reserved || rejection_count == 1) return Duration::zero();
+  // The limit doubles for a few conflicts and then falls again. If it kept growing, the callers that have waited
+  // longest would try least often.
+  if (rejection_count <= kMaxBackoffRejections) return loop.draw_jitter(kBaseBackoff * (1 << (rejection_count - 1)));
+  return rejection_count % 2 == 0 ? Duration::zero() : loop.draw_jitter(2 * kBaseBackoff);
+}
+
+void RunProgress::release_turn(const std::shared_ptr<ClientCore>& core) const {
+  if (ticket.number == 0 && !is_reserved) return;
+  core->post_task([core, run = *this] {
+    if (core->is_closed()) return;
+    core->get_hot_keys().remove_ticket(run.ticket);
+    if (!run.is_reserved) return;
+    proto::Message message;
+    message.mutable_commit_request()->set_kind(proto::CommitRequest::VALIDATE);
+    message.mutable_commit_request()->set_reservation_token(run.reservation_token);
+    core->get_dispatcher().submit_request(std::move(message), core->compute_deadline(kMaxReservedAttemptDuration),
+                                          [](Response&) {});
+  });
+}
+
+}  // namespace tillerkv::client

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "client/client_core.h"
+
+namespace tillerkv::client {
+
+// What one attempt of `run` passes to the next.
+struct RunProgress {
+  // Decides whether the commit that is about to be submitted requests a reservation.
+  void plan_reservation(EventLoop& loop);
+  void encode_reservation(proto::CommitRequest& request) const;
+  // Counts a rejection with `code`, and returns the delay before the next attempt.
+  Duration draw_backoff(EventLoop& loop, ErrorCode code);
+  // Callable from any thread. Gives up the hot-key ticket and the reservation of a run that will not commit.
+  void release_turn(const std::shared_ptr<ClientCore>& core) const;
+
+  Instant deadline;
+  std::uint32_t rejection_count = 0;
+  // A leader confirmed the attempt's snapshot during this run, so that its reads need no validation.
+  bool is_snapshot_confirmed = false;
+  HotKeyQueues::Ticket ticket;
+  Instant attempt_start_time{};  // Of a repeated attempt.
+  // See CommitRequest.reservation_token.
+  std::uint64_t reservation_token = 0;
+  Duration reservation_duration{};  // Zero: the attempt requests none.
+  bool is_reserved = false;
+};
+
+}  // namespace tillerkv::client
