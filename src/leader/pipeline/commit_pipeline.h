@@ -89,7 +89,7 @@ class CommitPipeline {
   ClientLoader loader_;
   Reservations reservations_{queue_};
   std::unique_ptr<Timer> reservation_timer_ = loop_.create_timer([this] { expire_reservations(); });
-  ReadCheckQueue read_checks_{loop_, resolver_.get_conflict_index(), options_.min_stepped_read_count,
+  ReadCheckQueue read_checks_{loop_, resolver_, options_,
                               std::bind_front(&CommitPipeline::release_checked_requests, this)};
   std::deque<Batch> batches_;
   AppendWindow append_window_;

@@ -15,17 +15,22 @@ static_assert(LeaderOptions().min_stepped_read_count == kMaxUnsortedReadRangeCou
 
 }  // namespace
 
-ReadCheckQueue::ReadCheckQueue(EventLoop& loop, ConflictIndex& index, std::size_t min_read_count,
+ReadCheckQueue::ReadCheckQueue(EventLoop& loop, Resolver& resolver, const LeaderOptions& options,
                                ReleaseHandler handle_release)
-    : index_(index),
-      min_read_count_(min_read_count),
+    : resolver_(resolver),
+      index_(resolver.get_conflict_index()),
+      min_read_count_(options.min_stepped_read_count),
+      step_work_(options.conflict_step_duration / 1ns),
       handle_release_(std::move(handle_release)),
       step_timer_(loop.create_timer([this] { run_step(); })) {}
 
 bool ReadCheckQueue::needs_check(const PendingRequest& pending) const {
-  const RequestView& request = pending.request;
-  return !pending.read_checks && request.read_groups.empty() && request.snapshot_version >= index_.get_floor() &&
-         (index_.has_backlog() || !index_.can_check_in_one_step(request.reads, request.snapshot_version));
+  if (pending.read_checks) return false;
+  const conflict::Work work_limit = index_.get_total_work() + step_work_;
+  return std::ranges::any_of(resolver_.resolve_read_groups(pending.request), [&](const Resolver::ReadGroup& group) {
+    return index_.has_backlog() || !index_.can_check_in_one_step(group.reads, group.version) ||
+           index_.get_total_work() >= work_limit;
+  });
 }
 
 void ReadCheckQueue::hold_request(PendingRequest&& pending) {
@@ -34,11 +39,15 @@ void ReadCheckQueue::hold_request(PendingRequest&& pending) {
   if (const auto entry = groups_by_client_.find(request.client_id); entry != groups_by_client_.end()) {
     return entry->second->push_back(std::move(pending));
   }
-  const bool is_checked = has_many_reads(request) && !pending.read_checks && request.read_groups.empty();
+  const Resolver::ReadGroups read_groups =
+      has_many_reads(request) && !pending.read_checks ? resolver_.resolve_read_groups(request) : Resolver::ReadGroups();
+  const bool is_checked = !read_groups.empty();
   if (is_checked) {
     count_probe("reads_checked_in_steps");
-    pending.read_checks = std::make_shared<PendingRequest::ReadChecks>(
-        1, ConflictIndex::create_check(request.reads, request.snapshot_version));
+    pending.read_checks = std::make_shared<PendingRequest::ReadChecks>();
+    for (const auto& [reads, version] : read_groups) {
+      pending.read_checks->push_back(ConflictIndex::create_check(reads, version));
+    }
   }
   Group& group = (is_checked ? checking_groups_ : blocked_groups_).emplace_back();
   group.push_back(std::move(pending));
@@ -46,12 +55,19 @@ void ReadCheckQueue::hold_request(PendingRequest&& pending) {
   if (!step_timer_->is_pending()) step_timer_->start(Duration::zero());
 }
 
+bool ReadCheckQueue::advance_checks(const PendingRequest::ReadChecks& checks) {
+  const auto is_complete = [](const ConflictIndex::CheckPointer& check) { return check->is_complete(); };
+  const auto check = std::ranges::find_if_not(checks, is_complete);
+  if (check != checks.end()) index_.advance_check(*check);
+  return std::all_of(check, checks.end(), is_complete);
+}
+
 void ReadCheckQueue::run_step() {
   if (index_.has_backlog()) index_.advance_backlog();
   if (!checking_groups_.empty()) {
     const std::size_t active_count = std::min(kMaxActiveCheckCount, checking_groups_.size());
     const auto group = std::next(checking_groups_.begin(), static_cast<std::ptrdiff_t>(++step_count_ % active_count));
-    if (index_.advance_check(group->front().read_checks->front()))
+    if (advance_checks(*group->front().read_checks))
       blocked_groups_.splice(blocked_groups_.end(), checking_groups_, group);
   }
   while (!index_.has_backlog() && !blocked_groups_.empty()) {

@@ -6,8 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "leader/conflict/conflict_index.h"
-#include "leader/pipeline/pending_request.h"
+#include "leader/pipeline/resolver.h"
 #include "runtime/event_loop.h"
 
 namespace tillerkv {
@@ -19,7 +18,7 @@ class ReadCheckQueue {
   // Receives requests of one client ID, in their order. The first can now be checked at once.
   using ReleaseHandler = std::function<void(std::vector<PendingRequest>&)>;
 
-  ReadCheckQueue(EventLoop& loop, ConflictIndex& index, std::size_t min_read_count, ReleaseHandler handle_release);
+  ReadCheckQueue(EventLoop& loop, Resolver& resolver, const LeaderOptions& options, ReleaseHandler handle_release);
 
   bool holds_client(std::string_view client_id) const {
     return !groups_by_client_.empty() && groups_by_client_.contains(client_id);
@@ -36,12 +35,16 @@ class ReadCheckQueue {
 
   bool has_many_reads(const RequestView& request) const { return request.sorted_read_count >= min_read_count_; }
   bool needs_check(const PendingRequest& pending) const;
+  // Does one step of the first incomplete check, and returns whether all are complete.
+  bool advance_checks(const PendingRequest::ReadChecks& checks);
   void run_step();
 
+  const Resolver& resolver_;
   ConflictIndex& index_;
   std::size_t min_read_count_;
+  conflict::Work step_work_;
   ReleaseHandler handle_release_;
-  // The first request of each has a check. Only the first few are in progress.
+  // The first request of each has checks. Only the first few are in progress.
   std::list<Group> checking_groups_;
   // These wait only for the backlog of the index.
   std::list<Group> blocked_groups_;
