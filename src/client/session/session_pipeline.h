@@ -44,6 +44,7 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   struct PendingCommit {
     std::uint64_t sequence = 0;
     bool has_mutations = false;
+    Version read_version = 0;  // Of reads that it does not validate. They hold at this version, not at the commit's.
     // Null once the call has returned.
     CallPointer call;
     std::weak_ptr<TransactionState> transaction;

@@ -18,8 +18,8 @@ constexpr Duration kResendDelay = 100ms;
 // C2.
 void SessionPipeline::submit_attempt(const CallPointer& call) {
   TransactionState& attempt = *call->sealed_attempt;
-  const bool is_confirmed = std::exchange(call->confirmed_version, 0) != 0;
-  const bool has_confirmation = std::exchange(call->needs_confirmation, false);
+  const bool follows_rejection = std::exchange(call->confirmed_version, 0) != 0;
+  call->needs_confirmation = false;
   call->error = nullptr;
   // The call stays in its position. If the session has ended, `advance` fails it.
   if (attempt.discard_error_ || core_.is_closed() || !SessionRegistry::check_session(entry_)) return;
@@ -57,8 +57,8 @@ void SessionPipeline::submit_attempt(const CallPointer& call) {
     call->error = std::make_unique<Error>(std::move(checked.error()));
     has_mutations = false;
   }
-  // Without mutations, reads at a confirmed version need no validation (C5). Only a commit reveals a fence, though.
-  if (has_mutations || has_confirmation || !is_confirmed) return submit_commit(call, has_mutations, has_mutations);
+  // Without mutations, reads at a confirmed version need no validation (C5). Some commit must test for a fence.
+  if (has_mutations || !follows_rejection) return submit_commit(call, has_mutations, has_mutations);
   const Result<Version> result =
       call->error ? Result<Version>(std::unexpect, *call->error) : attempt.get_snapshot_version();
   attempt.record_commit_result(result);
@@ -80,7 +80,8 @@ void SessionPipeline::submit_commit(const CallPointer& call, bool has_reads, boo
     attempt.cached_reads_->encode_reads(request);
   } else if (has_reads) {
     request.set_snapshot_version(attempt.get_snapshot_version());
-    request.mutable_reads()->swap(attempt.read_ranges_.get_packed());
+    // A transaction without mutations is submitted again after a timeout.
+    request.set_reads(attempt.read_ranges_.get_packed());
   }
   call->run.reservation_duration = Duration::zero();
   if (has_mutations) {
@@ -97,6 +98,7 @@ void SessionPipeline::submit_commit(const CallPointer& call, bool has_reads, boo
   ++core_.get_counters().commit_attempt_count;
   pending_commits_.push_back({.sequence = request.sequence(),
                               .has_mutations = has_mutations,
+                              .read_version = has_reads ? 0 : attempt.get_snapshot_version(),
                               .call = call,
                               .transaction = call->sealed_attempt});
   send_commit(pending_commits_.back(), std::move(message));
@@ -163,6 +165,7 @@ bool SessionPipeline::handle_oldest_reply() {
     ++core_.get_counters().commit_count;
     if (const auto session = session_.lock()) session->last_committed_sequence = commit.sequence;
     cache_.mark_landed(commit.sequence, *result);
+    if (commit.read_version != 0) commit.result = commit.read_version;
     finish_commit(commit, result, /*is_recorded=*/true);
     if (commit.call) {
       return_call(commit.call, commit.call->error ? Result<Version>(std::unexpect, *commit.call->error) : result);

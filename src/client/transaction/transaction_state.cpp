@@ -227,6 +227,8 @@ void TransactionState::finish_read(std::unique_ptr<PendingRead> read, Result<Rea
 void TransactionState::wait_for_reads(Instant deadline, Task task) {
   // The commit of an invalid transaction fails whatever its reads return.
   if (!has_pending_reads() || (write_error_ && !run_)) return task();
+  // The commit of a cached session may have stopped waiting, and been called again.
+  core_->get_delays().cancel_task(reads_finished_timeout_);
   reads_finished_task_ = std::move(task);
   reads_finished_timeout_ =
       core_->get_delays().schedule_task(deadline, [this] { std::exchange(reads_finished_task_, nullptr)(); });

@@ -311,6 +311,84 @@ TEST_F(CachedSessionTest, RepeatedCommitResolvesUnknownOutcome) {
   EXPECT_EQ(get_counter(*outside, "count"), 1);
 }
 
+TEST_F(CachedSessionTest, RepeatedCommitWithoutMutationsValidatesItsReadsAgain) {
+  start_session();
+  const Transaction transaction = session->begin();
+  require_value(wait_for(transaction.get("own/text")));
+  write_from_outside("own/text", "outside");
+  intercept_commits(FrameAction::postpone);
+  EXPECT_TRUE(wait_for(transaction.commit({.timeout = 20ms})).error().is_retryable);
+  Future<Version> repeated = transaction.commit();
+  release_frames();
+  EXPECT_FALSE(wait_for(std::move(repeated)));
+}
+
+TEST_F(CachedSessionTest, RangeOlderThanConflictHistoryCostsOneRetryAndNoReload) {
+  ClusterOptions options = get_default_options();
+  options.node.leader.conflict_retention = 200ms;
+  start_session({.cache_ranges = {{"own/", "own0"}}}, options);
+  const auto advance_history = [&] {
+    for (int step = 0; step < 20; ++step, run_for(50ms)) write_from_outside("other", "value");
+  };
+  advance_history();
+  require_value(wait_for(start_append("own/text", "a")));
+  EXPECT_EQ(attempt_count, 1);
+
+  hold_notifications();
+  advance_history();
+  EXPECT_EQ(get_result_name(wait_for(start_append("own/text", "b", 1s))), "success");
+  EXPECT_EQ(attempt_count, 3);
+  release_frames();
+  const auto read_count = count_frames(proto::Message::kReadRequest);
+  run_for(300ms);
+  EXPECT_EQ(require_value(wait_for(start_append("own/text", ""))), "ab");
+  EXPECT_EQ(*read_count, 0);
+}
+
+TEST_F(CachedSessionTest, OwnAddHidesNoWriteFromOutside) {
+  start_session();
+  hold_notifications();
+  write_from_outside("own/text", "outside:");
+  Future<void> addition =
+      session->run([](Transaction& transaction) -> Future<void> { co_return transaction.add("own/text", 1); });
+  EXPECT_EQ(require_value(wait_for(start_append("own/text", ""))), "putside:");
+  EXPECT_EQ(attempt_count, 1);
+}
+
+TEST_F(CachedSessionTest, LargeGroupsOfReadsAreCheckedInSteps) {
+  ClusterOptions options = get_default_options();
+  options.node.leader.conflict_step_duration = 2us;
+  start_session({.cache_ranges = {{"own/", "own0"}}}, options);
+  std::vector<std::string> keys;
+  for (int index = 0; index < 400; ++index) keys.push_back(fmt::format("own/{}", index));
+  const auto write_even_keys = [&](Transaction& transaction) -> Future<void> {
+    for (std::size_t index = 0; index < keys.size(); index += 2) require_value(transaction.set(keys[index], "own"));
+    co_return {};
+  };
+  const auto count_outside_values = [&](Transaction& transaction) -> Future<std::ptrdiff_t> {
+    const auto values = co_await transaction.get_many(keys);
+    if (!values) co_return std::unexpected(values.error());
+    require_value(transaction.set("own/result", "value"));
+    co_return std::ranges::count(*values, "outside");
+  };
+  // The reads of even keys name a pending commit, and those of odd keys the cached range.
+  for (const std::string_view overwritten_key : {"other", "own/200", "own/201"}) {
+    run_for(200ms);
+    hold_notifications();
+    hold_commit_replies();
+    Future<void> pending = session->run(write_even_keys);
+    run_for(20ms);
+    write_from_outside(overwritten_key, "outside");
+    const std::uint64_t check_count = probe_counts["reads_checked_in_steps"];
+    Future<std::ptrdiff_t> count = session->run(count_outside_values);
+    run_for(20ms);
+    EXPECT_EQ(probe_counts["reads_checked_in_steps"], check_count + 1);
+    release_frames();
+    EXPECT_EQ(require_value(wait_for(std::move(count))), overwritten_key == "other" ? 0 : 1);
+  }
+  EXPECT_EQ(database->get_statistics().abort_count, 2);
+}
+
 TEST_F(CachedSessionTest, WatchIgnoresPendingWriteThatItsAttemptSaw) {
   start_session();
   Future<void> pending = start_write("own/text", "a");
