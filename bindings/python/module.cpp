@@ -68,6 +68,10 @@ std::shared_ptr<Operation> wrap_future(Future<T> future) {
   return Operation::create(std::move(future), [](const T& value) { return py::cast(value); });
 }
 
+std::shared_ptr<Operation> wrap_future(Future<void> future) {
+  return Operation::create(std::move(future), [] { return py::none(); });
+}
+
 // Takes lists, because iterating over any other object runs Python code; see operation.h.
 ReadSet parse_keys(const py::list& keys) {
   ReadSet reads;
@@ -83,6 +87,15 @@ ReadSet parse_reads(const py::list& keys, const py::list& ranges) {
                     reverse);
   }
   return reads;
+}
+
+std::vector<CacheRange> parse_cache_ranges(const py::list& ranges) {
+  std::vector<CacheRange> parsed;
+  for (const py::handle range : ranges) {
+    const auto [begin, end] = range.cast<std::tuple<py::handle, py::handle>>();
+    parsed.push_back({std::string(parse_bytes(begin, "begin")), std::string(parse_bytes(end, "end"))});
+  }
+  return parsed;
 }
 
 // Python owns the only reference, so garbage collection cancels the watch.
@@ -182,6 +195,9 @@ void define_transaction(py::module_& module) {
            [](const Transaction& transaction, bool has_function_failed) {
              return wrap_future(transaction.finish_attempt(has_function_failed));
            })
+      .def("wait_for_turn", [](const Transaction& transaction) { return wrap_future(transaction.wait_for_turn()); })
+      .def("wait_for_run_end",
+           [](const Transaction& transaction) { return wrap_future(transaction.wait_for_run_end()); })
       .def("abandon_run", &Transaction::abandon_run)
       .def("invalidate", &Transaction::invalidate)
       .def("get_snapshot_version", &Transaction::get_snapshot_version)
@@ -207,9 +223,13 @@ void define_database(py::module_& module) {
       .def("get_client_id", [](const Session& session) { return py::bytes(session.get_client_id()); })
       .def("get_generation", &Session::get_generation)
       .def("get_last_committed_sequence", &Session::get_last_committed_sequence)
-      .def("close", [](const Session& session, double timeout) {
-        return Operation::create(session.close(parse_timeout(timeout)), [] { return py::none(); });
-      });
+      .def("watch_fence",
+           [](const Session& session, double timeout) {
+             return std::make_unique<Watch>(
+                 timeout, [&](const WatchOptions& options) { return session.wait_until_fenced(options); });
+           })
+      .def("close",
+           [](const Session& session, double timeout) { return wrap_future(session.close(parse_timeout(timeout))); });
 
   define_transaction_source<Database>(module, "Database")
       .def("snapshot",
@@ -229,14 +249,18 @@ void define_database(py::module_& module) {
            })
       .def("acknowledge_outcomes",
            [](const Database& database, py::handle client_id, py::handle sequence, double timeout) {
-             return Operation::create(database.acknowledge_outcomes(parse_bytes(client_id, "client_id"),
-                                                                    parse_integer<std::uint64_t>(sequence, "sequence"),
-                                                                    parse_timeout(timeout)),
-                                      [] { return py::none(); });
+             return wrap_future(database.acknowledge_outcomes(parse_bytes(client_id, "client_id"),
+                                                              parse_integer<std::uint64_t>(sequence, "sequence"),
+                                                              parse_timeout(timeout)));
            })
       .def("open_session",
-           [](const Database& database, py::handle client_id, double timeout) {
-             return wrap_future(database.open_session(parse_bytes(client_id, "client_id"), parse_timeout(timeout)));
+           [](const Database& database, py::handle client_id, double timeout, const py::list& cache_ranges,
+              py::handle pipeline_depth) {
+             SessionOptions options{.cache_ranges = parse_cache_ranges(cache_ranges),
+                                    .timeout = parse_timeout(timeout)};
+             if (!pipeline_depth.is_none())
+               options.pipeline_depth = parse_integer<std::size_t>(pipeline_depth, "pipeline_depth");
+             return wrap_future(database.open_session(parse_bytes(client_id, "client_id"), std::move(options)));
            })
       .def("get_statistics",
            [](const Database& database) {
@@ -247,18 +271,22 @@ void define_database(py::module_& module) {
            })
       .def("close", &Database::close);
 
-  module.def(
-      "connect", [](const std::string& addresses, const std::string& cluster_id, const std::string& tls_directory) {
-        Result<Database> database = connect(addresses, {.cluster_id = cluster_id, .tls_directory = tls_directory});
-        if (!database) raise_error(database.error());
-        return std::move(*database);
-      });
+  module.def("connect", [](const std::string& addresses, const std::string& cluster_id,
+                           const std::string& tls_directory, py::handle cache_memory_bytes) {
+    ConnectOptions options{.cluster_id = cluster_id, .tls_directory = tls_directory};
+    if (!cache_memory_bytes.is_none())
+      options.cache_memory_bytes = parse_integer<std::size_t>(cache_memory_bytes, "cache_memory_bytes");
+    Result<Database> database = connect(addresses, options);
+    if (!database) raise_error(database.error());
+    return std::move(*database);
+  });
 }
 
 void define_module(py::module_& module) {
   py::class_<CompletionQueue, std::shared_ptr<CompletionQueue>>(module, "CompletionQueue")
       .def(py::init<>())
       .def("get_descriptor", &CompletionQueue::get_descriptor)
+      .def("push_token", &CompletionQueue::push_token)
       .def("take_tokens", &CompletionQueue::take_tokens);
   py::class_<Operation, std::shared_ptr<Operation>>(module, "Operation")
       .def("wait", &Operation::wait)

@@ -26,7 +26,7 @@ def library(request):
         return
     driver = Driver(DRIVER_COMMANDS[request.param], os.environ | {"PYTHONPATH": str(PACKAGE_DIRECTORY)})
     yield driver.module
-    driver.process.communicate(timeout=120)
+    driver.stop_process()
     assert driver.process.returncode == 0
 
 

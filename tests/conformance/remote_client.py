@@ -1,19 +1,25 @@
 """Presents a client in another language as the blocking Python interface, so that one set of tests covers all.
 
-A driver process reads one JSON request from each line of its input, and writes one reply line:
+A driver process reads one JSON request from each line of its input, and writes a reply line with the same `id`:
 
-    {"target": object index, "method": name, "arguments": [...]}  ->  {"result": value} or {"error": fields}
+    {"id": number, "target": object index, "method": name, "arguments": [...]}  ->  "result" or "error"
 
 The methods, their positional arguments and their results are those of the blocking Python interface; a property is a
 method without arguments, and object 0 is the module. Bytes are {"bytes": hex}, integers {"int": decimal}, tuples
 arrays, and handles {"object": index, "class": name}. For each call of its function, `run` replies {"call": transaction}
-and serves requests until {"has_failed": bool} arrives. A failed function makes `run` reply {"has_failed": true}.
+and waits until {"has_failed": bool} arrives. A failed function makes `run` reply {"has_failed": true}.
+
+A driver serves requests concurrently. `submit` is a `run` that has started before the next request is served.
 """
 
+import concurrent.futures
 import functools
 import inspect
+import itertools
 import json
+import queue
 import subprocess
+import threading
 
 import tillerkv
 
@@ -84,11 +90,29 @@ class Driver:
     def __init__(self, command, environment):
         self.process = subprocess.Popen(command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.module = RemoteObject(self, 0, tillerkv)
+        self.request_ids = itertools.count()
+        self.reply_queues = {}
+        self.input_lock = threading.Lock()
+        self.reader = threading.Thread(target=self.read_replies, daemon=True)
+        self.reader.start()
 
-    def exchange_messages(self, message):
-        self.process.stdin.write(json.dumps(message).encode() + b"\n")
-        self.process.stdin.flush()
-        return json.loads(self.process.stdout.readline(), object_hook=self.decode_object)
+    def stop_process(self):
+        self.process.stdin.close()
+        self.process.wait(timeout=120)
+        self.reader.join()
+        self.process.stdout.close()
+
+    def send_message(self, message):
+        with self.input_lock:
+            self.process.stdin.write(json.dumps(message).encode() + b"\n")
+            self.process.stdin.flush()
+
+    def read_replies(self):
+        for line in self.process.stdout:
+            reply = json.loads(line, object_hook=self.decode_object)
+            self.reply_queues[reply["id"]].put(reply)
+        for replies in list(self.reply_queues.values()):
+            replies.put({"has_exited": True})
 
     def decode_object(self, fields):
         if "object" in fields:
@@ -101,14 +125,26 @@ class Driver:
             arguments["ranges"] = [tillerkv.Range(*bounds) for bounds in arguments["ranges"]]
         if arguments.get("timeout") is not None:
             arguments["timeout"] = float(arguments["timeout"])
+        request_id = next(self.request_ids)
+        self.reply_queues[request_id] = queue.SimpleQueue()
         encoded_arguments = encode_value(list(arguments.values()))
-        reply = self.exchange_messages({"target": index, "method": method, "arguments": encoded_arguments})
-        while "call" in reply:
+        self.send_message({"id": request_id, "target": index, "method": method, "arguments": encoded_arguments})
+        if method != "submit":
+            return self.receive_result(request_id, method, function)
+        executor = concurrent.futures.ThreadPoolExecutor(1)
+        future = executor.submit(self.receive_result, request_id, method, function)
+        executor.shutdown(wait=False)
+        return future
+
+    def receive_result(self, request_id, method, function):
+        while "call" in (reply := self.reply_queues[request_id].get()):
             try:
                 function_result, function_error = function(reply["call"]), None
             except Exception as error:
                 function_error = error
-            reply = self.exchange_messages({"has_failed": function_error is not None})
+            self.send_message({"id": request_id, "has_failed": function_error is not None})
+        del self.reply_queues[request_id]
+        assert "has_exited" not in reply
         if "error" in reply:
             raise create_error(reply["error"])
         if "has_failed" in reply:

@@ -36,6 +36,11 @@ def test_runtime_behavior(project_directory, shared_cluster, db):
     assert db.snapshot().get(b"count") == b"200"
 
 
+def test_cached_sessions(project_directory, shared_cluster):
+    script = shutil.copy(pathlib.Path(__file__).with_name("cached_session_test.mjs"), project_directory)
+    run_command(project_directory, "node", script, shared_cluster.addresses)
+
+
 def test_type_declarations(project_directory):
     (project_directory / "usage.mts").write_text(
         """import { connect } from "tillerkv";

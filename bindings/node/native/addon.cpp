@@ -184,6 +184,13 @@ void add_transaction_functions(Exports& exports) {
   exports.add_function("finishAttempt", [](Arguments arguments) {
     return convert_future(arguments, get_object<Transaction>(arguments).finish_attempt(arguments[1].ToBoolean()));
   });
+  exports.add_function("waitForTurn", [](Arguments arguments) {
+    return convert_future(arguments, get_object<Transaction>(arguments).wait_for_turn());
+  });
+  exports.add_function("waitForRunEnd", [](Arguments arguments) {
+    return convert_future(arguments, get_object<Transaction>(arguments).wait_for_run_end());
+  });
+  exports.add_function("abandonRun", [](Arguments arguments) { get_object<Transaction>(arguments).abandon_run(); });
   exports.add_function("getSnapshotVersion", [](Arguments arguments) {
     return convert_value(arguments.Env(), get_object<Transaction>(arguments).get_snapshot_version());
   });
@@ -192,10 +199,24 @@ void add_transaction_functions(Exports& exports) {
   });
 }
 
+Napi::Value open_session(Arguments arguments) {
+  SessionOptions options{.timeout = parse_timeout(arguments[2])};
+  const auto ranges = arguments[3].As<Napi::Array>();
+  for (std::uint32_t index = 0; index < ranges.Length(); ++index) {
+    const auto bounds = ranges.Get(index).As<Napi::Array>();
+    options.cache_ranges.push_back({parse_bytes(bounds.Get(0U), "begin"), parse_bytes(bounds.Get(1U), "end")});
+  }
+  if (!arguments[4].IsUndefined()) options.pipeline_depth = parse_unsigned(arguments[4], "pipelineDepth");
+  return convert_future(
+      arguments, get_database(arguments).open_session(parse_bytes(arguments[1], "clientId"), std::move(options)));
+}
+
 void add_session_functions(Exports& exports) {
-  exports.add_function("openSession", [](Arguments arguments) {
-    return convert_future(arguments, get_database(arguments).open_session(parse_bytes(arguments[1], "clientId"),
-                                                                          parse_timeout(arguments[2])));
+  exports.add_function("openSession", [](Arguments arguments) { return open_session(arguments); });
+  exports.add_function("watchFence", [](Arguments arguments) {
+    return start_watch(arguments, [&](const WatchOptions& options) {
+      return get_object<Session>(arguments).wait_until_fenced(options);
+    });
   });
   exports.add_function("getClientId", [](Arguments arguments) {
     return convert_value(arguments.Env(), get_object<Session>(arguments).get_client_id());
@@ -213,9 +234,10 @@ void add_session_functions(Exports& exports) {
 
 void add_database_functions(Exports& exports) {
   exports.add_function("connect", [](Arguments arguments) {
-    const Result<Database> database =
-        connect(parse_bytes(arguments[0], "addresses"), {.cluster_id = parse_bytes(arguments[1], "clusterId"),
-                                                         .tls_directory = parse_bytes(arguments[2], "tlsDirectory")});
+    ConnectOptions options{.cluster_id = parse_bytes(arguments[1], "clusterId"),
+                           .tls_directory = parse_bytes(arguments[2], "tlsDirectory")};
+    if (!arguments[3].IsUndefined()) options.cache_memory_bytes = parse_unsigned(arguments[3], "cacheMemoryBytes");
+    const Result<Database> database = connect(parse_bytes(arguments[0], "addresses"), options);
     if (!database) throw convert_error(arguments.Env(), database.error());
     return create_handle(arguments.Env(), *database, {});
   });

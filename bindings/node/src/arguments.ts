@@ -19,6 +19,20 @@ export function checkOptions<T>(method: string, options: T, names: readonly (key
   }
 }
 
+/** Calls `cancel` when `signal` is aborted, at once if it already is. Returns the function that stops listening. */
+export function listenForAbort(signal: AbortSignal | undefined, cancel: () => void): (() => void) | undefined {
+  if (signal === undefined) return undefined;
+  if (signal.aborted) cancel();
+  signal.addEventListener("abort", cancel);
+  return () => {
+    signal.removeEventListener("abort", cancel);
+  };
+}
+
+export function checkSignal(signal: unknown): void {
+  if (signal !== undefined && !(signal instanceof AbortSignal)) throw new TypeError("signal must be an AbortSignal");
+}
+
 export function copyList<T>(list: readonly T[], name: string): T[] {
   // A single string or Buffer is iterable too, and would be read character by character.
   if (!Array.isArray(list)) throw new TypeError(`${name} must be an array`);

@@ -1,13 +1,15 @@
 import { types } from "node:util";
 
-import { checkArgumentCount, checkOptions, copyList } from "./arguments";
+import { checkArgumentCount, checkOptions, checkSignal, copyList, listenForAbort } from "./arguments";
 import { type Handle, native } from "./native";
 import { Snapshot, Transaction, type Watch } from "./transaction";
-import type { BeginOptions, Bytes, ConnectOptions, Integer, Outcome } from "./types";
-import type { SnapshotOptions, Statistics, TimeoutOptions } from "./types";
+import type { BeginOptions, Bytes, CacheRange, CancellableOptions, ConnectOptions, Integer, Outcome } from "./types";
+import type { SessionOptions, SnapshotOptions, Statistics, TimeoutOptions } from "./types";
+
+type TransactionFunction<T> = (tx: Transaction) => T | PromiseLike<T>;
 
 /** Calls `fn`, and checks that it has left no work for after the commit. */
-async function callFunction<T>(fn: (tx: Transaction) => T | PromiseLike<T>, tx: Transaction): Promise<T> {
+async function callFunction<T>(fn: TransactionFunction<T>, tx: Transaction): Promise<T> {
   const value = await fn(tx);
   if (types.isGeneratorObject(value)) {
     throw new TypeError("fn returned a generator, which would run after the commit: use an async function");
@@ -19,6 +21,39 @@ async function callFunction<T>(fn: (tx: Transaction) => T | PromiseLike<T>, tx: 
   });
   tx.checkReads();
   return value;
+}
+
+/** `runEnd` rejects if the call ends while `fn` is running. */
+async function runAttempts<T>(fn: TransactionFunction<T>, attempt: Handle, runEnd?: Promise<void>): Promise<T> {
+  for (;;) {
+    const watches: Watch[] = [];
+    let result: { value: T } | { error: unknown };
+    try {
+      const value = callFunction(fn, new Transaction(attempt, (watch) => watches.push(watch)));
+      if (runEnd !== undefined) await Promise.race([value, runEnd]);
+      result = { value: await value };
+    } catch (error) {
+      result = { error };
+    }
+    try {
+      const nextAttempt = await native.finishAttempt(attempt, "error" in result);
+      if (nextAttempt === undefined) {
+        if ("error" in result) throw result.error;
+        watches.length = 0;
+        return result.value;
+      }
+      attempt = nextAttempt;
+    } finally {
+      for (const watch of watches) watch.cancel();
+    }
+  }
+}
+
+function parseCacheRange(range: CacheRange): readonly Bytes[] {
+  if (Array.isArray(range) && range.length === 2) return range as readonly Bytes[];
+  const bounds = range as { begin: Bytes; end: Bytes };
+  checkOptions("a range of cacheRanges", bounds, ["begin", "end"]);
+  return [bounds.begin, bounds.end];
 }
 
 /** The operations that `Database` and `Session` share. */
@@ -42,29 +77,10 @@ export abstract class TransactionSource {
    * The call fails if `fn` returns with a read in progress.
    * Only the watches of the call whose result is returned stay active.
    */
-  async run<T>(fn: (tx: Transaction) => T | PromiseLike<T>, options: TimeoutOptions = {}): Promise<T> {
+  async run<T>(fn: TransactionFunction<T>, options: TimeoutOptions = {}): Promise<T> {
     checkArgumentCount("run", arguments.length, 2);
     checkOptions("run", options, ["timeoutMs"]);
-    for (let attempt = native.begin(this.handle, options.timeoutMs, true); ; ) {
-      let discardedWatches: Watch[] = [];
-      let result: { value: T } | { error: unknown };
-      try {
-        result = { value: await callFunction(fn, new Transaction(attempt, (watch) => discardedWatches.push(watch))) };
-      } catch (error) {
-        result = { error };
-      }
-      try {
-        const nextAttempt = await native.finishAttempt(attempt, "error" in result);
-        if (nextAttempt === undefined) {
-          if ("error" in result) throw result.error;
-          discardedWatches = [];
-          return result.value;
-        }
-        attempt = nextAttempt;
-      } finally {
-        for (const watch of discardedWatches) watch.cancel();
-      }
-    }
+    return await runAttempts(fn, native.begin(this.handle, options.timeoutMs, true));
   }
 }
 
@@ -73,12 +89,65 @@ export class Session extends TransactionSource {
   readonly clientId: Buffer = native.getClientId(this.handle);
   readonly generation: bigint = native.getGeneration(this.handle);
 
+  /** @internal */
+  constructor(
+    handle: Handle,
+    /** @internal */
+    private readonly isCached: boolean,
+  ) {
+    super(handle);
+  }
+
   /** The highest sequence committed before the session opened, or by this session since; 0 if none. */
   get lastCommittedSequence(): bigint {
     return native.getLastCommittedSequence(this.handle);
   }
 
-  /** Refuses further commits, waits for the pending ones, and acknowledges the delivered outcomes. */
+  /**
+   * With `cacheRanges`, concurrent calls execute in call order. Each function starts when the previous one's commit has
+   * been submitted, and sees its writes. Only such a session accepts `signal`, which ends the call as its timeout does:
+   * with `UnknownOutcomeError` if its commit is pending, and otherwise with `RunCancelledError`.
+   */
+  override async run<T>(fn: TransactionFunction<T>, options: CancellableOptions = {}): Promise<T> {
+    checkArgumentCount("run", arguments.length, 2);
+    if (!this.isCached) return await super.run(fn, options);
+    checkOptions("run", options, ["timeoutMs", "signal"]);
+    checkSignal(options.signal);
+    const attempt = native.begin(this.handle, options.timeoutMs, true);
+    const stopListening = listenForAbort(options.signal, () => {
+      native.abandonRun(attempt);
+    });
+    try {
+      await native.waitForTurn(attempt);
+      return await runAttempts(fn, attempt, native.waitForRunEnd(attempt));
+    } finally {
+      stopListening?.();
+    }
+  }
+
+  /**
+   * Resolves once a newer session has been opened. `RequestTimeoutError` does not prove that there is none. `signal`
+   * ends the wait with `WatchCancelledError`, and `close` with `ClosedError`.
+   */
+  async waitUntilFenced(options: CancellableOptions = {}): Promise<void> {
+    checkArgumentCount("waitUntilFenced", arguments.length, 1);
+    checkOptions("waitUntilFenced", options, ["timeoutMs", "signal"]);
+    checkSignal(options.signal);
+    const watch = native.watchFence(this.handle, options.timeoutMs);
+    const stopListening = listenForAbort(options.signal, () => {
+      native.cancelWatch(watch.handle);
+    });
+    try {
+      await watch.result;
+    } finally {
+      stopListening?.();
+    }
+  }
+
+  /**
+   * Refuses further commits, waits for the pending ones, and acknowledges the delivered outcomes. A session with
+   * `cacheRanges` first waits for its earlier calls, and frees its cache.
+   */
   async close(options: TimeoutOptions = {}): Promise<void> {
     checkArgumentCount("close", arguments.length, 1);
     checkOptions("close", options, ["timeoutMs"]);
@@ -109,11 +178,13 @@ export class Database extends TransactionSource {
     await native.acknowledgeOutcomes(this.handle, clientId, sequence, options.timeoutMs);
   }
 
-  /** Fences the older sessions of `clientId`. */
-  async openSession(clientId: Bytes, options: TimeoutOptions = {}): Promise<Session> {
+  /** Fences the older sessions of `clientId`, and loads `cacheRanges` into memory. */
+  async openSession(clientId: Bytes, options: SessionOptions = {}): Promise<Session> {
     checkArgumentCount("openSession", arguments.length, 2);
-    checkOptions("openSession", options, ["timeoutMs"]);
-    return new Session(await native.openSession(this.handle, clientId, options.timeoutMs));
+    checkOptions("openSession", options, ["cacheRanges", "pipelineDepth", "timeoutMs"]);
+    const ranges = copyList(options.cacheRanges ?? [], "cacheRanges").map(parseCacheRange);
+    const session = await native.openSession(this.handle, clientId, options.timeoutMs, ranges, options.pipelineDepth);
+    return new Session(session, ranges.length > 0);
   }
 
   getStatistics(): Statistics {
@@ -131,10 +202,10 @@ export class Database extends TransactionSource {
 /** Starts a client for "host:port,host:port,...", without waiting for a connection. One live node is enough. */
 export function connect(addresses: string | readonly string[], options: ConnectOptions = {}): Database {
   checkArgumentCount("connect", arguments.length, 2);
-  checkOptions("connect", options, ["clusterId", "tlsDirectory"]);
+  checkOptions("connect", options, ["clusterId", "tlsDirectory", "cacheMemoryBytes"]);
   const { clusterId = "", tlsDirectory = "" } = options;
   const addressList = typeof addresses === "string" ? addresses : copyList(addresses, "addresses").join(",");
-  return new Database(native.connect(addressList, clusterId, tlsDirectory));
+  return new Database(native.connect(addressList, clusterId, tlsDirectory, options.cacheMemoryBytes));
 }
 
 /** Returns `begin` and `end` of the keys that start with `prefix`. */

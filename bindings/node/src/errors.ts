@@ -72,6 +72,9 @@ export class ClosedError extends TillerKvError {}
 /** The watch was cancelled, or its transaction had written and did not commit. */
 export class WatchCancelledError extends TillerKvError {}
 
+/** The `signal` of a `run` was aborted, and the call has written nothing. */
+export class RunCancelledError extends TillerKvError {}
+
 const CLASS_BY_CODE: Partial<Record<string, typeof TillerKvError>> = {
   conflict: ConflictError,
   transaction_too_old: TransactionTooOldError,
@@ -96,6 +99,9 @@ const CLASS_BY_CODE: Partial<Record<string, typeof TillerKvError>> = {
 };
 
 /** @internal Converts the fields of a C++ error. */
-export function createError(message: string, details: { code: string }): TillerKvError {
-  return Object.assign(new (CLASS_BY_CODE[details.code] ?? TillerKvError)(message), details);
+export function createError(message: string, details: { code: string; isRetryable: boolean }): TillerKvError {
+  // The errors of a watch are never retryable.
+  const isCancelledRun = details.code === "cancelled" && details.isRetryable;
+  const errorClass = isCancelledRun ? RunCancelledError : (CLASS_BY_CODE[details.code] ?? TillerKvError);
+  return Object.assign(new errorClass(message), details);
 }

@@ -9,9 +9,9 @@ export interface Handle {
   readonly brand: unique symbol;
 }
 
-export interface NativeWatch {
+export interface NativeWatch<T = bigint> {
   handle: Handle;
-  result: Promise<bigint>;
+  result: Promise<T>;
 }
 
 type Timeout = number | undefined;
@@ -39,16 +39,26 @@ interface Native {
   commit(transaction: Handle, clientId?: Bytes, sequence?: Integer, timeoutMs?: number): Promise<bigint>;
   invalidate(transaction: Handle, reason: string): void;
   finishAttempt(transaction: Handle, hasFunctionFailed: boolean): Promise<Handle | undefined>;
+  waitForTurn(transaction: Handle): Promise<void>;
+  waitForRunEnd(transaction: Handle): Promise<void>;
+  abandonRun(transaction: Handle): void;
   getSnapshotVersion(transaction: Handle): bigint;
   getCommitId(transaction: Handle): CommitId | undefined;
 
-  openSession(database: Handle, clientId: Bytes, timeoutMs: Timeout): Promise<Handle>;
+  openSession(
+    database: Handle,
+    clientId: Bytes,
+    timeoutMs: Timeout,
+    cacheRanges: readonly (readonly Bytes[])[],
+    pipelineDepth?: number,
+  ): Promise<Handle>;
+  watchFence(session: Handle, timeoutMs: Timeout): NativeWatch<undefined>;
   getClientId(session: Handle): Buffer;
   getGeneration(session: Handle): bigint;
   getLastCommittedSequence(session: Handle): bigint;
   closeSession(session: Handle, timeoutMs: Timeout): Promise<void>;
 
-  connect(addresses: string, clusterId: string, tlsDirectory: string): Handle;
+  connect(addresses: string, clusterId: string, tlsDirectory: string, cacheMemoryBytes?: Integer): Handle;
   snapshot(database: Handle, version?: Integer, allowStale?: boolean, timeoutMs?: number): Promise<Handle>;
   getOutcome(database: Handle, clientId: Bytes, sequence: Integer, timeoutMs: Timeout): Promise<Outcome>;
   acknowledgeOutcomes(database: Handle, clientId: Bytes, sequence: Integer, timeoutMs: Timeout): Promise<void>;

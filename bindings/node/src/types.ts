@@ -32,6 +32,20 @@ export interface TimeoutOptions {
   timeoutMs?: number;
 }
 
+export interface CancellableOptions extends TimeoutOptions {
+  signal?: AbortSignal;
+}
+
+/** The keys in [begin, end). `getPrefixRange` returns the first form. */
+export type CacheRange = readonly [begin: Bytes, end: Bytes] | { begin: Bytes; end: Bytes };
+
+export interface SessionOptions extends TimeoutOptions {
+  /** Rows to keep in memory. Anyone may write to them. */
+  cacheRanges?: readonly CacheRange[];
+  /** The number of commits that a session with `cacheRanges` may have pending. Default: 16. */
+  pipelineDepth?: number;
+}
+
 export interface BeginOptions extends TimeoutOptions {
   /** Saves a round trip to the leader. Reads may then miss acknowledged commits, and are provisional until `commit`. */
   allowStale?: boolean;
@@ -57,6 +71,8 @@ export interface ConnectOptions {
   clusterId?: string;
   /** Holds ca.crt, tls.crt and tls.key. Default: the directory that TILLERKV_TLS_DIR names, or else plaintext. */
   tlsDirectory?: string;
+  /** The limit for the cached rows of all sessions. Default: 1 GiB. */
+  cacheMemoryBytes?: Integer;
 }
 
 export interface CommitId {

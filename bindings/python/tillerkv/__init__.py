@@ -1,7 +1,7 @@
 """The tillerkv client. `tillerkv.aio` has the same interface for asyncio."""
 
 from ._blocking import Database, Session, Snapshot, Transaction, Watch, connect
-from ._common import CommitId, Outcome, Range, Statistics, get_prefix_range
+from ._common import CommitId, Interruption, Outcome, Range, Statistics, get_interruption, get_prefix_range
 from ._errors import (
     AbortedError,
     ClosedError,
@@ -34,6 +34,7 @@ __all__ = [
     "Database",
     "Error",
     "FutureVersionError",
+    "Interruption",
     "InvalidArgumentError",
     "NoLeaderError",
     "OutOfSpaceError",
@@ -58,5 +59,6 @@ __all__ = [
     "WatchCancelledError",
     "WrongClusterError",
     "connect",
+    "get_interruption",
     "get_prefix_range",
 ]

@@ -1,13 +1,19 @@
 """The blocking interface. Every call releases the GIL while it waits."""
 
+import concurrent.futures
+import threading
+import time
 import weakref
 from collections.abc import Callable, Iterable
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
-from . import _common
+from . import _common, _native, _submission
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
+from ._errors import Error
 
 _T = TypeVar("_T")
+
+_MIN_TIMEOUT = 0.001
 
 
 class Watch(_common.WatchBase):
@@ -107,36 +113,94 @@ class _TransactionSource(_common.SourceBase):
         once its reads are known to be current.
         """
         attempt = self._source.begin_run(timeout)
+        has_failed = False
         try:
+            if self._is_cached:
+                attempt.wait_for_turn().wait()
             while True:
-                transaction = Transaction(self._database, attempt)
                 try:
-                    result = fn(transaction)
+                    result = self._call_function(fn, attempt)
                 except Exception:
+                    has_failed = True
                     next_attempt = attempt.finish_attempt(True).wait()
                     if next_attempt is None:
                         raise
                 else:
-                    reference = weakref.ref(transaction)
-                    del transaction
-                    _common.check_function_result(result, reference() is not None)
+                    has_failed = False
                     next_attempt = attempt.finish_attempt(False).wait()
                     if next_attempt is None:
                         return result
                 attempt = next_attempt
-        except BaseException:
+        except BaseException as error:
             attempt.abandon_run()
+            # A signal handler may raise any exception.
+            if self._is_cached and not isinstance(error, Exception if has_failed else Error):
+                _common.record_interruption(error, attempt.wait_for_run_end(), has_failed)
             raise
+
+    def _call_function(self, fn: Callable[[Transaction], _T], attempt: _native.Transaction) -> _T:
+        transaction = Transaction(self._database, attempt)
+        result = fn(transaction)
+        reference = weakref.ref(transaction)
+        del transaction
+        _common.check_function_result(result, reference() is not None)
+        return result
 
 
 class Session(_TransactionSource, _common.SessionBase):
-    """One generation of a client ID. Its commits raise SessionFencedError once a newer session has been opened."""
+    """One generation of a client ID. Its commits raise SessionFencedError once a newer session has been opened.
 
-    __slots__ = ()
+    With `cache_ranges`, concurrent calls of `run` and `submit` execute in call order. Each function starts when the
+    previous one's commit has been submitted, and sees its writes. As a context manager, the session closes at the end.
+    """
+
+    __slots__ = ("_futures",)
+
+    def __init__(self, database: _native.Database, session: _native.Session, is_cached: bool) -> None:
+        super().__init__(database, session, is_cached)
+        # Those of `submit` that are not done.
+        self._futures: set[concurrent.futures.Future[Any]] = set()
+
+    def submit(
+        self, fn: Callable[[Transaction], _T], timeout: float = DEFAULT_TIMEOUT
+    ) -> concurrent.futures.Future[_T]:
+        """Starts `run(fn, timeout)` without waiting. `fn` runs on one of the library's threads.
+
+        The future can be cancelled until `fn` starts. Its callbacks must not block.
+        """
+        call: _submission.SubmittedCall[_T] = _submission.SubmittedCall(
+            self._source.begin_run(timeout), lambda attempt: self._call_function(fn, attempt)
+        )
+        self._futures.add(call.future)
+        call.future.add_done_callback(self._futures.discard)
+        call.start_call(self._is_cached)
+        return call.future
+
+    def wait_until_fenced(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Returns once a newer session has been opened. RequestTimeoutError does not prove that there is none."""
+        watch = self._source.watch_fence(timeout)
+        try:
+            watch.operation.wait()
+        finally:
+            watch.cancel()
 
     def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
-        """Refuses further commits, waits for the pending ones, and acknowledges the delivered outcomes."""
-        self._source.close(timeout).wait()
+        """Refuses further commits, waits for the pending ones, acknowledges their outcomes, and frees the cache.
+
+        It also waits for the futures of `submit`, and in a cached session for all earlier calls.
+        """
+        deadline = time.monotonic() + timeout
+        # Without a cache, the C++ client would refuse the commits of the calls that are still running.
+        closing = self._source.close(timeout) if self._is_cached or not timeout > 0 else None
+        if self._futures and not _submission.is_completion_thread():
+            concurrent.futures.wait(self._futures.copy(), min(timeout, threading.TIMEOUT_MAX))
+        (closing or self._source.close(max(deadline - time.monotonic(), _MIN_TIMEOUT))).wait()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
 
 
 class Database(_TransactionSource, _common.DatabaseBase):
@@ -159,9 +223,21 @@ class Database(_TransactionSource, _common.DatabaseBase):
         """Discards the outcomes through `sequence`. Those sequences can never be committed again."""
         self._database.acknowledge_outcomes(client_id, sequence, timeout).wait()
 
-    def open_session(self, client_id: bytes, timeout: float = DEFAULT_TIMEOUT) -> Session:
-        """Fences the older sessions of `client_id`."""
-        return Session(self._database, self._database.open_session(client_id, timeout).wait())
+    def open_session(
+        self,
+        client_id: bytes,
+        timeout: float = DEFAULT_TIMEOUT,
+        *,
+        cache_ranges: Iterable[tuple[bytes, bytes]] = (),
+        pipeline_depth: int | None = None
+    ) -> Session:
+        """Fences the older sessions of `client_id`, and loads the (begin, end) pairs of `cache_ranges` into memory.
+
+        A session with `cache_ranges` has up to `pipeline_depth` commits pending; the default is 16.
+        """
+        ranges = _common.normalize_cache_ranges(cache_ranges)
+        session = self._database.open_session(client_id, timeout, ranges, pipeline_depth).wait()
+        return Session(self._database, session, is_cached=bool(ranges))
 
     def close(self) -> None:
         """Ends calls in progress with ClosedError, or UnknownOutcomeError for a commit that may take effect."""
@@ -175,10 +251,15 @@ class Database(_TransactionSource, _common.DatabaseBase):
 
 
 def connect(
-    addresses: str | Iterable[str], *, cluster_id: str | None = None, tls_directory: PathName | None = None
+    addresses: str | Iterable[str],
+    *,
+    cluster_id: str | None = None,
+    tls_directory: PathName | None = None,
+    cache_memory_bytes: int | None = None
 ) -> Database:
     """Starts a client for "host:port,host:port,...", without waiting for a connection. One live node is enough.
 
     `tls_directory` holds ca.crt, tls.crt and tls.key. Its default is TILLERKV_TLS_DIR; without either, TLS is off.
+    `cache_memory_bytes` limits the cached rows of all sessions; the default is 1 GiB.
     """
-    return Database(_common.connect_native(addresses, cluster_id, tls_directory))
+    return Database(_common.connect_native(addresses, cluster_id, tls_directory, cache_memory_bytes))

@@ -7,9 +7,10 @@ from types import CoroutineType
 from typing import NamedTuple, Self, TypeVar, cast
 
 from . import _native
-from ._errors import ClosedError, Error, InvalidArgumentError
+from ._errors import ClosedError, Error, InvalidArgumentError, OutcomeDiscardedError, UnknownOutcomeError
 
 DEFAULT_TIMEOUT = 30.0
+_INTERRUPTION_ATTRIBUTE = "_tillerkv_interruption"
 
 PathName = str | os.PathLike[str]
 Rows = list[tuple[bytes, bytes]]
@@ -38,6 +39,16 @@ class Outcome(NamedTuple):
     version: int | None
 
 
+class Interruption(NamedTuple):
+    """What became of a cached session's `run` that was cancelled or interrupted.
+
+    `is_committed` is None if its commit was pending. Then pass `commit_id` to `get_outcome`, and acknowledge it.
+    """
+
+    is_committed: bool | None
+    commit_id: CommitId | None
+
+
 class Statistics(NamedTuple):
     """Totals since `connect`. Resends and validations do not count as commit attempts."""
 
@@ -50,10 +61,13 @@ class Statistics(NamedTuple):
 
 
 def connect_native(
-    addresses: str | Iterable[str], cluster_id: str | None, tls_directory: PathName | None
+    addresses: str | Iterable[str],
+    cluster_id: str | None,
+    tls_directory: PathName | None,
+    cache_memory_bytes: int | None,
 ) -> _native.Database:
     address_list = addresses if isinstance(addresses, str) else ",".join(addresses)
-    return _native.connect(address_list, cluster_id or "", os.fsencode(tls_directory or ""))
+    return _native.connect(address_list, cluster_id or "", os.fsencode(tls_directory or ""), cache_memory_bytes)
 
 
 def get_prefix_range(prefix: bytes) -> tuple[bytes, bytes]:
@@ -63,6 +77,38 @@ def get_prefix_range(prefix: bytes) -> tuple[bytes, bytes]:
 
 def normalize_ranges(ranges: Iterable[Range | tuple[bytes, bytes]]) -> list[Range]:
     return [Range(*arguments) for arguments in ranges]
+
+
+def normalize_cache_ranges(ranges: Iterable[tuple[bytes, bytes]]) -> list[tuple[bytes, bytes]]:
+    pairs = list(ranges)
+    for pair in pairs:
+        if not isinstance(pair, (tuple, list)) or len(pair) != 2:
+            raise TypeError(f"cache_ranges must hold (begin, end) pairs, not {pair!a:.100}")
+    return [(begin, end) for begin, end in pairs]
+
+
+def record_interruption(exception: BaseException, run_end: "_native.Operation[None]", has_failed: bool) -> None:
+    """Stores the result for `get_interruption`. The run has been abandoned, so `run_end` needs no reply."""
+    try:
+        run_end.wait()
+        interruption = Interruption(not has_failed, None)
+    except (UnknownOutcomeError, OutcomeDiscardedError) as error:
+        interruption = Interruption(None, CommitId(error.client_id, error.sequence))
+    except Error:
+        interruption = Interruption(False, None)
+    vars(exception)[_INTERRUPTION_ATTRIBUTE] = interruption
+
+
+def get_interruption(exception: BaseException) -> Interruption | None:
+    """Returns what became of the cached session's `run` that `exception` ended, or None if it holds no such record.
+
+    `exception` is a CancelledError, a KeyboardInterrupt, or the TimeoutError of `asyncio.wait_for` or `timeout`.
+    """
+    for candidate in (exception, exception.__context__ if isinstance(exception, TimeoutError) else None):
+        interruption: Interruption | None = getattr(candidate, _INTERRUPTION_ATTRIBUTE, None)
+        if interruption is not None:
+            return interruption
+    return None
 
 
 def invalidate_on_error(method: _Method) -> _Method:
@@ -97,7 +143,7 @@ def check_function_result(result: object, is_transaction_referenced: bool) -> No
 class WatchBase:
     __slots__ = ("_database", "_watch")
 
-    def __init__(self, database: _native.Database, watch: _native.Watch) -> None:
+    def __init__(self, database: _native.Database, watch: "_native.Watch[int]") -> None:
         self._database = database
         self._watch = watch
 
@@ -217,8 +263,9 @@ class TransactionBase(ReaderBase):
 
 
 class SourceBase:
-    __slots__ = ("_database", "_source")
+    __slots__ = ("_database", "_source", "_is_cached")
     _database: _native.Database
+    _is_cached: bool
     _source: _native.Database | _native.Session
 
 
@@ -226,8 +273,9 @@ class SessionBase(SourceBase):
     __slots__ = ()
     _source: _native.Session
 
-    def __init__(self, database: _native.Database, session: _native.Session) -> None:
+    def __init__(self, database: _native.Database, session: _native.Session, is_cached: bool) -> None:
         self._database = database
+        self._is_cached = is_cached
         self._source = session
 
     @property
@@ -249,6 +297,7 @@ class DatabaseBase(SourceBase):
 
     def __init__(self, database: _native.Database) -> None:
         self._database = self._source = database
+        self._is_cached = False
 
     def get_statistics(self) -> Statistics:
         return Statistics(*self._database.get_statistics())

@@ -1,10 +1,12 @@
 """The asyncio interface. Each name means what it means in `tillerkv`, and calls that wait are awaitable.
 
 Cancellation stops the wait. A commit that has been submitted continues, and is applied at most once; awaiting
-`commit` on the same transaction again returns its result.
+`commit` on the same transaction again returns its result. For the `run` of a cached session, see
+`tillerkv.get_interruption`.
 """
 
 import asyncio
+import contextlib
 import inspect
 import itertools
 import warnings
@@ -22,6 +24,7 @@ _T = TypeVar("_T")
 
 # A task starts after one iteration of the event loop, and each `gather` or `wait_for` around it adds up to two.
 _MAX_TASK_START_ITERATIONS = 4
+_NO_CANCELLATION = contextlib.nullcontext()
 
 
 class _Waiters:
@@ -31,23 +34,33 @@ class _Waiters:
         self.queue = _native.CompletionQueue()
         self.tokens = itertools.count()
         self.futures: dict[int, asyncio.Future[None]] = {}
+        self.callbacks: dict[int, Callable[[], None]] = {}
         loop.add_reader(self.queue.get_descriptor(), self._wake_tasks)
 
     def _wake_tasks(self) -> None:
         for token in self.queue.take_tokens():
             future = self.futures.get(token)
-            if future is not None and not future.done():
+            if future is None:
+                callback = self.callbacks.pop(token, None)
+                if callback is not None:
+                    callback()
+            elif not future.done():
                 future.set_result(None)
 
 
 _waiters_by_loop: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _Waiters] = weakref.WeakKeyDictionary()
 
 
-async def _wait_for(operation: "_native.Operation[_T]") -> _T:
-    loop = asyncio.get_running_loop()
+def _get_waiters(loop: asyncio.AbstractEventLoop) -> _Waiters:
     waiters = _waiters_by_loop.get(loop)
     if waiters is None:
         waiters = _waiters_by_loop[loop] = _Waiters(loop)
+    return waiters
+
+
+async def _wait_for(operation: "_native.Operation[_T]") -> _T:
+    loop = asyncio.get_running_loop()
+    waiters = _get_waiters(loop)
     token = next(waiters.tokens)
     if operation.subscribe(waiters.queue, token):
         future = waiters.futures[token] = loop.create_future()
@@ -56,6 +69,40 @@ async def _wait_for(operation: "_native.Operation[_T]") -> _T:
         finally:
             del waiters.futures[token]
     return operation.wait()
+
+
+class _CachedCall:
+    """A `run` of a cached session. If it ends inside a `with` block, as at its timeout, the block is cancelled."""
+
+    __slots__ = ("run_end", "_task", "_has_ended", "_has_cancelled_task", "_cancel_count")
+
+    def __init__(self, attempt: _native.Transaction) -> None:
+        self.run_end = attempt.wait_for_run_end()
+        self._task: asyncio.Task[Any] | None = None
+        self._has_ended = self._has_cancelled_task = False
+        waiters = _get_waiters(asyncio.get_running_loop())
+        token = next(waiters.tokens)
+        if self.run_end.subscribe(waiters.queue, token):
+            waiters.callbacks[token] = self._handle_end
+        else:
+            self._has_ended = True
+
+    def __enter__(self) -> None:
+        if self._has_ended:
+            self.run_end.wait()  # Raises the call's error.
+        self._task = asyncio.current_task()
+
+    def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
+        task, self._task = self._task, None
+        if task is not None and self._has_cancelled_task:
+            if task.uncancel() <= self._cancel_count and exception_type is asyncio.CancelledError:
+                self.run_end.wait()  # Raises the call's error.
+
+    def _handle_end(self) -> None:
+        self._has_ended = True
+        if self._task is not None:
+            self._cancel_count = self._task.cancelling()
+            self._has_cancelled_task = self._task.cancel()
 
 
 class Watch(_common.WatchBase):
@@ -205,37 +252,72 @@ class _TransactionSource(_common.SourceBase):
     async def run(self, fn: Callable[[Transaction], Awaitable[_T] | _T], timeout: float = DEFAULT_TIMEOUT) -> _T:
         """`fn` is an `async def` function, or an ordinary one if it only writes."""
         attempt = self._source.begin_run(timeout)
+        call = None
+        has_failed = False
         try:
+            if self._is_cached:
+                call = _CachedCall(attempt)
+                await _wait_for(attempt.wait_for_turn())
             while True:
-                transaction = Transaction(self._database, attempt, is_run_attempt=True)
                 try:
-                    returned = fn(transaction)
-                    result: _T = await returned if inspect.isawaitable(returned) else returned
+                    result: _T = await self._call_function(fn, attempt, call)
                 except Exception:
+                    has_failed = True
                     next_attempt = await _wait_for(attempt.finish_attempt(True))
                     if next_attempt is None:
                         raise
                 else:
-                    reference = weakref.ref(transaction)
-                    del transaction, returned
-                    retained_transaction = reference()
-                    _common.check_function_result(result, retained_transaction is not None)
-                    if retained_transaction is not None:
-                        await _check_other_tasks(retained_transaction)
+                    has_failed = False
                     next_attempt = await _wait_for(attempt.finish_attempt(False))
                     if next_attempt is None:
                         return result
                 attempt = next_attempt
-        except BaseException:
+        except BaseException as error:
             attempt.abandon_run()
+            if call is not None and not isinstance(error, (Exception, GeneratorExit)):
+                _common.record_interruption(error, call.run_end, has_failed)
             raise
+
+    async def _call_function(
+        self, fn: Callable[[Transaction], Awaitable[_T] | _T], attempt: _native.Transaction, call: _CachedCall | None
+    ) -> _T:
+        transaction = Transaction(self._database, attempt, is_run_attempt=True)
+        with call or _NO_CANCELLATION:
+            returned = fn(transaction)
+            result: _T = await returned if inspect.isawaitable(returned) else returned
+        reference = weakref.ref(transaction)
+        del transaction, returned
+        retained_transaction = reference()
+        _common.check_function_result(result, retained_transaction is not None)
+        if retained_transaction is not None:
+            await _check_other_tasks(retained_transaction)
+        return result
 
 
 class Session(_TransactionSource, _common.SessionBase):
+    """With `cache_ranges`, concurrent calls of `run` execute in the order in which they start."""
+
     __slots__ = ()
 
+    async def wait_until_fenced(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        watch = self._source.watch_fence(timeout)
+        try:
+            await _wait_for(watch.operation)
+        finally:
+            watch.cancel()
+
     async def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
-        await _wait_for(self._source.close(timeout))
+        try:
+            await asyncio.sleep(0)  # Lets a task that has just been created start its `run`.
+        finally:
+            closing = self._source.close(timeout)
+        await _wait_for(closing)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
 
 
 class Database(_TransactionSource, _common.DatabaseBase):
@@ -253,8 +335,17 @@ class Database(_TransactionSource, _common.DatabaseBase):
     async def acknowledge_outcomes(self, client_id: bytes, sequence: int, timeout: float = DEFAULT_TIMEOUT) -> None:
         await _wait_for(self._database.acknowledge_outcomes(client_id, sequence, timeout))
 
-    async def open_session(self, client_id: bytes, timeout: float = DEFAULT_TIMEOUT) -> Session:
-        return Session(self._database, await _wait_for(self._database.open_session(client_id, timeout)))
+    async def open_session(
+        self,
+        client_id: bytes,
+        timeout: float = DEFAULT_TIMEOUT,
+        *,
+        cache_ranges: Iterable[tuple[bytes, bytes]] = (),
+        pipeline_depth: int | None = None,
+    ) -> Session:
+        ranges = _common.normalize_cache_ranges(cache_ranges)
+        session = await _wait_for(self._database.open_session(client_id, timeout, ranges, pipeline_depth))
+        return Session(self._database, session, is_cached=bool(ranges))
 
     async def close(self) -> None:
         self._database.close()
@@ -270,7 +361,11 @@ class Database(_TransactionSource, _common.DatabaseBase):
 
 
 def connect(
-    addresses: str | Iterable[str], *, cluster_id: str | None = None, tls_directory: PathName | None = None
+    addresses: str | Iterable[str],
+    *,
+    cluster_id: str | None = None,
+    tls_directory: PathName | None = None,
+    cache_memory_bytes: int | None = None,
 ) -> Database:
     """Does not wait, so `await` before it is optional."""
-    return Database(_common.connect_native(addresses, cluster_id, tls_directory))
+    return Database(_common.connect_native(addresses, cluster_id, tls_directory, cache_memory_bytes))

@@ -2,7 +2,11 @@
 #include <tillerkv/tillerkv.h>
 
 #include <deque>
+#include <future>
 #include <iostream>
+#include <list>
+#include <map>
+#include <mutex>
 #include <nlohmann/json.hpp>
 #include <variant>
 
@@ -17,7 +21,19 @@ struct Watch {
 };
 
 // std::monostate stands for the module.
-std::deque<std::variant<std::monostate, Database, Session, Transaction, Snapshot, Watch>> objects(1);
+using Object = std::variant<std::monostate, Database, Session, Transaction, Snapshot, Watch>;
+
+// Guards the two containers and standard output.
+std::mutex mutex;
+std::deque<Object> objects(1);
+// By request ID, for each transaction function that is running.
+std::map<std::uint64_t, Promise<void>> function_results;
+thread_local std::uint64_t current_request_id = 0;
+
+Object& get_object(std::size_t index) {
+  const std::lock_guard lock(mutex);
+  return objects.at(index);
+}
 
 std::string parse_bytes(const Json& value) {
   const auto& hex = value.at("bytes").get_ref<const std::string&>();
@@ -37,6 +53,7 @@ Timeout parse_timeout(const Json& value) {
 
 template <typename T>
 Json add_object(T object, const char* class_name) {
+  const std::lock_guard lock(mutex);
   objects.emplace_back(std::move(object));
   return {{"object", objects.size() - 1}, {"class", class_name}};
 }
@@ -94,8 +111,19 @@ Json encode_error(const Error& error) {
             {"conflict_range", range}}}};
 }
 
-void send_reply(const Json& reply) { std::cout << reply << '\n' << std::flush; }
-bool serve_requests();
+void send_reply(std::uint64_t request_id, Json reply) {
+  reply["id"] = request_id;
+  const std::lock_guard lock(mutex);
+  std::cout << reply << '\n' << std::flush;
+}
+
+Future<void> call_function(std::uint64_t request_id, const Transaction& transaction) {
+  std::unique_lock lock(mutex);
+  Future<void> result = function_results[request_id].get_future();
+  lock.unlock();
+  send_reply(request_id, {{"call", encode_value(transaction)}});
+  return result;
+}
 
 Json call_reader(const Reader& reader, const std::string& method, const Json& arguments) {
   if (method == "get") return encode_result(reader.get(parse_bytes(arguments[0])).wait());
@@ -128,12 +156,8 @@ template <typename Source>
 Json call_source(const Source& source, const std::string& method, const Json& arguments) {
   if (method == "begin")
     return encode_value(source.begin({.allow_stale = arguments[1], .timeout = parse_timeout(arguments[0])}));
-  const auto call_function = [](Transaction& transaction) -> Result<void> {
-    send_reply({{"call", encode_value(transaction)}});
-    if (serve_requests()) return std::unexpected(Error{.code = ErrorCode::application_error});
-    return {};
-  };
-  return encode_result(source.run(call_function, parse_timeout(arguments.at(0))));
+  const auto function = [](Transaction& transaction) { return call_function(current_request_id, transaction).wait(); };
+  return encode_result(source.run(function, parse_timeout(arguments.at(0))));
 }
 
 Json call_method(std::monostate /*module*/, const std::string& method, const Json& arguments) {
@@ -143,7 +167,9 @@ Json call_method(std::monostate /*module*/, const std::string& method, const Jso
   const auto get_text = [&](std::size_t index) {
     return arguments[index].is_null() ? "" : arguments[index].get<std::string>();
   };
-  return encode_result(connect(get_text(0), {.cluster_id = get_text(1), .tls_directory = get_text(2)}));
+  ConnectOptions options{.cluster_id = get_text(1), .tls_directory = get_text(2)};
+  if (!arguments[3].is_null()) options.cache_memory_bytes = parse_integer(arguments[3]);
+  return encode_result(connect(get_text(0), options));
 }
 
 Json call_method(const Database& database, const std::string& method, const Json& arguments) {
@@ -164,7 +190,11 @@ Json call_method(const Database& database, const std::string& method, const Json
             .wait());
   }
   if (method == "open_session") {
-    return encode_result(database.open_session(parse_bytes(arguments[0]), parse_timeout(arguments[1])).wait());
+    SessionOptions options{.timeout = parse_timeout(arguments[1])};
+    for (const Json& range : arguments[2])
+      options.cache_ranges.push_back({parse_bytes(range[0]), parse_bytes(range[1])});
+    if (!arguments[3].is_null()) options.pipeline_depth = parse_integer(arguments[3]);
+    return encode_result(database.open_session(parse_bytes(arguments[0]), std::move(options)).wait());
   }
   if (method == "get_statistics") {
     const ClientStatistics totals = database.get_statistics();
@@ -180,7 +210,9 @@ Json call_method(const Session& session, const std::string& method, const Json& 
   if (method == "client_id") return encode_value(session.get_client_id());
   if (method == "generation") return session.get_generation();
   if (method == "last_committed_sequence") return session.get_last_committed_sequence();
-  if (method == "close") return encode_result(session.close().wait());
+  if (method == "close") return encode_result(session.close(parse_timeout(arguments[0])).wait());
+  if (method == "wait_until_fenced")
+    return encode_result(session.wait_until_fenced({parse_timeout(arguments[0])}).wait());
   return call_source(session, method, arguments);
 }
 
@@ -214,19 +246,47 @@ Json call_method(Watch& watch, const std::string& method, const Json& /*argument
   return {};
 }
 
-// Returns whether the transaction function has failed.
-bool serve_requests() {
+void serve_request(const Json& request) {
+  current_request_id = request["id"];
+  try {
+    const auto call = [&](auto& target) { return call_method(target, request["method"], request["arguments"]); };
+    send_reply(current_request_id, {{"result", std::visit(call, get_object(request["target"]))}});
+  } catch (const Error& error) {
+    send_reply(current_request_id, encode_error(error));
+  }
+}
+
+void submit_call(const Json& request) {
+  const std::uint64_t id = request["id"];
+  std::get<Session>(get_object(request["target"]))
+      .run([id](Transaction& transaction) { return call_function(id, transaction); },
+           parse_timeout(request["arguments"][0]))
+      .then([id](const Result<void>& result) {
+        send_reply(id, result ? Json{{"result", nullptr}} : encode_error(result.error()));
+      });
+}
+
+void finish_function(const Json& request) {
+  std::unique_lock lock(mutex);
+  const Promise<void> promise = function_results.extract(request["id"].get<std::uint64_t>()).mapped();
+  lock.unlock();
+  promise.set_result(request["has_failed"] ? std::unexpected(Error{.code = ErrorCode::application_error})
+                                           : Result<void>());
+}
+
+void serve_requests() {
+  std::list<std::future<void>> tasks;
   for (std::string line; std::getline(std::cin, line);) {
-    const Json request = Json::parse(line);
-    if (request.contains("has_failed")) return request["has_failed"];
-    try {
-      const auto call = [&](auto& target) { return call_method(target, request["method"], request["arguments"]); };
-      send_reply({{"result", std::visit(call, objects.at(request["target"]))}});
-    } catch (const Error& error) {
-      send_reply(encode_error(error));
+    Json request = Json::parse(line);
+    if (request.contains("has_failed")) {
+      finish_function(request);
+    } else if (request["method"] == "submit") {
+      submit_call(request);
+    } else {
+      tasks.remove_if([](const auto& task) { return task.wait_for(Timeout()) == std::future_status::ready; });
+      tasks.push_back(std::async(std::launch::async, serve_request, std::move(request)));
     }
   }
-  return false;
 }
 
 }  // namespace
@@ -234,6 +294,7 @@ bool serve_requests() {
 
 int main() {
   std::ios::sync_with_stdio(false);
+  std::cin.tie(nullptr);
   tillerkv::serve_requests();
   tillerkv::objects.clear();
 }

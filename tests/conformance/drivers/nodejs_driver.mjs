@@ -5,16 +5,19 @@ import * as tillerkv from "../../../bindings/node/dist/index.js";
 
 const HANDLE_CLASSES = [tillerkv.Database, tillerkv.Session, tillerkv.Snapshot, tillerkv.Transaction, tillerkv.Watch];
 const FUNCTION_ERROR = new Error("the transaction function failed");
-const lines = createInterface({ input: process.stdin })[Symbol.asyncIterator]();
+// By request ID: takes whether the running transaction function has failed.
+const functionResolvers = new Map();
 const objects = [tillerkv];
 
 const convertTimeout = (seconds) => (seconds === undefined ? {} : { timeoutMs: 1000 * seconds });
 
 // For the methods whose arguments differ from Python's.
 const ARGUMENT_CONVERTERS = {
-  connect: (addresses, clusterId, tlsDirectory) => [addresses, { clusterId, tlsDirectory }],
+  connect: (addresses, clusterId, tlsDirectory, cacheMemoryBytes) => [
+    addresses,
+    { clusterId, tlsDirectory, cacheMemoryBytes },
+  ],
   begin: (timeout, allowStale) => [{ allowStale, ...convertTimeout(timeout) }],
-  run: (timeout) => [callFunction, convertTimeout(timeout)],
   commit: (clientId, sequence, timeout) => [{ clientId, sequence, ...convertTimeout(timeout) }],
   snapshot: (version, allowStale, timeout) => [{ version, allowStale, ...convertTimeout(timeout) }],
   getRange: (begin, end, limit, reverse) => [begin, end, { limit, reverse }],
@@ -23,7 +26,11 @@ const ARGUMENT_CONVERTERS = {
   watchRange: (begin, end, timeout) => [begin, end, convertTimeout(timeout)],
   getOutcome: (clientId, sequence, timeout) => [clientId, sequence, convertTimeout(timeout)],
   acknowledgeOutcomes: (clientId, sequence, timeout) => [clientId, sequence, convertTimeout(timeout)],
-  openSession: (clientId, timeout) => [clientId, convertTimeout(timeout)],
+  openSession: (clientId, timeout, cacheRanges, pipelineDepth) => [
+    clientId,
+    { cacheRanges, pipelineDepth, ...convertTimeout(timeout) },
+  ],
+  waitUntilFenced: (timeout) => [convertTimeout(timeout)],
   close: (timeout) => (timeout === undefined ? [] : [convertTimeout(timeout)]),
 };
 
@@ -59,30 +66,32 @@ function sendReply(reply) {
   process.stdout.write(`${JSON.stringify(reply)}\n`);
 }
 
-async function callFunction(tx) {
-  sendReply({ call: encodeValue(tx) });
-  if (await serveRequests()) throw FUNCTION_ERROR;
+async function callFunction(id, tx) {
+  sendReply({ id, call: encodeValue(tx) });
+  if (await new Promise((resolve) => functionResolvers.set(id, resolve))) throw FUNCTION_ERROR;
 }
 
 function callMethod(request) {
   const target = objects[request.target];
   const method = request.method.replace(/_(.)/g, (_match, letter) => letter.toUpperCase());
+  if (method === "run" || method === "submit") {
+    return target.run((tx) => callFunction(request.id, tx), convertTimeout(request.arguments[0]));
+  }
   if (typeof target[method] !== "function") return target[method];
   return target[method](...(ARGUMENT_CONVERTERS[method]?.(...request.arguments) ?? request.arguments));
 }
 
-// Yields whether the transaction function has failed.
-async function serveRequests() {
-  for (let line = await lines.next(); !line.done; line = await lines.next()) {
-    const request = JSON.parse(line.value, decodeValue);
-    if ("has_failed" in request) return request.has_failed;
-    try {
-      sendReply({ result: encodeValue(await callMethod(request)) });
-    } catch (error) {
-      sendReply(error === FUNCTION_ERROR ? { has_failed: true } : { error: encodeError(error) });
-    }
+async function serveRequest(request) {
+  const { id } = request;
+  try {
+    sendReply({ id, result: encodeValue(await callMethod(request)) });
+  } catch (error) {
+    sendReply(error === FUNCTION_ERROR ? { id, has_failed: true } : { id, error: encodeError(error) });
   }
-  return false;
 }
 
-await serveRequests();
+for await (const line of createInterface({ input: process.stdin })) {
+  const request = JSON.parse(line, decodeValue);
+  if ("has_failed" in request) functionResolvers.get(request.id)(request.has_failed);
+  else void serveRequest(request);
+}

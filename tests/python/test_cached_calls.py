@@ -1,0 +1,224 @@
+"""What only Python's cached sessions have: `submit`, cancellation and interruption."""
+
+import asyncio
+import concurrent.futures
+import os
+import signal
+import threading
+
+import pytest
+
+import tillerkv
+import tillerkv.aio
+
+CACHE_RANGES = [tillerkv.get_prefix_range(b"count")]
+TIMEOUT = 60
+
+
+def add_one(tx):
+    tx.add(b"count", 1)
+
+
+def read_count(db):
+    return int.from_bytes(db.snapshot().get(b"count") or b"", "little")
+
+
+@pytest.fixture
+def session(db, client_id):
+    with db.open_session(client_id, cache_ranges=CACHE_RANGES) as opened_session:
+        yield opened_session
+
+
+@pytest.fixture
+def run_with_session(db, shared_cluster, client_id):
+    async def run_function(function):
+        async with tillerkv.aio.connect(shared_cluster.addresses) as database:
+            async with await database.open_session(client_id, cache_ranges=CACHE_RANGES) as session:
+                return await function(session)
+
+    return lambda function: asyncio.run(run_function(function))
+
+
+@pytest.mark.parametrize("cache_ranges", [(b"a", b"b"), [b"ab"], [("a", "b")], [(b"a", b"b", 10)], b"ab"])
+def test_cache_ranges_must_be_pairs_of_bytes(db, client_id, cache_ranges):
+    with pytest.raises(TypeError):
+        db.open_session(client_id, cache_ranges=cache_ranges)
+
+
+@pytest.mark.parametrize("cache_ranges", [[], CACHE_RANGES], ids=["uncached", "cached"])
+def test_futures_are_done_when_close_returns(db, client_id, cache_ranges):
+    with db.open_session(client_id, cache_ranges=cache_ranges) as session:
+        futures = [session.submit(add_one) for _ in range(50)]
+    assert [future.result(timeout=0) for future in futures] == [None] * 50
+    assert read_count(db) == 50
+
+
+def test_future_can_be_cancelled_only_until_its_function_starts(db, session):
+    has_started, is_released = threading.Event(), threading.Event()
+
+    def add_and_wait(tx):
+        add_one(tx)
+        has_started.set()
+        assert is_released.wait(TIMEOUT)
+
+    futures = [session.submit(function) for function in (add_and_wait, add_one, add_one)]
+    assert has_started.wait(TIMEOUT)
+    assert [future.cancel() for future in futures[:2]] == [False, True]
+    is_released.set()
+    assert not concurrent.futures.wait(futures, TIMEOUT).not_done
+    assert read_count(db) == 2
+
+
+def test_future_reports_the_timeout_while_its_function_runs(db, session):
+    is_released = threading.Event()
+    error = session.submit(lambda tx: is_released.wait(TIMEOUT), timeout=0.1).exception(TIMEOUT / 2)
+    is_released.set()
+    assert isinstance(error, tillerkv.RequestTimeoutError) and error.is_retryable
+
+
+def test_function_that_waits_for_its_own_session_times_out(db, session):
+    with pytest.raises(tillerkv.RequestTimeoutError):
+        session.run(lambda tx: session.run(add_one, timeout=0.1))
+    session.run(add_one)
+    assert read_count(db) == 1
+
+
+def test_submit_rejects_a_coroutine_function(session):
+    async def add_asynchronously(tx):
+        add_one(tx)
+
+    assert isinstance(session.submit(add_asynchronously).exception(TIMEOUT), TypeError)
+
+
+def test_forked_child_submits_to_its_own_session(db, session, client_id):
+    session.submit(add_one).result(TIMEOUT)
+    process_id = os.fork()
+    if process_id == 0:
+        exit_code = 1
+        try:
+            assert isinstance(session.submit(add_one).exception(TIMEOUT), tillerkv.ClosedError)
+            db.open_session(client_id + b"-child", cache_ranges=CACHE_RANGES).submit(add_one).result(TIMEOUT)
+            exit_code = 0
+        finally:
+            os._exit(exit_code)
+    assert os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]) == 0
+    assert read_count(db) == 2
+
+
+def test_interrupted_run_exposes_its_pending_commit(db, shared_cluster, session):
+    def add_and_interrupt(tx):
+        add_one(tx)
+        # The next function starts once this commit has been submitted.
+        futures.append(session.submit(lambda _: is_sent.acquire(False) and os.kill(os.getpid(), signal.SIGINT)))
+
+    futures = []
+    is_sent = threading.Lock()
+    with shared_cluster.pause_servers(shared_cluster.node_addresses), pytest.raises(KeyboardInterrupt) as raised:
+        session.run(add_and_interrupt)
+    is_committed, commit_id = tillerkv.get_interruption(raised.value)
+    futures[0].result(TIMEOUT)
+    assert is_committed is None
+    assert db.get_outcome(*commit_id).is_committed == read_count(db)
+
+
+def test_gathered_calls_execute_in_order(run_with_session):
+    async def increment_count(tx):
+        count = int(await tx.get(b"count") or 0) + 1
+        tx.set(b"count", b"%d" % count)
+        return count
+
+    counts = run_with_session(lambda session: asyncio.gather(*(session.run(increment_count) for _ in range(500))))
+    assert counts == list(range(1, 501))
+
+
+def test_close_waits_for_a_task_that_has_just_been_created(run_with_session, db):
+    async def create_task(session):
+        return asyncio.create_task(session.run(add_one))
+
+    run_with_session(create_task)
+    assert read_count(db) == 1
+
+
+def test_timeout_cancels_the_running_function_and_not_its_caller(run_with_session, db):
+    async def add_and_wait(tx):
+        add_one(tx)
+        await asyncio.Event().wait()
+
+    async def exceed_timeout(session):
+        with pytest.raises(tillerkv.RequestTimeoutError):
+            await session.run(add_and_wait, timeout=0.1)
+        await session.run(add_one)
+        return asyncio.current_task().cancelling()
+
+    assert run_with_session(exceed_timeout) == 0
+    assert read_count(db) == 1
+
+
+def test_cancellation_before_the_commit_writes_nothing(run_with_session, db):
+    async def cancel_calls(session):
+        has_started = asyncio.Event()
+
+        async def add_and_wait(tx):
+            add_one(tx)
+            has_started.set()
+            await asyncio.Event().wait()
+
+        running_task, queued_task, last_task = (
+            asyncio.create_task(session.run(function)) for function in (add_and_wait, add_one, add_one)
+        )
+        await has_started.wait()
+        for task in (queued_task, running_task):
+            task.cancel()
+            with pytest.raises(asyncio.CancelledError) as raised:
+                await task
+            assert tillerkv.get_interruption(raised.value) == (False, None)
+        await last_task
+
+    run_with_session(cancel_calls)
+    assert read_count(db) == 1
+
+
+@pytest.mark.parametrize("is_timeout", [False, True])
+def test_cancellation_exposes_the_pending_commit(run_with_session, db, shared_cluster, is_timeout):
+    async def cancel_call(session):
+        async def run_with_deadline():
+            async with deadline:
+                await session.run(add_one)
+
+        deadline, has_submitted = asyncio.timeout(None), asyncio.Event()
+        with shared_cluster.pause_servers(shared_cluster.node_addresses):
+            task = asyncio.create_task(run_with_deadline())
+            later_task = asyncio.create_task(session.run(lambda tx: has_submitted.set()))
+            await has_submitted.wait()
+            deadline.reschedule(0) if is_timeout else task.cancel()
+            with pytest.raises(TimeoutError if is_timeout else asyncio.CancelledError) as raised:
+                await task
+        await later_task
+        await asyncio.gather(*(session.run(lambda tx: tx.set(b"other", b"")) for _ in range(40)))
+        return tillerkv.get_interruption(raised.value)
+
+    is_committed, commit_id = run_with_session(cancel_call)
+    assert is_committed is None
+    assert db.get_outcome(*commit_id).is_committed == read_count(db)
+
+
+def test_cancellation_reports_a_commit_that_has_already_landed(run_with_session, db):
+    async def cancel_late(session):
+        has_submitted = asyncio.Event()
+        task = asyncio.create_task(session.run(add_one))
+        later_task = asyncio.create_task(session.run(lambda tx: has_submitted.set()))
+        await has_submitted.wait()
+        # Blocks the event loop, so that the task cannot receive its result.
+        while session.last_committed_sequence == 0:
+            os.sched_yield()
+        is_cancelled = task.cancel()
+        try:
+            await task
+        except asyncio.CancelledError as error:
+            assert tillerkv.get_interruption(error) == (True, None)
+        else:
+            assert not is_cancelled
+        await later_task
+
+    run_with_session(cancel_late)
+    assert read_count(db) == 1
