@@ -43,3 +43,20 @@ def test_arcade_actor_cannot_give_an_item_that_an_operator_removed(db, shared_cl
         print("give sword bob", file=actor.stdin, flush=True)
         assert "refused" in actor.stdout.readline()
     assert db.snapshot().get_range(*tillerkv.get_prefix_range(b"arcade/")) == []
+
+
+def test_arcade_actor_executes_pipelined_commands_in_order(db, shared_cluster):
+    actor = start_example("arcade/actor_server.py", shared_cluster.addresses, "alice", stdin=subprocess.PIPE)
+    output, errors = actor.communicate("mint sword\ngive sword bob\ngive sword bob\n" * 100, timeout=120)
+    assert (actor.returncode, errors) == (0, "")
+    events = ["alice minted sword", "alice gave sword to bob", "alice refused: the inventory has no sword"]
+    assert output.splitlines()[1:] == events * 100
+    assert len(db.snapshot().get_range(*tillerkv.get_prefix_range(b"arcade/"))) == 100
+
+
+def test_idle_arcade_actor_stops_when_it_is_fenced(db, shared_cluster):
+    with start_example("arcade/actor_server.py", shared_cluster.addresses, "alice", stdin=subprocess.PIPE) as actor:
+        assert "started" in actor.stdout.readline()
+        db.open_session(b"arcade/alice")
+        assert "stopped" in actor.stdout.readline()
+        assert actor.wait(timeout=120) == 0
