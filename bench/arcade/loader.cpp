@@ -54,6 +54,22 @@ Future<void> write_missing_guild(Transaction transaction, ActorId begin, ActorId
   co_return *marker ? Result<void>() : write_actors(transaction, begin, end);
 }
 
+Result<std::vector<std::uint32_t>> find_missing_guilds(const Database& client, const DataSet& data_set) {
+  const Result<Snapshot> snapshot = client.snapshot().wait();
+  if (!snapshot) return std::unexpected(snapshot.error());
+  const auto markers = snapshot->get_range(kLoadMarkerBegin, kLoadMarkerEnd).wait();
+  if (!markers) return std::unexpected(markers.error());
+  std::vector<std::uint32_t> guilds;
+  for (std::uint32_t guild = 0; guild < get_guild_count(data_set); ++guild) {
+    if (!std::ranges::binary_search(*markers, make_key(kLoadMarkerBegin, guild), {}, &KeyValue::key)) {
+      guilds.push_back(guild);
+    }
+  }
+  return guilds;
+}
+
+}  // namespace
+
 Future<void> load_guild(Database client, DataSet data_set, std::uint32_t guild) {
   const ActorId begin = guild * kActorsPerGuild;
   const ActorId end = std::min(begin + kActorsPerGuild, data_set.actor_count);
@@ -70,22 +86,6 @@ Future<void> load_guild(Database client, DataSet data_set, std::uint32_t guild) 
   co_return co_await client.run([&](Transaction& transaction) { return write_missing_guild(transaction, begin, end); },
                                 kLoadTimeout);
 }
-
-Result<std::vector<std::uint32_t>> find_missing_guilds(const Database& client, const DataSet& data_set) {
-  const Result<Snapshot> snapshot = client.snapshot().wait();
-  if (!snapshot) return std::unexpected(snapshot.error());
-  const auto markers = snapshot->get_range(kLoadMarkerBegin, kLoadMarkerEnd).wait();
-  if (!markers) return std::unexpected(markers.error());
-  std::vector<std::uint32_t> guilds;
-  for (std::uint32_t guild = 0; guild < get_guild_count(data_set); ++guild) {
-    if (!std::ranges::binary_search(*markers, make_key(kLoadMarkerBegin, guild), {}, &KeyValue::key)) {
-      guilds.push_back(guild);
-    }
-  }
-  return guilds;
-}
-
-}  // namespace
 
 Result<void> check_data_set(const Database& client, const DataSet& data_set, bool may_create) {
   const std::string expected = fmt::format("format 1, --actors {} --cold-bytes-per-actor {}", data_set.actor_count,

@@ -19,6 +19,9 @@ inline std::uint32_t get_guild_count(const DataSet& data_set) {
 // fails otherwise.
 Result<void> check_data_set(const Database& client, const DataSet& data_set, bool may_create);
 
+// Writes the initial rows of `guild` and its actors, unless it has been loaded.
+Future<void> load_guild(Database client, DataSet data_set, std::uint32_t guild);
+
 // Loads this part's share of the guilds that are missing, then waits until the other parts have loaded theirs.
 Result<void> load_data(std::span<const Database> clients, const BenchOptions& options);
 

@@ -1,1 +1,1 @@
-tillerkv_add_test(scenarios tillerkv_simulation)
+tillerkv_add_test(scenarios tillerkv_simulation tillerkv_arcade)

@@ -1,0 +1,2 @@
+add_executable(actors_executor executor.cpp)
+target_link_libraries(actors_executor PRIVATE tillerkv_client)

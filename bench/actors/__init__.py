@@ -1,0 +1,1 @@
+"""Times actors with and without cached sessions through each client."""
