@@ -9,6 +9,8 @@ namespace tillerkv {
 namespace {
 
 constexpr Duration kTickInterval = 50ms;
+// A client leaves a node that is cut off only after its probes have expired.
+constexpr Duration kProbeTickInterval = 10ms;
 constexpr Duration kOverloadRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 // For each class of requests.
@@ -239,7 +241,7 @@ void CommitForwarder::handle_tick() {
   }
   send_demand();
   if (entries_.empty()) return;
-  tick_timer_->start(kTickInterval);
+  tick_timer_->start(get_queue(RequestClass::control).held_count > 0 ? kProbeTickInterval : kTickInterval);
   send_requests();
 }
 
@@ -306,6 +308,12 @@ bool CommitForwarder::can_start_transaction(std::size_t starting_count, Duration
   const std::size_t backlog_count = held_with_reads_count_ + starting_count;
   if (!sender_) return backlog_count < std::max(backlog_limit_, kElectionBacklogCount);
   return backlog_count < backlog_limit_ && backlog_model_.can_finish_within(max_delay, backlog_count);
+}
+
+std::size_t CommitForwarder::get_held_count() const {
+  std::size_t count = 0;
+  for (const Queue& queue : queues_) count += queue.held_count;
+  return count;
 }
 
 void CommitForwarder::describe_forwarder(proto::NodeStatus& status) const {

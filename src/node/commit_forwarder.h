@@ -40,6 +40,7 @@ class CommitForwarder {
   bool can_start_transaction(std::size_t starting_count, Duration max_delay) const;
   // Counts transactions that will need credits, but have no commit yet, in the next report of this node's demand.
   void report_waiting_transactions(std::size_t count);
+  std::size_t get_held_count() const;
   void describe_forwarder(proto::NodeStatus& status) const;
 
  private:

@@ -8,10 +8,14 @@ namespace {
 constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kTickInterval = 100ms;
 constexpr Duration kUnusedLinkLifetime = 1500ms;
+// A wrong suspicion resends all commits in flight, and the log replicas replace a dead leader sooner.
+constexpr FailureDetector::Options kDetection{.min_timeout = 100ms, .max_timeout = kIdleTimeout};
 // After a failover, another node may reach the new leader slightly earlier; that is no reason to relay.
 constexpr Duration kRelayDelay = 100ms;
 // Without a route for this long although the lease is not vacant, the node tries another peer as a relay.
 constexpr Duration kRelaySearchInterval = 400ms;
+// Above the IDs of the detector's pings.
+constexpr std::uint64_t kRecoveryPingId = ~std::uint64_t{0};
 
 }  // namespace
 
@@ -23,6 +27,10 @@ LeaderLocator::LeaderLocator(EventLoop& loop, const Identity& identity, Store& s
       forwarder_(forwarder),
       known_point_(known_point),
       handle_change_(std::move(handle_change)),
+      detector_(loop, kDetection,
+                {.send_probe = [this](std::uint64_t id) { route_link_->send_message(create_ping(id)); },
+                 .handle_change = [this] { handle_suspicion_change(); },
+                 .owes_reply = [this] { return route_link_ && forwarder_.get_held_count() > 0; }}),
       routed_time_(loop.get_time()),
       tick_timer_(loop.create_timer([this] { handle_tick(); })) {
   tick_timer_->start(kTickInterval);
@@ -54,13 +62,20 @@ void LeaderLocator::connect_peer(const std::string& address) {
           .handle_close =
               [this, &peer](const Error&) {
                 peer.announcement.Clear();
+                peer.is_suspected = false;
                 update_route();
+              },
+          .handle_acknowledgement =
+              [this, &peer] {
+                if (peer.link.get() == route_link_) detector_.record_arrival();
               }});
 }
 
 Result<void> LeaderLocator::handle_message(Peer& peer, proto::Message& message) {
-  if (message.has_commit_reply()) {
-    forwarder_.handle_reply(*message.mutable_commit_reply());
+  if (message.has_commit_reply() || message.has_ping()) {
+    if (message.has_commit_reply()) forwarder_.handle_reply(*message.mutable_commit_reply());
+    if (peer.link.get() == route_link_) record_answer(message);
+    if (std::exchange(peer.is_suspected, false)) update_route();
   } else if (message.has_announcement()) {
     known_point_.advance_to(decode_point(message.announcement().known_point()));
     if (message.announcement().is_broadcast()) return {};
@@ -73,11 +88,28 @@ Result<void> LeaderLocator::handle_message(Peer& peer, proto::Message& message) 
   return {};
 }
 
+// Announcements do not count: they also arrive from a peer that receives nothing.
+void LeaderLocator::record_answer(const proto::Message& message) {
+  message.has_ping() ? detector_.record_probe_reply(message.ping().id()) : detector_.record_arrival();
+}
+
+// The next tick changes the route. The ping makes the peer answer once it can, wherever the requests have gone.
+void LeaderLocator::handle_suspicion_change() {
+  Peer& peer = peers_.at(route_.address);
+  peer.is_suspected = detector_.is_suspected();
+  if (!peer.is_suspected) return;
+  count_probe("route_suspected");
+  peer.link->send_message(create_ping(kRecoveryPingId));
+  tick_timer_->start(Duration::zero());
+}
+
 void LeaderLocator::send_report(const proto::PeerReport& report) {
   const auto peer = peers_.find(route_.address);
   if (peer == peers_.end() || route_.is_relay) return;
   proto::Message message;
-  *message.mutable_peer_report() = report;
+  proto::PeerReport& copy = *message.mutable_peer_report() = report;
+  copy.set_held_count(forwarder_.get_held_count());
+  copy.set_machine_delay_us(report.machine_delay_us() + detector_.get_round_trip() / 1us);
   peer->second.link->send_message(message);
 }
 
@@ -86,14 +118,15 @@ void LeaderLocator::handle_tick() {
   const Instant now = loop_.get_time();
   connect_holders_and_standbys();
   connect_peer(route_.address);
-  if (!route_.address.empty() || store_.get_lease_view().is_vacant) routed_time_ = now;
+  const bool has_route = !route_.address.empty() && !peers_.at(route_.address).is_suspected;
+  if (has_route || store_.get_lease_view().is_vacant) routed_time_ = now;
   if (now - routed_time_ >= kRelaySearchInterval) {
     routed_time_ = now;
     const std::vector<std::string> addresses = store_.get_node_addresses();
     if (!addresses.empty()) connect_peer(addresses[loop_.draw_random() % addresses.size()]);
   }
   std::erase_if(peers_, [&](const auto& entry) { return now - entry.second.last_use_time > kUnusedLinkLifetime; });
-  if (relay_wait_start_) update_route();
+  update_route();
   if (store_.get_lease_view().holder_addresses.empty()) publish_known_point();
 }
 
@@ -117,6 +150,7 @@ LeaderLocator::Route LeaderLocator::select_route() {
   Route relay{.is_relay = true};
   for (const auto& [address, peer] : peers_) {
     if (address == identity_.address && !peer.announcement.is_leader()) continue;
+    if (peer.is_suspected && !peer.announcement.is_leader()) continue;
     Route& best = peer.announcement.is_leader() ? direct : relay;
     const std::uint64_t epoch = peer.announcement.epoch();
     if (epoch > best.epoch || (epoch == best.epoch && epoch != 0 && address == route_.address)) {
@@ -124,11 +158,15 @@ LeaderLocator::Route LeaderLocator::select_route() {
       best.epoch = epoch;
     }
   }
-  if (relay.epoch <= direct.epoch) {
+  const bool is_direct_suspected = direct.epoch != 0 && peers_.at(direct.address).is_suspected;
+  if (relay.epoch < direct.epoch + !is_direct_suspected) {
     relay_wait_start_.reset();
     return direct;
   }
-  if (!relay_wait_start_) relay_wait_start_ = loop_.get_time();
+  if (!relay_wait_start_) {
+    relay_wait_start_ = loop_.get_time();
+    tick_timer_->start(kRelayDelay);
+  }
   return loop_.get_time() - *relay_wait_start_ >= kRelayDelay ? relay : direct;
 }
 
@@ -140,25 +178,33 @@ void LeaderLocator::connect_relay() {
                                                .handle_message = [this](proto::Message& message) -> Result<void> {
                                                  if (message.has_commit_reply())
                                                    forwarder_.handle_reply(*message.mutable_commit_reply());
+                                                 if (message.has_commit_reply() || message.has_ping()) record_answer(message);
                                                  return {};
                                                },
-                                               .handle_close = [this](const Error&) { set_sender(nullptr); }});
+                                               .handle_close = [this](const Error&) { set_sender(nullptr); },
+ .handle_acknowledgement = [this] { detector_.record_arrival(); }});
 }
 
 void LeaderLocator::set_sender(Link* link) {
-  forwarder_.set_route(link ? CommitForwarder::Sender(std::bind_front(&Link::send_message, link)) : nullptr);
+  route_link_ = link;
+  detector_.stop_monitoring();
+  const auto send_message = [this](const proto::Message& message) {
+    route_link_->send_message(message);
+    detector_.record_request();
+  };
+  forwarder_.set_route(link ? CommitForwarder::Sender(send_message) : nullptr);
   forwarder_.set_limits(get_announcement(route_.address));
 }
 
 void LeaderLocator::update_route() {
-  if (Route route = select_route(); route != route_) {
+  if (Route route = select_route(); route != route_ || (route.is_relay && detector_.is_suspected())) {
     route_ = std::move(route);
     relay_link_.reset();
     if (route_.is_relay) connect_relay();
     set_sender(route_.is_relay || route_.address.empty() ? nullptr : peers_.at(route_.address).link.get());
   }
   forwarder_.set_limits(get_announcement(route_.address));
-  handle_change_(get_announcement(route_.is_relay ? "" : route_.address));
+  handle_change_(get_announcement(route_.is_relay || detector_.is_suspected() ? "" : route_.address));
 }
 
 void LeaderLocator::describe_route(proto::NodeStatus& status) const {

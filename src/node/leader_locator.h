@@ -6,12 +6,14 @@
 
 #include "node/commit_forwarder.h"
 #include "protocol/link.h"
+#include "runtime/failure_detector.h"
 #include "store/store.h"
 
 namespace tillerkv {
 
 // Keeps links to the lease holder and the standbys, and gives the forwarder the best route to the leader:
-// a direct link, even to this node itself, or a client connection to another node as a relay.
+// a direct link, even to this node itself, or a client connection to another node as a relay. A route is suspected
+// while it owes a reply and answers no ping.
 class LeaderLocator {
  public:
   // `handle_change` receives the announcement of the leader that the node reaches without a relay, or an empty one.
@@ -27,6 +29,7 @@ class LeaderLocator {
     std::unique_ptr<Link> link;
     proto::Announcement announcement;  // Empty while the link is closed.
     Instant last_use_time;
+    bool is_suspected = false;  // Until it answers on this link.
   };
   struct Route {
     std::string address;  // Empty if there is no route.
@@ -39,6 +42,8 @@ class LeaderLocator {
   void connect_holders_and_standbys();
   void connect_peer(const std::string& address);
   Result<void> handle_message(Peer& peer, proto::Message& message);
+  void record_answer(const proto::Message& message);
+  void handle_suspicion_change();
   void handle_tick();
   void publish_known_point();
   const proto::Announcement& get_announcement(const std::string& address) const;
@@ -56,6 +61,8 @@ class LeaderLocator {
   std::map<std::string, Peer> peers_;
   std::unique_ptr<Link> relay_link_;
   Route route_;
+  Link* route_link_ = nullptr;  // Null unless it is open.
+  FailureDetector detector_;
   std::optional<Instant> relay_wait_start_;
   Instant routed_time_;
   std::unique_ptr<Timer> tick_timer_;

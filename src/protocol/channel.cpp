@@ -16,12 +16,20 @@ constexpr std::size_t kMaxHelloBytes = 4096;
 // An operation that counts as 1 byte of a transaction takes up to 4 bytes in the frame.
 constexpr std::size_t kMaxClientFrameBytes = 4 * kMaxTransactionBytes + kMaxHelloBytes;
 constexpr std::size_t kMaxClientQueuedBytes = std::size_t{64} << 20;
+// Keepalives, pings and their replies stay far below it.
+constexpr std::uint64_t kMinTransferBytes = 1024;
 
 }  // namespace
 
 std::unexpected<Error> reject_message(const proto::Message& message) {
   return make_error(ErrorCode::protocol_error, "message type {} is not valid on this connection",
                     static_cast<int>(message.body_case()));
+}
+
+proto::Message create_ping(std::uint64_t id) {
+  proto::Message message;
+  message.mutable_ping()->set_id(id);
+  return message;
 }
 
 Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const Identity& identity,
@@ -46,6 +54,7 @@ Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const 
   hello.set_incarnation(identity.incarnation);
   hello.set_idle_timeout_ms(to_milliseconds(idle_timeout));
   hello.set_instance_id(sent_instance_id_);
+  hello.set_needs_acknowledgements(callbacks_->handlers.handle_acknowledgement != nullptr);
   hello.mutable_disk_ids()->Add(identity.disk_ids.begin(), identity.disk_ids.end());
   for (std::string& address : context_->get_log_addresses()) hello.add_log_addresses(std::move(address));
   if (identity.known_point.index() != 0) *hello.mutable_known_point() = identity.known_point;
@@ -94,7 +103,13 @@ Result<void> Channel::check_instance() const {
                     quote_key(cluster_id_));
 }
 
+bool Channel::take_transfer_progress() {
+  const std::uint64_t new_bytes = get_received_bytes() - std::exchange(progress_bytes_, get_received_bytes());
+  return new_bytes >= kMinTransferBytes * (std::exchange(progress_frame_count_, 0) + 1);
+}
+
 void Channel::handle_frame(std::string_view payload) {
+  progress_frame_count_ += !payload.empty();
   proto::Message message;
   if (!message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
     return close_with_error(format_error(ErrorCode::protocol_error, "frame of {} bytes is malformed", payload.size()));
@@ -111,6 +126,9 @@ void Channel::handle_frame(std::string_view payload) {
     return send_message(message);
   }
   const std::shared_ptr<Callbacks> callbacks = callbacks_;
+  if (peer_ && message.has_ping() && message.ping().id() == 0 && callbacks->handlers.handle_acknowledgement) {
+    return callbacks->handlers.handle_acknowledgement();
+  }
   const Result<void> result = peer_ ? callbacks->handlers.handle_message(message) : handle_hello(message);
   if (!result && !callbacks->is_channel_destroyed) close_with_error(result.error());
 }
@@ -154,14 +172,22 @@ void Channel::handle_tick() {
   // Only a complete Hello counts as activity, which bounds the duration of the handshake.
   const bool is_active = std::exchange(received_bytes_at_tick_, received_bytes) != received_bytes && peer_;
   // Abandoning the handshakes of a server that is busy with many would discard its work, and start more of them.
-  const bool is_tls_handshake_pending = connection_->get_connect_phase() == ConnectPhase::tls_handshake;
-  idle_duration_ = is_active || is_tls_handshake_pending ? Duration::zero() : idle_duration_ + tick_interval_;
+  idle_duration_ = is_active || is_in_tls_handshake() ? Duration::zero() : idle_duration_ + tick_interval_;
   if (idle_duration_ >= idle_timeout_) {
     return handle_close(format_error(ErrorCode::timeout, "received nothing for {} ms", to_milliseconds(idle_timeout_)));
   }
   announce_instance();
+  acknowledge_bytes(received_bytes);
   if (!std::exchange(has_sent_since_tick_, false)) connection_->send_frame(proto::Message::default_instance());
   tick_timer_->start(tick_interval_);
+}
+
+void Channel::acknowledge_bytes(std::uint64_t received_bytes) {
+  if (!peer_ || !peer_->needs_acknowledgements() || received_bytes < acknowledged_bytes_ + kMinTransferBytes) return;
+  acknowledged_bytes_ = received_bytes;
+  proto::Message message;
+  message.mutable_ping()->set_is_reply(true);
+  send_message(message);
 }
 
 void Channel::send_close_reason(const Error& error) {

@@ -27,6 +27,9 @@ struct Identity {
 // The result of a message handler for a message type that it does not accept.
 std::unexpected<Error> reject_message(const proto::Message& message);
 
+// Every channel answers it.
+proto::Message create_ping(std::uint64_t id);
+
 // Messages over a connection, with a handshake that checks the cluster ID, and keepalives that detect a silent peer.
 // No message passes between processes of two cluster instances, whenever each of them joined its own.
 // It answers the peer's pings itself.
@@ -39,6 +42,8 @@ class Channel : private ConnectionHandler {
     std::function<Result<void>(proto::Message& message)> handle_message;
     // The last call, with or without an earlier handle_open.
     std::function<void(const Error&)> handle_close;
+    // Optional. The peer has received more bytes, possibly of an incomplete message.
+    std::function<void()> handle_acknowledgement;
   };
 
   // Closes after receiving nothing for `idle_timeout`, or if the peer's role is below `required_role`.
@@ -55,9 +60,14 @@ class Channel : private ConnectionHandler {
   bool is_resolving_name() const {
     return connection_ && connection_->get_connect_phase() == ConnectPhase::name_resolution;
   }
+  bool is_in_tls_handshake() const {
+    return connection_ && connection_->get_connect_phase() == ConnectPhase::tls_handshake;
+  }
   Role get_peer_role() const { return peer_role_; }
   std::size_t get_queued_bytes() const { return connection_ ? connection_->get_queued_bytes() : 0; }
   std::uint64_t get_received_bytes() const { return connection_ ? connection_->get_received_bytes() : 0; }
+  // Whether long messages have been arriving since the last call.
+  bool take_transfer_progress();
 
  private:
   // Outlives the channel while a handler runs.
@@ -75,6 +85,7 @@ class Channel : private ConnectionHandler {
   void announce_instance();
   std::size_t get_max_queued_bytes() const;
   void handle_tick();
+  void acknowledge_bytes(std::uint64_t received_bytes);
   void send_close_reason(const Error& error);
   void close_with_error(const Error& error);
 
@@ -94,6 +105,10 @@ class Channel : private ConnectionHandler {
   // Counted in ticks, not read from the clock, so that a pause of this process does not close its channels.
   Duration idle_duration_{};
   std::uint64_t received_bytes_at_tick_ = 0;
+  std::uint64_t acknowledged_bytes_ = 0;
+  // These two refer to the last take_transfer_progress.
+  std::uint64_t progress_bytes_ = 0;
+  std::uint64_t progress_frame_count_ = 0;
   bool has_sent_since_tick_ = false;
   bool is_peer_client_ = false;  // A client has lower limits than a server.
   bool has_overflowed_ = false;

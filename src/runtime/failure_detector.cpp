@@ -15,6 +15,11 @@ constexpr int kPartsPerTimeout = 4;
 constexpr int kRoundTripsPerReplacement = 4;
 // A peer that is never silent is still probed this often, to measure the round trip.
 constexpr Duration kMeasurementInterval = 100ms;
+// The same two for a peer that owes a reply. A process has many such peers, and most replies arrive before the probe.
+constexpr int kPartsBeforeRequestProbe = 2;
+constexpr Duration kRequestMeasurementInterval = 1s;
+// A peer that answers probes while it holds a request, as in an election, is probed less and less often.
+constexpr int kMaxProbeDelayFactor = 4;
 // The next delay may be this much longer than the longest recent one.
 constexpr double kNoiseMargin = 1.25;
 constexpr double kMinBackoff = 1.5;
@@ -46,7 +51,21 @@ Duration FailureDetector::get_timeout() const {
   return std::min(std::max({options_.min_timeout, cost, get_noise_timeout(loop_.get_time())}), options_.max_timeout);
 }
 
+Duration FailureDetector::get_probe_delay(Duration timeout) const {
+  return timeout / kPartsPerTimeout * (handlers_.owes_reply ? kPartsBeforeRequestProbe : 1);
+}
+
+void FailureDetector::record_request() {
+  if (is_suspected_ || (check_timer_->is_pending() && !handlers_.get_fixed_cost)) return;
+  const Instant now = loop_.get_time();
+  if (!check_timer_->is_pending()) arrival_time_ = now;
+  // The fixed cost may have fallen since the last check.
+  if (!check_timer_->is_pending() || check_time_ > now + get_probe_delay(get_timeout())) schedule_check(now, now);
+}
+
 void FailureDetector::record_arrival() {
+  probe_reply_count_ = 0;
+  if (probe_ && probe_->is_measured) probe_.reset();
   arrival_time_ = loop_.get_time();
   if (!check_timer_->is_pending()) schedule_check(arrival_time_, arrival_time_);
   if (std::exchange(is_suspected_, false)) handlers_.handle_change();
@@ -59,7 +78,13 @@ void FailureDetector::record_probe_reply(std::uint64_t id) {
   record_delay(*std::exchange(probe, std::nullopt), loop_.get_time());
   if (!is_current) return;
   check_timer_->cancel();
+  const int earlier_count = probe_reply_count_;
   record_arrival();
+  if (handlers_.owes_reply) probe_reply_count_ = std::min(earlier_count + 1, kMaxProbeDelayFactor);
+}
+
+void FailureDetector::record_round_trip(std::uint64_t id) {
+  if (probe_ && probe_->id == id && !std::exchange(probe_->is_measured, true)) record_delay(*probe_, loop_.get_time());
 }
 
 void FailureDetector::record_delay(const Probe& probe, Instant now) {
@@ -76,7 +101,8 @@ void FailureDetector::record_delay(const Probe& probe, Instant now) {
 
   if (delay >= options_.max_timeout) return;
   if (probe.has_caused_suspicion) count_probe("suspicion_was_wrong");
-  const Duration sufficient_timeout = scale_duration(delay, kNoiseMargin * kPartsPerTimeout / (kPartsPerTimeout - 1));
+  const Duration sufficient_timeout =
+      scale_duration(delay, kNoiseMargin * to_seconds(timeout) / to_seconds(timeout - get_probe_delay(timeout)));
   const Duration noise_timeout =
       std::clamp(sufficient_timeout, probe.has_caused_suspicion ? scale_duration(timeout, kMinBackoff) : Duration(),
                  scale_duration(timeout, kMaxBackoff));
@@ -100,8 +126,11 @@ void FailureDetector::check_peer() {
   const Instant now = loop_.get_time();
   const Duration timeout = get_timeout();
   const Duration part = timeout / kPartsPerTimeout;
+  const Duration probe_delay = get_probe_delay(timeout);
+  if (handlers_.owes_reply && !handlers_.owes_reply()) return;
   if (!probe_) {
-    const Instant probe_time = std::min(arrival_time_ + part, last_probe_time_ + kMeasurementInterval);
+    const Duration measurement_interval = handlers_.owes_reply ? kRequestMeasurementInterval : kMeasurementInterval;
+    const Instant probe_time = std::min(arrival_time_ + probe_delay * std::max(1, probe_reply_count_), last_probe_time_ + measurement_interval);
     if (last_probe_id_ != 0 && now < probe_time) return schedule_check(probe_time, now);
     probe_ = {.id = ++last_probe_id_, .send_time = now};
     wait_start_ = last_probe_time_ = now;
@@ -110,7 +139,7 @@ void FailureDetector::check_peer() {
     // This process did not run, and whatever stopped it may have stopped the peer or the network too.
     wait_start_ = now;
   }
-  const Instant deadline = std::max(wait_start_ + timeout - part, arrival_time_ + timeout);
+  const Instant deadline = std::max(wait_start_ + timeout - probe_delay, arrival_time_ + timeout);
   if (now < deadline) return schedule_check(deadline, now);
   if (handlers_.is_receiving && handlers_.is_receiving()) return record_arrival();
   count_probe("peer_suspected");

@@ -31,6 +31,8 @@ class FailureDetector {
     std::function<bool()> is_receiving;
     // Optional. The part of the replacement's cost that is not round trips.
     std::function<Duration()> get_fixed_cost;
+    // Optional. If set, the peer is monitored and probed only from a record_request until this returns false.
+    std::function<bool()> owes_reply;
   };
 
   FailureDetector(EventLoop& loop, const Options& options, Handlers handlers);
@@ -41,8 +43,12 @@ class FailureDetector {
   }
   // Reports a message that shows that the peer both receives and sends. Starts the monitoring if it is stopped.
   void record_arrival();
+  // Reports that the peer owes a reply. Starts the monitoring if it is stopped.
+  void record_request();
   // Accepts duplicates, and the late reply of an earlier peer.
   void record_probe_reply(std::uint64_t id);
+  // The same for a peer whose reply does not show that it works. Only record_arrival then prevents the suspicion.
+  void record_round_trip(std::uint64_t id);
   // Ends any suspicion without handle_change, and forgets the peer but not the measurements.
   void stop_monitoring();
 
@@ -57,8 +63,10 @@ class FailureDetector {
     std::uint64_t id;
     Instant send_time;
     bool has_caused_suspicion = false;
+    bool is_measured = false;  // By record_round_trip.
   };
 
+  Duration get_probe_delay(Duration timeout) const;
   void check_peer();
   void schedule_check(Instant time, Instant now);
   void record_delay(const Probe& probe, Instant now);
@@ -71,6 +79,7 @@ class FailureDetector {
   Instant check_time_;
   Instant arrival_time_;
   bool is_suspected_ = false;
+  int probe_reply_count_ = 0;  // Since the last other arrival.
 
   std::uint64_t last_probe_id_ = 0;
   Instant last_probe_time_;

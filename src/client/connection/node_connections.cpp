@@ -14,6 +14,10 @@ constexpr std::size_t kMaxBackoffDoublings = 6;
 constexpr std::size_t kMaxIdleTimeoutDoublings = 3;
 // A connection must last this long to reset the backoff.
 constexpr Duration kStableDuration = 1s;
+// Each interval without an answer multiplies the number of candidates.
+constexpr int kSearchIntervalsPerIdleTimeout = 8;
+constexpr std::size_t kSearchGrowthFactor = 4;
+constexpr std::size_t kMaxCandidateCount = 64;
 constexpr std::size_t kMaxAddressCount = 4096;
 constexpr std::size_t kMaxDescribedFailures = 3;
 
@@ -50,7 +54,8 @@ NodeConnections::NodeConnections(EventLoop& loop, std::weak_ptr<void> owner, std
       idle_timeout_(options.idle_timeout),
       addresses_(std::move(addresses)),
       given_address_count_(addresses_.size()),
-      reconnect_timer_(loop.create_timer([this] { open_candidate(); })) {
+      reconnect_timer_(loop.create_timer([this] { open_candidate(); })),
+      search_timer_(loop.create_timer([this] { widen_search(); })) {
   open_candidate();
 }
 
@@ -61,6 +66,7 @@ void NodeConnections::send_message(ConnectionId id, const proto::Message& messag
 void NodeConnections::send_request(const proto::Message& message) {
   ++active_->request_count;
   active_->channel->send_message(message);
+  handlers_.handle_sent_request();
 }
 
 void NodeConnections::finish_request(ConnectionId id) {
@@ -87,7 +93,9 @@ std::string NodeConnections::describe_failures() const {
 
 void NodeConnections::close() {
   active_ = nullptr;
-  active_id_ = candidate_id_ = 0;
+  active_id_ = 0;
+  candidate_ids_.clear();
+  search_timer_.reset();
   entries_.clear();
   reconnect_timer_.reset();
 }
@@ -99,8 +107,67 @@ const std::string& NodeConnections::select_next_address() {
   return address;
 }
 
+void NodeConnections::search_spare(std::function<void(ConnectionId)> handle_open) {
+  start_search();
+  handle_search_result_ = std::move(handle_open);
+  open_candidate();
+}
+
+void NodeConnections::cancel_spare_search() {
+  if (handle_search_result_) end_search();
+}
+
+void NodeConnections::start_search() {
+  end_search();
+  untried_count_ = addresses_.size();
+  search_timer_->start(std::max(idle_timeout_ / kSearchIntervalsPerIdleTimeout, 2 * handshake_duration_));
+}
+
+void NodeConnections::widen_search() {
+  if (untried_count_ == 0) return;
+  search_timer_->start(std::max(idle_timeout_ / kSearchIntervalsPerIdleTimeout, 2 * handshake_duration_));
+  // A node in a TLS handshake has answered, and is busy with the other clients of the failed node.
+  const auto has_answered = [this](ConnectionId id) { return entries_.at(id).channel->is_in_tls_handshake(); };
+  if (std::ranges::any_of(candidate_ids_, has_answered)) return;
+  const std::size_t target_count = std::min(candidate_ids_.size() * kSearchGrowthFactor, kMaxCandidateCount);
+  while (untried_count_ > 0 && candidate_ids_.size() < target_count) open_candidate();
+}
+
+void NodeConnections::end_search() {
+  for (const ConnectionId id : std::exchange(candidate_ids_, {})) entries_.erase(id);
+  handle_search_result_ = nullptr;
+  untried_count_ = 0;
+  search_timer_->cancel();
+  reconnect_timer_->cancel();
+}
+
 void NodeConnections::open_candidate() {
-  candidate_id_ = open_spare(select_next_address(), [this] { activate_connection(std::exchange(candidate_id_, 0)); });
+  // The active node comes last: the fault may affect only the connection to it.
+  const std::string& address = active_ && untried_count_ == 1 ? active_->address : select_next_address();
+  untried_count_ -= untried_count_ > 0;
+  candidate_ids_.push_back(open_spare(address, [this, id = last_id_ + 1] { handle_candidate_open(id); }));
+}
+
+void NodeConnections::handle_candidate_open(ConnectionId id) {
+  handshake_duration_ = loop_.get_time() - entries_.at(id).start_time;
+  std::erase(candidate_ids_, id);
+  const auto handle_result = std::move(handle_search_result_);
+  end_search();
+  handle_result ? handle_result(id) : activate_connection(id);
+}
+
+// Replaces the active connection or a candidate.
+void NodeConnections::continue_search(const Error& error) {
+  if (active_) {
+    if (untried_count_ > 0) open_candidate();
+    return;
+  }
+  if (error.code == ErrorCode::timeout) ++timeout_count_;
+  const bool has_tried_all = ++failure_count_ % addresses_.size() == 0;
+  if (!candidate_ids_.empty() && (has_tried_all || untried_count_ == 0)) return;
+  if (!has_tried_all) return open_candidate();
+  const Duration backoff = kMinBackoff * (1 << std::min(failure_count_ / addresses_.size() - 1, kMaxBackoffDoublings));
+  reconnect_timer_->start(backoff / 2 + loop_.draw_jitter(backoff / 2));
 }
 
 ConnectionId NodeConnections::open_spare(const std::string& address, std::function<void()> handle_open) {
@@ -115,7 +182,11 @@ ConnectionId NodeConnections::open_spare(const std::string& address, std::functi
             handle_open();
           },
       .handle_message = [this, id](proto::Message& message) { return handle_message(id, message); },
-      .handle_close = [this, id](const Error& error) { handle_close(id, error); }};
+      .handle_close = [this, id](const Error& error) { handle_close(id, error); },
+      .handle_acknowledgement =
+          [this, id] {
+            if (id == active_id_) handlers_.handle_answer(0);
+          }};
   identity_.known_point = known_point_;
   entries_[id] = {.channel = std::make_unique<Channel>(loop_, loop_.connect(address, Service::client), identity_,
                                                        idle_timeout, Role::server, std::move(handlers)),
@@ -130,6 +201,7 @@ void NodeConnections::close_spare(ConnectionId id) {
 }
 
 void NodeConnections::activate_spare(ConnectionId id, bool closes_previous) {
+  const std::shared_ptr<void> owner = owner_.lock();
   const ConnectionId previous_id = active_id_;
   reset_timeouts_if_stable(*active_);
   if (closes_previous || active_->request_count == 0) entries_.erase(previous_id);
@@ -159,6 +231,10 @@ Result<void> NodeConnections::handle_message(ConnectionId id, proto::Message& me
     update_addresses(message.node_list());
     return {};
   }
+  // A message that the node sends by itself does not show that it receives.
+  const bool is_answer = message.has_ping() || message.has_read_reply() || message.has_commit_reply();
+  if (is_answer && id == active_id_) handlers_.handle_answer(message.ping().id());
+  if (message.has_ping()) return {};
   const std::shared_ptr<void> owner = owner_.lock();
   return handlers_.handle_reply(id, message);
 }
@@ -167,8 +243,7 @@ void NodeConnections::handle_close(ConnectionId id, const Error& error) {
   const std::shared_ptr<void> owner = owner_.lock();
   const Entry entry = std::move(entries_.extract(id).mapped());
   last_errors_[entry.address] = error;
-  const bool needs_replacement = id == active_id_ || id == candidate_id_;
-  if (id == candidate_id_) candidate_id_ = 0;
+  const bool needs_replacement = std::erase(candidate_ids_, id) > 0 || id == active_id_;
   if (id == active_id_) {
     active_id_ = 0;
     active_ = nullptr;
@@ -176,19 +251,10 @@ void NodeConnections::handle_close(ConnectionId id, const Error& error) {
     if (lifetime >= kStableDuration) failure_count_ = 0;
     reset_timeouts_if_stable(entry);
     if (entry.address == addresses_[next_address_index_ % addresses_.size()]) ++next_address_index_;
+    start_search();
   }
 
-  if (needs_replacement) {
-    if (error.code == ErrorCode::timeout) ++timeout_count_;
-    if (++failure_count_ % addresses_.size() != 0) {
-      open_candidate();
-    } else {
-      const Duration backoff =
-          kMinBackoff * (1 << std::min(failure_count_ / addresses_.size() - 1, kMaxBackoffDoublings));
-      reconnect_timer_->start(backoff / 2 + loop_.draw_jitter(backoff / 2));
-    }
-  }
-
+  if (needs_replacement) continue_search(error);
   handlers_.handle_loss(id);
   if (!active_ && is_refused_everywhere()) {
     handlers_.handle_refusal(format_error(last_errors_.at(addresses_.front()).code, "no node accepts this client ({})",

@@ -24,6 +24,10 @@ class NodeConnections {
   // `close` may be called inside a handler.
   struct Handlers {
     std::function<void()> handle_activation;
+    // The active node owes a reply.
+    std::function<void()> handle_sent_request;
+    // The active node has answered ping `ping_id`, or with 0 a request or a part of one.
+    std::function<void(std::uint64_t ping_id)> handle_answer;
     std::function<Result<void>(ConnectionId, proto::Message&)> handle_reply;
     std::function<void(ConnectionId)> handle_loss;
     // Every address has refused this client, for a reason that waiting does not remove.
@@ -36,7 +40,7 @@ class NodeConnections {
 
   ConnectionId get_active_id() const { return active_id_; }
   // These three require an active connection.
-  std::uint64_t get_received_bytes() const { return active_->channel->get_received_bytes(); }
+  bool take_transfer_progress() { return active_->channel->take_transfer_progress(); }
   std::size_t get_queued_bytes() const { return active_->channel->get_queued_bytes(); }
   bool is_first_address_active() const { return active_->address == addresses_.front(); }
   // Does nothing if connection `id` has closed.
@@ -49,11 +53,16 @@ class NodeConnections {
 
   // A connection is active, and another address is known.
   bool has_alternative() const { return active_ && addresses_.size() > 1; }
+  std::size_t get_address_count() const { return addresses_.size(); }
   const std::string& get_first_address() const { return addresses_.front(); }
   // Returns the addresses in turn, without the active one.
   const std::string& select_next_address();
   // Calls `handle_open` after the handshake, and handle_loss if the connection fails.
   ConnectionId open_spare(const std::string& address, std::function<void()> handle_open);
+  // Connects to more and more nodes, until one answers. Passes that spare to `handle_open`, and closes the others.
+  // Requires an active connection, whose loss or replacement ends the search.
+  void search_spare(std::function<void(ConnectionId)> handle_open);
+  void cancel_spare_search();
   // Calls no handler. Does nothing unless `id` is a spare.
   void close_spare(ConnectionId id);
   // Requires an active connection and an open spare. The previous connection is reported as lost if
@@ -74,7 +83,12 @@ class NodeConnections {
     bool is_spare = true;
   };
 
+  void start_search();
+  void widen_search();
+  void end_search();
   void open_candidate();
+  void handle_candidate_open(ConnectionId id);
+  void continue_search(const Error& error);
   void activate_connection(ConnectionId id);
   Result<void> handle_message(ConnectionId id, proto::Message& message);
   void handle_close(ConnectionId id, const Error& error);
@@ -98,11 +112,16 @@ class NodeConnections {
   ConnectionId last_id_ = 0;
   ConnectionId active_id_ = 0;
   Entry* active_ = nullptr;
-  ConnectionId candidate_id_ = 0;  // In its handshake while none is active; becomes active when it opens.
+  // In their handshakes. The first that opens goes to handle_search_result_, or without one becomes active.
+  std::vector<ConnectionId> candidate_ids_;
+  std::function<void(ConnectionId)> handle_search_result_;
+  std::size_t untried_count_ = 0;  // Addresses that the search may still try concurrently.
+  Duration handshake_duration_{};  // Of the last candidate that opened.
   std::size_t next_address_index_ = 0;
   std::size_t failure_count_ = 0;
   std::size_t timeout_count_ = 0;
   std::unique_ptr<Timer> reconnect_timer_;
+  std::unique_ptr<Timer> search_timer_;
 };
 
 }  // namespace tillerkv::client

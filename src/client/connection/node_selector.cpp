@@ -11,15 +11,19 @@ namespace {
 // Above the IDs of the dispatcher's requests.
 constexpr std::uint64_t kFirstProbeId = std::uint64_t{1} << 63;
 constexpr Duration kMaxDelayThreshold = 10s;
-// This many rounds follow each other at the initial timeout. Each further one needs a new report and doubles the
+// This many rounds follow each other at the initial timeout. Each further one needs a new report and quadruples the
 // timeout, which limits the rate of connections while all nodes fail, and finds a working node that is slow.
-constexpr std::size_t kFastRoundCount = 4;
-constexpr std::size_t kMaxTimeoutDoublings = 3;
+constexpr std::size_t kFastRoundCount = 3;
+constexpr std::size_t kMaxTimeoutDoublings = 4;
+// The other nodes that a fast round probes. The last one for reads is wide, because nodes relay only commits.
+constexpr std::size_t kSpareCount = 3;
+constexpr std::size_t kWideSpareCount = 64;
+// The first probe of the leader outlasts the expiry of an idle leader's lease.
+constexpr int kElectionTimeoutPercent = 225;
 constexpr Duration kFailureCountLifetime = 5s;
 constexpr Duration kMinDurationBeforeWatchFailure = 1s;
 constexpr Duration kReturnInterval = 2s;
-// The time away from the first address doubles up to this limit, while its node fails again within this time.
-constexpr Duration kMaxAvoidanceDuration = 60s;
+constexpr Avoidance::Options kAvoidance{.min_duration = kReturnInterval, .max_duration = 60s, .repetition_interval = 60s};
 
 // The node delays the first read of a transaction while its commits are backlogged.
 bool needs_leader(const proto::Message& request) {
@@ -50,13 +54,12 @@ NodeSelector::NodeSelector(EventLoop& loop, NodeConnections& connections, const 
     : loop_(loop),
       connections_(connections),
       known_point_(known_point),
-      delay_threshold_(std::min(idle_timeout * 2 / 3, kMaxDelayThreshold)),
+      delay_threshold_(std::min(idle_timeout / 3, kMaxDelayThreshold)),
       last_probe_id_(kFirstProbeId),
+      avoidance_(kAvoidance),
       return_timer_(loop.create_timer([this] { start_return(); })) {
   for (Check& check : checks_) {
-    check.round_timer = loop.create_timer([this, &check] {
-      if (check.failure_count > 0 && check.failure_count < kFastRoundCount) start_round(check, false);
-    });
+    check.round_timer = loop.create_timer([this, &check] { handle_round_timer(check); });
   }
 }
 
@@ -92,8 +95,9 @@ void NodeSelector::start_check(Check& check, proto::Message request, bool has_ac
 }
 
 Duration NodeSelector::get_probe_timeout(const Check& check) const {
+  if (check.failure_count == 0 && &check == &leader_check_) return delay_threshold_ * kElectionTimeoutPercent / 100;
   const std::size_t slow_round_count = check.failure_count - std::min(check.failure_count, kFastRoundCount - 1);
-  return delay_threshold_ * (1 << std::min(slow_round_count, kMaxTimeoutDoublings));
+  return delay_threshold_ * (1 << std::min(2 * slow_round_count, kMaxTimeoutDoublings));
 }
 
 void NodeSelector::start_round(Check& check, bool has_active_failed) {
@@ -101,21 +105,37 @@ void NodeSelector::start_round(Check& check, bool has_active_failed) {
   check.is_running = true;
   check.start_time = loop_.get_time();
   check.active = {.connection_id = connections_.get_active_id()};
+  check.round_timer->start(get_probe_timeout(check));
   if (check.failure_count == 0 && !has_active_failed) {
     count_probe("client_probes_active_node");
     return send_probe(check.active, check.request, get_probe_timeout(check));
   }
   count_probe("client_probes_other_node");
-  check.spare.connection_id = connections_.open_spare(connections_.select_next_address(), [=, this, &check] {
-    if (!has_active_failed) send_probe(check.active, check.request, get_probe_timeout(check));
-    // The shorter timeout keeps the client from moving between equally slow nodes, or at the end of an election.
-    send_probe(check.spare, check.request, get_probe_timeout(check) / 2);
-  });
+  check.active.is_sent = has_active_failed;
+  check.spares.resize(std::min(get_spare_count(check), connections_.get_address_count() - 1));
+  for (Probe& spare : check.spares) {
+    spare.connection_id = connections_.open_spare(connections_.select_next_address(), [this, &check, &spare] {
+      if (!check.active.is_sent) send_probe(check.active, check.request, get_probe_timeout(check));
+      // The shorter timeout keeps the client from moving between equally slow nodes, or at the end of an election.
+      send_probe(spare, check.request, get_probe_timeout(check) / 2);
+    });
+  }
+}
+
+std::size_t NodeSelector::get_spare_count(const Check& check) const {
+  if (check.failure_count == 0 || check.failure_count >= kFastRoundCount) return 1;
+  return check.failure_count == kFastRoundCount - 1 && check.request.has_read_request() ? kWideSpareCount : kSpareCount;
+}
+
+void NodeSelector::handle_round_timer(Check& check) {
+  if (check.is_running) return evaluate_round(check);
+  if (check.failure_count > 0 && check.failure_count < kFastRoundCount) start_round(check, false);
 }
 
 // The node enforces `timeout`, so time in the connection's queues does not count against it.
 void NodeSelector::send_probe(Probe& probe, proto::Message request, Duration timeout) {
   probe.id = ++last_probe_id_;
+  probe.is_sent = true;
   if (request.has_read_request()) {
     request.mutable_read_request()->set_id(probe.id);
     request.mutable_read_request()->set_timeout_ms(to_milliseconds(timeout));
@@ -129,52 +149,58 @@ void NodeSelector::send_probe(Probe& probe, proto::Message request, Duration tim
 
 void NodeSelector::cancel_probe(Probe& probe) { connections_.close_spare(std::exchange(probe, {}).connection_id); }
 
+void NodeSelector::cancel_probes(Check& check) {
+  cancel_probe(check.active);
+  for (Probe& spare : std::exchange(check.spares, {})) cancel_probe(spare);
+}
+
 void NodeSelector::handle_reply(std::uint64_t id, bool is_served) {
   if (id <= kFirstProbeId) return;
   if (id == return_probe_.id) return finish_return(is_served);
   for (Check& check : checks_) {
-    for (Probe* probe : {&check.active, &check.spare}) {
-      if (probe->id != id) continue;
-      probe->id = 0;
-      probe->is_served = is_served;
-      return evaluate_round(check);
-    }
+    const auto spare = std::ranges::find(check.spares, id, &Probe::id);
+    Probe& probe = spare == check.spares.end() ? check.active : *spare;
+    if (probe.id != id) continue;
+    probe.id = 0;
+    probe.is_served = is_served;
+    return evaluate_round(check);
   }
 }
 
 void NodeSelector::evaluate_round(Check& check) {
   if (check.active.is_served || check.late_success_time >= check.start_time) return finish_round(check, false);
-  if (check.active.id != 0 || check.spare.id != 0) return;
-  check.spare.is_served ? leave_active_node(check) : finish_round(check, true);
+  if (check.active.id != 0) return;
+  const auto served = std::ranges::find_if(check.spares, &Probe::is_served);
+  if (served != check.spares.end()) return leave_active_node(check, *served);
+  // A fast round does not wait for a node that the client cannot reach.
+  const bool awaits_handshakes = check.round_timer->is_pending() || check.failure_count >= kFastRoundCount;
+  const auto is_pending = [&](const Probe& spare) {
+    return spare.is_sent ? spare.id != 0 : spare.connection_id != 0 && awaits_handshakes;
+  };
+  if (std::ranges::none_of(check.spares, is_pending)) finish_round(check, true);
 }
 
 void NodeSelector::finish_round(Check& check, bool has_failed) {
   const Instant next_round_time = check.start_time + get_probe_timeout(check);
-  cancel_probe(check.active);
-  cancel_probe(check.spare);
+  cancel_probes(check);
   check.is_running = false;
   check.failure_count = has_failed ? check.failure_count + 1 : 0;
   check.round_timer->start(std::max(Duration::zero(), next_round_time - loop_.get_time()));
 }
 
-void NodeSelector::leave_active_node(Check& check) {
+void NodeSelector::leave_active_node(Check& check, Probe& spare) {
   count_probe("client_leaves_unhealthy_node");
   if (connections_.is_first_address_active()) {
-    const Instant now = loop_.get_time();
-    const bool is_repeated_failure = now - earliest_return_time_ < kMaxAvoidanceDuration;
-    avoidance_duration_ = std::clamp(is_repeated_failure ? 2 * avoidance_duration_ : Duration::zero(), kReturnInterval,
-                                     kMaxAvoidanceDuration);
-    earliest_return_time_ = now + avoidance_duration_;
+    avoidance_.record_failure(loop_.get_time());
     return_request_ = check.request;
     return_probe_timeout_ = get_probe_timeout(check) / 2;
   }
-  connections_.activate_spare(std::exchange(check.spare, {}).connection_id, /*closes_previous=*/true);
+  connections_.activate_spare(std::exchange(spare, {}).connection_id, /*closes_previous=*/true);
 }
 
 void NodeSelector::reset_checks() {
   for (Check& check : checks_) {
-    cancel_probe(check.active);
-    cancel_probe(check.spare);
+    cancel_probes(check);
     check.is_running = false;
     check.failure_count = 0;
     check.late_success_time.reset();
@@ -195,12 +221,15 @@ void NodeSelector::handle_loss(ConnectionId connection_id) {
   if (connections_.get_active_id() == 0) return reset_checks();
   if (connection_id == return_probe_.connection_id) return finish_return(false);
   for (Check& check : checks_) {
-    if (connection_id == check.spare.connection_id) finish_round(check, true);
+    const auto spare = std::ranges::find(check.spares, connection_id, &Probe::connection_id);
+    if (spare == check.spares.end()) continue;
+    *spare = {};
+    return evaluate_round(check);
   }
 }
 
 void NodeSelector::schedule_return() {
-  return_timer_->start(std::max(kReturnInterval, earliest_return_time_ - loop_.get_time()) +
+  return_timer_->start(std::max(kReturnInterval, avoidance_.get_end_time() - loop_.get_time()) +
                        loop_.draw_jitter(kReturnInterval));
 }
 

@@ -4,14 +4,15 @@
 #include <optional>
 
 #include "client/connection/node_connections.h"
+#include "runtime/avoidance.h"
 
 namespace tillerkv::client {
 
-// Replaces an active node that keeps its connection but cannot serve requests, and returns to the first address.
+// Replaces an active node that answers pings but cannot serve requests, and returns to the first address.
 //
 // A late or refused request only starts a check: it may be due to the caller's deadline, an election or overload. A
-// check sends a probe to the active node. While that fails, it sends the probe to the active and one other node at
-// once, and moves only if the other one alone serves it. See journal/node-selection.md.
+// check sends a probe to the active node. While that fails, it sends the probe to the active and some other nodes at
+// once, and moves only if another one alone serves it. See journal/node-selection.md.
 class NodeSelector {
  public:
   // `known_point` is the client's newest commit point.
@@ -39,6 +40,7 @@ class NodeSelector {
   struct Probe {
     ConnectionId connection_id = 0;
     std::uint64_t id = 0;  // 0 unless it awaits a reply.
+    bool is_sent = false;
     bool is_served = false;
   };
 
@@ -46,7 +48,7 @@ class NodeSelector {
   struct Check {
     proto::Message request;
     Probe active;
-    Probe spare;
+    std::vector<Probe> spares;
     bool is_running = false;
     std::size_t failure_count = 0;  // Of consecutive rounds.
     Instant start_time;             // Of the last round.
@@ -57,9 +59,12 @@ class NodeSelector {
   bool can_start_check(const Check& check) const;
   void start_check(Check& check, proto::Message request, bool has_active_failed);
   void start_round(Check& check, bool has_active_failed);
+  std::size_t get_spare_count(const Check& check) const;
+  void handle_round_timer(Check& check);
+  void cancel_probes(Check& check);
   void finish_round(Check& check, bool has_failed);
   void evaluate_round(Check& check);
-  void leave_active_node(Check& check);
+  void leave_active_node(Check& check, Probe& spare);
   void reset_checks();
   Duration get_probe_timeout(const Check& check) const;
   void send_probe(Probe& probe, proto::Message request, Duration timeout);
@@ -82,8 +87,7 @@ class NodeSelector {
   std::optional<proto::Message> return_request_;
   Duration return_probe_timeout_{};
   Probe return_probe_;
-  Duration avoidance_duration_{};
-  Instant earliest_return_time_;
+  Avoidance avoidance_;
   std::unique_ptr<Timer> return_timer_;
 };
 

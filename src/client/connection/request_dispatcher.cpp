@@ -23,7 +23,7 @@ constexpr Duration kExpiryGranularity = 5ms;
 constexpr Duration kMinResendDelay = 2ms;
 constexpr std::uint32_t kMaxResendDoublings = 7;
 // The interval between scans for late requests grows with their number, which bounds the share of CPU time.
-constexpr Duration kDelayScanInterval = 50ms;
+constexpr Duration kDelayScanInterval = 25ms;
 constexpr Duration kDelayScanIntervalPerRequest = 2us;
 
 }  // namespace
@@ -38,22 +38,17 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, const std::weak_ptr<void>&
       watches_(watches),
       range_cache_(range_cache),
       connections_(loop, owner, std::move(addresses), options, known_point_,
-                   {.handle_activation =
-                        [this] {
-                          ++counters_.connection_count;
-                          selector_.handle_activation();
-                          hedge_.handle_activation();
-                          pins_.send_pins();
-                          range_cache_.handle_activation();
-                          send_queued_requests();
-                        },
+                   {.handle_activation = [this] { handle_activation(); },
+                    .handle_sent_request = [this] { monitor_.handle_sent_request(); },
+                    .handle_answer = [this](std::uint64_t ping_id) { monitor_.handle_answer(ping_id); },
                     .handle_reply = std::bind_front(&RequestDispatcher::handle_reply, this),
                     .handle_loss = std::bind_front(&RequestDispatcher::handle_loss, this),
                     .handle_refusal = std::bind_front(&RequestDispatcher::fail_requests, this)}),
       selector_(loop, connections_, known_point_, options.idle_timeout),
-      hedge_(loop, connections_, options.idle_timeout,
-             {.has_pending_read = std::bind_front(&RequestDispatcher::has_pending_read, this),
-              .handle_open = [this] { send_hedges(); }}),
+      monitor_(loop, connections_, options.idle_timeout,
+               {.has_pending_request = [this] { return !requests_.empty(); },
+                .get_pending_bytes = [this] { return pending_bytes_; },
+                .handle_spare_open = [this] { send_hedges(); }}),
       expiry_timer_(loop.create_timer([this] { expire_requests(); })),
       send_timer_(loop.create_timer([this] { send_queued_requests(); })),
       delay_timer_(loop.create_timer([this] { report_late_requests(); })) {}
@@ -102,7 +97,7 @@ void RequestDispatcher::close() {
   is_closed_ = true;
   connections_.close();
   selector_.close();
-  hedge_.close();
+  monitor_.close();
   delay_timer_.reset();
   expiry_timer_.reset();
   send_timer_.reset();
@@ -147,9 +142,7 @@ void RequestDispatcher::send_request(std::uint64_t id, Request& request) {
   request.send_time = now;
   connections_.send_request(request.message);
   if (!delay_timer_->is_pending()) delay_timer_->start(kDelayScanInterval);
-  if (!can_hedge(request)) return;
-  hedge_.handle_sent_read();
-  send_hedge(request);
+  if (can_hedge(request)) send_hedge(request);
 }
 
 // A copy of a transaction's first read would bypass the node's admission control.
@@ -158,18 +151,12 @@ bool RequestDispatcher::can_hedge(const Request& request) {
          !request.message.read_request().starts_transaction();
 }
 
-bool RequestDispatcher::has_pending_read(Instant latest_send_time) const {
-  return std::ranges::any_of(requests_, [&](const auto& entry) {
-    return can_hedge(entry.second) && entry.second.send_time <= latest_send_time;
-  });
-}
-
 void RequestDispatcher::send_hedges() {
   for (const std::uint64_t id : select_requests(can_hedge)) send_hedge(requests_.at(id));
 }
 
 void RequestDispatcher::send_hedge(const Request& request) {
-  if (hedge_.send_copy(request.message)) ++counters_.resend_count;
+  if (monitor_.send_copy(request.message)) ++counters_.resend_count;
 }
 
 Result<void> RequestDispatcher::handle_reply(ConnectionId connection_id, proto::Message& message) {
@@ -192,20 +179,21 @@ Result<void> RequestDispatcher::handle_reply(ConnectionId connection_id, proto::
 
   const std::uint64_t id = is_read ? read.id() : commit.id();
   const bool has_error = is_read ? read.has_error() : commit.has_error();
-  if (is_read) hedge_.handle_read_reply(connection_id, has_error);
+  if (is_read) monitor_.handle_read_reply(connection_id);
   const auto entry = requests_.find(id);
   if (entry == requests_.end()) {
     selector_.handle_reply(id, /*is_served=*/!has_error);
     return {};
   }
-  const bool is_hedge_success = connection_id == hedge_.get_connection_id() && !has_error;
+  // A read's result is valid from any node, also from a spare that has become active since.
+  const bool is_hedge_success = is_read && !has_error && entry->second.connection_id != connection_id;
   if (entry->second.connection_id != connection_id && !is_hedge_success) return {};
   Request& request = entry->second;
   if (request.message.has_read_request() != is_read) return reject_message(message);
   if (has_error) {
     handle_error_reply(id, request, message, is_read ? read.error() : commit.error());
   } else {
-    is_hedge_success ? selector_.report_delay(request.message) : report_success(request, connection_id);
+    if (!is_hedge_success) report_success(request, connection_id);
     finish_request(id, &message, std::nullopt);
   }
   return {};
@@ -284,14 +272,26 @@ void RequestDispatcher::report_late_requests() {
 
 void RequestDispatcher::handle_loss(ConnectionId connection_id) {
   selector_.handle_loss(connection_id);
-  hedge_.handle_loss(connection_id);
+  monitor_.handle_loss(connection_id);
   watches_.handle_loss(connection_id);
-  const std::vector<std::uint64_t> ids =
-      select_requests([&](const Request& request) { return request.connection_id == connection_id; });
+  requeue_requests(select_requests([&](const Request& request) { return request.connection_id == connection_id; }));
+}
+
+void RequestDispatcher::handle_activation() {
+  ++counters_.connection_count;
+  selector_.handle_activation();
+  monitor_.handle_activation();
+  pins_.send_pins();
+  range_cache_.handle_activation();
+  // Only the active node is monitored, so no request may wait at another one.
+  requeue_requests(select_requests([](const Request& request) { return request.connection_id != 0; }));
+}
+
+void RequestDispatcher::requeue_requests(const std::vector<std::uint64_t>& ids) {
   for (const std::uint64_t id : ids) {
     count_probe("client_resends_after_connection_loss");
     Request& request = requests_.at(id);
-    request.connection_id = 0;
+    connections_.finish_request(std::exchange(request.connection_id, 0));
     request.may_have_committed = true;
   }
   unsent_ids_.insert(unsent_ids_.begin(), ids.begin(), ids.end());

@@ -5,9 +5,9 @@
 #include <optional>
 #include <unordered_map>
 
+#include "client/connection/node_monitor.h"
 #include "client/connection/node_selector.h"
 #include "client/connection/pin_sender.h"
-#include "client/connection/read_hedge.h"
 #include "client/counters.h"
 #include "client/delay_queue.h"
 #include "protocol/conversions.h"
@@ -69,12 +69,13 @@ class RequestDispatcher {
   void send_queued_requests();
   void send_request(std::uint64_t id, Request& request);
   static bool can_hedge(const Request& request);
-  bool has_pending_read(Instant latest_send_time) const;
   void send_hedges();
   void send_hedge(const Request& request);
   Result<void> handle_reply(ConnectionId connection_id, proto::Message& message);
   void handle_error_reply(std::uint64_t id, Request& request, proto::Message& reply, const proto::Error& wire_error);
   bool should_resend(const Request& request, ErrorCode code) const;
+  void handle_activation();
+  void requeue_requests(const std::vector<std::uint64_t>& ids);
   void handle_loss(ConnectionId connection_id);
   bool is_late(const Request& request, Instant now) const;
   void report_success(const Request& request, ConnectionId connection_id);
@@ -96,7 +97,7 @@ class RequestDispatcher {
   proto::CommitPoint known_point_;  // As received, with its tag.
   NodeConnections connections_;
   NodeSelector selector_;
-  ReadHedge hedge_;
+  NodeMonitor monitor_;
   PinSender pins_{loop_, connections_};
   // Not Abseil's map: Debian's static build of it cannot be linked into a shared library, such as a binding.
   std::unordered_map<std::uint64_t, Request> requests_;

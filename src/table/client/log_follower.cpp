@@ -2,6 +2,8 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "runtime/avoidance.h"
+#include "runtime/failure_detector.h"
 
 namespace tillerkv {
 namespace {
@@ -9,21 +11,18 @@ namespace {
 constexpr Duration kTickInterval = 25ms;
 constexpr Duration kHintDelay = 2ms;
 constexpr Duration kIdleTimeout = 3s;
-// A source that delivers nothing for this long, although a newer record is committed, is replaced.
-constexpr Duration kStallTimeout = 50ms;
-// The same while a read waits for a remote source, unless connecting takes longer than half of it.
-constexpr Duration kUrgentStallTimeout = 9ms;
-constexpr Duration kUrgentTickInterval = 3ms;
-// Both timeouts double until a record arrives, since one large record can take longer.
-constexpr int kMaxStallFactor = 32;
-// A source that sends this much in one tick is in the middle of a batch. Heartbeats stay far below it.
-constexpr std::uint64_t kMinTransferBytes = 4096;
+// A source owes the next record once that is known to be committed.
+constexpr FailureDetector::Options kDetection{.min_timeout = 9ms, .max_timeout = 1600ms};
+// What a replacement costs beyond its round trips, unless a read waits for a remote source. It doubles with each
+// replacement until a record arrives, since every source may have to read the record from a slow disk.
+constexpr Duration kReplacementCost = 50ms;
+constexpr int kMaxCostFactor = 32;
 // How long to wait for the notice of a replica that may still hold the records, before accepting a gap.
 constexpr Duration kGapDelay = 1s;
 // A replica is current if it announces what was committed this long ago. Notices come every 100 ms.
 constexpr Duration kSourceCheckInterval = 250ms;
 // After leaving a source, the follower does not return to its preferred one for this long.
-constexpr Duration kReturnDelay = 2s;
+constexpr Avoidance::Options kAvoidance{.min_duration = 2s, .max_duration = 8s, .repetition_interval = 500ms};
 constexpr Duration kHintLifetime = 1s;
 constexpr std::uint64_t kProgressIntervalBytes = std::uint64_t{1} << 20;
 
@@ -48,7 +47,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
 
   void stop_following() {
     is_stopped_ = true;
-    channel_.reset();
+    close_channel();
     for (Timer* timer : {tick_timer_.get(), hint_timer_.get(), delivery_timer_.get()}) timer->cancel();
   }
 
@@ -76,14 +75,8 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   void handle_tick() {
     const Instant now = loop_.get_time();
     if (now - hint_time_ > kHintLifetime) lowest_hint_ = {};
-    if (channel_ && detect_stall()) {
-      count_probe("follower_source_stalled");
-      stall_factor_ = std::min(2 * stall_factor_, kMaxStallFactor);
-      return_time_ = now + kReturnDelay;
-      channel_.reset();
-    }
-    tick_interval_ = is_record_awaited() && !is_source_local() ? kUrgentTickInterval : kTickInterval;
-    tick_timer_->start(tick_interval_);
+    tick_timer_->start(kTickInterval);
+    expect_record();
     if (channel_ && now >= source_check_time_) check_source(now);
     // Each connection adds a window to the buffer.
     if (channel_ || is_paused_ || !can_follow()) return;
@@ -95,19 +88,35 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   bool is_record_awaited() const { return lowest_hint_.index >= next_index_; }
   bool is_source_local() const { return source_name_ == options_.server_name; }
 
-  // Counts ticks and not the clock, so that a pause of this process is not attributed to the source.
-  bool detect_stall() {
-    const bool is_behind = directory_.get_commit_point().index >= next_index_ || is_record_awaited();
-    const std::uint64_t received_bytes = channel_->get_received_bytes();
-    const bool is_receiving = received_bytes >= received_bytes_at_tick_ + kMinTransferBytes;
-    const bool is_stalled =
-        std::exchange(was_behind_, is_behind) && next_index_ == next_index_at_tick_ && !is_receiving && !is_paused_;
-    received_bytes_at_tick_ = received_bytes;
-    next_index_at_tick_ = next_index_;
-    stall_duration_ = is_stalled ? stall_duration_ + tick_interval_ : Duration::zero();
-    const bool is_urgent = tick_interval_ == kUrgentTickInterval && channel_->is_open();
-    const Duration urgent_timeout = std::clamp(2 * connect_duration_, kUrgentStallTimeout, kStallTimeout);
-    return stall_duration_ >= stall_factor_ * (is_urgent ? urgent_timeout : kStallTimeout);
+  bool owes_record() const {
+    return channel_ && !is_paused_ && (directory_.get_commit_point().index >= next_index_ || is_record_awaited());
+  }
+
+  void expect_record() {
+    if (owes_record()) detector_.record_request();
+  }
+
+  Duration get_replacement_cost() const {
+    const bool is_urgent = is_record_awaited() && !is_source_local() && channel_ && channel_->is_open();
+    return (is_urgent ? kDetection.min_timeout : kReplacementCost) * cost_factor_ - kDetection.min_timeout;
+  }
+
+  void handle_suspicion_change() {
+    if (!detector_.is_suspected()) return;
+    count_probe("follower_source_stalled");
+    cost_factor_ = std::min(2 * cost_factor_, kMaxCostFactor);
+    avoid_source();
+    close_channel();
+    tick_timer_->start(Duration::zero());
+  }
+
+  void avoid_source() {
+    if (source_name_ == get_preferred_name()) avoidance_.record_failure(loop_.get_time());
+  }
+
+  void close_channel() {
+    channel_.reset();
+    detector_.stop_monitoring();
   }
 
   // A log member follows its own log, and the other table servers are divided among the members.
@@ -128,13 +137,13 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     };
     const Replica* preferred = directory_.find_replica(get_preferred_name());
     const Replica* source = directory_.find_replica(source_name_);
-    if (preferred != source && now >= return_time_ && is_current(preferred)) {
+    if (preferred != source && now >= avoidance_.get_end_time() && is_current(preferred)) {
       count_probe("follower_returned_to_preferred_source");
       connect_source(*preferred);
     } else if (source && !is_source_local() && !is_current(source) &&
                source->notice.commit_point().index() < next_index_) {
       count_probe("follower_source_lagged");
-      return_time_ = now + kReturnDelay;
+      if (now >= avoidance_.get_end_time()) avoid_source();
       if (const Replica* other = select_source(); is_current(other)) connect_source(*other);
     }
     schedule_source_check();
@@ -183,16 +192,12 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   void connect_source(const Replica& replica) {
     schedule_source_check();
     source_name_ = replica.name;
-    stall_duration_ = Duration::zero();
-    consumed_bytes_ = reported_bytes_ = pending_bytes_ = received_bytes_at_tick_ = 0;
+    close_channel();
+    consumed_bytes_ = reported_bytes_ = pending_bytes_ = 0;
     channel_ = std::make_unique<Channel>(loop_, loop_.connect(replica.link->get_address(), Service::log),
                                          directory_.get_identity(), kIdleTimeout, Role::server,
                                          Channel::Handlers{
-                                             .handle_open =
-                                                 [this, start_time = loop_.get_time()] {
-                                                   connect_duration_ = loop_.get_time() - start_time;
-                                                   stall_duration_ = Duration::zero();
-                                                 },
+                                             .handle_open = [this] { detector_.record_arrival(); },
                                              .handle_message = std::bind_front(&Implementation::handle_message, this),
                                              .handle_close = [this](const Error&) { handle_close(); },
                                          });
@@ -208,15 +213,22 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     }
     channel_->send_message(message);
     send_hints();
+    expect_record();
   }
 
   void handle_close() {
-    channel_.reset();
+    close_channel();
     tick_timer_->start(kHintDelay + loop_.draw_jitter(kHintDelay));
   }
 
   Result<void> handle_message(proto::Message& message) {
+    if (message.has_ping()) {
+      // A source that answers may still be cut off from the leader, so this only measures the round trip.
+      detector_.record_round_trip(message.ping().id());
+      return {};
+    }
     if (!message.has_follow_batch()) return reject_message(message);
+    detector_.record_arrival();
     if (!can_follow()) return make_error(ErrorCode::wrong_cluster, "the history has forked");
     proto::FollowBatch& batch = *message.mutable_follow_batch();
     if (batch.has_base() && batch.base().point().index() >= next_index_) {
@@ -240,7 +252,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
       ++next_index_;
       pending_bytes_ += size;
       pending_records_.push_back(std::move(*record));
-      stall_factor_ = 1;
+      cost_factor_ = 1;
       if (!delivery_timer_->is_pending()) delivery_timer_->start(Duration::zero());
     }
     return {};
@@ -259,10 +271,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   void handle_hint_timer() {
     if (timed_hint_index_ < next_index_ && newest_hint_.index >= next_index_) return add_commit_hint(newest_hint_);
     send_hints();
-    if (channel_ && is_record_awaited() && !is_source_local() && tick_interval_ != kUrgentTickInterval) {
-      tick_interval_ = kUrgentTickInterval;
-      tick_timer_->start(tick_interval_);
-    }
+    expect_record();
   }
 
   void send_hints() {
@@ -289,21 +298,22 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
 
   std::unique_ptr<Channel> channel_;
   std::string source_name_;
-  Duration connect_duration_{};
   Instant source_check_time_;
   std::uint64_t commit_index_at_check_ = 0;
-  Instant return_time_;
+  Avoidance avoidance_{kAvoidance};
   Instant delivery_time_;
   std::uint64_t pending_bytes_ = 0;
   std::uint64_t consumed_bytes_ = 0;
   std::uint64_t reported_bytes_ = 0;
 
-  std::uint64_t next_index_at_tick_ = 0;
-  std::uint64_t received_bytes_at_tick_ = 0;
-  bool was_behind_ = false;
-  Duration stall_duration_{};
-  Duration tick_interval_ = kTickInterval;
-  int stall_factor_ = 1;
+  int cost_factor_ = 1;
+  FailureDetector detector_{loop_,
+                            kDetection,
+                            {.send_probe = [this](std::uint64_t id) { channel_->send_message(create_ping(id)); },
+                             .handle_change = [this] { handle_suspicion_change(); },
+                             .is_receiving = [this] { return channel_->take_transfer_progress(); },
+                             .get_fixed_cost = [this] { return get_replacement_cost(); },
+                             .owes_reply = [this] { return owes_record(); }}};
 
   CommitPoint lowest_hint_;
   CommitPoint newest_hint_;

@@ -12,7 +12,7 @@ TEST_F(ConnectionTest, MovesCommitToDiscoveredNodeAndReturnsToFirstAddress) {
   first.host.set_paused(true);
   const Duration start_time = scheduler.get_time();
   ASSERT_TRUE(commit_write(database));
-  EXPECT_LT(scheduler.get_time() - start_time, 400ms);
+  EXPECT_LT(scheduler.get_time() - start_time, 100ms);
   ASSERT_EQ(second.commits.size(), 1);
   EXPECT_EQ(second.commits[0].sequence(), 2000);
 
@@ -31,7 +31,7 @@ TEST_F(ConnectionTest, KeepsIdleTimeoutWhenNodesPauseOneAtATime) {
     node.host.set_paused(true);
     const Duration start_time = scheduler.get_time();
     ASSERT_TRUE(commit_write(database));
-    EXPECT_LT(scheduler.get_time() - start_time, 400ms) << "round=" << round;
+    EXPECT_LT(scheduler.get_time() - start_time, 100ms) << "round=" << round;
     node.host.set_paused(false);
   }
 }
@@ -106,7 +106,7 @@ TEST_F(ConnectionTest, LimitsUnansweredHedges) {
   first.host.set_paused(true);
   std::vector<Future<std::optional<std::string>>> values;
   std::generate_n(std::back_inserter(values), 2000, [&] { return snapshot.get("key"); });
-  scheduler.run_for(200ms);
+  scheduler.run_for(60ms);
   EXPECT_EQ(second.reads.size(), 1024);
   for (auto& value : values) EXPECT_TRUE(wait_for(std::move(value)));
 }
@@ -118,7 +118,7 @@ TEST_F(ConnectionTest, DoesNotHedgeTimelyReadsOrFirstReadOfTransaction) {
   }
   first.host.set_paused(true);
   const auto value = database.begin({.allow_stale = true}).get("key");
-  scheduler.run_for(200ms);
+  scheduler.run_for(60ms);
   EXPECT_THAT(second.reads, testing::IsEmpty());
 }
 

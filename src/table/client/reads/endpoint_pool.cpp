@@ -5,8 +5,11 @@ namespace {
 
 constexpr int kHedgeLatencyFactor = 3;
 constexpr Duration kMaxAdaptiveHedgeDelay = 200ms;
+constexpr Duration kTransferTimePerByte = 4ns;
+constexpr int kReplySampleCount = 8;
 constexpr Duration kIncomingPenalty = 1h;
-constexpr Duration kSuspectPenalty = 1min;
+constexpr Duration kSuspicionPenalty = 2h;
+constexpr Duration kAvoidancePenalty = 1min;
 
 }  // namespace
 
@@ -52,7 +55,7 @@ void EndpointPool::refresh_addresses() {
     if (name == options_.excluded_server) continue;
     if (!find_server(*topology_, name)) {
       endpoint.set_address("");
-    } else if (!endpoint.is_open() || endpoint.is_suspect()) {
+    } else if (!endpoint.is_open() || endpoint.is_avoided()) {
       endpoint.set_address(directory_.find_address(name));
     }
   }
@@ -67,10 +70,11 @@ ShardEndpoint* EndpointPool::select_endpoint(std::size_t group_index, std::span<
   for (std::size_t index = 0; index < group.endpoints.size(); ++index) {
     ShardEndpoint* endpoint = group.endpoints[index];
     if (!endpoint->is_open() || std::ranges::find(excluded, endpoint) != excluded.end()) continue;
-    Duration cost = endpoint->estimate_delay(now);
+    Duration cost = estimate_delay(*endpoint, now);
     if (index != preferred_index) cost += options_.affinity_margin;
     if (index >= group.replica_count) cost += kIncomingPenalty;
-    if (endpoint->is_suspect()) cost += kSuspectPenalty;
+    if (endpoint->is_avoided()) cost += kAvoidancePenalty;
+    if (endpoint->is_suspected()) cost += kSuspicionPenalty;
     if (cost < lowest_cost) {
       lowest_cost = cost;
       selected = endpoint;
@@ -88,12 +92,17 @@ bool EndpointPool::contains_all_replicas(std::size_t group_index, std::span<Shar
   });
 }
 
+void EndpointPool::record_reply_size(std::size_t reply_bytes) {
+  transfer_time_ += (kTransferTimePerByte * static_cast<std::int64_t>(reply_bytes) - transfer_time_) / kReplySampleCount;
+}
+
 void EndpointPool::send_probes(const CommitPoint& point, Instant now) {
-  Duration lowest_latency = kMaxAdaptiveHedgeDelay / kHedgeLatencyFactor;
+  Duration lowest_latency = Duration::max();
   for (const auto& [name, endpoint] : endpoints_) {
-    if (endpoint.is_open()) lowest_latency = std::min(lowest_latency, endpoint.get_latency());
+    if (endpoint.is_open()) lowest_latency = std::min(lowest_latency, endpoint.find_latency(now).value_or(Duration::max()));
   }
-  hedge_delay_ = std::max(options_.min_hedge_delay, kHedgeLatencyFactor * lowest_latency);
+  if (lowest_latency != Duration::max()) lowest_latency_ = lowest_latency;
+  hedge_delay_ = std::max(options_.min_hedge_delay, std::min(kHedgeLatencyFactor * lowest_latency_, kMaxAdaptiveHedgeDelay));
   for (auto& [name, endpoint] : endpoints_) endpoint.send_probe(point, hedge_delay_, now);
 }
 

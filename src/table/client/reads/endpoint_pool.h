@@ -31,6 +31,10 @@ class EndpointPool {
   // Ignores excluded_server.
   bool contains_all_replicas(std::size_t group_index, std::span<ShardEndpoint* const> endpoints) const;
   void send_probes(const CommitPoint& point, Instant now);
+  Duration estimate_delay(const ShardEndpoint& endpoint, Instant now) const {
+    return endpoint.estimate_delay(now, lowest_latency_, transfer_time_);
+  }
+  void record_reply_size(std::size_t reply_bytes);
   Duration get_hedge_delay() const { return hedge_delay_; }
   // Sends to the connected servers of the adopted topology, with or without shards, and connects to the others.
   void broadcast_message(const proto::Message& message);
@@ -54,6 +58,8 @@ class EndpointPool {
   std::vector<Group> groups_;
   // The position among the nodes, which spreads their preferred replicas evenly. Random in other processes.
   std::size_t rank_;
+  Duration lowest_latency_{};  // Of the replicas that were last measured.
+  Duration transfer_time_{};   // Of a recent reply.
   Duration hedge_delay_;
 };
 

@@ -68,7 +68,11 @@ class ReadRouter::Implementation {
         options_(options),
         pool_(loop, directory, options,
               {.handle_reply = [this](ShardEndpoint& source, proto::ReadReply& reply) { handle_reply(source, reply); },
-               .handle_loss = [this](ShardEndpoint& source, std::uint64_t id) { handle_loss(source, id); }}),
+               .handle_loss = [this](ShardEndpoint& source, std::uint64_t id) { handle_loss(source, id); },
+               .handle_suspicion =
+                   [this](std::uint64_t id) {
+                     if (Read* read = find_read(id)) schedule_check(*read, loop_.get_time());
+                   }}),
         check_timer_(loop.create_timer([this] { check_due_reads(); })),
         rejection_timer_(loop.create_timer([this] { deliver_rejections(); })),
         maintenance_timer_(loop.create_timer([this] { run_maintenance(); })) {
@@ -252,8 +256,10 @@ class ReadRouter::Implementation {
 
   void handle_reply(ShardEndpoint& source, proto::ReadReply& reply) {
     newest_point_.advance_to(decode_point(reply.known_point()));
+    const std::size_t reply_bytes = reply.ByteSizeLong();
+    pool_.record_reply_size(reply_bytes);
     Read* read = find_read(reply.id());
-    if (!read) return hedge_budget_.charge_unused_reply(reply.ByteSizeLong());
+    if (!read) return hedge_budget_.charge_unused_reply(reply_bytes);
     if (!reply.has_error()) return remove_read(*read)->callback(reply);
     count_probe("read_refused");
     const Instant now = loop_.get_time();
@@ -261,7 +267,7 @@ class ReadRouter::Implementation {
     if (error.code == ErrorCode::transaction_too_old) add_endpoint_without_version(*read, source);
     if (reply.is_before_copy()) return handle_refusal_before_copy(*read, source, error, now);
     if (error.code != ErrorCode::transaction_too_old && error.code != ErrorCode::future_version) {
-      source.mark_suspect(now);
+      source.start_avoidance(now);
     }
     if (error.code == ErrorCode::future_version) read->catch_up_deadline = now + kTooOldDelay;
     // A replica that is behind a committed version replies `unavailable`. So does a failed one, which gets one delay.
@@ -325,12 +331,14 @@ class ReadRouter::Implementation {
     if (!route_read(read, now)) return;
     if (!read.awaited.empty()) {
       // Every replica delays a version that is not known to exist.
-      if (is_version_committed(read)) read.awaited.back()->mark_suspect(now);
+      if (is_version_committed(read)) read.awaited.back()->start_avoidance(now);
       if (const ShardEndpoint* other = pool_.select_endpoint(read.group_index, read.tried, now)) {
         // A copy behind a backlog that is longer than the wait so far would only add to the unsent replies.
         const bool is_backlogged =
-            other->get_in_flight_count() > kMinBacklogCount && other->estimate_delay(now) > now - read.start_time;
-        if (is_backlogged || !hedge_budget_.take_token()) return schedule_retry(read, now);
+            other->get_in_flight_count() > kMinBacklogCount && pool_.estimate_delay(*other, now) > now - read.start_time;
+        const bool is_replacement =
+            !other->is_suspected() && std::ranges::all_of(read.awaited, &ShardEndpoint::is_suspected);
+        if (!is_replacement && (is_backlogged || !hedge_budget_.take_token())) return schedule_retry(read, now);
         count_probe("read_hedged");
       }
     }

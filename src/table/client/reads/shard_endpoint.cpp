@@ -17,17 +17,44 @@ constexpr Duration kBusyDuration = 3ms;
 constexpr Duration kServiceTime = 15us;
 constexpr int kLatencySampleCount = 16;
 constexpr Duration kLatencyLifetime = 250ms;
-// A probe reads no rows, so a replica with a slow disk passes it. Each repeated failure doubles the time until the next
-// probe.
-constexpr Duration kMinAvoidance = 20ms;
-constexpr Duration kMaxAvoidance = 2s;
-constexpr Duration kRepeatedFailureInterval = 500ms;
+// A hedge precedes the suspicion. The suspicion moves all other reads too, whatever the hedge budget.
+constexpr FailureDetector::Options kDetection{.min_timeout = 12ms, .max_timeout = 200ms};
+constexpr Avoidance::Options kAvoidance{.min_duration = 20ms, .max_duration = 2s, .repetition_interval = 500ms};
 
 }  // namespace
+
+ShardEndpoint::ShardEndpoint(EventLoop& loop, const Identity& identity, const Handlers& handlers)
+    : loop_(loop),
+      identity_(identity),
+      handlers_(handlers),
+      detector_(loop, kDetection,
+                {.send_probe = [this](std::uint64_t id) { send_message(create_ping(id)); },
+                 .handle_change = [this] { handle_suspicion_change(); },
+                 .is_receiving =
+                     [this] {
+                       return std::ranges::count_if(connections_, [](ReadConnection& connection) {
+                                return connection.link->take_transfer_progress();
+                              }) > 0;
+                     },
+                 .owes_reply = [this] { return in_flight_count_ > 0; }}),
+      avoidance_(kAvoidance) {}
+
+void ShardEndpoint::handle_suspicion_change() {
+  if (!is_suspected()) return;
+  count_probe("read_replica_suspected");
+  start_avoidance(loop_.get_time());
+  std::vector<std::uint64_t> ids;
+  for (const ReadConnection& connection : connections_) {
+    for (const auto& [id, send_time] : connection.send_times) ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  for (const std::uint64_t id : ids) handlers_.handle_suspicion(id);
+}
 
 void ShardEndpoint::set_address(const std::string& address) {
   if (address == address_) return;
   address_ = address;
+  detector_.stop_monitoring();
   std::list<ReadConnection> old_connections = std::exchange(connections_, {});
   if (!address.empty()) add_connection();
   for (ReadConnection& connection : old_connections) report_losses(connection);
@@ -37,13 +64,20 @@ void ShardEndpoint::add_connection() {
   ReadConnection& connection = connections_.emplace_back();
   Channel::Handlers handlers;
   handlers.handle_message = [this, &connection](proto::Message& message) -> Result<void> {
-    if (!message.has_read_reply()) return reject_message(message);
-    handle_reply(connection, *message.mutable_read_reply());
+    if (message.has_ping()) {
+      detector_.record_probe_reply(message.ping().id());
+    } else if (message.has_read_reply()) {
+      detector_.record_arrival();
+      handle_reply(connection, *message.mutable_read_reply());
+    } else {
+      return reject_message(message);
+    }
     return {};
   };
   handlers.handle_close = [this, &connection](const Error&) {
     // A restarted replica must catch up before it gets reads again.
-    if (!connection.send_times.empty() || reply_time_ != Instant()) mark_suspect(loop_.get_time());
+    start_avoidance(loop_.get_time());
+    if (&connection == &connections_.front()) detector_.stop_monitoring();
     report_losses(connection);
   };
   connection.link =
@@ -78,6 +112,7 @@ void ShardEndpoint::send_read(const proto::Message& message, Instant now) {
   if (in_flight_count_ == 0) success_time_ = now;
   if (connection.send_times.empty()) connection.progress_time = now;
   if (connection.send_times.emplace(message.read_request().id(), now).second) ++in_flight_count_;
+  if (in_flight_count_ == 1) detector_.record_request();
   connection.link->send_message(message);
 }
 
@@ -91,34 +126,29 @@ void ShardEndpoint::handle_reply(ReadConnection& connection, proto::ReadReply& r
   const Instant now = loop_.get_time();
   const Duration latency = now - entry->second;
   connection.send_times.erase(entry);
+  const bool has_latency = find_latency(now).has_value();
   connection.progress_time = reply_time_ = now;
   if (reply.id() != kProbeId) {
     --in_flight_count_;
     if (!reply.has_error()) {
-      latency_ += (latency - latency_) / kLatencySampleCount;
+      latency_ += (latency - latency_) / (has_latency ? kLatencySampleCount : 1);
       success_time_ = now;
     }
     return handlers_.handle_reply(*this, reply);
   }
-  if (reply.has_error() || latency > timely_latency_) return mark_suspect(now);
+  if (reply.has_error() || latency > timely_latency_) return;
   latency_ = latency;
-  if (is_suspect_ && now >= probe_time_) {
-    count_probe("read_replica_recovered");
-    is_suspect_ = false;
-    recovery_time_ = now;
-  }
+  count_probe("read_replica_recovered");
+  is_avoided_ = false;
+  avoidance_.record_return(now);
 }
 
-void ShardEndpoint::mark_suspect(Instant now) {
-  if (std::exchange(is_suspect_, true)) return;
-  const bool is_repeated_failure = now - recovery_time_ < kRepeatedFailureInterval;
-  avoidance_duration_ =
-      std::clamp(is_repeated_failure ? 2 * avoidance_duration_ : Duration::zero(), kMinAvoidance, kMaxAvoidance);
-  probe_time_ = now + avoidance_duration_;
+void ShardEndpoint::start_avoidance(Instant now) {
+  if (!std::exchange(is_avoided_, true)) avoidance_.record_failure(now);
 }
 
 void ShardEndpoint::send_probe(const CommitPoint& point, Duration timely_latency, Instant now) {
-  if (!is_open() || now < (is_suspect_ ? probe_time_ : reply_time_ + kLatencyLifetime)) return;
+  if (!is_avoided_ || !is_open() || now < avoidance_.get_end_time()) return;
   if (!connections_.front().send_times.emplace(kProbeId, now).second) return;
   timely_latency_ = timely_latency;
   proto::Message message;
@@ -126,8 +156,15 @@ void ShardEndpoint::send_probe(const CommitPoint& point, Duration timely_latency
   send_message(message);
 }
 
-Duration ShardEndpoint::estimate_delay(Instant now) const {
-  return std::max(latency_, get_silence(now)) + (kServiceTime + latency_ / kBusyReadCount) * in_flight_count_;
+std::optional<Duration> ShardEndpoint::find_latency(Instant now) const {
+  if (reply_time_ == Instant() || now - reply_time_ > kLatencyLifetime) return std::nullopt;
+  return latency_;
+}
+
+Duration ShardEndpoint::estimate_delay(Instant now, Duration default_latency, Duration transfer_time) const {
+  const Duration latency = find_latency(now).value_or(default_latency);
+  const Duration silence = in_flight_count_ > 0 ? now - success_time_ : Duration::zero();
+  return std::max(latency, silence) + (kServiceTime + transfer_time + latency / kBusyReadCount) * in_flight_count_;
 }
 
 }  // namespace tillerkv

@@ -9,21 +9,25 @@
 
 #include "protocol/conversions.h"
 #include "protocol/link.h"
+#include "runtime/avoidance.h"
+#include "runtime/failure_detector.h"
 
 namespace tillerkv {
 
-// A router's connections to one shard replica, and its estimate of that replica's health.
+// A router's connections to one shard replica, and its estimate of that replica's health. A replica is *suspected*
+// while it owes a reply and answers no ping, and *avoided* after any late or refused read.
 class ShardEndpoint {
  public:
   struct Handlers {
     std::function<void(ShardEndpoint&, proto::ReadReply&)> handle_reply;
     // The connection that carried read `id` closed.
     std::function<void(ShardEndpoint&, std::uint64_t id)> handle_loss;
+    // The replica has become suspected, with read `id` in flight.
+    std::function<void(std::uint64_t id)> handle_suspicion;
   };
 
   // `identity` and `handlers` outlive the endpoint.
-  ShardEndpoint(EventLoop& loop, const Identity& identity, const Handlers& handlers)
-      : loop_(loop), identity_(identity), handlers_(handlers) {}
+  ShardEndpoint(EventLoop& loop, const Identity& identity, const Handlers& handlers);
 
   // Reconnects if `address` changed, and reports the reads in flight as lost. An empty address disconnects.
   void set_address(const std::string& address);
@@ -33,19 +37,20 @@ class ShardEndpoint {
   // Drops `message` unless is_open().
   void send_message(const proto::Message& message);
 
-  // Marks the replica as one to avoid, until it answers a probe within the `timely_latency` of send_probe.
-  void mark_suspect(Instant now);
-  bool is_suspect() const { return is_suspect_; }
-  // Sends an empty read at `point` if the replica is suspect or its latency estimate is old.
+  bool is_suspected() const { return detector_.is_suspected(); }
+  // Avoids the replica until it answers a probe within the `timely_latency` of send_probe.
+  void start_avoidance(Instant now);
+  bool is_avoided() const { return is_avoided_; }
+  // Sends an empty read at `point` if the replica is avoided. No other replica is probed without a read in flight.
   void send_probe(const CommitPoint& point, Duration timely_latency, Instant now);
   std::int64_t get_in_flight_count() const { return in_flight_count_; }
-  Duration get_latency() const { return latency_; }
+  // Absent if no recent read has measured it.
+  std::optional<Duration> find_latency(Instant now) const;
   // The smoothed latency, plus a cost for each read in flight that grows with the latency. The latency alone changes
   // too late: all reads would move together to the replica that was fastest a moment ago.
-  // A longer silence replaces the latency, since the latency of a paused replica keeps its last value.
-  Duration estimate_delay(Instant now) const;
-  // For how long reads have been in flight without a successful reply to any of them.
-  Duration get_silence(Instant now) const { return in_flight_count_ > 0 ? now - success_time_ : Duration::zero(); }
+  // A longer silence replaces the latency. `default_latency` stands for an outdated one, and
+  // `transfer_time` is that of one reply.
+  Duration estimate_delay(Instant now, Duration default_latency, Duration transfer_time) const;
 
  private:
   // The server assigns each connection to one of its reader threads.
@@ -59,6 +64,7 @@ class ShardEndpoint {
   ReadConnection& select_connection(Instant now);
   void handle_reply(ReadConnection& connection, proto::ReadReply& reply);
   void report_losses(ReadConnection& connection);
+  void handle_suspicion_change();
 
   EventLoop& loop_;
   const Identity& identity_;
@@ -70,10 +76,9 @@ class ShardEndpoint {
   Duration timely_latency_{};
   Instant reply_time_;
   Instant success_time_;  // Of the last successful read, or the first send after it.
-  bool is_suspect_ = false;
-  Duration avoidance_duration_{};
-  Instant probe_time_;  // The earliest for the next probe of a suspect replica.
-  Instant recovery_time_;
+  FailureDetector detector_;
+  Avoidance avoidance_;
+  bool is_avoided_ = false;
 };
 
 }  // namespace tillerkv
