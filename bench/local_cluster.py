@@ -103,12 +103,13 @@ class LocalCluster:
         return [node for node in self.nodes if node.address in addresses]
 
     def wait_until_healthy(self) -> Json:
-        """Returns the status once there is a leader with its standbys, and no problem."""
+        """Returns the status once there is a leader with its standbys, and no problem but a standby's short history."""
 
         def find_healthy_status() -> Json | None:
             status = self.get_status()
             has_standbys = len(self.find_nodes(status, "standby")) == min(2, len(self.nodes) - 1)
-            return status if status["leader"] and has_standbys and not status["problems"] else None
+            problems = [problem for problem in status["problems"] if "conflict history" not in problem]
+            return status if status["leader"] and has_standbys and not problems else None
 
         return wait_until(find_healthy_status, "a healthy cluster")
 

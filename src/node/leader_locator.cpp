@@ -178,11 +178,12 @@ void LeaderLocator::connect_relay() {
                                                .handle_message = [this](proto::Message& message) -> Result<void> {
                                                  if (message.has_commit_reply())
                                                    forwarder_.handle_reply(*message.mutable_commit_reply());
-                                                 if (message.has_commit_reply() || message.has_ping()) record_answer(message);
+                                                 if (message.has_commit_reply() || message.has_ping())
+                                                   record_answer(message);
                                                  return {};
                                                },
                                                .handle_close = [this](const Error&) { set_sender(nullptr); },
- .handle_acknowledgement = [this] { detector_.record_arrival(); }});
+                                               .handle_acknowledgement = [this] { detector_.record_arrival(); }});
 }
 
 void LeaderLocator::set_sender(Link* link) {

@@ -41,6 +41,7 @@ void LeaseHost::finish_shutdown() {
 void LeaseHost::describe_lease(proto::NodeStatus& status) const {
   store_->describe_store(status);
   candidacy_.describe_candidacy(status);
+  peers_.describe_succession(status);
   if (const CommitPipeline* pipeline = candidacy_.get_pipeline()) {
     encode_point(pipeline->get_commit_point(), *status.mutable_known_point());
   }

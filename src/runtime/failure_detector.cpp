@@ -130,7 +130,8 @@ void FailureDetector::check_peer() {
   if (handlers_.owes_reply && !handlers_.owes_reply()) return;
   if (!probe_) {
     const Duration measurement_interval = handlers_.owes_reply ? kRequestMeasurementInterval : kMeasurementInterval;
-    const Instant probe_time = std::min(arrival_time_ + probe_delay * std::max(1, probe_reply_count_), last_probe_time_ + measurement_interval);
+    const Instant probe_time = std::min(arrival_time_ + probe_delay * std::max(1, probe_reply_count_),
+                                        last_probe_time_ + measurement_interval);
     if (last_probe_id_ != 0 && now < probe_time) return schedule_check(probe_time, now);
     probe_ = {.id = ++last_probe_id_, .send_time = now};
     wait_start_ = last_probe_time_ = now;

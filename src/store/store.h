@@ -78,6 +78,8 @@ class Store {
   virtual void set_standbys(std::vector<std::string> addresses) = 0;
   // Empty unless new batches must wait.
   virtual const std::string& get_throttle_reason() const = 0;
+  // Whether that reason would hold for any leader.
+  virtual bool is_throttled_by_tables() const { return !get_throttle_reason().empty(); }
   // True while the store needs a batch now and then, even an empty one, to advance the history time.
   virtual bool needs_history_time() const { return false; }
   // Why commits must be refused, if that is known.
@@ -97,6 +99,8 @@ class Store {
   // The recent round trip to the store, including this process's own delays. It is measured while the node follows
   // the log or holds the lease, and is zero until then.
   virtual Duration get_latency() const = 0;
+  // The same for the last few round trips, including the time behind this process's own traffic.
+  virtual Duration get_queued_latency() const { return get_latency(); }
 
   // Calls `callback` once, within about request.timeout_ms.
   virtual void read_rows(proto::ReadRequest request, ReadCallback callback) = 0;

@@ -214,6 +214,12 @@ void add_leader_problems(const ClusterState& state, std::vector<Problem>& proble
   if (const std::optional<std::string> leader = find_leader(state)) {
     const std::string& reason = state.nodes.at(*leader)->throttle_reason();
     if (!reason.empty()) problems.push_back({ProblemKind::throttled, "", "commits are throttled: " + reason});
+    if (const std::uint64_t missing_ms = state.nodes.at(*leader)->missing_history_ms(); missing_ms != 0) {
+      problems.push_back({ProblemKind::under_replicated, "",
+                          fmt::format("the first standby lacks the conflict history for up to {} s more; a failover "
+                                      "until then fails the older open transactions",
+                                      (missing_ms + 999) / 1000)});
+    }
     return;
   }
   if (is_leader_reached(state) || (state.nodes.empty() && !state.has_all_nodes)) return;

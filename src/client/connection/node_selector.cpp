@@ -23,7 +23,8 @@ constexpr int kElectionTimeoutPercent = 225;
 constexpr Duration kFailureCountLifetime = 5s;
 constexpr Duration kMinDurationBeforeWatchFailure = 1s;
 constexpr Duration kReturnInterval = 2s;
-constexpr Avoidance::Options kAvoidance{.min_duration = kReturnInterval, .max_duration = 60s, .repetition_interval = 60s};
+constexpr Avoidance::Options kAvoidance{
+    .min_duration = kReturnInterval, .max_duration = 60s, .repetition_interval = 60s};
 
 // The node delays the first read of a transaction while its commits are backlogged.
 bool needs_leader(const proto::Message& request) {

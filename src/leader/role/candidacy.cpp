@@ -227,6 +227,12 @@ void Candidacy::discard_resolver() {
   index_loop_.post([resolver = std::move(resolver_)] {});
 }
 
+void Candidacy::describe_replay(proto::PeerReport& report) const {
+  if (!resolver_ || pipeline_) return;
+  report.set_conflict_floor(get_conflict_floor());
+  report.set_is_lagging(is_lagging(store_.get_commit_point().index));
+}
+
 void Candidacy::describe_candidacy(proto::NodeStatus& status) const {
   const LeaseView& view = store_.get_lease_view();
   const char* idle_role = contains_name(view.standbys, address_) ? "standby" : "follower";

@@ -46,6 +46,7 @@ class Candidacy {
   // Null unless the node decides requests. `epoch_start` may still be uncommitted.
   CommitPipeline* get_pipeline() const { return pipeline_.get(); }
   bool is_eligible() const { return !is_withdrawn_ && store_.get_lease_view().is_reachable; }
+  void describe_replay(proto::PeerReport& report) const;
   void describe_candidacy(proto::NodeStatus& status) const;
 
  private:

@@ -1,5 +1,7 @@
 #include "leader/role/peer_service.h"
 
+#include "common/logging.h"
+#include "common/test_hooks.h"
 #include "leader/pipeline/credit_allocator.h"
 
 namespace tillerkv {
@@ -11,6 +13,14 @@ constexpr std::uint64_t kDemandLifetimeTicks = 3;
 // A node that has sent no request for this long gets no share of the batches.
 constexpr std::uint64_t kActivityLifetimeTicks = 10;
 constexpr std::size_t kMinBatchCountPerNode = 2;
+// A node reports in each tick, and counts as silent after this many without any message.
+constexpr std::uint64_t kSilenceTicks = 3;
+constexpr int kLatenessSampleCount = 16;
+// The leader limits the commits if its queued round trip to the store is this long, and this multiple of a standby's.
+constexpr std::uint64_t kMinLimitingLatencyUs = 5000;
+constexpr std::uint64_t kLimitingLatencyRatio = 2;
+// A standby that lacks only this much of the oldest history is not reported.
+constexpr Duration kHistoryTolerance = 1s;
 
 }  // namespace
 
@@ -26,6 +36,7 @@ PeerService::PeerService(Host& host, EventLoop& loop, const Identity& identity, 
                 {.handle_open = std::bind_front(&PeerService::handle_open, this),
                  .handle_input = std::bind_front(&PeerService::handle_input, this),
                  .handle_close = std::bind_front(&PeerService::handle_close, this)}),
+      tick_time_(loop.get_time() + kTickInterval),
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
       broadcast_timer_(loop.create_timer([this] { broadcast_version(); })) {
   tick_timer_->start(kTickInterval);
@@ -43,6 +54,7 @@ void PeerService::handle_close(ChannelId id) {
 
 void PeerService::handle_input(ChannelId id, PeerCodec::Input& input) {
   Peer& peer = peers_.at(id);
+  peer.input_age = 0;
   if (auto* report = std::get_if<proto::PeerReport>(&input)) {
     peer.report = std::move(*report);
   } else if (auto* demand = std::get_if<proto::CreditDemand>(&input)) {
@@ -67,8 +79,10 @@ void PeerService::handle_leadership_change() {
   succession_.reset();
   for (auto& [id, peer] : peers_) {
     peer.demand.Clear();
-    peer.request_age = 0;
+    peer.request_age = peer.input_age = 0;
+    peer.report.reset();
   }
+  fitness_.start_lease();
   if (candidacy_.get_pipeline()) {
     succession_.emplace(store_.get_lease_view().list_inherited_standbys(address_), loop_.get_time());
     broadcast_timer_->start(options_.broadcast_interval);
@@ -87,6 +101,7 @@ proto::Announcement PeerService::describe_leadership() const {
   proto::Announcement announcement;
   announcement.set_epoch(candidacy_.get_announced_epoch());
   announcement.set_is_leader(true);
+  announcement.set_is_backlogged(fitness_.is_backlogged());
   announcement.set_leader_address(address_);
   if (const auto error = store_.find_write_error()) encode_error(*error, *announcement.mutable_write_error());
   announcement.set_accepts_deletions(store_.needs_deletions());
@@ -156,30 +171,106 @@ proto::PeerReport PeerService::create_report() const {
   proto::PeerReport report;
   report.set_is_eligible(candidacy_.is_eligible());
   report.set_peer_count(peers_.size());
-  report.set_store_latency_us(std::chrono::duration_cast<std::chrono::microseconds>(store_.get_latency()).count());
+  report.set_store_latency_us(store_.get_latency() / 1us);
+  report.set_queued_store_latency_us(store_.get_queued_latency() / 1us);
+  report.set_machine_delay_us(tick_lateness_ / 1us);
+  candidacy_.describe_replay(report);
+  fitness_.describe_fitness(report, loop_.get_time());
   return report;
 }
 
 void PeerService::handle_tick() {
+  const Instant now = loop_.get_time();
+  const Duration lateness = std::clamp(now - std::exchange(tick_time_, now + kTickInterval), {}, kTickInterval);
+  tick_lateness_ += (lateness - tick_lateness_) / kLatenessSampleCount;
   tick_timer_->start(kTickInterval);
-  if (!succession_) return send_report_(create_report());
+  const CommitPipeline* pipeline = candidacy_.get_pipeline();
+  history_.add_sample(now, (pipeline ? pipeline->get_commit_point() : store_.get_commit_point()).version);
+  // The leader reports to itself too, because its node adds the commits that it holds.
+  send_report_(create_report());
+  if (!succession_) return fitness_.observe_leader(relay_announcement_, now);
   update_succession();
+  check_load();
+  check_reach();
   for (auto& [id, peer] : peers_) {
     ++peer.request_age;
+    ++peer.input_age;
     if (++peer.demand_age > kDemandLifetimeTicks) peer.demand.Clear();
   }
   update_announcement();
 }
 
-void PeerService::update_succession() {
+Succession::Reports PeerService::collect_reports() const {
   Succession::Reports reports;
-  for (const auto& [id, peer] : peers_) reports[peer.address] = peer.report;
-  reports.erase(address_);
-  succession_->update_standbys(reports, loop_.get_time(), loop_.draw_random());
+  for (const auto& [id, peer] : peers_) {
+    if (peer.address != address_) reports[peer.address] = peer.input_age < kSilenceTicks ? peer.report : std::nullopt;
+  }
+  return reports;
+}
+
+// An idle leader does not raise its own floor, so the age of the versions counts too.
+Version PeerService::compute_required_floor() const {
+  const Instant oldest_time = loop_.get_time() - options_.conflict_retention + kHistoryTolerance;
+  return std::max(candidacy_.get_conflict_floor(), history_.find_version(oldest_time));
+}
+
+void PeerService::update_succession() {
+  const Succession::Reports reports = collect_reports();
+  succession_->update_standbys(reports, compute_required_floor(), loop_.get_time(), loop_.draw_random());
   store_.set_standbys(succession_->get_standbys());
   if (auto successor = succession_->find_better_leader(reports, create_report(), loop_.get_time())) {
     candidacy_.hand_over_lease(std::move(*successor));
   }
+}
+
+void PeerService::check_load() {
+  const Succession::Reports reports = collect_reports();
+  const std::vector<std::string>& standbys = succession_->get_standbys();
+  const auto successor = standbys.empty() ? reports.end() : reports.find(standbys.front());
+  LeaderFitness::Load load{.version = candidacy_.get_pipeline()->get_commit_point().version};
+  for (const auto& [id, peer] : peers_) load.held_count += peer.report ? peer.report->held_count() : 0;
+  if (successor != reports.end() && successor->second && !store_.is_throttled_by_tables()) {
+    const std::uint64_t standby_latency_us = successor->second->queued_store_latency_us();
+    load.is_leader_limiting =
+        standby_latency_us != 0 &&
+        std::cmp_greater_equal(store_.get_queued_latency() / 1us,
+                               std::max(kMinLimitingLatencyUs, kLimitingLatencyRatio * standby_latency_us));
+  }
+  if (!fitness_.check_load(load, reports, loop_.get_time())) return;
+  count_probe("leader_fell_behind");
+  LOG_WARNING("this node is too slow to lead: {} commits wait at the nodes", load.held_count);
+  candidacy_.hand_over_lease(standbys.front());
+}
+
+void PeerService::check_reach() {
+  std::vector<std::string> silent_addresses = store_.get_node_addresses();
+  LeaderFitness::Reach reach{.node_count = silent_addresses.size()};
+  std::erase(silent_addresses, address_);
+  for (const auto& [id, peer] : peers_) {
+    if (peer.input_age < kSilenceTicks) std::erase(silent_addresses, peer.address);
+    reach.has_requests |= peer.request_age < kSilenceTicks;
+  }
+  reach.reached_count = reach.node_count - silent_addresses.size();
+  if (silent_addresses.empty()) reach = {.reached_count = 1, .node_count = 1};
+  if (!fitness_.check_reach(reach, loop_.get_time())) return;
+  count_probe("leader_isolated");
+  LOG_WARNING("this leader hears from only {} of {} nodes", reach.reached_count, reach.node_count);
+  // A standby that is reached may be in the same minority.
+  const auto standby = std::ranges::find_first_of(silent_addresses, succession_->get_standbys());
+  candidacy_.hand_over_lease(
+      standby != silent_addresses.end() ? *standby : silent_addresses[loop_.draw_random() % silent_addresses.size()]);
+}
+
+void PeerService::describe_succession(proto::NodeStatus& status) const {
+  if (!succession_ || succession_->get_standbys().empty()) return;
+  const Succession::Reports reports = collect_reports();
+  const auto successor = reports.find(succession_->get_standbys().front());
+  const bool has_floor = successor != reports.end() && successor->second && successor->second->has_conflict_floor();
+  const Version floor = has_floor ? successor->second->conflict_floor() : std::numeric_limits<Version>::max();
+  const Instant own_start = history_.find_time(candidacy_.get_conflict_floor());
+  if (floor <= std::max(compute_required_floor(), history_.find_version(own_start + kHistoryTolerance))) return;
+  const Duration remaining = history_.find_time(floor) + options_.conflict_retention - loop_.get_time();
+  status.set_missing_history_ms(std::max<std::int64_t>(1, to_milliseconds(remaining)));
 }
 
 void PeerService::shut_down() {

@@ -6,7 +6,7 @@
 
 #include "leader/pipeline/peer_codec.h"
 #include "leader/role/candidacy.h"
-#include "leader/role/succession.h"
+#include "leader/role/leader_fitness.h"
 #include "protocol/channel_hub.h"
 
 namespace tillerkv {
@@ -27,6 +27,7 @@ class PeerService {
   void send_reply(OriginId origin, PendingReply& reply);
   // Hands the lease to the first standby, or tells the leader not to rely on this node.
   void shut_down();
+  void describe_succession(proto::NodeStatus& status) const;
 
  private:
   struct Peer {
@@ -38,13 +39,18 @@ class PeerService {
     // In ticks.
     std::uint64_t demand_age = 0;
     std::uint64_t request_age = 0;
+    std::uint64_t input_age = 0;
   };
 
   void handle_open(ChannelId id, const proto::Hello& hello);
   void handle_input(ChannelId id, PeerCodec::Input& input);
   void handle_close(ChannelId id);
   void handle_tick();
+  Succession::Reports collect_reports() const;
+  Version compute_required_floor() const;
   void update_succession();
+  void check_load();
+  void check_reach();
   proto::Announcement describe_leadership() const;
   // Returns one announcement for each of peers_, in their order.
   std::vector<proto::Announcement> grant_credits(const proto::Announcement& announcement) const;
@@ -64,6 +70,10 @@ class PeerService {
   std::uint64_t broadcast_index_ = 0;
   bool has_new_active_peer_ = false;
   std::optional<Succession> succession_;
+  CommitHistory history_;
+  LeaderFitness fitness_{history_};
+  Instant tick_time_;         // When the next tick is due.
+  Duration tick_lateness_{};  // Smoothed.
   std::unique_ptr<Timer> tick_timer_;
   std::unique_ptr<Timer> broadcast_timer_;
 };

@@ -1,5 +1,7 @@
 #include "leader/role/succession.h"
 
+#include <algorithm>
+
 #include "protocol/topology.h"
 
 namespace tillerkv {
@@ -8,6 +10,14 @@ namespace {
 constexpr std::size_t kStandbyCount = 2;
 // An inherited standby has this long to connect to the new leader.
 constexpr Duration kConnectTimeout = 200ms;
+// A machine is delayed beyond this multiple of the nodes' median delay, plus a margin for a standby's own work.
+constexpr std::uint64_t kDelayRatio = 2;
+constexpr std::uint64_t kDelayMarginUs = 3000;
+constexpr Duration kSlowDuration = 2s;
+// Under a load that no node can follow, each replacement would only discard a history.
+constexpr Duration kReplacementInterval = 30s;
+// Smaller differences between delays are noise.
+constexpr std::uint64_t kDelayResolutionUs = 500;
 constexpr Duration kSevereDuration = 2s;
 constexpr std::uint64_t kSlowLatencyUs = 25'000;
 constexpr std::uint64_t kSlowLatencyRatio = 5;
@@ -38,21 +48,70 @@ Succession::Succession(std::vector<std::string> inherited_standbys, Instant star
       last_adequate_time_(start_time),
       last_moderate_time_(start_time) {}
 
-void Succession::update_standbys(const Reports& reports, Instant now, std::uint64_t random_value) {
+void Succession::update_slow_nodes(const Reports& reports, Instant now) {
+  std::vector<std::uint64_t> delays;
+  for (const auto& [address, report] : reports) {
+    if (report) delays.push_back(report->machine_delay_us());
+  }
+  std::ranges::sort(delays);
+  std::erase_if(slow_times_, [&](const auto& entry) { return !reports.contains(entry.first); });
+  for (const auto& [address, report] : reports) {
+    if (!report) continue;
+    reported_addresses_.insert(address);
+    const std::uint64_t max_delay_us = kDelayRatio * delays[(delays.size() - 1) / 2] + kDelayMarginUs;
+    if (report->is_lagging() || report->machine_delay_us() > max_delay_us) {
+      slow_times_.try_emplace(address, now);
+    } else {
+      slow_times_.erase(address);
+    }
+  }
+}
+
+Succession::Rank Succession::rank_node(const Reports& reports, const std::string& address, Version required_floor,
+                                       Instant now) const {
+  const auto entry = reports.find(address);
+  if (entry == reports.end() || !entry->second) return {.is_silent = reported_addresses_.contains(address)};
+  const proto::PeerReport& report = *entry->second;
+  const auto slow_time = slow_times_.find(address);
+  return {.is_slow =
+              report.limit_rate() != 0 || (slow_time != slow_times_.end() && now - slow_time->second >= kSlowDuration),
+          .lacks_history = !report.has_conflict_floor() || report.conflict_floor() > required_floor};
+}
+
+void Succession::update_standbys(const Reports& reports, Version required_floor, Instant now,
+                                 std::uint64_t random_value) {
+  update_slow_nodes(reports, now);
   std::erase_if(standbys_, [&](const std::string& address) {
     const auto entry = reports.find(address);
     if (entry == reports.end()) return now - start_time_ >= kConnectTimeout;
     return entry->second && !entry->second->is_eligible();
   });
+  const auto get_rank = [&](const std::string& address) { return rank_node(reports, address, required_floor, now); };
   std::vector<std::string> candidates;
   for (const auto& [address, report] : reports) {
     if (report && report->is_eligible() && !contains_name(standbys_, address)) candidates.push_back(address);
   }
-  while (standbys_.size() < kStandbyCount && !candidates.empty()) {
-    const auto selected = candidates.begin() + static_cast<std::ptrdiff_t>(random_value % candidates.size());
-    standbys_.push_back(*selected);
-    candidates.erase(selected);
+  if (!candidates.empty()) {
+    std::ranges::rotate(candidates, candidates.begin() + static_cast<std::ptrdiff_t>(random_value % candidates.size()));
   }
+  std::ranges::stable_sort(candidates, {}, [&](const std::string& address) {
+    return std::pair(get_rank(address), reports.at(address)->machine_delay_us() / kDelayResolutionUs);
+  });
+  for (const std::string& candidate : candidates) {
+    std::ranges::stable_sort(standbys_, {}, get_rank);
+    if (standbys_.size() >= kStandbyCount) {
+      // A silent standby is only ranked last. It keeps its history until its connection closes.
+      const Rank worst = get_rank(standbys_.back());
+      if (worst.is_silent || get_rank(candidate) >= worst) break;
+      if (worst.is_slow && reports.at(standbys_.back())->limit_rate() == 0) {
+        if (now < replacement_time_) break;
+        replacement_time_ = now + kReplacementInterval;
+      }
+      standbys_.pop_back();
+    }
+    standbys_.push_back(candidate);
+  }
+  std::ranges::stable_sort(standbys_, {}, get_rank);
 }
 
 std::optional<std::string> Succession::find_better_leader(const Reports& reports, const proto::PeerReport& own,

@@ -99,6 +99,9 @@ class QuorumStore : public Store {
     const CommitPacer& pacer = writer_->get_pacer();
     return pacer.should_wait(loop_.get_time()) || !manager_ ? pacer.get_reason() : manager_->get_throttle_reason();
   }
+  bool is_throttled_by_tables() const override {
+    return !writer_->get_pacer().get_reason().empty() || (manager_ && !manager_->get_throttle_reason().empty());
+  }
   bool needs_history_time() const override { return manager_ && manager_->needs_history_time(); }
   bool needs_deletions() const override {
     return manager_ && manager_->find_write_error() && !writer_->find_write_error();
@@ -137,6 +140,7 @@ class QuorumStore : public Store {
   }
 
   Duration get_latency() const override { return probe_ ? probe_->get_latency() : Duration::zero(); }
+  Duration get_queued_latency() const override { return probe_ ? probe_->get_queued_latency() : Duration::zero(); }
 
   void read_rows(proto::ReadRequest request, ReadCallback callback) override {
     get_router().read_rows(std::move(request), std::move(callback));

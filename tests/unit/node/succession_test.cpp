@@ -20,7 +20,7 @@ proto::PeerReport make_report(std::uint32_t peer_count, std::uint64_t store_late
 TEST(SuccessionTest, KeepsInheritedStandbyAndReplacesAbsentOne) {
   Succession succession({"absent", "inherited"}, kStart);
   const Succession::Reports reports{{"follower", make_report(0, 0)}, {"inherited", std::nullopt}};
-  succession.update_standbys(reports, kStart + 1s, 0);
+  succession.update_standbys(reports, 0, kStart + 1s, 0);
   EXPECT_THAT(succession.get_standbys(), ElementsAre("inherited", "follower"));
 }
 

@@ -69,6 +69,7 @@ void LatencyProbe::handle_reply(const proto::Ping& ping) {
   if (pending == pending_.end() || ++pending->reply_count != get_quorum_size(*directory_.get_topology())) return;
   pending->is_answered = true;
   last_round_trip_ = loop_.get_time() - pending->send_time;
+  queued_latencies_ = {pending->send_delay + last_round_trip_, queued_latencies_[0], queued_latencies_[1]};
   if (!pending->is_loaded) unloaded_round_trips_ = {last_round_trip_, unloaded_round_trips_[0]};
   const bool is_queued = pending->is_loaded && last_round_trip_ < kMaxQueueDuration;
   add_sample(pending->send_delay +
@@ -78,6 +79,16 @@ void LatencyProbe::handle_reply(const proto::Ping& ping) {
 void LatencyProbe::add_sample(Duration latency) {
   samples_.push_back(latency);
   if (samples_.size() > kSampleCount) samples_.pop_front();
+}
+
+Duration LatencyProbe::get_queued_latency() const {
+  auto sorted = queued_latencies_;
+  std::ranges::sort(sorted);
+  Duration latency = sorted[1];
+  for (auto ping = pending_.rbegin(); ping != pending_.rend() && !ping->is_answered; ++ping) {
+    latency = std::max(latency, loop_.get_time() - ping->send_time);
+  }
+  return latency;
 }
 
 Duration LatencyProbe::get_latency() const {

@@ -21,6 +21,8 @@ class LatencyProbe {
   void handle_reply(const proto::Ping& ping);
   // The median of the last few seconds, which one long pause does not move. Zero until there are enough samples.
   Duration get_latency() const;
+  // The median of the last three pings with all their queueing, or the age of an unanswered one if that is more.
+  Duration get_queued_latency() const;
 
  private:
   void handle_timer();
@@ -46,6 +48,7 @@ class LatencyProbe {
   std::deque<PendingPing> pending_;
   std::deque<Duration> samples_;
   Duration last_round_trip_{};
+  std::array<Duration, 3> queued_latencies_{};      // The newest first.
   std::array<Duration, 2> unloaded_round_trips_{};  // The newest two.
   Instant unloaded_time_;                           // When the last ping without a queue, or a hold, started.
   bool is_holding_batches_ = false;

@@ -93,16 +93,19 @@ bool EndpointPool::contains_all_replicas(std::size_t group_index, std::span<Shar
 }
 
 void EndpointPool::record_reply_size(std::size_t reply_bytes) {
-  transfer_time_ += (kTransferTimePerByte * static_cast<std::int64_t>(reply_bytes) - transfer_time_) / kReplySampleCount;
+  transfer_time_ +=
+      (kTransferTimePerByte * static_cast<std::int64_t>(reply_bytes) - transfer_time_) / kReplySampleCount;
 }
 
 void EndpointPool::send_probes(const CommitPoint& point, Instant now) {
   Duration lowest_latency = Duration::max();
   for (const auto& [name, endpoint] : endpoints_) {
-    if (endpoint.is_open()) lowest_latency = std::min(lowest_latency, endpoint.find_latency(now).value_or(Duration::max()));
+    if (endpoint.is_open())
+      lowest_latency = std::min(lowest_latency, endpoint.find_latency(now).value_or(Duration::max()));
   }
   if (lowest_latency != Duration::max()) lowest_latency_ = lowest_latency;
-  hedge_delay_ = std::max(options_.min_hedge_delay, std::min(kHedgeLatencyFactor * lowest_latency_, kMaxAdaptiveHedgeDelay));
+  hedge_delay_ =
+      std::max(options_.min_hedge_delay, std::min(kHedgeLatencyFactor * lowest_latency_, kMaxAdaptiveHedgeDelay));
   for (auto& [name, endpoint] : endpoints_) endpoint.send_probe(point, hedge_delay_, now);
 }
 

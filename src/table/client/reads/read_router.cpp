@@ -334,8 +334,8 @@ class ReadRouter::Implementation {
       if (is_version_committed(read)) read.awaited.back()->start_avoidance(now);
       if (const ShardEndpoint* other = pool_.select_endpoint(read.group_index, read.tried, now)) {
         // A copy behind a backlog that is longer than the wait so far would only add to the unsent replies.
-        const bool is_backlogged =
-            other->get_in_flight_count() > kMinBacklogCount && pool_.estimate_delay(*other, now) > now - read.start_time;
+        const bool is_backlogged = other->get_in_flight_count() > kMinBacklogCount &&
+                                   pool_.estimate_delay(*other, now) > now - read.start_time;
         const bool is_replacement =
             !other->is_suspected() && std::ranges::all_of(read.awaited, &ShardEndpoint::is_suspected);
         if (!is_replacement && (is_backlogged || !hedge_budget_.take_token())) return schedule_retry(read, now);
