@@ -2,6 +2,7 @@
 #include <benchmark/benchmark.h>
 
 #include <algorithm>
+#include <array>
 #include <random>
 
 #include "table/shard/range_index.h"
@@ -33,10 +34,15 @@ void find_ranges(benchmark::State& state) {
   std::vector<IndexedRange*> matches;
   std::size_t key_count = 0;
   std::size_t match_count = 0;
-  while (state.KeepRunning()) {
-    matches.clear();
-    index.find_ranges(keys[key_count++ % keys.size()], "", matches);
-    match_count += matches.size();
+  std::array<std::string_view, RangeIndex::kPrefetchKeyCount> group;
+  while (state.KeepRunningBatch(group.size())) {
+    for (std::string_view& key : group) key = keys[key_count++ % keys.size()];
+    if (state.range(1) != 0) index.prefetch_paths(group);
+    for (const std::string_view key : group) {
+      matches.clear();
+      index.find_ranges(key, "", matches);
+      for (const IndexedRange* match : matches) match_count += match->tiebreaker < kActorCount;
+    }
   }
   state.counters["matches_per_key"] = static_cast<double>(match_count) / static_cast<double>(key_count);
 }
@@ -51,7 +57,10 @@ void add_and_remove_ranges(benchmark::State& state) {
   }
 }
 
-BENCHMARK(find_ranges)->Arg(50'000)->Arg(kActorCount / 3)->Arg(kActorCount)->Iterations(4 << 20);
+BENCHMARK(find_ranges)
+    ->ArgNames({"ranges", "prefetches"})
+    ->ArgsProduct({{50'000, kActorCount / 3, kActorCount}, {0, 1}})
+    ->Iterations(4 << 20);
 BENCHMARK(add_and_remove_ranges)->Arg(kActorCount / 3)->Arg(kActorCount);
 
 }  // namespace

@@ -2,9 +2,12 @@
 
 #include <cstddef>
 
+#include "common/keys.h"
 #include "common/result.h"
 
 namespace tillerkv {
+
+inline std::size_t count_bound_bytes(const KeyRange& range) { return range.begin.size() + range.end.size(); }
 
 // Counts watches or subscriptions, and the bytes of their range bounds against a limit.
 class WatchQuota {

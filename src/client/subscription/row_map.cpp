@@ -4,6 +4,8 @@
 #include <cstring>
 #include <ranges>
 
+#include "common/cache_line.h"
+
 namespace tillerkv::client {
 namespace {
 
@@ -38,6 +40,7 @@ class RowMap::Cursor {
  public:
   // Finds the first row that is not below `min_suffix`.
   explicit Cursor(const Block& block, std::string_view min_suffix = {}) : block_(&block) {
+    prefetch_bytes(block.keys.data(), block.keys.size());
     decode_row();
     skip_below(min_suffix);
   }
@@ -60,7 +63,7 @@ class RowMap::Cursor {
   }
 
  private:
-  void decode_row() {
+  [[gnu::always_inline]] void decode_row() {
     ByteReader reader(view_bytes(block_->keys).substr(key_offset_));
     suffix_ = reader.read_string();
     value_size_ = reader.read_varint();

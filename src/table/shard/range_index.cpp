@@ -90,8 +90,15 @@ class RangeIndex::Node {
     }
   }
 
- private:
+  // Returns the entry that most likely leads to the ranges that contain `key`, or null.
+  const Entry* predict_entry(std::string_view key) const {
+    const int position = count_entries(compute_word(key), [&](const auto& range) { return range.bounds.begin <= key; });
+    return position == 0 ? nullptr : &entries_[position - 1];
+  }
+
   void prefetch_words() const { prefetch_bytes(this, sizeof(Node) - sizeof(entries_)); }
+
+ private:
   const IndexedRange* get_highest() const { return entries_[highest_indexes_[count_ - 1]].highest; }
 
   // Unequal words order like their keys, whatever the prefix is.
@@ -212,6 +219,29 @@ void RangeIndex::remove_range(const IndexedRange& range) {
 
 void RangeIndex::find_ranges(std::string_view begin, std::string_view end, std::vector<IndexedRange*>& output) const {
   if (root_) root_->find_ranges(begin, end, output);
+}
+
+void RangeIndex::prefetch_paths(std::span<const std::string_view> keys) const {
+  CHECK_LE(keys.size(), kPrefetchKeyCount);
+  std::array<const Node*, kPrefetchKeyCount> nodes{};
+  std::array<const Node::Entry*, kPrefetchKeyCount> entries{};
+  nodes.fill(root_.get());
+  for (bool has_nodes = root_ != nullptr; std::exchange(has_nodes, false);) {
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      entries[index] = nodes[index] ? nodes[index]->predict_entry(keys[index]) : nullptr;
+      if (entries[index]) prefetch_bytes(entries[index], sizeof(Node::Entry));
+    }
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      nodes[index] = entries[index] ? entries[index]->child.get() : nullptr;
+      if (nodes[index]) {
+        nodes[index]->prefetch_words();
+        has_nodes = true;
+      } else if (entries[index]) {
+        // The owner's fields follow the range.
+        prefetch_bytes(&entries[index]->first->tiebreaker, kCacheLineBytes / 2);
+      }
+    }
+  }
 }
 
 }  // namespace tillerkv

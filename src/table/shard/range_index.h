@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -18,6 +19,8 @@ struct IndexedRange {
 // It does not own the ranges. See journal/subscriptions.md.
 class RangeIndex {
  public:
+  static constexpr std::size_t kPrefetchKeyCount = 16;
+
   RangeIndex();
   ~RangeIndex();
 
@@ -27,6 +30,8 @@ class RangeIndex {
   void remove_range(const IndexedRange& range);
   // Appends the ranges that overlap [begin, end), or that contain `begin` if `end` is empty, in descending order.
   void find_ranges(std::string_view begin, std::string_view end, std::vector<IndexedRange*>& output) const;
+  // Loads what find_ranges will need for up to kPrefetchKeyCount keys, so that their cache misses overlap.
+  void prefetch_paths(std::span<const std::string_view> keys) const;
 
  private:
   class Node;

@@ -14,6 +14,8 @@ constexpr std::size_t kLargeMessageBytes = std::size_t{1} << 20;
 constexpr Duration kPointInterval = 100ms;
 // Beyond this, each further write to a node ends its subscription.
 constexpr std::size_t kMaxUnsentBytes = std::size_t{16} << 20;
+constexpr std::size_t kRemovalsPerStep = 1024;
+constexpr Duration kRemovalInterval = 500us;
 
 }  // namespace
 
@@ -23,7 +25,8 @@ SubscriptionPublisher::SubscriptionPublisher(EventLoop& loop, const ChannelServe
       point_(point),
       history_(kHistoryBytes),
       checker_(loop, history_, std::bind_front(&SubscriptionPublisher::handle_check_result, this)),
-      send_timer_(loop.create_timer([this] { send_messages(); })) {}
+      send_timer_(loop.create_timer([this] { send_messages(); })),
+      removal_timer_(loop.create_timer([this] { unindex_registrations(); })) {}
 
 Result<void> SubscriptionPublisher::handle_request(ChannelId channel_id, const proto::SubscriptionRequest& request,
                                                    const AvailableRanges& available) {
@@ -99,7 +102,7 @@ void SubscriptionPublisher::add_write(Version version, const Mutation& mutation,
   index_.find_ranges(mutation.key, end, matches_);
   for (IndexedRange* match : matches_) {
     auto& registration = static_cast<Registration&>(*match);
-    if (version <= registration.version) continue;
+    if (!registration.stream || version <= registration.version) continue;
     Node& node = *registration.stream->node;
     // Any other kind of write to a range has rows that the log does not hold.
     const bool has_unlogged_rows = !end.empty() && mutation.type != MutationType::clear_range;
@@ -129,8 +132,10 @@ void SubscriptionPublisher::end_subscriptions(const KeyRange& range) {
   std::vector<IndexedRange*> matches;
   index_.find_ranges(range.begin, range.end, matches);
   for (IndexedRange* match : matches) {
+    auto& registration = static_cast<Registration&>(*match);
+    if (!registration.stream) continue;
     count_probe("subscription_revoked");
-    end_subscription(static_cast<Registration&>(*match));
+    end_subscription(registration);
   }
 }
 
@@ -140,12 +145,22 @@ void SubscriptionPublisher::end_subscription(Registration& registration) {
 }
 
 void SubscriptionPublisher::remove_subscription(Stream& stream, std::uint64_t id) {
-  const auto entry = stream.registrations.extract(id);
+  auto entry = stream.registrations.extract(id);
   if (!entry) return;
-  const std::size_t bound_bytes = entry.mapped().bounds.begin.size() + entry.mapped().bounds.end.size();
-  stream.quota.remove_watch(bound_bytes);
-  quota_.remove_watch(bound_bytes);
-  index_.remove_range(entry.mapped());
+  stream.quota.remove_watch(count_bound_bytes(entry.mapped().bounds));
+  entry.mapped().stream = nullptr;
+  removed_registrations_.push_back(std::move(entry));
+  if (!removal_timer_->is_pending()) removal_timer_->start(kRemovalInterval);
+}
+
+void SubscriptionPublisher::unindex_registrations() {
+  for (std::size_t count = 0; count < kRemovalsPerStep && !removed_registrations_.empty(); ++count) {
+    const Registration& registration = removed_registrations_.front().mapped();
+    quota_.remove_watch(count_bound_bytes(registration.bounds));
+    index_.remove_range(registration);
+    removed_registrations_.pop_front();
+  }
+  if (!removed_registrations_.empty()) removal_timer_->start(kRemovalInterval);
 }
 
 void SubscriptionPublisher::remove_stream(Stream& stream) {

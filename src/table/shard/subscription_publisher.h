@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <unordered_map>
@@ -27,6 +28,7 @@ class SubscriptionPublisher {
                               const AvailableRanges& available);
   void handle_close(ChannelId channel_id);
 
+  void prefetch_paths(std::span<const std::string_view> keys) const { index_.prefetch_paths(keys); }
   // `end` is empty, unless `mutation` writes the range [mutation.key, end).
   void add_write(Version version, const Mutation& mutation, std::string_view end);
   // Call after `point` has advanced past the added writes.
@@ -42,16 +44,17 @@ class SubscriptionPublisher {
 
   struct Registration : IndexedRange {
     std::uint64_t id = 0;
-    Version version = 0;  // Only later writes are sent.
-    Stream* stream = nullptr;
+    Version version = 0;       // Only later writes are sent.
+    Stream* stream = nullptr;  // Null once it is removed, while it is still in the index.
   };
+  using Registrations = std::unordered_map<std::uint64_t, Registration>;
 
   struct Stream {
     std::uint64_t id = 0;
     Node* node = nullptr;
     proto::StreamUpdate* update = nullptr;  // In the node's unsent message.
     WatchQuota quota = WatchQuota::create_for_client();
-    std::unordered_map<std::uint64_t, Registration> registrations;
+    Registrations registrations;
   };
 
   struct Node {
@@ -70,6 +73,8 @@ class SubscriptionPublisher {
   void end_subscription(Registration& registration);
   void remove_subscription(Stream& stream, std::uint64_t id);
   void remove_stream(Stream& stream);
+  // Takes a bounded number of removed registrations out of the index, because one event can remove all of them.
+  void unindex_registrations();
   proto::StreamUpdate& get_update(Stream& stream);
   void send_messages();
 
@@ -78,6 +83,7 @@ class SubscriptionPublisher {
   const CommitPoint& point_;
   std::map<ChannelId, Node> nodes_;
   RangeIndex index_;
+  std::deque<Registrations::node_type> removed_registrations_;
   std::vector<IndexedRange*> matches_;
   std::uint64_t registration_count_ = 0;
   WatchQuota quota_ = WatchQuota::create_for_subscriptions();
@@ -87,6 +93,7 @@ class SubscriptionPublisher {
   bool is_send_scheduled_ = false;  // For an update, not only for the point.
   Instant send_time_{};
   std::unique_ptr<Timer> send_timer_;
+  std::unique_ptr<Timer> removal_timer_;
 };
 
 }  // namespace tillerkv

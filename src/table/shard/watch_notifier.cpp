@@ -1,5 +1,7 @@
 #include "table/shard/watch_notifier.h"
 
+#include <array>
+
 #include "common/test_hooks.h"
 #include "protocol/validation.h"
 
@@ -10,8 +12,6 @@ constexpr Duration kIdleTimeout = 10s;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{128} << 20;
 // Without registrations, the loop is woken for this many bytes of records.
 constexpr std::size_t kWakeupBytes = std::size_t{256} << 10;
-
-std::size_t count_bound_bytes(const KeyRange& range) { return range.begin.size() + range.end.size(); }
 
 }  // namespace
 
@@ -70,17 +70,34 @@ void WatchNotifier::handle_events() {
 
 void WatchNotifier::handle_event(const LogRecordPtr& record) {
   const Result<CommitPoint> point = record->get_header().get_point();
+  std::array<std::pair<Version, Mutation>, RangeIndex::kPrefetchKeyCount> writes;
+  std::array<std::string_view, RangeIndex::kPrefetchKeyCount> keys;
+  std::size_t write_count = 0;
+  const auto match_writes = [&] {
+    index_.prefetch_paths(std::span(keys).first(write_count));
+    subscriptions_.prefetch_paths(std::span(keys).first(write_count));
+    for (const auto& [version, mutation] : std::span(writes).first(std::exchange(write_count, 0))) {
+      match_write(version, mutation, point);
+    }
+  };
   record->visit_entries([&](Version version, std::string_view mutations) {
     visit_mutations(mutations, [&](const Mutation& mutation) {
-      const bool is_range = mutation.type == MutationType::clear_range;
-      if (is_range && mutation.key >= mutation.operand) return;
-      const std::string_view end = is_range ? mutation.operand : "";
-      if (!mutation.key.starts_with(kSystemKeyBegin)) subscriptions_.add_write(version, mutation, end);
-      if (!index_.is_empty()) end_watches(mutation.key, end, point);
+      writes[write_count] = {version, mutation};
+      keys[write_count] = mutation.key;
+      if (++write_count == writes.size()) match_writes();
     });
   });
+  match_writes();
   point_ = *point;
   subscriptions_.handle_point_change();
+}
+
+void WatchNotifier::match_write(Version version, const Mutation& mutation, const Result<CommitPoint>& point) {
+  const bool is_range = mutation.type == MutationType::clear_range;
+  if (is_range && mutation.key >= mutation.operand) return;
+  const std::string_view end = is_range ? mutation.operand : "";
+  if (!mutation.key.starts_with(kSystemKeyBegin)) subscriptions_.add_write(version, mutation, end);
+  if (!index_.is_empty()) end_watches(mutation.key, end, point);
 }
 
 void WatchNotifier::handle_event(const CommitPoint& restart_point) {

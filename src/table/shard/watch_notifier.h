@@ -50,6 +50,8 @@ class WatchNotifier {
   void handle_event(const LogRecordPtr& record);
   void handle_event(const CommitPoint& restart_point);
   void handle_event(const Revocation& revocation);
+  // `point` is that of the record.
+  void match_write(Version version, const Mutation& mutation, const Result<CommitPoint>& point);
   void end_registrations(const KeyRange& range, const Error& error);
   // Handles the queued events. Every later write to the returned view's ranges will be matched, or revoked first.
   ShardViewPtr synchronize_view();
