@@ -25,6 +25,12 @@ def test_promises_hold_across_leader_failovers(tmp_path):
     report = run_chaos(tmp_path, "--seed", 1, "--failovers", 15, *LOAD_ARGUMENTS)
     assert report["failovers"] >= 15
     assert report["epochs"] > 15
+    assert report["cached_calls"] > 0
+
+
+def test_promises_hold_across_wrong_suspicions(tmp_path):
+    faults = ["--faults", "stall-leader", "--seed", 4, "--failovers", 20, "--table-arg=--max-suspicion-ms=8"]
+    assert run_chaos(tmp_path, *faults, *LOAD_ARGUMENTS)["epochs"] > 20
 
 
 @pytest.mark.parametrize("kinds", ["wipe-table,restore-table,kill-leader", "restart-all,pause-table"])
@@ -54,6 +60,8 @@ def test_merged_recordings_pass_and_a_partial_history_fails(tmp_path):
 
     merged = run_binary("chaos", "check", "--clock-uncertainty-ms", 50, *paths)
     assert merged.returncode == 0, merged.stdout
+    downtime = run_binary("chaos", "check", "--json", "--downtime", 0, 1, "--downtime", 2, 4e9, *paths)
+    assert json.loads(downtime.stdout)["max_outage_ms"] == 0
     partial = [run_binary("chaos", "check", path) for path in paths]
     assert any(process.returncode == 3 and "VIOLATED" in process.stdout for process in partial)
 
@@ -94,6 +102,7 @@ def test_recorder_observes_only_the_selected_tables(tmp_path):
         (["--faults", "drain-table"], "--tables"),
         (["--faults", "kill-table", "--failovers", 1], "leader fault"),
         (["check", __file__], "tillerkv-history"),
+        (["check", "--downtime", 2, 1, __file__], "--downtime"),
     ],
 )
 def test_invalid_input_is_explained(arguments, message):

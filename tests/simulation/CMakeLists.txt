@@ -29,6 +29,13 @@ foreach(safeguard check_readable_from complete_client_cache conflict_floor copy_
                   unknown_session_opening)
   add_test(NAME safeguard_${safeguard} COMMAND simulator --count 2000 --jobs 2 --disable-safeguard ${safeguard})
 endforeach()
+foreach(safeguard cache_resume_check cache_revocation cache_writes_during_load cached_read_version pipelined_commit
+                  pipelined_predecessor sequence_read_check)
+  add_test(NAME safeguard_${safeguard}_with_actors
+           COMMAND simulator --actors --count 2000 --jobs 2 --disable-safeguard ${safeguard})
+endforeach()
+add_test(NAME safeguard_roll_back_outcomes
+         COMMAND simulator --wrong-suspicions --count 2000 --jobs 2 --disable-safeguard roll_back_outcomes)
 
 # `scenario` passes with the safeguard, as a part of the test `scenarios`. A missed deadline is not a detection.
 function(add_scripted_safeguard_test safeguard scenario)

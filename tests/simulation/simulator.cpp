@@ -26,6 +26,7 @@ struct Options {
   unsigned job_count = 1;
   std::uint64_t max_failures = 10;
   std::uint64_t max_seconds = 0;
+  SeedFocus focus;
   int verbosity = 0;
   bool prints_probes = false;
   bool prints_hashes = false;
@@ -115,7 +116,7 @@ class SeedRunner {
     worker.current_seed = seed;
     const itimerval cpu_limit{.it_value = {.tv_sec = kSeedCpuSeconds}};
     setitimer(ITIMER_PROF, &cpu_limit, nullptr);
-    const SeedResult run = run_seed(seed);
+    const SeedResult run = run_seed(seed, options_.focus);
     if (options_.prints_hashes) fmt::print("seed {}: trace hash {:016x}\n", seed, run.trace_hash);
     if (!run.result) report_failure(seed, run.result.error().code != kNoProgress, run.result.error().message);
     worker.event_count += run.event_count;
@@ -186,6 +187,8 @@ int main(int argc, char** argv) {
       ->capture_default_str();
   app.add_option("--max-seconds", options.max_seconds, "Start no seed after this time");
   app.add_option("--disable-safeguard", disabled_safeguard, "Omit a safety rule, and succeed only if a check fails");
+  app.add_flag("--actors", options.focus.has_actors, "Run mostly cached sessions in every seed");
+  app.add_flag("--wrong-suspicions", options.focus.has_wrong_suspicions, "Bound the suspicion timeout in every seed");
   app.add_flag("-v,--verbose", options.verbosity, "Print faults and log messages; twice: every frame too");
   app.add_flag("--probes", options.prints_probes, "Print how often each rare branch and fault occurred");
   app.add_flag("--hashes", options.prints_hashes, "Print the trace hash of each seed");

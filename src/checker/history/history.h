@@ -57,6 +57,8 @@ enum class EventKind : std::uint8_t {
   // An injected fault that exceeds the tolerated set from `invocation` to `completion`. P5 does not apply during it.
   excess_fault,
   wait_until_fenced,
+  // A watch of the key that `operations` has read. On success, the value must differ at `version`.
+  watch,
 };
 
 enum class Outcome : std::uint8_t {

@@ -93,6 +93,14 @@ class Replay {
     }
   }
 
+  void check_watch(const Event& watch) {
+    count_check(report_, Promise::serializability);
+    const std::vector<Operation> operations = watch.operations.parse_operations();
+    if (store_.find_mismatch(operations, kMaxVersion)) return;
+    if (!operations.empty() && uncertain_keys_.contains_key(operations.front().key)) return;
+    add_violation(report_, Promise::serializability, "the value has not changed at the version of ", watch);
+  }
+
   void check_snapshot_reads(const Event& event) {
     const std::vector<Operation> operations = event.operations.parse_operations();
     report_.operation_count += operations.size();
@@ -181,6 +189,8 @@ void check_reads(const History& history, const Decisions& decisions, const std::
   std::vector<Step> steps;
   for (const Event& event : history.events) {
     if (!event.operations.bytes.empty()) steps.push_back({{event.snapshot_version, &event}, true});
+    if (event.kind == EventKind::watch && event.outcome == Outcome::succeeded)
+      steps.push_back({{event.version, &event}, false});
   }
   for (const ReadOnlyPosition& position : positions) steps.push_back({position, false});
   std::ranges::sort(steps, {}, [](const Step& step) { return std::pair(step.position.version, !step.is_snapshot); });
@@ -190,6 +200,8 @@ void check_reads(const History& history, const Decisions& decisions, const std::
     replay.advance_to(step.position.version);
     if (step.is_snapshot) {
       replay.check_snapshot_reads(*step.position.event);
+    } else if (step.position.event->kind == EventKind::watch) {
+      replay.check_watch(*step.position.event);
     } else {
       replay.check_read_only_position(step.position);
     }

@@ -14,6 +14,7 @@ constexpr std::uint64_t kSequencesPerClientId = 32;
 Future<void> Actions::execute_random_action() {
   if (recorder_.draw_below(100) < options_.actor_percent)
     return run_actor(recorder_, game_, options_, create_client_id());
+  if (options_.watch_percent != 0 && recorder_.draw_below(100) < options_.watch_percent) return watch_counter();
   const std::uint64_t percentile = recorder_.draw_below(100);
   if (percentile < 3) return use_sessions();
   if (percentile < 5) return mix_session_calls();
@@ -55,6 +56,21 @@ Future<void> Actions::read_leaderless_snapshot() {
   return recorder_.read_snapshot(source, version ? "at_version" : "allow_stale",
                                  {.version = version, .allow_stale = !version},
                                  std::bind_front(&Game::read_players, &game_));
+}
+
+Future<void> Actions::watch_counter() {
+  const std::string key = game_.draw_call_counter();
+  // The closure outlives its coroutine, because watch_key owns it.
+  return recorder_.watch_key(key, [this, key]() -> Future<Outcome> {
+    const CommitId id{create_client_id(), 1};
+    const TransactionBody body = [&key](RecordedTransaction& transaction) -> Future<void> {
+      transaction.add(key, 1);
+      co_return {};
+    };
+    const Result<Outcome> outcome = co_await recorder_.commit_copy(recorder_.draw_source(), id, "wake_watch", body);
+    if (outcome == Outcome::unknown) co_await recorder_.resolve_outcome(id);
+    co_return outcome;
+  });
 }
 
 std::string Actions::create_client_id() {

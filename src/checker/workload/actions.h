@@ -17,6 +17,7 @@ class Actions {
  private:
   Future<void> execute_transaction(const Source& source);
   Future<void> read_strict_snapshot();
+  Future<void> watch_counter();
   Future<void> commit_duplicates();
   Future<void> use_sessions();
   // Mixes caller-owned and automatic sequences, reopenings and outcome queries on one client ID.

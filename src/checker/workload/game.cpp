@@ -188,7 +188,7 @@ Future<void> Game::throw_after_operations(RecordedTransaction& transaction) {
 
 Future<void> Game::count_call(TransactionBody body, RecordedTransaction& transaction) {
   const Result<void> result = co_await body(transaction);
-  if (transaction.has_writes()) transaction.add(actor_player_ + "calls", 1);
+  if (transaction.has_writes()) transaction.add(draw_call_counter(), 1);
   co_return result;
 }
 

@@ -37,6 +37,9 @@ class Game {
   // Returns a body that makes the same writes on every call. It may read too.
   TransactionBody create_repeatable_body();
 
+  // Returns a key that must only be incremented.
+  std::string draw_call_counter() { return draw_player() + "calls"; }
+
   // Reads every row. Fails with application_error if an item or gold was lost or duplicated.
   Future<void> audit_players(RecordedReader& reader);
 

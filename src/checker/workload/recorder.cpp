@@ -5,6 +5,7 @@ namespace {
 
 constexpr std::size_t kRecentVersionCount = 16;
 constexpr Duration kMaxResolutionDelay = 20ms;
+constexpr Duration kWatchTimeout = std::chrono::days(365);
 
 // A commit error other than these says that the commit has not taken effect and never will.
 Outcome classify_commit_error(const Error& error) {
@@ -361,6 +362,24 @@ Future<void> Recorder::read_snapshot(Source source, const char* label, SnapshotO
   if (!result) note_error(event, result.error());
   finish_event(std::move(event), result || (is_strict && snapshot) ? Outcome::succeeded : Outcome::unknown);
   co_return result;
+}
+
+Future<void> Recorder::watch_key(std::string key, std::function<Future<Outcome>()> write) {
+  Event event = start_event(EventKind::watch, "watch");
+  AWAIT_OR_RETURN(snapshot, databases_[draw_source().database_index].snapshot({.timeout = options_.timeout}));
+  RecordedReader reader(snapshot);
+  AWAIT_OR_RETURN(value, reader.get(key));
+  event.snapshot_version = snapshot.get_version();
+  event.operations = reader.get_operations();
+  std::stop_source cancellation;
+  Future<Version> watch = snapshot.watch(key, {.timeout = kWatchTimeout, .stop_token = cancellation.get_token()});
+  co_await sleep_up_to(draw_one_in(2) ? options_.max_open_duration : options_.max_short_timeout);
+  if (co_await write() != Outcome::succeeded) cancellation.request_stop();
+  const Result<Version> result = co_await watch;
+  if (!result) note_error(event, result.error());
+  event.version = result.value_or(0);
+  finish_event(std::move(event), result ? Outcome::succeeded : Outcome::unknown);
+  co_return {};
 }
 
 }  // namespace tillerkv::checker

@@ -105,6 +105,10 @@ class Recorder {
   Future<void> read_snapshot(Source source, const char* label, SnapshotOptions options,
                              std::function<Future<void>(RecordedReader&)> body);
 
+  // Reads and watches `key`, and calls `write`, which must change the value for good if it succeeds. Then waits for the
+  // watch without a timeout, so that a lost notification keeps the action from ending.
+  Future<void> watch_key(std::string key, std::function<Future<Outcome>()> write);
+
   // Returns a recent commit version that the source's database has received.
   std::optional<Version> draw_recent_version(const Source& source);
   void set_deadline(Instant deadline) { deadline_ = deadline; }

@@ -14,6 +14,8 @@ namespace fs = std::filesystem;
 constexpr Duration kMaxFaultInterval = 600ms;
 constexpr Duration kMaxFailoverInterval = 100ms;
 constexpr Duration kMaxSuspension = 600ms;
+constexpr Duration kMaxStall = 64ms;
+constexpr int kStallsPerFault = 10;
 constexpr int kFailoverWeightFactor = 20;
 
 }  // namespace
@@ -24,6 +26,7 @@ std::span<const FaultInjector::Kind> FaultInjector::get_kinds() {
       {"pause-leader", Target::leader, 2, &FaultInjector::suspend_leader, SIGSTOP},
       {"stop-leader", Target::leader, 2, &FaultInjector::suspend_leader, SIGTERM},
       {"kill-leader-and-standbys", Target::leader, 1, &FaultInjector::suspend_leader_and_standbys, SIGKILL},
+      {"stall-leader", Target::leader, 1, &FaultInjector::stall_leaders, SIGSTOP},
       {"kill-standby", Target::node, 1, &FaultInjector::suspend_standby, SIGKILL},
       {"pause-standby", Target::node, 1, &FaultInjector::suspend_standby, SIGSTOP},
       {"stop-standby", Target::node, 1, &FaultInjector::suspend_standby, SIGTERM},
@@ -99,6 +102,20 @@ Result<void> FaultInjector::suspend_leader_and_standbys(int signal) {
   nodes.insert(nodes.begin(), leader_.server);
   nodes.resize(std::min(nodes.size(), cluster_.list_servers("node").size() - 1));
   return replace_leader(nodes, signal);
+}
+
+// Each leader continues at some point of the takeover, or before it, so every suspicion is wrong.
+Result<void> FaultInjector::stall_leaders(int signal) {
+  for (int count = 0; count < kStallsPerFault; ++count) {
+    RETURN_IF_ERROR(cluster_.suspend_servers({leader_.server}, signal));
+    RETURN_IF_ERROR(cluster_.sleep_for(draw_duration(kMaxStall / (1 << (random_() % 4)))));
+    RETURN_IF_ERROR(cluster_.resume_server(leader_.server));
+    const Result<ChaosCluster::Leader> leader = cluster_.wait_for_leader(0);
+    RETURN_IF_ERROR(leader);
+    failover_count_ += leader->epoch > leader_.epoch;
+    leader_ = *leader;
+  }
+  return {};
 }
 
 Result<void> FaultInjector::suspend_standby(int signal) {

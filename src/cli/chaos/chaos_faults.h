@@ -57,6 +57,7 @@ class FaultInjector {
 
   Result<void> suspend_leader(int signal);
   Result<void> suspend_leader_and_standbys(int signal);
+  Result<void> stall_leaders(int signal);
   Result<void> suspend_standby(int signal);
   Result<void> suspend_table(int signal);
   Result<void> wipe_table(int signal);

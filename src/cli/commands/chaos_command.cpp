@@ -28,6 +28,7 @@ struct RecordArguments {
 struct CheckArguments {
   std::vector<std::string> paths;
   Duration clock_uncertainty{};
+  std::vector<std::pair<double, double>> downtimes;  // Unix times in seconds.
   bool skips_availability = false;
 };
 
@@ -38,11 +39,17 @@ void add_load_options(CLI::App& command, LoadArguments& arguments) {
   workload = {.name = fmt::format("{:08x}", draw_random_number()),
               .player_count = 1000,
               .actions_per_second = 5000,
+              .actor_percent = 2,
+              .watch_percent = 1,
               .leaderless_snapshots_per_second = 500,
               .max_value_padding_bytes = 64};
   command.add_option("--rate", workload.actions_per_second, "Actions per second")->check(CLI::Range(100, 1'000'000));
   command.add_option("--players", workload.player_count, "Size of the key space; fewer players cause more conflicts")
       ->check(CLI::Range(1, 1 << 24));
+  command
+      .add_option("--actor-percent", workload.actor_percent,
+                  "Share of the actions that run an actor in cached sessions, with about 20 calls")
+      ->check(CLI::Range(0, 100));
   command.add_option("--threads", arguments.thread_count, "Client threads; by default one per 10,000 actions/s")
       ->check(CLI::Range(1, 256))
       ->default_str("");
@@ -95,6 +102,14 @@ Result<ExitCode> run_record(const RecordArguments& arguments, bool is_json) {
 
 Result<ExitCode> run_check(const CheckArguments& arguments, bool is_json) {
   checker::History history{.clock_uncertainty = arguments.clock_uncertainty.count()};
+  for (const auto& [begin, end] : arguments.downtimes) {
+    if (!(begin < end))
+      return make_error(ErrorCode::invalid_argument, "--downtime {} {} does not end after it begins", begin, end);
+    history.events.push_back({.kind = checker::EventKind::excess_fault,
+                              .invocation = static_cast<checker::Time>(begin * 1e9),
+                              .completion = static_cast<checker::Time>(end * 1e9),
+                              .label = "downtime"});
+  }
   for (const std::string& path : arguments.paths) {
     try {
       std::ifstream file(path, std::ios::binary);
@@ -144,6 +159,13 @@ void add_check_command(CLI::App& parent) {
   command.add_option("files", arguments->paths, "History files")->required()->take_all()->default_str("");
   add_duration_option(command, "--clock-uncertainty-ms", arguments->clock_uncertainty, 1ms,
                       "The largest difference between the clocks of two recorders");
+  command
+      .add_option("--downtime", arguments->downtimes,
+                  "Two Unix times between which P5 does not apply, as in a power loss of all servers; repeatable")
+      ->check(CLI::Range(0.0, 4e9))
+      ->allow_extra_args(false)
+      ->take_all()
+      ->default_str("");
   command.add_flag("--skip-availability", arguments->skips_availability,
                    "Do not check P5, because the faults exceeded what the cluster tolerates");
   set_action(command, [arguments](bool is_json) { return run_check(*arguments, is_json); });

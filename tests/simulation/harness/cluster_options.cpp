@@ -78,9 +78,15 @@ void vary_node_options(SimulatedRandom& random, NodeOptions& node) {
   leader.broadcast_interval = random.draw_logarithmic(Duration(10ms), Duration(200ms));
 }
 
-void vary_workload_options(SimulatedRandom& random, checker::WorkloadOptions& workload) {
+void vary_workload_options(SimulatedRandom& random, const SeedFocus& focus, checker::WorkloadOptions& workload) {
   workload.player_count = random.draw_logarithmic(2, 12);
   workload.actions_per_second = static_cast<double>(random.draw_logarithmic(20, 200));
+  if (focus.has_actors || random.draw_bool(0.4)) {
+    workload.actor_percent = random.draw_logarithmic(focus.has_actors ? 50 : 3, 100);
+    // An actor makes about 20 calls.
+    workload.actions_per_second /= 1 + static_cast<double>(workload.actor_percent) / 7;
+  }
+  if (random.draw_bool(0.3)) workload.watch_percent = random.draw_logarithmic(2, 20);
   workload.max_concurrency = random.draw_logarithmic(4, 32);
   // Padding makes frames of several blocks.
   workload.max_value_padding_bytes = random.draw_bool(0.15) ? 6'000 : 16;
@@ -104,7 +110,7 @@ ClusterOptions get_default_options() {
   return options;
 }
 
-ClusterOptions draw_cluster_options(SimulatedRandom& random) {
+ClusterOptions draw_cluster_options(SimulatedRandom& random, const SeedFocus& focus) {
   ClusterOptions options = get_default_options();
   options.log_member_count = random.draw_bool(0.8) ? 3 : 5;
   options.table_count =
@@ -112,11 +118,13 @@ ClusterOptions draw_cluster_options(SimulatedRandom& random) {
   options.node_count = static_cast<int>(random.draw_bool(0.6) ? random.draw_integer(2, 3) : random.draw_integer(2, 6));
   vary_table_options(random, options.table);
   vary_node_options(random, options.node);
-  vary_workload_options(random, options.workload);
+  vary_workload_options(random, focus, options.workload);
   vary_value(random, options.table.log.lease_duration, 60ms, 300ms);
   options.node.store.lease_duration = options.table.log.lease_duration;
   // A bound near the round trip causes many wrong suspicions.
-  if (random.draw_bool(0.2)) options.table.log.max_suspicion = random.draw_logarithmic(Duration(4ms), Duration(30ms));
+  if (focus.has_wrong_suspicions || random.draw_bool(0.2))
+    options.table.log.max_suspicion = random.draw_logarithmic(Duration(4ms), Duration(30ms));
+  if (random.draw_bool(0.3)) options.client.cache_memory_bytes = random.draw_logarithmic(200, 20'000);
   vary_value(random, options.rows.reply_bytes, 100, 5'000);
   vary_value(random, options.rows.max_scanned_keys, 4, 100);
   options.row_flush_probability = random.draw_bool(0.5) ? 0.1 : 0;
@@ -126,7 +134,7 @@ ClusterOptions draw_cluster_options(SimulatedRandom& random) {
   options.loop_delay.spike_probability = random.draw_bool(0.3) ? 0.002 : 0;
   options.loop_delay.maximum_spike = 20ms;
   options.fault_duration = random.draw_bool(0.98) ? random.draw_duration(400ms, 2s) : random.draw_duration(2s, 12s);
-  if (random.draw_bool(0.15)) accelerate_sharding(random, options);
+  if (random.draw_bool(focus.has_actors ? 0.5 : 0.15)) accelerate_sharding(random, options);
   options.spare_table_count = options.table_count < 7 ? 1 : 0;
   return options;
 }

@@ -31,9 +31,15 @@ struct ClusterOptions {
   DelayDistribution loop_delay{.minimum = 1us, .maximum = 30us};
 };
 
+// Makes every seed use a feature that otherwise only some seeds draw.
+struct SeedFocus {
+  bool has_actors = false;  // Most actions run actors, and shards split and move more often.
+  bool has_wrong_suspicions = false;
+};
+
 // The production defaults, with small segments and a light workload.
 ClusterOptions get_default_options();
 // Mostly tiny limits, so that a run of a few seconds trims, evicts, copies, splits and moves.
-ClusterOptions draw_cluster_options(SimulatedRandom& random);
+ClusterOptions draw_cluster_options(SimulatedRandom& random, const SeedFocus& focus = {});
 
 }  // namespace tillerkv::simulation

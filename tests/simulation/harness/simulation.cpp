@@ -27,10 +27,10 @@ void enable_logging(int verbosity) {
   });
 }
 
-Simulation::Simulation(std::uint64_t seed, std::optional<ClusterOptions> options)
+Simulation::Simulation(std::uint64_t seed, std::optional<ClusterOptions> options, const SeedFocus& focus)
     : scheduler_(seed),
       network_(scheduler_),
-      cluster_(network_, options ? std::move(*options) : draw_cluster_options(scheduler_.get_random())),
+      cluster_(network_, options ? std::move(*options) : draw_cluster_options(scheduler_.get_random(), focus)),
       monitor_(network_, cluster_, history_),
       client_host_(network_, std::string(kClientAddress)),
       client_loop_(client_host_.create_loop("client")) {
@@ -134,8 +134,8 @@ Result<void> Simulation::check_history(bool is_complete) {
   return make_error(ErrorCode::corruption, "the history violates a promise\n{}", checker::format_verdicts(report));
 }
 
-SeedResult run_seed(std::uint64_t seed) {
-  Simulation simulation(seed);
+SeedResult run_seed(std::uint64_t seed, const SeedFocus& focus) {
+  Simulation simulation(seed, std::nullopt, focus);
   SimulatedScheduler& scheduler = simulation.get_scheduler();
   SimulatedRandom& random = scheduler.get_random();
   if (Result<void> started = simulation.start_cluster(); !started) return {started};

@@ -21,7 +21,8 @@ void enable_logging(int verbosity);
 class Simulation {
  public:
   // Without `options`, draws them from the seed.
-  explicit Simulation(std::uint64_t seed, std::optional<ClusterOptions> options = std::nullopt);
+  explicit Simulation(std::uint64_t seed, std::optional<ClusterOptions> options = std::nullopt,
+                      const SeedFocus& focus = {});
   ~Simulation();
 
   // Starts the servers other than the spares, and creates the cluster.
@@ -69,6 +70,6 @@ struct SeedResult {
 };
 
 // Runs the workload under random options and faults.
-SeedResult run_seed(std::uint64_t seed);
+SeedResult run_seed(std::uint64_t seed, const SeedFocus& focus = {});
 
 }  // namespace tillerkv::simulation

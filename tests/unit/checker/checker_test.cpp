@@ -367,6 +367,15 @@ TEST_F(CheckerTest, DetectsEmptyCallOfFencedCachedSession) {
   expect_only_violation(Promise::exactly_once, "fenced session");
 }
 
+TEST_F(CheckerTest, DetectsWatchThatEndsWithoutChange) {
+  add_commit(0, 10, {make_set("a", "1")});
+  Event& watch = add_snapshot(9, {make_get("a", std::nullopt)}, EventKind::watch);
+  watch.version = 10;
+  expect_no_violation();
+  watch.version = 9;
+  expect_only_violation(Promise::serializability, "has not changed");
+}
+
 TEST_F(CheckerTest, DetectsDivergentReplicas) {
   history.records = {{"first", 2, 7, 100}, {"second", 2, 7, 100}, {"second", 3, 8, 101}};
   expect_no_violation();
