@@ -108,6 +108,7 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
   }
 
   void set_state(RangeState& range, State state) {
+    range.is_new = false;
     if (std::exchange(range.state, state) != state) queue_change(range);
   }
 

@@ -8,6 +8,8 @@ namespace {
 
 // The replies of commits share the connection, and wait behind at most this many replies of 1 MiB.
 constexpr std::size_t kMaxReadCount = 16;
+// After a server's failure every client reloads at once, and nobody waits for those ranges.
+constexpr std::size_t kMaxRecoveryReadCount = 2;
 constexpr Duration kReadTimeout = 5s;
 
 // Returns whether the rows of `reply` ascend inside [begin, end), and its resume key follows them.
@@ -27,16 +29,19 @@ bool is_valid_reply(const proto::RangeReply& reply, std::string_view begin, std:
 }  // namespace
 
 RangeLoader::RangeLoader(ClientCore& core, const RangeTable& ranges, Listener& listener)
-    : core_(core), ranges_(ranges), listener_(listener) {}
+    : core_(core), ranges_(ranges), listener_(listener), queue_(ranges) {}
 
-bool RangeLoader::has_work() const { return !queued_ids_.empty() && read_count_ < kMaxReadCount; }
+bool RangeLoader::has_work() const {
+  return read_count_ < kMaxReadCount && queue_.has_ranges(read_count_ < kMaxRecoveryReadCount);
+}
 
 void RangeLoader::start_reads() {
   while (has_work() && !core_.is_closed()) {
     std::vector<Scan> scans;
-    for (; !queued_ids_.empty() && scans.size() < kMaxRangesPerRead; queued_ids_.pop_front()) {
-      const RangeState* range = ranges_.find_range(queued_ids_.front());
-      if (range) scans.push_back({range->attempt_id, range->bounds.begin});
+    while (scans.size() < kMaxRangesPerRead) {
+      const RangeState* range = queue_.pop_range(read_count_ < kMaxRecoveryReadCount);
+      if (!range) break;
+      scans.push_back({range->attempt_id, range->bounds.begin});
     }
     send_read(std::move(scans), /*version=*/0);
   }

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <deque>
-#include <memory>
+#include <string>
 #include <vector>
 
 #include "client/connection/request_dispatcher.h"
-#include "client/subscription/range_state.h"
+#include "client/subscription/range_queue.h"
 
 namespace tillerkv::client {
 
@@ -29,7 +28,7 @@ class RangeLoader {
   RangeLoader(ClientCore& core, const RangeTable& ranges, Listener& listener);
 
   // `range` has no rows. It is read at a version no lower than its base_version.
-  void enqueue_range(const RangeState& range) { queued_ids_.push_back(range.attempt_id); }
+  void enqueue_range(const RangeState& range) { queue_.push_range(range); }
   bool has_work() const;
   void start_reads();
 
@@ -46,7 +45,7 @@ class RangeLoader {
   ClientCore& core_;
   const RangeTable& ranges_;
   Listener& listener_;
-  std::deque<AttemptId> queued_ids_;
+  RangeQueue queue_;
   std::size_t read_count_ = 0;
 };
 

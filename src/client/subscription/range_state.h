@@ -77,6 +77,7 @@ struct RangeState final : CachedRange {
   std::size_t evicted_bytes = 0;  // What it had reached at its last eviction.
   State state = State::loading;
   std::uint8_t failure_count = 0;  // Since the range was last usable and confirmed.
+  bool is_new = true;              // It is in its first State::loading.
   bool is_change_queued = false;
 };
 

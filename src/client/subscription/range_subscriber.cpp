@@ -11,6 +11,8 @@ constexpr std::size_t kRangesPerStep = 1024;
 constexpr std::size_t kRequestBytes = kMaxSubscriptionRequestBytes / 8;
 // Large, because a replica checks all the waiting subscriptions in one pass over its write history.
 constexpr std::size_t kMaxUnconfirmedCount = 32'768;
+// Ranges that recover leave a part of that to new ones.
+constexpr std::size_t kRecoveryUnconfirmedCount = kMaxUnconfirmedCount * 3 / 4;
 constexpr std::size_t kMaxUnansweredRequestCount = 16;
 
 RangeState* find_range(const SubscriptionStream& stream, std::uint64_t id) {
@@ -32,14 +34,18 @@ bool is_valid_write(const Mutation& mutation, const KeyRange& bounds) {
 }  // namespace
 
 RangeSubscriber::RangeSubscriber(ClientCore& core, const RangeTable& ranges, Listener& listener)
-    : core_(core), ranges_(ranges), listener_(listener) {}
+    : core_(core), listener_(listener), queue_(ranges) {}
 
 NodeConnections& RangeSubscriber::get_connections() const { return core_.get_dispatcher().get_connections(); }
 
 bool RangeSubscriber::has_work() const {
-  if (connection_id_ != get_connections().get_active_id() || !ended_streams_.empty() || has_cancellations_) return true;
-  return connection_id_ != 0 && !queued_ids_.empty() && unconfirmed_count_ < kMaxUnconfirmedCount &&
-         unanswered_request_count_ < kMaxUnansweredRequestCount;
+  return connection_id_ != get_connections().get_active_id() || !ended_streams_.empty() || has_cancellations_ ||
+         can_subscribe();
+}
+
+bool RangeSubscriber::can_subscribe() const {
+  return connection_id_ != 0 && unanswered_request_count_ < kMaxUnansweredRequestCount &&
+         unconfirmed_count_ < kMaxUnconfirmedCount && queue_.has_ranges(unconfirmed_count_ < kRecoveryUnconfirmedCount);
 }
 
 void RangeSubscriber::run_step() {
@@ -74,13 +80,10 @@ void RangeSubscriber::interrupt_ended_ranges() {
 }
 
 void RangeSubscriber::send_subscriptions() {
-  if (connection_id_ == 0 || unanswered_request_count_ >= kMaxUnansweredRequestCount) return;
   std::vector<std::string> batches;
-  for (std::size_t count = 0; count < kRangesPerStep && batches.size() < 2; ++count) {
-    if (queued_ids_.empty() || unconfirmed_count_ >= kMaxUnconfirmedCount) break;
-    RangeState* range = ranges_.find_range(queued_ids_.front());
-    queued_ids_.pop_front();
-    if (!range) continue;
+  for (std::size_t count = 0; count < kRangesPerStep && batches.size() < 2 && can_subscribe(); ++count) {
+    RangeState* range = queue_.pop_range(unconfirmed_count_ < kRecoveryUnconfirmedCount);
+    if (!range) break;
     const std::vector<std::string>& keys = range->split_keys;
     for (std::size_t index = 0; index <= keys.size(); ++index) {
       if (batches.empty() || batches.back().size() >= kRequestBytes) batches.emplace_back();

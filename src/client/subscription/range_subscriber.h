@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "client/connection/node_connections.h"
-#include "client/subscription/range_state.h"
+#include "client/subscription/range_queue.h"
 #include "protocol/subscriptions.h"
 
 namespace tillerkv::client {
@@ -35,7 +35,7 @@ class RangeSubscriber {
   bool has_work() const;
   // Does a bounded part of the work.
   void run_step();
-  void enqueue_range(const RangeState& range) { queued_ids_.push_back(range.attempt_id); }
+  void enqueue_range(const RangeState& range) { queue_.push_range(range); }
   void cancel_subscriptions(RangeState& range);
   Result<void> handle_reply(ConnectionId connection_id, const proto::SubscriptionReply& reply);
 
@@ -46,6 +46,7 @@ class RangeSubscriber {
   // Ends all streams if another connection has become active.
   void follow_active_connection();
   void interrupt_ended_ranges();
+  bool can_subscribe() const;
   void send_subscriptions();
   void send_cancellations();
   void handle_routes(const proto::SubscriptionRoutes& routes);
@@ -54,9 +55,8 @@ class RangeSubscriber {
   void confirm_subscription(RangeState& range, std::uint64_t id);
 
   ClientCore& core_;
-  const RangeTable& ranges_;
   Listener& listener_;
-  std::deque<AttemptId> queued_ids_;
+  RangeQueue queue_;
   ConnectionId connection_id_ = 0;
   std::unique_ptr<Stream> unrouted_ = std::make_unique<Stream>();  // The node has not yet named their streams.
   std::map<std::uint64_t, std::unique_ptr<Stream>> streams_;

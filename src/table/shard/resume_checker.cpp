@@ -60,15 +60,26 @@ void ResumeChecker::scan_block(Pass& pass) {
     pass.missed_version = std::max(pass.missed_version, history_.get_floor());
   }
   if (pass.next_block_number >= pass.end_block_number) return pass.index.reset();
-  std::vector<IndexedRange*> matches;
+  std::vector<std::string_view> begins;
+  std::vector<std::pair<Version, std::string_view>> versions_and_ends;
   history_.visit_block(pass.next_block_number++, [&](Version version, std::string_view begin, std::string_view end) {
+    begins.push_back(begin);
+    versions_and_ends.emplace_back(version, end);
+  });
+  std::vector<IndexedRange*> matches;
+  for (std::size_t index = 0; index < begins.size(); ++index) {
+    if (index % RangeIndex::kPrefetchKeyCount == 0) {
+      pass.index->prefetch_paths(
+          std::span(begins).subspan(index, std::min(RangeIndex::kPrefetchKeyCount, begins.size() - index)));
+    }
+    const auto [version, end] = versions_and_ends[index];
     matches.clear();
-    pass.index->find_ranges(begin, end, matches);
+    pass.index->find_ranges(begins[index], end, matches);
     for (IndexedRange* match : matches) {
       auto& check = static_cast<Check&>(*match);
       check.may_have_changed |= check.version < version && version <= check.last_version;
     }
-  });
+  }
 }
 
 void ResumeChecker::report_results(Pass& pass) {

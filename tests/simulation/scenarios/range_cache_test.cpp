@@ -464,6 +464,35 @@ TEST_F(RangeCacheTest, LoadsAndResumesManyRangesInBatches) {
   EXPECT_LT(update_count_, 50);
 }
 
+TEST_F(RangeCacheTest, NewRangeLoadsBeforeThoseThatRecover) {
+  constexpr int kRangeCount = 5'000;
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  start_cache(get_follower());
+  for (int actor = 0; actor < kRangeCount; ++actor) add_range(get_actor_range(actor));
+  expect_current_ranges();
+  subscribed_table_->host->set_paused(true);
+  fill_actors(0, kRangeCount, 10);
+  wait_until([&] { return probe_counts["cached_range_reloaded"] >= 1'000; });
+  const CachedRange& range = add_range(get_actor_range(kRangeCount));
+  wait_until([&] { return range.is_usable(); });
+  EXPECT_LT(read_range_count_, kRangeCount + kRangeCount * 3 / 4);
+  expect_current_ranges();
+}
+
+TEST_F(RangeCacheTest, SlowClientLosesItsStreamAndRecovers) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  const Machine& node = get_follower();
+  start_cache(node);
+  for (int count = 0; count < 4; ++count) add_range(get_prefix_range("cached/"));
+  expect_current_ranges();
+  get_network().set_bandwidth(node.address, kCacheAddress, 20e6);
+  for (int round = 0; round < 12; ++round) fill_actors(0, 2, 90'000 + round);
+  run_for(20ms);
+  EXPECT_GT(probe_counts["subscription_client_too_slow"], 0);
+  get_network().set_bandwidth(node.address, kCacheAddress, 0);
+  expect_current_ranges();
+}
+
 TEST_F(RangeCacheTest, RangeWithoutReplicaBecomesUncachedUntilOneReturns) {
   start_cluster();
   start_cache(get_follower());
