@@ -47,6 +47,7 @@ function(add_scripted_safeguard_test safeguard scenario)
     PASS_REGULAR_EXPRESSION "VIOLATED;Expected equality;Expected: \\(reply.version")
 endfunction()
 
+add_scripted_safeguard_test(cache_idle_version VersionAdvancesWithoutWrites)
 add_scripted_safeguard_test(cluster_instance ClientOfEarlierClusterCommitsNothingInLaterOne)
 add_scripted_safeguard_test(copied_disk OriginalOfCopiedDiskFormsNoQuorum)
 add_scripted_safeguard_test(disk_binding ReplacedDiskFormsNoQuorum)
