@@ -1,4 +1,5 @@
 // The workarounds for defects of RocksDB 7.8.3; see journal/library-assumptions.md.
+#include <rocksdb/listener.h>
 #include <rocksdb/sst_file_reader.h>
 
 #include <fstream>
@@ -79,6 +80,28 @@ TEST_F(RocksDefectsTest, ScanReportsFileThatCannotBeOpened) {
   for (const auto& file : std::span(files).subspan(1, files.size() - 2)) corrupt_file(file, file.size - 7);
   expect_corruption(/*is_reverse=*/false);
   expect_corruption(/*is_reverse=*/true);
+}
+
+TEST_F(RocksDefectsTest, LastReadOfMergedFileDoesNotDeleteIt) {
+  struct DeletionListener : rocksdb::EventListener {
+    void OnTableFileDeleted(const rocksdb::TableFileDeletionInfo& /*file*/) override {
+      thread_id = std::this_thread::get_id();
+    }
+    std::atomic<std::thread::id> thread_id;
+  };
+  const auto listener = std::make_shared<DeletionListener>();
+  rocksdb::Options options = make_rows_options(/*block_cache_bytes=*/1 << 20, /*write_buffer_bytes=*/1 << 20);
+  options.listeners.push_back(listener);
+  const auto database = open_database(options, options_.directory, /*is_read_only=*/false).value();
+  for (const char* value : {"first", "second"})
+    ASSERT_TRUE(database->Put({}, "key", value).ok() && database->Flush({}).ok());
+  std::unique_ptr<rocksdb::Iterator> iterator(database->NewIterator({}));
+  ASSERT_TRUE(database->CompactRange({}, nullptr, nullptr).ok());
+  ASSERT_EQ(listener->thread_id.load(), std::thread::id());
+
+  iterator.reset();
+  ASSERT_TRUE(wait_until([&] { return listener->thread_id.load() != std::thread::id(); }));
+  EXPECT_NE(listener->thread_id.load(), std::this_thread::get_id());
 }
 
 TEST_F(RocksDefectsTest, HashIndexFlagInPropertiesBlockIsCorruption) {

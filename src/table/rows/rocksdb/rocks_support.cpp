@@ -165,6 +165,8 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
   // A write of a commit log on the same disk waits behind at most this much of each file. See journal/compaction.md.
   options.bytes_per_sync = std::size_t{1} << 20;
   options.strict_bytes_per_sync = true;
+  // Otherwise the last read of a merge's inputs deletes them, which takes seconds for gigabytes.
+  options.avoid_unnecessary_blocking_io = true;
   // Opening reads few files, whatever the size of the database.
   options.max_open_files = 4096;
   // It reads at most 16. Several threads would also share a static of RocksDB's, whose guard ThreadSanitizer cannot
