@@ -31,7 +31,8 @@ def main() -> None:
         if interface == "cli" and group not in COMMAND_GROUPS:
             continue
         with tempfile.TemporaryDirectory() as directory:
-            with start_cluster(options.binary, Path(directory), shlex.split(options.cluster)) as cluster:
+            cluster_arguments = ["--table-arg=--write-buffer-mib=256", *shlex.split(options.cluster)]
+            with start_cluster(options.binary, Path(directory), cluster_arguments) as cluster:
                 harness = Harness(cluster, hardware, interface, options.executor, options.seed)
                 harness.case_pattern = options.cases
                 with harness.database:

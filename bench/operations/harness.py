@@ -95,7 +95,7 @@ class Harness:
         self.model.apply_steps(steps)
 
     def flush_rows(self) -> None:
-        """Overfills the default write buffer, and waits until every table server has flushed it.
+        """Overfills a write buffer of 256 MiB, and waits until every table server has flushed it.
 
         The new rows are live, so that deleted rows are too small a fraction to start a full compaction.
         A small store flushes whenever it doubles, so call this also before loading rows that must stay unflushed.

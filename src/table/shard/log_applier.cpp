@@ -88,6 +88,7 @@ void LogApplier::open_store() {
   if (const TopologyPtr& topology = writer_->get_layout().topology) directory_.connect_members(*topology);
   timeline_ = VersionTimeline(options_.version_retention);
   flushed_bytes_ = rebuild_index_ = 0;
+  durable_progress_ = {};
   needs_prompt_flush_ = writer_->get_position().point.index == 0 || has_reported_error_;
   follow_log();
   maintenance_timer_->start(kMaintenanceInterval);
@@ -266,24 +267,27 @@ void LogApplier::flush_if_due(const std::string& durable_metadata, std::uint64_t
   const ShardPosition& position = writer_->get_position();
   const Instant now = loop_.get_time();
   if (is_flushing_) return;
+  // The store also flushes by itself. Another flush soon afterwards would add a small run, and so hasten a merge.
+  if (durable_index > std::exchange(durable_progress_.index, durable_index)) {
+    durable_progress_ = {durable_index, now, writer_->get_written_bytes()};
+  }
   if (position.point.index == 0 || durable_metadata == encode_position(position)) {
     if (now - open_time_ >= kPromptFlushInterval) clear_error();
     return;
   }
-  const Duration interval =
-      needs_prompt_flush_ ? std::min(kPromptFlushInterval, options_.flush_interval) : options_.flush_interval;
+  const std::uint64_t written_bytes = writer_->get_written_bytes();
+  const bool is_at_limit = now - std::max(flush_time_, durable_progress_.time) >= options_.flush_interval ||
+                           written_bytes - durable_progress_.written_bytes >= options_.flush_bytes;
+  const bool is_prompt = needs_prompt_flush_ && now - flush_time_ >= kPromptFlushInterval;
   // Shard sizes count only flushed rows, so a newly opened store is flushed each time it has doubled.
-  const std::uint64_t max_bytes = std::min(options_.flush_bytes, std::max(flushed_bytes_, kFirstFlushBytes));
+  const bool has_doubled = written_bytes - flushed_bytes_ >= std::max(flushed_bytes_, kFirstFlushBytes);
   const bool has_unreported_error = !has_reported_error_ && state_.statistics.get_value().is_out_of_space;
   const bool is_requested = state_.requested_flush_index.exchange(0) > durable_index;
-  if (now - flush_time_ < interval && !is_requested && writer_->get_written_bytes() - flushed_bytes_ < max_bytes &&
-      !has_unreported_error) {
-    return;
-  }
+  if (!is_at_limit && !is_prompt && !has_doubled && !is_requested && !has_unreported_error) return;
   is_flushing_ = true;
   needs_prompt_flush_ = false;
   flush_time_ = now;
-  flushed_bytes_ = writer_->get_written_bytes();
+  flushed_bytes_ = durable_progress_.written_bytes = written_bytes;
   flush_loop_.post([this, store_generation = store_generation_] {
     // Taken from the view, because a task that owned the store and never ran would outlive the server.
     const ShardViewPtr view = state_.view.get_value();

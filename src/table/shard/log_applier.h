@@ -82,6 +82,12 @@ class LogApplier {
   // When the last flush started, and the writer's byte count at that time.
   Instant flush_time_;
   std::uint64_t flushed_bytes_ = 0;
+  // When the durable position was last seen to advance, and the writer's byte count at that time.
+  struct {
+    std::uint64_t index = 0;
+    Instant time;
+    std::uint64_t written_bytes = 0;
+  } durable_progress_;
 
   std::unique_ptr<Timer> open_timer_;
   std::unique_ptr<Timer> maintenance_timer_;

@@ -20,6 +20,8 @@ constexpr std::size_t kMinMergeWidth = 4;
 constexpr std::uint64_t kSimilarSizePercent = 120;
 constexpr std::uint64_t kWriteBuffersPerStep = 8;
 constexpr std::uint64_t kMaxStepsPerDatabase = 64;
+// A cleared range frees only whole files without a merge.
+constexpr std::uint64_t kTargetFileBytes = std::uint64_t{128} << 20;
 constexpr std::uint64_t kMaxFilesPerRun = 256;
 
 struct Run {
@@ -225,7 +227,7 @@ std::uint64_t sum_level_bytes(const Levels& levels) {
 MergeLimits compute_merge_limits(const Levels& levels, std::uint64_t write_buffer_bytes, std::uint64_t spare_bytes) {
   const std::uint64_t bytes = sum_level_bytes(levels);
   const std::uint64_t step_bytes = std::max(kWriteBuffersPerStep * write_buffer_bytes, bytes / kMaxStepsPerDatabase);
-  return {.file_bytes = std::max(write_buffer_bytes / 2, bytes / kMaxFilesPerRun),
+  return {.file_bytes = std::max(std::min(write_buffer_bytes / 2, kTargetFileBytes), bytes / kMaxFilesPerRun),
           .step_bytes = std::min(step_bytes, spare_bytes / 4),
           .spare_bytes = spare_bytes};
 }
