@@ -86,20 +86,19 @@ Result<void> validate_session_arguments(std::string_view client_id, const Sessio
 
 struct SessionOpening {
   std::shared_ptr<ClientCore> core;
-  SessionOptions options;
+  std::shared_ptr<client::SessionPipeline> pipeline;  // Only for a cached session.
   Instant deadline;
   Promise<Session> promise;
 };
 
 void create_session(SessionOpening opening, const std::string& client_id, const proto::CommitReply& reply) {
   const auto entry = opening.core->get_sessions().add_session(client_id, reply.generation(), reply.first_sequence());
-  auto state = std::make_shared<SessionState>(opening.core, entry, reply.last_committed_sequence(),
-                                              !opening.options.cache_ranges.empty());
+  auto state =
+      std::make_shared<SessionState>(opening.core, entry, reply.last_committed_sequence(), opening.pipeline != nullptr);
   if (!state->is_cached) return opening.promise.set_result(Session(std::move(state)));
-  entry->pipeline = std::make_shared<client::SessionPipeline>(state, opening.options.pipeline_depth);
   // The fence has succeeded, so a range that is still loading at the deadline is no error.
-  entry->pipeline->load_ranges(std::move(opening.options.cache_ranges), reply.known_point().version(), opening.deadline,
-                               [state, promise = std::move(opening.promise)] { promise.set_result(Session(state)); });
+  opening.pipeline->attach_session(
+      state, opening.deadline, [state, promise = std::move(opening.promise)] { promise.set_result(Session(state)); });
 }
 
 void request_session(SessionOpening opening, proto::Message message) {
@@ -107,6 +106,7 @@ void request_session(SessionOpening opening, proto::Message message) {
   const Instant deadline = opening.deadline;
   dispatcher.submit_request(std::move(message), deadline, [opening = std::move(opening)](Response& response) mutable {
     if (response.error && response.error->code != ErrorCode::conflict) {
+      if (opening.pipeline) opening.pipeline->free_cache();
       return opening.promise.set_result(std::unexpected(classify_opening_error(response)));
     }
     const proto::CommitReply& reply = response.reply->commit_reply();
@@ -210,7 +210,10 @@ Future<Session> Database::open_session(std::string_view client_id, SessionOption
                                          options = std::move(options), deadline](Promise<Session> promise) mutable {
     message.mutable_commit_request()->set_session_token(core->get_loop().draw_random() | 1);
     message.mutable_commit_request()->set_snapshot_version(core->get_dispatcher().get_known_version());
-    request_session({core, std::move(options), deadline, std::move(promise)}, std::move(message));
+    auto pipeline = options.cache_ranges.empty() ? nullptr
+                                                 : std::make_shared<client::SessionPipeline>(
+                                                       *core, std::move(options.cache_ranges), options.pipeline_depth);
+    request_session({core, std::move(pipeline), deadline, std::move(promise)}, std::move(message));
   });
 }
 

@@ -3,8 +3,10 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
+#include "common/bytes.h"
 #include "common/result.h"
 
 namespace tillerkv {
@@ -17,9 +19,17 @@ inline constexpr std::uint64_t kMaxSessionSequence = kSessionSequenceBase + (std
 // A session stays less than this far above the highest of its sequences that it knows the leader has recorded.
 inline constexpr std::uint64_t kSessionSequenceGap = 1'000'000;
 
-// Followed by a client ID, the key of a row that holds its newest generation as a varint. Unlike the client row, it
-// changes only when a session opens, and any client may read and watch it.
+// Followed by a client ID, the key of a row that holds its newest generation. Unlike the client row, it changes only
+// when a session opens, and any client may read and watch it.
 inline constexpr std::string_view kGenerationRowPrefix = "\xff/g/";
+
+inline std::string encode_generation_row(std::uint64_t generation) {
+  constexpr std::uint64_t kFormatVersion = 1;
+  std::string row;
+  append_varint(row, kFormatVersion);
+  append_varint(row, generation);
+  return row;
+}
 
 constexpr bool is_session_sequence(std::uint64_t sequence) { return sequence > kSessionSequenceBase; }
 

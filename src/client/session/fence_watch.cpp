@@ -32,10 +32,8 @@ void watch_for_fence(const std::shared_ptr<SessionState>& session, const WatchOp
   if (entry.is_closing) return promise.set_result(make_error(ErrorCode::closed, "the session is closed"));
   if (!entry.closing_source.stop_possible()) entry.closing_source = std::stop_source();
   auto cancellation = std::make_unique<Cancellation>(options.stop_token, entry.closing_source.get_token());
-  std::string generation;
-  append_varint(generation, entry.generation);
   Future<Version> change = session->core->get_watches().watch_value(
-      std::string(kGenerationRowPrefix) + entry.client_id, std::move(generation),
+      std::string(kGenerationRowPrefix) + entry.client_id, encode_generation_row(entry.generation),
       {.timeout = options.timeout, .stop_token = cancellation->source.get_token()});
   change.then([weak_session = std::weak_ptr(session), cancellation = std::move(cancellation),
                promise = std::move(promise)](Result<Version> result) {

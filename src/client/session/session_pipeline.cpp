@@ -21,12 +21,30 @@ Error make_timeout_error() {
 
 }  // namespace
 
-void SessionPipeline::load_ranges(std::vector<CacheRange> ranges, Version min_version, Instant deadline, Task task) {
-  cache_.add_ranges(core_.get_range_cache(), std::move(ranges), min_version, *this);
+// A range may be loaded before an older session's last commits. It then receives them like any other writes.
+SessionPipeline::SessionPipeline(ClientCore& core, std::vector<CacheRange> ranges, std::size_t depth)
+    : core_(core), depth_(depth) {
+  cache_.add_ranges(core.get_range_cache(), std::move(ranges), core.get_dispatcher().get_known_version(), *this);
+}
+
+void SessionPipeline::attach_session(const std::shared_ptr<SessionState>& session, Instant deadline, Task task) {
+  entry_ = session->entry;
+  session_ = session;
+  entry_->pipeline = shared_from_this();
   if (!cache_.is_loading()) return task();
   loaded_task_ = std::move(task);
+  schedule_load_timeout(deadline);
+}
+
+void SessionPipeline::schedule_load_timeout(Instant time) {
+  core_.get_delays().cancel_task(load_timeout_);
   load_timeout_ = core_.get_delays().schedule_task(
-      deadline, [self = shared_from_this()] { std::exchange(self->loaded_task_, nullptr)(); });
+      time, [self = shared_from_this()] { std::exchange(self->loaded_task_, nullptr)(); });
+}
+
+void SessionPipeline::free_cache() {
+  cache_.remove_ranges(core_.get_range_cache());
+  if (loaded_task_ && !core_.is_closed()) schedule_load_timeout(core_.get_loop().get_time());
 }
 
 void SessionPipeline::handle_range_change(CachedRange& /*range*/) {
@@ -136,7 +154,6 @@ void SessionPipeline::advance() {
   is_advancing_ = false;
   if (!running_call_) cache_.prune_overlay();
   if (is_stopped_) return;
-  if (entry_->is_fenced) cache_.remove_ranges(core_.get_range_cache());
   if (is_closing_ && std::ranges::all_of(calls_, &PipelineCall::List::empty)) stop_pipeline();
 }
 
@@ -276,7 +293,7 @@ void SessionPipeline::move_call(PipelineCall& call, Stage stage, bool is_first) 
 
 void SessionPipeline::stop_pipeline() {
   is_stopped_ = true;
-  cache_.remove_ranges(core_.get_range_cache());
+  free_cache();
   for (const PendingCommit& commit : std::exchange(pending_commits_, {})) {
     cache_.get_overlay().remove_pending_commit(commit.sequence);
     core_.get_dispatcher().cancel_request(commit.request_id);

@@ -19,11 +19,13 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
  public:
   using CallPointer = std::shared_ptr<PipelineCall>;
 
-  SessionPipeline(const std::shared_ptr<SessionState>& session, std::size_t depth)
-      : core_(*session->core), entry_(session->entry), session_(session), depth_(depth) {}
+  // Starts to load `ranges`, while the session is being opened. If that fails, call free_cache.
+  SessionPipeline(ClientCore& core, std::vector<CacheRange> ranges, std::size_t depth);
 
-  // Runs `task` when no range is loading, or at `deadline`.
-  void load_ranges(std::vector<CacheRange> ranges, Version min_version, Instant deadline, Task task);
+  // Precedes every call. Runs `task` when no range is loading, or at `deadline`.
+  void attach_session(const std::shared_ptr<SessionState>& session, Instant deadline, Task task);
+  // Later reads go to the servers.
+  void free_cache();
 
   // Callable from any thread. Returns the first attempt of a new call.
   static std::shared_ptr<TransactionState> begin_run(std::shared_ptr<SessionState> session, Timeout timeout);
@@ -60,6 +62,7 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
 
   // session_pipeline.cpp: the calls.
   void handle_range_change(CachedRange& range) override;
+  void schedule_load_timeout(Instant time);
   void add_call(const CallPointer& call);
   // Each of these steps returns false if it has nothing to do.
   bool deliver_result();
@@ -88,8 +91,8 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   void finish_commit(PendingCommit& commit, const Result<Version>& result, bool is_recorded);
 
   ClientCore& core_;
-  const SessionRegistry::Handle entry_;  // Valid until is_stopped_.
-  const std::weak_ptr<SessionState> session_;
+  SessionRegistry::Handle entry_;  // Valid until is_stopped_.
+  std::weak_ptr<SessionState> session_;
   const std::size_t depth_;
   SessionCache cache_;
   // The calls that need an attempt, in call order; those with a pending commit; those whose callers have not been told.

@@ -14,6 +14,8 @@ constexpr Duration kScanInterval = 250ms;
 constexpr std::size_t kMaxBusyAcknowledgements = 8;
 // The same for a client without commits. A scan also stops while this many are in flight.
 constexpr std::size_t kMaxAcknowledgements = 1024;
+// Beyond this many in flight, a session that its client replaces waits for a scan, so as not to delay further openings.
+constexpr std::size_t kMaxReopeningAcknowledgements = 64;
 // More requests would not finish while a client closes.
 constexpr std::size_t kMaxFinalAcknowledgements = 65'536;
 constexpr Duration kAcknowledgementTimeout = 10s;
@@ -34,7 +36,13 @@ SessionRegistry::Handle SessionRegistry::add_session(std::string client_id, std:
       other_entries_.emplace(other_entries_.end(), std::move(client_id), generation, SequenceTracker(first_sequence));
   const auto previous = newest_sessions_.extract(session->client_id);
   newest_sessions_.emplace(session->client_id, session);
-  if (previous && previous.mapped()->generation < generation) mark_fenced(previous.mapped());
+  if (!previous || previous.mapped()->generation >= generation) return session;
+  if (acknowledging_count_ < kMaxReopeningAcknowledgements) {
+    mark_fenced(previous.mapped());
+  } else if (set_fenced(previous.mapped())) {
+    previous.mapped()->is_deferred = true;
+    queue_session(previous.mapped());
+  }
   return session;
 }
 
@@ -43,12 +51,11 @@ void SessionRegistry::remove_session(Handle session) {
   if (session->pipeline) session->pipeline->close();
   session->closing_source.request_stop();
   session->has_handle = false;
-  session->is_closed = true;
   if (const auto newest = newest_sessions_.find(session->client_id);
       newest != newest_sessions_.end() && &*newest->second == &*session) {
     newest_sessions_.erase(newest);
   }
-  acknowledge_outcomes(session);
+  end_session(session);
 }
 
 Result<void> SessionRegistry::check_session(Handle session) {
@@ -71,8 +78,13 @@ void SessionRegistry::finish_sequence(Handle session, std::uint64_t sequence, bo
   has_ended(*session) ? acknowledge_outcomes(session) : queue_session(session);
 }
 
+bool SessionRegistry::set_fenced(Handle session) {
+  if (session->pipeline) session->pipeline->free_cache();
+  return !std::exchange(session->is_fenced, true);
+}
+
 void SessionRegistry::mark_fenced(Handle session) {
-  if (!std::exchange(session->is_fenced, true) && has_ended(*session)) acknowledge_outcomes(session);
+  if (set_fenced(session) && has_ended(*session)) acknowledge_outcomes(session);
 }
 
 void SessionRegistry::queue_session(Handle session) {
@@ -121,7 +133,7 @@ void SessionRegistry::handle_acknowledgement(Handle session, Response& response)
   if (!response.error) {
     const bool is_newest = response.reply->commit_reply().generation() == session->generation;
     session->sequences.confirm_acknowledgement(response.request.commit_request(), is_newest);
-    session->is_fenced |= !is_newest;
+    if (!is_newest) set_fenced(session);
   }
   if (!response.error && has_ended(*session)) {
     acknowledge_outcomes(session);
@@ -159,7 +171,7 @@ void SessionRegistry::close_session(Handle session, Instant deadline, CloseCallb
 
 void SessionRegistry::end_session(Handle session) {
   session->is_closed = true;
-  acknowledge_outcomes(session);
+  if (!session->is_deferred || !session->is_queued || !session->close_tasks.empty()) acknowledge_outcomes(session);
 }
 
 void SessionRegistry::close_all_sessions(Instant deadline, Task task) {

@@ -28,6 +28,7 @@ class SessionRegistry {
     SequenceTracker sequences;
     Instant activity_time{};
     bool is_fenced = false;
+    bool is_deferred = false;  // Only a scan or `close` starts its final acknowledgement.
     bool is_closing = false;
     bool is_closed = false;  // A cached session is closing until its calls have returned.
     bool has_handle = true;
@@ -67,6 +68,8 @@ class SessionRegistry {
   static bool has_ended(const Entry& entry) {
     return (entry.is_fenced || entry.is_closed) && !entry.sequences.has_pending_sequences();
   }
+  // Returns false if it was fenced already.
+  static bool set_fenced(Handle session);
   void queue_session(Handle session);
   void acknowledge_queued_sessions();
   // Sends the session's next acknowledgement. Without one, finishes an ended session, and may erase it.

@@ -283,10 +283,9 @@ bool Resolver::open_session(const RequestView& request, Version write_version, C
                                           (request.snapshot_version != 0 && write_version <= request.snapshot_version));
   if (is_opened) {
     record.open_session(request.client_id, request.session_token, system_mutations_);
-    std::string generation;
-    append_varint(generation, record.get_generation());
     append_mutation(system_mutations_,
-                    {MutationType::set, key_buffer_.assign(kGenerationRowPrefix) += request.client_id, generation});
+                    {MutationType::set, key_buffer_.assign(kGenerationRowPrefix) += request.client_id,
+                     encode_generation_row(record.get_generation())});
   }
   if (!is_opened && !is_repeated) {
     set_error(reply, ErrorCode::conflict, "the session generation is {}", record.get_generation());

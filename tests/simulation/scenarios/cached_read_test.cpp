@@ -94,8 +94,9 @@ void replay_call(const Call& call, Version version, Rows& rows) {
 class CachedReadTest : public CachedSessionFixture {
  protected:
   // The keys are "own/a" to "own/t". Two stretches of them are cached, one as two adjacent ranges.
-  void start_partial_session() {
-    start_session({.cache_ranges = {{"own/j", "own/m"}, {"own/b", "own/e"}, {"own/d", "own/g"}, {"own/m", "own/q"}}});
+  void start_partial_session(ClusterOptions options = get_default_options()) {
+    start_session({.cache_ranges = {{"own/j", "own/m"}, {"own/b", "own/e"}, {"own/d", "own/g"}, {"own/m", "own/q"}}},
+                  std::move(options));
   }
 
   // Runs bursts of concurrent calls, during some of which the cached ranges stand still.
@@ -174,6 +175,28 @@ TEST_F(CachedReadTest, WritesFromOutsideLeaveCallsSerializable) {
   check_serial_execution();
   EXPECT_GT(probe_counts["pending_commit_discarded"], 0);
   EXPECT_GT(probe_counts["running_attempt_discarded"], 0);
+}
+
+TEST_F(CachedReadTest, RangesThatDoNotFitAreReadFromTheServers) {
+  ClusterOptions options = get_default_options();
+  options.client.cache_memory_bytes = 1500;
+  options.rows.max_scanned_keys = 3;
+  start_partial_session(options);
+  run_bursts(/*outside_calls_per_burst=*/1);
+  check_serial_execution();
+  EXPECT_GT(probe_counts["cached_range_evicted"], 0);
+}
+
+TEST_F(CachedReadTest, LostConnectionsLeaveCallsSerializable) {
+  start_partial_session();
+  for (int index = 1; index <= 40; ++index) {
+    database->sleep_for(index * 17ms).then([this](const Result<void>& slept) {
+      if (slept) get_network().reset_connections(std::string(kClientAddress));
+    });
+  }
+  run_bursts(/*outside_calls_per_burst=*/1);
+  check_serial_execution();
+  EXPECT_GT(probe_counts["request_deduplicated"], 0);
 }
 
 }  // namespace

@@ -250,6 +250,45 @@ TEST_F(CachedSessionTest, ReopeningTakesOneRequest) {
   require_value(wait_for(session->wait_until_fenced()));
 }
 
+TEST_F(CachedSessionTest, ReopeningByTheSameClientFencesRunningAttempt) {
+  start_session();
+  require_value(wait_for(start_append("own/text", "a")));
+  const Transaction attempt = session->begin_run();
+  require_value(wait_for(attempt.wait_for_turn()));
+  session = require_value(wait_for(database->open_session("actor", {.cache_ranges = {{"own/", "own0"}}})));
+  require_value(wait_for(append_text(attempt, "own/text", "fenced")));
+  EXPECT_EQ(get_result_name(wait_for(attempt.finish_attempt(/*has_function_failed=*/false))), "session_fenced");
+  EXPECT_EQ(require_value(wait_for(start_append("own/text", "b"))), "a");
+}
+
+TEST_F(CachedSessionTest, SessionThatIsFencedWhileItLoadsOpensAtOnce) {
+  start_session();
+  hold_notifications();
+  Future<Session> loading = database->open_session("actor", {.cache_ranges = {{"other/", "other0"}}});
+  run_for(20ms);
+  EXPECT_FALSE(loading.await_ready());
+  require_value(wait_for(database->open_session("actor")));
+  wait_until([&] { return loading.await_ready(); }, 10ms);
+}
+
+TEST_F(CachedSessionTest, ManyReopeningsDeferTheAcknowledgementsOfOldSessions) {
+  constexpr int kActorCount = 500;
+  start_session();
+  const auto open_sessions = [&] {
+    std::vector<Future<Session>> openings;
+    for (int index = 0; index < kActorCount; ++index) openings.push_back(database->open_session(std::to_string(index)));
+    std::vector<Session> sessions;
+    for (Future<Session>& opening : openings) sessions.push_back(require_value(wait_for(std::move(opening))));
+    return sessions;
+  };
+  std::vector<Session> sessions = open_sessions();
+  sessions = open_sessions();
+  run_for(100ms);
+  EXPECT_LT(probe_counts["session_acknowledges_outcomes"], kActorCount / 2);
+  run_for(2s);
+  EXPECT_EQ(probe_counts["session_acknowledges_outcomes"], kActorCount);
+}
+
 TEST_F(CachedSessionTest, CloseWaitsForEarlierCallsAndRefusesLaterOnes) {
   start_session({.cache_ranges = {{"own/", "own0"}}, .pipeline_depth = 1});
   Future<void> fence = session->wait_until_fenced();
