@@ -19,7 +19,7 @@ class Hello;
 using TopologyPtr = std::shared_ptr<const proto::Topology>;
 
 inline constexpr int kShardReplicaCount = 3;
-// A log with fewer members grows once the cluster has this many table servers.
+// A log with fewer members grows once the cluster has this many table servers, unless Topology.is_log_size_fixed.
 inline constexpr int kMinLogReplicaCount = 3;
 // A log member whose LogStatus.lag_ms reaches this value is reported, and does not count as a spare.
 inline constexpr std::uint64_t kMaxLogLagMs = 2000;

@@ -158,6 +158,15 @@ def test_cluster_that_grows_from_one_server_tolerates_its_loss(start_cluster):
         assert json.loads(run_command(cluster, "get", "key").stdout)["value"] == "value"
 
 
+def test_single_log_replica_chosen_among_three_servers_is_kept(start_cluster):
+    cluster = start_cluster("--metrics", "--log-replicas", 1)
+    write_row(cluster)
+    with run_extra_table(cluster, "fourth", 0):
+        wait_until(lambda: len(cluster.get_status()["tables"]) == 4, "the new server")
+        assert run_command(cluster, "wait", "--timeout", 60).returncode == 0
+        assert cluster.get_status()["tolerated_failures"] == {"nodes": 2, "log_replicas": 0, "shard_replicas": 2}
+
+
 def test_leader_at_connection_limit_is_no_problem(start_cluster):
     cluster = start_cluster("--node-arg=--max-connections=2")
     leader = cluster.wait_until_healthy()["leader"]

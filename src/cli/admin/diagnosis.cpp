@@ -180,7 +180,8 @@ void add_replication_problems(const ClusterState& state, std::vector<Problem>& p
     problems.push_back({ProblemKind::unreadable_shard, "", describe_unreadable_shards(state)});
   }
   const auto server_count = std::ranges::count(topology.servers(), false, &proto::Server::is_draining);
-  if (server_count >= kMinLogReplicaCount && topology.log_members_size() < kMinLogReplicaCount) {
+  if (server_count >= kMinLogReplicaCount && topology.log_members_size() < kMinLogReplicaCount &&
+      !topology.is_log_size_fixed()) {
     problems.push_back({ProblemKind::under_replicated, "",
                         fmt::format("the log has {} of {} replicas; the leader adds more once {} table servers work",
                                     topology.log_members_size(), kMinLogReplicaCount, kMinLogReplicaCount)});

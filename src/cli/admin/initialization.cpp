@@ -55,6 +55,7 @@ Result<proto::Topology> choose_initial_topology(std::span<const TableLog> tables
   std::vector<proto::Server> servers;
   for (const TableLog& table : tables) servers.push_back(table.server);
   proto::Topology topology = create_initial_topology(servers, log_replica_count);
+  topology.set_is_log_size_fixed(log_replica_count < kMinLogReplicaCount && std::ssize(tables) >= kMinLogReplicaCount);
   RETURN_IF_ERROR(validate_topology(topology));
   std::random_device random;
   topology.set_instance_id(std::uniform_int_distribution<std::uint64_t>(2)(random));

@@ -118,7 +118,7 @@ CLI::Option* add_identifier_option(CLI::App& command, const std::string& name, s
 CLI::Option* add_log_replicas_option(CLI::App& command, int& log_replica_count) {
   return command
       .add_option("--log-replicas", log_replica_count,
-                  "Table servers that hold the log of a new cluster; 1 grows to 3 once there are 3 servers")
+                  "Table servers that hold the log of a new cluster; by default 3, or 1 until there are 3 servers")
       ->check(CLI::IsMember({1, 3, 5}))
       ->default_str("");
 }

@@ -57,7 +57,7 @@ void start_log_replacement(const std::string& outgoing, const std::string& learn
 // Starts only if the log can reach kMinLogReplicaCount: two members tolerate no more failures than one.
 void start_log_growth(const ClusterView& view, proto::Topology& next) {
   const proto::Topology& topology = *view.topology;
-  if (topology.log_members_size() >= kMinLogReplicaCount) return;
+  if (topology.log_members_size() >= kMinLogReplicaCount || topology.is_log_size_fixed()) return;
   const auto eligible_count = std::ranges::count_if(
       topology.servers(), [&](const proto::Server& server) { return view.is_eligible(server.name()); });
   if (eligible_count < kMinLogReplicaCount) return;

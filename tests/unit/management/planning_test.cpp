@@ -331,6 +331,13 @@ TEST(MembershipTest, SingleLogMemberGrowsToThreeOnceThreeServersWork) {
   EXPECT_EQ(cluster.topology.log_learner(), "");
 }
 
+TEST(MembershipTest, FixedLogSizeIsKept) {
+  ModelCluster cluster(4, /*log_member_count=*/1);
+  cluster.topology.set_is_log_size_fixed(true);
+  cluster.run_until_stable();
+  EXPECT_THAT(cluster.topology.log_members(), ElementsAre("t0"));
+}
+
 TEST(MembershipTest, RefusesUnsafeDrain) {
   EXPECT_EQ(ModelCluster(3).drain_server("t0").error().code, ErrorCode::invalid_argument);
   EXPECT_EQ(ModelCluster(5, 5).drain_server("t4").error().code, ErrorCode::invalid_argument);
