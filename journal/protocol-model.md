@@ -14,9 +14,11 @@ Three replicas, and two or three candidates that each make one attempt. The mode
 | --- | --- |
 | No timers and no pre-vote; a candidate starts at any time and never steps down | Those only remove behaviours. |
 | A request and its reply are one step | A late request equals a later send, because the sender never stops. A leader keeps every acknowledgement, also across the replica's restart. |
-| A log is a bit set, with two records for each candidate | Logs are paths in a tree, so a prefix is a subset and position order is numeric order. |
+| A log is a bit set, with up to four records for each candidate | Logs are paths in a tree, so a prefix is a subset and position order is numeric order. |
 | An old disk is any lower promise with any prefix of a leader's log | It includes every real backup, without a backup in the state. |
-| One catch-up at a time | It needs both other replicas verified. |
+| One binding for each unverified start, created while both other replicas are verified | Only they can commit it, and one that fails is an ordinary record. |
+| A record is created in the step of its first delivery | It has no effect before. |
+| Any leader verifies a replica that holds its committed binding | The implementation requires more: that leader's own commit and whole log. |
 
 A fault is one restart or reboot, with or without an old disk, or a power loss of all replicas. One replica at a time may
 lack state. The properties: one leader for each epoch; one committed log; and every quorum that could elect a leader now
@@ -42,6 +44,11 @@ None of the final searches finds a violation. The reduction came from four chang
 separate gains are not known: one catch-up record instead of one for each candidate, forgetting acknowledgements of
 committed records, forgetting the votes of a candidate that cannot win, and symmetry in the choice of the faulty replica.
 
+Verification later changed from a confirmation round to the commit of a disk binding ([identity.md](identity.md)). A direct
+model, in which each leader could bind again at any time, had 980,473 states at size 2, 1, 1 and did not finish 2, 2, 1 or
+3, 1, 0 in 100 s. With one binding for each start, and records created at their first delivery (both changes together), the
+sizes in CI have 105,643 (2, 1, 1), 1,504,079 (2, 2, 1), 90,725 (3, 0, 3) and 833,592 (3, 1, 0) states, and hold.
+
 ## Findings
 
 **The recheck must compare the holder, not only the epoch.** With a recheck of incarnation and epoch, as first planned,
@@ -63,7 +70,7 @@ more than the mismatching suffix.
 | --- | --- |
 | Fence; one grant for each epoch; recheck; adoption; alignment; truncating only at a mismatch; counting only verified acknowledgements | 2, 1, 1 |
 | Rule 1: comparing the disk with the marker; including the promise in that comparison | 2, 1, 1 |
-| Rule 2: confirming the epoch after the restart; including records in flight | 2, 1, 1 |
+| Rule 2: waiting for the commit of the binding; a new disk ID at each unverified start | 2, 1, 1 |
 | Rule 3: hearing from all replicas; holding the log after the vote | 2, 1, 1 |
 | Holder in the recheck | 2, 2, 0 |
 | Figure 8 rule | 3, 0, 0 |

@@ -15,7 +15,7 @@ add_model_test(three_candidates_three_batches holds 3 0 3)
 
 # Each size is within one of the sizes above, so the removed rule is the cause of the violation.
 foreach(rule FENCE SINGLE_GRANT RECHECK ADOPTION ALIGNMENT TRUNCATION_LIMIT VERIFIED_ACKNOWLEDGEMENTS MARKER_COMPARISON
-             MARKER_EPOCH EPOCH_CONFIRMATION IN_FLIGHT_RECORDS UNANIMITY LOG_AFTER_VOTE)
+             MARKER_EPOCH COMMITTED_BINDING NEW_DISK_ID UNANIMITY LOG_AFTER_VOTE)
   add_model_test(WITHOUT_${rule} fails 2 1 1 -DWITHOUT_${rule})
 endforeach()
 add_model_test(WITHOUT_HOLDER_RECHECK fails 2 2 0 -DWITHOUT_HOLDER_RECHECK)

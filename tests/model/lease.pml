@@ -2,9 +2,9 @@
  * Election, fencing and restarted log replicas. journal/protocol-model.md explains the abstractions.
  *
  * Each candidate is one attempt to take the lease. It may start at any time and never learns that it was deposed, which
- * covers every timeout, pause and message delay. Candidate c creates two records: epoch_start (bit 2c) and one batch
- * (bit 2c + 1). A log is the set of its records. Candidates are sorted by epoch, so the log with the higher position
- * is the higher number, and a prefix is a subset.
+ * covers every timeout, pause and message delay. Candidate c creates up to four records: epoch_start (bit 4c), then
+ * one batch and the bindings of new disk IDs, in any order. A log is the set of its records. Candidates are sorted by
+ * epoch, so the log with the higher position is the higher number, and a prefix is a subset.
  *
  * Defining a WITHOUT_ macro removes one rule.
  */
@@ -21,52 +21,46 @@
 
 #define REPLICA_COUNT 3
 #define ALL_REPLICAS 7
-#define NO_REPLICA 3
 #define BIT(index) (1 << (index))
 #define IS_QUORUM(replicas) (((replicas) & ((replicas) - 1)) != 0)
 #define IS_PREFIX(prefix, log) (((prefix) & ~(log)) == 0)
 #define LOWEST_BIT(records) ((records) & -(records))
 #define MAX(left, right) ((left) > (right) -> (left) : (right))
-#define EPOCH_START(c) BIT(2 * (c))
-#define BATCH(c) BIT(2 * (c) + 1)
+#define EPOCH_START(c) BIT(4 * (c))
+/* 0 if the candidate has created all its records. */
+#define NEXT_RECORD(c) ((candidates[c].log << 1) & ~candidates[c].log & (14 << 4 * (c)))
 
 mtype = { voting, rechecking, leading, failed };
 
 typedef Replica {
   byte promised_epoch;
-  byte log;
+  short log;
   bool is_verified = true;
   bool has_marker = true;
   byte marker_epoch;
-  byte marker_log;
+  short marker_log;
+  short binding_log;  /* Ends with the record that binds the disk ID of this unverified start, if there is one. */
   bool has_lost_state /* Bounds the faults; the protocol does not read it. */
 }
 
 typedef Candidate {
   mtype phase = voting;
   byte epoch;
-  byte log;
+  short log;
+  bool has_batch;
   byte voters;
   byte verified_voters;
   byte running_voters;   /* Voters that are still the incarnation that voted, and name this holder. */
   byte pending_rechecks;
-  byte acknowledged[REPLICA_COUNT] /* Without the records that are committed already. */
+  short acknowledged[REPLICA_COUNT] /* Without the records that are committed already. */
 }
 
-/* Rule 2 needs the two other replicas to be verified, so one catch-up at a time covers all that can succeed. */
-typedef CatchUp {
-  byte replica = NO_REPLICA;
-  byte leader;
-  byte confirmations; /* Verified replicas that confirmed the leader's epoch after `replica` restarted. */
-  byte log            /* What `replica` must hold, once the epoch is confirmed. */
-}
-
-CatchUp catch_up;
 Replica replicas[REPLICA_COUNT];
 Candidate candidates[CANDIDATE_COUNT];
-byte committed_log;
+short committed_log;
 byte fault_count;
-hidden byte other, member, records, eligible_voters;
+hidden byte other, member, eligible_voters;
+hidden short records;
 
 #define REPLICA replicas[r]
 #define CANDIDATE candidates[c]
@@ -221,20 +215,15 @@ inline finish_recheck() {
 #define IS_VERIFIED_BY_ELECTION ((CANDIDATE.running_voters & BIT(r)) && (REPLICA.log & EPOCH_START(c)))
 #endif
 
-/* Rule 2. */
-#define IS_VERIFIED_BY_CATCH_UP (catch_up.replica == r && catch_up.leader == c && \
-                                 IS_QUORUM(catch_up.confirmations) && IS_PREFIX(catch_up.log, REPLICA.log))
-
-inline cancel_catch_up() {
-  if
-  :: catch_up.replica == r ->
-     catch_up.replica = NO_REPLICA;
-     catch_up.leader = 0;
-     catch_up.confirmations = 0;
-     catch_up.log = 0
-  :: else
-  fi
-}
+/* Rule 2. The implementation allows less: the leader itself must know of the commit, and sends its whole log. */
+#define HOLDS_BINDING (REPLICA.binding_log != 0 && IS_PREFIX(REPLICA.binding_log, REPLICA.log))
+#ifdef WITHOUT_COMMITTED_BINDING
+#define IS_VERIFIED_BY_CATCH_UP HOLDS_BINDING
+#elif defined(WITHOUT_NEW_DISK_ID)
+#define IS_VERIFIED_BY_CATCH_UP ((committed_log & EPOCH_START(c)) && IS_PREFIX(committed_log, REPLICA.log))
+#else
+#define IS_VERIFIED_BY_CATCH_UP (HOLDS_BINDING && IS_PREFIX(REPLICA.binding_log, committed_log))
+#endif
 
 /* Delivers the first record that the replica lacks, or a heartbeat, and the reply. */
 inline append_records(has_record) {
@@ -266,7 +255,7 @@ inline append_records(has_record) {
   :: !REPLICA.is_verified && (IS_VERIFIED_BY_ELECTION || IS_VERIFIED_BY_CATCH_UP) ->
      REPLICA.is_verified = true;
      CANDIDATE.running_voters = CANDIDATE.running_voters & ~BIT(r);
-     cancel_catch_up()
+     REPLICA.binding_log = 0
   :: else
   fi;
   update_marker();
@@ -290,17 +279,22 @@ inline append_records(has_record) {
   prune_candidates()
 }
 
-inline confirm_epoch(confirming_replicas) {
-  printf("replica %d confirms candidate %d for the catch-up of replica %d\n", r, c, catch_up.replica);
-  catch_up.confirmations = catch_up.confirmations | confirming_replicas;
-  if
-#ifdef WITHOUT_IN_FLIGHT_RECORDS
-  :: IS_QUORUM(catch_up.confirmations) -> catch_up.log = QUORUM_LOG(c)
-#else
-  :: IS_QUORUM(catch_up.confirmations) -> catch_up.log = CANDIDATE.log
-#endif
-  :: else
-  fi
+/* A record has no effect before its first delivery, so it is created in that step. */
+#define MAY_CREATE_RECORD (ACCEPTS_LEADER && IS_PREFIX(CANDIDATE.log, REPLICA.log))
+
+/*
+ * Only the two other replicas can commit a binding, so the leader waits until they are verified. A start has one
+ * binding here, the one that may succeed.
+ */
+#define MAY_BIND_DISK(index) (!replicas[index].is_verified && replicas[index].binding_log == 0 && \
+                              replicas[(index + 1) % REPLICA_COUNT].is_verified && \
+                              replicas[(index + 2) % REPLICA_COUNT].is_verified)
+#define UNVERIFIED_REPLICA (!replicas[0].is_verified -> 0 : (!replicas[1].is_verified -> 1 : 2))
+
+inline bind_disk() {
+  printf("candidate %d binds the disk of replica %d\n", c, UNVERIFIED_REPLICA);
+  CANDIDATE.log = CANDIDATE.log | NEXT_RECORD(c);
+  replicas[UNVERIFIED_REPLICA].binding_log = CANDIDATE.log
 }
 
 /* Faults */
@@ -324,7 +318,7 @@ inline restart_replica(is_reboot) {
   printf("replica %d restarts: promised_epoch=%d log=%d is_verified=%d\n", r, REPLICA.promised_epoch, REPLICA.log,
          REPLICA.is_verified);
   update_marker();
-  cancel_catch_up();
+  REPLICA.binding_log = 0;
   for (other : 0 .. CANDIDATE_COUNT - 1) {
     candidates[other].running_voters = candidates[other].running_voters & ~BIT(r)
   }
@@ -370,19 +364,15 @@ end:
               prune_candidates() }
   :: d_step { CANDIDATE.phase == rechecking && (CANDIDATE.pending_rechecks & BIT(r)) && PASSES_RECHECK(c, r) ->
               finish_recheck() }
-  :: d_step { CANDIDATE.phase == leading && c < BATCH_COUNT && r == 0 -> CANDIDATE.log = CANDIDATE.log | BATCH(c) }
+  :: d_step { MAY_CREATE_RECORD && c < BATCH_COUNT && !CANDIDATE.has_batch ->
+              CANDIDATE.has_batch = true;
+              CANDIDATE.log = CANDIDATE.log | NEXT_RECORD(c);
+              append_records(true) }
+  :: d_step { MAY_CREATE_RECORD && MAY_BIND_DISK(UNVERIFIED_REPLICA) && NEXT_RECORD(c) != 0 ->
+              bind_disk();
+              append_records(true) }
   :: d_step { ACCEPTS_LEADER -> append_records(true) }
   :: d_step { ACCEPTS_LEADER -> append_records(false) }
-  :: d_step { CANDIDATE.phase == leading && !REPLICA.is_verified && catch_up.replica == NO_REPLICA ->
-              catch_up.replica = r;
-              catch_up.leader = c;
-#ifdef WITHOUT_EPOCH_CONFIRMATION
-              confirm_epoch(ALL_REPLICAS)
-#endif
-            }
-  :: d_step { ACCEPTS_LEADER && REPLICA.is_verified && REPLICA.promised_epoch >= CANDIDATE.epoch &&
-              catch_up.replica != NO_REPLICA && catch_up.leader == c && !IS_QUORUM(catch_up.confirmations) ->
-              confirm_epoch(BIT(r)) }
   /* By symmetry, the nth fault needs only the first n replicas. */
   :: atomic { fault_count < MAX_FAULT_COUNT && r <= fault_count ->
               fault_count++;
