@@ -52,10 +52,23 @@ never calls its function.
 A first rule let a server rebuild from the log as soon as no replica had announced a trim. A test trimmed the log 10 ms before the
 notice, and the last copy was erased. That rule now waits 2 s.
 
+## A manifest that lost its end
+
+RocksDB takes a truncated or zeroed end of the manifest for an interrupted write. It opened an earlier state and deleted the
+later tables, also on the last copy.
+
+| Option | Why not, or why |
+| --- | --- |
+| Refuse tables that the manifest does not list | An interrupted flush or merge leaves them too |
+| Compare with the newest file in `history/` | History expires, and one lost flush looks like an interrupted one |
+| Record the manifest's size | It misses zeros and a damaged record length |
+| **Record the sequence number after each ingestion, and compare it in a read-only open** | Chosen. It is a lower bound, so it needs no sync |
+
+The store is now damaged, and is rebuilt only while others hold its rows. The price is a second read of the manifest at each
+open, and a whole rebuild where the log might have covered the lost flush.
+
 ## What remains
 
-- RocksDB takes a truncated manifest for an interrupted write. It opens an earlier state and deletes the later tables; the server
-  then recovers as from an old disk.
 - The footer of a table has no checksum. Damage that turns its format version into 6 to 15 is taken for a newer format, so the store is
   refused and not rebuilt.
 - An `add` to an unreadable row stops that replica from applying the log until it is rebuilt.

@@ -113,6 +113,39 @@ TEST_F(PersistentFaultTest, DamagedHistoryCostsOnlyOldVersions) {
   }
 }
 
+TEST_F(PersistentFaultTest, KeepsTablesWhenEndOfManifestIsLost) {
+  flush_versions(1, 1);
+  const auto is_manifest = [](const fs::path& path) { return path.filename().string().starts_with("MANIFEST-"); };
+  const std::set<fs::path> paths = list_files("newest", "");
+  const fs::path path = *std::ranges::find_if(paths, is_manifest);
+  const std::uintmax_t earlier_size = fs::file_size(path);
+  flush_versions(2, 2);
+  store_.reset();
+  const std::uintmax_t size = fs::file_size(path);
+  const std::set<fs::path> table_paths = list_files("newest", ".sst");
+  fs::copy_file(path, directory_ + "/MANIFEST");
+  for (const std::uintmax_t intact_size : {earlier_size, earlier_size + 9}) {
+    // The second size replaces the end with zeros.
+    for (const std::uintmax_t damaged_size : {intact_size, size}) {
+      fs::resize_file(path, intact_size);
+      fs::resize_file(path, damaged_size);
+      ASSERT_EQ(get_code(open_store()), ErrorCode::corruption) << intact_size << " of " << damaged_size << " bytes";
+      ASSERT_EQ(list_files("newest", ".sst"), table_paths);
+      fs::copy_file(directory_ + "/MANIFEST", path, fs::copy_options::overwrite_existing);
+    }
+  }
+  reopen_store();
+  EXPECT_TRUE(check_version(2));
+}
+
+TEST_F(PersistentFaultTest, OpensWithDamagedSequenceFile) {
+  flush_versions(1, 2);
+  store_.reset();
+  std::fstream(options_.directory + "/newest/SEQUENCE").seekp(10) << "damage";
+  reopen_store();
+  EXPECT_TRUE(check_version(2));
+}
+
 TEST_F(PersistentFaultTest, KeepsTablesWhenCurrentFileIsMissing) {
   flush_versions(1, 2);
   store_.reset();

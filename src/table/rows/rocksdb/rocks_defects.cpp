@@ -1,14 +1,18 @@
 #include "table/rows/rocksdb/rocks_defects.h"
 
+#include <fcntl.h>
 #include <rocksdb/file_system.h>
 #include <rocksdb/sst_file_reader.h>
+#include <unistd.h>
 
 #include <array>
 #include <map>
 #include <mutex>
 #include <utility>
 
+#include "common/bytes.h"
 #include "common/logging.h"
+#include "runtime/descriptor.h"
 
 namespace tillerkv {
 namespace {
@@ -199,6 +203,33 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
   }
 };
 
+constexpr std::string_view kSequenceFileName = "SEQUENCE";
+constexpr std::uint64_t kSequenceFormatVersion = 1;
+
+std::string encode_sequence_file(std::uint64_t sequence) {
+  std::string bytes;
+  for (const std::uint64_t field : {kSequenceFormatVersion, sequence, ~sequence}) append_fixed64(bytes, field);
+  return bytes;
+}
+
+// The file is only a lower bound of the synced manifest, so it needs no sync, and a failure is harmless.
+void write_sequence_file(const rocksdb::DB& database) {
+  const fs::path path = fs::path(database.GetName()) / kSequenceFileName;
+  const std::string bytes = encode_sequence_file(database.GetLatestSequenceNumber());
+  const Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+  if (file.is_open()) std::ignore = ::pwrite(file.get_number(), bytes.data(), bytes.size(), 0);
+}
+
+// Returns 0 if the file is absent, unreadable or damaged.
+std::uint64_t read_sequence_file(const fs::path& directory) {
+  std::string bytes;
+  if (!rocksdb::ReadFileToString(rocksdb::Env::Default(), directory / kSequenceFileName, &bytes).ok()) return 0;
+  ByteReader reader(bytes);
+  reader.read_fixed64();  // The format version.
+  const std::uint64_t sequence = reader.read_fixed64();
+  return bytes == encode_sequence_file(sequence) ? sequence : 0;
+}
+
 class ForwardingLogger final : public rocksdb::Logger {
  public:
   ForwardingLogger() : Logger(rocksdb::ERROR_LEVEL) {}
@@ -247,7 +278,19 @@ rocksdb::Status ingest_file(rocksdb::DB& database, const fs::path& path) {
   is_ingesting = true;
   rocksdb::Status status = database.IngestExternalFile({path}, options);
   is_ingesting = false;
+  if (status.ok()) write_sequence_file(database);
   return status;
+}
+
+rocksdb::Status check_manifest_complete(const rocksdb::Options& options, const fs::path& directory) {
+  const std::uint64_t expected_sequence = read_sequence_file(directory);
+  if (expected_sequence == 0) return rocksdb::Status::OK();
+  rocksdb::DB* opened = nullptr;
+  if (rocksdb::Status status = rocksdb::DB::OpenForReadOnly(options, directory, &opened); !status.ok()) return status;
+  const std::uint64_t sequence = std::unique_ptr<rocksdb::DB>(opened)->GetLatestSequenceNumber();
+  if (sequence >= expected_sequence) return rocksdb::Status::OK();
+  return rocksdb::Status::Corruption(fmt::format("the manifest in {} ends at sequence number {}, but {} was durable",
+                                                 directory.string(), sequence, expected_sequence));
 }
 
 // The linker routes three functions of RocksDB through the following ones.

@@ -28,4 +28,9 @@ rocksdb::Status take_read_error();
 // Requires: `database` has a snapshot. Without one, RocksDB can put the rows below older ones.
 rocksdb::Status ingest_file(rocksdb::DB& database, const std::filesystem::path& path);
 
+// RocksDB takes a truncated or damaged end of the manifest for an interrupted write: it opens an earlier state, and
+// deletes the later tables. Returns Corruption if the closed database in `directory` lacks a file that ingest_file has
+// reported as durable. Changes no file.
+rocksdb::Status check_manifest_complete(const rocksdb::Options& options, const std::filesystem::path& directory);
+
 }  // namespace tillerkv
