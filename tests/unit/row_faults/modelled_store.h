@@ -75,22 +75,11 @@ class ModelledStoreTest : public RowStoreTest {
       range.set_is_reverse(is_reverse);
     }
     proto::ReadReply reply;
-    RETURN_IF_ERROR(store_->read_rows(request, version, reply));
+    RETURN_IF_ERROR(read_all_keys(*store_, request, version, reply));
     for (const int index : {0, 1}) {
       EXPECT_TRUE(reply.ranges(index).rows() == expected_rows[index]) << "scan " << index << " at version " << version;
     }
-    // A slow read of the history answers only the first keys.
-    std::string values = reply.values();
-    request.clear_ranges();
-    while (!reply.values().empty()) {
-      ByteReader keys(request.keys());
-      for (ByteReader reader(reply.values()); !reader.is_at_end(); keys.read_string()) read_optional_value(reader);
-      if (keys.is_at_end()) break;
-      request.set_keys(std::string(keys.get_remaining()));
-      RETURN_IF_ERROR(store_->read_rows(request, version, reply));
-      values += reply.values();
-    }
-    EXPECT_TRUE(values == expected_values) << "point reads at version " << version;
+    EXPECT_TRUE(reply.values() == expected_values) << "point reads at version " << version;
     return {};
   }
 

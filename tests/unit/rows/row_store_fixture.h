@@ -49,6 +49,23 @@ inline std::string encode_number(std::uint64_t number) {
   return bytes;
 }
 
+// Like RowStore::read_rows, but also requests the keys that a slow read of the history has omitted.
+inline Result<void> read_all_keys(RowStore& store, const proto::ReadRequest& request, Version version,
+                                  proto::ReadReply& reply) {
+  RETURN_IF_ERROR(store.read_rows(request, version, reply));
+  while (true) {
+    ByteReader keys(request.keys());
+    for (ByteReader values(reply.values()); !values.is_at_end(); keys.read_string()) read_optional_value(values);
+    if (keys.is_at_end()) return {};
+    proto::ReadRequest next_request;
+    next_request.set_keys(std::string(keys.get_remaining()));
+    proto::ReadReply next_reply;
+    RETURN_IF_ERROR(store.read_rows(next_request, version, next_reply));
+    CHECK(!next_reply.values().empty());
+    reply.mutable_values()->append(next_reply.values());
+  }
+}
+
 // Repeats the request until all keys are answered.
 inline std::vector<std::optional<std::string>> read_values(RowStore& store, std::span<const std::string> keys,
                                                            Version version) {

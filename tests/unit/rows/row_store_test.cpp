@@ -251,7 +251,7 @@ class WindowWorkloadTest : public RowStoreTest {
       if (row != expected.end()) append_row(expected_rows, row->first, row->second);
     }
     proto::ReadReply reply;
-    const auto result = store_->read_rows(request, version, reply);
+    const auto result = read_all_keys(*store_, request, version, reply);
     if (!result && result.error().code == ErrorCode::transaction_too_old) {
       EXPECT_LT(version, store_->get_horizon());
       return false;
