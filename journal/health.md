@@ -57,6 +57,9 @@ Reporting it was not enough: no command added a member, so `wait` would never ha
 three, as it does with shards, by the learner steps of a replacement. It starts only when three servers work, because two
 members tolerate no more failures than one.
 
+At first that also overrode `--log-replicas 1`, a documented option. `init` now records it in the topology if three servers
+were available, because only then is it a choice. An older cluster has no such record, and grows.
+
 ## A mistake
 
 The first version listed a server under `tables` as soon as it was connected to a log replica. A cluster test took that as

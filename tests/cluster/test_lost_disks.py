@@ -1,5 +1,6 @@
 """Empty, old and damaged data directories (invariant I5)."""
 
+import contextlib
 import os
 import shutil
 from pathlib import Path
@@ -95,13 +96,20 @@ def test_damaged_history_never_gives_wrong_old_version(cluster, damage_file):
         assert paths
         for path in paths:
             damage_file(path)
-        # The only running replica finds the damage, and applies its log again.
+        # The only running replica finds the damage, and keeps serving the newest rows.
         table.start_if_stopped()
+        cluster.check_rows(allow_stale=True)
+        for version in (min(values_by_version), max(values_by_version)):
+            with contextlib.suppress(tillerkv.RequestTimeoutError):
+                snapshot = cluster.database.snapshot(version=version, timeout=2)
+                assert snapshot.get(b"overwritten") == values_by_version[version]
+        assert "discarding the damaged history" in table.log_path.read_text()
+        cluster.check_rows(allow_stale=True)
+        for server in cluster.tables:
+            server.start_if_stopped()
         for version, value in values_by_version.items():
             assert cluster.database.snapshot(version=version, timeout=TIMEOUT).get(b"overwritten") == value
-    assert "erasing the damaged row store" in table.log_path.read_text()
-    for server in cluster.tables:
-        server.start_if_stopped()
+    assert "erasing the damaged row store" not in table.log_path.read_text()
     cluster.check_recovery()
 
 

@@ -54,11 +54,12 @@ Files create_files() {
   return files;
 }
 
-Result<void> check_rows() {
+Result<void> check_rows(bool has_sequence_file) {
   const auto store = open_store();
   RETURN_IF_ERROR(store);
-  // A store may open in an earlier state; the replica then applies the log from there.
   const Version last_version = std::stoull("0" + (*store)->get_durable_metadata());
+  // Without that file a store may open in an earlier state; the replica then applies the log from there.
+  if (has_sequence_file) CHECK_EQ(last_version, kLastVersion);
   for (Version version = 1; version <= last_version; ++version) {
     proto::ReadRequest request;
     request.add_ranges()->set_end("z");
@@ -93,7 +94,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     fs::create_directories(path.parent_path());
     std::ofstream(path) << bytes;
   }
-  const Result<void> result = check_rows();
+  const fs::path sequence_path = get_directory() / "newest/SEQUENCE";
+  const Result<void> result = check_rows(files[sequence_path] == original_files.at(sequence_path));
   fs::remove_all(get_directory());
   if (result || result.error().code == ErrorCode::corruption) return 0;
   const std::string& message = result.error().message;

@@ -101,6 +101,25 @@ TEST_F(ElectionSafetyTest, CatchUpVerifiesOnlyWithWholeLog) {
   expect_no_verification_without_records();
 }
 
+TEST_F(ElectionSafetyTest, CommittedBindingVerifiesNoReplicaThatLacksRecords) {
+  Machine& table = get_table(1);
+  const auto get_bound_disk_id = [&] { return find_server(get_monitor().get_topology(), table.name)->disk_id(); };
+  const std::uint64_t disk_id = get_bound_disk_id();
+  get_cluster().cut_power(table);
+  expect_commit();
+  intercept_frames(FrameAction::drop, [&table](const SimulatedFrame& frame) {
+    return frame.target_address == table.address && has_records(frame);
+  });
+  get_cluster().start_process(table);
+  wait_until([&] { return get_bound_disk_id() != disk_id; });
+  expect_commit();
+  run_for(1s);
+  EXPECT_FALSE(get_monitor().get_log_status(table).is_verified());
+
+  release_frames();
+  wait_until([&] { return get_monitor().get_log_status(table).is_verified(); });
+}
+
 TEST_F(ElectionSafetyTest, VoteAfterPowerLossVerifiesOnlyWithEpochStart) {
   const DiskCopy copy = commit_without_third_replica();
   for (Machine& table : get_cluster().get_tables()) get_cluster().cut_power(table);

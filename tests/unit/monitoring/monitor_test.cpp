@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "monitoring/metric_writer.h"
+#include "monitoring/server_metrics.h"
 #include "protocol/latency_histogram.h"
 
 namespace tillerkv {
@@ -50,6 +51,12 @@ TEST(MonitorTest, HistogramBucketsAreCumulativeAndIncludeTheirLimit) {
                            "{le=\"+Inf\"} 4\n", "_count 4\n"}) {
     EXPECT_THAT(writer.get_text(), HasSubstr(line));
   }
+}
+
+TEST(MonitorTest, ReportsLogLagInSeconds) {
+  proto::LogStatus status;
+  status.set_lag_ms(2500);
+  EXPECT_THAT(format_log_metrics(status, "a"), HasSubstr("tillerkv_log_lag_seconds 2.5\n"));
 }
 
 TEST(MonitorTest, IsUnreadyWithProblemOrWithoutCurrentReport) {
