@@ -276,8 +276,10 @@ TEST_F(CachedSessionTest, ManyReopeningsDeferTheAcknowledgementsOfOldSessions) {
   start_session();
   const auto open_sessions = [&] {
     std::vector<Future<Session>> openings;
+    openings.reserve(kActorCount);
     for (int index = 0; index < kActorCount; ++index) openings.push_back(database->open_session(std::to_string(index)));
     std::vector<Session> sessions;
+    sessions.reserve(kActorCount);
     for (Future<Session>& opening : openings) sessions.push_back(require_value(wait_for(std::move(opening))));
     return sessions;
   };
@@ -398,8 +400,8 @@ TEST_F(CachedSessionTest, LargeGroupsOfReadsAreCheckedInSteps) {
   ClusterOptions options = get_default_options();
   options.node.leader.conflict_step_duration = 2us;
   start_session({.cache_ranges = {{"own/", "own0"}}}, options);
-  std::vector<std::string> keys;
-  for (int index = 0; index < 400; ++index) keys.push_back(fmt::format("own/{}", index));
+  std::vector<std::string> keys(400);
+  for (std::size_t index = 0; index < keys.size(); ++index) keys[index] = fmt::format("own/{}", index);
   const auto write_even_keys = [&](Transaction& transaction) -> Future<void> {
     for (std::size_t index = 0; index < keys.size(); index += 2) require_value(transaction.set(keys[index], "own"));
     co_return {};
