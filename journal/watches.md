@@ -36,12 +36,14 @@ linear scan for ranges that share a short prefix.
 
 If 128 MiB of records await matching, the replica ends all registrations and clients compare again. No write is missed.
 
+[Subscriptions](subscriptions.md) later replaced that tree with a B+ tree, and the flag with a queue that every record enters.
+
 ## Silent replicas
 
 A replica that is cut off from the log, or whose disk stalls, keeps its connections and reports nothing. While a node has
 watches, it asks each such connection for the applied index twice a second, and leaves a replica that is behind and has
 not advanced in four replies. It does not leave one that is merely slow: if all replicas lag under load, moving every
-watch would add to that load.
+watch would add to that load. With cached ranges this became one rule: leave a replica that is 2 s behind.
 
 ## Recovery without a stall
 

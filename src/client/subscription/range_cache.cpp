@@ -161,7 +161,8 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
     range.failure_count = 0;
     set_state(range, State::usable);
     apply_buffered_writes(range);
-    update_charge(range);
+    // A range without rows is charged from here on.
+    enforce_limit(range);
   }
 
   void handle_load_failure(RangeState& range) override { handle_interruption(range, /*is_failure=*/true); }

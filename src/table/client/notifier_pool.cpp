@@ -11,7 +11,8 @@ namespace {
 
 constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kProgressInterval = 500ms;
-constexpr int kMaxStalledCheckCount = 4;
+// The leader slows commits before the second-best replica of a shard lags this much, so another one is better.
+constexpr std::size_t kLagCheckCount = 5;
 constexpr Duration kAvoidanceDuration = 10s;
 
 }  // namespace
@@ -38,7 +39,7 @@ NotifierPool::Replica* NotifierPool::select_replica(const proto::Shard& shard) {
   }
   if (!progress_timer_->is_pending()) progress_timer_->start(kProgressInterval);
   if (!selected || selected->channel) return selected;
-  selected->stalled_check_count = 0;
+  selected->committed_indexes.clear();
   selected->channel = std::make_unique<Channel>(
       loop_, loop_.connect(directory_.find_address(selected->name), Service::watch), directory_.get_identity(),
       kIdleTimeout, Role::server,
@@ -50,12 +51,13 @@ NotifierPool::Replica* NotifierPool::select_replica(const proto::Shard& shard) {
 Result<void> NotifierPool::handle_message(Replica& replica, proto::Message& message) {
   if (!message.has_watch_reply() || message.watch_reply().id() != 0) return handlers_.handle_message(replica, message);
   const std::uint64_t index = message.watch_reply().point().index();
-  const bool is_stalled =
-      std::exchange(replica.applied_index, index) == index && index < directory_.get_commit_point().index;
-  replica.stalled_check_count = is_stalled ? replica.stalled_check_count + 1 : 0;
-  if (replica.stalled_check_count < kMaxStalledCheckCount) return {};
+  replica.committed_indexes.push_back(directory_.get_commit_point().index);
+  if (replica.committed_indexes.size() < kLagCheckCount) return {};
+  const std::uint64_t expected_index = replica.committed_indexes.front();
+  replica.committed_indexes.pop_front();
+  if (index >= expected_index) return {};
   count_probe("watch_replica_stalled");
-  return make_error(ErrorCode::unavailable, "the replica applies no record after index {}", index);
+  return make_error(ErrorCode::unavailable, "the replica has applied index {}, and not yet {}", index, expected_index);
 }
 
 void NotifierPool::handle_close(Replica& replica, const Error& cause) {

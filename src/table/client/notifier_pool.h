@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -9,8 +10,8 @@
 
 namespace tillerkv {
 
-// Connections to the Service::watch of shard replicas, opened on demand. A replica that applies nothing while the log
-// grows is disconnected, and one that has failed is avoided for a while.
+// Connections to the Service::watch of shard replicas, opened on demand. A replica that is about 2 s behind the log
+// is disconnected, and one that has failed is avoided for a while.
 class NotifierPool {
  public:
   // Lives as long as the pool.
@@ -18,9 +19,8 @@ class NotifierPool {
     std::string name;
     std::unique_ptr<Channel> channel;  // Null after a loss, until the replica is selected again.
     std::optional<Instant> failure_time;
-    std::uint64_t applied_index = 0;
-    // Consecutive progress checks at which the replica was behind the log and had applied nothing.
-    int stalled_check_count = 0;
+    // The committed index of the log at each of the last progress checks, oldest first.
+    std::deque<std::uint64_t> committed_indexes;
   };
 
   struct Handlers {

@@ -356,6 +356,36 @@ TEST_F(RangeCacheTest, SurvivesCrashedStalledAndReopenedReplicaUnderWrites) {
   EXPECT_GT(probe_counts["watch_replica_stalled"], 0);
 }
 
+TEST_F(RangeCacheTest, LeavesReplicaThatAdvancesButFallsBehind) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  const Machine& node = get_follower();
+  start_cache(node);
+  add_range(get_actor_range(0));
+  expect_current_ranges();
+  const Machine* slow_table = subscribed_table_;
+  for (const Machine* machine : get_cluster().get_machines()) {
+    if (machine != &node && machine != slow_table)
+      get_network().set_bandwidth(machine->address, slow_table->address, 60e3);
+  }
+  start_writes();
+  run_and_observe(6s);
+  EXPECT_NE(subscribed_table_, slow_table);
+  EXPECT_GT(probe_counts["watch_replica_stalled"], 0);
+  for (const Machine* machine : get_cluster().get_machines())
+    get_network().set_bandwidth(machine->address, slow_table->address, 0);
+  expect_current_ranges();
+}
+
+TEST_F(RangeCacheTest, EmptyRangesCountAgainstTheLimit) {
+  start_cluster();
+  start_cache(get_follower(), /*limit_bytes=*/2'000);
+  add_actor_ranges();
+  run_for(200ms);
+  EXPECT_EQ(ranges_.front()->get_state(), State::usable);
+  EXPECT_EQ(ranges_.back()->get_state(), State::uncached);
+  EXPECT_LE(get_cache().get_used_bytes(), 2'000);
+}
+
 TEST_F(RangeCacheTest, SurvivesConnectionResetsAndNodeChangesUnderWrites) {
   start_cluster();
   start_cache(get_follower());
