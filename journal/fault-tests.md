@@ -271,3 +271,56 @@ commits/s together. `tillerkv chaos check --clock-uncertainty-ms 5` found no vio
 | Power loss of all 12 machines at once, twice | 1,590,840 | 94,449 | P1 to P4 held. P5 does not apply. |
 
 A power loss drops the unsynced writes and the restart marker.
+
+## Review of the fixes and test changes after 05028c2
+
+This review is model-labelled. Its model wrote none of those changes, except the repairs named here. It ran on one machine whose
+load average was 35 to 85 on 32 cores, so no timing below is a benchmark.
+
+### Changed tests
+
+Changes of include paths, signatures and format numbers are omitted.
+
+| Test | Verdict |
+| --- | --- |
+| `safeguard_verify_whole_log`, removed | The removal is right: a committed binding follows every record that the replica acknowledged before its restart, and the model holds when the replica has only that prefix. But `CatchUpVerifiesOnlyWithWholeLog` became **weaker**: no binding commits in it, so it passes even if a replica is verified without any record. The new `CommittedBindingVerifiesNoReplicaThatLacksRecords` fails with that mutation. |
+| `AcknowledgedCommitSurvivesImmediatePowerLoss`, `FormerMembersWithObsoleteLogsElectNoLeader`, the fixture `MembershipSafetyTest`, `ElectionFindsMemberThatOnlyLostLogsNamed` | As strict. They remove witnesses that would now hide the rule under test. |
+| `CandidateDoesNotCountVoterThatForgotItsGrant` | As strict. It waits for the verification instead of 100 ms. |
+| `lease.pml`, unchanged | It modelled a rule that the code no longer has. It now [models the binding](protocol-model.md). |
+| `test_damaged_history_never_gives_wrong_old_version`, unchanged | **It failed**, because it expected the last copy to be erased. It now requires that the store is kept, that the lone replica serves the newest rows and no wrong old one, and that all 20 old versions are right once the others return. |
+| `test_outcomes.py` | `is_retryable` is asserted with its new value. After an unknown outcome, a session's commit may now also be `aborted`, as the order of sessions requires; the outcome and the counter must agree with either result. Without a session it is as strict. |
+| `test_deletion_frees_full_row_disks` (fb4e6e3) | Two full disks instead of three is right, since two refuse commits. It had also become **weaker**: 80 instead of 100 MiB free, and no final writes. It now needs 100 MiB before further writes, 90 after 10 MiB of them, and writes the final 20 MiB. |
+| `test_monitoring.py` | It waits for the reason of a 503, instead of expecting it in the first one. That is weaker in time only: readiness now has several reasons and rounds of 1 s. |
+| `LaggingLogIsUnreadyAndCountsInNoQuorum`, moved | **Weaker**: nothing checked `tillerkv_log_lag_seconds`, on which an alert depends. `ReportsLogLagInSeconds` does. |
+| `row_files_fuzzer` | **Weaker**, and left so: damage that imitates a newer table format may be refused, because a footer has no checksum. It is now stricter in another way: it no longer accepts an earlier state. |
+| `DatabaseOpensAfterManifestSyncFailsDuringIngestion`, removed | Covered by the sweep of `fdatasync` in `row_faults_test`. |
+| `KeepsErasedRowsUntilRebuildIsDurable`, `KeepsPinnedVersionUntilThePinExpires`, `PinsOnlyOldestLiveSnapshot`, `PinSetTest`, `test_client_that_does_not_read_gets_overloaded`, `test_backup.py`, the tests of `add` | As strict for the changed behavior. |
+| `allow_stale` in scenarios and client tests | As strict: they keep the earlier `begin()`. |
+| `LimitsUnansweredHedges`, `DoesNotHedgeTimelyReadsOrFirstReadOfTransaction` | They observe 60 ms instead of 200, because the client then leaves the node. That is still three times the hedging delay. |
+| `WindowWorkloadTest`, `SingleFaultTest` | They failed on a busy machine, because a read of the history now omits keys after 20 ms. They request the omitted keys, and compare all. |
+| Partial frames in `simulated_network.cpp` | Closer to a socket, which also counts the bytes of an incomplete frame. It applies only to a link with limited bandwidth that is not blocked. |
+| Tests that assert an unchanged epoch | None was replaced. |
+
+### Variants
+
+These ran on real processes, most of them with TLS, and lost nothing.
+
+| Kind | Variants |
+| --- | --- |
+| Replaced disks | Two of 5 log replicas, whose originals resume. A power loss 0.1 to 0.7 s into a replacement, with 3 and 5 replicas, under load. Original and replacement in turn. The original returning after a power loss, also beside a second empty disk. Only `rows/` or only `log/` erased, on each server in turn. |
+| Restarts | 36 restarts of all table servers without a node. Exchanged addresses. All volumes unmounted once. Two of 5 rebooted at a time. All original servers drained, then a power loss. Logs of one replica. |
+| Row stores | The manifests of all replicas truncated: no table was deleted, and one repaired manifest restored all three. |
+| Clients | A transaction and a watch that are open across a full restore. Another client's versions while nodes are killed and paused. 150 ordered pairs behind a hot key. 80 buyers of a range's first or last row: no error, and 14 to 17 or 8 to 12 commits each in 8 s. 28 kinds of invalid call in Python and Node.js. |
+| `tillerkv chaos --tables 6 --log-replicas 5 --duration 60` | P1 to P5 held. |
+| Config files | 28 other spellings of each of the two files: each was read as intended, or refused with its cause. |
+
+### What remains
+
+- Work that first waits for something else, and uses the transaction after its commit, still leaves the first half committed,
+  in Python and Node.js. So does a coroutine that is stored and never awaited.
+- Node.js encodes an unpaired surrogate as U+FFFD, so two such strings can name one key.
+- After two table servers have died and been replaced automatically, a power loss needs `tillerkv trust` unless they were
+  drained. `status` says so.
+- A commit of 10 MiB delayed another client by 520 and 680 ms, against a goal of 50 ms. It caused no election.
+- A last copy without `CURRENT`, or with a truncated manifest, is kept but serves nothing, and no command repairs it.
+- Trimming at 150 MiB/s was not run, for lack of disk space.
