@@ -78,6 +78,9 @@ Result<void> LeaderLocator::handle_message(Peer& peer, proto::Message& message) 
     if (std::exchange(peer.is_suspected, false)) update_route();
   } else if (message.has_announcement()) {
     known_point_.advance_to(decode_point(message.announcement().known_point()));
+    if (const std::uint64_t epoch = message.announcement().released_epoch(); epoch != 0) {
+      store_.forward_release(epoch, peer.link->get_peer());
+    }
     if (message.announcement().is_broadcast()) return {};
     peer.announcement = std::move(*message.mutable_announcement());
     peer.announcement.clear_known_point();

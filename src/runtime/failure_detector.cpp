@@ -63,6 +63,13 @@ void FailureDetector::record_request() {
   if (!check_timer_->is_pending() || check_time_ > now + get_probe_delay(get_timeout())) schedule_check(now, now);
 }
 
+void FailureDetector::measure_round_trip() {
+  if (probe_) return;
+  wait_start_ = last_probe_time_ = loop_.get_time();
+  probe_ = {.id = ++last_probe_id_, .send_time = last_probe_time_};
+  handlers_.send_probe(probe_->id);
+}
+
 void FailureDetector::record_arrival() {
   probe_reply_count_ = 0;
   if (probe_ && probe_->is_measured) probe_.reset();
@@ -133,9 +140,7 @@ void FailureDetector::check_peer() {
     const Instant probe_time = std::min(arrival_time_ + probe_delay * std::max(1, probe_reply_count_),
                                         last_probe_time_ + measurement_interval);
     if (last_probe_id_ != 0 && now < probe_time) return schedule_check(probe_time, now);
-    probe_ = {.id = ++last_probe_id_, .send_time = now};
-    wait_start_ = last_probe_time_ = now;
-    handlers_.send_probe(probe_->id);
+    measure_round_trip();
   } else if (now - check_time_ > part) {
     // This process did not run, and whatever stopped it may have stopped the peer or the network too.
     wait_start_ = now;

@@ -45,6 +45,8 @@ class FailureDetector {
   void record_arrival();
   // Reports that the peer owes a reply. Starts the monitoring if it is stopped.
   void record_request();
+  // Sends a probe unless one is unanswered. Until a reply has been measured, the timeout is max_timeout.
+  void measure_round_trip();
   // Accepts duplicates, and the late reply of an earlier peer.
   void record_probe_reply(std::uint64_t id);
   // The same for a peer whose reply does not show that it works. Only record_arrival then prevents the suspicion.

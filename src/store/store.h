@@ -12,6 +12,7 @@
 #include "runtime/event_loop.h"
 #include "store/subscription_source.h"
 #include "watch.pb.h"
+#include "wire.pb.h"
 
 namespace tillerkv {
 
@@ -70,6 +71,8 @@ class Store {
   virtual std::uint64_t acquire_lease(bool is_successor) = 0;
   // Ends the attempt or the lease without handle_lease_end. `successor` may be empty.
   virtual void release_lease(const std::string& successor) = 0;
+  // Reports that the process `holder` has released `epoch` to this node.
+  virtual void forward_release(std::uint64_t /*epoch*/, const proto::Hello& /*holder*/) {}
 
   // These require handle_lease_acquired.
   virtual void append_batch(std::string_view entries, Version last_version, std::uint64_t history_time_ms) = 0;

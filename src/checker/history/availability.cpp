@@ -62,6 +62,9 @@ void check_availability(const History& history, const Decisions& decisions, cons
     count_check(report, Promise::availability);
     if (event.outcome != Outcome::succeeded && !is_excused(event, faults, 0)) {
       add_violation(report, Promise::availability, "a snapshot read that needs no leader failed: ", event);
+    } else if (event.completion - event.invocation > options.max_snapshot_duration && !is_excused(event, faults, 0)) {
+      add_violation(report, Promise::availability, "a snapshot read that needs no leader took ",
+                    (event.completion - event.invocation) / 1'000'000, " ms: ", event);
     }
     const auto next = std::ranges::upper_bound(report.outages, event.invocation, {}, &Outage::begin);
     if (next == report.outages.begin()) continue;

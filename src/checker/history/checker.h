@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <limits>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,6 +22,8 @@ struct CheckOptions {
   // need not tolerate.
   bool checks_availability = false;
   Time max_outage = 10'000'000'000;
+  // The longest leaderless snapshot, with all its reads.
+  Time max_snapshot_duration = std::numeric_limits<Time>::max();
   // The shortest interval without an acknowledged write that counts as an outage.
   Time min_outage = 20'000'000;
 };

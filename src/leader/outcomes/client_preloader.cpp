@@ -8,14 +8,16 @@ namespace {
 // One read occupies a replica's thread, and then this one, for about half a millisecond.
 constexpr std::uint32_t kRowsPerRead = 1024;
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kReplayDelay = 10ms;
 
 }  // namespace
 
 ClientPreloader::ClientPreloader(EventLoop& loop, Store& store, const LeaderOptions& options, ClientCache& cache,
-                                 const CommitPoint& base)
+                                 const CommitPoint& base, std::function<bool()> is_replay_behind)
     : reader_(store),
       cache_(cache),
       base_(base),
+      is_replay_behind_(std::move(is_replay_behind)),
       remaining_row_count_(options.max_cached_clients),
       remaining_range_(get_prefix_range(std::string(kClientRecordPrefix))),
       read_timer_(loop.create_timer([this] { read_rows(); })) {
@@ -23,6 +25,7 @@ ClientPreloader::ClientPreloader(EventLoop& loop, Store& store, const LeaderOpti
 }
 
 void ClientPreloader::read_rows() {
+  if (is_replay_behind_()) return read_timer_->start(kReplayDelay);
   proto::ReadRequest request;
   encode_point(base_, *request.mutable_known_point());
   proto::RangeRequest& range = *request.add_ranges();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "leader/leader_options.h"
@@ -12,9 +13,10 @@ namespace tillerkv {
 // neither an idle client ID nor a new one. See journal/client-cache.md.
 class ClientPreloader {
  public:
-  // `cache` receives every client row that is written after `base`.
+  // `cache` receives every client row that is written after `base`. The scan waits while `is_replay_behind`,
+  // since both use one thread and one link.
   ClientPreloader(EventLoop& loop, Store& store, const LeaderOptions& options, ClientCache& cache,
-                  const CommitPoint& base);
+                  const CommitPoint& base, std::function<bool()> is_replay_behind);
 
  private:
   void read_rows();
@@ -23,6 +25,7 @@ class ClientPreloader {
   ScopedReader reader_;
   ClientCache& cache_;
   CommitPoint base_;
+  std::function<bool()> is_replay_behind_;
   std::size_t remaining_row_count_;
   KeyRange remaining_range_;
   std::unique_ptr<Timer> read_timer_;

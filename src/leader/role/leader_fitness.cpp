@@ -17,7 +17,8 @@ constexpr double kRateMargin = 1.25;
 constexpr Duration kGuessDelay = 3s;
 constexpr std::uint64_t kMinGuessBacklogCount = 4096;
 // After this many, the cluster is overloaded and not its leader. The first successor may be a slow machine too.
-constexpr int kMaxUselessHandoverCount = 2;
+// One more is allowed from a leader that is clearly slower than both.
+constexpr std::size_t kMaxUselessHandoverCount = 2;
 constexpr Duration kLimitLifetime = 300s;
 constexpr Duration kRecoveryDuration = 1s;
 
@@ -47,6 +48,7 @@ bool LeaderFitness::check_load(const Load& load, const Succession::Reports& repo
     backlog_samples_.clear();
     return false;
   }
+  is_overloaded_ = is_cluster_overloaded(reports, rate, now);
   const auto limiting_count =
       std::ranges::count_if(backlog_samples_, [](const auto& sample) { return sample.load.is_leader_limiting; });
   if (window < kBacklogWindow || held_count < kMaxShrinkage * static_cast<double>(first.load.held_count) ||
@@ -54,24 +56,27 @@ bool LeaderFitness::check_load(const Load& load, const Succession::Reports& repo
     return false;
   }
   const bool may_guess = now - backlog_start_ >= kGuessDelay && load.held_count >= kMinGuessBacklogCount;
-  if (kRateMargin * rate >= history_.get_peak_rate() && !may_guess) return false;
-  if (count_useless_handovers(reports, rate, now) >= kMaxUselessHandoverCount) return false;
+  if (is_overloaded_ || (kRateMargin * rate >= history_.get_peak_rate() && !may_guess)) return false;
   limit_ = {.rate = static_cast<std::uint64_t>(rate) + 1, .time = now};
   last_backlog_time_ = now;
   return true;
 }
 
-// Counts the leaders of this backlog that were not clearly faster than `rate`.
-int LeaderFitness::count_useless_handovers(const Succession::Reports& reports, double rate, Instant now) const {
-  const auto is_useless = [&](const proto::PeerReport& report) {
-    return report.limit_rate() != 0 && !report.is_outperformed() &&
-           static_cast<double>(report.limit_rate()) <= kRateMargin * (rate + 1);
+bool LeaderFitness::is_cluster_overloaded(const Succession::Reports& reports, double rate, Instant now) const {
+  // Of the earlier leaders of this backlog.
+  std::vector<double> limit_rates;
+  const auto add_limit = [&](const proto::PeerReport& report) {
+    if (report.limit_rate() != 0 && !report.is_outperformed())
+      limit_rates.push_back(static_cast<double>(report.limit_rate()));
   };
   proto::PeerReport own;
   describe_fitness(own, now);
-  int count = is_useless(own);
-  for (const auto& [address, report] : reports) count += report && is_useless(*report);
-  return count;
+  add_limit(own);
+  for (const auto& [address, report] : reports) {
+    if (report) add_limit(*report);
+  }
+  if (limit_rates.size() != kMaxUselessHandoverCount) return limit_rates.size() > kMaxUselessHandoverCount;
+  return kRateMargin * rate >= std::ranges::min(limit_rates);
 }
 
 bool LeaderFitness::check_reach(const Reach& reach, Instant now) {

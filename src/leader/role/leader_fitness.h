@@ -31,6 +31,8 @@ class LeaderFitness {
   bool check_load(const Load& load, const Succession::Reports& reports, Instant now);
   bool check_reach(const Reach& reach, Instant now);
   bool is_backlogged() const { return !backlog_samples_.empty(); }
+  // Handovers have not ended the present backlog, so the leader's latency is no reason for another one.
+  bool is_overloaded() const { return is_backlogged() && is_overloaded_; }
 
   // Called periodically without the lease. `announcement` is that of the leader, or empty.
   void observe_leader(const proto::Announcement& announcement, Instant now);
@@ -48,11 +50,12 @@ class LeaderFitness {
     bool is_outperformed = false;
   };
 
-  int count_useless_handovers(const Succession::Reports& reports, double rate, Instant now) const;
+  bool is_cluster_overloaded(const Succession::Reports& reports, double rate, Instant now) const;
 
   const CommitHistory& history_;
   std::deque<BacklogSample> backlog_samples_;  // The newest of an uninterrupted backlog.
   Instant backlog_start_;
+  bool is_overloaded_ = false;
   std::optional<Limit> limit_;
   Instant last_backlog_time_;  // Of any leader, or the last time without one.
   std::optional<Instant> isolation_start_;

@@ -15,6 +15,8 @@ constexpr std::uint64_t kActivityLifetimeTicks = 10;
 constexpr std::size_t kMinBatchCountPerNode = 2;
 // A node reports in each tick, and counts as silent after this many without any message.
 constexpr std::uint64_t kSilenceTicks = 3;
+// One pause must not make a machine look slow.
+constexpr Duration kMaxLatenessSample = 30ms;
 constexpr int kLatenessSampleCount = 16;
 // The leader limits the commits if its queued round trip to the store is this long, and this multiple of a standby's.
 constexpr std::uint64_t kMinLimitingLatencyUs = 5000;
@@ -76,6 +78,7 @@ void PeerService::send_reply(OriginId origin, PendingReply& reply) {
 }
 
 void PeerService::handle_leadership_change() {
+  if (const auto handover = std::exchange(handover_, std::nullopt)) announce_release(*handover);
   succession_.reset();
   for (auto& [id, peer] : peers_) {
     peer.demand.Clear();
@@ -181,7 +184,7 @@ proto::PeerReport PeerService::create_report() const {
 
 void PeerService::handle_tick() {
   const Instant now = loop_.get_time();
-  const Duration lateness = std::clamp(now - std::exchange(tick_time_, now + kTickInterval), {}, kTickInterval);
+  const Duration lateness = std::clamp(now - std::exchange(tick_time_, now + kTickInterval), {}, kMaxLatenessSample);
   tick_lateness_ += (lateness - tick_lateness_) / kLatenessSampleCount;
   tick_timer_->start(kTickInterval);
   const CommitPipeline* pipeline = candidacy_.get_pipeline();
@@ -218,8 +221,21 @@ void PeerService::update_succession() {
   const Succession::Reports reports = collect_reports();
   succession_->update_standbys(reports, compute_required_floor(), loop_.get_time(), loop_.draw_random());
   store_.set_standbys(succession_->get_standbys());
-  if (auto successor = succession_->find_better_leader(reports, create_report(), loop_.get_time())) {
-    candidacy_.hand_over_lease(std::move(*successor));
+  auto successor = succession_->find_better_leader(reports, create_report(), loop_.get_time());
+  if (successor && !fitness_.is_overloaded()) hand_over_lease(std::move(*successor));
+}
+
+void PeerService::hand_over_lease(std::string successor) {
+  if (!handover_) handover_ = {candidacy_.get_announced_epoch(), successor};
+  candidacy_.hand_over_lease(std::move(successor));
+}
+
+void PeerService::announce_release(const Handover& handover) {
+  proto::Message message;
+  message.mutable_announcement()->set_is_broadcast(true);
+  message.mutable_announcement()->set_released_epoch(handover.epoch);
+  for (const auto& [id, peer] : peers_) {
+    if (peer.address == handover.successor) channels_.send_output(id, message);
   }
 }
 
@@ -239,7 +255,7 @@ void PeerService::check_load() {
   if (!fitness_.check_load(load, reports, loop_.get_time())) return;
   count_probe("leader_fell_behind");
   LOG_WARNING("this node is too slow to lead: {} commits wait at the nodes", load.held_count);
-  candidacy_.hand_over_lease(standbys.front());
+  hand_over_lease(standbys.front());
 }
 
 void PeerService::check_reach() {
@@ -257,8 +273,8 @@ void PeerService::check_reach() {
   LOG_WARNING("this leader hears from only {} of {} nodes", reach.reached_count, reach.node_count);
   // A standby that is reached may be in the same minority.
   const auto standby = std::ranges::find_first_of(silent_addresses, succession_->get_standbys());
-  candidacy_.hand_over_lease(
-      standby != silent_addresses.end() ? *standby : silent_addresses[loop_.draw_random() % silent_addresses.size()]);
+  hand_over_lease(standby != silent_addresses.end() ? *standby
+                                                    : silent_addresses[loop_.draw_random() % silent_addresses.size()]);
 }
 
 void PeerService::describe_succession(proto::NodeStatus& status) const {
@@ -277,7 +293,7 @@ void PeerService::shut_down() {
   candidacy_.withdraw_candidacy();
   if (!succession_) return send_report_(create_report());
   update_succession();
-  candidacy_.hand_over_lease(succession_->get_standbys().empty() ? "" : succession_->get_standbys().front());
+  hand_over_lease(succession_->get_standbys().empty() ? "" : succession_->get_standbys().front());
 }
 
 }  // namespace tillerkv

@@ -41,6 +41,10 @@ class PeerService {
     std::uint64_t request_age = 0;
     std::uint64_t input_age = 0;
   };
+  struct Handover {
+    std::uint64_t epoch;
+    std::string successor;
+  };
 
   void handle_open(ChannelId id, const proto::Hello& hello);
   void handle_input(ChannelId id, PeerCodec::Input& input);
@@ -49,6 +53,8 @@ class PeerService {
   Succession::Reports collect_reports() const;
   Version compute_required_floor() const;
   void update_succession();
+  void hand_over_lease(std::string successor);
+  void announce_release(const Handover& handover);
   void check_load();
   void check_reach();
   proto::Announcement describe_leadership() const;
@@ -70,6 +76,7 @@ class PeerService {
   std::uint64_t broadcast_index_ = 0;
   bool has_new_active_peer_ = false;
   std::optional<Succession> succession_;
+  std::optional<Handover> handover_;  // Until the lease has ended.
   CommitHistory history_;
   LeaderFitness fitness_{history_};
   Instant tick_time_;         // When the next tick is due.

@@ -70,11 +70,13 @@ void Succession::update_slow_nodes(const Reports& reports, Instant now) {
 Succession::Rank Succession::rank_node(const Reports& reports, const std::string& address, Version required_floor,
                                        Instant now) const {
   const auto entry = reports.find(address);
-  if (entry == reports.end() || !entry->second) return {.is_silent = reported_addresses_.contains(address)};
+  if (!entry->second) return {.is_silent = reported_addresses_.contains(address)};
   const proto::PeerReport& report = *entry->second;
   const auto slow_time = slow_times_.find(address);
-  return {.is_slow =
-              report.limit_rate() != 0 || (slow_time != slow_times_.end() && now - slow_time->second >= kSlowDuration),
+  // A standby is demoted only for a lasting delay, but no node is promoted during one.
+  const bool is_delayed = slow_time != slow_times_.end() &&
+                          (now - slow_time->second >= kSlowDuration || !contains_name(standbys_, address));
+  return {.is_slow = report.limit_rate() != 0 || is_delayed,
           .lacks_history = !report.has_conflict_floor() || report.conflict_floor() > required_floor};
 }
 
@@ -86,7 +88,9 @@ void Succession::update_standbys(const Reports& reports, Version required_floor,
     if (entry == reports.end()) return now - start_time_ >= kConnectTimeout;
     return entry->second && !entry->second->is_eligible();
   });
-  const auto get_rank = [&](const std::string& address) { return rank_node(reports, address, required_floor, now); };
+  std::map<std::string, Rank> ranks;
+  for (const auto& [address, report] : reports) ranks[address] = rank_node(reports, address, required_floor, now);
+  const auto get_rank = [&](const std::string& address) { return ranks[address]; };
   std::vector<std::string> candidates;
   for (const auto& [address, report] : reports) {
     if (report && report->is_eligible() && !contains_name(standbys_, address)) candidates.push_back(address);

@@ -80,13 +80,14 @@ class QuorumStore : public Store {
     election_.reset();
     tail_.reset();
     update_probe();
-    if (epoch == 0) return;
-    proto::Message message;
-    proto::ReleaseRequest& request = *message.mutable_release_request();
-    request.set_epoch(epoch);
-    request.set_successor(successor);
-    *request.mutable_holder() = holder_;
-    for (const auto& [address, replica] : directory_.get_replicas()) replica.link->send_message(message);
+    if (epoch != 0) send_release(epoch, holder_, successor);
+  }
+
+  void forward_release(std::uint64_t epoch, const proto::Hello& hello) override {
+    proto::Holder holder;
+    holder.set_incarnation(hello.incarnation());
+    holder.set_address(hello.address());
+    send_release(epoch, holder, holder_.address());
   }
 
   void append_batch(std::string_view entries, Version last_version, std::uint64_t history_time_ms) override {
@@ -177,6 +178,15 @@ class QuorumStore : public Store {
  private:
   // Created on demand: a node that never follows the log needs no second set of connections to the shard replicas.
   ReadRouter& get_router() { return router_ ? *router_ : router_.emplace(loop_, directory_); }
+
+  void send_release(std::uint64_t epoch, const proto::Holder& holder, const std::string& successor) const {
+    proto::Message message;
+    proto::ReleaseRequest& request = *message.mutable_release_request();
+    request.set_epoch(epoch);
+    request.set_successor(successor);
+    *request.mutable_holder() = holder;
+    for (const auto& [address, replica] : directory_.get_replicas()) replica.link->send_message(message);
+  }
 
   void describe_identity(proto::NodeStatus& status) const {
     for (const proto::Server& server : directory_.get_ignored_servers()) *status.add_ignored_servers() = server;

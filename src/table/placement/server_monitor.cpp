@@ -9,6 +9,7 @@ namespace {
 
 // About the duration of a move.
 constexpr Duration kDiskWindow = 60s;
+constexpr Duration kMinSuspicionTimeout = 20ms;
 
 }  // namespace
 
@@ -19,7 +20,20 @@ ServerMonitor::ServerMonitor(EventLoop& loop, Identity identity, std::string nam
       name_(std::move(name)),
       idle_timeout_(idle_timeout),
       handle_change_(std::move(handle_change)),
+      detector_(loop, {.min_timeout = kMinSuspicionTimeout, .max_timeout = idle_timeout},
+                {.send_probe = [this](std::uint64_t id) { link_->send_message(create_ping(id)); },
+                 .handle_change =
+                     [this] {
+                       if (is_suspected()) handle_change_(*this);
+                     },
+                 .is_receiving = [this] { return link_->take_transfer_progress(); },
+                 .owes_reply = [this] { return is_status_expected_; }}),
       outage_start_(loop.get_time()) {}
+
+void ServerMonitor::expect_status() {
+  is_status_expected_ = status_.has_value();
+  detector_.record_request();
+}
 
 std::uint64_t ServerMonitor::find_unbound_disk_id() const {
   const std::uint64_t disk_id = status_ ? get_newest_disk_id(link_->get_peer()) : 0;
@@ -35,8 +49,13 @@ void ServerMonitor::update_address(const proto::Server& server, const std::strin
     proto::Message message;
     message.mutable_shard_status_request();
     link_->send_message(message);
+    detector_.measure_round_trip();
   };
   handlers.handle_message = [this](proto::Message& message) -> Result<void> {
+    if (message.has_ping()) {
+      detector_.record_probe_reply(message.ping().id());
+      return {};
+    }
     if (!message.has_shard_status()) return reject_message(message);
     if (const std::string& peer_name = link_->get_peer().name(); peer_name != name_) {
       return make_error(ErrorCode::unavailable, "{} belongs to table server {}, expected {}", link_->get_address(),
@@ -56,6 +75,8 @@ void ServerMonitor::request_flush(std::uint64_t index) {
 }
 
 void ServerMonitor::handle_status(proto::ShardStatus& status) {
+  is_status_expected_ = false;
+  detector_.record_arrival();
   if (status.has_shards()) {
     google::protobuf::RepeatedPtrField<proto::ShardReport> shards;
     shards.Swap(status.mutable_shards());
@@ -81,6 +102,8 @@ void ServerMonitor::handle_status(proto::ShardStatus& status) {
 }
 
 void ServerMonitor::handle_close() {
+  is_status_expected_ = false;
+  detector_.stop_monitoring();
   if (!status_) return;
   status_.reset();
   status_with_shards_.reset();

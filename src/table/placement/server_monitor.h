@@ -7,6 +7,7 @@
 #include <string>
 
 #include "protocol/link.h"
+#include "runtime/failure_detector.h"
 #include "table/placement/cluster_view.h"
 
 namespace tillerkv {
@@ -14,7 +15,7 @@ namespace tillerkv {
 // The subscription to the ShardStatus of one table server.
 class ServerMonitor {
  public:
-  // Calls `handle_change` after each status, and when the connection closes.
+  // Calls `handle_change` after each status, when the connection closes, and when the server becomes suspected.
   ServerMonitor(EventLoop& loop, Identity identity, std::string name, Duration idle_timeout,
                 std::function<void(const ServerMonitor&)> handle_change);
 
@@ -23,6 +24,9 @@ class ServerMonitor {
 
   // Asks the server to make its rows durable through `index`. Requires: get_status() is not null.
   void request_flush(std::uint64_t index);
+  // Monitors the server until its next status, because commits may soon wait for that.
+  void expect_status();
+  bool is_suspected() const { return detector_.is_suspected(); }
 
   const std::string& get_name() const { return name_; }
   // The newest status from the open connection, without shards; otherwise null.
@@ -42,6 +46,8 @@ class ServerMonitor {
   Duration idle_timeout_;
   std::function<void(const ServerMonitor&)> handle_change_;
   std::unique_ptr<Link> link_;
+  bool is_status_expected_ = false;
+  FailureDetector detector_;
   std::optional<proto::ShardStatus> status_;
   std::shared_ptr<const proto::ShardStatus> status_with_shards_;
   std::uint64_t bound_disk_id_ = 0;

@@ -222,7 +222,7 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
   }
 
   void handle_server_change(const ServerMonitor& monitor) {
-    if (const proto::ShardStatus* status = monitor.get_status()) {
+    if (const proto::ShardStatus* status = monitor.get_status(); status && !monitor.is_suspected()) {
       history_.add_sample(get_commit_sample());
       throttle_.record_progress(monitor.get_name(), status->applied_point().index(), get_committed_offset());
     } else {
@@ -235,7 +235,10 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
     const auto limit = throttle_.compute_limit();
     limit_offset_ = limit ? limit->offset : std::numeric_limits<std::int64_t>::max();
     if (!limit) return;
-    const proto::ShardStatus& status = *monitors_.at(limit->server_name).get_status();
+    ServerMonitor& monitor = monitors_.at(limit->server_name);
+    if (std::cmp_less(limit->offset - get_committed_offset(), options_.max_apply_lag_bytes / 2))
+      monitor.expect_status();
+    const proto::ShardStatus& status = *monitor.get_status();
     limit_reason_ = fmt::format("table server {} is more than {} bytes behind the log", limit->server_name,
                                 options_.max_apply_lag_bytes);
     if (status.error().code() != 0) {

@@ -1,8 +1,10 @@
 #include "tests/simulation/harness/simulation.h"
 
 #include "client/client_factory.h"
+#include "common/test_hooks.h"
 #include "protocol/topology.h"
 #include "tests/simulation/harness/fault_injector.h"
+#include "tests/simulation/harness/tolerated_faults.h"
 
 namespace tillerkv::simulation {
 namespace {
@@ -11,6 +13,7 @@ namespace {
 constexpr Duration kCommitTimeout = 10s;
 constexpr Duration kRecoveryTimeout = 60s;
 constexpr Duration kPollInterval = 5ms;
+constexpr std::uint64_t kSeedsPerAvailabilityRun = 32;
 
 const SimulatedScheduler* current_scheduler = nullptr;
 
@@ -109,7 +112,7 @@ Result<void> Simulation::wait_for_replicas() {
       kRecoveryTimeout);
 }
 
-Result<void> Simulation::finish_run() {
+Result<void> Simulation::finish_run(const checker::CheckOptions& checks) {
   Result<void> result = wait_for_commit();
   if (result) {
     Future<void> audit = workload_->finish_actions(kRecoveryTimeout);
@@ -122,31 +125,50 @@ Result<void> Simulation::finish_run() {
   const bool is_complete = result || result.error().code != kNoProgress;
   if (result) result = wait_for_replicas();
   for (const Database& database : databases_) database.close();
-  RETURN_IF_ERROR(check_history(is_complete));
+  RETURN_IF_ERROR(check_history(checks, is_complete));
   return result;
 }
 
-Result<void> Simulation::check_history(bool is_complete) {
-  const checker::Report report = checker::check_history(history_);
+Result<void> Simulation::check_history(const checker::CheckOptions& checks, bool is_complete) {
+  const checker::Report report = checker::check_history(history_, checks);
   // Without progress, outcomes stay unknown, and only the comparison of the logs is conclusive.
   if (is_complete ? !report.has_violation() : report.get_verdict(checker::Promise::fencing).violation_count == 0)
     return {};
   return make_error(ErrorCode::corruption, "the history violates a promise\n{}", checker::format_verdicts(report));
 }
 
-SeedResult run_seed(std::uint64_t seed, const SeedFocus& focus) {
-  Simulation simulation(seed, std::nullopt, focus);
+namespace {
+
+Result<void> run_random_faults(Simulation& simulation) {
   SimulatedScheduler& scheduler = simulation.get_scheduler();
   SimulatedRandom& random = scheduler.get_random();
-  if (Result<void> started = simulation.start_cluster(); !started) return {started};
-  simulation.start_workload();
   FaultInjector injector(simulation.get_network(), simulation.get_cluster(), simulation.get_monitor());
   simulation.set_filter([&](const SimulatedFrame& frame) { return injector.filter_frame(frame); });
   scheduler.run_for(random.draw_duration(0ms, 300ms));
   injector.start_faults();
   scheduler.run_for(simulation.get_cluster().get_options().fault_duration);
   injector.remove_faults();
-  Result<void> result = simulation.finish_run();
+  return simulation.finish_run();
+}
+
+Result<void> run_availability_check(Simulation& simulation) {
+  RETURN_IF_ERROR(run_tolerated_faults(simulation));
+  count_probe("availability_checked");
+  return simulation.finish_run(get_availability_checks());
+}
+
+}  // namespace
+
+SeedResult run_seed(std::uint64_t seed, const SeedFocus& focus) {
+  const bool checks_availability =
+      seed % kSeedsPerAvailabilityRun == 0 && !focus.has_actors && !focus.has_wrong_suspicions;
+  SimulatedRandom option_random(seed);
+  Simulation simulation(
+      seed, checks_availability ? std::optional(draw_availability_options(option_random)) : std::nullopt, focus);
+  const SimulatedScheduler& scheduler = simulation.get_scheduler();
+  if (Result<void> started = simulation.start_cluster(); !started) return {started};
+  simulation.start_workload();
+  Result<void> result = checks_availability ? run_availability_check(simulation) : run_random_faults(simulation);
   return {std::move(result), scheduler.get_trace_hash(), scheduler.get_event_count(), simulation.get_commit_count(),
           scheduler.get_time()};
 }

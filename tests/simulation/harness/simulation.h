@@ -33,7 +33,7 @@ class Simulation {
   // Requires that every log member becomes verified and that every replica catches up.
   Result<void> wait_for_replicas();
   // Call it after all faults have ended. Does both of the above, reads every row and checks the history.
-  Result<void> finish_run();
+  Result<void> finish_run(const checker::CheckOptions& checks = {});
 
   // Returns a client of the workload's machine that prefers `node`. The simulation closes it.
   Database connect_client(const Machine& node);
@@ -47,7 +47,7 @@ class Simulation {
 
  private:
   Result<void> wait_for_progress(std::string_view description, absl::FunctionRef<bool()> condition, Duration timeout);
-  Result<void> check_history(bool is_complete);
+  Result<void> check_history(const checker::CheckOptions& checks, bool is_complete);
 
   SimulatedScheduler scheduler_;
   SimulatedNetwork network_;
@@ -69,7 +69,7 @@ struct SeedResult {
   Duration simulated_time{};
 };
 
-// Runs the workload under random options and faults.
+// Runs the workload under random options and faults. Every 32nd seed has only tolerated faults, and also checks P5.
 SeedResult run_seed(std::uint64_t seed, const SeedFocus& focus = {});
 
 }  // namespace tillerkv::simulation

@@ -9,10 +9,11 @@ using proto::Message;
 class PeerSelectionTest : public Scenario {
  protected:
   // Connects `database_` to `node_`, which is not the leader.
-  void start_client(int node_count = 3, int table_count = 3) {
+  void start_client(int node_count = 3, int table_count = 3, std::uint64_t max_apply_lag_bytes = 32 << 20) {
     ClusterOptions options = get_default_options();
     options.node_count = node_count;
     options.table_count = table_count;
+    options.node.store.management.max_apply_lag_bytes = max_apply_lag_bytes;
     options.table.log.storage.segment_bytes = 4 << 20;
     start_cluster(options, /*has_workload=*/false);
     node_ = &get_follower();
@@ -169,6 +170,17 @@ TEST_F(PeerSelectionTest, PeersThatOweNoReplyAreNotProbed) {
   });
   run_for(5s);
   release_frames();
+}
+
+TEST_F(PeerSelectionTest, CommitsDoNotWaitForSilentShardReplicas) {
+  start_client(3, 3, /*max_apply_lag_bytes=*/100'000);
+  intercept_frames(FrameAction::hold, [this](const SimulatedFrame& frame) {
+    return frame.service == Service::shard && frame.source_address.starts_with("table") &&
+           frame.source_address != get_table(0).address;
+  });
+  for (int count = 0; count < 300; ++count, run_for(2ms)) {
+    ASSERT_LT(measure_milliseconds(set_value(*database_, "item", std::string(1000, 'x'))), 20) << count;
+  }
 }
 
 TEST_F(PeerSelectionTest, EachTableFaultStallsCommitsForLessThan20Milliseconds) {
