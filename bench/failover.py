@@ -5,7 +5,9 @@ and the packages iproute2 and nftables.
 """
 
 import argparse
+import contextlib
 import json
+import os
 import random
 import re
 import signal
@@ -21,6 +23,7 @@ from bench.local_cluster import DEFAULT_BINARY, Json, LocalCluster, Server, read
 
 FAULT_SECONDS = 1.5
 WARM_UP_SECONDS = 4.0
+BUSY_LOOP = ("sh", "-c", "while :; do :; done")
 SUMMARIZED_FIELDS = ("stall_ms", "recovery_ms", "surviving_recovery_ms", "p99_before_ms")
 
 
@@ -72,6 +75,21 @@ class FaultInjector:
             server.send_signal(signal.SIGCONT)
             time.sleep(run_seconds)
 
+    def starve_leader(self) -> None:
+        """Confines the leader to one CPU, which it shares with a busy loop."""
+        all_cpus = os.sched_getaffinity(0)
+        one_cpu = {max(all_cpus)}
+
+        def set_affinity(cpus: set[int]) -> None:
+            for thread_id in os.listdir(f"/proc/{self.leader.pid}/task"):
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread_id), cpus)
+
+        with subprocess.Popen(["timeout", str(FAULT_SECONDS), "taskset", "-c", str(max(all_cpus)), *BUSY_LOOP]):
+            self.record_fault(self.leader)
+            set_affinity(one_cpu)
+        set_affinity(all_cpus)
+
     def drop_leader_packets(self, *port_fields: str) -> None:
         if [name for _, name in socket.if_nameindex()] != ["lo"]:
             raise RuntimeError("a partition needs a private network namespace; see --help")
@@ -84,6 +102,7 @@ FAULTS: dict[str, Callable[[FaultInjector], None]] = {
     "leader_paused": lambda fault: fault.pause_server(fault.leader, FAULT_SECONDS, 0),
     "leader_cut_off": lambda fault: fault.drop_leader_packets("sport", "dport"),
     "leader_one_way": lambda fault: fault.drop_leader_packets("dport"),
+    "leader_slow": lambda fault: fault.starve_leader(),
     "leader_and_standbys_killed": lambda fault: fault.stop_servers(signal.SIGKILL, *fault.standbys, fault.leader),
     "successor_killed": lambda fault: fault.stop_servers(
         signal.SIGKILL, fault.leader, fault.standbys[0], interval=random.uniform(0.002, 0.02)
