@@ -97,6 +97,17 @@ Deferring every acknowledgement was tried first; the test that a reopened sessio
 
 The profile over many actors is flat, and led by functions that first touch an actor's rows and state. The client now does the shard replica's work of finding and updating rows.
 
+## Cost to stateless mode
+
+| Alternate runs, before and after | Before | After |
+| --- | --- | --- |
+| Client CPU per commit, 4 runs | 15.8 to 16.6 µs | 14.6 to 18.2 µs |
+| `leader_pipeline_benchmark`, lease thread per commit, 8 runs | 1.28 to 1.60 µs | 1.36 to 1.67 µs |
+| Instructions of a decision outside the conflict index, by callgrind | 3,930 | 4,100 |
+
+The lease thread was slower in 7 of the 8 pairs, by up to 16%, at a load average near 100. Its profile attributes under 1% to the changed functions, so the
+cause is not established. A queued request had grown by 16 bytes; reordering its fields recovered 8 afterwards.
+
 ## Smaller decisions
 
 - **A discarded function is awaited** before the next one starts, so that functions never overlap. Its reads fail at once. Only a timeout or cancellation lets the session move on.

@@ -42,11 +42,12 @@ struct RequestView {
   // Derived from `mutations`.
   std::uint64_t mutation_hash = 0;
   bool has_versionstamp = false;
-  // The number of `reads` if each group is ascending, as many of them must be; otherwise 0.
-  std::uint32_t sorted_read_count = 0;
 
+  // Here they take no space of their own.
   bool needs_conflict_version = false;
   bool is_pipelined = false;
+  // The number of `reads` if each group is ascending, as many of them must be; otherwise 0.
+  std::uint32_t sorted_read_count = 0;
 
   GroupedReads get_grouped_reads() const { return {reads, read_groups, snapshot_version, sequence}; }
 };
