@@ -273,7 +273,7 @@ void define_database(py::module_& module) {
 
   module.def("connect", [](const std::string& addresses, const std::string& cluster_id,
                            const std::string& tls_directory, py::handle cache_memory_bytes) {
-    ConnectOptions options{.cluster_id = cluster_id, .tls_directory = tls_directory};
+    ConnectOptions options{.cluster_id = cluster_id, .tls_directory = tls_directory, .allows_inline_calls = true};
     if (!cache_memory_bytes.is_none())
       options.cache_memory_bytes = parse_integer<std::size_t>(cache_memory_bytes, "cache_memory_bytes");
     Result<Database> database = connect(addresses, options);
@@ -289,6 +289,7 @@ void define_module(py::module_& module) {
       .def("push_token", &CompletionQueue::push_token)
       .def("take_tokens", &CompletionQueue::take_tokens);
   py::class_<Operation, std::shared_ptr<Operation>>(module, "Operation")
+      .def("is_finished", &Operation::is_finished)
       .def("wait", &Operation::wait)
       .def("subscribe", &Operation::subscribe);
   define_readers(module);

@@ -70,6 +70,7 @@ class Operation {
     return operation;
   }
 
+  bool is_finished() const { return is_finished_; }
   // Returns or raises the result. Until there is one, releases the GIL and runs signal handlers.
   pybind11::object wait();
   // Returns false if the result is already available. Otherwise `queue` will receive `token`. A watch may have several

@@ -27,6 +27,10 @@ struct ConnectOptions {
   std::string tls_directory = {};
   // The limit for the cached rows of all sessions. A range that does not fit is read from the servers.
   std::size_t cache_memory_bytes = std::size_t{1} << 30;
+  // Lets another thread's call on a cached session do the work of the client's thread while that is idle, so that a
+  // cached read returns at once; see journal/cached-bindings.md. It is off because any callback of this client may then
+  // run inside such a call. Turn it on if callbacks only hand over results, as those of the language bindings do.
+  bool allows_inline_calls = false;
 };
 
 // The keys in [begin, end).

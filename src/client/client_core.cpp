@@ -30,6 +30,7 @@ class EmbeddedOwner : public ClientOwner {
 std::shared_ptr<ClientCore> ClientCore::create_core(EventLoop& loop, std::unique_ptr<ClientThread> thread,
                                                     std::vector<std::string> addresses, const ConnectOptions& options) {
   auto core = std::make_shared<ClientCore>(loop, std::move(thread));
+  core->allows_inline_calls_ = options.allows_inline_calls && core->thread_;
   core->delays_.emplace(loop, core);
   core->watches_.emplace(core);
   core->range_cache_.emplace(core, options.cache_memory_bytes);
@@ -62,6 +63,24 @@ void ClientCore::post_final_task(Task task) {
   const std::lock_guard lock(post_mutex_);
   is_accepting_tasks_ = false;
   loop_.post(std::move(task));
+}
+
+ClientCore::LoopLock ClientCore::try_lock_loop() {
+  if (!allows_inline_calls_ || detail::is_client_thread() || is_lost_by_fork()) return nullptr;
+  {
+    // The loop exists while the core accepts tasks, and cannot end while it is acquired.
+    const std::lock_guard lock(post_mutex_);
+    if (!is_accepting_tasks_ || !loop_.try_acquire()) return nullptr;
+  }
+  thread_->set_current(true);
+  LoopLock lock(this);
+  loop_.run_posted_tasks();
+  return lock;
+}
+
+void LoopUnlocker::operator()(ClientCore* core) const {
+  core->thread_->set_current(false);
+  core->loop_.release();
 }
 
 void ClientCore::close() {

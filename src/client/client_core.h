@@ -20,10 +20,18 @@ class ClientThread {
  public:
   virtual ~ClientThread() = default;
   virtual bool is_current() const = 0;
+  // Makes the calling thread count as this one, or undoes that. Requires that it is no client's thread.
+  virtual void set_current(bool is_current) const = 0;
   // True in a process that was forked after the thread started, and therefore does not have it.
   virtual bool is_lost_by_fork() const = 0;
   // Reads the loop's clock from any thread.
   virtual Instant get_time() const = 0;
+};
+
+class ClientCore;
+
+struct LoopUnlocker {
+  void operator()(ClientCore* core) const;
 };
 
 // The state that a client's transactions share. A closed core no longer uses its loop, and may outlive it.
@@ -46,6 +54,11 @@ class ClientCore {
   bool post_task(Task task);
   // Makes post_task fail, and posts `task` after all the tasks that it has accepted.
   void post_final_task(Task task);
+
+  // Until the result is destroyed, the calling thread acts as the loop if ConnectOptions::allows_inline_calls is set
+  // and the loop is idle. Otherwise the result is null. Posted tasks may run in this call.
+  using LoopLock = std::unique_ptr<ClientCore, LoopUnlocker>;
+  LoopLock try_lock_loop();
 
   // Runs `start(Promise<T>)` on the loop, at once if possible, and returns the future of that promise.
   template <typename T, typename Start>
@@ -80,8 +93,11 @@ class ClientCore {
   void close();
 
  private:
+  friend LoopUnlocker;
+
   EventLoop& loop_;
   std::unique_ptr<ClientThread> thread_;
+  bool allows_inline_calls_ = false;
   Counters counters_;
   std::mutex post_mutex_;
   bool is_accepting_tasks_ = true;  // Guarded by post_mutex_.

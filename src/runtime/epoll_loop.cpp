@@ -100,7 +100,24 @@ std::unique_ptr<Connection> EpollLoop::connect(const std::string& address, Servi
   return connection;
 }
 
+bool EpollLoop::try_acquire() {
+  if (!owner_mutex_.try_lock()) return false;
+  if (is_waiting_) return true;
+  owner_mutex_.unlock();
+  return false;
+}
+
+void EpollLoop::release() {
+  const std::scoped_lock owner_lock(std::adopt_lock, owner_mutex_);
+  if (flush_queue_.empty() && (timers_.empty() || !needs_alarm(timers_.begin()->first))) return;
+  std::unique_lock lock(mutex_);
+  const bool needs_wake = std::exchange(needs_wake_, false);
+  lock.unlock();
+  if (needs_wake) CHECK(::eventfd_write(wake_event_.get_number(), 1) == 0);
+}
+
 void EpollLoop::run() {
+  const std::scoped_lock owner_lock(owner_mutex_);
   while (!is_stopping_) {
     wait_for_events();
     iteration_time_ = std::max(get_time(), iteration_time_ + 1ns);
@@ -137,24 +154,36 @@ Result<void> EpollLoop::watch_socket(int operation, const Descriptor& socket, st
 void EpollLoop::unwatch_socket(const Descriptor& socket, const SocketConnection& owner) {
   // Closing the descriptor is not enough while a forked child holds a copy of it.
   ::epoll_ctl(epoll_.get_number(), EPOLL_CTL_DEL, socket.get_number(), nullptr);
+  is_waiting_ ? closed_connections_.push_back(&owner) : discard_events(&owner);
+}
+
+void EpollLoop::discard_events(const SocketConnection* connection) {
   for (epoll_event& event : ready_events_) {
-    if (event.data.ptr == &owner) event.data.ptr = nullptr;
+    if (event.data.ptr == connection) event.data.ptr = nullptr;
   }
 }
 
 void EpollLoop::wait_for_events() {
   const int timeout_ms = iteration_time_ >= busy_poll_end_ && prepare_to_block() ? -1 : 0;
+  if (timeout_ms != 0) {
+    is_waiting_ = true;
+    owner_mutex_.unlock();
+  }
   // SIGCONT interrupts the call. Repeating it delivers the input of the pause before the timeouts that it prevents.
   const int event_count = retry_interrupted([&] {
     return ::epoll_wait(epoll_.get_number(), event_storage_.data(), static_cast<int>(event_storage_.size()),
                         timeout_ms);
   });
   CHECK_LE(0, event_count);
-  ready_events_ = std::span(event_storage_).first(event_count);
   if (timeout_ms != 0) {
+    owner_mutex_.lock();
+    is_waiting_ = false;
     const std::scoped_lock lock(mutex_);
     needs_wake_ = false;
   }
+  ready_events_ = std::span(event_storage_).first(event_count);
+  for (const SocketConnection* connection : closed_connections_) discard_events(connection);
+  closed_connections_.clear();
 }
 
 bool EpollLoop::prepare_to_block() {
@@ -162,7 +191,7 @@ bool EpollLoop::prepare_to_block() {
     const Instant deadline = timers_.begin()->first;
     if (deadline <= get_time()) return false;
     // An alarm that is too early stays: one spurious iteration costs less than a system call for every restart.
-    if (alarm_time_ <= iteration_time_ || deadline < alarm_time_) {
+    if (needs_alarm(deadline)) {
       const Duration time = deadline.time_since_epoch();
       const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
       CHECK(::timerfd_settime(alarm_.get_number(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);

@@ -31,6 +31,9 @@ class EpollLoop final : public EventLoop {
   void post(Task task) override;
   std::unique_ptr<Timer> create_timer(Task task) override;
   std::unique_ptr<Connection> connect(const std::string& address, Service service) override;
+  bool try_acquire() override;
+  void run_posted_tasks() override;
+  void release() override;
 
   // Blocks until `request_stop`, which is thread-safe.
   void run();
@@ -55,8 +58,9 @@ class EpollLoop final : public EventLoop {
   using PlaintextBuffer = std::array<char, sizeof(ReadBuffer) + TlsSession::kMaxRecordBytes>;
 
   void wait_for_events();
+  void discard_events(const SocketConnection* connection);
   bool prepare_to_block();
-  void run_posted_tasks();
+  bool needs_alarm(Instant deadline) const { return alarm_time_ <= iteration_time_ || deadline < alarm_time_; }
   void run_timers();
 
   Connector& connector_;
@@ -77,6 +81,12 @@ class EpollLoop final : public EventLoop {
   Instant iteration_time_;
   Instant alarm_time_;
   bool is_stopping_ = false;
+  // The loop's thread is in a blocking wait, whose events may name the connections that another thread has closed
+  // since.
+  bool is_waiting_ = false;
+  std::vector<const SocketConnection*> closed_connections_;
+  // Guards the members above. The loop's thread holds it except while is_waiting_.
+  std::mutex owner_mutex_;
 
   std::mutex mutex_;  // Guards the members below.
   std::vector<Task> posted_tasks_;

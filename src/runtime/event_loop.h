@@ -76,7 +76,8 @@ class Connection {
   virtual void set_max_frame_bytes(std::size_t /*max_frame_bytes*/) {}
 };
 
-// One thread. Only `post` may be called from another thread, except before the host starts and after it stops.
+// One thread. Only `post` and `try_acquire` may be called from another thread, except before the host starts and after
+// it stops.
 class EventLoop {
  public:
   virtual ~EventLoop() = default;
@@ -87,6 +88,12 @@ class EventLoop {
   virtual std::unique_ptr<Timer> create_timer(Task task) = 0;
   // `address` is "host:port". Never blocks.
   virtual std::unique_ptr<Connection> connect(const std::string& address, Service service) = 0;
+
+  // Succeeds only while the loop's thread is waiting for events. Until `release`, that thread does nothing, and the
+  // calling thread may act as a task of the loop. It must first call run_posted_tasks, which keeps its tasks in order.
+  virtual bool try_acquire() { return false; }
+  virtual void run_posted_tasks() {}
+  virtual void release() {}
 
   // Returns a uniformly distributed duration in [0, limit].
   Duration draw_jitter(Duration limit) { return Duration(draw_random() % (limit.count() + 1)); }

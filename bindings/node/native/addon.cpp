@@ -235,7 +235,8 @@ void add_session_functions(Exports& exports) {
 void add_database_functions(Exports& exports) {
   exports.add_function("connect", [](Arguments arguments) {
     ConnectOptions options{.cluster_id = parse_bytes(arguments[1], "clusterId"),
-                           .tls_directory = parse_bytes(arguments[2], "tlsDirectory")};
+                           .tls_directory = parse_bytes(arguments[2], "tlsDirectory"),
+                           .allows_inline_calls = true};
     if (!arguments[3].IsUndefined()) options.cache_memory_bytes = parse_unsigned(arguments[3], "cacheMemoryBytes");
     const Result<Database> database = connect(parse_bytes(arguments[0], "addresses"), options);
     if (!database) throw convert_error(arguments.Env(), database.error());

@@ -23,6 +23,13 @@ class Completions {
   // `database` stays open until then.
   template <typename T, typename Convert>
   Napi::Promise create_promise(Napi::Env env, const Database& database, Future<T> future, Convert convert) {
+    if (future.await_ready()) {
+      const Napi::Promise::Deferred deferred(env);
+      Result<T> result = future.await_resume();
+      result ? deferred.Resolve(convert(env, database, result))
+             : deferred.Reject(convert_error(env, result.error()).Value());
+      return deferred.Promise();
+    }
     const std::uint64_t id = ++last_id_;
     const Napi::Promise promise = add_pending(env, id, database);
     future.then([queue = queue_, id, convert = std::move(convert)](Result<T> result) mutable {

@@ -1,6 +1,7 @@
 import { types } from "node:util";
 
 import { checkArgumentCount, checkOptions, checkSignal, copyList, listenForAbort } from "./arguments";
+import { CachedCall } from "./cached_call";
 import { type Handle, native } from "./native";
 import { Snapshot, Transaction, type Watch } from "./transaction";
 import type { BeginOptions, Bytes, CacheRange, CancellableOptions, ConnectOptions, Integer, Outcome } from "./types";
@@ -23,15 +24,13 @@ async function callFunction<T>(fn: TransactionFunction<T>, tx: Transaction): Pro
   return value;
 }
 
-/** `runEnd` rejects if the call ends while `fn` is running. */
-async function runAttempts<T>(fn: TransactionFunction<T>, attempt: Handle, runEnd?: Promise<void>): Promise<T> {
+async function runAttempts<T>(fn: TransactionFunction<T>, attempt: Handle, call?: CachedCall): Promise<T> {
   for (;;) {
     const watches: Watch[] = [];
     let result: { value: T } | { error: unknown };
     try {
       const value = callFunction(fn, new Transaction(attempt, (watch) => watches.push(watch)));
-      if (runEnd !== undefined) await Promise.race([value, runEnd]);
-      result = { value: await value };
+      result = { value: await (call?.raceWithEnd(value) ?? value) };
     } catch (error) {
       result = { error };
     }
@@ -119,7 +118,7 @@ export class Session extends TransactionSource {
     });
     try {
       await native.waitForTurn(attempt);
-      return await runAttempts(fn, attempt, native.waitForRunEnd(attempt));
+      return await runAttempts(fn, attempt, new CachedCall(attempt));
     } finally {
       stopListening?.();
     }

@@ -24,6 +24,8 @@ _T = TypeVar("_T")
 
 # A task starts after one iteration of the event loop, and each `gather` or `wait_for` around it adds up to two.
 _MAX_TASK_START_ITERATIONS = 4
+# Seconds. Most functions return sooner, and so save the operation that reports the end of their call.
+_RUN_END_DELAY = 0.01
 _NO_CANCELLATION = contextlib.nullcontext()
 
 
@@ -35,7 +37,25 @@ class _Waiters:
         self.tokens = itertools.count()
         self.futures: dict[int, asyncio.Future[None]] = {}
         self.callbacks: dict[int, Callable[[], None]] = {}
+        # Those whose functions have started since the last `_subscribe_to_run_ends`, and not returned.
+        self.running_calls: set[_CachedCall] = set()
+        self._has_timer = False
         loop.add_reader(self.queue.get_descriptor(), self._wake_tasks)
+
+    def add_running_call(self, loop: asyncio.AbstractEventLoop, call: "_CachedCall") -> None:
+        self.running_calls.add(call)
+        if not self._has_timer:
+            self._has_timer = True
+            loop.call_later(_RUN_END_DELAY, self._subscribe_to_run_ends)
+
+    def _subscribe_to_run_ends(self) -> None:
+        self._has_timer = False
+        while self.running_calls:
+            call, token = self.running_calls.pop(), next(self.tokens)
+            if call.get_run_end().subscribe(self.queue, token):
+                self.callbacks[token] = call.cancel_task
+            else:
+                call.cancel_task()
 
     def _wake_tasks(self) -> None:
         for token in self.queue.take_tokens():
@@ -59,6 +79,8 @@ def _get_waiters(loop: asyncio.AbstractEventLoop) -> _Waiters:
 
 
 async def _wait_for(operation: "_native.Operation[_T]") -> _T:
+    if operation.is_finished():
+        return operation.wait()
     loop = asyncio.get_running_loop()
     waiters = _get_waiters(loop)
     token = next(waiters.tokens)
@@ -74,33 +96,35 @@ async def _wait_for(operation: "_native.Operation[_T]") -> _T:
 class _CachedCall:
     """A `run` of a cached session. If it ends inside a `with` block, as at its timeout, the block is cancelled."""
 
-    __slots__ = ("run_end", "_task", "_has_ended", "_has_cancelled_task", "_cancel_count")
+    __slots__ = ("_attempt", "_run_end", "_task", "_waiters", "_has_cancelled_task", "_cancel_count")
 
     def __init__(self, attempt: _native.Transaction) -> None:
-        self.run_end = attempt.wait_for_run_end()
+        self._attempt = attempt
+        self._run_end: _native.Operation[None] | None = None
         self._task: asyncio.Task[Any] | None = None
-        self._has_ended = self._has_cancelled_task = False
-        waiters = _get_waiters(asyncio.get_running_loop())
-        token = next(waiters.tokens)
-        if self.run_end.subscribe(waiters.queue, token):
-            waiters.callbacks[token] = self._handle_end
-        else:
-            self._has_ended = True
+        self._has_cancelled_task = False
+
+    def get_run_end(self) -> "_native.Operation[None]":
+        if self._run_end is None:
+            self._run_end = self._attempt.wait_for_run_end()
+        return self._run_end
 
     def __enter__(self) -> None:
-        if self._has_ended:
-            self.run_end.wait()  # Raises the call's error.
-        self._task = asyncio.current_task()
+        loop = asyncio.get_running_loop()
+        self._task = asyncio.current_task(loop)
+        self._waiters = _get_waiters(loop)
+        self._waiters.add_running_call(loop, self)
 
     def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
+        self._waiters.running_calls.discard(self)
         task, self._task = self._task, None
         if task is not None and self._has_cancelled_task:
+            self._has_cancelled_task = False
             if task.uncancel() <= self._cancel_count and exception_type is asyncio.CancelledError:
-                self.run_end.wait()  # Raises the call's error.
+                self.get_run_end().wait()  # Raises the call's error.
 
-    def _handle_end(self) -> None:
-        self._has_ended = True
-        if self._task is not None:
+    def cancel_task(self) -> None:
+        if self._task is not None and not self._has_cancelled_task:
             self._cancel_count = self._task.cancelling()
             self._has_cancelled_task = self._task.cancel()
 
@@ -275,7 +299,7 @@ class _TransactionSource(_common.SourceBase):
         except BaseException as error:
             attempt.abandon_run()
             if call is not None and not isinstance(error, (Exception, GeneratorExit)):
-                _common.record_interruption(error, call.run_end, has_failed)
+                _common.record_interruption(error, call.get_run_end(), has_failed)
             raise
 
     async def _call_function(

@@ -29,6 +29,7 @@ class HostThread : public ClientThread {
   }
 
   bool is_current() const override { return current_thread == this && !is_lost_by_fork(); }
+  void set_current(bool is_current) const override { current_thread = is_current ? this : nullptr; }
   bool is_lost_by_fork() const override { return fork_count.load(std::memory_order_relaxed) != initial_fork_count_; }
   Instant get_time() const override { return std::chrono::steady_clock::now(); }
 

@@ -62,6 +62,7 @@ std::shared_ptr<TransactionState> SessionPipeline::begin_run(std::shared_ptr<Ses
       std::make_shared<TransactionState>(session->core, session, BeginOptions{.allow_stale = true}, call->run);
   attempt->call_ = call;
   call->attempt = attempt;
+  const ClientCore::LoopLock lock = core.try_lock_loop();
   call->turn_future = core.start_operation<void>([call, session = std::move(session)](Promise<void> promise) mutable {
     call->turn_promise = std::move(promise);
     call->session = std::move(session);

@@ -15,12 +15,18 @@ using client::TransactionState;
 
 constexpr std::size_t kInitialKeyListBytes = 160;
 
+// The steps of a cached session's call need no message, so a hop to the loop would be most of their cost.
+client::ClientCore::LoopLock try_lock_loop(const TransactionState& state) {
+  return state.get_call() ? state.get_core().try_lock_loop() : nullptr;
+}
+
 // Reads `reads`, and yields `select(ReadResult&)`.
 template <typename T, typename Select>
 Future<T> start_read(TransactionState& state, ReadSet reads, Select select) {
   Result<std::size_t> mutation_offset = state.prepare_read(reads);
   if (!mutation_offset) return make_failed_future<T>(std::move(mutation_offset.error()));
   state.add_caller_read();
+  const auto lock = try_lock_loop(state);
   return state.get_core().start_operation<T>([state = state.shared_from_this(), reads = std::move(reads),
                                               offset = *mutation_offset, deadline = state.compute_deadline(),
                                               select](Promise<T> promise) mutable {
@@ -193,6 +199,7 @@ Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function
     return make_failed_future<std::optional<Transaction>>(
         format_error(ErrorCode::invalid_argument, "finish_attempt requires an unfinished transaction from begin_run"));
   }
+  const auto lock = try_lock_loop(state);
   return state.get_core().start_operation<std::optional<Transaction>>(
       [state = state.shared_from_this(), has_function_failed](client::RunStep::StepPromise promise) mutable {
         if (state->get_call())
