@@ -10,7 +10,10 @@ namespace {
 constexpr Duration kMinArrivalInterval = 100us;
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kSnapshotTimeout = 5s;
-constexpr std::size_t kReopenTasksPerHome = 1024;
+// Concurrent openings for the actors of one home node, over all its clients.
+constexpr std::size_t kReopenTasksPerNode = 8192;
+// For the first opening, when all nodes open their sessions at once.
+constexpr std::size_t kOpenTasksPerClient = 512;
 
 // The limit prevents an overflow at a tiny rate.
 Duration draw_arrival_interval(Random& random, double mean_seconds, const BenchOptions& options) {
@@ -53,7 +56,7 @@ Future<void> Worker::prepare() {
     if (!home) continue;
     if (const auto snapshot = co_await home->client.snapshot(); !snapshot) co_return std::unexpected(snapshot.error());
     home->connection_count = home->client.get_statistics().connection_count;
-    start_reopening(*home);
+    start_reopening(*home, kOpenTasksPerClient);
   }
   while (task_count_ > 0) (void)co_await sleep_until(loop_.get_time() + kPollInterval);
   if (observations_.first_failure.empty()) co_return {};
@@ -171,13 +174,14 @@ void Worker::detect_reconnection(Home& home) {
   const std::uint64_t connection_count = home.client.get_statistics().connection_count;
   if (std::exchange(home.connection_count, connection_count) == connection_count) return;
   ++observations_.reconnect_count;
-  start_reopening(home);
+  const std::size_t node_actor_count = data_set_.actor_count / homes_.size() + 1;
+  start_reopening(home, kReopenTasksPerNode * home.actors.size() / node_actor_count + 1);
 }
 
-void Worker::start_reopening(Home& home) {
+void Worker::start_reopening(Home& home, std::size_t max_task_count) {
   if (std::exchange(home.stale_session_count, home.actors.size()) == 0) home.connection_time = loop_.get_time();
   home.next_reopen_index = 0;
-  while (home.reopen_task_count < kReopenTasksPerHome && home.next_reopen_index < home.actors.size()) {
+  while (home.reopen_task_count < max_task_count && home.next_reopen_index < home.actors.size()) {
     ++home.reopen_task_count;
     track_task(reopen_sessions(home));
   }

@@ -60,7 +60,7 @@ class Worker {
   void start_ready_actors();
   Future<void> read_snapshot(ActorId actor, Instant arrival);
   void detect_reconnection(Home& home);
-  void start_reopening(Home& home);
+  void start_reopening(Home& home, std::size_t max_task_count);
   Future<void> reopen_sessions(Home& home);
   // Counts `task` as running until it completes.
   void track_task(Future<void> task);
