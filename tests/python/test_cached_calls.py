@@ -105,12 +105,15 @@ def test_forked_child_submits_to_its_own_session(db, session, client_id):
     assert read_count(db) == 2
 
 
-def test_interrupted_run_exposes_its_pending_commit(db, shared_cluster, session):
+def test_interrupted_run_exposes_its_pending_commit(db, shared_cluster, session, request):
     def add_and_interrupt(tx):
         add_one(tx)
         # The next function starts once this commit has been submitted.
-        futures.append(session.submit(lambda _: is_sent.acquire(False) and os.kill(os.getpid(), signal.SIGINT)))
+        futures.append(session.submit(lambda _: is_sent.acquire(False) and os.kill(os.getpid(), signal.SIGUSR1)))
 
+    # Not SIGINT, which a background job ignores.
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    request.addfinalizer(lambda: signal.signal(signal.SIGUSR1, previous_handler))
     futures = []
     is_sent = threading.Lock()
     with shared_cluster.pause_servers(shared_cluster.node_addresses), pytest.raises(KeyboardInterrupt) as raised:
