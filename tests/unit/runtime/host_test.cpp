@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <future>
+#include <thread>
 
 #include "runtime/address.h"
 #include "runtime/descriptor.h"
@@ -69,6 +70,13 @@ class HostTest : public testing::Test {
       completion.set_value();
     });
     completion.get_future().wait();
+  }
+
+  void run_as_loop(const std::function<void()>& function) {
+    while (!loop->try_acquire()) std::this_thread::yield();
+    loop->run_posted_tasks();
+    function();
+    loop->release();
   }
 
   // Sends `texts` before the connection is established, and returns the error that closes it.
@@ -235,6 +243,55 @@ TEST_F(HostTest, TimerThatRestartsItselfDoesNotStarveConnections) {
   });
   exchange_frames(get_address(), Service::client, {"a"});
   EXPECT_THAT(client->texts, ElementsAre("a"));
+}
+
+TEST_F(HostTest, CannotBeAcquiredWhileItRunsTask) {
+  start_host();
+  run_on_loop([&] { EXPECT_FALSE(std::async(std::launch::async, [&] { return loop->try_acquire(); }).get()); });
+}
+
+TEST_F(HostTest, AcquiringThreadRunsAfterItsPostedTasks) {
+  start_host();
+  int step_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    loop->post([&, index] { EXPECT_EQ(step_count++, 2 * index); });
+    run_as_loop([&] { EXPECT_EQ(step_count++, 2 * index + 1); });
+  }
+}
+
+TEST_F(HostTest, RunsTimerAndWritesFramesOfAcquiringThread) {
+  server_close_after_count = 1;
+  start_host();
+  for (const Duration delay : {Duration::zero(), Duration(1ms)}) {
+    std::promise<void> expiry;
+    run_as_loop([&] { timers.emplace_back(loop->create_timer([&] { expiry.set_value(); }))->start(delay); });
+    expiry.get_future().wait();
+  }
+  run_as_loop([&] { client.emplace(loop->connect(get_address(), Service::client)); });
+  first_accepted.get_future().wait();
+  for (bool is_connected = false; !is_connected;) {
+    run_as_loop([&] { is_connected = client->connection->get_connect_phase() == ConnectPhase::complete; });
+  }
+  run_as_loop([&] { client->connection->send_frame(make_message("a")); });
+  client->close_error.get_future().wait();
+  EXPECT_THAT(client->texts, ElementsAre("a"));
+}
+
+TEST_F(HostTest, DropsEventOfConnectionThatAcquiringThreadDestroyed) {
+  start_host();
+  run_on_loop([&] { client.emplace(loop->connect(get_address(), Service::client)); });
+  Endpoint* server = first_accepted.get_future().get();
+  for (bool is_connected = false; !is_connected;) {
+    run_as_loop([&] { is_connected = client->connection->get_connect_phase() == ConnectPhase::complete; });
+  }
+  run_as_loop([&] {
+    server->connection.reset();
+    // The loop's wait returns the end of the client's stream meanwhile.
+    std::this_thread::sleep_for(20ms);
+    client->connection.reset();
+  });
+  run_on_loop([] {});
+  EXPECT_EQ(client->close_error.get_future().wait_for(0s), std::future_status::timeout);
 }
 
 TEST_F(HostTest, DestroysPendingTasksThatOwnConnections) {
