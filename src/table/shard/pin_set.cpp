@@ -5,24 +5,41 @@
 #include "protocol/pins.h"
 
 namespace tillerkv {
+namespace {
+
+constexpr int kMaxExaminedPinCount = 8;
+
+}  // namespace
 
 bool PinSet::Pin::is_open(Instant now) const { return now - renewal_time < 3 * kPinRenewalInterval; }
 
-void PinSet::add_pin(Version version, Instant now, Duration duration, std::string_view node_address) {
+void PinSet::add_pins(absl::Span<const Version> versions, Instant now, Duration duration,
+                      std::string_view node_address) {
   const std::lock_guard lock(mutex_);
-  if (version <= last_revoked_version_) return;
-  const auto pin = pins_.try_emplace(version, Pin{.creation_time = now}).first;
-  pin->second.renewal_time = now;
-  pin->second.expiry_time = std::max(pin->second.expiry_time, now + duration);
-  pin->second.node_address = node_address;
-  if (pins_.size() <= kMaxPinCount) return;
-  // A closed snapshot needs no entry of its own, so the next entries are searched for one.
-  auto higher = std::ranges::find_if(std::next(pins_.begin()), pins_.end(),
-                                     [now](const auto& entry) { return !entry.second.is_open(now); });
-  if (higher == pins_.end()) higher = pin == pins_.begin() ? std::next(pin) : pin;
-  Pin& lower = std::prev(higher)->second;
-  lower.expiry_time = std::max(lower.expiry_time, higher->second.expiry_time);
-  pins_.erase(higher);
+  for (const Version version : versions) {
+    if (version <= last_revoked_version_) continue;
+    const auto pin = pins_.try_emplace(version, Pin{.creation_time = now}).first;
+    pin->second.renewal_time = now;
+    pin->second.expiry_time = std::max(pin->second.expiry_time, now + duration);
+    pin->second.node_address = node_address;
+    if (pins_.size() <= kMaxPinCount) continue;
+    // A closed snapshot needs no entry of its own. An open one that is merged gets an entry at a later renewal.
+    auto higher = find_closed_pin(now);
+    if (higher == pins_.end()) higher = pin == pins_.begin() ? std::next(pin) : pin;
+    Pin& lower = std::prev(higher)->second;
+    lower.expiry_time = std::max(lower.expiry_time, higher->second.expiry_time);
+    pins_.erase(higher);
+  }
+}
+
+PinSet::Pins::iterator PinSet::find_closed_pin(Instant now) {
+  auto pin = pins_.upper_bound(last_examined_version_);
+  for (int count = 0; count < kMaxExaminedPinCount; ++count, ++pin) {
+    if (pin == pins_.end() || pin == pins_.begin()) pin = std::next(pins_.begin());
+    last_examined_version_ = pin->first;
+    if (!pin->second.is_open(now)) return pin;
+  }
+  return pins_.end();
 }
 
 std::vector<Version> PinSet::prune_pins(Version horizon, Instant now) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/types/span.h>
+
 #include <map>
 #include <mutex>
 #include <optional>
@@ -18,7 +20,8 @@ class PinSet {
   static constexpr std::size_t kMaxPinCount = 4096;
 
   // Beyond kMaxPinCount, two pins become one with the lower version and the later expiry. Ignores a revoked version.
-  void add_pin(Version version, Instant now, Duration duration, std::string_view node_address);
+  // Takes logarithmic time for each version, because every reader thread waits meanwhile.
+  void add_pins(absl::Span<const Version> versions, Instant now, Duration duration, std::string_view node_address);
   // Removes the expired pins and those below `horizon`, which protect nothing. Returns the others, ascending.
   std::vector<Version> prune_pins(Version horizon, Instant now);
   // Removes the pins below `version` for good. Returns the number that belonged to open snapshots.
@@ -40,8 +43,14 @@ class PinSet {
     std::string node_address;
   };
 
+  using Pins = std::map<Version, Pin>;
+
+  // Examines a few pins, from where the last call stopped. Returns a closed one other than the lowest, or the end.
+  Pins::iterator find_closed_pin(Instant now);
+
   mutable std::mutex mutex_;
-  std::map<Version, Pin> pins_;
+  Pins pins_;
+  Version last_examined_version_ = 0;
   Version last_revoked_version_ = 0;
   std::string revocation_reason_;
   std::uint64_t revoked_count_ = 0;

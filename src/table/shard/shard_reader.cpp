@@ -57,9 +57,8 @@ Result<void> ShardReader::handle_message(ChannelId id, Channel& channel, proto::
   } else if (flush_index != 0) {
     state_.requested_flush_index = flush_index;
   } else if (message.has_pin_request()) {
-    for (const Version version : message.pin_request().versions()) {
-      state_.pins.add_pin(version, loop_.get_time(), pin_duration_, channel.get_peer().address());
-    }
+    state_.pins.add_pins(message.pin_request().versions(), loop_.get_time(), pin_duration_,
+                         channel.get_peer().address());
   } else {
     return reject_message(message);
   }

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "protocol/pins.h"
+#include "table/client/reads/pin_relay.h"
 #include "table/shard/pin_set.h"
 #include "tests/unit/shard/shard_cluster.h"
 
@@ -222,18 +223,45 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RandomPinTest, testing::Range(0, 8));
 
 TEST(PinSetTest, KeepsLowestVersionAndLatestExpiryBeyondItsLimit) {
   PinSet pins;
-  for (Version version = 1; version <= PinSet::kMaxPinCount; ++version) pins.add_pin(version, Instant(), 1s, "node");
-  pins.add_pin(10'000, Instant(), 2s, "node");
+  for (Version version = 1; version <= PinSet::kMaxPinCount; ++version) pins.add_pins({version}, Instant(), 1s, "node");
+  pins.add_pins({10'000}, Instant(), 2s, "node");
   EXPECT_EQ(pins.prune_pins(0, Instant(0s)).front(), 1);
   EXPECT_THAT(pins.prune_pins(0, Instant(1s)), ElementsAre(PinSet::kMaxPinCount));
   EXPECT_THAT(pins.prune_pins(0, Instant(2s)), ElementsAre());
 }
 
+TEST(PinSetTest, RenewalsFindTheOnlyClosedPinOfFullSet) {
+  constexpr Version kClosedVersion = 3'000;
+  constexpr Version kNewVersion = 10'000;
+  PinSet pins;
+  for (Version version = 1; version <= PinSet::kMaxPinCount; ++version) {
+    pins.add_pins({version}, Instant(version == kClosedVersion ? 0s : 10s), 60s, "node");
+  }
+  pins.add_pins({kNewVersion}, Instant(10s), 60s, "node");
+  EXPECT_EQ(pins.prune_pins(0, Instant(10s)).back(), PinSet::kMaxPinCount) << "one call has searched the whole set";
+
+  pins.add_pins(std::vector(PinSet::kMaxPinCount, kNewVersion), Instant(10s), 60s, "node");
+  const std::vector<Version> versions = pins.prune_pins(0, Instant(10s));
+  EXPECT_EQ(versions.size(), PinSet::kMaxPinCount);
+  EXPECT_EQ(versions.back(), kNewVersion);
+  EXPECT_THAT(versions, testing::Not(testing::Contains(kClosedVersion)));
+}
+
+TEST(PinRelayTest, SendsOnlyNewPinsBetweenRepetitions) {
+  PinRelay relay;
+  relay.add_pin(20, Instant(1s));
+  EXPECT_THAT(relay.take_due_request(Instant(1s)).value().pin_request().versions(), ElementsAre(20));
+  for (const Version version : {30, 20, 10}) relay.add_pin(version, Instant(1010ms));
+  EXPECT_THAT(relay.take_due_request(Instant(1020ms)).value().pin_request().versions(), ElementsAre(10, 30));
+  EXPECT_FALSE(relay.take_due_request(Instant(1040ms)));
+  EXPECT_THAT(relay.take_due_request(Instant(1100ms)).value().pin_request().versions(), ElementsAre(10, 20, 30));
+}
+
 TEST(PinSetTest, IgnoresRenewalOfRevokedPin) {
   PinSet pins;
-  for (const Version version : {10, 20}) pins.add_pin(version, Instant(), 60s, "node");
+  for (const Version version : {10, 20}) pins.add_pins({version}, Instant(), 60s, "node");
   EXPECT_EQ(pins.revoke_pins(15, "reason", Instant()), 1);
-  pins.add_pin(10, Instant(1s), 60s, "node");
+  pins.add_pins({10}, Instant(1s), 60s, "node");
   EXPECT_THAT(pins.prune_pins(0, Instant(1s)), ElementsAre(20));
   EXPECT_EQ(pins.find_revocation_reason(10), "reason");
   EXPECT_EQ(pins.find_revocation_reason(20), std::nullopt);
