@@ -104,12 +104,17 @@ void CommitForwarder::schedule_send() {
 
 void CommitForwarder::send_requests() {
   const Instant now = loop_.get_time();
-  Duration delay = can_send_request(RequestClass::control) ? Duration::zero() : Duration::max();
+  bool is_waiting = false;
+  bool is_due = can_send_request(RequestClass::control);
   for (const RequestClass request_class : {RequestClass::validation, RequestClass::commit}) {
-    if (can_send_request(request_class)) delay = std::min(delay, get_queue(request_class).window.get_batch_delay(now));
+    if (!can_send_request(request_class)) continue;
+    is_waiting = true;
+    is_due |= get_queue(request_class).window.is_batch_due(now);
   }
-  if (delay == Duration::max()) return;
-  if (delay > Duration::zero()) return batch_timer_->start(delay);
+  if (!is_due) {
+    if (is_waiting && !batch_timer_->is_pending()) batch_timer_->start(SendWindow::kMaxBatchInterval);
+    return;
+  }
   batch_timer_->cancel();
   ++batch_count_;
   // The classes that are not due share the packet.

@@ -13,10 +13,14 @@ namespace tillerkv {
 // Decides how many of one class of requests a node has in flight, and when it sends the next batch of them.
 //
 // The window is the leader's credits. On a new route it starts small and doubles in each round trip, so that a new
-// leader answers every node before it works on any backlog. Batches are spaced evenly over the measured round trip,
-// because a leader is limited by packets before it is limited by requests. See journal/flow-control.md.
+// leader answers every node before it works on any backlog. Batches are limited by a token bucket that refills once in
+// each measured round trip, because a leader is limited by packets before it is limited by requests.
+// See journal/flow-control.md.
 class SendWindow {
  public:
+  // A batch is due at least this often. The owner needs no finer timer, because each reply also wakes it.
+  static constexpr Duration kMaxBatchInterval = 10ms;
+
   // Starts a new route, on which nothing is in flight.
   void reset_route() { route_ = {}; }
 
@@ -38,17 +42,13 @@ class SendWindow {
     return route_.in_flight_count < get_count_limit() && route_.in_flight_bytes < get_byte_limit();
   }
 
-  // Returns the time until the next batch is due, which is zero or less if it is due now.
-  Duration get_batch_delay(Instant now) const {
-    if (route_.in_flight_count == 0) return Duration::zero();
-    const Duration round_trip = std::max(round_trip_, route_.timed ? now - route_.timed->send_time : Duration::zero());
-    return route_.last_send_time + std::min<Duration>(round_trip / batch_count_, kMaxBatchInterval) - now;
-  }
+  bool is_batch_due(Instant now) const { return route_.in_flight_count == 0 || count_tokens(now) >= 1; }
 
-  // Requests are sent in the order of their IDs.
+  // Requests are sent in the order of their IDs. Those with the same `now` are one batch.
   void record_send(std::uint64_t id, std::size_t bytes, Instant now) {
     ++route_.in_flight_count;
     route_.in_flight_bytes += bytes;
+    if (now != route_.last_send_time) route_.token_count = std::max(0.0, count_tokens(now) - 1);
     route_.last_send_time = now;
     if (!route_.timed) route_.timed = {id, now};
   }
@@ -72,7 +72,6 @@ class SendWindow {
   }
 
  private:
-  static constexpr Duration kMaxBatchInterval = 10ms;
   static constexpr Duration kStallDuration = 50ms;
   // The initial window, for each batch of a round trip.
   static constexpr std::size_t kInitialCountPerBatch = 4;
@@ -89,9 +88,16 @@ class SendWindow {
     std::size_t added_count = 0;
     std::size_t added_bytes = 0;
     Instant last_send_time{};
+    double token_count = 0;  // At last_send_time.
     std::optional<TimedRequest> timed;
   };
 
+  double count_tokens(Instant now) const {
+    const Duration round_trip = std::max(round_trip_, route_.timed ? now - route_.timed->send_time : Duration::zero());
+    const std::chrono::duration<double> interval =
+        std::clamp<Duration>(round_trip / batch_count_, 1ns, kMaxBatchInterval);
+    return std::min(static_cast<double>(batch_count_), route_.token_count + (now - route_.last_send_time) / interval);
+  }
   std::size_t get_count_limit() const {
     return std::min(credit_count_, kInitialCountPerBatch * batch_count_ + route_.added_count);
   }
