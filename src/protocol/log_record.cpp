@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "protocol/operations.h"
+#include "protocol/record_compression.h"
 #include "protocol/topology.h"
 
 namespace tillerkv {
@@ -73,6 +74,7 @@ LogRecordPtr LogRecord::create(const RecordHeader& header, std::string_view entr
 }
 
 Result<LogRecordPtr> LogRecord::parse(std::string bytes) {
+  if (is_record_compressed(bytes)) bytes = expand_record(bytes);
   ByteReader reader(bytes);
   const std::uint64_t checksum = reader.read_fixed64();
   if (!reader.is_valid() || checksum != compute_checksum(bytes)) {
@@ -100,7 +102,22 @@ Result<LogRecordPtr> LogRecord::parse(std::string bytes) {
   return record;
 }
 
+std::string LogRecord::compress_bytes() const { return compress_record(bytes_, entries_offset_); }
+
 LogRecordPtr LogRecord::filter_mutations(std::span<const KeyRange> ranges) const {
+  return transform_mutations(
+      [&](std::string& output, const Mutation& mutation) { append_if_inside(output, mutation, ranges); });
+}
+
+LogRecordPtr LogRecord::omit_user_values() const {
+  return transform_mutations([](std::string& output, const Mutation& mutation) {
+    const bool is_needed = mutation.type == MutationType::clear_range || mutation.key.starts_with(kSystemRowPrefix);
+    append_mutation(output, {mutation.type, mutation.key, is_needed ? mutation.operand : ""});
+  });
+}
+
+template <typename Appender>
+LogRecordPtr LogRecord::transform_mutations(Appender&& append) const {
   // The header and the topology are unchanged, so they are neither serialized nor parsed again.
   auto record = std::make_shared<LogRecord>();
   record->header_ = header_;
@@ -110,7 +127,7 @@ LogRecordPtr LogRecord::filter_mutations(std::span<const KeyRange> ranges) const
   std::string selected;
   visit_entries([&](Version version, std::string_view mutations) {
     selected.clear();
-    visit_mutations(mutations, [&](const Mutation& mutation) { append_if_inside(selected, mutation, ranges); });
+    visit_mutations(mutations, [&](const Mutation& mutation) { append(selected, mutation); });
     if (!selected.empty()) append_entry(bytes, version, selected);
   });
   store_checksum(bytes);

@@ -48,11 +48,13 @@ class LogRecord {
   // `topology` is null unless the record changes the topology.
   static LogRecordPtr create(const RecordHeader& header, std::string_view entries, const proto::Topology* topology);
   // Returns `corruption` unless the checksum, the format version and the header are valid. A record of an
-  // earlier format is converted to the current one.
+  // earlier format is converted to the current one, and the result of compress_bytes is expanded.
   static Result<LogRecordPtr> parse(std::string bytes);
 
   const RecordHeader& get_header() const { return header_; }
   const std::string& get_bytes() const { return bytes_; }
+  // Returns a shorter encoding for the network, or an empty string if there is none.
+  std::string compress_bytes() const;
   // Null unless the record changes the topology.
   const std::shared_ptr<const proto::Topology>& get_topology() const { return topology_; }
 
@@ -69,8 +71,14 @@ class LogRecord {
   // Returns this record with only the mutations inside `ranges`, which are ascending and disjoint.
   // A clear_range is cut to them.
   LogRecordPtr filter_mutations(std::span<const KeyRange> ranges) const;
+  // Returns this record with only what a standby needs: the operands of user rows are empty, except in a clear_range.
+  LogRecordPtr omit_user_values() const;
 
  private:
+  // Returns this record with the mutations that `append(std::string& output, const Mutation&)` produces.
+  template <typename Appender>
+  LogRecordPtr transform_mutations(Appender&& append) const;
+
   RecordHeader header_;
   std::string bytes_;
   std::size_t entries_offset_ = 0;

@@ -205,6 +205,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     proto::FollowRequest& request = *message.mutable_follow_request();
     request.set_next_index(next_index_);
     request.set_tail_bytes(options_.tail_bytes);
+    request.set_omits_user_values(options_.omits_user_values);
     request.set_has_filter(options_.filter.has_value());
     for (const KeyRange& range : options_.filter.value_or(std::vector<KeyRange>())) {
       proto::KeyRange& added = *request.add_filter();

@@ -21,6 +21,8 @@ class LogFollower {
     std::uint64_t tail_bytes = 0;
     // Ascending and disjoint ranges whose mutations are delivered; absent for all. Every record is delivered.
     std::optional<std::vector<KeyRange>> filter;
+    // As in FollowRequest.
+    bool omits_user_values = false;
     // The table server that follows, if it is one. It determines the preferred source.
     std::string server_name;
     // Whether to wait for a member that holds the next index uncommitted, instead of accepting a gap. That member may

@@ -127,7 +127,8 @@ class QuorumStore : public Store {
     tail_.reset();
     next_index_ = next_index;
     follower_ = std::make_unique<LogFollower>(
-        loop_, directory_, LogFollower::Options{.next_index = next_index, .tail_bytes = tail_bytes},
+        loop_, directory_,
+        LogFollower::Options{.next_index = next_index, .tail_bytes = tail_bytes, .omits_user_values = true},
         LogFollower::Handlers{.handle_gap = std::bind_front(&QuorumStore::handle_log_gap, this),
                               .handle_records = std::bind_front(&QuorumStore::handle_log_records, this)});
     if (manager_) follower_->add_commit_hint(writer_->get_commit_point());

@@ -22,7 +22,9 @@ LogPublisher::LogPublisher(EventLoop& loop, const ChannelServer& channels, const
       })) {}
 
 Result<void> LogPublisher::add_follower(ChannelId id, const proto::FollowRequest& request) {
-  Follower follower{.next_index = request.next_index(), .tail_bytes = request.tail_bytes()};
+  Follower follower{.next_index = request.next_index(),
+                    .tail_bytes = request.tail_bytes(),
+                    .omits_user_values = request.omits_user_values()};
   if (request.has_filter()) {
     std::vector<KeyRange>& filter = follower.filter.emplace();
     for (const proto::KeyRange& range : request.filter()) {
@@ -78,7 +80,8 @@ void LogPublisher::send_records(ChannelId id, std::span<const LogRecordPtr> reco
   proto::Message message;
   proto::FollowBatch& batch = *message.mutable_follow_batch();
   for (const LogRecordPtr& record : records) {
-    const LogRecordPtr selected = follower.filter ? record->filter_mutations(*follower.filter) : record;
+    LogRecordPtr selected = follower.filter ? record->filter_mutations(*follower.filter) : record;
+    if (follower.omits_user_values) selected = selected->omit_user_values();
     batch.add_records(selected->get_bytes());
     follower.sent_bytes += selected->get_bytes().size();
   }

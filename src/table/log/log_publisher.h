@@ -35,6 +35,7 @@ class LogPublisher {
   struct Follower {
     std::uint64_t next_index = 0;
     std::uint64_t tail_bytes = 0;
+    bool omits_user_values = false;
     std::optional<std::vector<KeyRange>> filter;
     std::uint64_t sent_bytes = 0;
     std::uint64_t consumed_bytes = 0;

@@ -56,6 +56,11 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
     case proto::Message::kAppendRequest:
       if (has_fork()) return {};
       RETURN_IF_ERROR(join_instance(channel.get_peer().instance_id()));
+      if (message.append_request().is_relayed()) {
+        handle_relayed_append(id, *message.mutable_append_request());
+        return {};
+      }
+      if (message.append_request().epoch() == state_.promised_epoch()) relay_sender_.relay_append(message);
       return handle_append(id, *message.mutable_append_request());
     case proto::Message::kVoteRequest:
       handle_vote(id, message.vote_request());
@@ -105,6 +110,7 @@ void LogReplica::handle_close(ChannelId id) {
   publisher_.remove_follower(id);
   broadcaster_.remove_subscriber(id);
   lease_.handle_channel_close(id);
+  alignment_.relays.remove_stream(id);
 }
 
 void LogReplica::handle_tick() {
@@ -112,6 +118,7 @@ void LogReplica::handle_tick() {
   save_cluster_context();
   trim_log();
   update_lag();
+  relay_sender_.close_unused_links();
   publisher_.schedule_publication();
   broadcaster_.send_periodic_notice();
 }
@@ -200,7 +207,8 @@ Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& reque
     RETURN_IF_ERROR(is_stored);
     is_refused = !*is_stored;
   }
-  advance_commit(std::min(request.commit_index(), alignment_.matched_index));
+  alignment_.commit_index = std::max(alignment_.commit_index, request.commit_index());
+  advance_alignment();
   if (request.commit_index() > announced_point_.index) announced_point_ = {.index = request.commit_index()};
   trim_index_ = std::max(trim_index_, request.trim_index());
   if (request.verify_incarnation() == identity_.incarnation) alignment_.verify_index = request.verify_index();
@@ -216,6 +224,31 @@ Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& reque
   }
   channels_.send_message(id, message);
   return {};
+}
+
+// To the protocol, a relayed append is a delayed copy of one that the holder could have sent to this replica.
+void LogReplica::handle_relayed_append(ChannelId id, proto::AppendRequest& request) {
+  if (request.epoch() != state_.promised_epoch() || alignment_.matched_index == 0) return;
+  alignment_.commit_index = std::max(alignment_.commit_index, request.commit_index());
+  alignment_.relays.add_append(id, std::move(request));
+  advance_alignment();
+}
+
+// Stores the relayed appends that now extend the log, and commits what the holder has announced.
+void LogReplica::advance_alignment() {
+  alignment_.relays.store_appends([this](proto::AppendRequest& request) {
+    if (request.previous_index() > alignment_.matched_index) return false;
+    if (request.previous_index() + request.records_size() > alignment_.matched_index) {
+      count_probe("relayed_append_stored");
+      // A request that is refused now is dropped. The holder then sends its records directly.
+      if (const Result<bool> is_stored = store_records(request); !is_stored) {
+        LOG_WARNING("a relayed append is invalid: {}", is_stored.error().message);
+      }
+      lease_.record_progress();
+    }
+    return true;
+  });
+  advance_commit(std::min(alignment_.commit_index, alignment_.matched_index));
 }
 
 Result<void> LogReplica::install_base(const proto::LogBase& base) {
@@ -341,6 +374,7 @@ proto::Message LogReplica::create_append_reply(std::uint64_t epoch) const {
   reply.set_epoch(epoch);
   reply.set_promised_epoch(state_.promised_epoch());
   reply.set_durable_index(alignment_.durable_index);
+  reply.set_relayed_index(alignment_.relays.get_relayed_index());
   reply.set_is_verified(is_verified_);
   reply.set_is_trusted(is_trusted_);
   if (disk_.get_error()) encode_error(*disk_.get_error(), *reply.mutable_disk_error());

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "protocol/channel_server.h"
+#include "table/log/append_relay.h"
 #include "table/log/lease_state.h"
 #include "table/log/log_disk.h"
 #include "table/log/log_publisher.h"
@@ -30,6 +31,8 @@ class LogReplica {
     std::uint64_t matched_index = 0;
     std::uint64_t durable_index = 0;
     std::uint64_t verify_index = 0;
+    std::uint64_t commit_index = 0;  // May exceed matched_index.
+    RelayReceiver relays;
   };
 
   Result<void> handle_message(ChannelId id, Channel& channel, proto::Message& message);
@@ -43,6 +46,8 @@ class LogReplica {
   void promise_epoch(std::uint64_t epoch, const proto::Holder& holder);
 
   Result<void> handle_append(ChannelId id, proto::AppendRequest& request);
+  void handle_relayed_append(ChannelId id, proto::AppendRequest& request);
+  void advance_alignment();
   Result<void> install_base(const proto::LogBase& base);
   Result<bool> store_records(proto::AppendRequest& request);
   void record_match(std::uint64_t index);
@@ -89,6 +94,7 @@ class LogReplica {
   LogDisk disk_;
   ChannelServer channels_;
   LogPublisher publisher_;
+  RelaySender relay_sender_{loop_, identity_};
   std::unique_ptr<Timer> tick_timer_;
   LeaseState lease_;
   NoticeBroadcaster broadcaster_;

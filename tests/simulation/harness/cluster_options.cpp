@@ -63,6 +63,7 @@ void vary_node_options(SimulatedRandom& random, NodeOptions& node) {
   vary_value(random, node.store.retained_log_bytes, 1, 10'000);
   vary_value(random, node.store.replica_window_bytes, 100, 10'000);
   node.store.catch_up_window_bytes = node.store.replica_window_bytes / 16;
+  if (random.draw_bool(0.5)) node.store.min_relay_bytes_per_second = 0;
   LeaderOptions& leader = node.leader;
   vary_value(random, leader.conflict_retention, 50ms, 2s);
   vary_value(random, leader.conflict_memory_bytes, 2'000, 1'000'000);

@@ -143,6 +143,7 @@ void LogWriter::append_topology(proto::Topology topology) {
   CHECK(validate_topology(topology).has_value());
   RecordHeader header = tail_.get_last();
   topology.set_index(++header.index);
+  if (!std::ranges::equal(topology.log_members(), topology_->log_members())) relay_.stop_relay();
   if (topology.log_learner() != topology_->log_learner()) learner_change_index_ = header.index;
   append_record(LogRecord::create(header, "", &topology));
   // A membership is in force as soon as it is in the log.
@@ -178,8 +179,14 @@ void LogWriter::flush_messages() {
   if (std::exchange(has_new_large_record_, false)) return schedule_flush();
   for (auto& [name, progress] : replicas_) {
     if (!progress.is_aligned || !directory_.find_replica(name)) continue;
-    if (send_records(name, progress)) return schedule_flush();
+    if (relay_.is_relayed(name)) {
+      send_commit_index(name, progress);
+    } else if (send_records(name, progress)) {
+      schedule_flush();
+      break;
+    }
   }
+  compressed_records_.clear();
 }
 
 proto::AppendRequest& LogWriter::start_request(const ReplicaProgress& progress, proto::Message& message) const {
@@ -215,14 +222,42 @@ bool LogWriter::send_records(const std::string& name, ReplicaProgress& progress)
     bool has_large_record = false;
     for (; record && progress.unacknowledged_bytes < limit; record = find_record()) {
       has_large_record |= record->get_bytes().size() > kMaxRequestBytes;
-      progress.add_record(*record, request);
+      progress.add_record(*record, encode_record(*record), request);
       if (is_paced) learner_pacer_.record_send(record->get_bytes().size());
     }
     progress.sent_commit_index = std::min(commit_index_, progress.sent_index);
+    if (!request.records().empty()) {
+      for (std::string& address : relay_.list_target_addresses(name)) request.add_relay_addresses(std::move(address));
+    }
     directory_.send_message(name, message);
     if (has_large_record) return true;
   }
   return false;
+}
+
+std::string_view LogWriter::encode_record(const LogRecord& record) {
+  const auto [entry, is_new] = compressed_records_.try_emplace(record.get_header().index);
+  if (is_new) entry->second = record.compress_bytes();
+  return entry->second.empty() ? record.get_bytes() : entry->second;
+}
+
+void LogWriter::send_commit_index(const std::string& name, ReplicaProgress& progress) {
+  if (progress.sent_commit_index >= commit_index_) return;
+  proto::Message message;
+  start_request(progress, message);
+  progress.sent_commit_index = commit_index_;
+  directory_.send_message(name, message);
+}
+
+void LogWriter::update_relay() {
+  std::vector<RelayPlanner::Member> members;
+  for (const std::string& name : topology_->log_members()) {
+    const LogDirectory::Replica* replica = directory_.find_replica(name);
+    const ReplicaProgress& progress = replicas_.at(name);
+    if (!replica || !progress.is_aligned || progress.refill || !is_replica_current(name)) return relay_.stop_relay();
+    members.push_back({name, replica->link->get_address(), progress.durable_index, progress.relayed_index});
+  }
+  relay_.update_plan(std::move(members), tail_.get_last().index, loop_.get_time());
 }
 
 const LogRecord* LogWriter::find_next_record(ReplicaProgress& progress) const {
@@ -299,7 +334,7 @@ Result<void> LogWriter::handle_fetch_reply(proto::FetchReply& reply) {
     const Result<LogRecordPtr> record = LogRecord::parse(std::move(bytes));
     RETURN_IF_ERROR(record);
     CHECK_EQ((*record)->get_header().index, progress.sent_index + 1);
-    progress.add_record(**record, request);
+    progress.add_record(**record, (*record)->get_bytes(), request);
   }
   directory_.send_message(name, message);
   schedule_flush();
@@ -334,6 +369,7 @@ void LogWriter::handle_link_reset(const std::string& name) {
   const auto entry = replicas_.find(name);
   if (entry == replicas_.end()) return;
   entry->second = {};
+  relay_.stop_relay();
   compare_disk(name, entry->second);
   // The replica may have been the source of a fetch.
   for (auto& [other_name, progress] : replicas_) progress.fetch_id = 0;
@@ -357,6 +393,12 @@ void LogWriter::handle_append_reply(const std::string& name, const proto::Append
   }
   if (reply.durable_index() > progress.durable_index) recovery_progress_time_ = loop_.get_time();
   progress.record_reply(reply, loop_.get_time(), tick_count_);
+  // The replica has received further records from other replicas.
+  if (progress.is_aligned && !progress.refill && progress.durable_index > progress.sent_index &&
+      progress.durable_index >= tail_.get_first_index() && progress.durable_index <= tail_.get_last().index) {
+    progress.sent_index = progress.durable_index;
+    progress.sent_epoch = tail_.get_record(progress.sent_index).get_header().epoch;
+  }
   update_confirmation();
   update_commit();
   update_disk_bindings();
@@ -449,6 +491,8 @@ void LogWriter::handle_tick() {
     progress.resize_window(options_, now);
   }
   learner_pacer_.record_tick(get_tick_interval());
+  relay_.update_load(appended_bytes_, now);
+  update_relay();
   if (pacer_.is_period_over(now)) update_pacer();
   start_round();
   schedule_flush();

@@ -7,6 +7,7 @@
 #include "table/client/lease/election.h"
 #include "table/client/lease/learner_pacer.h"
 #include "table/client/lease/log_tail.h"
+#include "table/client/lease/relay_planner.h"
 #include "table/client/lease/replica_progress.h"
 #include "table/client/log_control.h"
 #include "table/client/store_options.h"
@@ -70,6 +71,9 @@ class LogWriter : public LogControl {
   proto::AppendRequest& start_request(const ReplicaProgress& progress, proto::Message& message) const;
   // Returns true if it stopped after a very large record.
   bool send_records(const std::string& name, ReplicaProgress& progress);
+  std::string_view encode_record(const LogRecord& record);
+  void send_commit_index(const std::string& name, ReplicaProgress& progress);
+  void update_relay();
   void update_refill(const std::string& name, ReplicaProgress& progress);
   void send_base(const std::string& name, ReplicaProgress& progress, proto::LogBase base);
   // Returns null unless the record after the replica's sent position is in memory and fits into its window.
@@ -108,6 +112,8 @@ class LogWriter : public LogControl {
   std::uint64_t last_fetch_id_;
   CommitPacer pacer_;
   LearnerPacer learner_pacer_;
+  RelayPlanner relay_{options_.min_relay_bytes_per_second};
+  std::map<std::uint64_t, std::string> compressed_records_;  // By index, during flush_messages.
 
   std::uint64_t started_round_ = 0;
   std::uint64_t requested_round_ = 0;

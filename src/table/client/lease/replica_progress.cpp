@@ -37,8 +37,8 @@ void ReplicaProgress::align_with(const proto::LogStatus& status, std::span<const
   aligned_index = sent_index;
 }
 
-void ReplicaProgress::add_record(const LogRecord& record, proto::AppendRequest& request) {
-  request.add_records(record.get_bytes());
+void ReplicaProgress::add_record(const LogRecord& record, std::string_view encoded, proto::AppendRequest& request) {
+  request.add_records(encoded.data(), encoded.size());
   sent_index = record.get_header().index;
   sent_epoch = record.get_header().epoch;
   unacknowledged.push_back({sent_index, record.get_bytes().size()});
@@ -53,6 +53,7 @@ void ReplicaProgress::record_reply(const proto::AppendReply& reply, Instant now,
     unacknowledged.pop_front();
   }
   acknowledged_round = std::max(acknowledged_round, reply.round());
+  relayed_index = reply.relayed_index();
   reply_time = now;
   reply_tick = tick_count;
   is_verified = reply.is_verified();

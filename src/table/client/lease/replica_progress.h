@@ -21,8 +21,8 @@ struct ReplicaProgress {
 
   // Sets the sent position to the end of the prefix that the replica's log shares with the log of `epochs`.
   void align_with(const proto::LogStatus& status, std::span<const proto::EpochSpan> epochs);
-  // Adds `record`, which follows the sent position, to `request`.
-  void add_record(const LogRecord& record, proto::AppendRequest& request);
+  // Adds `record`, which follows the sent position, to `request`. `encoded` is its bytes, compressed or not.
+  void add_record(const LogRecord& record, std::string_view encoded, proto::AppendRequest& request);
   // `tick_count` is the writer's.
   void record_reply(const proto::AppendReply& reply, Instant now, std::uint64_t tick_count);
 
@@ -47,6 +47,7 @@ struct ReplicaProgress {
   std::uint64_t sent_epoch = 0;
   std::uint64_t sent_commit_index = 0;
   std::uint64_t durable_index = 0;
+  std::uint64_t relayed_index = 0;
   std::deque<SentRecord> unacknowledged;
   std::size_t unacknowledged_bytes = 0;
   double catch_up_window_factor = 1;
