@@ -41,6 +41,6 @@ export class CachedCall {
 
   subscribeToEnd(): void {
     this.runEnd ??= native.waitForRunEnd(this.attempt);
-    this.runEnd.catch(this.rejectFunction);
+    this.runEnd.catch((error: unknown) => this.rejectFunction?.(error));
   }
 }
