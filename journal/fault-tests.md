@@ -303,7 +303,8 @@ Changes of include paths, signatures and format numbers are omitted.
 
 ### Variants
 
-These ran on real processes, most of them with TLS, and lost nothing.
+These ran on real processes, most of them with TLS. One lost an item: an asyncio method that reaches the transaction through
+`self`, called without `await`. That now fails the transaction. The others lost nothing, except as listed under what remains.
 
 | Kind | Variants |
 | --- | --- |

@@ -86,12 +86,26 @@ async def omit_await(tx):
     add_item(tx)
 
 
+class Inventory:
+    def __init__(self, tx):
+        self.tx = tx
+
+    async def add_sword(self):
+        await add_item(self.tx)
+
+
+async def omit_await_of_method(tx):
+    Inventory(tx).add_sword()
+
+
 async def omit_await_of_commit(tx):
     tx.commit(b"billing", 9)
 
 
 @pytest.mark.parametrize("is_run", [False, True])
-@pytest.mark.parametrize("make_mistake", [leave_unstarted_task, leave_reading_task, omit_await, omit_await_of_commit])
+@pytest.mark.parametrize(
+    "make_mistake", [leave_unstarted_task, leave_reading_task, omit_await, omit_await_of_method, omit_await_of_commit]
+)
 def test_missing_await_fails_the_transaction(unused_address, make_mistake, is_run):
     # With no node, a read stays in progress, and a submitted commit would end as `unavailable`.
     async def give_item(tx):

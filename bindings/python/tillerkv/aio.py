@@ -7,6 +7,7 @@ Cancellation stops the wait. A commit that has been submitted continues, and is 
 
 import asyncio
 import contextlib
+import gc
 import inspect
 import itertools
 import warnings
@@ -238,7 +239,7 @@ async def _check_other_tasks(transaction: Transaction) -> None:
 
 
 def _install_unawaited_coroutine_hook() -> None:
-    """Invalidates the transactions among the arguments of a coroutine that is destroyed without an `await`.
+    """Invalidates the transactions in the arguments, or their attributes, of a coroutine that is never awaited.
 
     CPython reports such a coroutine only through this function of `warnings`, which still issues its warning.
     """
@@ -248,8 +249,11 @@ def _install_unawaited_coroutine_hook() -> None:
     issue_warning = getattr(warnings, hook_name)
 
     def handle_unawaited_coroutine(coroutine: "CoroutineType[Any, Any, Any]") -> None:
-        for value in inspect.getcoroutinelocals(coroutine).values():
-            if isinstance(value, Transaction):
+        arguments = list(inspect.getcoroutinelocals(coroutine).values())
+        # An attribute is a referent of its object, or of that object's `__dict__`.
+        referents = gc.get_referents(*arguments)
+        for value in (*arguments, *referents, *gc.get_referents(*referents)):
+            if type(value) is Transaction:
                 value._transaction.invalidate(f"coroutine {coroutine.__qualname__!a} was never awaited")
         issue_warning(coroutine)
 
