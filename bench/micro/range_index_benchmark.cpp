@@ -15,6 +15,7 @@ constexpr std::size_t kActorCount = 2'000'000;
 // Returns the ranges of state.range(0) actors, in random order.
 std::vector<IndexedRange> create_ranges(const benchmark::State& state) {
   std::vector<IndexedRange> ranges;
+  ranges.reserve(kActorCount);
   for (std::size_t actor = 0; actor < kActorCount; ++actor) {
     ranges.push_back({{fmt::format("actor/{:08x}/b", actor), fmt::format("actor/{:08x}0", actor)}, actor});
   }

@@ -27,6 +27,17 @@ TEST(ReadQueueTest, PrefersOtherReadsWithoutStarvingTransactionStarts) {
   EXPECT_THAT(pop_ids(queue), testing::ElementsAre(1, 2, 3, 4, 11, 5, 12, 13));
 }
 
+TEST(ReadQueueTest, BulkReadsStarveNoOtherReadsAndAreNotStarved) {
+  ReadQueue queue;
+  for (const int id : {21, 22, 23}) {
+    ReadQueue::Read read = make_read(id, false);
+    for (int count = 0; count < 4; ++count) read.request.add_ranges();
+    queue.push_read(std::move(read));
+  }
+  for (int id = 1; id <= 10; ++id) queue.push_read(make_read(id, true));
+  EXPECT_THAT(pop_ids(queue), testing::ElementsAre(21, 1, 2, 3, 4, 5, 6, 7, 8, 22, 9, 10, 23));
+}
+
 TEST(ReadQueueTest, ReturnsExpiredReadsFirst) {
   ReadQueue queue;
   queue.push_read(make_read(1, false));
