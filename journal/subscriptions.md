@@ -7,7 +7,7 @@ actor acts every 33 s, which is beyond the conflict history, and 15% of actions 
 range needs every write to it, and a version that advances without writes.
 
 There are 2,000,000 ranges, on 40 nodes and 3 to 6 table servers. The index of the watches took 7.7 µs per key at that size,
-which is 1.6 cores at 60,000 commits/s. One table server serves up to a third of the ranges, about 3 GB of rows. Separate
+which is 1.6 cores at 60,000 commits/s. One table server serves about a third of the ranges, about 3 GB of rows. Separate
 machines handle 20,000 to 50,000 packets per second.
 
 All timings below are from one 32-core machine at a load average of 70 to 110 from other work. They compare options; they
@@ -83,7 +83,7 @@ which is below 500 bytes per range with the rows. 450,000 commits/s were not mea
 
 | Fault | How it showed | Change |
 | --- | --- | --- |
-| Closing a node's connection took all its registrations out of the index at once | 2 µs each: a client of 500,000 ranges would silence the replica for the 1 s after which every node leaves it | They are marked at once, and taken out in steps |
+| Closing a node's connection took all its registrations out of the index at once | At about 2 µs each, a client of 500,000 ranges would silence the replica for the 1 s after which every node leaves it | They are marked at once, and taken out in steps |
 | New ranges queued behind those that resume or reload | On separate machines, reopening the 50,000 actors of a paused node took up to 12 s. This was one suspected cause of several | New ranges go first, and at most 2 reads of a client reload. Not measured by itself |
 | A replica served four loads for each first read of a transaction, although a load is 64 scans | While 2,000,000 ranges loaded, the worst 10 ms window of stateless commits had a p99 of 1.1 to 2.1 s | Reads of many ranges are a third class, with about half of the loop |
 | A node left only a replica that applied nothing | Commits wait only for the second-best replica, so the third can lag for good | A node leaves a replica that is 2 s behind |
