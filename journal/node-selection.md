@@ -1,5 +1,7 @@
 # When a client leaves its node
 
+[peer-selection.md](peer-selection.md) has since replaced the hedge's timer and shortened the probes.
+
 ## Problem
 
 The client took keepalives as proof that its node worked, and any refusal but `overloaded` and `out_of_space` as proof that it did not.

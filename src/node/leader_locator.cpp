@@ -14,6 +14,7 @@ constexpr FailureDetector::Options kDetection{.min_timeout = 100ms, .max_timeout
 constexpr Duration kRelayDelay = 100ms;
 // Without a route for this long although the lease is not vacant, the node tries another peer as a relay.
 constexpr Duration kRelaySearchInterval = 400ms;
+constexpr std::uint64_t kReportsPerMeasurement = 10;
 // Above the IDs of the detector's pings.
 constexpr std::uint64_t kRecoveryPingId = ~std::uint64_t{0};
 
@@ -114,6 +115,8 @@ void LeaderLocator::send_report(const proto::PeerReport& report) {
   copy.set_held_count(forwarder_.get_held_count());
   copy.set_machine_delay_us(report.machine_delay_us() + detector_.get_round_trip() / 1us);
   peer->second.link->send_message(message);
+  // Otherwise a node without commits would look like the fastest machine.
+  if (report_count_++ % kReportsPerMeasurement == 0) detector_.measure_round_trip();
 }
 
 void LeaderLocator::handle_tick() {

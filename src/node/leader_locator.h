@@ -65,6 +65,7 @@ class LeaderLocator {
   FailureDetector detector_;
   std::optional<Instant> relay_wait_start_;
   Instant routed_time_;
+  std::uint64_t report_count_ = 0;
   std::unique_ptr<Timer> tick_timer_;
 };
 

@@ -16,8 +16,8 @@ constexpr std::size_t kMinBatchCountPerNode = 2;
 // A node reports in each tick, and counts as silent after this many without any message.
 constexpr std::uint64_t kSilenceTicks = 3;
 // One pause must not make a machine look slow.
-constexpr Duration kMaxLatenessSample = 30ms;
-constexpr int kLatenessSampleCount = 16;
+constexpr Duration kMaxLatenessSample = 20ms;
+constexpr int kLatenessSampleCount = 8;
 // The leader limits the commits if its queued round trip to the store is this long, and this multiple of a standby's.
 constexpr std::uint64_t kMinLimitingLatencyUs = 5000;
 constexpr std::uint64_t kLimitingLatencyRatio = 2;
@@ -211,6 +211,11 @@ Succession::Reports PeerService::collect_reports() const {
   return reports;
 }
 
+Succession::Reports::const_iterator PeerService::find_successor(const Succession::Reports& reports) const {
+  const std::vector<std::string>& standbys = succession_->get_standbys();
+  return standbys.empty() ? reports.end() : reports.find(standbys.front());
+}
+
 // An idle leader does not raise its own floor, so the age of the versions counts too.
 Version PeerService::compute_required_floor() const {
   const Instant oldest_time = loop_.get_time() - options_.conflict_retention + kHistoryTolerance;
@@ -241,8 +246,7 @@ void PeerService::announce_release(const Handover& handover) {
 
 void PeerService::check_load() {
   const Succession::Reports reports = collect_reports();
-  const std::vector<std::string>& standbys = succession_->get_standbys();
-  const auto successor = standbys.empty() ? reports.end() : reports.find(standbys.front());
+  const auto successor = find_successor(reports);
   LeaderFitness::Load load{.version = candidacy_.get_pipeline()->get_commit_point().version};
   for (const auto& [id, peer] : peers_) load.held_count += peer.report ? peer.report->held_count() : 0;
   if (successor != reports.end() && successor->second && !store_.is_throttled_by_tables()) {
@@ -255,7 +259,7 @@ void PeerService::check_load() {
   if (!fitness_.check_load(load, reports, loop_.get_time())) return;
   count_probe("leader_fell_behind");
   LOG_WARNING("this node is too slow to lead: {} commits wait at the nodes", load.held_count);
-  hand_over_lease(standbys.front());
+  hand_over_lease(successor->first);
 }
 
 void PeerService::check_reach() {
@@ -278,9 +282,11 @@ void PeerService::check_reach() {
 }
 
 void PeerService::describe_succession(proto::NodeStatus& status) const {
-  if (!succession_ || succession_->get_standbys().empty()) return;
+  if (!succession_) return;
   const Succession::Reports reports = collect_reports();
-  const auto successor = reports.find(succession_->get_standbys().front());
+  if (reports.empty()) return;
+  // A node that has just connected is not yet a standby.
+  const auto successor = find_successor(reports);
   const bool has_floor = successor != reports.end() && successor->second && successor->second->has_conflict_floor();
   const Version floor = has_floor ? successor->second->conflict_floor() : std::numeric_limits<Version>::max();
   const Instant own_start = history_.find_time(candidacy_.get_conflict_floor());

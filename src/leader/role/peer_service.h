@@ -51,6 +51,7 @@ class PeerService {
   void handle_close(ChannelId id);
   void handle_tick();
   Succession::Reports collect_reports() const;
+  Succession::Reports::const_iterator find_successor(const Succession::Reports& reports) const;
   Version compute_required_floor() const;
   void update_succession();
   void hand_over_lease(std::string successor);

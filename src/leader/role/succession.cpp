@@ -60,8 +60,10 @@ void Succession::update_slow_nodes(const Reports& reports, Instant now) {
     reported_addresses_.insert(address);
     const std::uint64_t max_delay_us = kDelayRatio * delays[(delays.size() - 1) / 2] + kDelayMarginUs;
     if (report->is_lagging() || report->machine_delay_us() > max_delay_us) {
-      slow_times_.try_emplace(address, now);
-    } else {
+      // A node that is slow from the start of this lease was so under the previous leader.
+      slow_times_.try_emplace(address, now - start_time_ <= 2 * kConnectTimeout ? now - kSlowDuration : now);
+    } else if (report->machine_delay_us() <= max_delay_us - kDelayMarginUs / 2) {
+      // A delay that varies around the limit does not restart the duration.
       slow_times_.erase(address);
     }
   }

@@ -162,14 +162,19 @@ TEST_F(PeerSelectionTest, LargeCommitsOverSlowLinkKeepNode) {
 TEST_F(PeerSelectionTest, PeersThatOweNoReplyAreNotProbed) {
   start_client(5, 6);
   run_for(2s);
+  std::map<Service, int> probe_counts_by_service;
   intercept_frames(FrameAction::deliver, [&](const SimulatedFrame& frame) {
     const Message message = frame.decode_message();
     const bool is_probe = message.has_read_request() || (message.has_ping() && !message.ping().is_reply());
-    EXPECT_FALSE(is_probe && frame.service != Service::log) << frame.source_address << " > " << frame.target_address;
+    probe_counts_by_service[frame.service] += is_probe;
     return false;
   });
   run_for(5s);
   release_frames();
+  EXPECT_EQ(probe_counts_by_service[Service::client], 0);
+  EXPECT_EQ(probe_counts_by_service[Service::shard], 0);
+  // Each node measures its round trip to the leader once a second.
+  EXPECT_LE(probe_counts_by_service[Service::peer], 5 * 5);
 }
 
 TEST_F(PeerSelectionTest, CommitsDoNotWaitForSilentShardReplicas) {

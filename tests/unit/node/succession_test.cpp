@@ -24,6 +24,48 @@ TEST(SuccessionTest, KeepsInheritedStandbyAndReplacesAbsentOne) {
   EXPECT_THAT(succession.get_standbys(), ElementsAre("inherited", "follower"));
 }
 
+proto::PeerReport make_standby_report(std::optional<Version> conflict_floor, std::uint64_t machine_delay_us) {
+  proto::PeerReport report = make_report(0, 0);
+  if (conflict_floor) report.set_conflict_floor(*conflict_floor);
+  report.set_machine_delay_us(machine_delay_us);
+  return report;
+}
+
+TEST(SuccessionTest, NamesNodeWithHistoryAndThenLeastDelayedOne) {
+  Succession succession({}, kStart);
+  const Succession::Reports reports{{"a", make_standby_report(std::nullopt, 3000)},
+                                    {"b", make_standby_report(std::nullopt, 1000)},
+                                    {"c", make_standby_report(10, 4000)}};
+  succession.update_standbys(reports, /*required_floor=*/10, kStart + 1s, 0);
+  EXPECT_THAT(succession.get_standbys(), ElementsAre("c", "b"));
+}
+
+TEST(SuccessionTest, ReplacesOneLaggingStandbyAfterTwoSecondsAndNextAfterThirty) {
+  Succession succession({"a", "b"}, kStart);
+  Succession::Reports reports;
+  for (const char* address : {"a", "b", "c", "d"}) reports[address] = make_standby_report(20, 1000);
+  for (const char* address : {"a", "b"}) reports[address]->set_is_lagging(true);
+  const auto update_standbys = [&](Duration time) {
+    succession.update_standbys(reports, 10, kStart + time, 0);
+    return succession.get_standbys();
+  };
+  EXPECT_THAT(update_standbys(1s), ElementsAre("a", "b"));
+  EXPECT_THAT(update_standbys(2999ms), ElementsAre("a", "b"));
+  EXPECT_THAT(update_standbys(3s), ElementsAre("c", "a"));
+  EXPECT_THAT(update_standbys(32s), ElementsAre("c", "a"));
+  EXPECT_THAT(update_standbys(33s), ElementsAre("c", "d"));
+}
+
+TEST(SuccessionTest, SilentStandbyRanksLastButIsKept) {
+  Succession succession({"a", "b"}, kStart);
+  Succession::Reports reports;
+  for (const char* address : {"a", "b", "c"}) reports[address] = make_standby_report(10, 1000);
+  succession.update_standbys(reports, 10, kStart + 1s, 0);
+  reports["a"].reset();
+  succession.update_standbys(reports, 10, kStart + 2s, 0);
+  EXPECT_THAT(succession.get_standbys(), ElementsAre("b", "a"));
+}
+
 TEST(SuccessionTest, HandsOverOnlyAfterSustainedHighLatency) {
   Succession succession({"standby"}, kStart);
   const Succession::Reports reports{{"standby", make_report(39, 300)}};
