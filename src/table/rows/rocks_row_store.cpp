@@ -57,6 +57,7 @@ class RocksRowStore final : public RowStore {
       is_closing_ = true;
     }
     state_changed_.notify_all();
+    database_.get_write_pacer().stop_pacing();
     if (background_thread_.joinable()) background_thread_.join();
   }
 
@@ -81,11 +82,14 @@ class RocksRowStore final : public RowStore {
   Result<void> write_mutations(std::span<const VersionedMutations> entries, std::string_view metadata) override {
     const std::lock_guard write_lock(write_mutex_);
     if (has_failed_ || active_buffer_->get_charged_bytes() >= write_buffer_bytes_) RETURN_IF_ERROR(seal_buffer());
+    const std::size_t old_bytes = active_buffer_->get_charged_bytes();
     if (auto result = apply_entries(entries); !result) {
       // The buffer holds a part of the call, so it must never be flushed.
       record_failure(result.error());
       return result;
     }
+    const std::size_t new_bytes = std::max(old_bytes, active_buffer_->get_charged_bytes());
+    database_.get_write_pacer().record_buffered_bytes(new_bytes - old_bytes, WritePacer::Clock::now());
     active_metadata_ = metadata;
     has_unsealed_writes_ = true;
     return {};

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kMaxJobCount = 4;
 constexpr std::size_t kMaxRunCount = 24;
+constexpr std::size_t kFullSpeedRunCount = 14;
 // Flushes wait for merges while the spare space is below this fraction of the database, or below the size of the runs
 // above the last level. They could otherwise take the space that merges need in order to free more.
 constexpr std::uint64_t kMinSpareSpaceDivisor = 8;
@@ -44,8 +45,9 @@ Result<void> Compactor::advance_merges(const Conditions& conditions) {
   const MergeLimits limits =
       compute_merge_limits(levels, write_buffer_bytes_, conditions.free_bytes + conditions.replaced_bytes);
   const std::uint64_t bytes = sum_level_bytes(levels);
-  is_backlog_large_ = count_runs(levels) >= kMaxRunCount ||
-                      limits.spare_bytes < std::max(bytes - levels.back().size, bytes / kMinSpareSpaceDivisor);
+  const std::uint64_t min_spare_bytes = std::max(bytes - levels.back().size, bytes / kMinSpareSpaceDivisor);
+  is_backlog_large_ = count_runs(levels) >= kMaxRunCount || limits.spare_bytes < min_spare_bytes;
+  needs_full_speed_ = count_runs(levels) >= kFullSpeedRunCount || limits.spare_bytes < 2 * min_spare_bytes;
   for (auto job = jobs_.begin(); job != jobs_.end();) {
     if (job->step_status.valid() || start_step(*job, levels, limits, conditions)) {
       ++job;

@@ -40,6 +40,8 @@ class Compactor {
   bool has_finished_step() const;
   // True while an ingestion should wait for a running step: there are too many sorted runs, or too little free space.
   bool is_behind() const;
+  // True well before is_behind.
+  bool needs_full_speed() const { return needs_full_speed_; }
 
  private:
   struct Job {
@@ -63,6 +65,7 @@ class Compactor {
   std::uint64_t deleted_bytes_;
   std::vector<KeyRange> cleared_ranges_;
   bool is_backlog_large_ = false;
+  bool needs_full_speed_ = false;
   std::vector<Job> jobs_;
 };
 

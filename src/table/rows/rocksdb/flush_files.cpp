@@ -84,7 +84,7 @@ rocksdb::Options make_ingested_options(rocksdb::Options options) {
 class TableWriter {
  public:
   TableWriter(const rocksdb::Options& options, const std::filesystem::path& path)
-      : writer_(rocksdb::EnvOptions(options), options, nullptr, /*invalidate_page_cache=*/false),
+      : writer_(rocksdb::EnvOptions(options), options, nullptr, /*invalidate_page_cache=*/false, rocksdb::Env::IO_HIGH),
         status_(writer_.Open(path)) {}
 
   void put_value(std::string_view key, std::string_view value) {

@@ -60,7 +60,9 @@ RowDatabase::RowDatabase(const RocksRowStoreOptions& options)
       write_buffer_bytes_(options.write_buffer_bytes),
       listener_(std::make_shared<Listener>()),
       rows_options_(make_rows_options(options.cache_bytes / kBlockCacheDivisor, options.write_buffer_bytes)),
-      cached_rows_(options.cache_bytes - options.cache_bytes / kBlockCacheDivisor) {}
+      cached_rows_(options.cache_bytes - options.cache_bytes / kBlockCacheDivisor) {
+  rows_options_.rate_limiter = write_pacer_.get_limiter();
+}
 
 Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
   RETURN_IF_ERROR(directory_.create_directories());
@@ -193,6 +195,7 @@ Result<void> RowDatabase::advance_compaction(const HistoryUsage& usage, const Re
         {.free_bytes = is_paused ? 0 : directory_.measure_free_bytes(),
          .replaced_bytes = usage.expiring_bytes,
          .wait_for_old_reads = [&] { return retired_states.wait_for_reads(kOldReadTimeout); }});
+    write_pacer_.set_merges_behind(compactor_->needs_full_speed());
     if (result && !is_paused && !compactor_->has_running_step()) damage_detector_.handle_merges_finished();
     if (result || !is_writable()) return result;
     RETURN_IF_ERROR(damage_detector_.handle_merge_error(result.error()));

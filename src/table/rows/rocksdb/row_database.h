@@ -8,6 +8,7 @@
 #include "table/rows/rocks_row_store.h"
 #include "table/rows/rocksdb/damage_detector.h"
 #include "table/rows/rocksdb/flush_files.h"
+#include "table/rows/rocksdb/write_pacer.h"
 
 namespace tillerkv {
 
@@ -19,6 +20,7 @@ class RowDatabase {
 
   RowsDirectory& get_directory() { return directory_; }
   DamageDetector& get_damage_detector() { return damage_detector_; }
+  WritePacer& get_write_pacer() { return write_pacer_; }
 
   // Must succeed once, before any of the following methods is called.
   // With `is_read_only` it needs no free space, and flush_buffer and advance_compaction must not be called.
@@ -70,7 +72,8 @@ class RowDatabase {
   const std::filesystem::path history_directory_;
   const std::uint64_t write_buffer_bytes_;
   const std::shared_ptr<Listener> listener_;
-  const rocksdb::Options rows_options_;
+  WritePacer write_pacer_{WritePacer::Clock::now()};
+  rocksdb::Options rows_options_;
   std::unique_ptr<rocksdb::DB> database_;
   bool is_read_only_ = false;
   CachedRows cached_rows_;
