@@ -126,10 +126,14 @@ TEST_F(RocksDefectsTest, DeletesOnlyObsoleteManifests) {
   reopen_database();
   reopen_database();
   std::vector<fs::path> manifests;
-  for (const fs::directory_entry& entry : fs::directory_iterator(options_.directory)) {
-    if (entry.path().filename().string().starts_with("MANIFEST-")) manifests.push_back(entry.path());
-  }
-  ASSERT_EQ(manifests.size(), 1);
+  // A background thread deletes the previous one.
+  ASSERT_TRUE(wait_until([&] {
+    manifests.clear();
+    for (const fs::directory_entry& entry : fs::directory_iterator(options_.directory)) {
+      if (entry.path().filename().string().starts_with("MANIFEST-")) manifests.push_back(entry.path());
+    }
+    return manifests.size() == 1;
+  }));
   EXPECT_FALSE(database_->GetEnv()->DeleteFile(manifests.front()).ok());
   EXPECT_TRUE(fs::exists(manifests.front()));
 }
