@@ -84,5 +84,4 @@ up to 29 ms for 10 MiB.
 
 A commit of 10 MiB misses both goals. It takes steps of up to 25 ms, and delays others by about 100 ms, because each hop receives a
 whole record before it passes it on, and a heartbeat waits behind it on the connection. Records in fragments, sent without copies, would
-fix both; a lower size limit would too. An `add` copies the rest of its value, so many adds on distinct large values are bounded
-only by their count.
+fix both; a lower size limit would too. [aging.md](aging.md) continues with adds on large values.

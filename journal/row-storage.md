@@ -109,6 +109,5 @@ Tried and not kept:
 ## What remains
 
 - [read-path.md](read-path.md) continues with the writer's ordered index and the cost of uncached reads.
-- A scan passes every point tombstone in its range until compaction removes it. The work per request is bounded; the total
-  is not.
+- [aging.md](aging.md) continues with tombstones and the cost of flushes and merges.
 - Nothing larger than a few GB, or larger than the page cache, has been measured.
