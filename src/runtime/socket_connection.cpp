@@ -14,6 +14,9 @@ using FrameLength = std::uint32_t;
 
 // A buffer above this capacity is released once it is mostly unused.
 constexpr std::size_t kRetainedBufferBytes = std::size_t{2} << 20;
+// With this much of a frame missing, the socket is read into the frame instead of the loop's buffer.
+constexpr std::size_t kMinInPlaceBytes = std::size_t{256} << 10;
+constexpr std::size_t kMaxReservationFactor = 64;
 
 void erase_prefix(std::string& buffer, std::size_t prefix_bytes) {
   buffer.erase(0, prefix_bytes);
@@ -65,6 +68,9 @@ Result<void> SocketConnection::attach_stream(Stream stream) {
 void SocketConnection::send_frame(const google::protobuf::MessageLite& message) {
   if (is_output_closed_) return;
   const std::size_t payload_bytes = message.ByteSizeLong();
+  // Moving the remainder only when it is the smaller part keeps the total cost linear.
+  if (written_bytes_ > 0 && written_bytes_ >= get_queued_bytes())
+    erase_prefix(output_, std::exchange(written_bytes_, 0));
   std::string& buffer = tls_ ? plaintext_output_ : output_;
   const std::size_t offset = buffer.size();
   const std::size_t new_size = offset + sizeof(FrameLength) + payload_bytes;
@@ -85,14 +91,25 @@ void SocketConnection::handle_events(std::uint32_t events) {
 void SocketConnection::read_input() {
   CHECK(handler_ != nullptr);
   const std::span<char> buffer = loop_.get_read_buffer();
-  const ssize_t read_bytes = ::recv(socket_.get_number(), buffer.data(), buffer.size(), 0);
+  ssize_t read_bytes = 0;
+  const bool is_read_in_place = !tls_ && missing_frame_bytes_ >= kMinInPlaceBytes;
+  if (is_read_in_place) {
+    const std::size_t offset = partial_frame_.size();
+    const std::size_t limit = std::min(missing_frame_bytes_, buffer.size());
+    partial_frame_.resize_and_overwrite(offset + limit, [&](char* bytes, std::size_t /*capacity*/) {
+      read_bytes = ::recv(socket_.get_number(), bytes + offset, limit, 0);
+      return offset + std::max<ssize_t>(0, read_bytes);
+    });
+  } else {
+    read_bytes = ::recv(socket_.get_number(), buffer.data(), buffer.size(), 0);
+  }
   if (read_bytes < 0 && (errno == EAGAIN || errno == EINTR)) return;
   if (read_bytes <= 0) {
     const std::string reason = read_bytes == 0 ? "the peer closed the connection" : describe_errno();
     return close_with_error({.code = ErrorCode::unavailable, .message = reason});
   }
   received_bytes_ += read_bytes;
-  const std::string_view input(buffer.data(), read_bytes);
+  const std::string_view input(buffer.data(), is_read_in_place ? 0 : read_bytes);
   if (!tls_) return deliver_frames(input);
   const Result<std::string_view> plaintext = tls_->decrypt_bytes(input, loop_.get_plaintext_buffer());
   plaintext ? deliver_frames(*plaintext) : close_with_error(plaintext.error());
@@ -103,6 +120,7 @@ void SocketConnection::deliver_frames(std::string_view input) {
   std::string assembled = std::move(partial_frame_);
   if (!assembled.empty()) input = assembled.append(input);
   const std::shared_ptr<SocketConnection*> self = self_;
+  missing_frame_bytes_ = 0;
   while (input.size() >= sizeof(FrameLength)) {
     FrameLength length = 0;
     std::memcpy(&length, input.data(), sizeof(length));
@@ -113,15 +131,22 @@ void SocketConnection::deliver_frames(std::string_view input) {
       write_output();
       return close_with_error(error);
     }
-    if (input.size() - sizeof(length) < length) break;
+    if (input.size() - sizeof(length) < length) {
+      missing_frame_bytes_ = sizeof(length) + length - input.size();
+      break;
+    }
     handler_->handle_frame(input.substr(sizeof(length), length));
     if (*self == nullptr) return;
     input.remove_prefix(sizeof(length) + length);
   }
   if (assembled.empty()) {
     assembled = input;
-  } else {
+  } else if (input.size() < assembled.size()) {
     erase_prefix(assembled, assembled.size() - input.size());
+  }
+  // Growth in small steps would copy a large frame again. A peer must send a part of what it announces first.
+  if (missing_frame_bytes_ < kMaxReservationFactor * assembled.size()) {
+    assembled.reserve(assembled.size() + missing_frame_bytes_);
   }
   partial_frame_ = std::move(assembled);
 }
@@ -151,8 +176,7 @@ void SocketConnection::write_output() {
   } else if (errno != EAGAIN && errno != EINTR) {
     abort_output();
   }
-  // Moving the remainder only when it is the smaller part keeps the total cost linear.
-  if (written_bytes_ >= get_queued_bytes()) erase_prefix(output_, std::exchange(written_bytes_, 0));
+  if (get_queued_bytes() == 0) erase_prefix(output_, std::exchange(written_bytes_, 0));
 }
 
 void SocketConnection::abort_output() {

@@ -51,7 +51,8 @@ class SocketConnection final : public Connection {
   Role peer_role_ = Role::read_only;
   std::size_t max_frame_bytes_ = kMaxFrameBytes;
   std::string partial_frame_;
-  std::string plaintext_output_;  // With TLS: the frames that the next write encrypts into output_.
+  std::size_t missing_frame_bytes_ = 0;  // Of partial_frame_; 0 while its length is unknown.
+  std::string plaintext_output_;         // With TLS: the frames that the next write encrypts into output_.
   std::string output_;
   std::size_t written_bytes_ = 0;  // The prefix of output_ that the socket has taken.
   std::uint64_t received_bytes_ = 0;

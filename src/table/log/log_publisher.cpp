@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/borrowed_strings.h"
 
 namespace tillerkv {
 namespace {
@@ -78,11 +79,12 @@ void LogPublisher::send_records(ChannelId id, std::span<const LogRecordPtr> reco
   // The follower changes its source if the records stay unavailable.
   if (records.empty()) return;
   proto::Message message;
-  proto::FollowBatch& batch = *message.mutable_follow_batch();
-  for (const LogRecordPtr& record : records) {
-    LogRecordPtr selected = follower.filter ? record->filter_mutations(*follower.filter) : record;
+  std::vector<LogRecordPtr> selected_records(records.begin(), records.end());
+  BorrowedStrings batch(*message.mutable_follow_batch()->mutable_records());
+  for (LogRecordPtr& selected : selected_records) {
+    if (follower.filter) selected = selected->filter_mutations(*follower.filter);
     if (follower.omits_user_values) selected = selected->omit_user_values();
-    batch.add_records(selected->get_bytes());
+    batch.add_string(selected->get_bytes());
     follower.sent_bytes += selected->get_bytes().size();
   }
   channels_.send_message(id, message);

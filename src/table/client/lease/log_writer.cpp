@@ -6,6 +6,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/borrowed_strings.h"
 #include "protocol/fork_detection.h"
 
 namespace tillerkv {
@@ -218,11 +219,13 @@ bool LogWriter::send_records(const std::string& name, ReplicaProgress& progress)
   while (record || progress.sent_commit_index < std::min(commit_index_, progress.sent_index)) {
     proto::Message message;
     proto::AppendRequest& request = start_request(progress, message);
+    BorrowedStrings records(*request.mutable_records());
     const std::size_t limit = progress.unacknowledged_bytes + kMaxRequestBytes;
     bool has_large_record = false;
     for (; record && progress.unacknowledged_bytes < limit; record = find_record()) {
       has_large_record |= record->get_bytes().size() > kMaxRequestBytes;
-      progress.add_record(*record, encode_record(*record), request);
+      records.add_string(encode_record(*record));
+      progress.record_send(*record);
       if (is_paced) learner_pacer_.record_send(record->get_bytes().size());
     }
     progress.sent_commit_index = std::min(commit_index_, progress.sent_index);
@@ -235,9 +238,11 @@ bool LogWriter::send_records(const std::string& name, ReplicaProgress& progress)
   return false;
 }
 
-std::string_view LogWriter::encode_record(const LogRecord& record) {
+const std::string& LogWriter::encode_record(const LogRecord& record) {
   const auto [entry, is_new] = compressed_records_.try_emplace(record.get_header().index);
   if (is_new) entry->second = record.compress_bytes();
+  // A refill frees this record when it is asked for the next one.
+  if (entry->second.empty() && entry->first < tail_.get_first_index()) entry->second = record.get_bytes();
   return entry->second.empty() ? record.get_bytes() : entry->second;
 }
 
@@ -334,7 +339,8 @@ Result<void> LogWriter::handle_fetch_reply(proto::FetchReply& reply) {
     const Result<LogRecordPtr> record = LogRecord::parse(std::move(bytes));
     RETURN_IF_ERROR(record);
     CHECK_EQ((*record)->get_header().index, progress.sent_index + 1);
-    progress.add_record(**record, (*record)->get_bytes(), request);
+    request.add_records((*record)->get_bytes());
+    progress.record_send(**record);
   }
   directory_.send_message(name, message);
   schedule_flush();

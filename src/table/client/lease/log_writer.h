@@ -71,7 +71,8 @@ class LogWriter : public LogControl {
   proto::AppendRequest& start_request(const ReplicaProgress& progress, proto::Message& message) const;
   // Returns true if it stopped after a very large record.
   bool send_records(const std::string& name, ReplicaProgress& progress);
-  std::string_view encode_record(const LogRecord& record);
+  // The result is valid until flush_messages returns.
+  const std::string& encode_record(const LogRecord& record);
   void send_commit_index(const std::string& name, ReplicaProgress& progress);
   void update_relay();
   void update_refill(const std::string& name, ReplicaProgress& progress);

@@ -37,8 +37,7 @@ void ReplicaProgress::align_with(const proto::LogStatus& status, std::span<const
   aligned_index = sent_index;
 }
 
-void ReplicaProgress::add_record(const LogRecord& record, std::string_view encoded, proto::AppendRequest& request) {
-  request.add_records(encoded.data(), encoded.size());
+void ReplicaProgress::record_send(const LogRecord& record) {
   sent_index = record.get_header().index;
   sent_epoch = record.get_header().epoch;
   unacknowledged.push_back({sent_index, record.get_bytes().size()});

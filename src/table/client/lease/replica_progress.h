@@ -21,8 +21,8 @@ struct ReplicaProgress {
 
   // Sets the sent position to the end of the prefix that the replica's log shares with the log of `epochs`.
   void align_with(const proto::LogStatus& status, std::span<const proto::EpochSpan> epochs);
-  // Adds `record`, which follows the sent position, to `request`. `encoded` is its bytes, compressed or not.
-  void add_record(const LogRecord& record, std::string_view encoded, proto::AppendRequest& request);
+  // Counts `record`, which follows the sent position, as sent.
+  void record_send(const LogRecord& record);
   // `tick_count` is the writer's.
   void record_reply(const proto::AppendReply& reply, Instant now, std::uint64_t tick_count);
 
