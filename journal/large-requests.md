@@ -85,3 +85,23 @@ up to 29 ms for 10 MiB.
 A commit of 10 MiB misses both goals. It takes steps of up to 25 ms, and delays others by about 100 ms, because each hop receives a
 whole record before it passes it on, and a heartbeat waits behind it on the connection. Records in fragments, sent without copies, would
 fix both; a lower size limit would too. [aging.md](aging.md) continues with adds on large values.
+
+fix both; a lower size limit would too. An `add` copies the rest of its value, so many adds on distinct large values are bounded
+only by their count.
+
+## Later: fewer copies
+
+A message now borrows its records instead of copying them, for each replica and follower. A connection reads a large frame in place, into a
+buffer of its final size, and no longer moves a half-written one. Three alternating runs of eight commits of ten 1 MB values, at a
+load average of 15 to 25; the other client's longest transaction in ms:
+
+| | First commit | Median of the other seven |
+| --- | --- | --- |
+| Before, with standbys that receive no values | 127; 131; 117 | 57; 59; 63 |
+| After | 70; 98; 111 | 49; 60; 53 |
+
+Before standbys lost their values, one run gave 137 and 78. The largest remaining cost is the kernel's zeroing of new pages for the shard's write
+buffer: 14% of all samples, or about 28 ms per commit on each table server.
+
+The first version freed a record before its message was serialized, because a refill drops each record when it is asked for the next.
+The simulator's refill scenarios crashed at once; those records are copied.

@@ -1,0 +1,65 @@
+# The leader's link
+
+## Problem
+
+Each commit left the leader three times. At a peak of 167,000 commits/s on separate machines, the leader sent about 220 MB/s,
+while its lease thread was 45% busy.
+
+A stateless `arcade` commit is 423 bytes in the log: 295 of incompressible values, 59 of keys, 52 of client row, and 17 of lengths
+and versions. So smaller records can gain at most 30%, and fewer copies more.
+
+## Smaller records
+
+| Option | Bytes per commit | Cost on the lease thread |
+| --- | --- | --- |
+| None | 423 | |
+| LZ4 on each record | 347 | 0.7 to 0.9 µs per commit, a quarter of the thread's time |
+| **Each key without the prefix that it shares with the previous one** | About 363, computed from the same records | 3.5% of the thread's samples |
+
+The prefixes include 25 of the 32 bytes of a client row's key, because a node's batch keeps one client's IDs together.
+
+LZ4 would also shrink values that are compressible. It was built, and kept in no commit: the rate of commits then exceeded what the link
+carries uncompressed, and in the simulator a lagging replica, which is refilled with uncompressed records, never caught up.
+
+The encoding exists only on this link. A replica expands it at once, and the record's own checksum verifies the expansion, so the
+stored format and all readers are unchanged. A client can encode a length with needless bytes; such a record is sent as it is.
+
+Standbys use keys and client rows only. Without user values a commit is about 125 bytes for each of them, instead of 423.
+The limit on a standby's lag counts these bytes, so it now allows about three times as many commits.
+
+## Fewer copies
+
+| Option | Copies from the leader; in all | Further hop | Loss of one member |
+| --- | --- | --- | --- |
+| To every member | 3; 3 | None | No stall |
+| A chain | 1; 3 | One | Stalls until it is detected. Not built |
+| To two, of which one relays | 2; 3 | None | Stalls if it is the relay. Not built |
+| Halves and their parity, exchanged by the members | 1.5; 4.5 | One | No stall. Not built |
+| **To two, and both relay** | 2; 4 | Only after a loss | No stall |
+
+A relayed append is a delayed copy of one that the leader could have sent, so the protocol needs no new rule. The third member still gets its
+heartbeats from the leader and answers it directly. The leader stops sending records to it only once it reports both streams, so a
+partition between the members costs nothing. A stream can overtake the leader's own appends at the start, and is buffered until they arrive.
+
+## Results
+
+Separate machines, one run of 10 s each, in this order, shortly after a restart of all servers. These are indications: the table
+servers were warming up and merging, and the runs were not repeated or verified.
+
+| Load | Design | Commits/s | Median; p99, ms | Leader's output, MB/s |
+| --- | --- | --- | --- | --- |
+| Stateless peak, 12,000 in flight | Direct, whole keys | 114,000 | 87; 654 | 182 |
+| | Direct | 136,000 | 84; 197 | 162 |
+| | Relay | 143,000 | 80; 173 | 127 |
+| Cached sessions, 60,000/s | Direct, on another leader machine | 60,000 | 16.5; 36 | 74 |
+| | Relay | 60,000 | 18.9; 44 | 51 |
+| Cached sessions, 130,000/s offered | Direct | 109,000 | Overloaded | 161 |
+| | Relay | 108,000 | Overloaded | 109 |
+
+The relay removes a third of the leader's output. At a moderate rate it is slower, because a commit then waits for two given members and
+not for the faster two of three. It therefore starts at 48 MB/s, about 110,000 commits/s. That threshold is a constant between
+the two measured loads, not a measurement of the link.
+
+**The guess that the link was the only limit was wrong.** With a third fewer bytes, the cached rate did not rise. The leader's machine was 77% busy
+in both runs and its lease thread 70 to 75%, at about 6.5 µs per commit. In an overloaded run on loopback, 38% of that thread's samples
+were key comparisons and the conflict index's hash chains, which grow with the age of a snapshot.
