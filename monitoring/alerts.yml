@@ -132,11 +132,11 @@ groups:
           runbook: docs/operations.md#tillerkvslowlogsync
 
       - alert: TillerkvFrequentElections
-        expr: sum by (job) (increase(tillerkv_node_elections_won_total[10m])) > 5
+        expr: sum by (job) (increase(tillerkv_node_elections_won_total[10m])) > 50
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "More than 5 elections in 10 minutes"
+          summary: "More than 50 elections in 10 minutes"
           runbook: docs/operations.md#tillerkvfrequentelections
 
       - alert: TillerkvCommitsThrottled

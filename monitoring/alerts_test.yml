@@ -171,7 +171,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: tillerkv, severity: warning}
             exp_annotations:
-              summary: More than 5 elections in 10 minutes
+              summary: More than 50 elections in 10 minutes
               runbook: docs/operations.md#tillerkvfrequentelections
 
   - interval: 10s

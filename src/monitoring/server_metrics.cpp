@@ -79,6 +79,8 @@ std::string format_log_metrics(const proto::LogStatus& status, const std::string
   writer.add_value("log_last_index", "The last record.", status.last_index());
   writer.add_value("log_sync_pending_seconds", "Age of the oldest write that is not durable.",
                    static_cast<double>(status.sync_pending_ms()) / 1000);
+  writer.add_value("log_suspicion_timeout_seconds", "The silence after which the replica would suspect the leader.",
+                   static_cast<double>(status.suspicion_timeout_us()) / 1e6);
   writer.add_value("log_lag_seconds", "For how long the member has lacked a record that it knows to be committed.",
                    static_cast<double>(status.lag_ms()) / 1000);
   writer.add_histogram("log_sync_seconds", "For each sync, the time from its oldest write until it is durable.",

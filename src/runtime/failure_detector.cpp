@@ -20,12 +20,12 @@ constexpr int kPartsBeforeRequestProbe = 2;
 constexpr Duration kRequestMeasurementInterval = 1s;
 // A peer that answers probes while it holds a request, as in an election, is probed less and less often.
 constexpr int kMaxProbeDelayFactor = 4;
-// The next delay may be this much longer than the longest recent one.
+// The next silence may be this much longer than the longest recent one.
 constexpr double kNoiseMargin = 1.25;
 constexpr double kMinBackoff = 1.5;
 // One outlier must not slow the detection of a real failure by much.
 constexpr double kMaxBackoff = 2;
-constexpr Duration kNoiseHalfLife = 10s;
+constexpr Duration kNoiseHalfLife = 5s;
 
 Duration scale_duration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
@@ -46,8 +46,9 @@ Duration FailureDetector::get_noise_timeout(Instant now) const {
 
 Duration FailureDetector::get_timeout() const {
   if (round_trip_count_ == 0) return options_.max_timeout;
-  const Duration cost =
-      kRoundTripsPerReplacement * round_trip_ + (handlers_.get_fixed_cost ? handlers_.get_fixed_cost() : Duration());
+  // The load that lengthens the other round trips ends when the peer fails.
+  const Duration cost = kRoundTripsPerReplacement * min_round_trip_ +
+                        (handlers_.get_fixed_cost ? handlers_.get_fixed_cost() : Duration());
   return std::min(std::max({options_.min_timeout, cost, get_noise_timeout(loop_.get_time())}), options_.max_timeout);
 }
 
@@ -65,60 +66,66 @@ void FailureDetector::record_request() {
 
 void FailureDetector::measure_round_trip() {
   if (probe_) return;
-  wait_start_ = last_probe_time_ = loop_.get_time();
-  probe_ = {.id = ++last_probe_id_, .send_time = last_probe_time_};
+  last_probe_time_ = loop_.get_time();
+  wait_start_ = std::max(wait_start_, last_probe_time_ - get_probe_delay(get_timeout()));
+  probe_ = {.id = ++last_probe_id_};
   handlers_.send_probe(probe_->id);
 }
 
 void FailureDetector::record_arrival() {
+  const Instant now = loop_.get_time();
+  if (is_suspected_ || (probe_ && check_timer_->is_pending() && !was_paused(now))) {
+    record_silence(now - get_silence_start(), is_suspected_, now);
+  }
   probe_reply_count_ = 0;
   if (probe_ && probe_->is_measured) probe_.reset();
-  arrival_time_ = loop_.get_time();
-  if (!check_timer_->is_pending()) schedule_check(arrival_time_, arrival_time_);
+  arrival_time_ = now;
+  if (!check_timer_->is_pending()) schedule_check(now, now);
   if (std::exchange(is_suspected_, false)) handlers_.handle_change();
 }
 
 void FailureDetector::record_probe_reply(std::uint64_t id) {
-  const bool is_current = probe_ && probe_->id == id;
-  std::optional<Probe>& probe = is_current ? probe_ : earlier_probe_;
-  if (!probe || probe->id != id) return;
-  record_delay(*std::exchange(probe, std::nullopt), loop_.get_time());
-  if (!is_current) return;
-  check_timer_->cancel();
+  if (earlier_peer_ && earlier_peer_->probe_id == id) {
+    const Instant now = loop_.get_time();
+    return record_silence(now - std::exchange(earlier_peer_, std::nullopt)->silence_start, /*was_suspected=*/true, now);
+  }
+  if (!probe_ || probe_->id != id) return;
+  record_round_trip(id);
   const int earlier_count = probe_reply_count_;
   record_arrival();
   if (handlers_.owes_reply) probe_reply_count_ = std::min(earlier_count + 1, kMaxProbeDelayFactor);
+  schedule_check(arrival_time_, arrival_time_);
 }
 
 void FailureDetector::record_round_trip(std::uint64_t id) {
-  if (probe_ && probe_->id == id && !std::exchange(probe_->is_measured, true)) record_delay(*probe_, loop_.get_time());
-}
-
-void FailureDetector::record_delay(const Probe& probe, Instant now) {
-  const Duration delay = now - probe.send_time;
-  const Duration timeout = get_timeout();
-  // An overdue check shows that the delay was this process's own.
-  const bool was_paused = check_timer_->is_pending() && now - check_time_ > timeout / kPartsPerTimeout;
-  if (was_paused && !probe.has_caused_suspicion) return;
-  round_trips_[round_trip_count_++ % round_trips_.size()] = delay;
+  const Instant now = loop_.get_time();
+  if (!probe_ || probe_->id != id || std::exchange(probe_->is_measured, true) || was_paused(now)) return;
+  round_trips_[round_trip_count_++ % round_trips_.size()] = now - last_probe_time_;
   auto sorted = round_trips_;
   const auto samples = std::span(sorted).first(std::min(round_trip_count_, sorted.size()));
   std::ranges::sort(samples);
+  min_round_trip_ = samples.front();
   round_trip_ = samples[(samples.size() - 1) / 2];
+}
 
-  if (delay >= options_.max_timeout) return;
-  if (probe.has_caused_suspicion) count_probe("suspicion_was_wrong");
-  const Duration sufficient_timeout =
-      scale_duration(delay, kNoiseMargin * to_seconds(timeout) / to_seconds(timeout - get_probe_delay(timeout)));
-  const Duration noise_timeout =
-      std::clamp(sufficient_timeout, probe.has_caused_suspicion ? scale_duration(timeout, kMinBackoff) : Duration(),
-                 scale_duration(timeout, kMaxBackoff));
+// An overdue check shows that a delay was this process's own.
+bool FailureDetector::was_paused(Instant now) const {
+  return check_timer_->is_pending() && now > check_time_ && now - check_time_ > get_timeout() / kPartsPerTimeout;
+}
+
+void FailureDetector::record_silence(Duration silence, bool was_suspected, Instant now) {
+  if (silence >= options_.max_timeout || (!was_suspected && silence < options_.min_timeout / 2)) return;
+  if (was_suspected) count_probe("suspicion_was_wrong");
+  const Duration timeout = get_timeout();
+  const Duration noise_timeout = std::clamp(scale_duration(silence, kNoiseMargin),
+                                            was_suspected ? scale_duration(timeout, kMinBackoff) : Duration(),
+                                            scale_duration(timeout, was_suspected ? kMaxBackoff : kNoiseMargin));
   noise_timeout_ = std::max(noise_timeout, get_noise_timeout(now));
   noise_time_ = now;
 }
 
 void FailureDetector::stop_monitoring() {
-  if (probe_ && probe_->has_caused_suspicion) earlier_probe_ = probe_;
+  if (is_suspected_) earlier_peer_ = {probe_->id, get_silence_start()};
   probe_.reset();
   is_suspected_ = false;
   check_timer_->cancel();
@@ -132,7 +139,6 @@ void FailureDetector::schedule_check(Instant time, Instant now) {
 void FailureDetector::check_peer() {
   const Instant now = loop_.get_time();
   const Duration timeout = get_timeout();
-  const Duration part = timeout / kPartsPerTimeout;
   const Duration probe_delay = get_probe_delay(timeout);
   if (handlers_.owes_reply && !handlers_.owes_reply()) return;
   if (!probe_) {
@@ -141,15 +147,16 @@ void FailureDetector::check_peer() {
                                         last_probe_time_ + measurement_interval);
     if (last_probe_id_ != 0 && now < probe_time) return schedule_check(probe_time, now);
     measure_round_trip();
-  } else if (now - check_time_ > part) {
-    // This process did not run, and whatever stopped it may have stopped the peer or the network too.
-    wait_start_ = now;
   }
-  const Instant deadline = std::max(wait_start_ + timeout - probe_delay, arrival_time_ + timeout);
+  if (const Duration pause = now - check_time_; pause > timeout / kPartsPerTimeout) {
+    // Whatever stopped this process may have stopped the peer or the network too, for up to twice as long.
+    wait_start_ = std::max(wait_start_, now + std::min(pause, options_.max_timeout) - timeout / 2);
+  }
+  const Instant deadline = get_silence_start() + timeout;
   if (now < deadline) return schedule_check(deadline, now);
   if (handlers_.is_receiving && handlers_.is_receiving()) return record_arrival();
   count_probe("peer_suspected");
-  is_suspected_ = probe_->has_caused_suspicion = true;
+  is_suspected_ = true;
   handlers_.handle_change();
 }
 

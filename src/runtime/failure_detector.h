@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <functional>
 #include <memory>
@@ -63,15 +64,21 @@ class FailureDetector {
  private:
   struct Probe {
     std::uint64_t id;
-    Instant send_time;
-    bool has_caused_suspicion = false;
     bool is_measured = false;  // By record_round_trip.
   };
 
+  // A suspected peer that has been replaced. Its late reply shows that the suspicion was wrong.
+  struct EarlierPeer {
+    std::uint64_t probe_id;
+    Instant silence_start;
+  };
+
+  Instant get_silence_start() const { return std::max(arrival_time_, wait_start_); }
+  bool was_paused(Instant now) const;
   Duration get_probe_delay(Duration timeout) const;
   void check_peer();
   void schedule_check(Instant time, Instant now);
-  void record_delay(const Probe& probe, Instant now);
+  void record_silence(Duration silence, bool was_suspected, Instant now);
   Duration get_noise_timeout(Instant now) const;
 
   EventLoop& loop_;
@@ -85,13 +92,14 @@ class FailureDetector {
 
   std::uint64_t last_probe_id_ = 0;
   Instant last_probe_time_;
-  Instant wait_start_;                  // The peer has had a reason to send since then.
-  std::optional<Probe> probe_;          // At most one is unanswered, so that one silence gives one sample.
-  std::optional<Probe> earlier_probe_;  // The one that a suspected earlier peer has not answered.
+  Instant wait_start_;  // An earlier silence does not count: the peer was not probed, or this process did not run.
+  std::optional<Probe> probe_;  // At most one is unanswered, so that one silence gives one sample.
+  std::optional<EarlierPeer> earlier_peer_;
 
   std::array<Duration, 9> round_trips_{};
   std::size_t round_trip_count_ = 0;
   Duration round_trip_{};
+  Duration min_round_trip_{};
   Duration noise_timeout_{};  // As of noise_time_.
   Instant noise_time_;
 };

@@ -14,12 +14,16 @@ class TakeoverTest : public Scenario {
   static constexpr Duration kDelay = 2ms;
   // Four round trips.
   static constexpr Duration kSuspicion = 8 * kDelay;
+  // Eight delays: notice, grant (2), recheck (2), append (2) and reply. One more precedes them, until the replicas have
+  // the leader's last message, and one follows, from the node to the client.
+  static constexpr Duration kTakeover = 10 * kDelay + kDelay / 2;
 
   struct Load {
     Database database;
     const SimulatedScheduler* scheduler;
     Duration last_commit_time{};
     Duration longest_stall{};
+    Duration stall_end_time{};
     std::int64_t commit_count = 0;
     std::int64_t pending_count = 0;
   };
@@ -55,24 +59,29 @@ class TakeoverTest : public Scenario {
       transaction.commit().then([load = load_](const Result<Version>& result) {
         EXPECT_TRUE(is_success(result));
         const Duration now = load->scheduler->get_time();
-        load->longest_stall = std::max(load->longest_stall, now - std::exchange(load->last_commit_time, now));
+        if (const Duration stall = now - std::exchange(load->last_commit_time, now); stall > load->longest_stall) {
+          load->longest_stall = stall;
+          load->stall_end_time = now;
+        }
         ++load->commit_count;
         --load->pending_count;
       });
     }
   }
 
-  // Returns the longest interval without a commit around `inject_fault`, and checks that each increment applied once.
-  Duration measure_stall(absl::FunctionRef<void()> inject_fault) {
+  // Returns the time from the fault to the end of the longest interval without a commit. Checks that each increment
+  // applied once.
+  Duration measure_outage(absl::FunctionRef<void()> inject_fault) {
     const Machine& node = get_plain_node();
     run_load(node, 100ms);
     load_->longest_stall = {};
+    const Duration fault_time = get_time();
     inject_fault();
     run_load(node, 400ms);
     wait_until([&] { return load_->pending_count == 0; });
-    const Duration stall = load_->longest_stall;
+    const Duration outage = load_->stall_end_time - fault_time;
     EXPECT_EQ(get_counter(load_->database, "counter"), load_->commit_count);
-    return stall;
+    return outage;
   }
 
   void pause_leader(Duration duration) {
@@ -86,40 +95,40 @@ class TakeoverTest : public Scenario {
   std::shared_ptr<Load> load_;
 };
 
-// Notice, grant (2), recheck (2), append (2) and reply. The last reply before the fault and the end of the connection
-// arrive at the same time.
 TEST_F(TakeoverTest, KilledLeaderCostsEightDelays) {
-  const Duration stall = measure_stall([&] { get_cluster().kill_process(get_leader()); });
-  EXPECT_LT(stall, 9 * kDelay);
+  const Duration outage = measure_outage([&] { get_cluster().kill_process(get_leader()); });
+  EXPECT_LT(outage, kTakeover);
   EXPECT_GT(probe_counts["adopted_tail_replayed"], 0);
 }
 
 TEST_F(TakeoverTest, PausedLeaderCostsSuspicionAndEightDelays) {
-  EXPECT_LT(measure_stall([&] { get_leader().host->set_paused(true); }), kSuspicion + 9 * kDelay);
+  EXPECT_LT(measure_outage([&] { get_leader().host->set_paused(true); }), kSuspicion + kTakeover);
 }
 
 TEST_F(TakeoverTest, LostMachineCostsSuspicionAndEightDelays) {
-  EXPECT_LT(measure_stall([&] { get_cluster().cut_power(get_leader()); }), kSuspicion + 9 * kDelay);
+  EXPECT_LT(measure_outage([&] { get_cluster().cut_power(get_leader()); }), kSuspicion + kTakeover);
 }
 
 TEST_F(TakeoverTest, LeaderThatCannotReceiveCostsSuspicionAndEightDelays) {
-  const Duration stall = measure_stall([&] {
+  const Duration outage = measure_outage([&] {
     for (const Machine* machine : get_cluster().get_machines()) {
       get_network().set_blocked(machine->address, get_leader().address, true);
     }
   });
-  EXPECT_LT(stall, kSuspicion + 9 * kDelay);
+  EXPECT_LT(outage, kSuspicion + kTakeover);
 }
 
 TEST_F(TakeoverTest, SuccessorLostDuringTakeoverCostsSecondTakeover) {
   Machine& successor = get_standby(0);
-  const Duration stall = measure_stall([&] {
+  probe_counts.clear();
+  const Duration outage = measure_outage([&] {
     get_leader().host->set_paused(true);
-    wait_until([&] { return get_monitor().get_log_status(get_table(0)).holder().address() == successor.address; });
+    wait_until([] { return probe_counts["pre_vote_skipped"] > 0; });
+    run_for(kDelay);
     successor.host->set_paused(true);
   });
   // The second standby waits 15 ms for the first.
-  EXPECT_LT(stall, 2 * kSuspicion + 11 * kDelay + 15ms);
+  EXPECT_LT(outage, 2 * kSuspicion + 2 * kDelay + kTakeover + 15ms);
 }
 
 TEST_F(TakeoverTest, CandidateThatCannotSendReturnsNodesToLeader) {
@@ -129,7 +138,7 @@ TEST_F(TakeoverTest, CandidateThatCannotSendReturnsNodesToLeader) {
       return frame.source_address == address && frame.get_type() == Message::kVoteRequest;
     });
   }
-  EXPECT_LT(measure_stall([&] { pause_leader(kSuspicion + kDelay); }), 150ms);
+  EXPECT_LT(measure_outage([&] { pause_leader(kSuspicion + kDelay); }), 150ms);
   EXPECT_EQ(&get_leader(), &leader);
   EXPECT_GT(probe_counts["pre_vote_skipped"], 0);
 }
@@ -188,7 +197,7 @@ TEST_F(TakeoverTest, LongFailureCausesNoBackoff) {
     pause_leader(1500ms);
     run_for(3s);
   }
-  EXPECT_LT(measure_stall([&] { get_leader().host->set_paused(true); }), kSuspicion + 9 * kDelay);
+  EXPECT_LT(measure_outage([&] { get_leader().host->set_paused(true); }), kSuspicion + kTakeover);
 }
 
 TEST_F(TakeoverTest, ElectionSucceedsWithVerySlowSyncs) {
