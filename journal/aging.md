@@ -107,3 +107,31 @@ The flush interval of 30 s counted from the last flush that it had caused. With 
 
 Tried and not kept: walking the version chains of 128 keys in parallel, to overlap their cache misses. `write_versions_file` took 2,197 samples against 1,996.
 
+## Stalls of the log behind flushes
+
+The larger buffers had a cost that the row store's benchmark cannot show. One machine with 40 nodes and 2,000,000 actors, stateless, at 60,000 commits/s
+for 120 s; *quiet*, verified, one run each:
+
+| Buffer, MiB | Merges and cache updates, µs per commit | p50, p99, p99.9, ms | Longest stall, ms |
+| --- | --- | --- | --- |
+| 256 | 27.7 | 4.3, 17.9, 28.9 | 47 |
+| 1,024 | 10.3 | 3.0, 42.6, 131 | 124 |
+
+The first figure is that of the threads that had exited. With 1,024 MiB, five seconds of the run had a stall of 65 to 157 ms, about one for each flush. All
+three replicas flush at the same moment, at the speed of their CPUs. `strict_bytes_per_sync` ([compaction.md](compaction.md)) bounds the queue in the kernel, but not the rate that the device must absorb.
+
+Flushes and merges now share a rate limit of 3 times the rate at which the buffers fill. A fixed limit would be too low for a load and too high for a steady 60,000/s.
+The limit ends when merges fall behind, so it costs no throughput by design. A sealed buffer stays in memory for about a quarter of the next one's time.
+
+| 1,024 MiB, 4 nodes, 1,000,000 actors, 55 s, not verified | p99, p99.9, ms | Longest stall, ms |
+| --- | --- | --- |
+| Without the limit, load average 31 | 36, 98 | 128 |
+| With it, load average 23 | 15, 26 | 25 |
+
+The two builds also differ in other code.
+
+## What remains
+
+- A row and its tombstone in different runs cost a scan until a merge joins them.
+- A flush updates every cached row, although cached sessions read few of them again.
+- The servers' CPU per commit is far from 80 µs in stateless mode; the row store's background threads are now a small part of it.
