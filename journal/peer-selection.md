@@ -65,4 +65,16 @@ Simulated, in `peer_selection_test.cpp`. The figures are the tests' limits, whic
 | Commit; either direction between node and leader is blocked | 300 ms, without a move |
 | Each of 6 table servers paused, slow, killed and restarted | 20 ms |
 
-The simulator now checks P5 in every 32nd seed, with one fault at a time. The first 150 such seeds found no violation.
+The simulator now checks P5 in every 32nd seed, with one fault at a time. 500 such seeds found no violation. Of 100, 4 failed
+without the handover from a leader that is cut off, and 8 with the client's old threshold of 200 ms.
+
+On real processes, `bench.failover --nodes 8 --actors 200000 --rate 15000` ran twice on a 32-vCPU machine at a load average of 60 to 80.
+The noise is as large as the stalls, so these are no figures for the goal of 20 ms. Each cell has the median of 4 or 5 faults per run.
+
+| Table server | Stall, ms | p99 before the fault, ms |
+| --- | --- | --- |
+| Paused | 44; 30 | 40; 29 |
+| Slow | 38; 52 | 34; 35 |
+| Killed | 38; 41 | 33; 34 |
+
+An earlier run there at 30,000/s stalled for 33, 72, 273 and 471 ms with a paused server. That was not examined.
