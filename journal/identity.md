@@ -41,6 +41,16 @@ One window remains in theory. After an election without a verified quorum, a cop
 that binds its new one has reached the other members, about one round trip. Losing a commit there needs the original to be
 alive and verified, and two members to fail within that time.
 
+### A lease without a commit quorum
+
+The simulator then found a permanent stall under tolerated faults. Disk `a` was erased and revoked, and all members lost power.
+The election verified `b` and `c`, the leader appended the binding of `a`, and `b` lost power again before the commit. Both `a` and
+`b` now needed a commit to be verified, and only `c` counted. Another election with all three members resolves that state, but the
+leader kept its lease: it had marked every voter as verified by the election, although it verifies only the bound ones, so `a`
+renewed the lease once its binding was in the log. Only a voter that the election verifies now has that mark. This only removes
+replies from the lease's quorum; commits and elections count as before, so the Spin models are unchanged.
+`RecoversFromPowerLossOfMemberWhileBindingIsUncommitted` has the schedule.
+
 ## Clusters
 
 `init` generates an instance ID. Each process binds to one for its lifetime, and `Channel` compares the two on every frame.

@@ -119,6 +119,35 @@ TEST_F(DiskIdentityTest, ReplacementKeepsNameWhileOriginalRuns) {
   EXPECT_EQ(read_item(), "confirmed");
 }
 
+// The election after the power loss cannot verify table 0, whose disk is revoked. Its binding needs table 1, whose
+// verification needs a commit. Only another election with all three members ends that cycle.
+TEST_F(DiskIdentityTest, RecoversFromPowerLossOfMemberWhileBindingIsUncommitted) {
+  write_item("confirmed");
+  const auto revocation_count = probe_counts["log_disk_revoked"];
+  get_cluster().replace_disk(get_table(0), {});
+  start_tables({0});
+  wait_until([&] { return probe_counts["log_disk_revoked"] > revocation_count; });
+  get_cluster().kill_process(get_table(0));
+  run_for(500ms);
+  ASSERT_TRUE(get_monitor().get_topology().servers(0).is_disk_revoked());
+  cut_all_power();
+  get_table(1).disk.get_faults().sync_latency = {.minimum = 100ms, .maximum = 100ms};
+  start_tables({0, 1, 2});
+  start_nodes();
+  wait_until([&] {
+    const proto::Topology topology = get_monitor().get_log_status(get_table(2)).topology();
+    return !topology.servers().empty() && !topology.servers(0).is_disk_revoked();
+  });
+  ASSERT_TRUE(get_monitor().get_topology().servers(0).is_disk_revoked());
+
+  get_cluster().cut_power(get_table(1));
+  get_table(1).disk.get_faults().sync_latency = get_cluster().get_options().sync_latency;
+  start_tables({1});
+
+  expect_commit();
+  EXPECT_EQ(read_item(), "confirmed");
+}
+
 TEST_F(IdentityTest, ShardServerIsBoundToOneDisk) {
   start_idle_cluster(4, 0);
   const auto get_server = [&] { return get_monitor().get_topology().servers(3); };

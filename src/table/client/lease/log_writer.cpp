@@ -52,9 +52,10 @@ LogWriter::LogWriter(EventLoop& loop, LogDirectory& directory, proto::Holder hol
     ReplicaProgress& progress = replicas_[name];
     progress.align_with(status, epochs_);
     progress.reply_time = loop.get_time();
-    progress.is_verified_by_election = election.verifies_voters;
     compare_disk(name, progress);
-    if (election.verifies_voters && progress.is_bound) {
+    // The verification of an unbound disk needs a commit, so it must not keep the lease of a writer that cannot commit.
+    progress.is_verified_by_election = election.verifies_voters && progress.is_bound;
+    if (progress.is_verified_by_election) {
       progress.verify_index = is_safeguard_enabled("verify_epoch_start") ? epoch_start_.index : kGenesisPoint.index;
     }
   }
