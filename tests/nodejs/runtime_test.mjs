@@ -86,6 +86,41 @@ test("run passes on the error of a function that leaves a read in progress", asy
   await assert.rejects(db.run((tx) => Promise.all([tx.get("key"), Promise.reject(new RangeError())])), RangeError);
 });
 
+test("an unpaired surrogate fails the call and the transaction", async () => {
+  const texts = ["\ud83d", "\ude00", "\ude00\ud83d", "\ud83dx", "\ud83d\ud83d\ude00", "\ufffd\ud83d\ude00\ude00"];
+  for (const text of texts) {
+    const calls = [
+      (tx) => tx.set(text, "value"),
+      (tx) => tx.set("key", text),
+      (tx) => tx.clearRange("", text),
+      (tx) => tx.appendRow(text, "value"),
+      (tx) => tx.get(text),
+      (tx) => tx.getMany([text]),
+      (tx) => tx.getRange(text, "\uffff"),
+    ];
+    for (const call of calls) {
+      await assertTransactionFails((tx) => assert.rejects(async () => call(tx), /unpaired surrogate/));
+    }
+    await assert.rejects(db.openSession(text), tillerkv.InvalidArgumentError);
+    assert.throws(() => tillerkv.getPrefixRange(text), tillerkv.InvalidArgumentError);
+  }
+  const validText = "\ufffd\ud83d\ude00";
+  await db.run((tx) => tx.set(validText, validText));
+  assert.deepEqual(await db.run((tx) => tx.get(Buffer.from(validText))), Buffer.from(validText));
+});
+
+test("every call on a transaction fails after its run has ended", async () => {
+  for (const startTransaction of [() => undefined, (tx) => tx.get("late"), (tx) => tx.set("early", "")]) {
+    const tx = await db.run(async (attempt) => {
+      await startTransaction(attempt);
+      return attempt;
+    });
+    assert.throws(() => tx.set("late", ""), tillerkv.InvalidArgumentError);
+    assert.throws(() => tx.add("late", 1), tillerkv.InvalidArgumentError);
+    await assert.rejects(tx.get("late"), tillerkv.InvalidArgumentError);
+  }
+});
+
 test("a refused call fails the transaction although it is caught", async () => {
   const calls = [
     (tx) => tx.add("key", 9.5),

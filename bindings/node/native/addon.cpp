@@ -179,7 +179,7 @@ void add_transaction_functions(Exports& exports) {
   });
   exports.add_function("commit", [](Arguments arguments) { return commit_transaction(arguments); });
   exports.add_function("invalidate", [](Arguments arguments) {
-    get_object<Transaction>(arguments).invalidate(parse_bytes(arguments[1], "reason"));
+    get_object<Transaction>(arguments).invalidate(arguments[1].ToString().Utf8Value());
   });
   exports.add_function("finishAttempt", [](Arguments arguments) {
     return convert_future(arguments, get_object<Transaction>(arguments).finish_attempt(arguments[1].ToBoolean()));

@@ -40,6 +40,26 @@ Napi::Value convert_version(Napi::Env env, Version version) {
   return version != 0 ? convert_value(env, version) : env.Undefined();
 }
 
+// Node-API encodes an unpaired surrogate as U+FFFD, which would give distinct strings the same bytes.
+std::string encode_string(Napi::String string, std::string_view name) {
+  std::string bytes = string.Utf8Value();
+  if (!bytes.contains("\uFFFD")) return bytes;
+  const std::u16string units = string.Utf16Value();
+  const auto is_high_surrogate = [](char16_t unit) { return (unit & 0xFC00) == 0xD800; };
+  const auto is_low_surrogate = [](char16_t unit) { return (unit & 0xFC00) == 0xDC00; };
+  for (std::size_t index = 0; index < units.size(); ++index) {
+    if (is_high_surrogate(units[index]) && is_low_surrogate(units[index + 1])) {
+      ++index;
+    } else if (is_high_surrogate(units[index]) || is_low_surrogate(units[index])) {
+      throw convert_error(
+          string.Env(),
+          format_error(ErrorCode::invalid_argument,
+                       "{} has an unpaired surrogate at index {}, which UTF-8 cannot encode", name, index));
+    }
+  }
+  return bytes;
+}
+
 }  // namespace
 
 Napi::Error convert_error(Napi::Env env, const Error& error) {
@@ -55,7 +75,7 @@ Napi::Error convert_error(Napi::Env env, const Error& error) {
 }
 
 std::string parse_bytes(Napi::Value value, std::string_view name) {
-  if (value.IsString()) return value.As<Napi::String>().Utf8Value();
+  if (value.IsString()) return encode_string(value.As<Napi::String>(), name);
   if (!value.IsTypedArray() || value.As<Napi::TypedArray>().TypedArrayType() != napi_uint8_array) {
     throw_type_error(value, name, "a string or a Uint8Array");
   }
