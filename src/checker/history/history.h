@@ -48,9 +48,11 @@ struct OperationList {
 };
 
 enum class EventKind : std::uint8_t {
-  transaction,          // One attempt, from its first operation to the result of its commit.
-  strict_snapshot,      // snapshot(), and the reads through it. It succeeds if snapshot() does.
-  leaderless_snapshot,  // A stale snapshot or one at an explicit version, through the completion of its reads.
+  transaction,      // One attempt, from its first operation to the result of its commit.
+  strict_snapshot,  // snapshot(), and the reads through it. It succeeds if snapshot() does.
+  // A stale snapshot or one at an explicit version, through the completion of its reads; or a strict one's failed
+  // reads.
+  leaderless_snapshot,
   get_outcome,
   acknowledge_outcomes,
   open_session,

@@ -114,6 +114,7 @@ void check_sessions(const History& history, const Decisions& decisions, Report& 
   for (auto& [client_id, sessions] : clients) sessions.build_index();
 
   std::vector<const Event*> transactions;
+  transactions.reserve(decisions.commits.size());
   for (const Commit& commit : decisions.commits) transactions.push_back(commit.first_copy);
   std::ranges::copy_if(decisions.read_only_transactions, std::back_inserter(transactions), &Event::has_cached_reads);
   for (const Event* event : transactions) {

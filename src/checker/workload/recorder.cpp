@@ -352,8 +352,14 @@ Future<void> Recorder::read_snapshot(Source source, const char* label, SnapshotO
   const Result<Snapshot> snapshot = co_await databases_[source.database_index].snapshot(options);
   Result<void> result;
   if (snapshot) {
+    Event read_event = start_event(EventKind::leaderless_snapshot, label);
     RecordedReader reader(*snapshot);
     result = co_await body(reader);
+    // Once a strict snapshot is open, its reads need no leader either.
+    if (is_strict && !result && result.error().code != ErrorCode::application_error) {
+      note_error(read_event, result.error());
+      finish_event(std::move(read_event), Outcome::unknown);
+    }
     event.snapshot_version = options.version.value_or(snapshot->get_version());
     event.operations = reader.get_operations();
   } else {
