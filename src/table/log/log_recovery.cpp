@@ -1,5 +1,7 @@
 #include "table/log/log_recovery.h"
 
+#include <algorithm>
+
 #include "common/logging.h"
 #include "common/test_hooks.h"
 
@@ -69,7 +71,9 @@ void add_disk_id(const TopologyPtr& topology, const Identity& identity, proto::L
   auto& ids = *state.mutable_disk_ids();
   if (ids.size() >= kMaxDiskIdCount) {
     const proto::Server* server = topology ? find_server(*topology, identity.name) : nullptr;
-    ids.erase(ids.begin() + (server && server->disk_id() == ids[0] ? 1 : 0));
+    // This log may lack the newest binding, so the IDs that follow the one that it binds stay, as do the newest.
+    const bool is_first_obsolete = server && std::find(ids.begin() + 1, ids.end(), server->disk_id()) != ids.end();
+    ids.erase(ids.begin() + (is_first_obsolete ? 0 : kMaxDiskIdCount / 2));
   }
   ids.Add(identity.incarnation);
 }

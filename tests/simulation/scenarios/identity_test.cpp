@@ -88,6 +88,30 @@ class DiskIdentityTest : public IdentityTest {
   }
 };
 
+TEST_F(DiskIdentityTest, DiskStaysBoundThroughManyRebootsWithoutItsBindingRecord) {
+  write_item("confirmed");
+  const auto get_bound_id = [&] { return find_server(get_monitor().get_topology(), get_table(0).name)->disk_id(); };
+  const std::uint64_t first_id = get_bound_id();
+  intercept_frames(FrameAction::hold, [&](const SimulatedFrame& frame) {
+    return frame.target_address == get_table(0).address && has_records(frame);
+  });
+  get_cluster().cut_power(get_table(0));
+  start_tables({0});
+  wait_until([&] { return get_bound_id() != first_id; });
+
+  cut_all_power();
+  get_cluster().replace_disk(get_table(2), {});
+  for (int count = 0; count < 40; ++count) {
+    start_tables({0});
+    run_for(50ms);
+    get_cluster().cut_power(get_table(0));
+  }
+  release_frames();
+  start_tables({0, 1, 2});
+  start_nodes();
+  EXPECT_EQ(read_item(), "confirmed");
+}
+
 TEST_F(DiskIdentityTest, ReplacedDiskFormsNoQuorum) { expect_no_quorum_with_original(replace_paused_table({})); }
 
 TEST_F(DiskIdentityTest, OriginalOfCopiedDiskFormsNoQuorum) {
