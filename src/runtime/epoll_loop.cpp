@@ -10,6 +10,10 @@
 namespace tillerkv {
 namespace {
 
+// A wake-up costs the acquiring thread more than its task, and contends with its next one. So output that follows other
+// output within this interval waits for at most as long; see journal/cached-bindings.md.
+constexpr Duration kOutputBatchInterval = 300us;
+
 Descriptor require_descriptor(int number) {
   if (number < 0) throw std::system_error(errno, std::system_category(), "cannot create an event loop");
   return Descriptor(number);
@@ -110,10 +114,19 @@ bool EpollLoop::try_acquire() {
 void EpollLoop::release() {
   const std::scoped_lock owner_lock(std::adopt_lock, owner_mutex_);
   if (flush_queue_.empty() && (timers_.empty() || !needs_alarm(timers_.begin()->first))) return;
-  std::unique_lock lock(mutex_);
-  const bool needs_wake = std::exchange(needs_wake_, false);
-  lock.unlock();
-  if (needs_wake) CHECK(::eventfd_write(wake_event_.get_number(), 1) == 0);
+  const Instant now = get_time();
+  const bool is_frequent = now < std::exchange(release_time_, now) + kOutputBatchInterval;
+  if (is_frequent) return set_alarm(now + kOutputBatchInterval);
+  CHECK(::eventfd_write(wake_event_.get_number(), 1) == 0);
+}
+
+// An alarm that is too early stays: one spurious iteration costs less than a system call for every restart.
+void EpollLoop::set_alarm(Instant deadline) {
+  if (!needs_alarm(deadline)) return;
+  const Duration time = deadline.time_since_epoch();
+  const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
+  CHECK(::timerfd_settime(alarm_.get_number(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+  alarm_time_ = deadline;
 }
 
 void EpollLoop::run() {
@@ -190,13 +203,7 @@ bool EpollLoop::prepare_to_block() {
   if (!timers_.empty()) {
     const Instant deadline = timers_.begin()->first;
     if (deadline <= get_time()) return false;
-    // An alarm that is too early stays: one spurious iteration costs less than a system call for every restart.
-    if (needs_alarm(deadline)) {
-      const Duration time = deadline.time_since_epoch();
-      const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
-      CHECK(::timerfd_settime(alarm_.get_number(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
-      alarm_time_ = deadline;
-    }
+    set_alarm(deadline);
   }
   const std::scoped_lock lock(mutex_);
   needs_wake_ = posted_tasks_.empty() && flush_queue_.empty();

@@ -60,6 +60,7 @@ class EpollLoop final : public EventLoop {
   void wait_for_events();
   void discard_events(const SocketConnection* connection);
   bool prepare_to_block();
+  void set_alarm(Instant deadline);
   bool needs_alarm(Instant deadline) const { return alarm_time_ <= iteration_time_ || deadline < alarm_time_; }
   void run_timers();
 
@@ -80,6 +81,7 @@ class EpollLoop final : public EventLoop {
   // Strictly increasing. Timers with a deadline up to this time run in the current iteration.
   Instant iteration_time_;
   Instant alarm_time_;
+  Instant release_time_;  // Of the last `release` that left work for the loop's thread.
   bool is_stopping_ = false;
   // The loop's thread is in a blocking wait, whose events may name the connections that another thread has closed
   // since.
