@@ -20,11 +20,36 @@ The most common form in Python is a coroutine that is created and dropped. It ne
 nothing. CPython reports it only by calling a private function of `warnings`, which `tillerkv.aio` wraps. A warning
 filter was rejected, because an exception in a finalizer is ignored.
 
-Work that waits for something else and only then uses the transaction cannot be told from a program that keeps the
-object to read its `commit_id`. That late call fails, and the commit stands.
-
 The checks cost about 2 µs of the Python thread's time for an asyncio `run` with one read and two writes: 28.3 to 30.5 µs
 against 25.7 to 29.7 µs, in three alternating runs on a busy machine.
+
+## Work that waits before it uses the transaction
+
+A task that sleeps and then writes has no read in progress, so the checks above committed half of its transfer. It must be
+told from a program that keeps the object for its `commit_id`, and from a background task without the transaction.
+The figures are the Python thread's time for a `run`, in three alternating runs on a busy machine.
+
+| Option for asyncio | Result |
+| --- | --- |
+| Fail whenever the transaction is still referenced | Breaks `return tx` and an actor's `self.tx = tx`. |
+| List the tasks that the attempt created | Misses stored coroutines and timers. |
+| `gc.get_referrers` | Traverses the whole heap for each level of references. |
+| Search the collector's generations, up to the transaction's own, for coroutines and timers that hold it | Chosen. It runs only if the weak reference is alive, and the function, its result and the context variables do not account for the reference count. |
+
+The search follows an object only if pending work holds all references to it. Otherwise an actor's background task would
+fail every `run` that sets `self.tx`. A dropped coroutine is destroyed before the search, so the wrapper in `warnings` stays.
+
+A `run` that retains nothing executes no new search: 30.7 to 35.7 µs against 30.5 to 36.2 µs. One that sets `self.tx`
+costs 20 to 50 µs more. We had assumed that other references are rare, but a reference cycle around each transaction raised
+a `run` from 43 µs to 5.4 ms, with 64 concurrent callers and a million objects. Two bounds reduced that to 45 to 73 µs. A search
+without a result is not repeated for 100 times its duration for the same function and reference count, and it skips large
+containers, one of which had made a single search take over a second.
+
+Node.js 20 has no equivalent. Promise hooks show that an attempt left a promise pending, but not whether its continuation
+holds the transaction, so they would also fail a background task. They raised an `await` from 50 to 92 ns to 84 to 166 ns, in
+the whole process. Only a forced full collection shows that the transaction is still referenced. That took 3 ms on an empty heap
+and 48 to 62 ms with a million objects, for every `run` that starts a background task, and it does not name the referrer.
+There the late call throws, and the commit stands.
 
 ## Fresh reads in `begin()`
 

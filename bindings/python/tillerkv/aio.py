@@ -16,7 +16,7 @@ from collections.abc import Awaitable, Callable, Generator, Iterable
 from types import CoroutineType
 from typing import Any, Self, TypeVar, overload
 
-from . import _common, _native
+from . import _common, _native, _references
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 
 __all__ = ["Database", "Session", "Snapshot", "Transaction", "Watch", "connect"]
@@ -230,18 +230,31 @@ class Transaction(_Reader, _common.TransactionBase):
             self._pending_read_count -= 1
 
 
-async def _check_other_tasks(transaction: Transaction) -> None:
-    """Invalidates a transaction that a task reads through, also if that task has yet to start."""
-    transaction._check_reads()
+async def _check_pending_work(reference: weakref.ref[Transaction], fn: object, results: list[Any]) -> None:
+    """Invalidates a transaction that a task reads through, or that an unfinished coroutine or a timer holds."""
+    loop = asyncio.get_running_loop()
+    loop_time = loop.time()
     for _ in range(_MAX_TASK_START_ITERATIONS):
+        _check_referent_reads(reference)
         await asyncio.sleep(0)
+    _check_referent_reads(reference)
+    if _references.is_held_by_pending_work(reference, fn, results, loop_time) and (transaction := reference()):
+        transaction._transaction.invalidate(
+            "an unfinished coroutine or a timer held the transaction when its function returned; await it"
+        )
+
+
+def _check_referent_reads(reference: weakref.ref[Transaction]) -> None:
+    transaction = reference()
+    if transaction is not None:
         transaction._check_reads()
 
 
 def _install_unawaited_coroutine_hook() -> None:
     """Invalidates the transactions in the arguments, or their attributes, of a coroutine that is never awaited.
 
-    CPython reports such a coroutine only through this function of `warnings`, which still issues its warning.
+    Such a coroutine is usually destroyed before the transaction's function returns, so `_check_pending_work` cannot
+    find it. CPython reports it only through this function of `warnings`, which still issues its warning.
     """
     hook_name = "_warn_unawaited_coroutine"
     if not hasattr(warnings, hook_name):
@@ -315,10 +328,14 @@ class _TransactionSource(_common.SourceBase):
             result: _T = await returned if inspect.isawaitable(returned) else returned
         reference = weakref.ref(transaction)
         del transaction, returned
-        retained_transaction = reference()
-        _common.check_function_result(result, retained_transaction is not None)
-        if retained_transaction is not None:
-            await _check_other_tasks(retained_transaction)
+        is_retained = reference() is not None
+        _common.check_function_result(result, is_retained)
+        if is_retained:
+            # `result` may be the transaction, whose references are counted.
+            results = [result]
+            del result
+            await _check_pending_work(reference, fn, results)
+            result = results[0]
         return result
 
 
