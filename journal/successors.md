@@ -51,6 +51,9 @@ standby may be in the same minority. It cannot tell dead nodes from unreachable 
 requests loses nothing and waits 300 ms; one that serves waits 4 s. Having the nodes complain to the replicas would remove that wait, but adds a
 message through which one broken node could depose a leader. It was not built.
 
+The first version counted every node that it heard. The simulator's P5 check then found outages of 1.5 s in about 1 seed of 120: nothing that
+the leader sent reached a node, and it learned that only when the links timed out. A node's report now says whether it hears the leader.
+
 ## Conflict history in a rolling restart
 
 | Option | Objection |

@@ -15,6 +15,8 @@ constexpr Duration kRelayDelay = 100ms;
 // Without a route for this long although the lease is not vacant, the node tries another peer as a relay.
 constexpr Duration kRelaySearchInterval = 400ms;
 constexpr std::uint64_t kReportsPerMeasurement = 10;
+// A node without commits suspects nothing, but receives a keepalive within fewer report intervals than this.
+constexpr int kMinSilentReportCount = 4;
 // Above the IDs of the detector's pings.
 constexpr std::uint64_t kRecoveryPingId = ~std::uint64_t{0};
 
@@ -112,6 +114,10 @@ void LeaderLocator::send_report(const proto::PeerReport& report) {
   if (peer == peers_.end() || route_.is_relay) return;
   proto::Message message;
   proto::PeerReport& copy = *message.mutable_peer_report() = report;
+  const std::uint64_t received_bytes = peer->second.link->get_received_bytes();
+  const bool is_silent = std::exchange(received_bytes_at_report_, received_bytes) == received_bytes;
+  silent_report_count_ = is_silent ? silent_report_count_ + 1 : 0;
+  copy.set_is_leader_silent((is_silent && detector_.is_suspected()) || silent_report_count_ >= kMinSilentReportCount);
   copy.set_held_count(forwarder_.get_held_count());
   copy.set_machine_delay_us(report.machine_delay_us() + detector_.get_round_trip() / 1us);
   peer->second.link->send_message(message);

@@ -66,6 +66,8 @@ class LeaderLocator {
   std::optional<Instant> relay_wait_start_;
   Instant routed_time_;
   std::uint64_t report_count_ = 0;
+  std::uint64_t received_bytes_at_report_ = 0;
+  int silent_report_count_ = 0;  // Since the leader's last byte.
   std::unique_ptr<Timer> tick_timer_;
 };
 

@@ -28,6 +28,7 @@ class Link {
   ErrorCode get_last_error_code() const { return last_error_code_; }
   const std::string& get_address() const { return address_; }
   std::size_t get_queued_bytes() const { return channel_ ? channel_->get_queued_bytes() : 0; }
+  std::uint64_t get_received_bytes() const { return channel_ ? channel_->get_received_bytes() : 0; }
   bool take_transfer_progress() { return channel_ && channel_->take_transfer_progress(); }
 
  private:

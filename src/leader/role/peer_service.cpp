@@ -267,6 +267,7 @@ void PeerService::check_reach() {
   LeaderFitness::Reach reach{.node_count = silent_addresses.size()};
   std::erase(silent_addresses, address_);
   for (const auto& [id, peer] : peers_) {
+    if (peer.report && peer.report->is_leader_silent()) continue;
     if (peer.input_age < kSilenceTicks) std::erase(silent_addresses, peer.address);
     reach.has_requests |= peer.request_age < kSilenceTicks;
   }
@@ -274,7 +275,7 @@ void PeerService::check_reach() {
   if (silent_addresses.empty()) reach = {.reached_count = 1, .node_count = 1};
   if (!fitness_.check_reach(reach, loop_.get_time())) return;
   count_probe("leader_isolated");
-  LOG_WARNING("this leader hears from only {} of {} nodes", reach.reached_count, reach.node_count);
+  LOG_WARNING("this leader reaches only {} of {} nodes", reach.reached_count, reach.node_count);
   // A standby that is reached may be in the same minority.
   const auto standby = std::ranges::find_first_of(silent_addresses, succession_->get_standbys());
   hand_over_lease(standby != silent_addresses.end() ? *standby

@@ -66,6 +66,18 @@ TEST_F(SuccessorTest, LeaderThatReachesOnlyTablesIsReplaced) {
   EXPECT_EQ(get_epoch(), epoch);
 }
 
+TEST_F(SuccessorTest, LeaderThatHearsNodesButReachesNoneIsReplaced) {
+  start_nodes(5);
+  run_load(300ms, 1);
+  const std::string leader_address = get_leader().address;
+  get_network().set_blocked(leader_address, std::string(kClientAddress), true);
+  for (const Machine& node : get_cluster().get_nodes()) get_network().set_blocked(leader_address, node.address, true);
+  const Duration start_time = get_time();
+
+  require_value(wait_for(set_value(*database_, "item", "value")));
+  EXPECT_LT(to_milliseconds(get_time() - start_time), 1000);
+}
+
 TEST_F(SuccessorTest, LeaderOfTwoNodesThatReachesOnlyTablesIsReplaced) {
   start_nodes(2);
   cut_from_nodes_and_clients(get_leader());
