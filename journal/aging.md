@@ -121,14 +121,16 @@ The first figure is that of the threads that had exited. With 1,024 MiB, five se
 three replicas flush at the same moment, at the speed of their CPUs. `strict_bytes_per_sync` ([compaction.md](compaction.md)) bounds the queue in the kernel, but not the rate that the device must absorb.
 
 Flushes and merges now share a rate limit of 3 times the rate at which the buffers fill. A fixed limit would be too low for a load and too high for a steady 60,000/s.
-The limit ends when merges fall behind, so it costs no throughput by design. A sealed buffer stays in memory for about a quarter of the next one's time.
+The limit ends when merges fall behind. A sealed buffer stays in memory for about a quarter of the next one's time.
 
 | 1,024 MiB, 4 nodes, 1,000,000 actors, 55 s, not verified | p99, p99.9, ms | Longest stall, ms |
 | --- | --- | --- |
 | Without the limit, load average 31 | 36, 98 | 128 |
 | With it, load average 23 | 15, 26 | 25 |
 
-The two builds also differ in other code.
+The two builds also differ in other code. A second pair, at load averages of 93 and 100, was bound by the CPU throughout, and was worse with the limit:
+medians of 60 and 141 ms, and longest stalls of 307 and 493. The limit has not been measured on a quiet machine.
+The store's own peak is unchanged: 165,000 and 170,000 commits/s of `arcade`, and 85,000 and 87,000 rows/s of 4 KiB, without and with it.
 
 ## What remains
 
