@@ -151,7 +151,7 @@ class Scenarios:
                     table.send_signal(signal.SIGSTOP)
                 old_leader.stop_process()
                 sleep_until(run.start_time + OUTAGE_START_SECONDS + OUTAGE_SECONDS - 0.5)
-                held_counts = sorted(read_metrics(node)["held_commits"] for node in survivors)
+                outage_metrics = [read_metrics(node) for node in survivors]
                 sleep_until(run.start_time + OUTAGE_START_SECONDS + OUTAGE_SECONDS)
             finally:
                 resume_time = time.time()
@@ -165,7 +165,10 @@ class Scenarios:
         first_commit_ms = next((step["time_ms"] for step in steps if step["commits"]), float("inf"))
         commit_count = run.count_commits(resume_time - run.start_time, len(run.timeline))
         abort_count = run.report["commit_count"] * run.report["abort_ratio"] / (1 - run.report["abort_ratio"])
-        request_count = sum(values.get("leader_requests_total", 0) for values in metrics)
+        held_counts = sorted(values["held_commits"] for values in outage_metrics)
+        # The nodes count, because a leader's counters end with its lease.
+        request_count = sum(values["commit_sends_total"] for values in metrics)
+        request_count -= sum(values["commit_sends_total"] for values in outage_metrics)
         # The last tenth of the backlog is excluded: it belongs to busy actors, whose actions are serial.
         backlog = drain_seconds = 0.0
         for step in run.timeline:

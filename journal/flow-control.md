@@ -46,7 +46,29 @@ Of a commit's 8.9 ms at its node, 1.6 were the wait for a batch, 0.7 the leader'
 
 `flow_control_test` asserts the packets per commit, the latency in one-way delays, every node's first reply, and the credits by demand.
 
-## Wrong guess
+### One machine
+
+An idle 32-core VM, 40 nodes, 200,000 actors, three alternating runs of 35c461e and b4e4664, not verified. The later commit also holds the faster
+takeover, cached sessions and the changes of [leader-link.md](leader-link.md).
+
+| | Before | After |
+| --- | --- | --- |
+| Median at 2,000/s, ms | 1.31; 1.37; 1.45 | 1.31; 1.42; 1.37 |
+| Median at 60,000/s, ms | 2.36; 2.71; 2.64 | **2.73; 3.89; 3.01** |
+| Server CPU per commit at 60,000/s, µs | 266; 262; 263 | 269; 256; 268 |
+| Peak over 4 s, thousands of commits/s | 249; 254; 266 | 256; 236; 262 |
+
+So batches cost latency on loopback and saved no CPU. A node therefore does not limit them while its round trip is below 3 ms; a leader
+that queues packets exceeds that by itself. The simulator asserts this rule, but the table was not measured again with it.
+
+The retry storm at b4e4664 drained at 166,000, 194,000 and 202,000 commits/s, with the first commit 18 to 23 ms after the lease. That is
+89%, 67% and 72% of the preceding peaks, which lasted only 4 s on new data. Each run had three elections instead of one.
+
+## Wrong guesses
+
+The node threads take half of the CPU at 60,000/s, nearly all for wake-ups: about 2 per stateless commit. Cancelling the hedge timer when no
+read is pending, and moving an alarm that is about to expire needlessly, was expected to save 500 a second. It saved none: 8,465 to 9,146
+iterations in 3 s before, and 8,692 to 9,086 after, on a loaded machine. It was not kept.
 
 Counting the active nodes every 100 ms seemed enough. An idle cluster then announces 80 batches to every node, and the first 100 ms of
 a burst were not batched at all: 0.9 packets per commit over 250 ms in the simulator. A node that becomes active now changes the

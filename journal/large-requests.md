@@ -86,9 +86,6 @@ A commit of 10 MiB misses both goals. It takes steps of up to 25 ms, and delays 
 whole record before it passes it on, and a heartbeat waits behind it on the connection. Records in fragments, sent without copies, would
 fix both; a lower size limit would too. [aging.md](aging.md) continues with adds on large values.
 
-fix both; a lower size limit would too. An `add` copies the rest of its value, so many adds on distinct large values are bounded
-only by their count.
-
 ## Later: fewer copies
 
 A message now borrows its records instead of copying them, for each replica and follower. A connection reads a large frame in place, into a

@@ -72,6 +72,8 @@ class SendWindow {
   }
 
  private:
+  // A leader that answers faster has no queue of packets, and waiting for a batch would only add latency.
+  static constexpr Duration kMinLimitedRoundTrip = 3ms;
   static constexpr Duration kStallDuration = 50ms;
   // The initial window, for each batch of a round trip.
   static constexpr std::size_t kInitialCountPerBatch = 4;
@@ -94,6 +96,7 @@ class SendWindow {
 
   double count_tokens(Instant now) const {
     const Duration round_trip = std::max(round_trip_, route_.timed ? now - route_.timed->send_time : Duration::zero());
+    if (round_trip < kMinLimitedRoundTrip) return static_cast<double>(batch_count_);
     const std::chrono::duration<double> interval =
         std::clamp<Duration>(round_trip / batch_count_, 1ns, kMaxBatchInterval);
     return std::min(static_cast<double>(batch_count_), route_.token_count + (now - route_.last_send_time) / interval);

@@ -80,6 +80,13 @@ TEST_F(FlowControlTest, FortyNodesSendSeveralCommitsInEachPacket) {
   EXPECT_LT(median, 8 * kOneWayDelay);
 }
 
+TEST_F(FlowControlTest, ShortRoundTripDelaysNoCommit) {
+  start_nodes(40, 250us);
+  run_load(650us, 100ms);
+  proto::NodeStatus status = get_node_status(get_follower());
+  EXPECT_EQ(status.counters().at("commit_batches_total"), status.counters().at("commit_sends_total"));
+}
+
 TEST_F(FlowControlTest, LeaderKeepsEnoughAppendsInFlightForRoundTrip) {
   constexpr Duration kDelay = 3ms;
   start_nodes(3, kDelay);
@@ -141,6 +148,43 @@ TEST_F(FlowControlTest, ValidationDoesNotWaitBehindBacklog) {
   EXPECT_LT(get_time() - start_time, 8 * kOneWayDelay);
   release_frames();
   wait_for_commits();
+}
+
+TEST_F(FlowControlTest, TransactionBeyondFullAdmissionQueueIsRefusedRarely) {
+  constexpr int kQueueLimit = 65'536;
+  constexpr int kExcessCount = 100;
+  ClusterOptions options = get_default_options();
+  options.node.leader.total_credit_count = 30;
+  start_cluster(options, /*has_workload=*/false);
+  const Database database = connect_client(get_follower());
+  intercept_frames(FrameAction::postpone, is_peer_commit);
+  const auto get_counter_value = [&](const std::string& name) {
+    return get_node_status(get_follower()).counters().at(name);
+  };
+  std::vector<Transaction> transactions;
+  const auto start_transactions = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      transactions.push_back(database.begin({.timeout = 30s, .allow_stale = true}));
+      std::ignore = transactions.back().get("item");
+    }
+  };
+  // These commits use up the credits.
+  start_transactions(30);
+  run_for(50ms);
+  for (const Transaction& transaction : transactions) {
+    require_value(transaction.set("item", "value"));
+    std::ignore = transaction.commit();
+  }
+  run_for(50ms);
+  start_transactions(kQueueLimit + kExcessCount);
+  // The node holds a read for 2 s.
+  run_for(1900ms);
+
+  ASSERT_EQ(get_counter_value("delayed_transactions"), kQueueLimit);
+  // The delay doubles from 50 ms to 500 ms.
+  EXPECT_THAT(get_counter_value("read_errors_total"),
+              testing::AllOf(testing::Ge(kExcessCount), testing::Le(7 * kExcessCount)));
+  release_frames();
 }
 
 }  // namespace
