@@ -62,7 +62,9 @@ So batches cost latency on loopback and saved no CPU. A node therefore does not 
 that queues packets exceeds that by itself. The simulator asserts this rule, but the table was not measured again with it.
 
 The retry storm at b4e4664 drained at 166,000, 194,000 and 202,000 commits/s, with the first commit 18 to 23 ms after the lease. That is
-89%, 67% and 72% of the preceding peaks, which lasted only 4 s on new data. Each run had three elections instead of one.
+89%, 67% and 72% of the preceding peaks, which lasted only 4 s on new data. Each run had three elections instead of one, for a reason that was not found; they reset
+the leader's counters, so those runs have no count of copies. A verified storm at 929603d on a loaded machine (400,000 actors, 20,000/s) had one
+election and 1.007 sends per attempt.
 
 ## Wrong guesses
 
