@@ -102,6 +102,15 @@ class LocalCluster:
         addresses = {node["address"] for node in status["nodes"] if node.get("role") == role}
         return [node for node in self.nodes if node.address in addresses]
 
+    def wait_for_leader(self) -> Json:
+        """Returns the first status that names a leader. On a busy machine an election can start at any time."""
+        return wait_until(lambda: status if (status := self.get_status())["leader"] else None, "an election")
+
+    def get_leader(self) -> Server:
+        """Returns the leader of the newest epoch; a deposed one may still report that role."""
+        address = self.wait_for_leader()["leader"]["address"]
+        return next(node for node in self.nodes if node.address == address)
+
     def wait_until_healthy(self) -> Json:
         """Returns the status once there is a leader with its standbys, and no problem but a standby's short history."""
 

@@ -11,7 +11,7 @@ import time
 
 import pytest
 import tillerkv
-from local_cluster import start_cluster
+from local_cluster import start_cluster, wait_until
 from process_support import BINARY, find_base_port
 
 NODE_COUNT = 3
@@ -33,7 +33,11 @@ class LocalCluster:
 
     def get_leader_address(self):
         command = [BINARY, "status", "--addresses", self.addresses, "--json"]
-        return json.loads(subprocess.run(command, capture_output=True).stdout)["leader"]["address"]
+
+        def find_leader():
+            return json.loads(subprocess.run(command, capture_output=True).stdout)["leader"]
+
+        return wait_until(find_leader, "an election")["address"]
 
     def send_signal(self, addresses, signal_number):
         for process in self.processes:

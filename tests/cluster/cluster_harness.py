@@ -75,9 +75,6 @@ class FaultCluster(LocalCluster):
     def trust_table(self, table, *arguments):
         return subprocess.run([BINARY, "trust", table.address, *arguments], capture_output=True, timeout=TIMEOUT)
 
-    def get_leader(self):
-        return wait_until(lambda: self.find_nodes(self.get_status(), "leader"), "an election")[0]
-
     def get_table_status(self, table):
         entries = [entry for entry in self.get_status()["tables"] if entry["name"] == get_option(table, "--name")]
         return entries[0] if entries else {}

@@ -196,7 +196,7 @@ def test_commits_are_throttled_while_row_writes_stall(cluster):
             for _ in range(limit_mebibytes):
                 cluster.write_row(MEBIBYTE, timeout=3)
         cluster.wait_for_problem("commits are throttled")
-        assert cluster.get_status()["leader"]
+        cluster.wait_for_leader()
         # The newest acknowledged row is in the log and in no shard. A read must not report it as absent.
         with pytest.raises(tillerkv.Error):
             cluster.database.snapshot(timeout=1).get(list(cluster.value_sizes)[-1])

@@ -67,7 +67,8 @@ def write_rows(db, rows):
 
 
 def kill_leader(cluster):
-    (leader,) = cluster.find_nodes(cluster.wait_until_healthy(), "leader")
+    cluster.wait_until_healthy()
+    leader = cluster.get_leader()
     leader.stop_process()
     return leader
 
@@ -191,18 +192,14 @@ def test_interrupted_restore_refuses_clients_until_repeated(backup, start_cluste
         node.stop_process()
     for node in target.nodes:
         node.start_if_stopped()
-    wait_until(lambda: target.get_status()["leader"], "an election")
 
-    assert any("is incomplete" in problem for problem in target.get_status()["problems"])
+    assert any("is incomplete" in problem for problem in target.wait_for_leader()["problems"])
     for arguments in (("get", ""), ("get", "", "--allow-stale"), ("set", "key", "value"), ("outcome", "billing", 5)):
         assert "is incomplete" in require_failure(target, *arguments, "--timeout", 1)
     assert "holds a part of backup" in require_failure(target, "restore", tmp_path / "other")
 
     with start_transfer(target, "restore", backup.directory) as process:
-        (leader,) = target.find_nodes(
-            wait_until(lambda: (s := target.get_status())["leader"] and s, "a leader"), "leader"
-        )
-        leader.stop_process()
+        target.get_leader().stop_process()
         assert process.wait() == 0, process.stderr.read()
     assert read_rows(target) == backup.rows
 

@@ -114,7 +114,7 @@ def test_unreadable_shard_makes_every_server_unready(start_cluster):
         shutil.rmtree(Path(table.data_dir, "rows"))
         Path(table.data_dir, "rows").touch()
         table.start_if_stopped()
-    wait_until(lambda: cluster.get_status()["leader"], "an election")
+    cluster.wait_for_leader()
     for server in cluster.servers:
         wait_until(lambda: "no readable replica" in wait_for_readiness(server, 503), "the unreadable shard")
         assert get_metrics(server)["tillerkv_health_tolerated_shard_failures"] == -1

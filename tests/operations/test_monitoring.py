@@ -85,10 +85,16 @@ def test_metrics_count_aborts_and_latency_by_stage(cluster):
 
 
 def test_conflict_names_range_and_version_and_becomes_hot_key(cluster):
-    with tillerkv.connect(cluster.addresses) as db:
+    # The hot keys are in the leader's memory, so the status must come from the epoch of the conflict.
+    def cause_conflict_in_one_epoch():
+        leader = cluster.wait_for_leader()["leader"]
         error, version = cause_conflict(db)
-    assert f'range ["guild/", "guild0") was written at version {version}' in str(error)
-    status = json.loads(subprocess.run(cluster.build_command("status", "--hot-keys"), capture_output=True).stdout)
+        assert f'range ["guild/", "guild0") was written at version {version}' in str(error)
+        status = json.loads(subprocess.run(cluster.build_command("status", "--hot-keys"), capture_output=True).stdout)
+        return status["leader"] == leader and status
+
+    with tillerkv.connect(cluster.addresses) as db:
+        status = wait_until(cause_conflict_in_one_epoch, "a conflict without an election")
     assert (status["hot_keys"][0]["begin"], status["hot_keys"][0]["end"]) == ("guild/", "guild0")
 
 
