@@ -2,9 +2,11 @@
 
 import asyncio
 import concurrent.futures
+import itertools
 import os
 import signal
 import threading
+import time
 
 import pytest
 
@@ -132,6 +134,26 @@ def test_gathered_calls_execute_in_order(run_with_session):
 
     counts = run_with_session(lambda session: asyncio.gather(*(session.run(increment_count) for _ in range(500))))
     assert counts == list(range(1, 501))
+
+
+def test_calls_return_in_order_when_a_commit_ends_before_its_task_waits(run_with_session, monkeypatch):
+    finish_attempt = tillerkv._native.Transaction.finish_attempt
+    is_delayed = itertools.cycle([False, True])
+    returned_indexes = []
+
+    def finish_attempt_and_delay(attempt, has_failed):
+        operation = finish_attempt(attempt, has_failed)
+        if next(is_delayed):
+            time.sleep(0.05)  # As when the thread is preempted.
+        return operation
+
+    async def run_call(session, index):
+        await session.run(add_one)
+        returned_indexes.append(index)
+
+    monkeypatch.setattr(tillerkv._native.Transaction, "finish_attempt", finish_attempt_and_delay)
+    run_with_session(lambda session: asyncio.gather(*(run_call(session, index) for index in range(10))))
+    assert returned_indexes == list(range(10))
 
 
 def test_close_waits_for_a_task_that_has_just_been_created(run_with_session, db):

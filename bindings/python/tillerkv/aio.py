@@ -41,7 +41,7 @@ class _Waiters:
         # Those whose functions have started since the last `_subscribe_to_run_ends`, and not returned.
         self.running_calls: set[_CachedCall] = set()
         self._has_timer = False
-        loop.add_reader(self.queue.get_descriptor(), self._wake_tasks)
+        loop.add_reader(self.queue.get_descriptor(), self.wake_tasks)
 
     def add_running_call(self, loop: asyncio.AbstractEventLoop, call: "_CachedCall") -> None:
         self.running_calls.add(call)
@@ -58,7 +58,7 @@ class _Waiters:
             else:
                 call.cancel_task()
 
-    def _wake_tasks(self) -> None:
+    def wake_tasks(self) -> None:
         for token in self.queue.take_tokens():
             future = self.futures.get(token)
             if future is None:
@@ -79,8 +79,9 @@ def _get_waiters(loop: asyncio.AbstractEventLoop) -> _Waiters:
     return waiters
 
 
-async def _wait_for(operation: "_native.Operation[_T]") -> _T:
-    if operation.is_finished():
+async def _wait_for(operation: "_native.Operation[_T]", keeps_order: bool = False) -> _T:
+    """With `keeps_order`, returns only after the tasks whose operations ended earlier have resumed."""
+    if not keeps_order and operation.is_finished():
         return operation.wait()
     loop = asyncio.get_running_loop()
     waiters = _get_waiters(loop)
@@ -91,6 +92,9 @@ async def _wait_for(operation: "_native.Operation[_T]") -> _T:
             await future
         finally:
             del waiters.futures[token]
+    elif keeps_order:
+        waiters.wake_tasks()
+        await asyncio.sleep(0)
     return operation.wait()
 
 
@@ -304,12 +308,12 @@ class _TransactionSource(_common.SourceBase):
                     result: _T = await self._call_function(fn, attempt, call)
                 except Exception:
                     has_failed = True
-                    next_attempt = await _wait_for(attempt.finish_attempt(True))
+                    next_attempt = await _wait_for(attempt.finish_attempt(True), keeps_order=self._is_cached)
                     if next_attempt is None:
                         raise
                 else:
                     has_failed = False
-                    next_attempt = await _wait_for(attempt.finish_attempt(False))
+                    next_attempt = await _wait_for(attempt.finish_attempt(False), keeps_order=self._is_cached)
                     if next_attempt is None:
                         return result
                 attempt = next_attempt
