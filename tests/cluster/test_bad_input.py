@@ -7,6 +7,7 @@ import socket
 import struct
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -17,6 +18,7 @@ SERVICES = {"client": 1, "peer": 2, "log": 3, "shard": 4}
 FUTURE_VERSION, OVERLOADED, TIMED_OUT, INVALID_ARGUMENT, TOO_LARGE = 4, 11, 14, 30, 31
 PERMISSION_DENIED, WRONG_CLUSTER, PROTOCOL_ERROR = 32, 33, 34
 SET, CLEAR, CLEAR_RANGE, ADD, SET_VERSIONSTAMPED_KEY = range(5)
+MAX_READ_SECONDS = 10
 MAX_UINT64 = 2**64 - 1
 EXTREME_VALUES = (0, 1, 2**63 - 1, 2**63, MAX_UINT64)
 
@@ -249,6 +251,7 @@ def test_reads_of_client_that_does_not_read_wait_until_their_timeout(cluster):
     key, node = cluster.write_row(MEBIBYTE), cluster.nodes[0]
     connection = open_channel(cluster, "client", server=node)
     read_count = 1500
+    deadline = time.monotonic() + MAX_READ_SECONDS - 0.1
     for index in range(read_count):
         connection.send_message(read_request={"keys": pack_strings(key)})
         if index % 10 == 0:
@@ -257,7 +260,9 @@ def test_reads_of_client_that_does_not_read_wait_until_their_timeout(cluster):
     codes = {0: set(), 1: set()}
     for _ in range(read_count + 1):
         reply = connection.receive_body("read_reply")
-        codes[reply.id].add(reply.error.code)
+        # On a slow machine a read can leave the queue just before its timeout, which then expires at the replica.
+        is_expired = reply.id == 0 and reply.error.code == TIMED_OUT and time.monotonic() > deadline
+        codes[reply.id].add(OVERLOADED if is_expired else reply.error.code)
     assert codes[0] - {OVERLOADED} == {0} and codes[1] == {OVERLOADED}
     assert read_peak_memory(node) < 512 * MEBIBYTE
 
