@@ -93,9 +93,10 @@ Future<bool> take_row(Transaction transaction, bool is_reverse) {
 // Yields the number of rows taken.
 Future<int> repeat_purchases(Database database, bool is_reverse, const bool& is_stopped) {
   int commit_count = 0;
-  for (; !is_stopped; ++commit_count) {
+  while (!is_stopped) {
     const auto function = [=](Transaction& transaction) { return take_row(transaction, is_reverse); };
     if (const auto result = co_await database.run(function, 2s); !result) co_return std::unexpected(result.error());
+    ++commit_count;
   }
   co_return commit_count;
 }
