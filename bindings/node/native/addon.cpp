@@ -38,7 +38,7 @@ const Reader& get_reader(Arguments arguments) {
 }
 
 template <typename T>
-Napi::Value convert_future(Arguments arguments, Future<T> future) {
+Napi::Value convert_future(Arguments arguments, Future<T> future, bool allows_immediate_result = false) {
   const Database& database = get_database(arguments);
   auto convert = [](Napi::Env env, const Database& owner, Result<T>& result) -> Napi::Value {
     if constexpr (std::is_void_v<T>) {
@@ -52,7 +52,7 @@ Napi::Value convert_future(Arguments arguments, Future<T> future) {
     }
   };
   return Completions::get_instance(arguments.Env())
-      .create_promise(arguments.Env(), database, std::move(future), convert);
+      .create_promise(arguments.Env(), database, std::move(future), convert, allows_immediate_result);
 }
 
 void check_result(Arguments arguments, const Result<void>& result) {
@@ -84,7 +84,8 @@ Napi::Value read_rows(Arguments arguments) {
                     limit.IsUndefined() ? 0 : parse_unsigned(limit, "limit", kMaxUint32),
                     parse_flag(range.Get("reverse"), "reverse"));
   }
-  return convert_future(arguments, get_reader(arguments).read(std::move(reads)));
+  return convert_future(arguments, get_reader(arguments).read(std::move(reads)),
+                        /*allows_immediate_result=*/arguments[3].ToBoolean());
 }
 
 // Returns the handle that cancels the watch, and its promise.
@@ -100,7 +101,8 @@ Napi::Value start_watch(Arguments arguments, Start start) {
 
 void add_reader_functions(Exports& exports) {
   exports.add_function("get", [](Arguments arguments) {
-    return convert_future(arguments, get_reader(arguments).get(parse_bytes(arguments[1], "key")));
+    return convert_future(arguments, get_reader(arguments).get(parse_bytes(arguments[1], "key")),
+                          /*allows_immediate_result=*/arguments[2].ToBoolean());
   });
   exports.add_function("read", [](Arguments arguments) { return read_rows(arguments); });
   exports.add_function("watch", [](Arguments arguments) {
@@ -185,7 +187,8 @@ void add_transaction_functions(Exports& exports) {
     return convert_future(arguments, get_object<Transaction>(arguments).finish_attempt(arguments[1].ToBoolean()));
   });
   exports.add_function("waitForTurn", [](Arguments arguments) {
-    return convert_future(arguments, get_object<Transaction>(arguments).wait_for_turn());
+    return convert_future(arguments, get_object<Transaction>(arguments).wait_for_turn(),
+                          /*allows_immediate_result=*/true);
   });
   exports.add_function("waitForRunEnd", [](Arguments arguments) {
     return convert_future(arguments, get_object<Transaction>(arguments).wait_for_run_end());

@@ -20,10 +20,12 @@ class Completions {
   static Completions& get_instance(Napi::Env env) { return *env.GetInstanceData<Completions>(); }
 
   // `convert(Napi::Env, const Database&, Result<T>&)` runs on the JavaScript thread for a successful result.
-  // `database` stays open until then.
+  // `database` stays open until then. Promises settle in completion order, in a later iteration of the event loop,
+  // unless `allows_immediate_result` is set and `future` is ready, which can depend on thread scheduling.
   template <typename T, typename Convert>
-  Napi::Promise create_promise(Napi::Env env, const Database& database, Future<T> future, Convert convert) {
-    if (future.await_ready()) {
+  Napi::Promise create_promise(Napi::Env env, const Database& database, Future<T> future, Convert convert,
+                               bool allows_immediate_result) {
+    if (allows_immediate_result && future.await_ready()) {
       const Napi::Promise::Deferred deferred(env);
       Result<T> result = future.await_resume();
       result ? deferred.Resolve(convert(env, database, result))

@@ -34,15 +34,17 @@ export abstract class Reader {
     protected readonly handle: Handle,
     /** @internal */
     private readonly handleNewWatch?: (watch: Watch) => void,
+    /** @internal Whether this is an attempt of a cached session, whose reads can complete at once. */
+    private readonly isCached = false,
   ) {}
 
   /** Yields `undefined` for an absent key. */
   async get(key: Bytes): Promise<Buffer | undefined> {
-    return await this.awaitRead("get", arguments.length, 1, () => native.get(this.handle, key));
+    return await this.awaitRead("get", arguments.length, 1, () => native.get(this.handle, key, this.isCached));
   }
 
   async getMany(keys: readonly Bytes[]): Promise<(Buffer | undefined)[]> {
-    const start = () => native.read(this.handle, copyList(keys, "keys"), []);
+    const start = () => native.read(this.handle, copyList(keys, "keys"), [], this.isCached);
     return (await this.awaitRead("getMany", arguments.length, 1, start)).values;
   }
 
@@ -50,7 +52,8 @@ export abstract class Reader {
   async getRange(begin: Bytes, end: Bytes, options: RangeOptions = {}): Promise<Row[]> {
     const result = await this.awaitRead("getRange", arguments.length, 3, () => {
       checkOptions("getRange", options, ["limit", "reverse"]);
-      return native.read(this.handle, [], [{ begin, end, limit: options.limit, reverse: options.reverse }]);
+      const range = { begin, end, limit: options.limit, reverse: options.reverse };
+      return native.read(this.handle, [], [range], this.isCached);
     });
     return result.ranges[0] as Row[];
   }
@@ -60,7 +63,7 @@ export abstract class Reader {
     return await this.awaitRead("read", arguments.length, 2, () => {
       const rangeList = copyList(ranges, "ranges");
       for (const range of rangeList) checkOptions("a range of read", range, ["begin", "end", "limit", "reverse"]);
-      return native.read(this.handle, copyList(keys, "keys"), rangeList);
+      return native.read(this.handle, copyList(keys, "keys"), rangeList, this.isCached);
     });
   }
 
