@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+#include <vector>
+
 #include "common/time.h"
 
 namespace tillerkv {
@@ -24,6 +27,24 @@ TEST(WritePacerTest, FollowsBufferedRateUnlessMergesAreBehind) {
   pacer.stop_pacing();
   pacer.set_merges_behind(false);
   EXPECT_GT(get_rate_mib(), 10'000);
+}
+
+// With RocksDB's own limiter, a request whose predecessor was the last of its thread could wait for ever.
+TEST(WritePacerTest, GrantsEveryConcurrentRequestAtItsRate) {
+  const auto start_time = WritePacer::Clock::now();
+  WritePacer pacer(start_time);
+  rocksdb::RateLimiter& limiter = *pacer.get_limiter();
+  for (int round = 0; round < 100; ++round) {
+    std::vector<std::jthread> writers;
+    for (const auto priority : {rocksdb::Env::IO_HIGH, rocksdb::Env::IO_LOW, rocksdb::Env::IO_LOW}) {
+      writers.emplace_back([&, priority, round] {
+        limiter.Request(limiter.GetSingleBurstBytes() / (1 + round % 3), priority, nullptr);
+      });
+    }
+  }
+  EXPECT_EQ(limiter.GetTotalRequests(), 300);
+  const std::chrono::duration<double> duration = WritePacer::Clock::now() - start_time;
+  EXPECT_LT(limiter.GetTotalBytesThrough() / duration.count(), 1.1 * limiter.GetBytesPerSecond());
 }
 
 }  // namespace
