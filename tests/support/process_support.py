@@ -11,15 +11,23 @@ BINARY = ROOT / "build/release/tillerkv"
 TIMEOUT_SECONDS = 120
 PORT_COUNT = 20
 # Below the ephemeral range, and below the ports that tests/cluster reserves.
-BASE_PORTS = range(11000, 14000, PORT_COUNT)
+BASE_PORTS = range(11000, 14000 - PORT_COUNT, PORT_COUNT + 1)
+MAX_RESERVATION_COUNT = 4
+# Listeners on the port after each recently returned range. They exclude other test processes from a range whose servers
+# have not started yet, or are restarting.
+reservations = []
 
 
 def find_base_port():
     """Returns the first of PORT_COUNT free ports."""
     for base_port in random.sample(BASE_PORTS, k=len(BASE_PORTS)):
         with contextlib.suppress(OSError), contextlib.ExitStack() as sockets:
+            sockets.enter_context(socket.create_server(("127.0.0.1", base_port + PORT_COUNT)))
             for port in range(base_port, base_port + PORT_COUNT):
-                sockets.enter_context(socket.create_server(("127.0.0.1", port)))
+                socket.create_server(("127.0.0.1", port)).close()
+            reservations.append(sockets.pop_all())
+            if len(reservations) > MAX_RESERVATION_COUNT:
+                reservations.pop(0).close()
             return base_port
     raise RuntimeError(f"no range of {PORT_COUNT} ports is free")
 
