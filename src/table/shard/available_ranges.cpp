@@ -120,14 +120,19 @@ std::vector<KeyRange> AvailableRanges::get_ranges() const {
   return ranges;
 }
 
-void AvailableRanges::add_range(const KeyRange& range, const Availability& availability, bool should_merge) {
+void AvailableRanges::add_range(const KeyRange& range, const Availability& availability, std::string_view merge_begin) {
   const auto next = entries_.begin() + (find_entry(range.begin) - entries_.cbegin());
-  if (should_merge && next != entries_.begin() && std::prev(next)->end == range.begin) {
-    std::prev(next)->end = range.end;
-    std::prev(next)->availability.merge_with(availability);
-  } else {
+  if (merge_begin >= range.begin || next == entries_.begin() || std::prev(next)->end != range.begin) {
     entries_.insert(next, {range.begin, range.end, availability});
+    return;
   }
+  auto merged = std::prev(next);
+  if (merged->begin < merge_begin) {
+    merged->end = merge_begin;
+    merged = entries_.insert(next, {std::string(merge_begin), range.begin, merged->availability});
+  }
+  merged->end = range.end;
+  merged->availability.merge_with(availability);
 }
 
 std::vector<KeyRange> AvailableRanges::retain_ranges(std::span<const KeyRange> kept) {

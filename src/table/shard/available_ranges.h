@@ -45,8 +45,9 @@ class AvailableRanges {
   // Ascending, with adjacent ones merged.
   std::vector<KeyRange> get_ranges() const;
 
-  // `range` is missing. With `should_merge`, it joins a range that ends at its beginning, which loses its history.
-  void add_range(const KeyRange& range, const Availability& availability, bool should_merge);
+  // `range` is missing. It joins a range that ends at its beginning, whose keys from `merge_begin` on lose their
+  // history.
+  void add_range(const KeyRange& range, const Availability& availability, std::string_view merge_begin);
   // Removes what is outside `kept`, which is ascending and disjoint, and returns it.
   std::vector<KeyRange> retain_ranges(std::span<const KeyRange> kept);
   // Merges adjacent ranges that are both at or below `limit` in each field. Returns whether any were.

@@ -30,7 +30,7 @@ std::string PastRanges::encode_ranges() const {
 
 void PastRanges::add_range(const KeyRange& range, Version first_version, Version end_version) {
   AvailableRanges& ranges = ranges_[{first_version, end_version}];
-  if (!ranges.overlaps_range(range)) ranges.add_range(range, {}, /*should_merge=*/true);
+  if (!ranges.overlaps_range(range)) ranges.add_range(range, {}, /*merge_begin=*/"");
 }
 
 bool PastRanges::remove_versions_below(Version horizon) {

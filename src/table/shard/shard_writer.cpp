@@ -148,10 +148,9 @@ Result<void> ShardWriter::install_chunk(const Chunk& chunk) {
   }
   // A merge across a shard boundary would take away the history of the preceding shard.
   const proto::Topology& topology = *view_.layout.topology;
-  const bool is_inside_shard =
-      topology.shards(find_shard_index(topology, chunk.range.begin)).begin() != chunk.range.begin;
+  const std::string& shard_begin = topology.shards(find_shard_index(topology, chunk.range.begin)).begin();
   AvailableRanges available = view_.layout.available;
-  available.add_range(chunk.range, {chunk.version, ++position_.copy_sequence}, is_inside_shard);
+  available.add_range(chunk.range, {chunk.version, ++position_.copy_sequence}, shard_begin);
   std::string layout_mutations;
   append_available_row(layout_mutations, available);
   if (!chunk.past_versions.empty()) append_past_row(layout_mutations, past);
