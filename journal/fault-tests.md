@@ -259,6 +259,85 @@ Two delays remain. Neither violates the check, and neither has a confirmed cause
 - Full disks, old disks, a destroyed machine, TLS, backups, watches and the language bindings.
 - One run does not exclude a rare violation.
 
+## Promise check on 41 machines
+
+This check is model-labelled. It was run by a model that had written none of the system, and that then wrote the fixes below except two.
+Servers, recorders and checker were one unmodified binary. The VMs' traffic passes through tunnels, and their processors can differ by a
+factor of 2: 6 table machines (8 vCPUs, `--write-buffer-mib 64`), 16 node machines with one node each and 19 load machines (4 vCPUs).
+
+```sh
+tillerkv chaos record --duration 280 --rate 1500 --players 36000 --threads 2 --actor-percent 8 --observe-tables none ...  # 36 of these
+tillerkv chaos record --duration 280 --rate 500 --players 200 --actor-percent 8 --observe-tables t0,t1,t2,t3,t4 ...       # and one for t5
+tillerkv bench --actors 20000 --cached-sessions --rate 2000 ...
+```
+
+### Promises and their checks
+
+| Promise | Check |
+| --- | --- |
+| P1 to P5; a read at a version is exact | As in [chaos.md](../docs/chaos.md#what-is-checked). The check used to accept a failed read of a strict snapshot, and no longer does |
+| A cached call takes effect at most once and in call order (I12, I14) | Each call has an index, which must ascend with the versions. Half of the calls also increment a counter, so a discarded attempt that landed stays visible |
+| Its result rests on current reads (I13) | Its reads equal the replay just before its commit, also if it only reads or throws. Discarded attempts may see anything |
+| A call that times out or is cancelled is unknown only with pending writes, and otherwise retryable | The recorder checks the error, and resolves each unknown outcome |
+| A fenced session returns no result; only a newer session fences; `wait_until_fenced` and watches end | History; a missed event keeps the recorder from finishing |
+
+### Schedule
+
+| Second | Faults |
+| --- | --- |
+| 8 | A sixth table server added |
+| 40 to 164, 196 to 244 | Every 4 s, for 1.2 s, the leader in turn: killed, paused, cut off, terminated, unable to receive, killed with its successors, unable to send to the table servers, and cut off from all servers, from two log replicas, or from the nodes and clients |
+| 47 to 96 | Table servers in turn killed, paused, terminated, slowed to 10% and cut off, for 2 to 4 s |
+| 103 | A log replica's directory erased |
+| 115, 131 | The servers' clocks stepped by 1 hour or 1 day, neighbors in opposite directions, and back |
+| 142 to 163 | A drain of another log member, which did not finish. The third killed, and a table server paused |
+| 185 to 212 | Power loss of one half of the node machines, of the other, and of a log replica. A log majority cut off for 4 s |
+| 232 to 257 | 2% packet loss on the table machines, then a log replica's disk limited to 20 operations/s |
+| 267 | Power loss of all 22 server machines; restart 3 s later |
+
+The forced run took the first 140 s, with the node machines' power losses at 115 and 123 s. It set `--max-suspicion-ms 6`, and between the
+leader faults paused each leader for 5 to 100 ms. Pauses alone force few takeovers, because the timeout backs off. In rehearsals, a bound of 12 ms with
+pauses gave 3 epochs/s, and 4 ms without them gave 12 epochs/s.
+
+### Results
+
+| Run | Commit | Commits with writes | Cached calls | Epochs | P1 to P4 | P5 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Rehearsal on 5 node machines, 135 s | 229cfdc | About 1 million | | | No violation seen | **Violated** from second 4, before any fault |
+| The same | b110be9 | About 4 million | | 39 | Held | Held |
+| Default settings | 1420eef | 7,760,476 | 3,945,507 | 69 | Held | **Violated**: an outage of 17.8 s, and about 8,300 failed snapshot reads |
+| Forced | 1420eef | 2,655,075 | 1,367,027 | 752 | Held | Held; the slowest snapshot read took 1.9 s |
+| Default settings | 6ea8889 | 12,879,784 | 6,665,926 | 66 | Held | **Violated** in 1 of 37 histories: 22 failed snapshot reads |
+
+No server exited by itself. The simulator ran 52,199 seeds at five commits meanwhile; three failed, and the last 26,058 passed.
+
+| Found by | Cause | Fix |
+| --- | --- | --- |
+| Rehearsal | With over 4,096 open snapshots, each pin searched the whole set under a mutex that all reader threads take. Reads then lasted long enough to be pinned themselves. At 18,000 snapshots/s, commits fell to 7,000/s | b110be9: a bounded search, and nodes relay only new pins at once |
+| 1420eef | One replica applied nothing after second 13, about three write buffers after its last flush. With the erased one, that left a single replica. The process was not examined, but RocksDB 7.8's `GenericRateLimiter` hung in 6 of 6 trials of a separate program, within 178 rounds of three concurrent writers. It also waits on the wall clock | 6ea8889: an own limiter, in which each writer sleeps by itself. The stall did not recur |
+| 6ea8889 | Both complete replicas of a shard were copying the next one. A chunk joins the adjacent range, and the horizon had merged that with the complete shard, so each chunk raised that shard's oldest readable version. This is inferred from the code and from a third server's failed copies at the same versions | 555bd88, with a unit test. **Not repeated on separate machines** |
+| Seed 502486 | After 32 unverified restarts, a replica dropped the disk ID that only the other logs bound. No election could succeed | ed69dfb |
+| Seed 406394 | A leader that could not commit kept its lease | 4356a39 |
+| Seed 403968 | A leader that heard its nodes but reached none was replaced after 1.5 s | 9c92d4b |
+
+Wrong guesses: `top -H` showed a table server's main thread at 100%, but that line is the sum of its threads. The outage of 17.8 s began with the slow disk,
+which only exposed the replica that had stopped four minutes earlier. The 22 failed reads first looked like a consequence of the slow rebuild alone.
+
+### Open findings
+
+- **Copies are very slow under load**: about 1 MB/s for a server, against about 10 MB/s once the load had ended. The rebuild had finished none of its 23
+  shards after 175 s. The probable cause is that each chunk is read again, in turn, at the 16 oldest pins, and that short snapshots always supply 16.
+- At 1420eef, a leader kill 5 s after the erasure was followed by five epochs in 4 s that did not serve. The cause is unknown. At 6ea8889 no outage exceeded 4.4 s.
+- After the total power loss, snapshot reads that began at the restart took up to 6.4 s.
+
+### Not checked on 41 machines
+
+- A mean of 60,000 commits/s through the faults, and forced suspicions at that rate. The recorders skip actions beyond their concurrency limit.
+- Real-time order and conflicts between recorders: each history was checked by itself, on one clock.
+- That cached reads need no message, that a failover empties no cache (I15), and that a call returns by its timeout. Scenarios cover these.
+- Corrupted copies of these histories. The checker's unit tests and the safeguard tests show that it detects each kind of violation.
+- Full or old disks, a destroyed machine, TLS, backups, long-open snapshots, range watches and the language bindings.
+
 ## Promise check at 5c305b8
 
 A model that did not write the system ran this check at commit 5c305b8, on 6 table machines and 6 node machines (VMs with 4
