@@ -164,7 +164,7 @@ TEST_F(FlowControlTest, TransactionBeyondFullAdmissionQueueIsRefusedRarely) {
   std::vector<Transaction> transactions;
   const auto start_transactions = [&](int count) {
     for (int index = 0; index < count; ++index) {
-      transactions.push_back(database.begin({.timeout = 30s, .allow_stale = true}));
+      transactions.push_back(database.begin({.allow_stale = true, .timeout = 30s}));
       std::ignore = transactions.back().get("item");
     }
   };
