@@ -1,4 +1,6 @@
 // The metadata of a shard replica, and the reply from which it copies a range.
+#include <array>
+
 #include "common/logging.h"
 #include "protocol/operations.h"
 #include "table/rows/buffer/cleared_ranges.h"
@@ -22,7 +24,9 @@ void check_metadata(const std::string& bytes) {
         available->encode_ranges());
   while (const std::optional<KeyRange> missing = available->find_missing("b", "x")) {
     CHECK(!available->find_range("b", "x"));
-    available->add_range(*missing, {3, 3}, bytes.size() % 2 == 0);
+    // Merges with all, none or a part of the preceding range.
+    const std::array<std::string_view, 3> merge_begins{"", missing->begin, "c"};
+    available->add_range(*missing, {3, 3}, merge_begins[bytes.size() % merge_begins.size()]);
   }
   available->merge_ranges({5, 5});
   CHECK(available->find_range("b", "x"));
