@@ -1,0 +1,47 @@
+# Takeover
+
+A takeover took 16 one-way delays. It now takes 8: notice, grant (2), recheck (2), append (2) and reply. `takeover_test`
+asserts that number in simulated time. [architecture.md](../docs/architecture.md#lease-and-election) has the steps.
+
+## What was removed or overlapped
+
+| Step | Change | Why it is safe |
+| --- | --- | --- |
+| Pre-vote | A standby skips it when a verified quorum has announced the vacancy in the newest epoch | The pre-vote only protects a healthy leader. The Spin model lets a candidate start at any time |
+| Announcement and resends | The standby announces its epoch with the request for the grants, and withdraws it after 100 ms without them | Requests only wait at the candidate. It decides nothing before the recheck and the replay |
+| Replay of the uncommitted tail | `TailFetcher` reads it during the election, from the member with the longest announced log | Only records of the adopted log are kept. The follower remains the fallback |
+| `epoch_start`, then the first batch | The first batch is appended directly behind it | Replies wait for its commit: safeguard `await_epoch_start`. The model includes such a batch |
+
+The synced grant and the recheck remain. Without the recheck, a voter that restarts on an old disk can count in two epochs.
+
+## A deposed leader keeps its history
+
+A wrong suspicion used to leave a cold node, so three of them left a cold leader. A deposed leader now rolls its resolver back
+to its commit point, and follows the log from there.
+
+- The conflict index cannot remove a write, so the uncommitted ones stay. They can only reject a transaction, never admit one. Such a
+  rejection is `transaction_too_old` and not a conflict, because a conflict names a version that the client would wait for.
+- Cached outcomes of uncommitted batches would be wrong answers. Their entries are invalidated, and read again from the
+  shards: safeguard `roll_back_outcomes`.
+
+## Measurements
+
+6 table machines with 8 vCPUs and 40 node machines with 4, an idle round trip of 2 to 3 ms, 2,000,000 actors and 60,000 commits/s.
+Each row is one series, and not all ran on the same machines. Stalls are those of the worst surviving node. No action failed; the data
+was not verified afterwards.
+
+| Build | Mode | Leader paused: median (range), ms | Remark |
+| --- | --- | --- | --- |
+| Before the change; 3 nodes, 6,000/s | Stateless | 346 | 3 faults. The floor there: 19 to 25 ms |
+| 71386b8 | Stateless, `--zipf 0.4` | 220 (78 to 622) | The [timeout](failure-detector.md) grew to 100 to 300 ms |
+| Timeout from the least round trip | Stateless, `--zipf 0.4` | 75 (53 to 272) | 12 faults. Grant 4 to 10 ms, recheck 3 to 10, tail 1 to 60 |
+| The same | Cached sessions, 4 s apart | 166 (55 to 721) | Sessions took up to 12 s to reopen |
+| With measured standbys, a standby stream without values, and faster reopening | Cached sessions, 8 s apart | 57 (46 to 102) | 8 faults. The median node: 28 to 44 ms |
+| The same, with the rejected change below | Cached sessions, 7 s apart | 96 (57 to 110) | 6 faults. The median node: mostly 26 to 55 ms |
+
+In the last series, the worst node was usually the one that the previous fault had hit, while its actors returned and reopened their sessions.
+
+## Rejected
+
+Fetching the tail on the follower's connection, whose congestion window is already open, gained nothing: 4 to 10 ms from the
+recheck to serving, against 2 to 8.5 ms. It also failed the scenarios that count the delays.
