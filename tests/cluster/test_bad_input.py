@@ -251,19 +251,20 @@ def test_reads_of_client_that_does_not_read_wait_until_their_timeout(cluster):
     key, node = cluster.write_row(MEBIBYTE), cluster.nodes[0]
     connection = open_channel(cluster, "client", server=node)
     read_count = 1500
-    deadline = time.monotonic() + MAX_READ_SECONDS - 0.1
+    deadlines = []
     for index in range(read_count):
-        connection.send_message(read_request={"keys": pack_strings(key)})
+        deadlines.append(time.monotonic() + MAX_READ_SECONDS - 0.1)
+        connection.send_message(read_request={"id": index, "keys": pack_strings(key)})
         if index % 10 == 0:
             cluster.write_row()
-    connection.send_message(read_request={"id": 1, "keys": pack_strings(key), "timeout_ms": 1})
-    codes = {0: set(), 1: set()}
+    connection.send_message(read_request={"id": read_count, "keys": pack_strings(key), "timeout_ms": 1})
+    codes = {}
     for _ in range(read_count + 1):
         reply = connection.receive_body("read_reply")
         # On a slow machine a read can leave the queue just before its timeout, which then expires at the replica.
-        is_expired = reply.id == 0 and reply.error.code == TIMED_OUT and time.monotonic() > deadline
-        codes[reply.id].add(OVERLOADED if is_expired else reply.error.code)
-    assert codes[0] - {OVERLOADED} == {0} and codes[1] == {OVERLOADED}
+        is_expired = reply.id < read_count and reply.error.code == TIMED_OUT and time.monotonic() > deadlines[reply.id]
+        codes[reply.id] = OVERLOADED if is_expired else reply.error.code
+    assert {codes[index] for index in range(read_count)} - {OVERLOADED} == {0} and codes[read_count] == OVERLOADED
     assert read_peak_memory(node) < 512 * MEBIBYTE
 
 
