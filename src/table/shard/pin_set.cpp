@@ -13,11 +13,12 @@ constexpr int kMaxExaminedPinCount = 8;
 
 bool PinSet::Pin::is_open(Instant now) const { return now - renewal_time < 3 * kPinRenewalInterval; }
 
-void PinSet::add_pins(absl::Span<const Version> versions, Instant now, Duration duration,
+void PinSet::add_pins(absl::Span<const Version> versions, Version horizon, Instant now, Duration duration,
                       std::string_view node_address) {
   const std::lock_guard lock(mutex_);
+  pins_.erase(pins_.begin(), pins_.lower_bound(horizon));
   for (const Version version : versions) {
-    if (version <= last_revoked_version_) continue;
+    if (version < horizon || version <= last_revoked_version_) continue;
     const auto pin = pins_.try_emplace(version, Pin{.creation_time = now}).first;
     pin->second.renewal_time = now;
     pin->second.expiry_time = std::max(pin->second.expiry_time, now + duration);

@@ -20,8 +20,10 @@ class PinSet {
   static constexpr std::size_t kMaxPinCount = 4096;
 
   // Beyond kMaxPinCount, two pins become one with the lower version and the later expiry. Ignores a revoked version.
+  // No pin is merged into one below `horizon`, which prune_pins would remove.
   // Takes logarithmic time for each version, because every reader thread waits meanwhile.
-  void add_pins(absl::Span<const Version> versions, Instant now, Duration duration, std::string_view node_address);
+  void add_pins(absl::Span<const Version> versions, Version horizon, Instant now, Duration duration,
+                std::string_view node_address);
   // Removes the expired pins and those below `horizon`, which protect nothing. Returns the others, ascending.
   std::vector<Version> prune_pins(Version horizon, Instant now);
   // Removes the pins below `version` for good. Returns the number that belonged to open snapshots.

@@ -57,7 +57,7 @@ Result<void> ShardReader::handle_message(ChannelId id, Channel& channel, proto::
   } else if (flush_index != 0) {
     state_.requested_flush_index = flush_index;
   } else if (message.has_pin_request()) {
-    state_.pins.add_pins(message.pin_request().versions(), loop_.get_time(), pin_duration_,
+    state_.pins.add_pins(message.pin_request().versions(), state_.horizon, loop_.get_time(), pin_duration_,
                          channel.get_peer().address());
   } else {
     return reject_message(message);

@@ -223,11 +223,22 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RandomPinTest, testing::Range(0, 8));
 
 TEST(PinSetTest, KeepsLowestVersionAndLatestExpiryBeyondItsLimit) {
   PinSet pins;
-  for (Version version = 1; version <= PinSet::kMaxPinCount; ++version) pins.add_pins({version}, Instant(), 1s, "node");
-  pins.add_pins({10'000}, Instant(), 2s, "node");
+  for (Version version = 1; version <= PinSet::kMaxPinCount; ++version)
+    pins.add_pins({version}, 0, Instant(), 1s, "node");
+  pins.add_pins({10'000}, 0, Instant(), 2s, "node");
   EXPECT_EQ(pins.prune_pins(0, Instant(0s)).front(), 1);
   EXPECT_THAT(pins.prune_pins(0, Instant(1s)), ElementsAre(PinSet::kMaxPinCount));
   EXPECT_THAT(pins.prune_pins(0, Instant(2s)), ElementsAre());
+}
+
+TEST(PinSetTest, RenewalBelowHorizonDoesNotReplaceLowestPinOfFullSet) {
+  constexpr Version kHorizon = 100;
+  PinSet pins;
+  for (Version offset = 0; offset < PinSet::kMaxPinCount; ++offset) {
+    pins.add_pins({kHorizon + offset}, kHorizon, Instant(), 60s, "node");
+  }
+  pins.add_pins({kHorizon - 1}, kHorizon, Instant(), 60s, "node");
+  EXPECT_EQ(pins.prune_pins(kHorizon, Instant()).front(), kHorizon);
 }
 
 TEST(PinSetTest, RenewalsFindTheOnlyClosedPinOfFullSet) {
@@ -235,12 +246,12 @@ TEST(PinSetTest, RenewalsFindTheOnlyClosedPinOfFullSet) {
   constexpr Version kNewVersion = 10'000;
   PinSet pins;
   for (Version version = 1; version <= PinSet::kMaxPinCount; ++version) {
-    pins.add_pins({version}, Instant(version == kClosedVersion ? 0s : 10s), 60s, "node");
+    pins.add_pins({version}, 0, Instant(version == kClosedVersion ? 0s : 10s), 60s, "node");
   }
-  pins.add_pins({kNewVersion}, Instant(10s), 60s, "node");
+  pins.add_pins({kNewVersion}, 0, Instant(10s), 60s, "node");
   EXPECT_EQ(pins.prune_pins(0, Instant(10s)).back(), PinSet::kMaxPinCount) << "one call has searched the whole set";
 
-  pins.add_pins(std::vector(PinSet::kMaxPinCount, kNewVersion), Instant(10s), 60s, "node");
+  pins.add_pins(std::vector(PinSet::kMaxPinCount, kNewVersion), 0, Instant(10s), 60s, "node");
   const std::vector<Version> versions = pins.prune_pins(0, Instant(10s));
   EXPECT_EQ(versions.size(), PinSet::kMaxPinCount);
   EXPECT_EQ(versions.back(), kNewVersion);
@@ -259,9 +270,9 @@ TEST(PinRelayTest, SendsOnlyNewPinsBetweenRepetitions) {
 
 TEST(PinSetTest, IgnoresRenewalOfRevokedPin) {
   PinSet pins;
-  for (const Version version : {10, 20}) pins.add_pins({version}, Instant(), 60s, "node");
+  for (const Version version : {10, 20}) pins.add_pins({version}, 0, Instant(), 60s, "node");
   EXPECT_EQ(pins.revoke_pins(15, "reason", Instant()), 1);
-  pins.add_pins({10}, Instant(1s), 60s, "node");
+  pins.add_pins({10}, 0, Instant(1s), 60s, "node");
   EXPECT_THAT(pins.prune_pins(0, Instant(1s)), ElementsAre(20));
   EXPECT_EQ(pins.find_revocation_reason(10), "reason");
   EXPECT_EQ(pins.find_revocation_reason(20), std::nullopt);
