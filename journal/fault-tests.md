@@ -308,6 +308,7 @@ pauses gave 3 epochs/s, and 4 ms without them gave 12 epochs/s.
 | Default settings | 1420eef | 7,760,476 | 3,945,507 | 69 | Held | **Violated**: an outage of 17.8 s, and about 8,300 failed snapshot reads |
 | Forced | 1420eef | 2,655,075 | 1,367,027 | 752 | Held | Held; the slowest snapshot read took 1.9 s |
 | Default settings | 6ea8889 | 12,879,784 | 6,665,926 | 66 | Held | **Violated** in 1 of 37 histories: 22 failed snapshot reads |
+| Default settings; repeated by a model that wrote part of the system | 555bd88 | 12,815,183 | 6,652,816 | 80 | Held | Held |
 
 No server exited by itself. The simulator ran 52,199 seeds at five commits meanwhile; three failed, and the last 26,058 passed.
 
@@ -315,7 +316,7 @@ No server exited by itself. The simulator ran 52,199 seeds at five commits meanw
 | --- | --- | --- |
 | Rehearsal | With over 4,096 open snapshots, each pin searched the whole set under a mutex that all reader threads take. Reads then lasted long enough to be pinned themselves. At 18,000 snapshots/s, commits fell to 7,000/s | b110be9: a bounded search, and nodes relay only new pins at once |
 | 1420eef | One replica applied nothing after second 13, about three write buffers after its last flush. With the erased one, that left a single replica. The process was not examined, but RocksDB 7.8's `GenericRateLimiter` hung in 6 of 6 trials of a separate program, within 178 rounds of three concurrent writers. It also waits on the wall clock | 6ea8889: an own limiter, in which each writer sleeps by itself. The stall did not recur |
-| 6ea8889 | Both complete replicas of a shard were copying the next one. A chunk joins the adjacent range, and the horizon had merged that with the complete shard, so each chunk raised that shard's oldest readable version. This is inferred from the code and from a third server's failed copies at the same versions | 555bd88, with a unit test. **Not repeated on separate machines** |
+| 6ea8889 | Both complete replicas of a shard were copying the next one. A chunk joins the adjacent range, and the horizon had merged that with the complete shard, so each chunk raised that shard's oldest readable version. This is inferred from the code and from a third server's failed copies at the same versions | 555bd88, with a unit test. The failed reads did not recur in one run |
 | Seed 502486 | After 32 unverified restarts, a replica dropped the disk ID that only the other logs bound. No election could succeed | ed69dfb |
 | Seed 406394 | A leader that could not commit kept its lease | 4356a39 |
 | Seed 403968 | A leader that heard its nodes but reached none was replaced after 1.5 s | 9c92d4b |
@@ -329,6 +330,8 @@ which only exposed the replica that had stopped four minutes earlier. The 22 fai
   shards after 175 s. The probable cause is that each chunk is read again, in turn, at the 16 oldest pins, and that short snapshots always supply 16.
 - At 1420eef, a leader kill 5 s after the erasure was followed by five epochs in 4 s that did not serve. The cause is unknown. At 6ea8889 no outage exceeded 4.4 s.
 - After the total power loss, snapshot reads that began at the restart took up to 6.4 s.
+- A review by reading found two more ways in which 16 to 32 unverified restarts of one replica drop its bound disk ID: it misses the record that binds
+  its newest ID, or holds an uncommitted later binding. With one more disk lost, no election would succeed. Neither is reproduced or fixed.
 
 ### Not checked on 41 machines
 

@@ -176,7 +176,7 @@ Starting one delayed transaction for every two answered requests was not built, 
 ## Failover with nodes of 4 vCPUs (1c5711c)
 
 40 node machines with 4 vCPUs, 6 table machines and 6 load machines with 8, and the previous section's method. One data set served all runs,
-in this order. [docs/failover.md](../docs/failover.md#separate-machines) has the figures of each fault.
+in this order.
 
 | Run | Rate | Result |
 | --- | --- | --- |
