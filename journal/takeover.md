@@ -28,7 +28,7 @@ to its commit point, and follows the log from there.
 
 6 table machines with 8 vCPUs and 40 node machines with 4, an idle round trip of 2 to 3 ms, 2,000,000 actors and 60,000 commits/s.
 Each row is one series, and not all ran on the same machines. Stalls are those of the worst surviving node. No action failed; the data
-was not verified afterwards.
+was verified only after the last series.
 
 | Build | Mode | Leader paused: median (range), ms | Remark |
 | --- | --- | --- | --- |
@@ -38,8 +38,9 @@ was not verified afterwards.
 | The same | Cached sessions, 4 s apart | 166 (55 to 721) | Sessions took up to 12 s to reopen |
 | With measured standbys, a standby stream without values, and faster reopening | Cached sessions, 8 s apart | 57 (46 to 102) | 8 faults. The median node: 28 to 44 ms |
 | The same, with the rejected change below | Cached sessions, 7 s apart | 96 (57 to 110) | 6 faults. The median node: mostly 26 to 55 ms |
+| 31ea123 | Cached sessions, 8 s apart | 89 (44 to 203) | 20 faults. The median node: 36 to 93 ms |
 
-In the last series, the worst node was usually the one that the previous fault had hit, while its actors returned and reopened their sessions.
+In the last two series, the worst node was often the one that the previous fault had hit. The probable cause is that its actors return and reopen their sessions.
 
 ## Rejected
 
