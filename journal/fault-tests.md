@@ -310,6 +310,9 @@ pauses gave 3 epochs/s, and 4 ms without them gave 12 epochs/s.
 | Default settings | 6ea8889 | 12,879,784 | 6,665,926 | 66 | Held | **Violated** in 1 of 37 histories: 22 failed snapshot reads |
 | Default settings; repeated by a model that wrote part of the system | 555bd88 | 12,815,183 | 6,652,816 | 80 | Held | Held |
 
+The last run took its power losses, packet loss and slow disk from the table above, which gives neither their exact seconds nor the slowed replica.
+Those may differ from the earlier runs.
+
 No server exited by itself. The simulator ran 52,199 seeds at five commits meanwhile; three failed, and the last 26,058 passed.
 
 | Found by | Cause | Fix |

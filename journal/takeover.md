@@ -33,7 +33,7 @@ was verified only after the last series.
 | Build | Mode | Leader paused: median (range), ms | Remark |
 | --- | --- | --- | --- |
 | Before the change; 3 nodes, 6,000/s | Stateless | 346 | 3 faults. The floor there: 19 to 25 ms |
-| 71386b8 | Stateless, `--zipf 0.4` | 220 (78 to 622) | The [timeout](failure-detector.md) grew to 100 to 300 ms |
+| 71386b8 | Stateless, `--zipf 0.4` | 220 (78 to 622) | The [timeout](failure-detector.md) grew to 100 to 300 ms. SIGKILL: 57 (35 to 304) |
 | Timeout from the least round trip | Stateless, `--zipf 0.4` | 75 (53 to 272) | 12 faults. Grant 4 to 10 ms, recheck 3 to 10, tail 1 to 60 |
 | The same | Cached sessions, 4 s apart | 166 (55 to 721) | Sessions took up to 12 s to reopen |
 | With measured standbys, a standby stream without values, and faster reopening | Cached sessions, 8 s apart | 57 (46 to 102) | 8 faults. The median node: 28 to 44 ms |
