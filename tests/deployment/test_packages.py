@@ -1,12 +1,14 @@
 """Installs each package outside the checkout, and runs the trade example with it against a cluster from the .deb."""
 
+import json
 import os
 import pathlib
+import re
 import shutil
 import subprocess
 
 import pytest
-from process_support import ROOT, find_base_port
+from process_support import PACKAGES_DIRECTORY, ROOT, find_base_port
 from local_cluster import start_cluster
 
 TRADE_OUTPUT = "sold\ntrade/alice/gold 30\ntrade/bob/gold 70\ntrade/bob/sword +3\n"
@@ -27,16 +29,9 @@ def run_dpkg(root, *arguments):
 
 
 @pytest.fixture(scope="module")
-def package_directory(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("packages")
-    run_command(ROOT / "packaging/build", directory)
-    return directory
-
-
-@pytest.fixture(scope="module")
-def installed_root(package_directory, tmp_path_factory):
+def installed_root(tmp_path_factory):
     root = tmp_path_factory.mktemp("root")
-    run_dpkg(root, "--install", *package_directory.glob("*.deb"))
+    run_dpkg(root, "--install", *PACKAGES_DIRECTORY.glob("*.deb"))
     return root
 
 
@@ -59,7 +54,7 @@ def example_directory(tmp_path):
 def build_example(directory, *options):
     run_command("cmake", "-S", directory, "-B", directory / "build", "-GNinja", "-DCMAKE_CXX_COMPILER=g++", *options)
     job_count = run_command("bash", "-c", "source scripts/setup.sh && get_job_count", cwd=ROOT)
-    run_command("cmake", "--build", directory / "build", "--parallel", job_count.strip())
+    run_command("nice", "-n", 19, "cmake", "--build", directory / "build", "--parallel", job_count.strip())
     return directory / "build/trade"
 
 
@@ -75,29 +70,48 @@ def test_debian_package_creates_user_and_has_valid_units(installed_root):
         assert (result.returncode, result.stderr) == (0, "")
 
 
-def test_upgrade_keeps_configuration_and_purge_keeps_data(package_directory, tmp_path):
-    run_dpkg(tmp_path, "--install", *package_directory.glob("*.deb"))
+def test_debian_package_has_alert_rules_and_upgrade_steps(installed_root):
+    directory = installed_root / "usr/share/doc/tillerkv"
+    assert "](monitoring/alerts.yml)" in (directory / "monitoring.md").read_text()
+    assert (directory / "monitoring/alerts.yml").read_text() == (ROOT / "monitoring/alerts.yml").read_text()
+    assert "To upgrade" in (directory / "CHANGELOG.md").read_text()
+
+
+def test_all_packages_have_the_newest_version_of_the_changelog(installed_root):
+    """pip, npm and apt keep an installed package of the same version, so each release needs its own."""
+    sections = re.split(r"^## ", (ROOT / "CHANGELOG.md").read_text(), flags=re.MULTILINE)[1:]
+    version, *earlier_versions = (section.split()[0] for section in sections)
+    assert version not in earlier_versions
+
+    assert run_command(installed_root / "usr/bin/tillerkv", "--version") == f"{version}\n"
+    assert json.loads((ROOT / "bindings/node/package-lock.json").read_text())["version"] == version
+    package_versions = [re.search(r"\d+\.\d+\.\d+", path.name)[0] for path in PACKAGES_DIRECTORY.iterdir()]
+    assert package_versions == [version] * 3
+
+
+def test_upgrade_keeps_configuration_and_purge_keeps_data(tmp_path):
+    run_dpkg(tmp_path, "--install", *PACKAGES_DIRECTORY.glob("*.deb"))
     config_path = tmp_path / "etc/tillerkv/table.toml"
     config_path.write_text('name = "a"\n')
     data_path = tmp_path / "var/lib/tillerkv/log"
     data_path.mkdir(parents=True)
-    run_dpkg(tmp_path, "--install", *package_directory.glob("*.deb"))
+    run_dpkg(tmp_path, "--install", *PACKAGES_DIRECTORY.glob("*.deb"))
     assert config_path.read_text() == 'name = "a"\n'
     run_dpkg(tmp_path, "--purge", "tillerkv")
     assert data_path.exists() and not (tmp_path / "usr/bin/tillerkv").exists()
 
 
-def test_wheel_runs_the_example_with_its_own_protobuf(package_directory, run_trade, tmp_path):
+def test_wheel_runs_the_example_with_its_own_protobuf(run_trade, tmp_path):
     run_command("/usr/bin/python3", "-m", "venv", tmp_path / "venv")
     pip_options = ["--no-index", "--disable-pip-version-check"]
-    run_command(tmp_path / "venv/bin/pip", "install", *pip_options, *package_directory.glob("*.whl"))
+    run_command(tmp_path / "venv/bin/pip", "install", *pip_options, *PACKAGES_DIRECTORY.glob("*.whl"))
     script = shutil.copy(ROOT / "examples/trade.py", tmp_path)
     assert "The sword exists exactly once" in run_trade(tmp_path / "venv/bin/python", script, arguments=[1])
     libraries = run_command("ldd", *tmp_path.glob("venv/lib/*/site-packages/tillerkv/_native*.so"))
     assert "site-packages/tillerkv/libprotobuf" in libraries and "libssl" not in libraries
 
 
-def test_installed_cmake_package_runs_the_example(package_directory, example_directory, run_trade, tmp_path):
+def test_installed_cmake_package_runs_the_example(example_directory, run_trade, tmp_path):
     run_command("cmake", "--install", ROOT / "build/release", "--prefix", tmp_path / "staging", "--component", "client")
     prefix = (tmp_path / "staging").rename(tmp_path / "prefix")
     assert run_trade(build_example(example_directory, f"-DCMAKE_PREFIX_PATH={prefix}")) == TRADE_OUTPUT

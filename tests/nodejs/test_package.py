@@ -5,6 +5,7 @@ import shutil
 import subprocess
 
 import pytest
+from process_support import PACKAGES_DIRECTORY
 
 ROOT_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
 PACKAGE_DIRECTORY = ROOT_DIRECTORY / "bindings" / "node"
@@ -20,8 +21,7 @@ def run_command(directory, *command):
 def project_directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("project")
     (directory / "package.json").write_text("{}")
-    run_command(PACKAGE_DIRECTORY, "npm", "pack", "--pack-destination", directory)
-    run_command(directory, "npm", "install", "--offline", "--no-audit", *directory.glob("*.tgz"))
+    run_command(directory, "npm", "install", "--offline", "--no-audit", *PACKAGES_DIRECTORY.glob("*.tgz"))
     return directory
 
 

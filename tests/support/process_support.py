@@ -8,6 +8,8 @@ import subprocess
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
 BINARY = ROOT / "build/release/tillerkv"
+# Written by ./test before any test starts.
+PACKAGES_DIRECTORY = ROOT / "build/packages"
 TIMEOUT_SECONDS = 120
 PORT_COUNT = 20
 # Below the ephemeral range, and below the ports that tests/cluster reserves.
