@@ -102,6 +102,10 @@ class StateCollector {
     table.name = peer.name();
     table.peer = peer;
     for (const proto::Server& server : status.presence().servers()) query_server(server);
+    // A server without a current log knows the members only by their addresses.
+    if (table.state.is_requested) {
+      for (const std::string& address : peer.log_addresses()) query_table(address);
+    }
     if (status.topology().index() <= logged_topology_.index()) return;
     logged_topology_ = status.topology();
     // The addresses in the log may be older than those of the nodes.

@@ -492,6 +492,10 @@ void LogReplica::collect_status(std::function<void(proto::LogStatus)> handle_sta
   loop_.post([this, handle_status = std::move(handle_status)] {
     proto::LogStatus status;
     describe_replica(status);
+    // The log of a former member lacks the record that removed it.
+    if (announced_topology_ && announced_topology_->index() > status.topology().index()) {
+      *status.mutable_topology()->mutable_log_members() = announced_topology_->log_members();
+    }
     disk_.get_sync_latency().encode_histogram(*status.mutable_sync_latency());
     handle_status(std::move(status));
   });

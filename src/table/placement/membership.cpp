@@ -132,6 +132,18 @@ std::unexpected<Error> reject_unknown_server(const ClusterView& view, const std:
   return make_error(ErrorCode::invalid_argument, "there is no table server named {}", quote_key(name));
 }
 
+Result<void> advance_admin_sequence(const proto::AdminRequest& request, const std::string& name,
+                                    proto::Topology& next) {
+  const auto server = std::ranges::find(*next.mutable_servers(), name, &proto::Server::name);
+  if (request.admin_sequence() == 0 || server == next.mutable_servers()->end()) return {};
+  if (request.admin_sequence() != server->admin_sequence() + 1) {
+    return make_error(ErrorCode::conflict, "admin_sequence {} does not follow request {} for table server {}",
+                      request.admin_sequence(), server->admin_sequence(), quote_key(name));
+  }
+  server->set_admin_sequence(request.admin_sequence());
+  return {};
+}
+
 Result<void> plan_drain(const ClusterView& view, const std::string& name, proto::Topology& next) {
   if (view.is_draining(name) || contains_name(next.retired_names(), name)) return {};
   if (!find_server(next, name)) return reject_unknown_server(view, name);
@@ -274,12 +286,15 @@ void plan_log_members(const ClusterView& view, proto::Topology& next) {
 
 Result<void> plan_admin_request(const ClusterView& view, const proto::AdminRequest& request, proto::Topology& next) {
   if (request.operation_case() == proto::AdminRequest::kDrainServer) {
+    RETURN_IF_ERROR(advance_admin_sequence(request, request.drain_server(), next));
     return plan_drain(view, request.drain_server(), next);
   }
   if (request.operation_case() == proto::AdminRequest::kCancelDrain) {
+    RETURN_IF_ERROR(advance_admin_sequence(request, request.cancel_drain(), next));
     return plan_drain_cancellation(view, request.cancel_drain(), next);
   }
   if (request.has_replace_log()) {
+    RETURN_IF_ERROR(advance_admin_sequence(request, request.replace_log().old_name(), next));
     return plan_log_replacement(view, request.replace_log().old_name(), request.replace_log().new_name(), next);
   }
   return make_error(ErrorCode::invalid_argument, "the admin request has no known operation");
