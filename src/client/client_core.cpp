@@ -95,6 +95,18 @@ void ClientCore::close() {
   watches_->close();
   dispatcher_->close();
   delays_->close();
+  std::unique_lock lock(post_mutex_);
+  has_ended_operations_ = true;
+  std::vector<Task> tasks = std::exchange(after_close_tasks_, {});
+  lock.unlock();
+  for (Task& task : tasks) task();
+}
+
+void ClientCore::run_after_close(Task task) {
+  std::unique_lock lock(post_mutex_);
+  if (!has_ended_operations_) return after_close_tasks_.push_back(std::move(task));
+  lock.unlock();
+  task();
 }
 
 Result<std::vector<std::string>> validate_connect_arguments(std::string_view addresses, const ConnectOptions& options) {

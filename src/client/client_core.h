@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "client/connection/request_dispatcher.h"
 #include "client/error_classes.h"
@@ -60,19 +61,34 @@ class ClientCore {
   using LoopLock = std::unique_ptr<ClientCore, LoopUnlocker>;
   LoopLock try_lock_loop();
 
-  // Runs `start(Promise<T>)` on the loop, at once if possible, and returns the future of that promise.
-  template <typename T, typename Start>
-  Future<T> start_operation(Start start) {
+  // Runs `start(Promise<T>)` on the loop, at once if possible, and returns the future of that promise. If the client is
+  // closing, calls `refuse(Promise<T>)` instead, on any thread.
+  template <typename T, typename Start, typename Refuse>
+  Future<T> start_operation(Start start, const Refuse& refuse) {
     Promise<T> promise;
     Future<T> future = promise.get_future();
     if (is_on_loop() && !is_closed_) {
       start(std::move(promise));
-    } else if (!post_task([this, promise, start = std::move(start)]() mutable {
-                 is_closed_ ? promise.set_result(std::unexpected(make_closed_error())) : start(std::move(promise));
+    } else if (!post_task([this, promise, start = std::move(start), refuse]() mutable {
+                 is_closed_ ? refuse(promise) : start(std::move(promise));
                })) {
-      promise.set_result(std::unexpected(get_closed_error()));
+      refuse(promise);
     }
     return future;
+  }
+  // Refuses with ErrorCode::closed, which tells the caller that nothing has taken effect.
+  template <typename T, typename Start>
+  Future<T> start_operation(Start start) {
+    return start_operation<T>(std::move(start), [this](const Promise<T>& promise) {
+      promise.set_result(std::unexpected(get_closed_error()));
+    });
+  }
+  // Requires that the client is closing. Completes `promise` with `get_result()` once every operation has ended, on any
+  // thread. `get_result` may read the state of the loop, which is then final.
+  template <typename T, typename GetResult>
+  void complete_after_close(const Promise<T>& promise, GetResult get_result) {
+    if (is_lost_by_fork()) return promise.set_result(std::unexpected(get_closed_error()));
+    run_after_close([promise, get_result = std::move(get_result)] { promise.set_result(get_result()); });
   }
 
   // Callable only on the loop.
@@ -95,12 +111,18 @@ class ClientCore {
  private:
   friend LoopUnlocker;
 
+  void run_after_close(Task task);
+
   EventLoop& loop_;
   std::unique_ptr<ClientThread> thread_;
   bool allows_inline_calls_ = false;
   Counters counters_;
-  std::mutex post_mutex_;
-  bool is_accepting_tasks_ = true;  // Guarded by post_mutex_.
+
+  std::mutex post_mutex_;  // Guards this group.
+  bool is_accepting_tasks_ = true;
+  bool has_ended_operations_ = false;
+  std::vector<Task> after_close_tasks_;
+
   bool is_closed_ = false;
   std::optional<DelayQueue> delays_;
   std::optional<WatchSet> watches_;

@@ -134,6 +134,12 @@ void SessionPipeline::wait_for_run_end(PipelineCall& call, Promise<void> promise
   if (call.stage == Stage::returned) complete_step(call.end_promise, call);
 }
 
+Result<void> SessionPipeline::get_result_after_close(const PipelineCall& call) {
+  // The close returns every call that has reached the pipeline.
+  if (call.stage != Stage::returned) return std::unexpected(make_closed_error());
+  return call.error ? Result<void>(std::unexpect, *call.error) : Result<void>();
+}
+
 void SessionPipeline::abandon_run(const CallPointer& call) {
   if (!call->session || call->stage == Stage::returned) return;
   SessionPipeline& pipeline = *call->session->entry->pipeline;

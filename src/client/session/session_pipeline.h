@@ -34,6 +34,8 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
                       PipelineCall::StepPromise promise);
   static void wait_for_run_end(PipelineCall& call, Promise<void> promise);
   static void abandon_run(const CallPointer& call);
+  // The result of wait_for_run_end, for ClientCore::complete_after_close.
+  static Result<void> get_result_after_close(const PipelineCall& call);
   // Ends with TransactionState::finish_commit. After unknown_outcome, waits for the same commit again.
   void commit_transaction(const std::shared_ptr<TransactionState>& transaction, Instant deadline);
 

@@ -151,13 +151,17 @@ Future<Version> Transaction::commit(CommitOptions options) const {
   Result<std::optional<CommitId>> caller_id = parse_caller_id(options);
   if (!caller_id) return make_failed_future<Version>(state.record_invalid_call(std::move(caller_id.error())));
   state.seal_transaction();
-  return state.get_core().start_operation<Version>([state = state.shared_from_this(), caller_id = std::move(*caller_id),
-                                                    deadline = state.compute_deadline(options.timeout)](
-                                                       Promise<Version> promise) mutable {
-    state->start_commit(std::move(caller_id), deadline, [promise = std::move(promise)](const Result<Version>& result) {
-      promise.set_result(Result<Version>(result));
-    });
-  });
+  return state.get_core().start_operation<Version>(
+      [state = state.shared_from_this(), caller_id = *caller_id,
+       deadline = state.compute_deadline(options.timeout)](Promise<Version> promise) mutable {
+        state->start_commit(std::move(caller_id), deadline,
+                            [promise = std::move(promise)](const Result<Version>& result) {
+                              promise.set_result(Result<Version>(result));
+                            });
+      },
+      [state = state.shared_from_this(), caller_id = *caller_id](const Promise<Version>& promise) {
+        state->get_core().complete_after_close(promise, [=] { return state->get_result_after_close(caller_id); });
+      });
 }
 
 void Transaction::invalidate(std::string_view reason) const {
@@ -184,9 +188,13 @@ Future<void> Transaction::wait_for_run_end() const {
     return make_failed_future<void>(format_error(
         ErrorCode::invalid_argument, "wait_for_run_end requires an attempt in a session with cache_ranges"));
   }
-  return state.get_core().start_operation<void>([call = state.get_call()](Promise<void> promise) {
-    client::SessionPipeline::wait_for_run_end(*call, std::move(promise));
-  });
+  return state.get_core().start_operation<void>(
+      [call = state.get_call()](Promise<void> promise) {
+        client::SessionPipeline::wait_for_run_end(*call, std::move(promise));
+      },
+      [&core = state.get_core(), call = state.get_call()](const Promise<void>& promise) {
+        core.complete_after_close(promise, [call] { return client::SessionPipeline::get_result_after_close(*call); });
+      });
 }
 
 Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function_failed) const {

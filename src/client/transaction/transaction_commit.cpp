@@ -26,6 +26,11 @@ Result<void> check_caller_id(const CommitId& id, const SessionState* session) {
                     id.sequence, quote_key(id.client_id), kMaxCallerSequence);
 }
 
+std::unexpected<Error> make_changed_id_error() {
+  return make_error(ErrorCode::invalid_argument,
+                    "the transaction was already committed under another client_id or sequence");
+}
+
 }  // namespace
 
 std::unexpected<Error> make_unknown_outcome(const CommitId& id, const Error& cause) {
@@ -41,6 +46,14 @@ std::unexpected<Error> make_unknown_outcome(const CommitId& id, const Error& cau
 Result<void> validate_commit_id(std::string_view client_id, std::uint64_t sequence) {
   RETURN_IF_ERROR(validate_client_id(client_id));
   return validate_sequence(sequence);
+}
+
+Result<Version> TransactionState::get_result_after_close(const std::optional<CommitId>& caller_id) const {
+  const Result<Version> result = get_commit_result().value_or(std::unexpected(make_closed_error()));
+  if (!result && !is_decided_ && result.error().code != ErrorCode::unknown_outcome) {
+    return std::unexpected(make_closed_error());
+  }
+  return caller_id && caller_id != commit_id_ ? make_changed_id_error() : result;
 }
 
 void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant deadline, CommitCallback callback) {
@@ -65,10 +78,7 @@ void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant d
     return get_pipeline().commit_transaction(shared_from_this(), deadline);
   }
   if (is_decided_ || is_outcome_unknown_ || (has_caller_id_ && is_safeguard_enabled("keep_caller_id"))) {
-    if (caller_id && caller_id != commit_id_) {
-      return callback(make_error(ErrorCode::invalid_argument,
-                                 "the transaction was already committed under another client_id or sequence"));
-    }
+    if (caller_id && caller_id != commit_id_) return callback(make_changed_id_error());
     if (is_decided_) return callback(*commit_result_);
     caller_id = commit_id_;
   } else if (caller_id) {

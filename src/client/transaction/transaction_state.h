@@ -63,6 +63,8 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   Version get_snapshot_version() const { return snapshot_version_.load(std::memory_order_relaxed); }
   std::optional<CommitId> get_commit_id() const;
   std::optional<Result<Version>> get_commit_result() const;
+  // The result of a call of `commit`, for ClientCore::complete_after_close.
+  Result<Version> get_result_after_close(const std::optional<CommitId>& caller_id) const;
 
   // Callable only on the loop.
 

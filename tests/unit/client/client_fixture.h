@@ -10,6 +10,7 @@
 #include "protocol/channel_server.h"
 #include "protocol/conversions.h"
 #include "protocol/rows.h"
+#include "protocol/sequences.h"
 #include "tests/support/simulated_host.h"
 
 namespace tillerkv {
@@ -51,6 +52,7 @@ class ScriptedNode {
  private:
   Result<void> handle_message(ChannelId, Channel& channel, proto::Message& message) {
     proto::Message reply;
+    if (message.has_subscription_request()) return {};
     if (message.has_pin_request()) {
       pins.emplace_back(message.pin_request().versions().begin(), message.pin_request().versions().end());
       return {};
@@ -117,6 +119,17 @@ class ClientFixture : public testing::Test {
     }
     return future.wait();
   }
+
+  Session open_session(const SessionOptions& options = {}) {
+    proto::CommitReply reply;
+    reply.set_generation(3);
+    reply.set_first_sequence(kSessionSequenceBase + 1);
+    first.script.emplace_back(reply);
+    return *wait_for(database.open_session("actor", options));
+  }
+
+  // The node ignores subscriptions, so the range never loads.
+  Session open_cached_session() { return open_session({.cache_ranges = {{"actor/", "actor0"}}, .timeout = 50ms}); }
 
   // Commits one write.
   template <typename Source>

@@ -13,14 +13,6 @@ constexpr std::uint64_t kFirst = kSessionSequenceBase + 1;
 
 class CommitTest : public ClientFixture {
  protected:
-  Session open_session() {
-    proto::CommitReply reply;
-    reply.set_generation(3);
-    reply.set_first_sequence(kFirst);
-    first.script.emplace_back(reply);
-    return *wait_for(database.open_session("actor"));
-  }
-
   std::vector<std::uint64_t> get_last_numbers() const {
     const Request& request = first.commits.back();
     return {request.sequence(), request.delivered_first(), request.delivered_last()};

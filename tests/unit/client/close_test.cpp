@@ -1,0 +1,89 @@
+// What a commit or a run reports after its database has been closed.
+#include "tests/unit/client/client_fixture.h"
+
+namespace tillerkv {
+namespace {
+
+enum class Source { database, session, cached_session };
+
+class CommitAfterCloseTest : public ClientFixture, public testing::WithParamInterface<Source> {
+ protected:
+  Transaction begin_write() {
+    const Transaction transaction = GetParam() == Source::database  ? database.begin()
+                                    : GetParam() == Source::session ? open_session().begin()
+                                                                    : open_cached_session().begin();
+    EXPECT_TRUE(transaction.set("key", "value"));
+    return transaction;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Sources, CommitAfterCloseTest,
+                         testing::Values(Source::database, Source::session, Source::cached_session));
+
+TEST_P(CommitAfterCloseTest, RepeatsVersion) {
+  const Transaction transaction = begin_write();
+  const Version version = wait_for(transaction.commit()).value();
+  database.close();
+  EXPECT_EQ(wait_for(transaction.commit()).value_or(0), version);
+  EXPECT_THAT(wait_for(transaction.commit({.client_id = "other", .sequence = 1})),
+              HasError(ErrorCode::invalid_argument, false));
+}
+
+TEST_P(CommitAfterCloseTest, RepeatsRejection) {
+  const Transaction transaction = begin_write();
+  first.add_error(ErrorCode::conflict, /*was_forwarded=*/true);
+  ASSERT_FALSE(wait_for(transaction.commit()));
+  database.close();
+  EXPECT_THAT(wait_for(transaction.commit()), HasError(ErrorCode::conflict, true));
+}
+
+TEST_P(CommitAfterCloseTest, PendingCommitIsUnknownDuringAndAfterClose) {
+  const Transaction transaction = begin_write();
+  first.script.resize(2);
+  std::vector<Future<Version>> commits;
+  // The close ends this older request first, while the commit is still pending.
+  database.snapshot().then([&](const Result<Snapshot>&) { commits.push_back(transaction.commit()); });
+  commits.push_back(transaction.commit());
+  scheduler.run_for(10ms);
+  database.close();
+  commits.push_back(transaction.commit());
+  ASSERT_EQ(commits.size(), 3);
+  for (Future<Version>& commit : commits) {
+    const Result<Version> result = wait_for(std::move(commit));
+    ASSERT_THAT(result, HasError(ErrorCode::unknown_outcome, false));
+    EXPECT_EQ(result.error().client_id, first.commits.back().client_id());
+    EXPECT_EQ(result.error().sequence, first.commits.back().sequence());
+  }
+}
+
+TEST_P(CommitAfterCloseTest, FirstCommitIsRefused) {
+  const Transaction transaction = begin_write();
+  database.close();
+  EXPECT_THAT(wait_for(transaction.commit()), HasError(ErrorCode::closed, false));
+}
+
+using RunAfterCloseTest = ClientFixture;
+
+TEST_F(RunAfterCloseTest, RunEndHasResultOfCall) {
+  const Session session = open_cached_session();
+  first.script = {proto::CommitReply(), std::nullopt};
+  const Transaction committed = session.begin_run();
+  const Transaction pending = session.begin_run();
+  const Transaction running = session.begin_run();
+  for (const Transaction& attempt : {committed, pending}) {
+    ASSERT_TRUE(wait_for(attempt.wait_for_turn()));
+    ASSERT_TRUE(attempt.set("key", "value"));
+    std::ignore = attempt.finish_attempt(/*has_function_failed=*/false);
+  }
+  scheduler.run_for(10ms);
+  database.close();
+  EXPECT_TRUE(wait_for(committed.wait_for_run_end()));
+  const Result<void> unknown = wait_for(pending.wait_for_run_end());
+  ASSERT_THAT(unknown, HasError(ErrorCode::unknown_outcome, false));
+  EXPECT_EQ(unknown.error().sequence, first.commits.back().sequence());
+  EXPECT_THAT(wait_for(running.wait_for_run_end()), HasError(ErrorCode::closed, false));
+  EXPECT_THAT(wait_for(session.begin_run().wait_for_run_end()), HasError(ErrorCode::closed, false));
+}
+
+}  // namespace
+}  // namespace tillerkv
