@@ -3,7 +3,7 @@
 #include <random>
 
 #include "tests/support/memory_row_store.h"
-#include "tests/unit/rows/row_store_fixture.h"
+#include "tests/unit/rows/row_database_fixture.h"
 
 namespace tillerkv {
 namespace {
@@ -163,6 +163,39 @@ TEST_P(DifferentialTest, MatchesReferenceWhenMostRowsAreDeleted) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DifferentialTest, testing::Range(0, get_seed_count()));
+
+class OpenReadsDifferentialTest : public RowDatabaseTest, public testing::WithParamInterface<int> {};
+
+// Each open read holds a RocksDB snapshot, so merges keep several entries of a key, and range tombstones.
+TEST_P(OpenReadsDifferentialTest, MatchesModelWhileReadsSpanFlushesAndMerges) {
+  std::mt19937_64 random(GetParam());
+  options_.write_buffer_bytes = std::size_t{8} << (10 + GetParam() % 4);
+  open_row_database();
+  std::vector<std::string> keys;
+  for (int index = 100; index < 400; ++index) keys.push_back(fmt::format("key/{}", index));
+  std::vector<OpenRead> open_reads;
+  for (int flush_count = 0; flush_count < 60 && !HasFailure(); ++flush_count) {
+    // A range of over 64 rows gets a range tombstone.
+    if (random() % 5 == 0) clear_range({keys[random() % 140], keys[150 + random() % 150]});
+    // Weights of: no write, set, add, clear.
+    std::discrete_distribution<int> draw_operation(
+        {10, random() % 2 == 0 ? 30.0 : 1, random() % 2 == 0 ? 30.0 : 1, random() % 8 == 0 ? 200.0 : 1});
+    for (const std::string& key : keys) {
+      const int operation = draw_operation(random);
+      if (operation == 1)
+        set_row(key, std::string(random() % 8 == 0 ? 3000 : random() % 20, static_cast<char>(random())));
+      if (operation == 2) add_to_row(key, random());
+      if (operation == 3) clear_row(key);
+    }
+    flush_buffer();
+    random() % 3 == 0 ? require_success(database_->advance_compaction({}, retired_states_)) : run_due_merges();
+    open_reads.push_back(newest_);
+    for (const OpenRead& read : open_reads) check_read(read, keys);
+    std::erase_if(open_reads, [&](const OpenRead& /*read*/) { return random() % 3 == 0; });
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OpenReadsDifferentialTest, testing::Range(0, get_seed_count()));
 
 }  // namespace
 }  // namespace tillerkv

@@ -44,6 +44,7 @@ class OlderRun {
 
 struct StepContext {
   std::span<const std::string> boundary_keys;
+  std::uint64_t file_bytes = 0;
   TombstoneFilter tombstones;
   // Whether the next output entry is a tombstone that the filter has seen.
   bool has_kept_tombstone = false;
@@ -52,7 +53,8 @@ struct StepContext {
 // CompactFiles works in the calling thread.
 thread_local StepContext* running_step = nullptr;
 
-// RocksDB calls it for each output entry.
+// RocksDB calls it for each output entry. Only it ends files, because RocksDB's own size limit can end one between two
+// entries of a key; see list_split_keys.
 class BoundaryPartitioner final : public rocksdb::SstPartitioner {
  public:
   const char* Name() const override { return "tillerkv.BoundaryPartitioner"; }
@@ -68,6 +70,8 @@ class BoundaryPartitioner final : public rocksdb::SstPartitioner {
     for (; !keys.empty() && keys.front() < request.current_user_key->ToStringView(); keys = keys.subspan(1)) {
       should_partition = keys.front() >= request.prev_user_key->ToStringView();
     }
+    should_partition |=
+        request.current_output_file_size >= step_->file_bytes && *request.prev_user_key != *request.current_user_key;
     return should_partition ? rocksdb::kRequired : rocksdb::kNotRequired;
   }
 
@@ -99,10 +103,9 @@ rocksdb::Status run_merge_step(rocksdb::DB& database, const MergeStep& step, con
     for (OlderRun& run : older_runs) first_key = std::min<std::string_view>(first_key, run.find_row(database, key));
     return std::string(first_key);
   };
-  StepContext context{step.boundary_keys, TombstoneFilter(find_older_row)};
+  StepContext context{step.boundary_keys, file_bytes, TombstoneFilter(find_older_row)};
   rocksdb::CompactionOptions options;
   options.compression = rocksdb::kNoCompression;
-  options.output_file_size_limit = file_bytes;
   options.max_subcompactions = 1;
   running_step = &context;
   rocksdb::Status status = database.CompactFiles(options, step.input_files, step.output_level);

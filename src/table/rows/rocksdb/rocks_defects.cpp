@@ -282,6 +282,19 @@ rocksdb::Status ingest_file(rocksdb::DB& database, const fs::path& path) {
   return status;
 }
 
+std::set<std::string, std::less<>> list_split_keys(rocksdb::DB& database) {
+  rocksdb::ColumnFamilyMetaData metadata;
+  database.GetColumnFamilyMetaData(&metadata);
+  std::set<std::string, std::less<>> keys;
+  for (const rocksdb::LevelMetaData& level : metadata.levels) {
+    for (std::size_t index = 1; index < level.files.size(); ++index) {
+      const std::string& key = level.files[index].smallestkey;
+      if (key == level.files[index - 1].largestkey) keys.insert(key);
+    }
+  }
+  return keys;
+}
+
 rocksdb::Status check_manifest_complete(const rocksdb::Options& options, const fs::path& directory) {
   const std::uint64_t expected_sequence = read_sequence_file(directory);
   if (expected_sequence == 0) return rocksdb::Status::OK();

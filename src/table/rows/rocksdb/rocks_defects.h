@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 
 namespace tillerkv {
 
@@ -27,6 +28,11 @@ rocksdb::Status take_read_error();
 // database is unchanged, unless is_manifest_uncertain.
 // Requires: `database` has a snapshot. Without one, RocksDB can put the rows below older ones.
 rocksdb::Status ingest_file(rocksdb::DB& database, const std::filesystem::path& path);
+
+// Returns the keys whose entries may lie in two adjacent files of a level, as those of release 7d41fee can. DB::Get
+// stops at the first file in which a range tombstone covers the key, even if the next holds a newer entry than that
+// tombstone, and so returns a delta without its base. Iterators and merges read both files.
+std::set<std::string, std::less<>> list_split_keys(rocksdb::DB& database);
 
 // RocksDB takes a truncated or damaged end of the manifest for an interrupted write: it opens an earlier state, and
 // deletes the later tables. Returns Corruption if the closed database in `directory` lacks a file that ingest_file has

@@ -82,6 +82,7 @@ Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
   RETURN_IF_ERROR(database);
   database_ = std::move(*database);
   is_read_only_ = is_read_only;
+  split_keys_ = list_split_keys(*database_);
   if (is_read_only) RETURN_IF_ERROR(sync_manifest(path));
 
   FlushedState state;
@@ -233,8 +234,15 @@ Result<void> RowDatabase::append_flushed_value(const ReadView& view, const Hashe
   options.snapshot = state.snapshot.get();
   rocksdb::PinnableSlice encoded_row;
   RowVersion row{state.version, std::nullopt};
-  if (const auto status = database_->Get(options, database_->DefaultColumnFamily(), key.bytes, &encoded_row);
-      !status.IsNotFound()) {
+  std::string end_key;
+  std::unique_ptr<LayerCursor> cursor;
+  if (split_keys_.contains(key.bytes)) {
+    end_key = get_successor_key(key.bytes);
+    cursor = state.newest_rows->create_cursor({.begin = key.bytes, .end = end_key, .version = kNewestVersion});
+    RETURN_IF_ERROR(cursor->seek_key(key.bytes));
+    row = cursor->get_position().row.value_or(row);
+  } else if (const auto status = database_->Get(options, database_->DefaultColumnFamily(), key.bytes, &encoded_row);
+             !status.IsNotFound()) {
     RETURN_IF_ERROR(convert_status(status));
     row = decode_row(encoded_row.ToStringView());
   }

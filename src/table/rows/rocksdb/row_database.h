@@ -76,6 +76,8 @@ class RowDatabase {
   rocksdb::Options rows_options_;
   std::unique_ptr<rocksdb::DB> database_;
   bool is_read_only_ = false;
+  // The result of list_split_keys when the database was opened. No merge adds to it.
+  std::set<std::string, std::less<>> split_keys_;
   CachedRows cached_rows_;
   // The last flush that the cache includes. It may have failed.
   std::uint64_t cached_flush_count_ = 0;
