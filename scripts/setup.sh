@@ -1,6 +1,9 @@
 # shellcheck shell=bash
 # Functions that ./run and ./test share. The working directory is the repository root.
 
+# Checkouts of one commit then share the entries of ccache.
+export CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1
+
 # Installs the missing packages among those that standard input lists.
 install_packages() {
   local packages missing_packages=() privileged=(env)
