@@ -1,6 +1,6 @@
 add_subdirectory(actors)
 add_subdirectory(arcade)
 add_library(tillerkv_bench STATIC bench_command.cpp)
-target_link_libraries(tillerkv_bench PUBLIC tillerkv_arcade)
+target_link_libraries(tillerkv_bench PUBLIC tillerkv_arcade tillerkv_cli)
 add_subdirectory(micro)
 add_subdirectory(operations)

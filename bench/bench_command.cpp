@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bench/arcade/benchmark.h"
+#include "cli/support/options.h"
 #include "tillerkv/limits.h"
 
 namespace tillerkv {
@@ -76,7 +77,6 @@ void add_session_options(CLI::App& command, BenchOptions& options) {
 }
 
 void add_report_options(CLI::App& command, BenchOptions& options) {
-  command.add_flag("--json", options.prints_json, "Print the result as one line of JSON");
   command.add_option("--timeline", options.timeline_path,
                      "Write throughput and latency in 10 ms steps to this CSV file");
   command.add_option("--fault-times", options.fault_times_path,
@@ -87,23 +87,17 @@ void add_report_options(CLI::App& command, BenchOptions& options) {
       ->delimiter(',');
 }
 
-void execute_command(BenchOptions options) {
+Result<cli::ExitCode> execute_command(BenchOptions options, bool is_json) {
   if (options.caches_sessions) options.uses_sessions = true;
   if (options.has_single_actor) options.thread_count = options.concurrency = 1;
-  const Result<nlohmann::ordered_json> report = bench::run_benchmark(options);
-  if (!report) {
-    fmt::print(stderr, "error: {}\n", report.error().message);
-    throw CLI::RuntimeError(1);
-  }
-  const auto format_json = [](const nlohmann::ordered_json& value) {
-    return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  };
-  if (options.prints_json) {
-    fmt::print("{}\n", format_json(*report));
+  const Result<cli::Json> report = bench::run_benchmark(options);
+  RETURN_IF_ERROR(report);
+  if (is_json) {
+    fmt::print("{}\n", cli::format_json(*report));
   } else {
-    for (const auto& field : report->items()) fmt::print("{:<32}{}\n", field.key(), format_json(field.value()));
+    for (const auto& field : report->items()) fmt::print("{:<32}{}\n", field.key(), cli::format_json(field.value()));
   }
-  if (!report->at("failures").empty()) throw CLI::RuntimeError(1);
+  return report->at("failures").empty() ? cli::ExitCode::success : cli::ExitCode::verification_failure;
 }
 
 }  // namespace
@@ -116,7 +110,7 @@ void add_bench_command(CLI::App& app) {
   add_traffic_options(command, *options);
   add_session_options(command, *options);
   add_report_options(command, *options);
-  command.callback([options] { execute_command(*options); });
+  cli::set_action(command, [options](bool is_json) { return execute_command(*options, is_json); });
 }
 
 }  // namespace tillerkv

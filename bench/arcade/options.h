@@ -42,7 +42,6 @@ struct BenchOptions {
   std::uint32_t part_count = 1;
   std::optional<double> start_unix_seconds;
 
-  bool prints_json = false;
   std::string timeline_path;
   std::string fault_times_path;
   double recovery_limit_ms = 10;

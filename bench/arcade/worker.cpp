@@ -163,6 +163,10 @@ Future<void> Worker::read_snapshot(ActorId actor, Instant arrival) {
   if (snapshot) {
     const auto wallet = co_await snapshot->get(make_wallet_key(actor));
     is_successful = wallet && *wallet;
+    if (wallet && !*wallet && observations_.first_failure.empty()) {
+      observations_.first_failure =
+          fmt::format("the wallet of actor {:08x} is missing at version {}", actor, snapshot->get_version());
+    }
   }
   ++observations_.snapshot_count;
   if (!is_successful) ++observations_.snapshot_error_count;

@@ -1,6 +1,8 @@
 #include "bench/bench_command.h"
 #include "cli/commands/commands.h"
+#include "cli/support/arguments.h"
 #include "cli/support/options.h"
+#include "cli/support/process.h"
 
 // Read by jemalloc. By default it unmaps a block of 8 MiB or more when it is freed, so every copy of a large
 // transaction pays for page faults. With this setting such blocks decay like others. See journal/operation-costs.md.
@@ -10,6 +12,7 @@ extern "C" {
 
 int main(int argc, char** argv) {
   using namespace tillerkv::cli;
+  reserve_standard_descriptors();
   CLI::App app("tillerkv: a transactional key-value store", "tillerkv");
   app.set_version_flag("--version", TILLERKV_VERSION);
   app.option_defaults()->always_capture_default()->take_last();
@@ -23,7 +26,7 @@ int main(int argc, char** argv) {
   }
   add_tls_options(app);
   try {
-    app.parse(argc, argv);
+    parse_arguments(app, std::span(argv, argc).subspan(1));
     if (!app.get_subcommands().empty()) return 0;
     fmt::print(stderr, "{}", app.help());
     return static_cast<int>(ExitCode::invalid_input);

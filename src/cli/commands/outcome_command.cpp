@@ -32,7 +32,7 @@ void add_outcome_command(CLI::App& app) {
       *app.add_subcommand("outcome", "Print whether a commit took effect; aborts it if it is undecided");
   const auto arguments = std::make_shared<OutcomeArguments>();
   add_bytes_option(command, "client-id", arguments->client_id, "The commit's client ID")->required();
-  add_positive_option(command, "sequence", arguments->sequence, "The commit's sequence number")->required();
+  add_positive_option(command, "sequence", arguments->sequence, "The commit's sequence number", UINT64_MAX)->required();
   add_client_options(command, arguments->client);
   set_action(command, [arguments](bool is_json) { return run_outcome(*arguments, is_json); });
 }

@@ -42,7 +42,8 @@ void set_action(CLI::App& command, std::function<Result<ExitCode>(bool is_json)>
     const bool is_json = json_flag->count() > 0;
     Result<ExitCode> result = action(is_json);
     if (result && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
-      result = make_error(ErrorCode::io_error, "cannot write standard output: {}", describe_errno());
+      result = make_error(ErrorCode::io_error, "the command has run, but cannot write standard output: {}",
+                          describe_errno());
     }
     const ExitCode exit_code = result ? *result : report_error(result.error(), is_json);
     if (exit_code != ExitCode::success) throw CLI::RuntimeError(static_cast<int>(exit_code));
@@ -97,8 +98,8 @@ CLI::Option* add_bytes_option(CLI::App& command, const std::string& name, std::s
 }
 
 CLI::Option* add_positive_option(CLI::App& command, const std::string& name, std::uint64_t& value,
-                                 const std::string& description) {
-  const auto parse = [](const std::string& text) { return parse_number<std::uint64_t>(text, 1, INT64_MAX); };
+                                 const std::string& description, std::uint64_t maximum) {
+  const auto parse = [maximum](const std::string& text) { return parse_number<std::uint64_t>(text, 1, maximum); };
   return add_parsed_option(command, name, value, parse, description)->type_name("NUMBER");
 }
 

@@ -26,9 +26,9 @@ CLI::Option* add_mebibytes_option(CLI::App& command, const std::string& name, st
 // Stores the bytes that the argument denotes; see text.h.
 CLI::Option* add_bytes_option(CLI::App& command, const std::string& name, std::string& bytes,
                               const std::string& description);
-// An integer from 1 to 2^63 - 1.
+// An integer from 1 to `maximum`.
 CLI::Option* add_positive_option(CLI::App& command, const std::string& name, std::uint64_t& value,
-                                 const std::string& description);
+                                 const std::string& description, std::uint64_t maximum = INT64_MAX);
 // A cluster ID or a server name. These appear in file names and logs, so their characters are restricted.
 CLI::Option* add_identifier_option(CLI::App& command, const std::string& name, std::string& identifier,
                                    const std::string& description);

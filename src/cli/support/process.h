@@ -10,6 +10,10 @@
 
 namespace tillerkv::cli {
 
+// Occupies each closed standard descriptor with one on which transfers fail, so that no output reaches a file or socket
+// that is opened later.
+void reserve_standard_descriptors();
+
 // Raises the descriptor limit, ignores SIGPIPE and SIGXFSZ, and blocks SIGINT and SIGTERM. Call it before any thread
 // starts.
 void prepare_process();
