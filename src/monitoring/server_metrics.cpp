@@ -69,7 +69,7 @@ std::string format_node_metrics(const proto::NodeStatus& status) {
 std::string format_log_metrics(const proto::LogStatus& status, const std::string& server_name) {
   const bool is_member = contains_name(status.topology().log_members(), server_name);
   MetricWriter writer;
-  writer.add_value("log_member", "1 if the replica's log names it as a member.", is_member);
+  writer.add_value("log_member", "1 if the newest known topology names the replica as a member.", is_member);
   writer.add_value("log_verified", "1 if the log is known to hold all that it acknowledged.", status.is_verified());
   writer.add_value("log_lost_state", "1 if the disk is known to be empty, old or damaged.", status.has_lost_state());
   writer.add_value("log_disk_error", "1 while a log write fails.", status.has_disk_error());

@@ -83,6 +83,13 @@ int gettimeofday(timeval* time, void* zone) noexcept {
   return result;
 }
 
+time_t time(time_t* result) noexcept {
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME, &now);
+  if (result != nullptr) *result = now.tv_sec;
+  return now.tv_sec;
+}
+
 int fsync(int descriptor) { return sync_file(SYS_fsync, descriptor); }
 int fdatasync(int descriptor) { return sync_file(SYS_fdatasync, descriptor); }
 

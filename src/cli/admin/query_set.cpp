@@ -57,6 +57,12 @@ void QuerySet::forget_instance() {
   });
 }
 
+void QuerySet::close_channels(std::string address) {
+  loop_.post([this, address = std::move(address)] {
+    peers_.remove_if([&](const Peer& peer) { return peer.query.address == address; });
+  });
+}
+
 void QuerySet::start_query(Query query, Handler handler) {
   const auto idle_peer = std::ranges::find_if(peers_, [&](const Peer& peer) {
     return !peer.handler && peer.query.address == query.address && peer.query.service == query.service;

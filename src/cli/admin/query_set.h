@@ -45,6 +45,8 @@ class QuerySet {
   void run_queries();
   // Closes the connections, and lets the next reply decide which instance of the cluster is queried.
   void forget_instance();
+  // The next query to `address` needs a new connection.
+  void close_channels(std::string address);
 
  private:
   struct Peer {

@@ -2,6 +2,7 @@
 
 #include "cli/admin/query_set.h"
 #include "protocol/conversions.h"
+#include "protocol/topology.h"
 
 namespace tillerkv::cli {
 namespace {
@@ -10,22 +11,38 @@ constexpr Duration kPollInterval = 500ms;
 constexpr Duration kAttemptTimeout = 2s;
 
 // Returns the index of a committed record at which the request has taken effect.
-Result<std::uint64_t> submit_request(const ChangeArguments& arguments, const proto::AdminRequest& admin) {
+Result<std::uint64_t> send_request(const std::string& address, const proto::AdminRequest& admin,
+                                   const std::string& server_name) {
   proto::Message message;
+  message.mutable_node_status_request();
+  const auto status = run_query("", {address, Service::admin, message, proto::Message::kNodeStatus}, kAttemptTimeout);
+  RETURN_IF_ERROR(status);
+  const proto::Server* server = find_server(status->message.node_status().topology(), server_name);
   proto::CommitRequest& request = *message.mutable_commit_request();
   request.set_id(1);
   request.set_kind(proto::CommitRequest::ADMIN);
   request.set_timeout_ms(to_milliseconds(kAttemptTimeout));
   *request.mutable_admin() = admin;
+  request.mutable_admin()->set_admin_sequence(server ? server->admin_sequence() + 1 : 1);
+  const auto reply = run_query("", {address, Service::admin, message, proto::Message::kCommitReply}, kAttemptTimeout);
+  RETURN_IF_ERROR(reply);
+  const proto::CommitReply& result = reply->message.commit_reply();
+  if (result.has_error()) return std::unexpected(decode_error(result.error()));
+  return result.known_point().index();
+}
+
+Result<std::uint64_t> submit_request(const ChangeArguments& arguments, const proto::AdminRequest& admin,
+                                     const std::string& server_name) {
   const Instant deadline = std::chrono::steady_clock::now() + arguments.timeout;
   for (std::size_t attempt = 0;; ++attempt) {
     const std::string& address = arguments.node_addresses[attempt % arguments.node_addresses.size()];
-    const auto reply = run_query("", {address, Service::admin, message, proto::Message::kCommitReply}, kAttemptTimeout);
-    if (reply && !reply->message.commit_reply().has_error()) return reply->message.commit_reply().known_point().index();
-    const Error error = reply ? decode_error(reply->message.commit_reply().error()) : reply.error();
-    const bool is_transient = error.code == ErrorCode::no_leader || error.code == ErrorCode::overloaded ||
-                              error.code == ErrorCode::unavailable || error.code == ErrorCode::timeout;
-    if (!is_transient || std::chrono::steady_clock::now() >= deadline) return std::unexpected(error);
+    Result<std::uint64_t> index = send_request(address, admin, server_name);
+    if (index) return index;
+    const ErrorCode code = index.error().code;
+    const bool is_transient = code == ErrorCode::no_leader || code == ErrorCode::overloaded ||
+                              code == ErrorCode::unavailable || code == ErrorCode::timeout ||
+                              code == ErrorCode::conflict;
+    if (!is_transient || std::chrono::steady_clock::now() >= deadline) return index;
     std::this_thread::sleep_for(100ms);
   }
 }
@@ -39,8 +56,8 @@ void add_change_options(CLI::App& command, ChangeArguments& arguments) {
 }
 
 Result<bool> change_topology(const ChangeArguments& arguments, const proto::AdminRequest& request,
-                             const ProgressFunction& describe_progress) {
-  const Result<std::uint64_t> request_index = submit_request(arguments, request);
+                             const std::string& server_name, const ProgressFunction& describe_progress) {
+  const Result<std::uint64_t> request_index = submit_request(arguments, request, server_name);
   if (!request_index) return std::unexpected(request_index.error());
   if (arguments.skips_waiting) return false;
   for (std::string last_progress;; std::this_thread::sleep_for(kPollInterval)) {

@@ -196,8 +196,8 @@ Result<void> FaultInjector::drain_table(int /*signal*/) {
   draining_table_ = draw_element(cluster_.list_servers("table"));
   proto::AdminRequest request;
   request.set_drain_server(table_names_[*draining_table_]);
-  RETURN_IF_ERROR(
-      change_topology({.node_addresses = cluster_.get_node_addresses(), .skips_waiting = true}, request, {}));
+  RETURN_IF_ERROR(change_topology({.node_addresses = cluster_.get_node_addresses(), .skips_waiting = true}, request,
+                                  request.drain_server(), {}));
   return {};
 }
 

@@ -29,7 +29,7 @@ Result<ExitCode> cancel_drain(DrainArguments arguments, bool is_json) {
   proto::AdminRequest request;
   request.set_cancel_drain(arguments.name);
   arguments.change.skips_waiting = true;
-  RETURN_IF_ERROR(change_topology(arguments.change, request, {}));
+  RETURN_IF_ERROR(change_topology(arguments.change, request, arguments.name, {}));
   print_result(is_json, {{"name", arguments.name}, {"is_canceled", true}}, arguments.name + " is not draining");
   return ExitCode::success;
 }
@@ -39,7 +39,7 @@ Result<ExitCode> run_drain(const DrainArguments& arguments, bool is_json) {
   const std::string& name = arguments.name;
   proto::AdminRequest request;
   request.set_drain_server(name);
-  const auto is_complete = change_topology(arguments.change, request, std::bind_front(describe_progress, name));
+  const auto is_complete = change_topology(arguments.change, request, name, std::bind_front(describe_progress, name));
   if (!is_complete) return std::unexpected(is_complete.error());
   print_result(is_json, {{"name", name}, {"is_complete", *is_complete}},
                name + (*is_complete ? " is drained and can be stopped" : " is draining"));

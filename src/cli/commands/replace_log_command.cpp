@@ -12,12 +12,18 @@ struct ReplaceLogArguments {
 };
 
 Progress describe_progress(const ReplaceLogArguments& arguments, const ClusterState& state,
-                           std::uint64_t /*request_index*/) {
+                           std::uint64_t request_index) {
   const auto& members = state.topology.log_members();
-  if (contains_name(members, arguments.new_name)) {
-    if (!contains_name(members, arguments.old_name)) return std::nullopt;
-    return fmt::format("{} is a log member; removing {}", arguments.new_name, arguments.old_name);
+  const bool is_member = contains_name(members, arguments.new_name);
+  if (is_member && !contains_name(members, arguments.old_name)) return std::nullopt;
+  const bool is_running = state.topology.log_outgoing() == arguments.old_name &&
+                          (is_member || state.topology.log_learner() == arguments.new_name);
+  if (!is_running && state.topology.index() > request_index) {
+    return make_error(ErrorCode::conflict,
+                      "the replacement of {} was canceled: {} is dead or draining, or another request has replaced it",
+                      arguments.old_name, arguments.new_name);
   }
+  if (is_member) return fmt::format("{} is a log member; removing {}", arguments.new_name, arguments.old_name);
   const auto table = state.tables.find(arguments.new_name);
   if (table == state.tables.end() || !table->second.log) return arguments.new_name + " is unreachable";
   return fmt::format("{} has copied the log through index {}", arguments.new_name, table->second.log->last_index());
@@ -27,7 +33,8 @@ Result<ExitCode> run_replace_log(const ReplaceLogArguments& arguments, bool is_j
   proto::AdminRequest request;
   request.mutable_replace_log()->set_old_name(arguments.old_name);
   request.mutable_replace_log()->set_new_name(arguments.new_name);
-  const auto is_complete = change_topology(arguments.change, request, std::bind_front(describe_progress, arguments));
+  const auto is_complete =
+      change_topology(arguments.change, request, arguments.old_name, std::bind_front(describe_progress, arguments));
   if (!is_complete) return std::unexpected(is_complete.error());
   print_result(is_json,
                {{"old_name", arguments.old_name}, {"new_name", arguments.new_name}, {"is_complete", *is_complete}},

@@ -1,0 +1,88 @@
+"""`drain` and `replace-log` end with the true result, and the health of the servers is right afterwards."""
+
+import contextlib
+import select
+import signal
+import socket
+import threading
+
+from local_cluster import wait_until
+from monitoring_support import get_metrics, wait_for_readiness
+from process_support import TIMEOUT_SECONDS
+from test_health import get_table_status, run_command, run_extra_table, write_row
+
+
+def connect_socket(address):
+    host, port = address.split(":")
+    return socket.create_connection((host, int(port)), timeout=TIMEOUT_SECONDS)
+
+
+@contextlib.contextmanager
+def record_connections(address):
+    """Yields the address of a proxy for `address`, and the bytes that each of its clients has sent."""
+    requests = []
+
+    def forward_connection(client):
+        requests.append(bytearray())
+        with client, connect_socket(address) as server, contextlib.suppress(ConnectionError):
+            while data := (source := select.select([client, server], [], [])[0][0]).recv(65536):
+                if source is client:
+                    requests[-1] += data
+                (server if source is client else client).sendall(data)
+
+    def accept_connections():
+        with contextlib.suppress(OSError):
+            while True:
+                forward_connection(listener.accept()[0])
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        thread = threading.Thread(target=accept_connections, daemon=True)
+        thread.start()
+        yield f"127.0.0.1:{listener.getsockname()[1]}", requests
+        listener.shutdown(socket.SHUT_RDWR)
+        thread.join()
+
+
+def test_delayed_copy_of_drain_is_refused_after_its_cancellation(start_cluster):
+    cluster = start_cluster("--tables", 4)
+    leader_address = cluster.wait_until_healthy()["leader"]["address"]
+    write_row(cluster)
+    with record_connections(leader_address) as (address, requests):
+        assert run_command(cluster, "drain", "table-0", "--no-wait", "--addresses", address).returncode == 0
+    assert run_command(cluster, "drain", "table-0", "--cancel").returncode == 0
+
+    def is_copy_refused():
+        with connect_socket(leader_address) as connection:
+            connection.sendall(requests[-1][:8])
+            received = connection.recv(8)
+            connection.sendall(requests[-1][8:])
+            while b"admin_sequence" not in received and (data := connection.recv(65536)):
+                received += data
+        assert get_table_status(cluster, cluster.tables[0])["state"] != "draining"
+        return b"admin_sequence" in received
+
+    wait_until(is_copy_refused, "the refusal of the copy")
+
+
+def test_former_log_member_is_not_exported_as_member(start_cluster):
+    cluster = start_cluster("--metrics", "--tables", 4)
+    cluster.wait_until_healthy()
+    wait_until(lambda: get_metrics(cluster.tables[0]).get("tillerkv_log_member") == 1, "the membership")
+    assert run_command(cluster, "replace-log", "table-0", "table-3").returncode == 0
+    wait_until(lambda: get_metrics(cluster.tables[0]).get("tillerkv_log_member") == 0, "the end of the membership")
+
+
+def test_server_without_log_is_ready_after_its_only_seed_has_left(start_cluster):
+    cluster = start_cluster("--metrics", "--nodes", 2, "--tables", 4, "--table-arg=--version-retention=1")
+    seed = cluster.tables[0]
+    cluster.wait_until_healthy()
+    write_row(cluster)
+    seed.argv[seed.argv.index("--tables") + 1] = seed.address
+    with run_extra_table(cluster, "extra", 0) as table:
+        wait_for_readiness(table, 200)
+        for arguments in (["replace-log", "table-0", "table-3"], ["drain", "table-0"]):
+            assert run_command(cluster, *arguments).returncode == 0
+        for server in (seed, table):
+            server.stop_process(signal.SIGTERM)
+        table.start_if_stopped()
+        wait_for_readiness(table, 200)
