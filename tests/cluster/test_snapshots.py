@@ -5,20 +5,17 @@ import signal
 
 import pytest
 import tillerkv
-from cluster_harness import TIMEOUT, get_option, set_option
+from cluster_harness import TIMEOUT, get_option, start_fault_cluster
 from local_cluster import wait_until
 
 ROW_COUNT = 3000
 
 
 @pytest.fixture
-def short_cluster(cluster):
-    for table in cluster.tables:
-        table.stop_process(signal.SIGTERM)
-        set_option(table, "--version-retention", 1)
-        table.start_if_stopped()
-        cluster.wait_until_healthy()
-    return cluster
+def short_cluster(tmp_path):
+    with start_fault_cluster(tmp_path, version_retention=1) as cluster:
+        yield cluster
+    shutil.rmtree(tmp_path)
 
 
 def open_snapshots(cluster):

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kMaintenanceInterval = 100ms;
 constexpr int kHorizonStepsPerRetention = 60;
-// Pins are not stored. After a start the horizon waits for them, however fast the log is replayed.
+// The time in which a server that starts without rows receives the pins of all open snapshots.
 constexpr Duration kPinCollectionDuration = 3s;
 constexpr Duration kPromptFlushInterval = 1s;
 constexpr std::uint64_t kFirstFlushBytes = std::uint64_t{16} << 20;
@@ -41,7 +41,6 @@ LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Ide
                .handle_write_error = [this](const Error& error) { record_error(error); },
                .should_pause = [this] { return state_.statistics.get_value().is_flush_behind; }}),
       timeline_(options.version_retention),
-      start_time_(loop.get_time()),
       open_timer_(loop.create_timer([this] { this->open_store(); })),
       maintenance_timer_(loop.create_timer([this] { run_maintenance(); })),
       repair_timer_(loop.create_timer([this] { advance_repair(); })) {
@@ -178,7 +177,17 @@ void LogApplier::follow_log() {
   copier_.restart_copying(writer_.get());
 }
 
+// Pins are not stored, so any recovered version may have one that has not expired. The time counts from the first
+// delivery of the log: until then the horizon stays, and there may be no node to relay a renewal.
+void LogApplier::hold_horizon_once() {
+  if (std::exchange(has_held_horizon_, true)) return;
+  const bool has_rows = writer_->get_position().point.index != 0;
+  state_.pins.hold_horizon(loop_.get_time() + (has_rows ? options_.pin_duration
+                                                        : std::min(kPinCollectionDuration, options_.pin_duration / 2)));
+}
+
 void LogApplier::handle_gap(const proto::LogBase& base) {
+  hold_horizon_once();
   const std::uint64_t applied_index = writer_->get_position().point.index;
   if (base.point().index() <= applied_index) return;
   count_probe("shard_log_gap");
@@ -188,11 +197,13 @@ void LogApplier::handle_gap(const proto::LogBase& base) {
   if (const Result<void> result = writer_->skip_to_base(base); !result) return record_error(result.error());
   watches_.publish_restart(writer_->get_position().point);
   needs_prompt_flush_ = true;
+  copier_.restart_copying(nullptr);
   if (writer_->get_assigned() != filter) return follow_log();
   copier_.restart_copying(writer_.get());
 }
 
 void LogApplier::handle_records(std::span<const LogRecordPtr> records) {
+  hold_horizon_once();
   while (!records.empty() && records.front()->get_header().index <= writer_->get_position().point.index) {
     records = records.subspan(1);
   }
@@ -228,7 +239,6 @@ void LogApplier::advance_horizon(const ShardPosition& durable_position) {
   const Instant now = loop_.get_time();
   const Version retention_version = timeline_.get_oldest_retained_version();
   state_.retention_version = retention_version;
-  if (now - start_time_ < std::min(kPinCollectionDuration, options_.pin_duration / 2)) return;
   if (now - horizon_time_ < options_.version_retention / kHorizonStepsPerRetention) return;
   horizon_time_ = now;
   revoke_excess_pins(retention_version, now);

@@ -39,6 +39,7 @@ class LogApplier {
   void record_full_disk(const Error& error);
   void clear_error();
   void follow_log();
+  void hold_horizon_once();
   void handle_gap(const proto::LogBase& base);
   void handle_records(std::span<const LogRecordPtr> records);
   void run_maintenance();
@@ -63,7 +64,7 @@ class LogApplier {
   CommitPoint commit_hint_;                // Each is reported once, so a new follower gets the newest.
   RangeCopier copier_;
   VersionTimeline timeline_;
-  Instant start_time_;
+  bool has_held_horizon_ = false;
   Instant horizon_time_;
 
   // An error stays in the status until the reopened store has flushed: opening it does not show that the disk works.

@@ -30,7 +30,9 @@ std::string PastRanges::encode_ranges() const {
 
 void PastRanges::add_range(const KeyRange& range, Version first_version, Version end_version) {
   AvailableRanges& ranges = ranges_[{first_version, end_version}];
-  if (!ranges.overlaps_range(range)) ranges.add_range(range, {}, /*merge_begin=*/"");
+  while (const std::optional<KeyRange> missing = ranges.find_missing(range.begin, range.end)) {
+    ranges.add_range(*missing, {}, /*merge_begin=*/"");
+  }
 }
 
 bool PastRanges::remove_versions_below(Version horizon) {
@@ -47,6 +49,15 @@ Version PastRanges::get_min_copy_version(const KeyRange& range) const {
     if (ranges.overlaps_range(range)) version = std::max(version, versions.second);
   }
   return version;
+}
+
+KeyRange PastRanges::find_uniform_prefix(KeyRange range) const {
+  for (const auto& [versions, ranges] : ranges_) {
+    if (const std::optional<KeyRange> missing = ranges.find_missing(range.begin, range.end)) {
+      range.end = missing->begin == range.begin ? missing->end : missing->begin;
+    }
+  }
+  return range;
 }
 
 bool PastRanges::contains_request(const AvailableRanges& available, const proto::ReadRequest& request,

@@ -17,13 +17,15 @@ class PastRanges {
   std::string encode_ranges() const;
 
   // Notes that the rows of `range` are exact from `first_version` until before `end_version`, an interval that may be
-  // empty, and were written at no later version. Requires: `range` has not been added with the same interval.
+  // empty, and were written at no later version.
   void add_range(const KeyRange& range, Version first_version, Version end_version);
   // Returns whether anything was removed.
   bool remove_versions_below(Version horizon);
 
   // The lowest version at which rows may be copied into the missing `range`: a key's versions must not decrease.
   Version get_min_copy_version(const KeyRange& range) const;
+  // Returns a non-empty prefix of `range` whose keys all have the same get_min_copy_version.
+  KeyRange find_uniform_prefix(KeyRange range) const;
   // Whether these ranges and `available` together hold all keys of `request` at `version`.
   bool contains_request(const AvailableRanges& available, const proto::ReadRequest& request, Version version) const;
 

@@ -1,6 +1,7 @@
 #include "table/shard/pin_set.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/pins.h"
 
@@ -24,19 +25,28 @@ void PinSet::add_pins(absl::Span<const Version> versions, Version horizon, Insta
     pin->second.expiry_time = std::max(pin->second.expiry_time, now + duration);
     pin->second.node_address = node_address;
     if (pins_.size() <= kMaxPinCount) continue;
-    // A closed snapshot needs no entry of its own. An open one that is merged gets an entry at a later renewal.
-    auto higher = find_closed_pin(now);
-    if (higher == pins_.end()) higher = pin == pins_.begin() ? std::next(pin) : pin;
-    Pin& lower = std::prev(higher)->second;
-    lower.expiry_time = std::max(lower.expiry_time, higher->second.expiry_time);
-    pins_.erase(higher);
+    // A closed snapshot needs no entry of its own. An open one that is evicted gets an entry at a later renewal.
+    auto evicted = find_closed_pin(now);
+    if (evicted == pins_.end()) --evicted;
+    insert_hold(evicted->first, evicted->second.expiry_time);
+    pins_.erase(evicted);
   }
+}
+
+void PinSet::hold_horizon(Instant expiry_time) {
+  const std::lock_guard lock(mutex_);
+  holds_[expiry_time] = 0;
+}
+
+void PinSet::insert_hold(Version version, Instant expiry_time) {
+  Version& lowest = holds_.try_emplace(std::chrono::ceil<std::chrono::seconds>(expiry_time), version).first->second;
+  lowest = std::min(lowest, version);
 }
 
 PinSet::Pins::iterator PinSet::find_closed_pin(Instant now) {
   auto pin = pins_.upper_bound(last_examined_version_);
   for (int count = 0; count < kMaxExaminedPinCount; ++count, ++pin) {
-    if (pin == pins_.end() || pin == pins_.begin()) pin = std::next(pins_.begin());
+    if (pin == pins_.end()) pin = pins_.begin();
     last_examined_version_ = pin->first;
     if (!pin->second.is_open(now)) return pin;
   }
@@ -49,11 +59,16 @@ std::vector<Version> PinSet::prune_pins(Version horizon, Instant now) {
   std::vector<Version> versions;
   versions.reserve(pins_.size());
   for (const auto& [version, pin] : pins_) versions.push_back(version);
+  holds_.erase(holds_.begin(), holds_.upper_bound(now));
+  if (holds_.empty()) return versions;
+  const Version held_version = std::max(horizon, std::ranges::min(std::views::values(holds_)));
+  if (!pins_.contains(held_version)) versions.insert(std::ranges::lower_bound(versions, held_version), held_version);
   return versions;
 }
 
 std::size_t PinSet::revoke_pins(Version version, std::string reason, Instant now) {
   const std::lock_guard lock(mutex_);
+  for (auto& [expiry_time, held_version] : holds_) held_version = std::max(held_version, version);
   const auto end = pins_.lower_bound(version);
   if (end == pins_.begin()) return 0;
   const auto open_count = std::count_if(pins_.begin(), end, [now](const auto& pin) { return pin.second.is_open(now); });

@@ -19,12 +19,15 @@ class PinSet {
  public:
   static constexpr std::size_t kMaxPinCount = 4096;
 
-  // Beyond kMaxPinCount, two pins become one with the lower version and the later expiry. Ignores a revoked version.
-  // No pin is merged into one below `horizon`, which prune_pins would remove.
+  // Beyond kMaxPinCount, a closed pin or the highest one becomes a hold. Ignores a version that is revoked or below
+  // `horizon`.
   // Takes logarithmic time for each version, because every reader thread waits meanwhile.
   void add_pins(absl::Span<const Version> versions, Version horizon, Instant now, Duration duration,
                 std::string_view node_address);
-  // Removes the expired pins and those below `horizon`, which protect nothing. Returns the others, ascending.
+  // Keeps all versions readable until `expiry_time`, for pins that are not known. Subject to revoke_pins.
+  void hold_horizon(Instant expiry_time);
+  // Removes the expired pins and those below `horizon`, which protect nothing. Returns the others and the lowest hold,
+  // ascending.
   std::vector<Version> prune_pins(Version horizon, Instant now);
   // Removes the pins below `version` for good. Returns the number that belonged to open snapshots.
   std::size_t revoke_pins(Version version, std::string reason, Instant now);
@@ -47,11 +50,16 @@ class PinSet {
 
   using Pins = std::map<Version, Pin>;
 
-  // Examines a few pins, from where the last call stopped. Returns a closed one other than the lowest, or the end.
+  void insert_hold(Version version, Instant expiry_time);
+  // Examines a few pins, from where the last call stopped. Returns a closed one, or the end.
   Pins::iterator find_closed_pin(Instant now);
 
   mutable std::mutex mutex_;
   Pins pins_;
+  // A hold stands for any number of pins: it keeps what is still readable from its version on. The keys are expiry
+  // times. insert_hold rounds them up to seconds, which bounds both the number of holds and how long one outlasts its
+  // pins.
+  std::map<Instant, Version> holds_;
   Version last_examined_version_ = 0;
   Version last_revoked_version_ = 0;
   std::string revocation_reason_;

@@ -9,8 +9,8 @@ namespace tillerkv {
 namespace {
 
 constexpr Duration kReadTimeout = 5s;
-// A snapshot that fails this many reads of one chunk is omitted, so that it cannot block the copy.
-constexpr int kMaxSnapshotFailureCount = 2;
+// Exceeds the 4 s for which the pin of a closed snapshot counts as open; see PinSet and PinRelay.
+constexpr Duration kMaxSnapshotWait = 5s;
 constexpr Duration kSnapshotReadTimeout = 2s;
 constexpr Duration kHedgeDelay = 250ms;
 constexpr Duration kRetryDelay = 100ms;
@@ -56,6 +56,14 @@ void RangeCopier::restart_copying(ShardWriter* writer) {
   if (!transfers_.empty()) count_probe("copy_cancelled");
   writer_ = writer;
   transfers_.clear();
+  if (writer) {
+    starts_.set_assigned_ranges(writer->get_assigned());
+  } else {
+    starts_ = {};
+    // As after a restart, the new copy does not wait for the cost of rows that were discarded.
+    next_request_time_ = {};
+    last_chunk_cost_ = {};
+  }
   timer_->start(Duration::zero());
 }
 
@@ -106,7 +114,10 @@ std::optional<KeyRange> RangeCopier::find_next_range() {
 }
 
 void RangeCopier::advance_transfers() {
-  if (!writer_ || !writer_->has_missing_ranges()) return router_.reset();
+  if (!writer_ || !writer_->has_missing_ranges()) {
+    starts_.clear_starts();
+    return router_.reset();
+  }
   if (!router_) {
     router_ = std::make_unique<ReadRouter>(loop_, directory_,
                                            ReadRouterOptions{.min_hedge_delay = kHedgeDelay,
@@ -136,6 +147,8 @@ void RangeCopier::advance_transfers() {
 void RangeCopier::request_chunk(Transfer& transfer) {
   transfer.chunk.version = writer_->get_position().point.version;
   transfer.end = transfer.chunk.range.end;
+  // Otherwise a part that this server has dropped would exclude the older snapshots from the whole chunk.
+  transfer.chunk.range = writer_->get_layout().past.find_uniform_prefix(transfer.chunk.range);
   transfer.copy_options.set_digest_seed(loop_.draw_random());
   send_read(transfer, transfer.chunk.range, transfer.chunk.version, kReadTimeout);
 }
@@ -158,8 +171,19 @@ void RangeCopier::send_read(Transfer& transfer, const KeyRange& range, Version v
 void RangeCopier::handle_reply(std::uint64_t read_id, proto::ReadReply& reply) {
   const auto transfer = std::ranges::find(transfers_, read_id, &Transfer::read_id);
   if (transfer == transfers_.end()) return;
+  if (!reply.has_error()) {
+    starts_.record_start(
+        {std::max(reply.known_point().version(), directory_.get_commit_point().version), loop_.get_time()});
+  }
   if (!transfer->snapshot_versions.empty()) {
-    add_snapshot_rows(*transfer, reply);
+    if (!add_snapshot_rows(*transfer, reply)) {
+      *transfer = {.chunk = {.range = {transfer->chunk.range.begin, transfer->end}},
+                   .failed_versions = std::move(transfer->failed_versions),
+                   .omitted_versions = std::move(transfer->omitted_versions)};
+      return timer_->start(Duration::zero());
+    }
+  } else if (should_wait_for_snapshots(*transfer, reply)) {
+    return abandon_transfer(*transfer);
   } else if (const Result<void> result = add_newest_rows(*transfer, reply); !result) {
     log_message(result.error().code == ErrorCode::transaction_too_old ? LogLevel::debug : LogLevel::warning,
                 "cannot copy the rows from {}: {}", quote_key(transfer->chunk.range.begin), result.error().message);
@@ -170,13 +194,19 @@ void RangeCopier::handle_reply(std::uint64_t read_id, proto::ReadReply& reply) {
   send_read(*transfer, last_chunk.range, transfer->snapshot_versions.back(), kSnapshotReadTimeout);
 }
 
+// A full list may omit an open snapshot behind ones that have closed, or are about to.
+bool RangeCopier::should_wait_for_snapshots(const Transfer& transfer, const proto::ReadReply& reply) const {
+  return std::cmp_greater_equal(reply.open_snapshot_versions_size(), kMaxCopiedSnapshotCount) &&
+         loop_.get_time() < starts_.get_start(transfer.chunk.range).time + kMaxSnapshotWait;
+}
+
 Result<void> RangeCopier::add_newest_rows(Transfer& transfer, const proto::ReadReply& reply) {
   RETURN_IF_ERROR(fill_chunk(reply, transfer.chunk));
   transfer.received_bytes = transfer.chunk.mutations.size();
   Version min_version = writer_->get_min_copy_version(transfer.chunk.range);
+  const Version end_version = std::min(transfer.chunk.version, starts_.get_start(transfer.chunk.range).version + 1);
   for (const Version version : reply.open_snapshot_versions()) {
-    if (version < min_version || version >= transfer.chunk.version || transfer.omitted_versions.contains(version))
-      continue;
+    if (version < min_version || version >= end_version || transfer.omitted_versions.contains(version)) continue;
     transfer.snapshot_versions.push_back(version);
     min_version = version + 1;
   }
@@ -185,7 +215,9 @@ Result<void> RangeCopier::add_newest_rows(Transfer& transfer, const proto::ReadR
   return {};
 }
 
-void RangeCopier::add_snapshot_rows(Transfer& transfer, const proto::ReadReply& reply) {
+// A snapshot is omitted, so that it cannot block the copy, if its read fails twice with a successful read of the newest
+// rows in between. An outage of all sources therefore omits none.
+bool RangeCopier::add_snapshot_rows(Transfer& transfer, const proto::ReadReply& reply) {
   const Chunk& last_chunk = transfer.past_chunks.empty() ? transfer.chunk : transfer.past_chunks.back();
   Chunk past{.range = last_chunk.range, .version = transfer.snapshot_versions.back()};
   if (reply.is_unchanged() && !reply.has_error()) {
@@ -198,15 +230,15 @@ void RangeCopier::add_snapshot_rows(Transfer& transfer, const proto::ReadReply& 
     transfer.copy_options.set_rows_digest(compute_rows_digest(reply.ranges(0), transfer.copy_options));
     transfer.past_chunks.push_back(std::move(past));
   } else if (result.error().code == ErrorCode::transaction_too_old ||
-             ++transfer.failure_count == kMaxSnapshotFailureCount) {
+             !transfer.failed_versions.insert(past.version).second) {
     LOG_INFO("copying the rows from {} without the snapshot at version {}: {}", quote_key(past.range.begin),
              past.version, result.error().message);
     transfer.omitted_versions.insert(past.version);
   } else {
-    return;
+    return false;
   }
-  transfer.failure_count = 0;
   transfer.snapshot_versions.pop_back();
+  return true;
 }
 
 void RangeCopier::finish_chunk(std::vector<Transfer>::iterator transfer) {

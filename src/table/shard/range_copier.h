@@ -5,6 +5,7 @@
 #include <set>
 
 #include "table/client/reads/read_router.h"
+#include "table/shard/copy_starts.h"
 #include "table/shard/shard_options.h"
 #include "table/shard/shard_writer.h"
 
@@ -14,7 +15,8 @@ namespace tillerkv {
 Result<void> fill_chunk(const proto::ReadReply& reply, Chunk& chunk);
 
 // Copies the assigned ranges that are missing from other replicas, in chunks; see journal/checkpoints.md.
-// Each chunk is also read at the versions of the open snapshots; see journal/pins.md. Runs on the apply loop.
+// Each chunk is also read at the versions of the open snapshots that precede its CopyStart. That set only shrinks, so
+// short snapshots cannot slow a copy down; see journal/pins.md. Runs on the apply loop.
 class RangeCopier {
  public:
   struct Handlers {
@@ -28,7 +30,7 @@ class RangeCopier {
   RangeCopier(EventLoop& loop, const LogDirectory& directory, const ShardOptions& options, Handlers handlers);
 
   // Discards the chunks in flight, and copies what `writer` is missing, unless it is null. Must follow each change of
-  // the assigned ranges and each gap. Allowed inside a handler.
+  // the assigned ranges. A null `writer` also discards the CopyStarts, as a gap requires. Allowed inside a handler.
   void restart_copying(ShardWriter* writer);
   // Must follow each ShardWriter::apply_records.
   void keep_records(std::span<const LogRecordPtr> records);
@@ -51,7 +53,8 @@ class RangeCopier {
     proto::CopyOptions copy_options;  // With the digest of the last rows that were read.
     std::string end;                  // Of all that remains.
     std::size_t received_bytes = 0;
-    int failure_count = 0;  // Of the read at the last of snapshot_versions.
+    // The snapshots whose read has failed once for this chunk.
+    std::set<Version> failed_versions;
     // The snapshots that no replica could serve. The rest of the range is copied without them.
     std::set<Version> omitted_versions;
   };
@@ -61,8 +64,10 @@ class RangeCopier {
   void request_chunk(Transfer& transfer);
   void send_read(Transfer& transfer, const KeyRange& range, Version version, Duration timeout);
   void handle_reply(std::uint64_t read_id, proto::ReadReply& reply);
+  bool should_wait_for_snapshots(const Transfer& transfer, const proto::ReadReply& reply) const;
   Result<void> add_newest_rows(Transfer& transfer, const proto::ReadReply& reply);
-  void add_snapshot_rows(Transfer& transfer, const proto::ReadReply& reply);
+  // Returns false if the chunk must be read again.
+  bool add_snapshot_rows(Transfer& transfer, const proto::ReadReply& reply);
   void finish_chunk(std::vector<Transfer>::iterator transfer);
   void abandon_transfer(Transfer& transfer);
 
@@ -73,6 +78,7 @@ class RangeCopier {
   ShardWriter* writer_ = nullptr;
   std::unique_ptr<ReadRouter> router_;  // Null while nothing is missing.
   std::vector<Transfer> transfers_;
+  CopyStarts starts_;
   int shard_cursor_ = 0;
   std::uint64_t last_read_id_ = 0;
   Instant next_request_time_;

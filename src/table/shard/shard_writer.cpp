@@ -133,11 +133,17 @@ Version ShardWriter::get_min_copy_version(const KeyRange& range) const {
 }
 
 Result<void> ShardWriter::install_chunk(const Chunk& chunk) {
+  // A merge across a shard boundary would take away the history of the preceding shard.
+  const proto::Topology& topology = *view_.layout.topology;
+  const std::string& shard_begin = topology.shards(find_shard_index(topology, chunk.range.begin)).begin();
+  const std::optional<Availability> preceding = view_.layout.available.find_range(shard_begin, chunk.range.begin);
   PastRanges past = view_.layout.past;
   std::size_t copied_bytes = chunk.mutations.size();
   for (const auto& [version, mutations] : chunk.past_versions) {
     entries_.push_back({version, mutations});
-    past.add_range(chunk.range, version, version + 1);
+    // The merge below raises readable_from of the preceding chunks above `version`.
+    const bool covers_preceding = preceding && preceding->readable_from <= version;
+    past.add_range({covers_preceding ? shard_begin : chunk.range.begin, chunk.range.end}, version, version + 1);
     copied_bytes += mutations.size();
   }
   entries_.push_back({chunk.version, chunk.mutations});
@@ -146,9 +152,6 @@ Result<void> ShardWriter::install_chunk(const Chunk& chunk) {
     if (!is_safeguard_enabled("replay_after_chunk")) break;
     add_entries(*filtered_records.emplace_back(record->filter_mutations({&chunk.range, 1})));
   }
-  // A merge across a shard boundary would take away the history of the preceding shard.
-  const proto::Topology& topology = *view_.layout.topology;
-  const std::string& shard_begin = topology.shards(find_shard_index(topology, chunk.range.begin)).begin();
   AvailableRanges available = view_.layout.available;
   available.add_range(chunk.range, {chunk.version, ++position_.copy_sequence}, shard_begin);
   std::string layout_mutations;

@@ -176,6 +176,56 @@ TEST_F(PinTest, ForgetsClosedSnapshot) {
   EXPECT_EQ(cluster.get_server('a').status.pins_size(), 0);
 }
 
+TEST_F(PinTest, PinOutlastsRestartWhileItsClientIsPaused) {
+  const Version version = open_snapshot();
+  cluster.run_commits(3s);
+  snapshots.clear();
+  cluster.run_commits(1200ms);
+  cluster.stop_server('a');
+  cluster.start_server('a');
+  cluster.run_commits(2500ms);
+  snapshots = {version};
+  for (const char name : {'b', 'a'}) expect_snapshots(name);
+
+  snapshots.clear();
+  cluster.run_commits(6s);
+  EXPECT_GT(cluster.get_server('a').status.horizon(), version);
+}
+
+TEST_F(PinTest, PinOutlastsRestartLongBeforeLogIsReachable) {
+  const Version version = open_snapshot();
+  cluster.run_commits(1s);
+  cluster.stop_server('a');
+  snapshots.clear();
+  cluster.network.set_partitioned("a:1", ScriptedLog::kAddress, true);
+  cluster.start_server('a');
+  cluster.run_commits(10s);
+  cluster.network.heal_partitions();
+  ASSERT_TRUE(cluster.scheduler.run_until(
+      [&] { return cluster.get_server('a').status.applied_point().index() == cluster.log.get_point().index; }));
+  cluster.run_commits(2s);
+  snapshots = {version};
+  cluster.run_commits(6s);
+  expect_snapshots('a');
+}
+
+TEST_F(PinTest, ExpiredPinsDisplaceNoOpenSnapshot) {
+  constexpr Version kExpiredCount = 17'000;
+  while (cluster.commit_rows(1, "expired") <= kExpiredCount) {
+  }
+  cluster.run_commits(6s);
+  ASSERT_GT(cluster.get_server('a').status.horizon(), kExpiredCount);
+  const Version open_version = cluster.commit_rows(1, "pinned");
+  for (int renewal = 0; renewal < 8; ++renewal) {
+    cluster.node.loop.post([&] {
+      for (Version version = 1; version <= kExpiredCount; ++version) cluster.node.router.pin_version(version);
+      cluster.node.router.pin_version(open_version);
+    });
+    cluster.run_commits(500ms);
+  }
+  EXPECT_EQ(cluster.get_server('a').status.horizon(), open_version);
+}
+
 class RandomPinTest : public PinTest, public testing::WithParamInterface<int> {};
 
 TEST_P(RandomPinTest, SnapshotsSurviveMovesCrashesAndLogGaps) {
@@ -227,7 +277,7 @@ TEST(PinSetTest, KeepsLowestVersionAndLatestExpiryBeyondItsLimit) {
     pins.add_pins({version}, 0, Instant(), 1s, "node");
   pins.add_pins({10'000}, 0, Instant(), 2s, "node");
   EXPECT_EQ(pins.prune_pins(0, Instant(0s)).front(), 1);
-  EXPECT_THAT(pins.prune_pins(0, Instant(1s)), ElementsAre(PinSet::kMaxPinCount));
+  EXPECT_THAT(pins.prune_pins(0, Instant(1s)), ElementsAre(10'000));
   EXPECT_THAT(pins.prune_pins(0, Instant(2s)), ElementsAre());
 }
 
@@ -249,13 +299,35 @@ TEST(PinSetTest, RenewalsFindTheOnlyClosedPinOfFullSet) {
     pins.add_pins({version}, 0, Instant(version == kClosedVersion ? 0s : 10s), 60s, "node");
   }
   pins.add_pins({kNewVersion}, 0, Instant(10s), 60s, "node");
-  EXPECT_EQ(pins.prune_pins(0, Instant(10s)).back(), PinSet::kMaxPinCount) << "one call has searched the whole set";
+  const auto list_pins = [&] { return pins.list_open_snapshots(0, kNewVersion, Instant(10s)); };
+  EXPECT_EQ(list_pins().back().version(), PinSet::kMaxPinCount) << "one call has searched the whole set";
 
   pins.add_pins(std::vector(PinSet::kMaxPinCount, kNewVersion), 0, Instant(10s), 60s, "node");
-  const std::vector<Version> versions = pins.prune_pins(0, Instant(10s));
-  EXPECT_EQ(versions.size(), PinSet::kMaxPinCount);
-  EXPECT_EQ(versions.back(), kNewVersion);
-  EXPECT_THAT(versions, testing::Not(testing::Contains(kClosedVersion)));
+  EXPECT_EQ(list_pins().size(), PinSet::kMaxPinCount);
+  EXPECT_EQ(list_pins().back().version(), kNewVersion);
+  EXPECT_EQ(pins.list_open_snapshots(kClosedVersion, 1, Instant(0s)).front().version(), kClosedVersion + 1);
+}
+
+TEST(PinSetTest, EvictedPinsOutlastLossOfLowerOnesAndCanBeRevoked) {
+  PinSet pins;
+  for (Version version = 1; version <= 9'000; ++version) pins.add_pins({version}, 0, Instant(), 60s, "node");
+  EXPECT_THAT(pins.prune_pins(5'000, Instant()), ElementsAre(5'000));
+  pins.revoke_pins(6'000, "reason", Instant());
+  EXPECT_THAT(pins.prune_pins(5'000, Instant()), ElementsAre(6'000));
+}
+
+TEST(PinSetTest, ClosedPinsExpireAtAnyRate) {
+  for (const int pins_per_second : {150, 2000}) {
+    PinSet pins;
+    const int pin_count = 150 * pins_per_second;
+    for (int index = 1; index <= pin_count; ++index) {
+      pins.add_pins({static_cast<Version>(index)}, 0, Instant(Duration(1s) * index / pins_per_second), 60s, "node");
+      if (index % pins_per_second == 0) pins.prune_pins(0, Instant(1s * index / pins_per_second));
+    }
+    const Version oldest_version = pins.prune_pins(0, Instant(150s)).front();
+    EXPECT_GE(oldest_version, 89 * pins_per_second);
+    EXPECT_LE(oldest_version, 90 * pins_per_second + 1);
+  }
 }
 
 TEST(PinRelayTest, SendsOnlyNewPinsBetweenRepetitions) {

@@ -61,6 +61,17 @@ class ReadRouterTest : public testing::Test {
     return version;
   }
 
+  // Returns a version that is below the horizon of "a" alone.
+  Version discard_history_of_one_replica() {
+    const Version version = cluster.commit_rows(1, "old");
+    cluster.run_commits(100ms);
+    for (const char* address : {"b:1", "c:1"}) cluster.network.set_partitioned(address, ScriptedLog::kAddress, true);
+    cluster.run_commits(5s);
+    const proto::ReadReply reply = cluster.read_direct('a', request_keys({"k000"}, version));
+    EXPECT_TRUE(get_error_code(reply) == ErrorCode::transaction_too_old && !reply.is_before_copy());
+    return version;
+  }
+
   int slow_read_count = 0;
   // The only node has rank 0, so it prefers "a".
   ShardCluster cluster{{{"", "abc"}}};
@@ -147,6 +158,33 @@ TEST_F(ReadRouterTest, ReturnsTransactionTooOldBelowEveryHorizon) {
   cluster.run_commits(3s);
   EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, 2))), ErrorCode::transaction_too_old);
   EXPECT_THAT(take_read_counts(), Each(1));
+}
+
+TEST_F(ReadRouterTest, ReturnsTransactionTooOldWithOneReplicaDown) {
+  cluster.run_commits(3s);
+  cluster.stop_server('b');
+  EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, 2))), ErrorCode::transaction_too_old);
+}
+
+TEST_F(ReadRouterTest, WaitsForPausedReplicasWhenVersionIsBelowOneHorizon) {
+  proto::ReadRequest request = request_keys({"k000"}, discard_history_of_one_replica());
+  request.set_timeout_ms(20'000);
+  for (const char name : {'b', 'c'}) cluster.get_server(name).host->set_paused(true);
+  cluster.scheduler.schedule_task(8s, [&] { cluster.get_server('c').host->set_paused(false); });
+  EXPECT_FALSE(cluster.read_routed(request).has_error());
+}
+
+TEST_F(ReadRouterTest, TimesOutWithoutOtherReplicasWhenVersionIsBelowOneHorizon) {
+  const Version version = discard_history_of_one_replica();
+  for (const char name : {'b', 'c'}) cluster.stop_server(name);
+  EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, version))), ErrorCode::timeout);
+}
+
+TEST_F(ReadRouterTest, CopyDoesNotWaitForHistoryOfReplicaWithoutTheRows) {
+  cluster.network.set_partitioned("e:1", ScriptedLog::kAddress, true);
+  proto::ReadRequest request = request_range("", "z", copy_shard_without_history("de"));
+  request.mutable_copy_options();
+  EXPECT_EQ(get_error_code(cluster.read_routed(request)), ErrorCode::transaction_too_old);
 }
 
 TEST_F(ReadRouterTest, WaitsForSlowReplicaWhenAnotherLacksTheHistory) {

@@ -22,8 +22,8 @@ constexpr std::size_t kMaxSmallReplyBytes = 4096;
 constexpr std::int64_t kMinBacklogCount = 32;
 // How long a definite refusal by some replicas waits for the reply of a silent one.
 constexpr Duration kRefusalDelay = 100ms;
-// The same for transaction_too_old, which a replica that has restarted can return for versions that the others
-// hold. It exceeds the time for which a replica that is behind delays its reply.
+// The same for transaction_too_old from a majority. It exceeds the time for which a replica that is behind delays its
+// reply.
 constexpr Duration kTooOldDelay = 1s;
 
 // Limits hedges to a share of the reads. The capacity covers the reads that are in flight when a replica pauses.
@@ -91,7 +91,10 @@ class ReadRouter::Implementation {
     start_read(std::move(request), std::move(callback), now + timeout, now);
   }
 
-  void pin_version(Version version) { pins_.add_pin(version, loop_.get_time()); }
+  void pin_version(Version version) {
+    pins_.add_pin(version, loop_.get_time());
+    if (pins_.has_full_request()) send_due_pins();
+  }
 
  private:
   using Endpoints = absl::InlinedVector<ShardEndpoint*, 4>;
@@ -109,7 +112,8 @@ class ReadRouter::Implementation {
     std::size_t group_index = 0;
     Endpoints awaited;                            // They have the request and have not replied.
     Endpoints tried;                              // Those, and the ones that refused it in this round.
-    std::vector<ShardEndpoint*> without_version;  // They have replied transaction_too_old.
+    std::vector<ShardEndpoint*> without_version;  // They have replied that they do not hold the version.
+    std::vector<ShardEndpoint*> past_version;     // Those of them whose horizon has passed it.
     Duration retry_delay = kCheckInterval;
     std::unique_ptr<Error> refusal;  // The most definite one so far.
     Instant refusal_time;
@@ -264,8 +268,21 @@ class ReadRouter::Implementation {
     count_probe("read_refused");
     const Instant now = loop_.get_time();
     const Error error = decode_error(reply.error());
-    if (error.code == ErrorCode::transaction_too_old) add_endpoint_without_version(*read, source);
-    if (reply.is_before_copy()) return handle_refusal_before_copy(*read, source, error, now);
+    // A replica that is itself copying the rows can get their history only from the others.
+    if (error.code == ErrorCode::wrong_shard && read->message.read_request().has_copy_options()) {
+      add_endpoint(read->without_version, source);
+    }
+    if (error.code == ErrorCode::transaction_too_old) {
+      add_endpoint(read->without_version, source);
+      if (!reply.is_before_copy()) add_endpoint(read->past_version, source);
+      if (!route_read(*read, now)) return;
+      if (pool_.contains_all_replicas(read->group_index, read->without_version)) return fail_read(*read, error);
+      // A replica may have lost its history, missed a pin or copied the rows later. That says nothing about the others,
+      // however long they stay silent. Only the horizons of a majority show that the version has expired.
+      if (2 * read->past_version.size() <= pool_.get_replica_count(read->group_index)) {
+        return replace_attempt(*read, source, now);
+      }
+    }
     if (error.code != ErrorCode::transaction_too_old && error.code != ErrorCode::future_version) {
       source.start_avoidance(now);
     }
@@ -281,16 +298,8 @@ class ReadRouter::Implementation {
     replace_attempt(*read, source, now);
   }
 
-  static void add_endpoint_without_version(Read& read, ShardEndpoint& source) {
-    if (std::ranges::find(read.without_version, &source) == read.without_version.end())
-      read.without_version.push_back(&source);
-  }
-
-  // The refusal says nothing about the other replicas, however long they stay silent.
-  void handle_refusal_before_copy(Read& read, ShardEndpoint& source, const Error& error, Instant now) {
-    if (!route_read(read, now)) return;
-    if (pool_.contains_all_replicas(read.group_index, read.without_version)) return fail_read(read, error);
-    replace_attempt(read, source, now);
+  static void add_endpoint(std::vector<ShardEndpoint*>& endpoints, ShardEndpoint& source) {
+    if (std::ranges::find(endpoints, &source) == endpoints.end()) endpoints.push_back(&source);
   }
 
   void handle_loss(ShardEndpoint& source, std::uint64_t id) {
@@ -372,9 +381,13 @@ class ReadRouter::Implementation {
     hedge_budget_.add_tick();
     if (!pool_.refresh_routes()) return;
     if (tick_count_++ % kTicksPerAddressRefresh == 0) pool_.refresh_addresses();
-    const Instant now = loop_.get_time();
-    pool_.send_probes(newest_point_, now);
-    if (const std::optional<proto::Message> message = pins_.take_due_request(now)) pool_.broadcast_message(*message);
+    pool_.send_probes(newest_point_, loop_.get_time());
+    send_due_pins();
+  }
+
+  void send_due_pins() {
+    const std::optional<proto::Message> message = pins_.take_due_request(loop_.get_time());
+    if (message && pool_.refresh_routes()) pool_.broadcast_message(*message);
   }
 
   using Check = std::pair<Instant, std::uint64_t>;

@@ -1,0 +1,222 @@
+// Which snapshots a copy holds, and what they cost its source.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "table/shard/chunk_history.h"
+#include "tests/unit/shard/shard_cluster.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr int kRowCount = 1000;
+constexpr int kRowsPerSecond = 80;
+// A pin counts as open for 3 s after the node's last repetition, which is 1 s after the client's message.
+constexpr Duration kShortPinDuration = 4200ms;
+
+ShardOptions get_slow_copy_options() {
+  ShardOptions options = get_test_options();
+  options.pin_duration = 60s;
+  options.copy_rows_per_second = kRowsPerSecond;
+  return options;
+}
+
+class SnapshotCopyTest : public testing::Test {
+ protected:
+  SnapshotCopyTest() {
+    cluster.commit_rows(kRowCount, "first");
+    cluster.network.set_filter([this](const SimulatedFrame& frame) {
+      if (frame.get_type() != proto::Message::kReadRequest) return FrameAction::deliver;
+      const proto::ReadRequest request = frame.decode_message().read_request();
+      if (!request.has_copy_options()) return FrameAction::deliver;
+      const bool is_snapshot_read = request.copy_options().has_rows_digest();
+      ++(is_snapshot_read ? snapshot_read_count : chunk_count);
+      const Duration now = cluster.scheduler.get_time();
+      if (is_snapshot_read && next_outage_duration > 0s) outage_end_ = now + std::exchange(next_outage_duration, 0s);
+      return now < outage_end_ ? FrameAction::drop : FrameAction::deliver;
+    });
+  }
+
+  // Renews long_snapshots every 50 ms. With has_short_snapshots, also pins the newest version once each time.
+  void run_snapshots(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 50ms) {
+      if (has_short_snapshots) pin_version(cluster.log.get_point().version);
+      for (const Version version : long_snapshots) pin_version(version);
+      cluster.run_commits(50ms);
+    }
+  }
+
+  void pin_version(Version version) {
+    cluster.node.loop.post([this, version] { cluster.node.router.pin_version(version); });
+  }
+
+  Version open_long_snapshot() { return long_snapshots.emplace_back(cluster.commit_rows(1, "pinned")); }
+  void start_copy() { cluster.change_shards({{"", "abc", "d"}, {"x", "abc"}}); }
+
+  void finish_copy() {
+    for (int second = 0; second < 60 && !cluster.is_durable('d'); ++second) run_snapshots(1s);
+    ASSERT_TRUE(cluster.is_durable('d'));
+    ASSERT_EQ(cluster.scan_server('d', "", "x"), kRowCount);
+  }
+
+  // The cluster compares each reply with its model.
+  bool is_snapshot_copied(Version version) {
+    for (std::string begin;;) {
+      const proto::ReadReply reply = cluster.read_direct('d', request_range(begin, "x", version));
+      if (reply.has_error() || !reply.ranges(0).has_resume_key()) return !reply.has_error();
+      begin = reply.ranges(0).resume_key();
+    }
+  }
+
+  ShardCluster cluster{{{"", "abc"}, {"x", "abc"}}, get_slow_copy_options()};
+  std::vector<Version> long_snapshots;
+  bool has_short_snapshots = false;
+  Duration
+      next_outage_duration{};  // From the next read at a snapshot, all reads of the copy are dropped for this long.
+  int chunk_count = 0;
+  int snapshot_read_count = 0;
+
+ private:
+  Duration outage_end_{};
+};
+
+TEST_F(SnapshotCopyTest, ShortSnapshotsCostNoReadsWhileOtherShardsChange) {
+  has_short_snapshots = true;
+  run_snapshots(2s);
+  start_copy();
+  run_snapshots(kShortPinDuration);
+  for (const char* incoming : {"d", "", "d", ""}) {
+    cluster.change_shards({{"", "abc", "d"}, {"x", "abc", incoming}});
+    run_snapshots(2s);
+  }
+  EXPECT_GT(cluster.get_server('d').status.copied_bytes(), 0);
+  finish_copy();
+  EXPECT_EQ(snapshot_read_count, 0) << chunk_count << " chunks";
+}
+
+TEST_F(SnapshotCopyTest, ShortSnapshotsCostNoReadsInCopyOfManyShards) {
+  has_short_snapshots = true;
+  run_snapshots(2s);
+  std::vector<ShardSpec> shards{{"", "abc", "d"}};
+  for (int row = 20; row < kRowCount; row += 20) shards.push_back({fmt::format("k{:03}", row), "abc", "d"});
+  cluster.change_shards(shards);
+  const Duration start_time = cluster.scheduler.get_time();
+  finish_copy();
+  EXPECT_EQ(snapshot_read_count, 0) << chunk_count << " chunks";
+  EXPECT_LT(cluster.scheduler.get_time() - start_time, 1s * kRowCount / kRowsPerSecond + 9s);
+}
+
+TEST_F(SnapshotCopyTest, HoldsLongSnapshotThatIsAsYoungAsShortOnes) {
+  has_short_snapshots = true;
+  run_snapshots(2s);
+  const Version version = open_long_snapshot();
+  run_snapshots(200ms);
+  start_copy();
+  finish_copy();
+  EXPECT_TRUE(is_snapshot_copied(version));
+}
+
+TEST_F(SnapshotCopyTest, ClosedSnapshotsDoNotDisplaceOpenOne) {
+  while (long_snapshots.size() < 2 * kMaxCopiedSnapshotCount) open_long_snapshot();
+  run_snapshots(10s);
+  long_snapshots = {long_snapshots.back()};
+  start_copy();
+  finish_copy();
+  EXPECT_TRUE(is_snapshot_copied(long_snapshots.front()));
+}
+
+TEST_F(SnapshotCopyTest, HoldsOldestOfTooManyLongSnapshots) {
+  while (long_snapshots.size() < 2 * kMaxCopiedSnapshotCount) open_long_snapshot();
+  run_snapshots(2s);
+  start_copy();
+  finish_copy();
+  EXPECT_TRUE(is_snapshot_copied(long_snapshots[kMaxCopiedSnapshotCount - 1]));
+}
+
+TEST_F(SnapshotCopyTest, HoldsSnapshotAtVersionOfFirstChunk) {
+  const Version version = open_long_snapshot();
+  pin_version(version);
+  cluster.scheduler.run_for(200ms);
+  start_copy();
+  cluster.scheduler.run_for(1s);
+  ASSERT_GT(chunk_count, 0);
+  finish_copy();
+  EXPECT_TRUE(is_snapshot_copied(version));
+}
+
+TEST_F(SnapshotCopyTest, HoldsSnapshotAfterOutageOfAllSources) {
+  const Version version = open_long_snapshot();
+  run_snapshots(1s);
+  next_outage_duration = 10s;
+  start_copy();
+  finish_copy();
+  EXPECT_TRUE(is_snapshot_copied(version));
+}
+
+TEST_F(SnapshotCopyTest, HoldsSnapshotAroundRangeThatTargetHasDropped) {
+  const Version version = open_long_snapshot();
+  run_snapshots(1s);
+  cluster.change_shards({{"", "abc"}, {"k503", "abc", "d"}, {"k507", "abc"}});
+  run_snapshots(2s);
+  cluster.change_shards({{"", "abc"}});
+  run_snapshots(1s);
+  start_copy();
+  finish_copy();
+  EXPECT_TRUE(is_snapshot_copied(version));
+}
+
+TEST_F(SnapshotCopyTest, ExpectedFailureHoldsSnapshotThatOpensDuringCopy) {
+  start_copy();
+  run_snapshots(2s);
+  const Version version = open_long_snapshot();
+  finish_copy();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_snapshot_copied(version)), "is_snapshot_copied");
+}
+
+TEST_F(SnapshotCopyTest, ExpectedFailureHoldsSnapshotOfPausedClient) {
+  const Version version = open_long_snapshot();
+  run_snapshots(2s);
+  start_copy();
+  cluster.run_commits(8s);
+  finish_copy();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_snapshot_copied(version)), "is_snapshot_copied");
+}
+
+// A topology record does not advance the version, so both drops have the same interval in PastRanges.
+TEST(RepeatedCopyTest, KeepsRowsAfterOverlappingDropsAtOneVersion) {
+  ShardOptions options = get_test_options();
+  options.version_retention = 60s;
+  ShardCluster cluster({{"", "abc"}}, options);
+  const Version version = cluster.commit_rows(kRowCount, "older");
+  cluster.commit_rows(1, "newer");
+  for (const char* end : {"k100", "k300"}) {
+    cluster.change_shards({{"", "abc", "d"}, {end, "abc"}});
+    ASSERT_TRUE(cluster.wait_until_durable('d'));
+    cluster.change_shards({{"", "abc"}});
+    ASSERT_TRUE(cluster.wait_until_durable('d'));
+  }
+  cluster.node.loop.post([&] { cluster.node.router.pin_version(version); });
+  cluster.scheduler.run_for(200ms);
+  cluster.change_shards({{"", "abc", "d"}});
+  ASSERT_TRUE(cluster.wait_until_durable('d'));
+  EXPECT_EQ(cluster.scan_server('d'), kRowCount);
+}
+
+TEST(RepeatedCopyTest, CopyAfterLogGapIsNotDelayedByDiscardedChunk) {
+  ShardOptions options = get_test_options();
+  options.copy_bytes_per_second = 1000;
+  ShardCluster cluster({{"", "abc"}}, options);
+  cluster.commit_rows(1, std::string(60'000, 'v'));
+  cluster.change_shards({{"", "abc", "d"}});
+  ASSERT_TRUE(cluster.scheduler.run_until([&] { return cluster.get_server('d').status.copied_bytes() > 0; }));
+  cluster.network.set_partitioned("d:1", ScriptedLog::kAddress, true);
+  cluster.run_commits(5s);
+  cluster.change_shards({{"", "abd"}});
+  cluster.run_commits(100ms);
+  cluster.log.trim_through(cluster.log.get_point().index);
+  cluster.network.heal_partitions();
+  cluster.scheduler.run_for(10s);
+  EXPECT_TRUE(cluster.is_durable('d'));
+}
+
+}  // namespace
+}  // namespace tillerkv
