@@ -4,6 +4,7 @@ import json
 import subprocess
 
 import pytest
+from local_cluster import wait_until
 from process_support import BINARY, TIMEOUT_SECONDS, find_base_port, run_binary
 from test_command_line import Cluster
 
@@ -55,6 +56,10 @@ def test_merged_recordings_pass_and_a_partial_history_fails(tmp_path):
             subprocess.Popen([*command, "--duration", "2", "--output", path, *LOAD_ARGUMENTS]) for path in paths
         ]
         assert [recorder.wait(TIMEOUT_SECONDS) for recorder in recorders] == [0, 0]
+        killed_path = tmp_path / "killed"
+        with subprocess.Popen([*command, "--output", killed_path, *LOAD_ARGUMENTS]) as recorder:
+            wait_until(lambda: killed_path.exists() and killed_path.stat().st_size, "the start of the recorder")
+            recorder.kill()
     finally:
         cluster.stop_servers()
 
@@ -62,6 +67,10 @@ def test_merged_recordings_pass_and_a_partial_history_fails(tmp_path):
     assert merged.returncode == 0, merged.stdout
     downtime = run_binary("chaos", "check", "--json", "--downtime", 0, 1, "--downtime", 2, 4e9, *paths)
     assert json.loads(downtime.stdout)["max_outage_ms"] == 0
+    assert json.loads(downtime.stdout)["promises"]["P5"]["verdict"] == "not_checked"
+    assert [entry["begin_unix_ms"] for entry in json.loads(downtime.stdout)["excluded_from_p5"]] == [0, 2000]
+    incomplete = run_binary("chaos", "check", "--clock-uncertainty-ms", 50, *paths, killed_path)
+    assert incomplete.returncode == 3 and "did not finish" in incomplete.stdout
     partial = [run_binary("chaos", "check", path) for path in paths]
     assert any(process.returncode == 3 and "VIOLATED" in process.stdout for process in partial)
 

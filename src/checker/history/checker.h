@@ -43,6 +43,15 @@ struct Outage {
   std::uint64_t snapshot_count = 0;
 };
 
+// An excess_fault. P5 excludes the interval, and every snapshot that overlaps it.
+struct Exclusion {
+  std::string label;
+  Time begin = 0;
+  Time end = 0;
+  // For this long after `end`, a snapshot may wait for the end of an outage, but not fail.
+  Time recovery_duration = 0;
+};
+
 struct Report {
   std::array<Verdict, kPromiseCount> verdicts;
   std::uint64_t operation_count = 0;
@@ -52,6 +61,7 @@ struct Report {
   std::uint64_t cached_call_count = 0;  // Calls of cached sessions that took effect, also read-only ones.
   std::uint64_t epoch_count = 0;        // Distinct epochs in the committed log.
   std::vector<Outage> outages;          // Ascending by `begin`; filled if checks_availability is set.
+  std::vector<Exclusion> exclusions;
 
   Verdict& get_verdict(Promise promise) { return verdicts[static_cast<std::size_t>(promise)]; }
   const Verdict& get_verdict(Promise promise) const { return verdicts[static_cast<std::size_t>(promise)]; }

@@ -118,6 +118,8 @@ struct CommittedRecord {
 struct History {
   std::deque<Event> events;
   std::deque<CommittedRecord> records;
+  // Failures of the recording, after which evidence such as the final read may be missing.
+  std::vector<std::string> errors;
   // The largest difference between the clocks of two recorders.
   Time clock_uncertainty = 0;
 };

@@ -74,6 +74,7 @@ void write_history(const History& history, std::ostream& output) {
   output << kFileHeader;
   for (const Event& event : history.events) write_frame(output, 'E', encode_event(event));
   for (const CommittedRecord& record : history.records) write_frame(output, 'R', encode_record(record));
+  for (const std::string& error : history.errors) write_frame(output, 'F', error);
   write_frame(output, 'Z', "");
 }
 
@@ -86,11 +87,13 @@ void merge_history(std::istream& input, History& history) {
   Decoder decoder(contents.view().substr(kFileHeader.size()));
   while (true) {
     const char type = decoder.decode_bytes(1).front();
-    const Decoder payload(decoder.decode_string());
+    const std::string_view payload = decoder.decode_string();
     if (type == 'E') {
-      history.events.push_back(decode_event(payload));
+      history.events.push_back(decode_event(Decoder(payload)));
     } else if (type == 'R') {
-      history.records.push_back(decode_record(payload));
+      history.records.push_back(decode_record(Decoder(payload)));
+    } else if (type == 'F') {
+      history.errors.emplace_back(payload);
     } else if (type == 'Z' && decoder.is_at_end()) {
       return;
     } else {

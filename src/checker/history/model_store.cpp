@@ -3,6 +3,19 @@
 #include <algorithm>
 
 namespace tillerkv::checker {
+namespace {
+
+// A scan that reached its limit covers the keys through its last row.
+bool covers_key(const Operation& operation, const std::string& key) {
+  if (operation.kind != OperationKind::get_range && operation.kind != OperationKind::clear_range) {
+    return key == operation.key;
+  }
+  if (key < operation.key || key >= operation.end) return false;
+  if (operation.limit == 0 || operation.rows.size() < operation.limit) return true;
+  return operation.is_reverse ? key >= operation.rows.back().first : key <= operation.rows.back().first;
+}
+
+}  // namespace
 
 std::int64_t decode_counter(std::string_view value) {
   std::uint64_t counter = 0;
@@ -28,7 +41,11 @@ void ModelStore::apply_write(const Operation& write, std::uint64_t version, Undo
   if (write.kind == OperationKind::clear || write.kind == OperationKind::clear_range) {
     const std::string end = write.kind == OperationKind::clear ? write.key + '\0' : write.end;
     for (auto row = cells_.lower_bound(write.key); row != cells_.end() && row->first < end; row = cells_.erase(row)) {
-      if (undo_log) undo_log->emplace_back(row->first, row->second);
+      if (undo_log) {
+        undo_log->emplace_back(row->first, row->second);
+      } else {
+        removals_.emplace_back(version, row->first);
+      }
     }
     return;
   }
@@ -68,6 +85,7 @@ std::optional<Mismatch> ModelStore::find_mismatch(std::span<const Operation> ope
     }
     mismatch = operation.kind == OperationKind::get ? compare_point(operation, max_write_version)
                                                     : compare_range(operation, max_write_version);
+    if (!mismatch) mismatch = find_removed_row(operation, {operations.data(), &operation}, max_write_version);
     if (mismatch) break;
   }
   for (auto entry = undo_log.rbegin(); entry != undo_log.rend(); ++entry) {
@@ -78,6 +96,25 @@ std::optional<Mismatch> ModelStore::find_mismatch(std::span<const Operation> ope
     }
   }
   return mismatch;
+}
+
+std::optional<Mismatch> ModelStore::find_removed_row(const Operation& read,
+                                                     std::span<const Operation> earlier_operations,
+                                                     std::uint64_t max_write_version) const {
+  if (read.value) return std::nullopt;
+  for (auto removal = removals_.rbegin(); removal != removals_.rend() && removal->first > max_write_version;
+       ++removal) {
+    const std::string& key = removal->second;
+    const auto replaces_row = [&](const Operation& operation) {
+      const bool is_blind_write = operation.kind == OperationKind::set || operation.kind == OperationKind::clear ||
+                                  operation.kind == OperationKind::clear_range;
+      return is_blind_write && covers_key(operation, key);
+    };
+    if (covers_key(read, key) && std::ranges::none_of(earlier_operations, replaces_row)) {
+      return Mismatch{.read = &read, .key = key, .write_version = removal->first};
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<Mismatch> ModelStore::compare_cell(const Operation& read, const std::string& key, const Cell* cell,

@@ -21,7 +21,7 @@ struct Mismatch {
   std::string key;
   std::optional<std::string> expected;
   std::optional<std::string> observed;
-  // Of the last committed write to `key`, if `key` is present.
+  // Of the last committed write to `key`, if known.
   std::uint64_t write_version = 0;
   bool is_counter = false;
 };
@@ -47,10 +47,15 @@ class ModelStore {
   void apply_write(const Operation& write, std::uint64_t version, UndoLog* undo_log);
   std::optional<Mismatch> compare_point(const Operation& read, std::uint64_t max_write_version) const;
   std::optional<Mismatch> compare_range(const Operation& read, std::uint64_t max_write_version) const;
+  // Finds a row that `read` saw as absent, but that was set and cleared again after `max_write_version`.
+  std::optional<Mismatch> find_removed_row(const Operation& read, std::span<const Operation> earlier_operations,
+                                           std::uint64_t max_write_version) const;
   static std::optional<Mismatch> compare_cell(const Operation& read, const std::string& key, const Cell* cell,
                                               const std::string* observed, std::uint64_t max_write_version);
 
   Cells cells_;
+  // The version and key of each row that a commit has removed, ascending by version.
+  std::vector<std::pair<std::uint64_t, std::string>> removals_;
 };
 
 }  // namespace tillerkv::checker

@@ -22,6 +22,17 @@ Json describe_promises(const checker::Report& report) {
   return promises;
 }
 
+Json describe_exclusions(const checker::Report& report) {
+  Json exclusions = Json::array();
+  for (const checker::Exclusion& exclusion : report.exclusions) {
+    exclusions.push_back({{"fault", exclusion.label},
+                          {"begin_unix_ms", convert_to_milliseconds(exclusion.begin)},
+                          {"duration_ms", convert_to_milliseconds(exclusion.end - exclusion.begin)},
+                          {"snapshot_delays_excused_for_ms", convert_to_milliseconds(exclusion.recovery_duration)}});
+  }
+  return exclusions;
+}
+
 // The outage of a fault is the longest one that ends after it and no later than the next fault.
 Json describe_faults(const ChaosResult& result) {
   std::vector<checker::Time> longest_outages(result.faults.size());
@@ -63,7 +74,8 @@ ExitCode print_chaos_result(const ChaosResult& result, bool is_json) {
                   {"operations", report.operation_count},
                   {"epochs", report.epoch_count},
                   {"max_outage_ms", convert_to_milliseconds(max_outage)},
-                  {"snapshots_during_outages", outage_snapshot_count}});
+                  {"snapshots_during_outages", outage_snapshot_count},
+                  {"excluded_from_p5", describe_exclusions(report)}});
   const Json faults = describe_faults(result);
 
   std::string text;

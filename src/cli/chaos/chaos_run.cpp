@@ -109,6 +109,7 @@ Result<ChaosResult> run_local_chaos(LocalRunArguments arguments) {
     fs::remove_all(directory);
   } else {
     result.details["kept_directory"] = directory;
+    history.errors = result.errors;
     if (const auto saved = save_history(history, directory + "/history"); !saved)
       print_diagnostic(saved.error().message);
   }

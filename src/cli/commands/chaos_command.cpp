@@ -90,6 +90,7 @@ Result<ExitCode> run_record(const RecordArguments& arguments, bool is_json) {
   RETURN_IF_ERROR(load);
   wait_for_termination_signal(arguments.duration);
   const Result<void> finished = (*load)->finish_load(history);
+  if (!finished) history.errors.push_back(finished.error().message);
   RETURN_IF_ERROR(save_history(history, arguments.output_path));
   RETURN_IF_ERROR(finished);
   const std::string& key_prefix = arguments.load.workload.key_prefix;
@@ -114,7 +115,10 @@ Result<ExitCode> run_check(const CheckArguments& arguments, bool is_json) {
     try {
       std::ifstream file(path, std::ios::binary);
       if (!file) return make_error(ErrorCode::io_error, "cannot open {}: {}", path, describe_errno());
+      const std::size_t event_count = history.events.size();
       checker::merge_history(file, history);
+      if (history.events.size() == event_count)
+        history.errors.push_back(path + " holds no event: its recorder did not finish");
     } catch (const std::runtime_error& error) {
       return make_error(ErrorCode::invalid_argument, "cannot read {}: {}", path, error.what());
     }
@@ -124,6 +128,7 @@ Result<ExitCode> run_check(const CheckArguments& arguments, bool is_json) {
   std::set<std::string> observed_tables;
   for (const checker::CommittedRecord& record : history.records) observed_tables.insert(record.replica);
   return print_chaos_result({.report = checker::check_history(history, options),
+                             .errors = history.errors,
                              .details = {{"clock_uncertainty_ms", to_milliseconds(arguments.clock_uncertainty)},
                                          {"observed_tables", observed_tables}}},
                             is_json);

@@ -398,6 +398,44 @@ TEST_F(CheckerTest, DetectsLongOutageOutsideExcessFault) {
   expect_no_violation();
 }
 
+TEST_F(CheckerTest, LateReportOfEarlierCommitDoesNotDivideOutage) {
+  options.checks_availability = true;
+  add_commit(0, 10, {make_set("a", "1")});
+  Event& commit = add_call(EventKind::transaction, Outcome::unknown, 0, {make_set("a", "2")});
+  time += 7 * kSecond;
+  add_call(EventKind::get_outcome, Outcome::succeeded, 11);
+  time += 7 * kSecond;
+  add_commit(0, 12, {make_set("a", "3")});
+  expect_only_violation(Promise::availability, "14000 ms");
+  commit.invocation += 7 * kSecond;
+  commit.completion += 7 * kSecond;
+  expect_no_violation();
+}
+
+TEST_F(CheckerTest, ExcludedSnapshotIsReportedAndCountsAsNoCheck) {
+  options.checks_availability = true;
+  add_event({.kind = EventKind::leaderless_snapshot, .outcome = Outcome::unknown});
+  history.events.push_back({.kind = EventKind::excess_fault, .completion = kSecond});
+  const Report report = check_history(history, options);
+  EXPECT_EQ(report.get_verdict(Promise::availability).check_count, 0);
+  EXPECT_THAT(report.exclusions, ElementsAre(testing::Field(&Exclusion::end, kSecond)));
+}
+
+TEST_F(CheckerTest, DetectsMissedConflictWithRowThatWasSetAndCleared) {
+  add_commit(0, 5, {make_set("b", "1")});
+  add_commit(0, 10, {make_set("c", "1")});
+  add_commit(0, 11, {make_clear_range("c", "d")});
+  add_commit(5, 12, {make_scan({{"b", "1"}}, 1), make_get("d", std::nullopt), make_set("z", "1")});
+  add_commit(5, 13, {make_clear_range("c", "d"), make_scan({{"b", "1"}})});
+  expect_no_violation();
+  for (const Operation& read :
+       {make_get("c", std::nullopt), make_scan({{"b", "1"}}), make_scan({{"b", "1"}}, 1, true)}) {
+    add_commit(5, 14, {read, make_set("z", "2")});
+    expect_only_violation(Promise::serializability, "from version 11");
+    history.events.pop_back();
+  }
+}
+
 TEST_F(CheckerTest, DetectsFailedLeaderlessSnapshot) {
   options.checks_availability = true;
   add_event({.kind = EventKind::leaderless_snapshot, .outcome = Outcome::unknown});
@@ -428,6 +466,7 @@ TEST_F(CheckerTest, FileRoundTripKeepsEveryFieldAndRejectsTruncation) {
              .has_cached_reads = true},
             {make_scan({{"a", "1"}}, 2, true), make_add("b", -1)});
   history.records = {{"first", 2, 7, UINT64_MAX}};
+  history.errors = {"the final read failed"};
   std::stringstream file;
   write_history(history, file);
 
@@ -436,6 +475,7 @@ TEST_F(CheckerTest, FileRoundTripKeepsEveryFieldAndRejectsTruncation) {
   std::stringstream copy;
   write_history(merged, copy);
   EXPECT_EQ(copy.str(), file.str());
+  EXPECT_EQ(merged.errors, history.errors);
   EXPECT_EQ(merged.events.at(0).call_index, 7);
   EXPECT_TRUE(merged.events.at(0).has_cached_reads);
   EXPECT_THAT(merged.events.at(0).operations.parse_operations(),
