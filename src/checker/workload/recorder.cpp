@@ -3,7 +3,7 @@
 namespace tillerkv::checker {
 namespace {
 
-constexpr std::size_t kRecentVersionCount = 16;
+constexpr std::size_t kRecentVersionCount = 64;
 constexpr Duration kMaxResolutionDelay = 20ms;
 constexpr Duration kWatchTimeout = std::chrono::days(365);
 

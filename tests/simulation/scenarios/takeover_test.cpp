@@ -1,4 +1,6 @@
 // The cost of a takeover, in simulated time.
+#include <set>
+
 #include "common/test_hooks.h"
 #include "protocol/topology.h"
 #include "tests/simulation/scenarios/scenario.h"
@@ -16,7 +18,7 @@ class TakeoverTest : public Scenario {
   static constexpr Duration kSuspicion = 8 * kDelay;
   // Eight delays: notice, grant (2), recheck (2), append (2) and reply. One more precedes them, until the replicas have
   // the leader's last message, and one follows, from the node to the client.
-  static constexpr Duration kTakeover = 10 * kDelay + kDelay / 2;
+  static constexpr Duration kTakeover = 10 * kDelay + kDelay / 10;
 
   struct Load {
     Database database;
@@ -35,6 +37,7 @@ class TakeoverTest : public Scenario {
     options.sync_latency = {10us, 10us};
     options.loop_delay = {1us, 1us};
     start_cluster(options, /*has_workload=*/false);
+    for (Machine& table : get_cluster().get_tables()) table.disk.get_faults().access_latency = {1us, 1us};
     // The standbys preload their outcome caches.
     run_for(1s);
   }
@@ -84,6 +87,31 @@ class TakeoverTest : public Scenario {
     return outage;
   }
 
+  // Also requires exactly one election, and 8 delays from the vacancy at a quorum to the arrival of the first reply.
+  void expect_takeover(Duration max_outage, absl::FunctionRef<void()> inject_fault) {
+    const std::uint64_t epoch = get_monitor().get_leader_epoch();
+    const std::string successor = get_standby(0).address;
+    std::set<std::string> vacant_replicas;
+    std::optional<Duration> vacancy_time;
+    std::optional<Duration> reply_time;
+    intercept_frames(FrameAction::deliver, [&](const SimulatedFrame& frame) {
+      const Message message = frame.decode_message();
+      if (frame.target_address == successor && message.log_notice().is_vacant()) {
+        vacant_replicas.insert(frame.source_address);
+        if (!vacancy_time && vacant_replicas.size() == 2) vacancy_time = get_time();
+      }
+      if (!reply_time && frame.source_address == successor && message.has_commit_reply()) reply_time = get_time();
+      return false;
+    });
+    EXPECT_LT(measure_outage(inject_fault), max_outage);
+    release_frames();
+    ASSERT_TRUE(vacancy_time && reply_time);
+    // Both times are those of an arrival, so the delay of the notice precedes them.
+    EXPECT_LT((kDelay + *reply_time - *vacancy_time) / 1us, (8 * kDelay + kDelay / 10) / 1us);
+    EXPECT_GE((kDelay + *reply_time - *vacancy_time) / 1us, 8 * kDelay / 1us);
+    EXPECT_EQ(get_monitor().get_leader_epoch(), epoch + 1);
+  }
+
   void pause_leader(Duration duration) {
     Machine& leader = get_leader();
     leader.host->set_paused(true);
@@ -96,40 +124,45 @@ class TakeoverTest : public Scenario {
 };
 
 TEST_F(TakeoverTest, KilledLeaderCostsEightDelays) {
-  const Duration outage = measure_outage([&] { get_cluster().kill_process(get_leader()); });
-  EXPECT_LT(outage, kTakeover);
+  expect_takeover(kTakeover, [&] { get_cluster().kill_process(get_leader()); });
   EXPECT_GT(probe_counts["adopted_tail_replayed"], 0);
 }
 
 TEST_F(TakeoverTest, PausedLeaderCostsSuspicionAndEightDelays) {
-  EXPECT_LT(measure_outage([&] { get_leader().host->set_paused(true); }), kSuspicion + kTakeover);
+  expect_takeover(kSuspicion + kTakeover, [&] { get_leader().host->set_paused(true); });
 }
 
 TEST_F(TakeoverTest, LostMachineCostsSuspicionAndEightDelays) {
-  EXPECT_LT(measure_outage([&] { get_cluster().cut_power(get_leader()); }), kSuspicion + kTakeover);
+  expect_takeover(kSuspicion + kTakeover, [&] { get_cluster().cut_power(get_leader()); });
 }
 
 TEST_F(TakeoverTest, LeaderThatCannotReceiveCostsSuspicionAndEightDelays) {
-  const Duration outage = measure_outage([&] {
+  expect_takeover(kSuspicion + kTakeover, [&] {
     for (const Machine* machine : get_cluster().get_machines()) {
       get_network().set_blocked(machine->address, get_leader().address, true);
     }
   });
-  EXPECT_LT(outage, kSuspicion + kTakeover);
 }
 
-TEST_F(TakeoverTest, SuccessorLostDuringTakeoverCostsSecondTakeover) {
+// The parameter is the number of delays after the successor's grant request. Its first reply would leave after 6.
+class SuccessorLossTest : public TakeoverTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SuccessorLossTest, CostsSecondTakeover) {
   Machine& successor = get_standby(0);
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
   probe_counts.clear();
   const Duration outage = measure_outage([&] {
     get_leader().host->set_paused(true);
     wait_until([] { return probe_counts["pre_vote_skipped"] > 0; });
-    run_for(kDelay);
+    run_for(GetParam() * kDelay + kDelay / 4);
     successor.host->set_paused(true);
   });
   // The second standby waits 15 ms for the first.
-  EXPECT_LT(outage, 2 * kSuspicion + 2 * kDelay + kTakeover + 15ms);
+  EXPECT_LT(outage / 1us, (2 * kSuspicion + (std::max(1, GetParam()) + 1) * kDelay + kTakeover + 15ms) / 1us);
+  EXPECT_EQ(get_monitor().get_leader_epoch(), epoch + 2);
 }
+
+INSTANTIATE_TEST_SUITE_P(EachStep, SuccessorLossTest, testing::Range(0, 6));
 
 TEST_F(TakeoverTest, CandidateThatCannotSendReturnsNodesToLeader) {
   const Machine& leader = get_leader();
@@ -197,7 +230,7 @@ TEST_F(TakeoverTest, LongFailureCausesNoBackoff) {
     pause_leader(1500ms);
     run_for(3s);
   }
-  EXPECT_LT(measure_outage([&] { get_leader().host->set_paused(true); }), kSuspicion + kTakeover);
+  expect_takeover(kSuspicion + kTakeover, [&] { get_leader().host->set_paused(true); });
 }
 
 TEST_F(TakeoverTest, ElectionSucceedsWithVerySlowSyncs) {
