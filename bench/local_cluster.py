@@ -16,6 +16,7 @@ Value = TypeVar("Value")
 Json = dict[str, Any]
 
 DEFAULT_BINARY = Path(__file__).resolve().parent.parent / "build/release/tillerkv"
+ELECTION_TIMEOUT = 10  # Seconds; the limit of P5.
 
 
 def wait_until(get_value: Callable[[], Value | None], description: str, timeout: float = 60) -> Value:
@@ -104,7 +105,9 @@ class LocalCluster:
 
     def wait_for_leader(self) -> Json:
         """Returns the first status that names a leader. On a busy machine an election can start at any time."""
-        return wait_until(lambda: status if (status := self.get_status())["leader"] else None, "an election")
+        return wait_until(
+            lambda: status if (status := self.get_status())["leader"] else None, "an election", ELECTION_TIMEOUT
+        )
 
     def get_leader(self) -> Server:
         """Returns the leader of the newest epoch; a deposed one may still report that role."""

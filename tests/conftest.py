@@ -11,7 +11,7 @@ import time
 
 import pytest
 import tillerkv
-from local_cluster import start_cluster, wait_until
+from local_cluster import ELECTION_TIMEOUT, start_cluster, wait_until
 from process_support import BINARY, find_base_port
 
 NODE_COUNT = 3
@@ -37,7 +37,7 @@ class LocalCluster:
         def find_leader():
             return json.loads(subprocess.run(command, capture_output=True).stdout)["leader"]
 
-        return wait_until(find_leader, "an election")["address"]
+        return wait_until(find_leader, "an election", ELECTION_TIMEOUT)["address"]
 
     def send_signal(self, addresses, signal_number):
         for process in self.processes:

@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import threading
+import time
 from pathlib import Path
 
 import tillerkv
@@ -18,6 +19,9 @@ PORT_COUNT = 16
 TIMEOUT = 60
 MEBIBYTE = 1 << 20
 BENCH_ARGUMENTS = ["--actors", 200, "--threads", 1]
+# Covers a test's own faults, and wrong suspicions while the suspicion timeout backs off. An election loop is faster.
+MAX_INITIAL_ELECTION_COUNT = 12
+MIN_SECONDS_PER_ELECTION = 2
 
 
 @contextlib.contextmanager
@@ -208,6 +212,7 @@ def start_fault_cluster(directory, version_retention=10):
     table_arguments = [f"--marker-dir {directory}", "--write-buffer-mib 4", "--row-cache-mib 16", "--read-threads 2"]
     table_arguments.append(f"--version-retention {version_retention}")
     arguments = [f"--table-arg={word}" for argument in table_arguments for word in argument.split(" ", 1)]
+    start_time = time.monotonic()
     with reserve_ports() as base_port, start_cluster(BINARY, directory, ["--base-port", base_port, *arguments]) as base:
         cluster = FaultCluster(directory, base_port)
         # `start_cluster` stops the servers of its own list.
@@ -224,3 +229,6 @@ def start_fault_cluster(directory, version_retention=10):
                     print(f"== {name}\n{text[-3000:]}")
     for name, text in cluster.read_logs().items():
         assert "Sanitizer" not in text and "runtime error" not in text, f"{name}: {text}"
+    election_count = sum(text.count("acquired the lease of epoch") for text in cluster.read_logs().values())
+    max_election_count = MAX_INITIAL_ELECTION_COUNT + (time.monotonic() - start_time) / MIN_SECONDS_PER_ELECTION
+    assert 0 < election_count <= max_election_count

@@ -5,7 +5,7 @@ import json
 import re
 import subprocess
 
-from local_cluster import wait_until
+from local_cluster import ELECTION_TIMEOUT, wait_until
 from process_support import BINARY, ROOT, TIMEOUT_SECONDS, find_base_port, run_binary
 
 HOSTS = {"a": "127.0.0.1", "b": "127.0.0.2", "c": "127.0.0.3"}
@@ -74,4 +74,5 @@ def test_rolling_restart_causes_no_client_error(tmp_path):
                     run_command("wait")
                 report = json.loads(bench.communicate()[0].splitlines()[-1])
             assert report["verified"] and report["error_count"] == report["unknown_outcome_count"] == 0
-        assert wait_until(lambda: json.loads(run_command("status", "--json"))["leader"], "an election")["epoch"] > 1
+        leader = wait_until(lambda: json.loads(run_command("status", "--json"))["leader"], "a leader", ELECTION_TIMEOUT)
+        assert leader["epoch"] > 1

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 import tillerkv
-from local_cluster import wait_until
+from local_cluster import ELECTION_TIMEOUT, wait_until
 from monitoring_support import get_metrics, send_request, wait_for_readiness
 from process_support import BINARY, run_binary
 
@@ -152,7 +152,11 @@ def test_cluster_that_grows_from_one_server_tolerates_its_loss(start_cluster):
     with run_extra_table(cluster, "second", 0), run_extra_table(cluster, "third", 1):
         wait_until(lambda: len(cluster.get_status()["tables"]) == 3, "both new servers")
         assert run_command(cluster, "wait", "--timeout", 60).returncode == 0
-        assert cluster.get_status()["tolerated_failures"] == {"nodes": 2, "log_replicas": 1, "shard_replicas": 2}
+        assert cluster.wait_until_healthy()["tolerated_failures"] == {
+            "nodes": 2,
+            "log_replicas": 1,
+            "shard_replicas": 2,
+        }
         cluster.tables[0].stop_process()
         write_row(cluster, b"other")
         assert json.loads(run_command(cluster, "get", "key").stdout)["value"] == "value"
@@ -164,7 +168,11 @@ def test_single_log_replica_chosen_among_three_servers_is_kept(start_cluster):
     with run_extra_table(cluster, "fourth", 0):
         wait_until(lambda: len(cluster.get_status()["tables"]) == 4, "the new server")
         assert run_command(cluster, "wait", "--timeout", 60).returncode == 0
-        assert cluster.get_status()["tolerated_failures"] == {"nodes": 2, "log_replicas": 0, "shard_replicas": 2}
+        assert cluster.wait_until_healthy()["tolerated_failures"] == {
+            "nodes": 2,
+            "log_replicas": 0,
+            "shard_replicas": 2,
+        }
 
 
 def test_leader_at_connection_limit_is_no_problem(start_cluster):
@@ -177,11 +185,28 @@ def test_leader_at_connection_limit_is_no_problem(start_cluster):
         assert "limit" not in run_command(cluster, "drain", "table-0", "--timeout", 1).stderr
 
 
+def test_standby_regains_conflict_history_after_failover(start_cluster):
+    """`wait_until_healthy` ignores this problem, and `wait` does not."""
+    cluster = start_cluster("--node-arg=--conflict-retention=2")
+    cluster.wait_until_healthy()
+    write_row(cluster)
+    for node in cluster.nodes:
+        node.stop_process()
+        write_row(cluster)
+        node.start_if_stopped()
+        assert run_command(cluster, "wait", "--timeout", 60).returncode == 0
+
+
 def test_caller_without_admin_role_learns_only_that_state_is_unknown(start_cluster):
     cluster = start_cluster("--tls")
     cluster.wait_until_healthy()
     options = ["--addresses", cluster.addresses, "--tls-dir", cluster.directory / "tls/read-write", "--json"]
-    status = json.loads(run_binary("status", *options, "--timeout", 10).stdout)
+
+    def find_status_outside_election():
+        status = json.loads(run_binary("status", *options, "--timeout", 10).stdout)
+        return status["leader"] and not any("leader" in problem for problem in status["problems"]) and status
+
+    status = wait_until(find_status_outside_election, "an election", ELECTION_TIMEOUT)
     assert status["leader"] and not status["is_healthy"]
     assert len(status["problems"]) == 1 and "unknown without the admin role" in status["problems"][0]
     assert status["tolerated_failures"] == {"nodes": 2, "log_replicas": None, "shard_replicas": None}
