@@ -43,14 +43,10 @@ void upgrade_record(std::string& record_bytes, std::size_t entries_offset) {
 }
 
 void append_if_inside(std::string& output, const Mutation& mutation, std::span<const KeyRange> ranges) {
-  auto range = std::ranges::upper_bound(ranges, mutation.key, std::less<>(), &KeyRange::end);
-  if (mutation.type != MutationType::clear_range) {
-    if (range != ranges.end() && range->begin <= mutation.key) append_mutation(output, mutation);
-    return;
-  }
-  for (; range != ranges.end() && range->begin < mutation.operand; ++range) {
-    append_mutation(output, {mutation.type, std::max<std::string_view>(mutation.key, range->begin),
-                             std::min<std::string_view>(mutation.operand, range->end)});
+  const auto range = std::ranges::upper_bound(ranges, mutation.key, std::less<>(), &KeyRange::end);
+  if (range == ranges.end()) return;
+  if (mutation.type == MutationType::clear_range ? range->begin < mutation.operand : range->begin <= mutation.key) {
+    append_mutation(output, mutation);
   }
 }
 

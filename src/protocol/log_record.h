@@ -69,7 +69,7 @@ class LogRecord {
   }
 
   // Returns this record with only the mutations inside `ranges`, which are ascending and disjoint.
-  // A clear_range is cut to them.
+  // A clear_range that overlaps one is kept whole, so the result is never larger than this record.
   LogRecordPtr filter_mutations(std::span<const KeyRange> ranges) const;
   // Returns this record with only what a standby needs: the operands of user rows are empty, except in a clear_range.
   LogRecordPtr omit_user_values() const;

@@ -1,10 +1,12 @@
-// A log record with a valid checksum and arbitrary content. Filtering must yield a valid record inside the filter.
+// A log record with a valid checksum and arbitrary content. Filtering must yield a valid record that is no larger,
+// and clipping that record must yield mutations inside the filter.
 #include <xxhash.h>
 
 #include "common/logging.h"
 #include "protocol/log_record.h"
 #include "protocol/operations.h"
 #include "protocol/topology.h"
+#include "table/shard/clear_range_clipper.h"
 #include "tests/fuzz/fuzz_input.h"
 
 using namespace tillerkv;
@@ -20,9 +22,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
   const std::vector<KeyRange> filter = {{"b", "d"}, {"f", "x"}};
   const Result<LogRecordPtr> filtered = LogRecord::parse((*record)->filter_mutations(filter)->get_bytes());
-  filtered.value()->visit_entries([](Version, std::string_view mutations) {
-    CHECK(
-        visit_mutations(mutations, [](const Mutation& mutation) { CHECK(mutation.key >= "b" && mutation.key < "x"); }));
+  CHECK_LE(filtered.value()->get_bytes().size(), (*record)->get_bytes().size());
+  ClearRangeClipper clipper(filter);
+  filtered.value()->visit_entries([&](Version, std::string_view mutations) {
+    CHECK(visit_mutations(clipper.clip_mutations(mutations),
+                          [](const Mutation& mutation) { CHECK(mutation.key >= "b" && mutation.key < "x"); }));
   });
   return 0;
 }

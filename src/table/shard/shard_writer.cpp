@@ -54,10 +54,10 @@ void ShardWriter::publish_view() {
   state_.revocation_count = view_.revocation_count;
 }
 
-void ShardWriter::add_entries(const LogRecord& record) {
-  record.visit_entries([this](Version version, std::string_view mutations) {
-    entries_.push_back({version, mutations});
-    visit_mutations(mutations, [this](const Mutation& mutation) {
+void ShardWriter::add_entries(const LogRecord& record, ClearRangeClipper& clipper) {
+  record.visit_entries([&](Version version, std::string_view mutations) {
+    entries_.push_back({version, clipper.clip_mutations(mutations)});
+    visit_mutations(entries_.back().mutations, [this](const Mutation& mutation) {
       const std::uint64_t operation_count = 1 + mutation.operand.size() / LoadSampler::kBytesPerOperation;
       for (int count = load_selector_.count_samples(operation_count); count > 0; --count) {
         state_.load_sampler.add_key(mutation.key, loop_.draw_random());
@@ -106,8 +106,10 @@ Result<void> ShardWriter::apply_records(std::span<const LogRecordPtr> records) {
   CHECK_EQ(records.front()->get_header().index, position_.point.index + 1);
   const bool should_filter = has_missing_ranges() && is_safeguard_enabled("skip_unavailable_mutations");
   std::vector<LogRecordPtr> filtered_records;
+  ClearRangeClipper clipper(should_filter ? available_ranges_ : assigned_);
   for (const LogRecordPtr& record : records) {
-    add_entries(should_filter ? *filtered_records.emplace_back(record->filter_mutations(available_ranges_)) : *record);
+    add_entries(should_filter ? *filtered_records.emplace_back(record->filter_mutations(available_ranges_)) : *record,
+                clipper);
   }
   const LogRecord& last = *records.back();
   position_.point = last.get_header().get_point();
@@ -148,9 +150,10 @@ Result<void> ShardWriter::install_chunk(const Chunk& chunk) {
   }
   entries_.push_back({chunk.version, chunk.mutations});
   std::vector<LogRecordPtr> filtered_records;
+  ClearRangeClipper clipper({&chunk.range, 1});
   for (const LogRecordPtr& record : chunk.later_records) {
     if (!is_safeguard_enabled("replay_after_chunk")) break;
-    add_entries(*filtered_records.emplace_back(record->filter_mutations({&chunk.range, 1})));
+    add_entries(*filtered_records.emplace_back(record->filter_mutations({&chunk.range, 1})), clipper);
   }
   AvailableRanges available = view_.layout.available;
   available.add_range(chunk.range, {chunk.version, ++position_.copy_sequence}, shard_begin);

@@ -8,6 +8,7 @@
 #include "log.pb.h"
 #include "protocol/channel.h"
 #include "protocol/log_record.h"
+#include "table/shard/clear_range_clipper.h"
 #include "table/shard/shard_state.h"
 
 namespace tillerkv {
@@ -46,8 +47,7 @@ class ShardWriter {
   // The total size of the mutations that this writer has written.
   std::uint64_t get_written_bytes() const { return written_bytes_; }
 
-  // `records` follow the position and hold the mutations of exactly the assigned ranges. Only the last may change the
-  // topology.
+  // `records` follow the position and are filtered for the assigned ranges. Only the last may change the topology.
   Result<void> apply_records(std::span<const LogRecordPtr> records);
   // Discards all rows and continues after `base`, which is ahead of the position.
   Result<void> skip_to_base(const proto::LogBase& base);
@@ -61,7 +61,7 @@ class ShardWriter {
  private:
   ShardWriter(EventLoop& loop, ShardState& state, std::string server_name, std::function<void()> notify_readers);
 
-  void add_entries(const LogRecord& record);
+  void add_entries(const LogRecord& record, ClearRangeClipper& clipper);
   // Adopts `topology`, clears what is outside `kept` at `drop_version`, and writes both after entries_.
   Result<void> change_layout(TopologyPtr topology, std::span<const KeyRange> kept, Version drop_version);
   Result<void> write_entries();
