@@ -12,9 +12,10 @@ constexpr Duration kRetryDelay = 20ms;
 
 }  // namespace
 
-ClientLoader::ClientLoader(EventLoop& loop, Store& store, const CommitPoint& commit_point,
+ClientLoader::ClientLoader(EventLoop& loop, Store& store, const Resolver& resolver, const CommitPoint& commit_point,
                            std::function<void()> handle_loaded)
     : reader_(store),
+      resolver_(resolver),
       commit_point_(commit_point),
       handle_loaded_(std::move(handle_loaded)),
       read_timer_(loop.create_timer([this] { start_reads(); })),
@@ -117,11 +118,18 @@ void ClientLoader::read_overflow_range(const std::string& client_id, const KeyRa
   });
 }
 
-// Any version from the commit point on gives the same rows, since nothing changes them while the client is held.
+// Any version of this epoch from the commit point on gives the same rows, since this leader does not change them while
+// the client is held.
 void ClientLoader::send_read(proto::ReadRequest request, Store::ReadCallback callback) {
   encode_point(commit_point_, *request.mutable_known_point());
   request.set_timeout_ms(to_milliseconds(kReadTimeout));
-  reader_.read_rows(std::move(request), std::move(callback));
+  reader_.read_rows(std::move(request), [this, callback = std::move(callback)](proto::ReadReply& reply) mutable {
+    if (resolver_.is_from_later_epoch(reply)) {
+      encode_error(format_error(ErrorCode::no_leader, "epoch {} has begun", reply.known_point().epoch()),
+                   *reply.mutable_error());
+    }
+    callback(reply);
+  });
 }
 
 void ClientLoader::schedule_retry(const std::string& client_id) {

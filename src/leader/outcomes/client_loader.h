@@ -26,7 +26,8 @@ class ClientLoader {
   };
 
   // `commit_point` is the leader's. `handle_loaded` announces that take_loaded_client has a result.
-  ClientLoader(EventLoop& loop, Store& store, const CommitPoint& commit_point, std::function<void()> handle_loaded);
+  ClientLoader(EventLoop& loop, Store& store, const Resolver& resolver, const CommitPoint& commit_point,
+               std::function<void()> handle_loaded);
 
   // Takes `pending` and returns true if its client is being loaded.
   bool try_hold_request(PendingRequest& pending);
@@ -46,6 +47,7 @@ class ClientLoader {
   void finish_client(const std::string& client_id);
 
   ScopedReader reader_;
+  const Resolver& resolver_;
   const CommitPoint& commit_point_;
   std::function<void()> handle_loaded_;
   absl::node_hash_map<std::string, LoadedClient> clients_;

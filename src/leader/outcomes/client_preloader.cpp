@@ -12,10 +12,11 @@ constexpr Duration kReplayDelay = 10ms;
 
 }  // namespace
 
-ClientPreloader::ClientPreloader(EventLoop& loop, Store& store, const LeaderOptions& options, ClientCache& cache,
+ClientPreloader::ClientPreloader(EventLoop& loop, Store& store, const LeaderOptions& options, Resolver& resolver,
                                  const CommitPoint& base, std::function<bool()> is_replay_behind)
     : reader_(store),
-      cache_(cache),
+      resolver_(resolver),
+      cache_(resolver.get_client_cache()),
       base_(base),
       is_replay_behind_(std::move(is_replay_behind)),
       remaining_row_count_(options.max_cached_clients),
@@ -36,7 +37,9 @@ void ClientPreloader::read_rows() {
 }
 
 void ClientPreloader::handle_reply(const proto::ReadReply& reply) {
-  if (reply.has_error() || reply.ranges().empty()) return read_timer_->start(kRetryDelay);
+  if (reply.has_error() || reply.ranges().empty() || resolver_.is_from_later_epoch(reply)) {
+    return read_timer_->start(kRetryDelay);
+  }
   const proto::RangeReply& result = reply.ranges(0);
   std::string_view key;
   for (ByteReader rows(result.rows()); !rows.is_at_end();) {

@@ -6,6 +6,7 @@
 #include "leader/leader_options.h"
 #include "leader/outcomes/client_cache.h"
 #include "leader/outcomes/scoped_reader.h"
+#include "leader/pipeline/resolver.h"
 
 namespace tillerkv {
 
@@ -13,9 +14,9 @@ namespace tillerkv {
 // neither an idle client ID nor a new one. See journal/client-cache.md.
 class ClientPreloader {
  public:
-  // `cache` receives every client row that is written after `base`. The scan waits while `is_replay_behind`,
+  // `resolver` receives every client row that is written after `base`. The scan waits while `is_replay_behind`,
   // since both use one thread and one link.
-  ClientPreloader(EventLoop& loop, Store& store, const LeaderOptions& options, ClientCache& cache,
+  ClientPreloader(EventLoop& loop, Store& store, const LeaderOptions& options, Resolver& resolver,
                   const CommitPoint& base, std::function<bool()> is_replay_behind);
 
  private:
@@ -23,6 +24,7 @@ class ClientPreloader {
   void handle_reply(const proto::ReadReply& reply);
 
   ScopedReader reader_;
+  const Resolver& resolver_;
   ClientCache& cache_;
   CommitPoint base_;
   std::function<bool()> is_replay_behind_;

@@ -43,7 +43,7 @@ CommitPipeline::CommitPipeline(EventLoop& loop, Store& store, const LeaderOption
       send_reply_(std::move(send_reply)),
       commit_point_(commit_point),
       history_origin_(loop.get_time() - std::chrono::milliseconds(resolver.get_last_replayed().history_time_ms)),
-      loader_(loop, store, commit_point_, [this] { schedule_batch(); }),
+      loader_(loop, store, resolver, commit_point_, [this] { schedule_batch(); }),
       batch_timer_(loop.create_timer([this] { form_batches(); })),
       history_timer_(loop.create_timer([this] { advance_history_time(); })) {
   history_timer_->start(kHistoryTimeInterval);
@@ -243,7 +243,8 @@ void CommitPipeline::execute_admin(const RequestView& request, proto::CommitRepl
           ? execute_restore_step(request, store_.get_restore_state(), loader_.is_loading(), resolver_, execute_in_store)
           : execute_in_store();
   if (!result) encode_error(result.error(), *reply.mutable_error());
-  needs_batch_ |= result.has_value();
+  // Also for a rejection, which a deposed leader would derive from an obsolete topology.
+  needs_batch_ = true;
 }
 
 void CommitPipeline::update_reservations(const PendingRequest& pending, proto::CommitReply& reply) {

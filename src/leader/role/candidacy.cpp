@@ -131,7 +131,7 @@ void Candidacy::handle_log_gap(const RecordHeader& base) {
   discard_resolver();
   resolver_ = std::make_unique<Resolver>(options_, base, make_executor(index_loop_));
   commit_point_ = base.get_point();
-  preloader_.emplace(loop_, store_, options_, resolver_->get_client_cache(), base.get_point(),
+  preloader_.emplace(loop_, store_, options_, *resolver_, base.get_point(),
                      [this] { return is_following_ && store_.get_commit_point().index > commit_point_.index; });
   serve_if_recovered();
 }

@@ -1,1 +1,1 @@
-tillerkv_add_test(leader tillerkv_leader)
+tillerkv_add_test(leader tillerkv_leader tillerkv_test_support)

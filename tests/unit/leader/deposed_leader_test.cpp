@@ -1,0 +1,54 @@
+#include <gmock/gmock.h>
+
+#include "tests/unit/leader/leader_fixture.h"
+
+namespace tillerkv {
+namespace {
+
+using testing::AnyOf;
+
+constexpr std::uint64_t kSequence = kSessionSequenceBase + 1;
+
+class DeposedLeaderTest : public LeaderFixture {
+ protected:
+  // The outcome of `commit` ends in an overflow row.
+  void commit_and_fence_session(FakeLeader& leader) {
+    ASSERT_EQ(execute_request(leader, make_request(Request::OPEN_SESSION, 0)), "success");
+    ASSERT_EQ(execute_request(leader, commit), "success");
+    ASSERT_EQ(execute_request(leader, make_request(Request::OPEN_SESSION, 0, 1)), "success");
+  }
+
+  const Request commit = make_request(Request::COMMIT, kSequence, 1);
+  FakeLeader& deposed = elect_leader();
+  const CommitPoint deposed_point = tables.point;
+};
+
+TEST_F(DeposedLeaderTest, CachedClientRowIsNotCombinedWithNewerOverflowRows) {
+  commit_and_fence_session(deposed);
+  ASSERT_EQ(execute_request(elect_leader(), make_request(Request::ACKNOWLEDGE, kSequence)), "success");
+  EXPECT_THAT(execute_request(deposed, commit), AnyOf("no reply", "success", "outcome_discarded"));
+}
+
+TEST_F(DeposedLeaderTest, LoadedClientRowIsNotCombinedWithOlderOverflowRows) {
+  commit_and_fence_session(elect_leader());
+  deposed.replica_points = {tables.point, deposed_point};
+  EXPECT_THAT(execute_request(deposed, commit), AnyOf("no reply", "success"));
+}
+
+TEST_F(DeposedLeaderTest, PreloadedClientRowIsNotCombinedWithOlderOverflowRows) {
+  commit_and_fence_session(elect_leader());
+  scheduler.run_for(options.client_preload_delay);
+  ASSERT_GT(deposed.read_count, 0);
+  deposed.replica_points.assign(10, deposed_point);
+  EXPECT_THAT(execute_request(deposed, commit), AnyOf("no reply", "success"));
+}
+
+TEST_F(DeposedLeaderTest, AdminRequestIsNotRejectedFromObsoleteTopology) {
+  Request request = make_request(Request::ADMIN, 0);
+  request.mutable_admin()->set_drain_server("table-9");
+  EXPECT_EQ(execute_request(elect_leader(), request), "invalid_argument");
+  EXPECT_EQ(execute_request(deposed, request), "no reply");
+}
+
+}  // namespace
+}  // namespace tillerkv
