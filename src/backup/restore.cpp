@@ -1,10 +1,13 @@
 #include "backup/restore.h"
 
+#include <mutex>
+#include <random>
 #include <thread>
 
 #include "backup/backup.h"
 #include "client/raw_client.h"
 #include "common/keys.h"
+#include "leader/outcomes/client_record.h"
 #include "protocol/operations.h"
 
 namespace tillerkv {
@@ -37,7 +40,7 @@ class ClusterLoader {
   }
 
   // Thread-safe.
-  Result<void> load_file(const BackupDirectory& directory, const proto::BackupFile& file, Transfer& transfer) const {
+  Result<void> load_file(const BackupDirectory& directory, const proto::BackupFile& file, Transfer& transfer) {
     std::string mutations;
     std::uint64_t row_count = 0;
     const auto send_rows = [&]() -> Result<void> {
@@ -51,6 +54,7 @@ class ClusterLoader {
     };
     RETURN_IF_ERROR(directory.read_rows(file, [&](std::string_view key, std::string_view value) {
       append_mutation(mutations, {MutationType::set, key, value});
+      if (key.starts_with(kClientRecordPrefix)) record_session_end(value);
       ++row_count;
       return mutations.size() >= kRequestBytes ? send_rows() : Result<void>();
     }));
@@ -58,12 +62,29 @@ class ClusterLoader {
   }
 
   Result<Version> finish_restore() const {
-    Result<proto::CommitReply> reply = client_.send_commit(create_restore_request(Restore::FINISH, manifest_)).wait();
+    proto::CommitRequest request = create_restore_request(Restore::FINISH, manifest_);
+    request.mutable_admin()->mutable_restore()->set_session_sequence_floor(draw_session_sequence_floor());
+    Result<proto::CommitReply> reply = client_.send_commit(std::move(request)).wait();
     RETURN_IF_ERROR(reply);
     return reply->known_point().version();
   }
 
  private:
+  // A row that cannot be decoded opens no session.
+  void record_session_end(std::string_view client_row) {
+    const Result<ClientRecord> record = ClientRecord::decode_row(client_row);
+    const std::lock_guard lock(mutex_);
+    if (record) max_session_end_ = std::max(max_session_end_, record->get_session_end());
+  }
+
+  // Skips the sequences that the backup's cluster can have assigned since the backup. The count is random, so that two
+  // restores of one backup differ too.
+  std::uint64_t draw_session_sequence_floor() const {
+    const std::uint64_t remaining_count = kMaxSessionSequence - max_session_end_;
+    std::random_device random;
+    return max_session_end_ + std::uniform_int_distribution(remaining_count / 1024, remaining_count / 64)(random);
+  }
+
   // Returns a current version, if the cluster has no row at it.
   Result<Version> find_empty_version() const {
     Result<Version> version = client_.confirm_version().wait();
@@ -85,6 +106,8 @@ class ClusterLoader {
   client::RawClient client_;
   const proto::BackupManifest& manifest_;
   Duration timeout_;
+  std::mutex mutex_;
+  std::uint64_t max_session_end_ = kSessionSequenceBase;  // Of the loaded client rows.
 };
 
 }  // namespace
@@ -115,7 +138,7 @@ Result<void> verify_backup(const BackupDirectory& directory, const proto::Backup
 Result<RestoreResult> restore_cluster(const Database& database, const BackupDirectory& directory,
                                       const proto::BackupManifest& manifest, const TransferOptions& options) {
   RETURN_IF_ERROR(verify_backup(directory, manifest, options));
-  const ClusterLoader loader(database, manifest, options.request_timeout);
+  ClusterLoader loader(database, manifest, options.request_timeout);
   RETURN_IF_ERROR(loader.begin_restore());
   Transfer transfer(options, "restored", get_manifest_totals(manifest).byte_count);
   const Result<void> loaded = transfer.run_tasks(manifest.files_size(), [&](std::size_t index) {

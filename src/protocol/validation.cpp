@@ -117,6 +117,10 @@ Result<void> validate_restore(const proto::CommitRequest& request) {
     return make_error(ErrorCode::invalid_argument, "restore step {}, backup_id {} or backup_version {} is invalid",
                       static_cast<int>(restore.step()), restore.backup_id(), restore.backup_version());
   }
+  if (restore.session_sequence_floor() >= kMaxSessionSequence) {
+    return make_error(ErrorCode::invalid_argument, "session_sequence_floor {} is not below {}",
+                      restore.session_sequence_floor(), kMaxSessionSequence);
+  }
   Result<void> result = validate_size("transaction", request.mutations().size(), kMaxTransactionBytes);
   std::size_t row_count = 0;
   std::size_t system_row_count = 0;

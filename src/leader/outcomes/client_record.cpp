@@ -80,12 +80,14 @@ void ClientRecord::discard_outcomes(std::string_view client_id, std::uint64_t fi
       .discard_outcomes(client_id, first, std::min(last, get_session_end()), mutations);
 }
 
-void ClientRecord::open_session(std::string_view client_id, std::uint64_t session_token, std::string& mutations) {
+void ClientRecord::open_session(std::string_view client_id, std::uint64_t session_token, std::string& mutations,
+                                std::uint64_t sequence_floor) {
   // The new session does not acknowledge these outcomes, so each of its commits would rewrite them.
   session_outcomes_.overflow_all_outcomes(client_id, mutations);
   caller_outcomes_.overflow_all_outcomes(client_id, mutations);
   first_sequence_ = recorded_sequence_ =
-      (is_safeguard_enabled("session_sequence_gap") ? get_session_end() : recorded_sequence_) + 1;
+      std::max(is_safeguard_enabled("session_sequence_gap") ? get_session_end() : recorded_sequence_, sequence_floor) +
+      1;
   session_token_ = session_token;
   ++generation_;
 }

@@ -30,7 +30,9 @@ class ClientRecord {
   // Discards the outcomes from `first` through `last`, within the range that contains `last`. Those sequences are never
   // executed. The sequences of future sessions are left out.
   void discard_outcomes(std::string_view client_id, std::uint64_t first, std::uint64_t last, std::string& mutations);
-  void open_session(std::string_view client_id, std::uint64_t session_token, std::string& mutations);
+  // The session starts above `sequence_floor`, which is below kMaxSessionSequence.
+  void open_session(std::string_view client_id, std::uint64_t session_token, std::string& mutations,
+                    std::uint64_t sequence_floor = 0);
   // Keeps later sessions more than kSessionSequenceGap above `sequence`. Requires is_assignable(sequence).
   void record_sequence(std::uint64_t sequence) { recorded_sequence_ = std::max(recorded_sequence_, sequence); }
 
@@ -44,11 +46,10 @@ class ClientRecord {
   std::uint64_t get_last_committed_sequence() const {
     return std::max(caller_outcomes_.get_last_committed_sequence(), session_outcomes_.get_last_committed_sequence());
   }
-
- private:
   // The last sequence that the newest session can have assigned.
   std::uint64_t get_session_end() const;
 
+ private:
   std::uint64_t generation_ = 0;
   std::uint64_t session_token_ = 0;
   // Both are kSessionSequenceBase until a session is opened.

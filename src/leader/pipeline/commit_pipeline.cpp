@@ -47,6 +47,7 @@ CommitPipeline::CommitPipeline(EventLoop& loop, Store& store, const LeaderOption
       batch_timer_(loop.create_timer([this] { form_batches(); })),
       history_timer_(loop.create_timer([this] { advance_history_time(); })) {
   history_timer_->start(kHistoryTimeInterval);
+  resolver.set_session_sequence_floor(store.get_restore_state().session_sequence_floor());
   const RecordHeader& epoch_start = resolver.get_last_replayed();
   // A reply that changes nothing may repeat an outcome in the adopted records.
   if (commit_point.index < epoch_start.index && is_safeguard_enabled("await_epoch_start")) {
@@ -242,6 +243,7 @@ void CommitPipeline::execute_admin(const RequestView& request, proto::CommitRepl
       request.admin->has_restore()
           ? execute_restore_step(request, store_.get_restore_state(), loader_.is_loading(), resolver_, execute_in_store)
           : execute_in_store();
+  resolver_.set_session_sequence_floor(store_.get_restore_state().session_sequence_floor());
   if (!result) encode_error(result.error(), *reply.mutable_error());
   // Also for a rejection, which a deposed leader would derive from an obsolete topology.
   needs_batch_ = true;

@@ -216,6 +216,14 @@ void Resolver::write_client_row(std::string_view client_id, std::string_view row
   append_mutation(system_mutations_, {MutationType::set, key_buffer_.assign(kClientRecordPrefix) += client_id, row});
 }
 
+bool Resolver::is_foreign_sequence(std::uint64_t sequence, const ClientRecord& record) const {
+  // The next sessions will assign these, so they must not be reported as aborted.
+  constexpr std::uint64_t kUpcomingSequenceCount = std::uint64_t{1} << 32;
+  const std::uint64_t last_sequence = std::max(record.get_session_end(), session_sequence_floor_);
+  return session_sequence_floor_ != 0 &&
+         (sequence <= last_sequence || sequence > last_sequence + kUpcomingSequenceCount);
+}
+
 bool Resolver::decide_sequence(const RequestView& request, std::string_view overflow_row, ClientRecord& record,
                                proto::CommitReply& reply) {
   const auto original = record.get_outcomes(request.sequence).find_outcome(request.sequence, overflow_row);
@@ -231,6 +239,12 @@ bool Resolver::decide_sequence(const RequestView& request, std::string_view over
 
   if (request.kind == Request::COMMIT && (request.generation != 0 || !is_safeguard_enabled("sessionless_abort")) &&
       !check_generation(request, record, reply)) {
+    return false;
+  }
+  if (!record.is_assignable(request.sequence) && is_foreign_sequence(request.sequence, record)) {
+    set_error(reply, ErrorCode::aborted,
+              "sequence {} of client {} is aborted: its session is not in the restored backup", request.sequence,
+              quote_key(request.client_id));
     return false;
   }
   if (!record.is_assignable(request.sequence)) {
@@ -282,7 +296,7 @@ bool Resolver::open_session(const RequestView& request, Version write_version, C
   const bool is_opened = !is_repeated && (request.generation == record.get_generation() ||
                                           (request.snapshot_version != 0 && write_version <= request.snapshot_version));
   if (is_opened) {
-    record.open_session(request.client_id, request.session_token, system_mutations_);
+    record.open_session(request.client_id, request.session_token, system_mutations_, session_sequence_floor_);
     append_mutation(system_mutations_,
                     {MutationType::set, key_buffer_.assign(kGenerationRowPrefix) += request.client_id,
                      encode_generation_row(record.get_generation())});

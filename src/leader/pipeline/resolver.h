@@ -72,6 +72,8 @@ class Resolver {
   void advance_version(Version version) { assigned_version_ = std::max(assigned_version_, version + 1); }
   // Adds `mutations`, which set either user rows or system rows, to the open batch.
   void restore_rows(std::string_view mutations);
+  // See proto::RestoreState.
+  void set_session_sequence_floor(std::uint64_t sequence) { session_sequence_floor_ = sequence; }
 
   std::size_t get_batch_bytes() const {
     return entries_.size() + system_mutations_.size() + deferred_client_ids_.size();
@@ -100,6 +102,8 @@ class Resolver {
 
   // Whether a write at `version` in the conflict index may never have happened, or at another version.
   bool is_rolled_back(Version version) const;
+  // Whether `sequence`, which is not assignable, can only come from the backup's cluster or from another restore.
+  bool is_foreign_sequence(std::uint64_t sequence, const ClientRecord& record) const;
   // Each returns true if it changed `record`.
   bool decide_sequence(const RequestView& request, std::string_view overflow_row, ClientRecord& record,
                        proto::CommitReply& reply);
@@ -122,6 +126,7 @@ class Resolver {
   Version sealed_version_;
   Version assigned_version_;
   Version last_write_version_;  // No sealed batch above it has an entry.
+  std::uint64_t session_sequence_floor_ = 0;
   std::deque<UncommittedRows> uncommitted_rows_;
   std::deque<VersionInterval> rolled_back_versions_;  // Ascending by `last`.
   std::string entries_;

@@ -102,6 +102,7 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
       state.set_backup_version(request.restore().backup_version());
       state.set_is_complete(request.restore().step() == proto::AdminRequest::Restore::FINISH);
       if (state.is_complete()) state.set_first_version(log_.get_commit_point().version);
+      state.set_session_sequence_floor(request.restore().session_sequence_floor());
     } else {
       RETURN_IF_ERROR(plan_admin_request(create_view(), request, next));
     }
