@@ -178,6 +178,13 @@ void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
   admission_window_.pending_read_count += request.starts_transaction();
   const auto send_reply = [this, id, request_id, window_end_time](proto::ReadReply& reply) {
     if (window_end_time == admission_window_.end_time) --admission_window_.pending_read_count;
+    // The node's topology may be absent or obsolete when the read arrives, and the replica's is that of its rows.
+    if (!reply.has_error() &&
+        (reply.is_partial_restore() || is_partially_restored(store_.get_restore_state(), reply.version()))) {
+      reply.Clear();
+      encode_error(format_error(ErrorCode::unavailable, "the shard replica holds an incomplete restore"),
+                   *reply.mutable_error());
+    }
     read_error_count_ += reply.has_error();
     if (!reply.has_error()) known_point_.advance_to(decode_point(reply.known_point()));
     authenticator_.encode_tagged_point(known_point_, *reply.mutable_known_point());

@@ -2,6 +2,7 @@
 
 #include "common/test_hooks.h"
 #include "protocol/log_record.h"
+#include "protocol/restore_state.h"
 #include "protocol/validation.h"
 #include "table/shard/chunk_history.h"
 
@@ -176,6 +177,10 @@ bool ShardReader::try_read(Channel& channel, const proto::ReadRequest& request) 
     }
     if (result) {
       if (request.has_copy_options()) complete_copy_reply(request.copy_options(), reply);
+      // A topology is published before its point, so only a view that is loaded after applied_point is as new.
+      refresh_view();
+      const TopologyPtr& topology = view_->layout.topology;
+      reply.set_is_partial_restore(topology && is_partially_restored(topology->restore(), reply.version()));
       reply.set_id(request.id());
       encode_point(applied_point, *reply.mutable_known_point());
       channel.send_message(reply_message_);

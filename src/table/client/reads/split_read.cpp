@@ -52,6 +52,7 @@ proto::ReadReply SplitRead::merge_replies() {
   std::vector<ByteReader> values;
   for (const proto::ReadReply& reply : replies_) {
     values.emplace_back(reply.values());
+    if (reply.is_partial_restore()) merged.set_is_partial_restore(true);
     if (reply.known_point().index() > merged.known_point().index()) *merged.mutable_known_point() = reply.known_point();
   }
   for (const std::size_t part_index : key_parts_) {

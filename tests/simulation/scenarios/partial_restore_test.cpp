@@ -1,0 +1,100 @@
+#include "protocol/operations.h"
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace tillerkv::simulation {
+namespace {
+
+// A restore needs an empty cluster, which Scenario::start_cluster does not leave.
+class PartialRestoreTest : public testing::Test {
+ protected:
+  using Restore = proto::AdminRequest::Restore;
+
+  void SetUp() override {
+    require_value(simulation.start_cluster());
+    simulation.get_scheduler().run_for(5s);
+    auto& nodes = simulation.get_cluster().get_nodes();
+    leader = simulation.get_monitor().get_leader();
+    ASSERT_NE(leader, nullptr);
+    follower = leader == &nodes.front() ? &nodes.back() : &nodes.front();
+  }
+
+  void start_request(const Machine& node, const proto::Message& request, std::optional<proto::Message>& reply) {
+    simulation.get_monitor().send_request(
+        node, request, [&reply](Result<proto::Message> result) { reply = std::move(result).value(); });
+  }
+
+  proto::Message wait_for_reply(const std::optional<proto::Message>& reply) {
+    EXPECT_TRUE(simulation.get_scheduler().run_until([&] { return reply.has_value(); }));
+    return reply.value_or(proto::Message());
+  }
+
+  void execute_step(Restore::Step step) {
+    proto::Message message;
+    proto::CommitRequest& request = *message.mutable_commit_request();
+    request.set_kind(proto::CommitRequest::ADMIN);
+    Restore& restore = *request.mutable_admin()->mutable_restore();
+    restore.set_step(step);
+    restore.set_backup_id(7);
+    restore.set_backup_version(1000);
+    restore.set_empty_version(100);
+    if (step == Restore::WRITE) append_mutation(*request.mutable_mutations(), {MutationType::set, "first", "row"});
+    std::optional<proto::Message> reply;
+    start_request(*leader, message, reply);
+    ASSERT_EQ(wait_for_reply(reply).commit_reply().error().message(), "");
+    simulation.get_scheduler().run_for(200ms);
+  }
+
+  // The follower learns no topology, but reaches the shard replicas.
+  void set_log_notices_held(bool is_held) {
+    simulation.set_filter([this, is_held](const SimulatedFrame& frame) {
+      const bool is_notice = frame.target_address == follower->address && frame.service == Service::log;
+      return is_held && is_notice ? FrameAction::hold : FrameAction::deliver;
+    });
+    simulation.get_network().retry_held_frames();
+  }
+
+  void start_read() {
+    proto::Message message;
+    append_string(*message.mutable_read_request()->mutable_keys(), "first");
+    read_reply.reset();
+    start_request(*follower, message, read_reply);
+  }
+
+  std::string_view wait_for_read_result() {
+    const proto::ReadReply reply = wait_for_reply(read_reply).read_reply();
+    return reply.has_error() ? get_error_name(decode_error(reply.error()).code) : "success";
+  }
+
+  std::optional<proto::Message> read_reply;
+  Simulation simulation{1, get_default_options()};
+  Machine* leader = nullptr;
+  Machine* follower = nullptr;
+};
+
+TEST_F(PartialRestoreTest, ReadThatPrecedesFirstTopologyOfNodeIsRefused) {
+  execute_step(Restore::BEGIN);
+  execute_step(Restore::WRITE);
+  simulation.get_cluster().kill_process(*follower);
+  set_log_notices_held(true);
+  simulation.get_cluster().start_process(*follower);
+  start_read();
+  simulation.get_scheduler().run_for(100ms);
+  set_log_notices_held(false);
+  EXPECT_EQ(wait_for_read_result(), "unavailable");
+}
+
+TEST_F(PartialRestoreTest, NodeThatMissedBeginOfRestoreRefusesReadsUntilItsEnd) {
+  start_read();
+  ASSERT_EQ(wait_for_read_result(), "success");
+  set_log_notices_held(true);
+  execute_step(Restore::BEGIN);
+  execute_step(Restore::WRITE);
+  start_read();
+  EXPECT_EQ(wait_for_read_result(), "unavailable");
+  execute_step(Restore::FINISH);
+  start_read();
+  EXPECT_EQ(wait_for_read_result(), "success");
+}
+
+}  // namespace
+}  // namespace tillerkv::simulation
