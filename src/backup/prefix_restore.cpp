@@ -110,6 +110,10 @@ class Planner {
 
 // Restored keys and values can contain versions of the backup's cluster, which this one must not assign again.
 Result<void> advance_version(const client::RawClient& client, const proto::BackupManifest& manifest) {
+  const Result<Version> version = client.confirm_version().wait();
+  RETURN_IF_ERROR(version);
+  // The cluster's own backups may be above the limit of the request.
+  if (*version >= manifest.version()) return {};
   RETURN_IF_ERROR(
       client.send_commit(create_restore_request(proto::AdminRequest::Restore::ADVANCE_VERSION, manifest)).wait());
   return {};

@@ -10,6 +10,9 @@
 namespace tillerkv {
 namespace {
 
+// Of an ADMIN request, without the rows of a restore.
+constexpr std::size_t kMaxAdminRequestBytes = 16'384;
+
 Result<void> validate_size(std::string_view name, std::size_t size, std::size_t limit) {
   if (size <= limit) return {};
   return make_error(ErrorCode::too_large, "{} size {} bytes exceeds the limit of {} bytes", name, size, limit);
@@ -112,8 +115,9 @@ Result<void> validate_sequences(const proto::CommitRequest& request) {
 
 Result<void> validate_restore(const proto::CommitRequest& request) {
   const proto::AdminRequest::Restore& restore = request.admin().restore();
+  const bool is_prefix_restore = restore.step() == proto::AdminRequest::Restore::ADVANCE_VERSION;
   if (!proto::AdminRequest::Restore::Step_IsValid(restore.step()) || restore.backup_id() == 0 ||
-      restore.backup_version() > kMaxRestoredVersion) {
+      restore.backup_version() > (is_prefix_restore ? kMaxRestoredVersion : kMaxBackupVersion)) {
     return make_error(ErrorCode::invalid_argument, "restore step {}, backup_id {} or backup_version {} is invalid",
                       static_cast<int>(restore.step()), restore.backup_id(), restore.backup_version());
   }
@@ -136,6 +140,20 @@ Result<void> validate_restore(const proto::CommitRequest& request) {
   }
   RETURN_IF_ERROR(result);
   return validate_count("write", row_count, kMaxMutationCount);
+}
+
+Role get_required_role(const proto::CommitRequest& request) {
+  if (request.kind() == proto::CommitRequest::ADMIN) {
+    const proto::AdminRequest::Restore& restore = request.admin().restore();
+    const bool is_prefix_restore = restore.step() == proto::AdminRequest::Restore::ADVANCE_VERSION;
+    return is_prefix_restore && restore.backup_version() <= kMaxReadWriteRestoredVersion ? Role::read_write
+                                                                                         : Role::admin;
+  }
+  // With these fields, a validation can write a client row, delay that client's commits or end a reservation.
+  const bool is_read_only = request.kind() == proto::CommitRequest::VALIDATE && request.generation() == 0 &&
+                            request.client_id().empty() && request.reservation_token() == 0 &&
+                            request.mutations().empty();
+  return is_read_only ? Role::read_only : Role::read_write;
 }
 
 }  // namespace
@@ -217,20 +235,24 @@ Result<void> validate_commit_request(const proto::CommitRequest& request, Role r
   if (!Request::Kind_IsValid(request.kind())) {
     return make_error(ErrorCode::protocol_error, "request kind {} is unknown", static_cast<int>(request.kind()));
   }
+  if (const Role required_role = get_required_role(request); role < required_role) {
+    return make_error(ErrorCode::permission_denied, "the request needs the {} role",
+                      required_role == Role::admin ? "admin" : "read-write");
+  }
   if (request.kind() == Request::ADMIN) {
-    const bool is_prefix_restore = request.admin().restore().step() == proto::AdminRequest::Restore::ADVANCE_VERSION;
-    if (role < (is_prefix_restore ? Role::read_write : Role::admin)) {
-      return make_error(ErrorCode::permission_denied, "the request needs the {} role",
-                        is_prefix_restore ? "read-write" : "admin");
-    }
+    const std::size_t row_bytes = request.admin().has_restore() ? request.mutations().size() : 0;
+    // A node changes `id`, so the limit must not depend on it: the leader closes a connection for an invalid request.
+    RETURN_IF_ERROR(validate_size("admin request",
+                                  request.admin().ByteSizeLong() + request.client_id().size() + request.reads().size() +
+                                      request.read_groups().size() + request.mutations().size() - row_bytes,
+                                  kMaxAdminRequestBytes));
     return request.admin().has_restore() ? validate_restore(request) : Result<void>();
   }
-  if (request.kind() != Request::VALIDATE) {
-    if (role < Role::read_write)
-      return make_error(ErrorCode::permission_denied, "the request needs the read-write role");
-    if (request.kind() != Request::OPEN_SESSION) RETURN_IF_ERROR(validate_sequences(request));
+  if (request.has_admin()) return make_error(ErrorCode::protocol_error, "the field admin requires the kind ADMIN");
+  if (request.kind() != Request::VALIDATE && request.kind() != Request::OPEN_SESSION) {
+    RETURN_IF_ERROR(validate_sequences(request));
   }
-  if (request.kind() != Request::VALIDATE || !request.client_id().empty()) {
+  if (request.kind() != Request::VALIDATE || !request.client_id().empty() || request.generation() != 0) {
     RETURN_IF_ERROR(validate_client_id(request.client_id()));
   }
   return validate_operations(request);

@@ -15,8 +15,11 @@ namespace tillerkv {
 
 // A node holds a commit for at most this long.
 inline constexpr Duration kMaxCommitHold = 10s;
-// Leaves a restored cluster 2^62 versions that fit in a signed 64-bit integer.
+// The highest backup_version of ADVANCE_VERSION with the read-write role, with the admin role, and of a full restore.
+// No cluster's commits span the gap to the next limit, or from the last one to the end of a signed 64-bit integer.
+inline constexpr Version kMaxReadWriteRestoredVersion = Version{1} << 52;
 inline constexpr Version kMaxRestoredVersion = Version{1} << 62;
+inline constexpr Version kMaxBackupVersion = Version{3} << 61;
 
 // A request with more read ranges lists them distinct and ascending by (begin, end), within each group, so that the
 // leader can search them.

@@ -7,8 +7,10 @@
 namespace tillerkv {
 namespace {
 
-// Far above any epoch, index or version that a cluster reaches, and far below an overflow.
+// Far above any epoch or index that a cluster reaches, and far below an overflow.
 constexpr std::uint64_t kMaxPosition = std::uint64_t{1} << 62;
+// Far above kMaxBackupVersion, to which a restore can move the version.
+constexpr std::uint64_t kMaxVersion = (std::uint64_t{1} << 63) - 1;
 
 bool is_admin_message(const proto::Message& message) {
   return message.has_initialize_request() || message.has_trust_request() || message.has_follow_request() ||
@@ -39,7 +41,7 @@ Result<void> validate_log_request(const proto::Message& message, const Channel& 
 
 Result<void> validate_base_position(const proto::LogBase& base, std::uint64_t promised_epoch) {
   const proto::CommitPoint& point = base.point();
-  if (point.epoch() <= promised_epoch && std::max(point.index(), point.version()) <= kMaxPosition) return {};
+  if (point.epoch() <= promised_epoch && point.index() <= kMaxPosition && point.version() <= kMaxVersion) return {};
   return make_error(ErrorCode::protocol_error, "base ({}, {}) with version {} is invalid in epoch {}", point.epoch(),
                     point.index(), point.version(), promised_epoch);
 }
