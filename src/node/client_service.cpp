@@ -22,14 +22,13 @@ constexpr std::size_t kMaxDelayedBytes = std::size_t{64} << 20;
 
 ClientService::ClientService(Host& host, EventLoop& loop, const Identity& identity, Store& store,
                              CommitForwarder& forwarder, CommitPoint& known_point, PointAuthenticator& authenticator,
-                             StatusCollector collect_status)
+                             StatusService::Collector collect_status)
     : loop_(loop),
       context_(*identity.context),
       store_(store),
       forwarder_(forwarder),
       known_point_(known_point),
       authenticator_(authenticator),
-      collect_status_(std::move(collect_status)),
       channels_(host, loop, Service::client, identity, kIdleTimeout, Role::read_only,
                 {.handle_open = [this](ChannelId, Channel& channel) { handle_open(channel); },
                  .handle_message = std::bind_front(&ClientService::handle_message, this),
@@ -39,6 +38,7 @@ ClientService::ClientService(Host& host, EventLoop& loop, const Identity& identi
                        subscriptions_.handle_close(id);
                        read_limiter_.handle_close(id);
                      }}),
+      statuses_(loop, channels_, std::move(collect_status)),
       release_timer_(loop.create_timer([this] { release_delayed_reads(); })),
       node_list_timer_(loop.create_timer([this] { update_node_list(); })) {
   node_list_.mutable_node_list();
@@ -74,15 +74,7 @@ Result<void> ClientService::handle_message(ChannelId id, Channel& channel, proto
       for (const Version version : message.pin_request().versions()) store_.pin_version(version);
       return {};
     case proto::Message::kNodeStatusRequest:
-      collect_status_([this, id, request_id = message.node_status_request().id(),
-                       role = channel.get_peer_role()](proto::NodeStatus status) {
-        status.set_id(request_id);
-        if (role < Role::admin) status.clear_hot_keys();
-        proto::Message reply;
-        *reply.mutable_node_status() = std::move(status);
-        channels_.send_message(id, reply);
-      });
-      return {};
+      return statuses_.handle_request(id, message.node_status_request());
     default:
       return reject_message(message);
   }
@@ -173,6 +165,7 @@ void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
                                     request.known_point().index()));
   }
   request.mutable_known_point()->clear_tag();
+  request.clear_copy_options();
   const std::uint64_t request_id = request.id();
   const Instant window_end_time = request.starts_transaction() ? admission_window_.end_time : Instant::max();
   admission_window_.pending_read_count += request.starts_transaction();

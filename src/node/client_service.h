@@ -6,6 +6,7 @@
 #include "node/admission_queue.h"
 #include "node/commit_forwarder.h"
 #include "node/read_limiter.h"
+#include "node/status_service.h"
 #include "node/subscription_service.h"
 #include "node/watch_service.h"
 #include "store/store.h"
@@ -15,12 +16,8 @@ namespace tillerkv {
 // Serves clients: validates their requests, reads from the store and passes commits to the forwarder.
 class ClientService {
  public:
-  using StatusCallback = std::function<void(proto::NodeStatus)>;
-  // Calls its argument on this service's loop.
-  using StatusCollector = std::function<void(StatusCallback)>;
-
   ClientService(Host& host, EventLoop& loop, const Identity& identity, Store& store, CommitForwarder& forwarder,
-                CommitPoint& known_point, PointAuthenticator& authenticator, StatusCollector collect_status);
+                CommitPoint& known_point, PointAuthenticator& authenticator, StatusService::Collector collect_status);
 
   void describe_service(proto::NodeStatus& status) const;
 
@@ -47,8 +44,8 @@ class ClientService {
   CommitForwarder& forwarder_;
   CommitPoint& known_point_;
   PointAuthenticator& authenticator_;
-  StatusCollector collect_status_;
   ChannelServer channels_;
+  StatusService statuses_;
   WatchService watches_{loop_, store_, channels_, authenticator_};
   ReadLimiter read_limiter_{loop_, channels_, std::bind_front(&Store::read_rows, &store_)};
   SubscriptionService subscriptions_{store_, channels_, authenticator_};

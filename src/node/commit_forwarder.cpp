@@ -16,6 +16,8 @@ constexpr Duration kMaxRetryDelay = 500ms;
 // For each class of requests.
 constexpr std::size_t kMaxHeldCount = 65'536;
 constexpr std::size_t kMaxHeldBytes = std::size_t{256} << 20;
+// Of one connection. Further probes wait for credits, like other validations.
+constexpr std::size_t kMaxProbeCount = 256;
 constexpr std::size_t kMaxLookupCount = 1024;
 // A demand below this part of the credits is not reported.
 constexpr std::size_t kDemandReportDivisor = 4;
@@ -45,22 +47,30 @@ CommitForwarder::CommitForwarder(EventLoop& loop, Store& store, CommitPoint& kno
       batch_timer_(loop.create_timer([this] { send_requests(); })),
       tick_timer_(loop.create_timer([this] { handle_tick(); })) {}
 
-CommitForwarder::RequestClass CommitForwarder::classify_request(const proto::CommitRequest& request) {
+CommitForwarder::Usage CommitForwarder::get_usage(RequestClass request_class, ChannelId id) const {
+  const auto& usages = get_queue(request_class).usages;
+  const auto entry = usages.find(id);
+  return entry == usages.end() ? Usage() : entry->second;
+}
+
+CommitForwarder::RequestClass CommitForwarder::classify_request(ChannelId id,
+                                                                const proto::CommitRequest& request) const {
   if (is_membership_request(request)) return RequestClass::control;
   if (request.kind() != proto::CommitRequest::VALIDATE || request.generation() != 0) return RequestClass::commit;
   // A probe that waited for a credit would make a backlogged node look as if it were cut off.
   const bool is_probe = request.is_probe() && request.reads().empty() && request.mutations().empty();
-  return is_probe ? RequestClass::control : RequestClass::validation;
+  return is_probe && get_usage(RequestClass::control, id).count < kMaxProbeCount ? RequestClass::control
+                                                                                 : RequestClass::validation;
 }
 
 void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id, proto::Message message) {
   const proto::CommitRequest& request = message.commit_request();
   const Duration timeout = request.timeout_ms() == 0 ? kMaxCommitHold : std::chrono::milliseconds(request.timeout_ms());
   const std::uint64_t original_id = request.id();
-  const std::size_t bytes = request.reads().size() + request.mutations().size();
-  const RequestClass request_class = classify_request(request);
+  const std::size_t bytes = request.ByteSizeLong();
+  const RequestClass request_class = classify_request(id, request);
   const bool is_write = request.kind() != proto::CommitRequest::VALIDATE && request_class == RequestClass::commit;
-  const bool has_reads = !request.reads().empty();
+  const bool has_reads = !request.reads().empty() && request_class == RequestClass::commit;
   const Instant now = loop_.get_time();
   auto entry = std::make_unique<Entry>(&channels, id, original_id, std::move(message), bytes, now,
                                        now + std::min(timeout, kMaxCommitHold), has_reads, request_class);
@@ -69,7 +79,9 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
     return answer_without_leader(*entry, *write_error_);
   }
   Queue& queue = get_queue(request_class);
-  if (queue.held_count >= kMaxHeldCount || queue.held_bytes >= kMaxHeldBytes) {
+  const Usage usage = get_usage(request_class, id);
+  if (queue.held_count >= kMaxHeldCount || queue.held_bytes >= kMaxHeldBytes || usage.count >= kMaxHeldCount / 2 ||
+      usage.bytes >= kMaxHeldBytes / 2) {
     // A sender that returned before the queue has moved would only be refused again.
     const Duration queue_delay = now - entries_.front()->arrival_time;
     return refuse_request(*entry,
@@ -82,6 +94,7 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
   entries_.push_back(std::move(entry));
   ++queue.held_count;
   queue.held_bytes += bytes;
+  if (request_class != RequestClass::commit) queue.usages[id] = {usage.count + 1, usage.bytes + bytes};
   held_with_reads_count_ += has_reads;
   schedule_send();
   if (!tick_timer_->is_pending()) tick_timer_->start(kTickInterval);
@@ -210,6 +223,10 @@ std::unique_ptr<CommitForwarder::Entry> CommitForwarder::take_entry(std::uint64_
   Queue& queue = get_queue(entry->request_class);
   --queue.held_count;
   queue.held_bytes -= entry->bytes;
+  if (const auto usage = queue.usages.find(entry->channel_id); usage != queue.usages.end()) {
+    usage->second.bytes -= entry->bytes;
+    if (--usage->second.count == 0) queue.usages.erase(usage);
+  }
   held_with_reads_count_ -= entry->has_reads;
   if (entry->is_in_flight) queue.window.return_credit(entry->bytes);
   for (; !entries_.empty() && !entries_.front(); ++first_id_) entries_.pop_front();

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -50,11 +51,16 @@ class CommitForwarder {
     validation,  // Outside a session.
     commit,      // All others.
   };
+  struct Usage {
+    std::size_t count = 0;
+    std::size_t bytes = 0;
+  };
   struct Queue {
     std::deque<std::uint64_t> unsent_ids;  // May include those of answered requests.
     SendWindow window;
     std::size_t held_count = 0;
     std::size_t held_bytes = 0;
+    std::map<ChannelId, Usage> usages;  // Only in the classes that the read-only role can use.
   };
   struct Entry {
     const ChannelServer* channels;
@@ -74,7 +80,8 @@ class CommitForwarder {
     std::size_t backlog_count = 0;  // In flight at send_time.
   };
 
-  static RequestClass classify_request(const proto::CommitRequest& request);
+  RequestClass classify_request(ChannelId id, const proto::CommitRequest& request) const;
+  Usage get_usage(RequestClass request_class, ChannelId id) const;
   auto& get_queue(this auto& self, RequestClass request_class) {
     return self.queues_[std::to_underlying(request_class)];
   }

@@ -33,7 +33,7 @@ class NodeServer::Implementation : private Store::Listener {
   }
 
   // Thread-safe.
-  void collect_status(ClientService::StatusCallback handle_status) {
+  void collect_status(StatusService::Callback handle_status) {
     lease_loop_.post([this, handle_status = std::move(handle_status)] {
       proto::NodeStatus status;
       lease_host_.describe_lease(status);

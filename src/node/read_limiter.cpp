@@ -6,7 +6,8 @@
 namespace tillerkv {
 namespace {
 
-// Of one client: the expected size of the replies in flight, plus the unsent bytes.
+// Of one client: the expected size of the replies in flight, plus the unsent bytes. It also bounds the requests in
+// flight, to less than half of those that the store accepts.
 constexpr std::size_t kWindowBytes = std::size_t{8} << 20;
 constexpr std::size_t kReplySizeSampleCount = 8;
 constexpr Duration kPeriod = 100ms;
@@ -17,8 +18,14 @@ constexpr std::size_t kMaxUnsentBytes = std::size_t{32} << 20;
 constexpr std::size_t kMaxTotalUnsentBytes = std::size_t{128} << 20;
 constexpr std::size_t kMinBacklogBytes = std::size_t{64} << 10;
 constexpr std::size_t kMaxWaitingCount = 65'536;  // Of one client.
-constexpr std::size_t kMaxWaitingBytes = std::size_t{64} << 20;
+// Of all clients. One client can use half of it.
+constexpr std::size_t kMaxWaitingBytes = std::size_t{128} << 20;
 constexpr std::size_t kWaitingReadOverheadBytes = 256;
+constexpr std::size_t kRangeOverheadBytes = 128;
+
+std::size_t measure_request(const proto::ReadRequest& request) {
+  return request.ByteSizeLong() + kWaitingReadOverheadBytes + kRangeOverheadBytes * request.ranges_size();
+}
 
 std::size_t measure_reply(const proto::ReadReply& reply) {
   std::size_t bytes = reply.values().size();
@@ -49,15 +56,18 @@ void ReadLimiter::read_rows(ChannelId id, proto::ReadRequest request, Store::Rea
   if (waiting_count == 0 && can_start_read(id, client, now)) {
     return start_read(id, client, std::move(request), std::move(callback));
   }
-  if (waiting_count >= kMaxWaitingCount || waiting_bytes_ >= kMaxWaitingBytes) {
+  if (waiting_count >= kMaxWaitingCount || waiting_bytes_ >= kMaxWaitingBytes ||
+      (waiting_count > 0 && backlog->second.request_bytes >= kMaxWaitingBytes / 2)) {
     return refuse_read(
         callback, format_error(ErrorCode::overloaded, "reads of {} bytes wait for earlier replies", waiting_bytes_));
   }
   count_probe("client_read_delayed");
-  const std::size_t request_bytes = request.ByteSizeLong() + kWaitingReadOverheadBytes;
+  const std::size_t request_bytes = measure_request(request);
   const Instant deadline = now + std::chrono::milliseconds(request.timeout_ms());
   waiting_bytes_ += request_bytes;
-  update_backlog(id).reads.push_back({std::move(request), std::move(callback), deadline, request_bytes});
+  Backlog& updated = update_backlog(id);
+  updated.request_bytes += request_bytes;
+  updated.reads.push_back({std::move(request), std::move(callback), deadline, request_bytes});
 }
 
 void ReadLimiter::handle_close(ChannelId id) { clients_.erase(id); }
@@ -71,15 +81,20 @@ bool ReadLimiter::can_start_read(ChannelId id, Client& client, Instant now) cons
   const Channel* channel = channels_.find_channel(id);
   const std::size_t unsent_bytes = channel ? channel->get_queued_bytes() : 0;
   return (client.current_count + client.previous_count) * client.expected_reply_bytes + unsent_bytes < kWindowBytes &&
+         client.request_bytes < kWindowBytes &&
          (unsent_bytes < kMinBacklogBytes || unsent_bytes_ < kMaxTotalUnsentBytes / 2);
 }
 
 void ReadLimiter::start_read(ChannelId id, Client& client, proto::ReadRequest&& request,
                              Store::ReadCallback&& callback) {
   ++client.current_count;
-  start_read_(std::move(request),
-              [this, id, period_index = client.period_index, callback = std::move(callback)](
-                  proto::ReadReply& reply) mutable { handle_reply(id, period_index, reply, callback); });
+  const std::size_t request_bytes = measure_request(request);
+  client.request_bytes += request_bytes;
+  start_read_(std::move(request), [this, id, request_bytes, period_index = client.period_index,
+                                   callback = std::move(callback)](proto::ReadReply& reply) mutable {
+    if (const auto entry = clients_.find(id); entry != clients_.end()) entry->second.request_bytes -= request_bytes;
+    handle_reply(id, period_index, reply, callback);
+  });
 }
 
 void ReadLimiter::handle_reply(ChannelId id, std::int64_t period_index, proto::ReadReply& reply,
@@ -126,6 +141,7 @@ void ReadLimiter::release_reads() {
       const bool is_abandoned = client == clients_.end() || read.deadline <= now;
       if (!is_abandoned && !can_start_read(id, client->second, now)) break;
       waiting_bytes_ -= read.request_bytes;
+      backlog.request_bytes -= read.request_bytes;
       if (is_abandoned) {
         refuse_read(read.callback,
                     format_error(ErrorCode::overloaded, "the read waited for earlier replies for timeout_ms={}",

@@ -39,10 +39,13 @@ class ReadLimiter {
     std::int64_t period_index = 0;
     std::size_t current_count = 0;
     std::size_t previous_count = 0;
+    // Of all reads in flight.
+    std::size_t request_bytes = 0;
   };
 
   struct Backlog {
     std::deque<WaitingRead> reads;
+    std::size_t request_bytes = 0;
     std::size_t unsent_bytes = 0;  // At the last poll or reply.
   };
 

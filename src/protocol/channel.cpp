@@ -2,6 +2,7 @@
 
 #include "common/keys.h"
 #include "common/test_hooks.h"
+#include "protocol/client_frame.h"
 #include "protocol/conversions.h"
 #include "tillerkv/limits.h"
 
@@ -110,6 +111,9 @@ bool Channel::take_transfer_progress() {
 
 void Channel::handle_frame(std::string_view payload) {
   progress_frame_count_ += !payload.empty();
+  if (is_peer_client_) {
+    if (const Result<void> result = validate_client_frame(payload); !result) return close_with_error(result.error());
+  }
   proto::Message message;
   if (!message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
     return close_with_error(format_error(ErrorCode::protocol_error, "frame of {} bytes is malformed", payload.size()));
