@@ -167,8 +167,12 @@ void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
   request.mutable_known_point()->clear_tag();
   request.clear_copy_options();
   const std::uint64_t request_id = request.id();
-  const Instant window_end_time = request.starts_transaction() ? admission_window_.end_time : Instant::max();
-  admission_window_.pending_read_count += request.starts_transaction();
+  // No commit soon follows a read that waits for its client's earlier replies, or for a version that may not exist.
+  const bool needs_slot = request.starts_transaction() && request.version() <= request.known_point().version() &&
+                          !read_limiter_.is_backlogged(id);
+  const Instant window_end_time = needs_slot ? admission_window_.end_time : Instant::max();
+  admission_window_.pending_read_count += needs_slot;
+  if (needs_slot) forwarder_.record_transaction_start();
   const auto send_reply = [this, id, request_id, window_end_time](proto::ReadReply& reply) {
     if (window_end_time == admission_window_.end_time) --admission_window_.pending_read_count;
     // The node's topology may be absent or obsolete when the read arrives, and the replica's is that of its rows.

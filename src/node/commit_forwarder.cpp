@@ -24,6 +24,8 @@ constexpr std::size_t kDemandReportDivisor = 4;
 // Transactions keep starting during an election until at least this many commits are held. A held commit costs the next
 // leader several times as much as a new one, because of its old snapshot and new client ID. See journal/retry-storm.md.
 constexpr std::size_t kElectionBacklogCount = 2048;
+// The commits of cached sessions wait for no admission, and alone can keep the backlog above its limit.
+constexpr std::size_t kMaxCommitsPerStart = 8;
 
 // Excludes a commit of a session, which must not overtake the refused ones before it.
 bool is_deletion(const proto::CommitRequest& request) {
@@ -96,6 +98,7 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
   queue.held_bytes += bytes;
   if (request_class != RequestClass::commit) queue.usages[id] = {usage.count + 1, usage.bytes + bytes};
   held_with_reads_count_ += has_reads;
+  commits_since_start_ += has_reads;
   schedule_send();
   if (!tick_timer_->is_pending()) tick_timer_->start(kTickInterval);
 }
@@ -329,6 +332,7 @@ bool CommitForwarder::can_start_transaction(std::size_t starting_count, Duration
   if (get_queue(RequestClass::commit).held_bytes >= kMaxHeldBytes / 2) return false;
   const std::size_t backlog_count = held_with_reads_count_ + starting_count;
   if (!sender_) return backlog_count < std::max(backlog_limit_, kElectionBacklogCount);
+  if (commits_since_start_ >= kMaxCommitsPerStart) return true;
   return backlog_count < backlog_limit_ && backlog_model_.can_finish_within(max_delay, backlog_count);
 }
 

@@ -39,6 +39,7 @@ class CommitForwarder {
   // False if the commit of one more transaction, after `starting_count` others, would only wait here while its snapshot
   // ages, or would take longer than `max_delay`.
   bool can_start_transaction(std::size_t starting_count, Duration max_delay) const;
+  void record_transaction_start() { commits_since_start_ = 0; }
   // Counts transactions that will need credits, but have no commit yet, in the next report of this node's demand.
   void report_waiting_transactions(std::size_t count);
   std::size_t get_held_count() const;
@@ -120,6 +121,7 @@ class CommitForwarder {
   std::array<Queue, 3> queues_;  // By RequestClass.
   // Other requests never waited for admission, so counting them could starve the transactions that do.
   std::size_t held_with_reads_count_ = 0;
+  std::size_t commits_since_start_ = 0;  // With reads, since the last record_transaction_start.
   std::size_t waiting_transaction_count_ = 0;
   std::unique_ptr<Timer> send_timer_;
   std::unique_ptr<Timer> batch_timer_;

@@ -72,6 +72,13 @@ void ReadLimiter::read_rows(ChannelId id, proto::ReadRequest request, Store::Rea
 
 void ReadLimiter::handle_close(ChannelId id) { clients_.erase(id); }
 
+bool ReadLimiter::is_backlogged(ChannelId id) const {
+  const auto backlog = backlogs_.find(id);
+  if (backlog == backlogs_.end() || backlog->second.reads.empty()) return false;
+  const WaitingRead& oldest = backlog->second.reads.front();
+  return loop_.get_time() - (oldest.deadline - std::chrono::milliseconds(oldest.request.timeout_ms())) >= kPeriod;
+}
+
 bool ReadLimiter::can_start_read(ChannelId id, Client& client, Instant now) const {
   if (const std::int64_t period_index = now.time_since_epoch() / kPeriod; period_index != client.period_index) {
     client.previous_count = period_index == client.period_index + 1 ? client.current_count : 0;

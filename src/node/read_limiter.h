@@ -20,6 +20,8 @@ class ReadLimiter {
   // this call, with `overloaded`. Requires: request.timeout_ms is not 0.
   void read_rows(ChannelId id, proto::ReadRequest request, Store::ReadCallback callback);
   void handle_close(ChannelId id);
+  // Whether the client's reads wait for longer than its first replies take to show that they are small.
+  bool is_backlogged(ChannelId id) const;
 
  private:
   static constexpr std::size_t kInitialReplyBytes = std::size_t{128} << 10;
