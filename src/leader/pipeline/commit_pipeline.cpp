@@ -53,6 +53,9 @@ CommitPipeline::CommitPipeline(EventLoop& loop, Store& store, const LeaderOption
   if (commit_point.index < epoch_start.index && is_safeguard_enabled("await_epoch_start")) {
     batches_.push_back({.last_version = epoch_start.last_version, .append_time = loop.get_time()});
   }
+  // Otherwise even the newest snapshot would conflict with the rolled-back writes.
+  needs_batch_ = resolver.has_unsealed_versions();
+  if (needs_batch_) schedule_batch();
 }
 
 void CommitPipeline::advance_history_time() {

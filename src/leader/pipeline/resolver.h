@@ -78,6 +78,8 @@ class Resolver {
   std::size_t get_batch_bytes() const {
     return entries_.size() + system_mutations_.size() + deferred_client_ids_.size();
   }
+  // True after a rollback, until a batch has moved the log past the undone versions.
+  bool has_unsealed_versions() const { return assigned_version_ > sealed_version_; }
   // Returns the open batch, which always has a new version, and opens the next.
   Batch seal_batch(std::uint64_t history_time_ms);
   void set_committed_version(Version version);
