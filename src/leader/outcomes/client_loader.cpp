@@ -1,5 +1,7 @@
 #include "leader/outcomes/client_loader.h"
 
+#include <ranges>
+
 #include "common/test_hooks.h"
 #include "protocol/rows.h"
 
@@ -7,6 +9,8 @@ namespace tillerkv {
 namespace {
 
 constexpr std::size_t kClientsPerRead = 128;
+// A load first waits for the commit of the client's last batch, and afterwards all of its requests are queued again.
+constexpr std::size_t kSequencesPerLoad = 1024;
 constexpr Duration kReadTimeout = 2s;
 constexpr Duration kRetryDelay = 20ms;
 
@@ -42,7 +46,7 @@ void ClientLoader::load_client(PendingRequest pending, const Resolver::MissingRo
   if (missing.entry) {
     client.row = missing.entry->row;
     client.write_version = missing.entry->write_version;
-    client.overflow_row.emplace();
+    client.outcomes.emplace();
   }
   unread_ids_.push_back(client.client_id);
   schedule_reads();
@@ -66,8 +70,8 @@ void ClientLoader::start_reads() {
     if (client.write_version > commit_point_.version) {
       // The client's newest overflow rows are still in flight.
       unread_ids_.push_back(std::move(client_id));
-    } else if (client.overflow_row) {
-      read_overflow_row(client);
+    } else if (client.outcomes) {
+      read_overflow_rows(client);
     } else {
       client_ids.push_back(std::move(client_id));
       if (client_ids.size() == kClientsPerRead) read_client_rows(std::exchange(client_ids, {}));
@@ -93,28 +97,46 @@ void ClientLoader::read_client_rows(std::vector<std::string> client_ids) {
   });
 }
 
-void ClientLoader::read_overflow_row(const LoadedClient& client) {
+void ClientLoader::read_overflow_rows(const LoadedClient& client) {
   count_probe("overflow_row_read");
-  read_overflow_range(client.client_id,
-                      OutcomeSet::get_overflow_range(client.client_id, client.requests.front().request.sequence));
+  std::map<std::uint64_t, KeyRange> ranges;
+  for (const PendingRequest& pending : client.requests) {
+    const RequestView& request = pending.request;
+    if (request.kind != proto::CommitRequest::COMMIT && request.kind != proto::CommitRequest::GET_OUTCOME) continue;
+    ranges.emplace(request.sequence, OutcomeSet::get_overflow_range(client.client_id, request.sequence));
+    if (ranges.size() == kSequencesPerLoad) break;
+  }
+  read_overflow_ranges(client.client_id, std::move(ranges));
 }
 
-void ClientLoader::read_overflow_range(const std::string& client_id, const KeyRange& range) {
+void ClientLoader::read_overflow_ranges(const std::string& client_id, std::map<std::uint64_t, KeyRange> ranges) {
   proto::ReadRequest request;
-  proto::RangeRequest& scan = *request.add_ranges();
-  scan.set_begin(range.begin);
-  scan.set_end(range.end);
-  scan.set_limit(1);
-  send_read(std::move(request), [this, client_id, end = range.end](proto::ReadReply& reply) {
+  for (const auto& [sequence, range] : ranges | std::views::take(kMaxRangesPerRead)) {
+    proto::RangeRequest& scan = *request.add_ranges();
+    scan.set_begin(range.begin);
+    scan.set_end(range.end);
+    scan.set_limit(1);
+  }
+  send_read(std::move(request), [this, client_id, ranges = std::move(ranges)](proto::ReadReply& reply) mutable {
     if (reply.has_error() || reply.ranges().empty()) return schedule_retry(client_id);
-    const proto::RangeReply& result = reply.ranges(0);
-    if (result.row_count() == 0 && result.has_resume_key()) {
-      return read_overflow_range(client_id, {result.resume_key(), end});
+    LoadedClient& client = clients_.at(client_id);
+    // The resolver has decoded this row.
+    const ClientRecord record = ClientRecord::decode_row(client.row).value();
+    auto entry = ranges.begin();
+    for (auto result = reply.ranges().begin(); result != reply.ranges().end() && entry != ranges.end(); ++result) {
+      auto& [sequence, range] = *entry;
+      if (result->row_count() == 0 && result->has_resume_key()) {
+        range.begin = result->resume_key();
+        ++entry;
+        continue;
+      }
+      ByteReader row(result->rows());
+      row.read_string();
+      client.outcomes->insert_or_assign(sequence,
+                                        record.get_outcomes(sequence).find_outcome(sequence, row.read_string()));
+      entry = ranges.erase(entry);
     }
-    ByteReader row(result.rows());
-    row.read_string();
-    clients_.at(client_id).overflow_row = row.read_string();
-    finish_client(client_id);
+    ranges.empty() ? finish_client(client_id) : read_overflow_ranges(client_id, std::move(ranges));
   });
 }
 

@@ -21,7 +21,8 @@ class ClientLoader {
     std::string client_id;
     std::string row;
     Version write_version = 0;
-    std::optional<std::string> overflow_row;  // For the first request.
+    // Present if the overflow rows are read: for the first request, and for some of the following ones.
+    std::optional<Resolver::LoadedOutcomes> outcomes;
     std::vector<PendingRequest> requests;
   };
 
@@ -40,8 +41,9 @@ class ClientLoader {
  private:
   void start_reads();
   void read_client_rows(std::vector<std::string> client_ids);
-  void read_overflow_row(const LoadedClient& client);
-  void read_overflow_range(const std::string& client_id, const KeyRange& range);
+  void read_overflow_rows(const LoadedClient& client);
+  // Reads the first row of each range, by sequence.
+  void read_overflow_ranges(const std::string& client_id, std::map<std::uint64_t, KeyRange> ranges);
   void send_read(proto::ReadRequest request, Store::ReadCallback callback);
   void schedule_retry(const std::string& client_id);
   void finish_client(const std::string& client_id);

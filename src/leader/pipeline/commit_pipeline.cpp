@@ -189,18 +189,20 @@ bool CommitPipeline::can_form_batch() const {
 }
 
 bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
-  std::optional<std::string> overflow_row;
-  if (auto client = loader_.take_loaded_client()) {
+  if (auto client = loaded_request_count_ == 0 ? loader_.take_loaded_client() : std::nullopt) {
     resolver_.add_client_row(client->client_id, {client->row, client->write_version});
-    overflow_row = std::move(client->overflow_row);
-    queue_.insert(queue_.begin(), std::move_iterator(client->requests.begin()),
-                  std::move_iterator(client->requests.end()));
+    std::vector<PendingRequest> requests = std::exchange(client->requests, {});
+    queue_.insert(queue_.begin(), std::move_iterator(requests.begin()), std::move_iterator(requests.end()));
+    loaded_request_count_ = requests.size();
+    loaded_client_ = std::move(*client);
   }
   if (queue_.empty()) return false;
+  if (loaded_request_count_ > 0) --loaded_request_count_;
   prefetcher_.prefetch_requests();
   PendingRequest pending = std::move(queue_.front());
   queue_.pop_front();
   const RequestView& request = pending.request;
+  const bool has_outcomes = loaded_client_.outcomes && request.client_id == loaded_client_.client_id;
 
   proto::CommitReply reply;
   if (request.kind == Request::ADMIN) {
@@ -209,7 +211,8 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
     encode_error(make_restore_refusal(restore), *reply.mutable_error());
   } else if (try_hold_request(pending)) {
     return true;
-  } else if (auto missing = resolver_.decide_request(request, overflow_row ? &*overflow_row : nullptr, reply)) {
+  } else if (auto missing =
+                 resolver_.decide_request(request, has_outcomes ? &*loaded_client_.outcomes : nullptr, reply)) {
     loader_.load_client(std::move(pending), *missing);
     return true;
   }

@@ -87,6 +87,8 @@ class CommitPipeline {
   std::size_t waiting_count_ = 0;
   std::size_t waiting_bytes_ = 0;
   ClientLoader loader_;
+  ClientLoader::LoadedClient loaded_client_;  // The last one that was taken; its requests have moved to queue_.
+  std::size_t loaded_request_count_ = 0;      // The next one is taken after this many requests.
   Reservations reservations_{queue_};
   std::unique_ptr<Timer> reservation_timer_ = loop_.create_timer([this] { expire_reservations(); });
   ReadCheckQueue read_checks_{loop_, resolver_, options_,

@@ -161,8 +161,7 @@ void Resolver::add_client_row(std::string_view client_id, const ClientCache::Ent
   client_cache_.put_entry(client_id, entry, durable_version_);
 }
 
-std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView& request,
-                                                              const std::string* overflow_row,
+std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView& request, LoadedOutcomes* loaded,
                                                               proto::CommitReply& reply) {
   const std::string_view client_id = request.client_id;
   const std::optional<ClientCache::Entry> entry = client_cache_.find_entry(client_id);
@@ -179,14 +178,16 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
   switch (request.kind) {
     case Request::COMMIT:
     case Request::GET_OUTCOME:
-      if (!overflow_row && record->get_outcomes(request.sequence).needs_overflow_row(request.sequence))
+      if (record->get_outcomes(request.sequence).needs_overflow_row(request.sequence) &&
+          (loaded == nullptr || !loaded->contains(request.sequence))) {
         return MissingRows{entry};
+      }
       if (entry->write_version > sealed_version_ && !is_safeguard_enabled("same_batch_deduplication") &&
           request.sequence == record->get_last_committed_sequence() && request.kind == Request::COMMIT) {
         reply.set_version(commit_mutations(request.mutations, request.has_versionstamp));
         break;
       }
-      is_changed = decide_sequence(request, overflow_row ? std::string_view(*overflow_row) : "", *record, reply);
+      is_changed = decide_sequence(request, loaded, *record, reply);
       break;
     case Request::ACKNOWLEDGE:
       acknowledge_outcomes(request, *record, reply);
@@ -198,6 +199,10 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
     default:
       check_generation(request, *record, reply);
       break;
+  }
+  // The run of discarded sequences may later move to an overflow row.
+  if (loaded != nullptr && request.delivered_first <= request.delivered_last) {
+    loaded->erase(loaded->lower_bound(request.delivered_first), loaded->upper_bound(request.delivered_last));
   }
   // Rewriting the row makes the reply depend on a new batch, which a deposed leader cannot commit.
   if (is_changed || is_ahead) {
@@ -224,9 +229,12 @@ bool Resolver::is_foreign_sequence(std::uint64_t sequence, const ClientRecord& r
          (sequence <= last_sequence || sequence > last_sequence + kUpcomingSequenceCount);
 }
 
-bool Resolver::decide_sequence(const RequestView& request, std::string_view overflow_row, ClientRecord& record,
+bool Resolver::decide_sequence(const RequestView& request, LoadedOutcomes* loaded, ClientRecord& record,
                                proto::CommitReply& reply) {
-  const auto original = record.get_outcomes(request.sequence).find_outcome(request.sequence, overflow_row);
+  const OutcomeSet& outcomes = record.get_outcomes(request.sequence);
+  const auto original = loaded != nullptr && outcomes.needs_overflow_row(request.sequence)
+                            ? loaded->at(request.sequence)
+                            : outcomes.find_outcome(request.sequence, "");
   if (!original) {
     encode_error(original.error(), *reply.mutable_error());
     return false;
@@ -272,6 +280,7 @@ bool Resolver::decide_sequence(const RequestView& request, std::string_view over
   if (reply.has_conflict_range()) outcome.conflict_range_hash = hash_conflict_range(reply.conflict_range());
   record.discard_outcomes(request.client_id, request.delivered_first, request.delivered_last, system_mutations_);
   record.add_outcome(request.client_id, outcome, system_mutations_, request.is_pipelined);
+  if (loaded != nullptr && loaded->contains(request.sequence)) loaded->at(request.sequence) = outcome;
   return true;
 }
 

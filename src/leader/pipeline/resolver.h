@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -27,6 +28,9 @@ class Resolver {
     // The cached client row, if only the overflow row is missing. Valid until the resolver changes.
     std::optional<ClientCache::Entry> entry;
   };
+
+  // What the rows of one client ID hold for some of its sequences, as OutcomeSet::find_outcome returns it.
+  using LoadedOutcomes = std::map<std::uint64_t, Result<std::optional<StoredOutcome>>>;
 
   struct ReadGroup {
     std::string_view reads;
@@ -55,8 +59,8 @@ class Resolver {
 
   // Decides `request`, which is valid and has a client ID, into the open batch. `reply` may be released once every
   // batch up to and including the open one is committed. Changes nothing if rows are missing.
-  // `overflow_row` is null unless it was read for this request after the client's last change.
-  std::optional<MissingRows> decide_request(const RequestView& request, const std::string* overflow_row,
+  // `loaded` is null, or has been passed with every request of this client since it was read. It is kept current.
+  std::optional<MissingRows> decide_request(const RequestView& request, LoadedOutcomes* loaded,
                                             proto::CommitReply& reply);
   // Sets the error of `reply` and returns false if the reads of `request` are not current.
   // `record` is needed if they name sequences.
@@ -107,7 +111,7 @@ class Resolver {
   // Whether `sequence`, which is not assignable, can only come from the backup's cluster or from another restore.
   bool is_foreign_sequence(std::uint64_t sequence, const ClientRecord& record) const;
   // Each returns true if it changed `record`.
-  bool decide_sequence(const RequestView& request, std::string_view overflow_row, ClientRecord& record,
+  bool decide_sequence(const RequestView& request, LoadedOutcomes* loaded, ClientRecord& record,
                        proto::CommitReply& reply);
   // The record has not changed after `write_version`.
   bool open_session(const RequestView& request, Version write_version, ClientRecord& record, proto::CommitReply& reply);

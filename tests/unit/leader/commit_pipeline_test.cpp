@@ -1,0 +1,72 @@
+#include <numeric>
+#include <random>
+
+#include "tests/unit/leader/leader_fixture.h"
+
+namespace tillerkv {
+namespace {
+
+class CommitPipelineTest : public LeaderFixture {
+ protected:
+  std::uint64_t read_applied_count() const {
+    proto::ReadRequest request;
+    append_string(*request.mutable_keys(), "count");
+    proto::ReadReply reply;
+    EXPECT_TRUE(tables.rows->read_rows(request, tables.point.version, reply));
+    ByteReader values(reply.values());
+    return ByteReader(read_optional_value(values).value_or("")).read_fixed64();
+  }
+
+  FakeLeader& leader = elect_leader();
+  std::mt19937 random{1};
+};
+
+TEST_F(CommitPipelineTest, UnorderedSequencesAndTheirCopiesShareReads) {
+  std::vector<std::uint64_t> sequences(2000);
+  std::iota(sequences.begin(), sequences.end(), 1);
+  std::ranges::shuffle(sequences, random);
+  for (const std::uint64_t sequence : sequences) {
+    for (int copy = 0; copy < 2; ++copy) leader.submit_request(make_request(Request::COMMIT, sequence));
+  }
+  ASSERT_TRUE(scheduler.run_until([&] { return leader.replies.size() == 2 * sequences.size(); }));
+  for (std::uint64_t id = 2; id <= leader.replies.size(); id += 2) {
+    ASSERT_EQ(get_reply_name(leader, id), "success");
+    ASSERT_EQ(leader.replies.at(id).version(), leader.replies.at(id - 1).version());
+  }
+  EXPECT_EQ(read_applied_count(), sequences.size());
+  EXPECT_LT(leader.read_count, sequences.size() / 20);
+}
+
+TEST_F(CommitPipelineTest, ConcurrentRequestsGetTheRepliesOfSequentialOnes) {
+  std::vector<Request> requests;
+  for (int count = 0; count < 1500; ++count) {
+    const std::uint64_t sequence = 20 + random() % 600;
+    Request& request =
+        requests.emplace_back(make_request(random() % 5 == 0 ? Request::GET_OUTCOME : Request::COMMIT, sequence));
+    if (random() % 10 != 0) continue;
+    request.set_delivered_first(sequence - 10);
+    request.set_delivered_last(sequence - 5);
+  }
+  for (const Request& request : requests) leader.submit_request(request);
+  ASSERT_TRUE(scheduler.run_until([&] { return leader.replies.size() == requests.size(); }));
+  std::uint64_t id = 0;
+  for (Request& request : requests) {
+    request.set_client_id("sequential");
+    ASSERT_EQ(get_reply_name(leader, ++id), execute_request(leader, request)) << "request " << id;
+  }
+}
+
+TEST_F(CommitPipelineTest, NewestVersionIsValidAfterRollbackWithoutWrites) {
+  ASSERT_EQ(execute_request(leader, make_request(Request::COMMIT, 1)), "success");
+  ++tables.point.epoch;
+  ASSERT_EQ(execute_request(leader, make_request(Request::COMMIT, 2)), "no reply");
+  leader.start_epoch();
+  scheduler.run_for(10ms);
+  Request validation = make_request(Request::VALIDATE, 0);
+  validation.set_snapshot_version(tables.point.version);
+  append_read_range(*validation.mutable_reads(), {"count", ""});
+  EXPECT_EQ(execute_request(leader, validation), "success");
+}
+
+}  // namespace
+}  // namespace tillerkv
