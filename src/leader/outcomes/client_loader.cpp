@@ -88,7 +88,7 @@ void ClientLoader::read_client_rows(std::vector<std::string> client_ids) {
     ByteReader values(reply.values());
     for (const std::string& client_id : client_ids) {
       if (reply.has_error() || values.is_at_end()) {
-        schedule_retry(client_id);
+        schedule_retry(client_id, reply, std::string(kClientRecordPrefix) + client_id);
         continue;
       }
       clients_.at(client_id).row = read_optional_value(values).value_or("");
@@ -118,7 +118,9 @@ void ClientLoader::read_overflow_ranges(const std::string& client_id, std::map<s
     scan.set_limit(1);
   }
   send_read(std::move(request), [this, client_id, ranges = std::move(ranges)](proto::ReadReply& reply) mutable {
-    if (reply.has_error() || reply.ranges().empty()) return schedule_retry(client_id);
+    if (reply.has_error() || reply.ranges().empty()) {
+      return schedule_retry(client_id, reply, ranges.begin()->second.begin);
+    }
     LoadedClient& client = clients_.at(client_id);
     // The resolver has decoded this row.
     const ClientRecord record = ClientRecord::decode_row(client.row).value();
@@ -154,12 +156,17 @@ void ClientLoader::send_read(proto::ReadRequest request, Store::ReadCallback cal
   });
 }
 
-void ClientLoader::schedule_retry(const std::string& client_id) {
+void ClientLoader::schedule_retry(const std::string& client_id, const proto::ReadReply& reply, const std::string& key) {
+  if (unreadable_key_.empty() && reply.has_error() && decode_error(reply.error()).code == ErrorCode::timeout) {
+    unreadable_key_ = key;
+    unreadable_client_id_ = client_id;
+  }
   failed_ids_.push_back(client_id);
   if (!retry_timer_->is_pending()) retry_timer_->start(kRetryDelay);
 }
 
 void ClientLoader::finish_client(const std::string& client_id) {
+  if (client_id == unreadable_client_id_) unreadable_key_.clear();
   loaded_ids_.push_back(client_id);
   handle_loaded_();
 }

@@ -35,6 +35,8 @@ class ClientLoader {
   void load_client(PendingRequest pending, const Resolver::MissingRows& missing);
   std::optional<LoadedClient> take_loaded_client();
   bool is_loading() const { return !clients_.empty(); }
+  // A key whose read has timed out, until its client is loaded; empty if there is none.
+  const std::string& get_unreadable_key() const { return unreadable_key_; }
   // Call when the commit point has advanced.
   void schedule_reads();
 
@@ -45,7 +47,7 @@ class ClientLoader {
   // Reads the first row of each range, by sequence.
   void read_overflow_ranges(const std::string& client_id, std::map<std::uint64_t, KeyRange> ranges);
   void send_read(proto::ReadRequest request, Store::ReadCallback callback);
-  void schedule_retry(const std::string& client_id);
+  void schedule_retry(const std::string& client_id, const proto::ReadReply& reply, const std::string& key);
   void finish_client(const std::string& client_id);
 
   ScopedReader reader_;
@@ -58,6 +60,8 @@ class ClientLoader {
   std::unique_ptr<Timer> read_timer_;
   std::unique_ptr<Timer> retry_timer_;
   std::vector<std::string> failed_ids_;
+  std::string unreadable_key_;
+  std::string unreadable_client_id_;
 };
 
 }  // namespace tillerkv

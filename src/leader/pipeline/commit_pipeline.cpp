@@ -307,6 +307,9 @@ void CommitPipeline::release_reply(HeldReply& held) {
 
 void CommitPipeline::describe_pipeline(proto::NodeStatus& status) const {
   hot_keys_.describe_keys(status);
+  if (status.throttle_reason().empty() && !get_unreadable_key().empty()) {
+    status.set_throttle_reason("the leader cannot read the outcomes and sessions of clients from any shard replica");
+  }
   queue_latency_.encode_histogram((*status.mutable_latencies())["leader_queue"]);
   replication_latency_.encode_histogram((*status.mutable_latencies())["log_replication"]);
   auto& counters = *status.mutable_counters();

@@ -37,6 +37,7 @@ class CommitPipeline {
 
   bool has_batches_in_flight() const { return !batches_.empty(); }
   const CommitPoint& get_commit_point() const { return commit_point_; }
+  const std::string& get_unreadable_key() const { return loader_.get_unreadable_key(); }
   void describe_pipeline(proto::NodeStatus& status) const;
 
  private:

@@ -108,6 +108,9 @@ proto::Announcement PeerService::describe_leadership() const {
   announcement.set_leader_address(address_);
   if (const auto error = store_.find_write_error()) encode_error(*error, *announcement.mutable_write_error());
   announcement.set_accepts_deletions(store_.needs_deletions());
+  if (const CommitPipeline* pipeline = candidacy_.get_pipeline()) {
+    announcement.set_unreadable_key(pipeline->get_unreadable_key());
+  }
   return announcement;
 }
 
@@ -177,6 +180,7 @@ proto::PeerReport PeerService::create_report() const {
   report.set_store_latency_us(store_.get_latency() / 1us);
   report.set_queued_store_latency_us(store_.get_queued_latency() / 1us);
   report.set_machine_delay_us(tick_lateness_ / 1us);
+  report.set_readable_key(key_probe_.get_readable_key());
   candidacy_.describe_replay(report);
   fitness_.describe_fitness(report, loop_.get_time());
   return report;
@@ -189,12 +193,14 @@ void PeerService::handle_tick() {
   tick_timer_->start(kTickInterval);
   const CommitPipeline* pipeline = candidacy_.get_pipeline();
   history_.add_sample(now, (pipeline ? pipeline->get_commit_point() : store_.get_commit_point()).version);
+  key_probe_.probe_key(relay_announcement_.unreadable_key(), store_.get_commit_point());
   // The leader reports to itself too, because its node adds the commits that it holds.
   send_report_(create_report());
   if (!succession_) return fitness_.observe_leader(relay_announcement_, now);
   update_succession();
   check_load();
   check_reach();
+  check_client_rows();
   for (auto& [id, peer] : peers_) {
     ++peer.request_age;
     ++peer.input_age;
@@ -280,6 +286,21 @@ void PeerService::check_reach() {
   const auto standby = std::ranges::find_first_of(silent_addresses, succession_->get_standbys());
   hand_over_lease(standby != silent_addresses.end() ? *standby
                                                     : silent_addresses[loop_.draw_random() % silent_addresses.size()]);
+}
+
+// Only a node that has read the key gets the lease, so a shard that no node reaches causes no election.
+void PeerService::check_client_rows() {
+  const std::string& key = candidacy_.get_pipeline()->get_unreadable_key();
+  if (key.empty()) return;
+  std::vector<std::string> addresses;
+  for (const auto& [address, report] : collect_reports()) {
+    if (report && report->is_eligible() && report->readable_key() == key) addresses.push_back(address);
+  }
+  if (addresses.empty()) return;
+  count_probe("leader_cannot_read_client_rows");
+  LOG_WARNING("this leader cannot read a client row that {} other node(s) can read", addresses.size());
+  const auto standby = std::ranges::find_first_of(addresses, succession_->get_standbys());
+  hand_over_lease(standby != addresses.end() ? *standby : addresses.front());
 }
 
 void PeerService::describe_succession(proto::NodeStatus& status) const {

@@ -6,6 +6,7 @@
 
 #include "leader/pipeline/peer_codec.h"
 #include "leader/role/candidacy.h"
+#include "leader/role/key_probe.h"
 #include "leader/role/leader_fitness.h"
 #include "protocol/channel_hub.h"
 
@@ -58,6 +59,7 @@ class PeerService {
   void announce_release(const Handover& handover);
   void check_load();
   void check_reach();
+  void check_client_rows();
   proto::Announcement describe_leadership() const;
   // Returns one announcement for each of peers_, in their order.
   std::vector<proto::Announcement> grant_credits(const proto::Announcement& announcement) const;
@@ -78,6 +80,7 @@ class PeerService {
   bool has_new_active_peer_ = false;
   std::optional<Succession> succession_;
   std::optional<Handover> handover_;  // Until the lease has ended.
+  KeyProbe key_probe_{store_};
   CommitHistory history_;
   LeaderFitness fitness_{history_};
   Instant tick_time_;         // When the next tick is due.

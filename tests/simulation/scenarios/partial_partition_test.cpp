@@ -1,0 +1,66 @@
+#include <gtest/gtest-spi.h>
+
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace tillerkv::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+class PartialPartitionTest : public Scenario {
+ protected:
+  // Without the preload, the leader reads the row of each new client ID.
+  void SetUp() override {
+    ClusterOptions options = get_default_options();
+    options.node_count = 4;
+    options.node.leader.client_preload_delay = 1h;
+    start_cluster(options, /*has_workload=*/false);
+  }
+
+  void hold_shard_reads(const Machine& node) {
+    intercept_frames(FrameAction::postpone, [&node](const SimulatedFrame& frame) {
+      return frame.source_address == node.address && frame.get_type() == proto::Message::kReadRequest;
+    });
+  }
+};
+
+TEST_F(PartialPartitionTest, LeaderThatCannotReadClientRowsHandsOverToNodeThatCan) {
+  const Machine& connected_node = get_follower(2);
+  for (const Machine& node : get_cluster().get_nodes()) {
+    if (&node != &connected_node) hold_shard_reads(node);
+  }
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+  const Database database = connect_client(connected_node);
+  EXPECT_TRUE(is_success(wait_for(set_value(database, "row", "value"))));
+  EXPECT_EQ(get_leader().name, connected_node.name);
+  EXPECT_EQ(get_monitor().get_leader_epoch(), epoch + 1);
+}
+
+TEST_F(PartialPartitionTest, LeaderReportsUnreadableClientRowsAndStaysIfNoNodeCanReadThem) {
+  for (const Machine& node : get_cluster().get_nodes()) hold_shard_reads(node);
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+  const Database database = connect_client(get_follower());
+  EXPECT_FALSE(wait_for(set_value(database, "row", "value")));
+  EXPECT_THAT(get_node_status(get_leader()).throttle_reason(), HasSubstr("cannot read"));
+  release_frames();
+  expect_commit();
+  run_for(3s);
+  EXPECT_EQ(get_node_status(get_leader()).throttle_reason(), "");
+  EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
+}
+
+// A known bug: only nodes relay commits.
+TEST_F(PartialPartitionTest, NodeThatReachesOnlyTableServersCommits) {
+  const Machine& isolated_node = get_follower();
+  for (const Machine& node : get_cluster().get_nodes()) {
+    if (&node == &isolated_node) continue;
+    get_network().set_partitioned(node.address, isolated_node.address, true);
+    get_network().set_partitioned(node.address, std::string(kClientAddress), true);
+  }
+  const Database database = connect_client(isolated_node);
+  const Result<Version> version = wait_for(set_value(database, "row", "value"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_success(version)), "");
+}
+
+}  // namespace
+}  // namespace tillerkv::simulation
