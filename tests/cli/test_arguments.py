@@ -1,6 +1,8 @@
 """Each argument is taken as typed or refused, and a result that cannot be printed is no success."""
 
 import json
+import os
+import shlex
 import subprocess
 
 import pytest
@@ -43,6 +45,7 @@ def test_scan_takes_arguments_as_typed(run_command, arguments, expected_count):
         ["clear", "+", "++"],
         ["scan", "+", "++"],
         ["scan", "--reverse="],
+        ["scan", "--prefix", "a", "--prefix", "key"],
         ["scan", "--limit", "0x2"],
         ["bench", "--seed", "-1", "--verify-only"],
     ],
@@ -77,3 +80,14 @@ def test_unwritable_result_fails_the_command(shared_cluster, db, arguments, redi
     command = ["sh", "-c", f'"$@" {redirection}', "sh", BINARY, *arguments, "--addresses", shared_cluster.addresses]
     result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
     assert result.returncode == 3 and "cannot write standard output" in result.stderr
+
+
+def test_suggested_outcome_command_names_the_cluster(disposable_cluster, unused_address):
+    cluster = disposable_cluster
+    commit_id = ["--client-id", "a b", "--sequence", 1]
+    with cluster.pause_servers(cluster.get_table_addresses()):
+        result = run_binary("set", "key", "value", *commit_id, "--addresses", cluster.addresses, "--timeout", 0.5)
+    assert result.returncode == 5
+    arguments = shlex.split(result.stderr.split("run: tillerkv")[1])
+    outcome = run_binary(*arguments, env=os.environ | {"TILLERKV_ADDRESSES": unused_address})
+    assert outcome.returncode == run_binary("get", "key", "--addresses", cluster.addresses).returncode <= 1

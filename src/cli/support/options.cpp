@@ -33,19 +33,32 @@ Result<Number> parse_number(std::string_view text, Number minimum, Number maximu
   return make_error(ErrorCode::invalid_argument, "{} is not a number from {} to {}", quote_key(text), minimum, maximum);
 }
 
+// Another command that omitted these options could reach a different cluster.
+std::string format_connection_options(const CLI::App& command) {
+  std::string text;
+  if (const CLI::Option* option = command.get_option_no_throw("--addresses")) {
+    text += " --addresses " + quote_shell_word(option->empty() ? option->get_default_str() : option->results().back());
+  }
+  if (const char* directory = std::getenv(kTlsDirectoryVariable); directory && *directory != '\0') {
+    text += " --tls-dir " + quote_shell_word(directory);
+  }
+  return text;
+}
+
 }  // namespace
 
 void set_action(CLI::App& command, std::function<Result<ExitCode>(bool is_json)> action) {
   const CLI::Option* json_flag =
       command.add_flag("--json")->description("Print the result as JSON")->configurable(false);
-  command.callback([json_flag, action = std::move(action)] {
+  command.callback([&command, json_flag, action = std::move(action)] {
     const bool is_json = json_flag->count() > 0;
     Result<ExitCode> result = action(is_json);
     if (result && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
       result = make_error(ErrorCode::io_error, "the command has run, but cannot write standard output: {}",
                           describe_errno());
     }
-    const ExitCode exit_code = result ? *result : report_error(result.error(), is_json);
+    const ExitCode exit_code =
+        result ? *result : report_error(result.error(), is_json, format_connection_options(command));
     if (exit_code != ExitCode::success) throw CLI::RuntimeError(static_cast<int>(exit_code));
   });
 }
@@ -94,7 +107,9 @@ CLI::Option* add_mebibytes_option(CLI::App& command, const std::string& name, st
 
 CLI::Option* add_bytes_option(CLI::App& command, const std::string& name, std::string& bytes,
                               const std::string& description) {
-  return add_parsed_option(command, name, bytes, decode_text, description)->type_name("BYTES");
+  return add_parsed_option(command, name, bytes, decode_text, description)
+      ->type_name("BYTES")
+      ->multi_option_policy(CLI::MultiOptionPolicy::Throw);
 }
 
 CLI::Option* add_positive_option(CLI::App& command, const std::string& name, std::uint64_t& value,

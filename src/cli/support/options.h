@@ -23,7 +23,7 @@ CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Dur
                                  const std::string& description);
 CLI::Option* add_mebibytes_option(CLI::App& command, const std::string& name, std::size_t& bytes,
                                   const std::string& description);
-// Stores the bytes that the argument denotes; see text.h.
+// Stores the bytes that the argument denotes; see text.h. A repetition is refused, since it would drop a key.
 CLI::Option* add_bytes_option(CLI::App& command, const std::string& name, std::string& bytes,
                               const std::string& description);
 // An integer from 1 to `maximum`.

@@ -40,15 +40,15 @@ void print_result(bool is_json, const Json& json, std::string_view text) {
 
 void print_diagnostic(std::string_view message) { write_line(stderr, "tillerkv: " + escape_bytes(message)); }
 
-ExitCode report_error(const Error& error, bool is_json) {
+ExitCode report_error(const Error& error, bool is_json, std::string_view connection_options) {
   flush_log();
   print_diagnostic(fmt::format("{}: {}", get_error_name(error.code), error.message));
   Json json{{"code", get_error_name(error.code)}, {"message", error.message}};
   if (error.code == ErrorCode::unknown_outcome) {
     json["client_id"] = encode_text(error.client_id);
     json["sequence"] = error.sequence;
-    print_diagnostic(fmt::format("to learn whether the commit took effect, run: tillerkv outcome -- {} {}",
-                                 quote_shell_word(encode_text(error.client_id)), error.sequence));
+    print_diagnostic(fmt::format("to learn whether the commit took effect, run: tillerkv outcome{} -- {} {}",
+                                 connection_options, quote_shell_word(encode_text(error.client_id)), error.sequence));
   }
   if (is_json) print_result(true, {{"error", json}}, "");
   return get_exit_code(error.code);

@@ -28,8 +28,9 @@ std::string format_json(const Json& json);
 void print_result(bool is_json, const Json& json, std::string_view text);
 // Writes a line of standard error, with control characters escaped.
 void print_diagnostic(std::string_view message);
-// Prints `error` to standard error, and with `is_json` also to standard output.
-ExitCode report_error(const Error& error, bool is_json);
+// Prints `error` to standard error, and with `is_json` also to standard output. A suggested command includes
+// `connection_options`, which is empty or starts with a space.
+ExitCode report_error(const Error& error, bool is_json, std::string_view connection_options);
 
 // Tells the user, every few seconds, what a command waits for.
 class WaitReporter {
