@@ -12,7 +12,8 @@ one message did the same, because the message was sized before filtering.
 **Fix.** Filtering keeps or drops a mutation whole, so it never enlarges a record. The shard replica clips, since a tombstone
 outside its ranges would hide rows that it later copies at an older version. `ClearRangeClipper` keeps for each range the
 part that may still hold rows, and omits the rest, so the bytes of one write are linear in the records plus the ranges.
-The log's format is unchanged, so a log that holds such a record is applied after the upgrade.
+The log's format is unchanged, so a log that holds such a record is applied after the upgrade. In one run, a cluster
+of 7d41fee was stopped by such a record, and served reads and commits after a restart with the fix.
 
 The other steps after the acknowledgement were read for the same mistake. Appends, fetches and follower batches hold
 1 MiB plus one record; a subscription ends at 16 MiB; copies and backups are paged; a restore sends 256 KiB plus one row.

@@ -11,6 +11,6 @@ replica never caught up.
 3 x 2^61 for a full restore, and 2^63 - 1 for the log. A cluster that is already at 2^62 is therefore repairable again. The restore of
 a prefix sends no advance if the cluster is already past the backup.
 
-**Test.** `RequestPermissionsTest.BackupAfterHighestVersionAdvanceIsRestorable`.
+**Tests.** `RequestPermissionsTest.BackupAfterHighestVersionAdvanceIsRestorable` and `BaseValidationTest`.
 
 **Cost.** None.

@@ -1,4 +1,6 @@
 // What one connection can take from a node, and so from the node's other clients.
+#include <set>
+
 #include "protocol/link.h"
 #include "tests/simulation/scenarios/scenario.h"
 
@@ -115,6 +117,23 @@ TEST_F(ClientLimitsTest, ReadsOfFutureVersionDelayNoOtherClient) {
   send_copies(message, 3000);
   run_for(10ms);
   EXPECT_LT(measure_transaction(database), 100ms);
+}
+
+TEST_F(ClientLimitsTest, UnansweredReadsOfOneClientAreLimitedInBytes) {
+  start_cluster(options, /*has_workload=*/false);
+  const auto read_ids = std::make_shared<std::set<std::uint64_t>>();
+  intercept_frames(FrameAction::drop, [read_ids](const SimulatedFrame& frame) {
+    if (frame.service != Service::shard || frame.payload.size() < 1'000'000) return false;
+    read_ids->insert(frame.decode_message().read_request().id());
+    return true;
+  });
+  proto::Message message;
+  for (int count = 0; count < 100; ++count) {
+    append_string(*message.mutable_read_request()->mutable_keys(), std::string(10'000, 'k'));
+  }
+  send_copies(message, 30);
+  run_for(500ms);
+  EXPECT_THAT(read_ids->size(), testing::AllOf(testing::Gt(0), testing::Lt(10)));
 }
 
 TEST_F(ClientLimitsTest, TransactionsThatWaitForLargeRepliesDelayNoOtherClient) {
