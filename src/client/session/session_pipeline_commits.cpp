@@ -21,7 +21,9 @@ void SessionPipeline::submit_attempt(const CallPointer& call) {
   const bool follows_rejection = std::exchange(call->confirmed_version, 0) != 0;
   call->needs_confirmation = false;
   call->error = nullptr;
-  // The call stays in its position. If the session has ended, `advance` fails it.
+  // The call stays in its position, also behind the calls that a rejection has put back while its reads were ending.
+  // If the session has ended, `advance` fails it.
+  if (call != calls_[std::to_underlying(Stage::waiting)].front()) return;
   if (attempt.discard_error_ || core_.is_closed() || !SessionRegistry::check_session(entry_)) return;
   if (core_.get_loop().get_time() >= call->run.deadline) {
     return interrupt_call(call, format_error(ErrorCode::timeout, "the timeout expired before the call could commit"));

@@ -1,0 +1,40 @@
+// The calls of a cached session, with scripted replies.
+#include "protocol/operations.h"
+#include "tests/unit/client/client_fixture.h"
+
+namespace tillerkv {
+namespace {
+
+Future<void> set_key(Transaction transaction, std::string value) { co_return transaction.set("key", value); }
+
+class CachedSessionTest : public ClientFixture {
+ protected:
+  Future<void> run_write(const std::string& value) {
+    return session.run([value](Transaction& transaction) { return set_key(transaction, value); });
+  }
+
+  // Returns the values of all commit requests, in the order of their arrival.
+  std::vector<std::string> get_sent_values() const {
+    std::vector<std::string> values;
+    for (const proto::CommitRequest& request : first.commits) {
+      visit_mutations(request.mutations(), [&](const Mutation& mutation) { values.emplace_back(mutation.operand); });
+    }
+    return values;
+  }
+
+  Session session = open_cached_session();
+};
+
+TEST_F(CachedSessionTest, CommitWithPendingReadStaysBehindRejectedCall) {
+  first.add_error(ErrorCode::conflict, /*was_forwarded=*/true);
+  Future<void> earlier = run_write("earlier");
+  const Transaction transaction = session.begin();
+  ASSERT_TRUE(transaction.set("key", "later"));
+  std::ignore = transaction.get("other");
+  EXPECT_TRUE(wait_for(transaction.commit()));
+  EXPECT_TRUE(wait_for(std::move(earlier)));
+  EXPECT_THAT(get_sent_values(), testing::ElementsAre("earlier", "earlier", "later"));
+}
+
+}  // namespace
+}  // namespace tillerkv
