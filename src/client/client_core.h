@@ -29,6 +29,9 @@ class ClientThread {
   virtual Instant get_time() const = 0;
 };
 
+// Whether a call on the loop starts behind the earlier calls of other threads, which are still on their way to it.
+enum class Ordering : std::uint8_t { unordered, ordered };
+
 class ClientCore;
 
 struct LoopUnlocker {
@@ -61,15 +64,26 @@ class ClientCore {
   using LoopLock = std::unique_ptr<ClientCore, LoopUnlocker>;
   LoopLock try_lock_loop();
 
+  // Like post_task, and no later operation of Ordering::ordered overtakes `task`.
+  template <typename Function>
+  bool post_operation(Function task) {
+    ++posted_operation_count_;
+    const bool is_posted = post_task([this, task = std::move(task)]() mutable {
+      --posted_operation_count_;
+      task();
+    });
+    if (!is_posted) --posted_operation_count_;
+    return is_posted;
+  }
   // Runs `start(Promise<T>)` on the loop, at once if possible, and returns the future of that promise. If the client is
   // closing, calls `refuse(Promise<T>)` instead, on any thread.
-  template <typename T, typename Start, typename Refuse>
+  template <typename T, Ordering kOrdering = Ordering::unordered, typename Start, typename Refuse>
   Future<T> start_operation(Start start, const Refuse& refuse) {
     Promise<T> promise;
     Future<T> future = promise.get_future();
-    if (is_on_loop() && !is_closed_) {
+    if (is_on_loop() && !is_closed_ && (kOrdering == Ordering::unordered || posted_operation_count_ == 0)) {
       start(std::move(promise));
-    } else if (!post_task([this, promise, start = std::move(start), refuse]() mutable {
+    } else if (!post_operation([this, promise, start = std::move(start), refuse]() mutable {
                  is_closed_ ? refuse(promise) : start(std::move(promise));
                })) {
       refuse(promise);
@@ -77,9 +91,9 @@ class ClientCore {
     return future;
   }
   // Refuses with ErrorCode::closed, which tells the caller that nothing has taken effect.
-  template <typename T, typename Start>
+  template <typename T, Ordering kOrdering = Ordering::unordered, typename Start>
   Future<T> start_operation(Start start) {
-    return start_operation<T>(std::move(start), [this](const Promise<T>& promise) {
+    return start_operation<T, kOrdering>(std::move(start), [this](const Promise<T>& promise) {
       promise.set_result(std::unexpected(get_closed_error()));
     });
   }
@@ -117,6 +131,7 @@ class ClientCore {
   std::unique_ptr<ClientThread> thread_;
   bool allows_inline_calls_ = false;
   Counters counters_;
+  std::atomic<std::size_t> posted_operation_count_ = 0;
 
   std::mutex post_mutex_;  // Guards this group.
   bool is_accepting_tasks_ = true;

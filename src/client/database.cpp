@@ -16,6 +16,7 @@ namespace {
 using client::classify_unapplied_error;
 using client::ClientCore;
 using client::make_failed_future;
+using client::Ordering;
 using client::Response;
 using client::SessionState;
 using client::TransactionState;
@@ -40,8 +41,9 @@ proto::Message make_leader_request(Kind kind, std::string_view client_id = {}, s
 // Sends `message`, and yields `decode(Response&)`, which runs on the loop.
 template <typename T, typename Decode>
 Future<T> send_request(ClientCore& core, proto::Message message, Timeout timeout, Decode decode) {
-  return core.start_operation<T>([&core, message = std::move(message), deadline = core.compute_deadline(timeout),
-                                  decode = std::move(decode)](Promise<T> promise) mutable {
+  return core.start_operation<T, Ordering::ordered>([&core, message = std::move(message),
+                                                     deadline = core.compute_deadline(timeout),
+                                                     decode = std::move(decode)](Promise<T> promise) mutable {
     auto callback = [promise = std::move(promise), decode = std::move(decode)](Response& response) {
       promise.set_result(decode(response));
     };
@@ -131,11 +133,12 @@ Future<void> Session::wait_until_fenced(const WatchOptions& options) const {
 
 Future<void> Session::close(Timeout timeout) const {
   ClientCore& core = *state_->core;
-  return core.start_operation<void>([state = state_, deadline = core.compute_deadline(timeout)](Promise<void> promise) {
-    state->core->get_sessions().close_session(
-        state->entry, deadline,
-        [promise = std::move(promise)](Result<void> result) { promise.set_result(std::move(result)); });
-  });
+  return core.start_operation<void, Ordering::ordered>(
+      [state = state_, deadline = core.compute_deadline(timeout)](Promise<void> promise) {
+        state->core->get_sessions().close_session(
+            state->entry, deadline,
+            [promise = std::move(promise)](Result<void> result) { promise.set_result(std::move(result)); });
+      });
 }
 
 Transaction Session::create_transaction(const BeginOptions& options, bool is_run) const {
@@ -205,16 +208,17 @@ Future<Session> Database::open_session(std::string_view client_id, SessionOption
   }
   const std::shared_ptr<ClientCore>& core = owner_->get_core();
   const Instant deadline = core->compute_deadline(options.timeout);
-  return core->start_operation<Session>([core,
-                                         message = make_leader_request(proto::CommitRequest::OPEN_SESSION, client_id),
-                                         options = std::move(options), deadline](Promise<Session> promise) mutable {
-    message.mutable_commit_request()->set_session_token(core->get_loop().draw_random() | 1);
-    message.mutable_commit_request()->set_snapshot_version(core->get_dispatcher().get_known_version());
-    auto pipeline = options.cache_ranges.empty() ? nullptr
-                                                 : std::make_shared<client::SessionPipeline>(
-                                                       *core, std::move(options.cache_ranges), options.pipeline_depth);
-    request_session({core, std::move(pipeline), deadline, std::move(promise)}, std::move(message));
-  });
+  return core->start_operation<Session, Ordering::ordered>(
+      [core, message = make_leader_request(proto::CommitRequest::OPEN_SESSION, client_id), options = std::move(options),
+       deadline](Promise<Session> promise) mutable {
+        message.mutable_commit_request()->set_session_token(core->get_loop().draw_random() | 1);
+        message.mutable_commit_request()->set_snapshot_version(core->get_dispatcher().get_known_version());
+        auto pipeline = options.cache_ranges.empty()
+                            ? nullptr
+                            : std::make_shared<client::SessionPipeline>(*core, std::move(options.cache_ranges),
+                                                                        options.pipeline_depth);
+        request_session({core, std::move(pipeline), deadline, std::move(promise)}, std::move(message));
+      });
 }
 
 void Database::post(std::move_only_function<void()> task) const { owner_->get_core()->post_task(std::move(task)); }

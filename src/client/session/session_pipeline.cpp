@@ -63,11 +63,12 @@ std::shared_ptr<TransactionState> SessionPipeline::begin_run(std::shared_ptr<Ses
   attempt->call_ = call;
   call->attempt = attempt;
   const ClientCore::LoopLock lock = core.try_lock_loop();
-  call->turn_future = core.start_operation<void>([call, session = std::move(session)](Promise<void> promise) mutable {
-    call->turn_promise = std::move(promise);
-    call->session = std::move(session);
-    call->session->entry->pipeline->add_call(call);
-  });
+  call->turn_future = core.start_operation<void, Ordering::ordered>(
+      [call, session = std::move(session)](Promise<void> promise) mutable {
+        call->turn_promise = std::move(promise);
+        call->session = std::move(session);
+        call->session->entry->pipeline->add_call(call);
+      });
   return attempt;
 }
 

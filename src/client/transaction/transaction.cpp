@@ -11,6 +11,7 @@ namespace tillerkv {
 namespace {
 
 using client::make_failed_future;
+using client::Ordering;
 using client::TransactionState;
 
 constexpr std::size_t kInitialKeyListBytes = 160;
@@ -151,7 +152,7 @@ Future<Version> Transaction::commit(CommitOptions options) const {
   Result<std::optional<CommitId>> caller_id = parse_caller_id(options);
   if (!caller_id) return make_failed_future<Version>(state.record_invalid_call(std::move(caller_id.error())));
   state.seal_transaction();
-  return state.get_core().start_operation<Version>(
+  return state.get_core().start_operation<Version, Ordering::ordered>(
       [state = state.shared_from_this(), caller_id = *caller_id,
        deadline = state.compute_deadline(options.timeout)](Promise<Version> promise) mutable {
         state->start_commit(std::move(caller_id), deadline,
@@ -208,7 +209,7 @@ Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function
         format_error(ErrorCode::invalid_argument, "finish_attempt requires an unfinished transaction from begin_run"));
   }
   const auto lock = try_lock_loop(state);
-  return state.get_core().start_operation<std::optional<Transaction>>(
+  return state.get_core().start_operation<std::optional<Transaction>, Ordering::ordered>(
       [state = state.shared_from_this(), has_function_failed](client::RunStep::StepPromise promise) mutable {
         if (state->get_call())
           return state->get_pipeline().finish_attempt(state, has_function_failed, std::move(promise));

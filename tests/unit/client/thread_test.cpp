@@ -1,6 +1,7 @@
 // The client on its own thread. No node is needed: nothing here waits for a reply.
 #include <gtest/gtest.h>
 
+#include <latch>
 #include <thread>
 
 #include "runtime/posix_host.h"
@@ -48,6 +49,20 @@ TEST_F(ThreadTest, CloseEndsCallsOfAllThreads) {
 TEST_F(ThreadTest, BlockingRunRethrowsException) {
   EXPECT_THROW(static_cast<void>(database->run([](Transaction&) -> Result<int> { throw std::range_error("failed"); })),
                std::range_error);
+}
+
+TEST_F(ThreadTest, CallOnClientThreadDoesNotOvertakeEarlierCall) {
+  const Transaction transaction = database->begin(10ms);
+  ASSERT_TRUE(transaction.set("key", "value"));
+  std::latch has_called(1);
+  database->post([&] {
+    has_called.wait();
+    std::ignore = transaction.commit();
+  });
+  Future<Version> commit = transaction.commit({.client_id = "shop", .sequence = 7});
+  has_called.count_down();
+  EXPECT_EQ(commit.wait().error().code, ErrorCode::unknown_outcome);
+  EXPECT_EQ(transaction.get_commit_id(), (CommitId{"shop", 7}));
 }
 
 }  // namespace
