@@ -86,12 +86,12 @@ class Transaction : public Reader {
   // Follows each call of the function. Commits, or only validates the reads if `has_function_failed`. Yields the
   // transaction for the next call, or std::nullopt if the function's own result or error is final.
   Future<std::optional<Transaction>> finish_attempt(bool has_function_failed) const;
-  // Only in a cached session; call at most once per `run`. Completes when the call ends, with the error of its last
-  // step, also while the function is still running, as after a timeout.
+  // Call at most once per `run`, on any attempt. Completes when the run ends, with the error of its last step, also
+  // while the function is still running, as after a timeout. Yields the same result after the database has closed.
   Future<void> wait_for_run_end() const;
   // Cancels the `run` of this attempt, so that other runs do not wait for it. A submitted commit continues. Destroying
-  // an unfinished attempt does the same. In a cached session, a step in progress then completes at once: with the
-  // result that it already had, with unknown_outcome and the commit's identity, or with ErrorCode::cancelled.
+  // an unfinished attempt does the same. A step in progress then completes at once: with the result that it already
+  // had, with unknown_outcome and the commit's identity, or with ErrorCode::cancelled.
   void abandon_run() const;
 };
 

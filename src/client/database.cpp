@@ -3,7 +3,7 @@
 
 #include "client/session/fence_watch.h"
 #include "client/session/session_pipeline.h"
-#include "client/transaction/transaction_state.h"
+#include "client/transaction/run_step.h"
 #include "client/transaction/version_read.h"
 #include "common/keys.h"
 #include "common/test_hooks.h"
@@ -24,9 +24,8 @@ using Kind = proto::CommitRequest::Kind;
 
 Transaction create_transaction_on(std::shared_ptr<ClientCore> core, std::shared_ptr<SessionState> session,
                                   const BeginOptions& options, bool is_run) {
-  std::optional<client::RunProgress> run;
-  if (is_run) run = {.deadline = core->compute_deadline(options.timeout)};
-  return Transaction(std::make_shared<TransactionState>(std::move(core), std::move(session), options, std::move(run)));
+  if (is_run) return Transaction(client::RunStep::begin_run(std::move(core), std::move(session), options.timeout));
+  return Transaction(std::make_shared<TransactionState>(std::move(core), std::move(session), options));
 }
 
 proto::Message make_leader_request(Kind kind, std::string_view client_id = {}, std::uint64_t sequence = 0) {

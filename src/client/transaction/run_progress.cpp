@@ -40,7 +40,7 @@ Duration RunProgress::draw_backoff(EventLoop& loop, ErrorCode code) {
   return rejection_count % 2 == 0 ? Duration::zero() : loop.draw_jitter(2 * kBaseBackoff);
 }
 
-void RunProgress::release_turn(const std::shared_ptr<ClientCore>& core) const {
+void RunProgress::release_turn(const std::shared_ptr<ClientCore>& core) {
   if (ticket.number == 0 && !is_reserved) return;
   core->post_task([core, run = *this] {
     if (core->is_closed()) return;
@@ -52,6 +52,8 @@ void RunProgress::release_turn(const std::shared_ptr<ClientCore>& core) const {
     core->get_dispatcher().submit_request(std::move(message), core->compute_deadline(kMaxReservedAttemptDuration),
                                           [](Response&) {});
   });
+  ticket = {};
+  is_reserved = false;
 }
 
 }  // namespace tillerkv::client

@@ -14,7 +14,7 @@ struct RunProgress {
   // Counts a rejection with `code`, and returns the delay before the next attempt.
   Duration draw_backoff(EventLoop& loop, ErrorCode code);
   // Callable from any thread. Gives up the hot-key ticket and the reservation of a run that will not commit.
-  void release_turn(const std::shared_ptr<ClientCore>& core) const;
+  void release_turn(const std::shared_ptr<ClientCore>& core);
 
   Instant deadline;
   std::uint32_t rejection_count = 0;

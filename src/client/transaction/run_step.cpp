@@ -4,10 +4,30 @@
 #include "common/test_hooks.h"
 
 namespace tillerkv::client {
+namespace {
+
+Error make_timeout_error() {
+  return classify_unapplied_error(format_error(ErrorCode::timeout, "the timeout expired before the function returned"));
+}
+
+}  // namespace
+
+std::shared_ptr<TransactionState> RunStep::begin_run(std::shared_ptr<ClientCore> core,
+                                                     std::shared_ptr<SessionState> session, Timeout timeout) {
+  RunProgress run{.deadline = core->compute_deadline(timeout)};
+  auto attempt = std::make_shared<TransactionState>(std::move(core), std::move(session),
+                                                    BeginOptions{.allow_stale = true}, std::move(run));
+  attempt->run_call_ = std::make_shared<RunCall>();
+  attempt->run_call_->attempt = attempt;
+  return attempt;
+}
 
 void RunStep::finish_attempt(std::shared_ptr<TransactionState> attempt, bool has_function_failed, StepPromise promise) {
   TransactionState& state = *attempt;
-  RunStep step(std::move(attempt), std::move(promise));
+  RunCall& call = *state.run_call_;
+  call.step_promise = std::move(promise);
+  if (call.result) return deliver_result(call, *call.result);
+  RunStep step(std::move(attempt));
   if (!state.has_pending_reads() || (state.write_error_ && !has_function_failed))
     return step.submit_attempt(has_function_failed);
   state.wait_for_reads(state.run_->deadline, [step = std::move(step), has_function_failed]() mutable {
@@ -15,17 +35,59 @@ void RunStep::finish_attempt(std::shared_ptr<TransactionState> attempt, bool has
   });
 }
 
-void RunStep::abandon_run(std::shared_ptr<TransactionState> attempt) {
-  // The caller may not have received the newest attempt.
-  while (std::shared_ptr<TransactionState> next = attempt->next_attempt_.lock()) attempt = std::move(next);
-  attempt->is_run_abandoned_ = true;
-  // A sealed attempt has a step, which ends the run.
-  if (attempt->seal_transaction()) attempt->run_->release_turn(attempt->core_);
+void RunStep::wait_for_run_end(const TransactionState& attempt, Promise<void> promise) {
+  RunCall& call = *attempt.run_call_;
+  call.end_promise = std::move(promise);
+  if (call.result) return deliver_result(call, *call.result);
+  ClientCore& core = attempt.get_core();
+  call.end_timeout = core.get_delays().schedule_task(attempt.run_->deadline, [&core, expired = attempt.run_call_] {
+    // A step ends at the deadline by itself, with a more exact error.
+    if (expired->step_promise) return;
+    interrupt_run(*expired, core.is_closed() ? make_closed_error() : make_timeout_error());
+  });
+}
+
+void RunStep::abandon_run(RunCall& call) {
+  interrupt_run(call, {.code = ErrorCode::cancelled, .message = "the run was cancelled", .is_retryable = true});
+}
+
+Result<void> RunStep::get_result_after_close(const RunCall& call) {
+  // The close ends every step, so a run without a result has no commit that may take effect.
+  return call.result.value_or(std::unexpected(make_closed_error()));
+}
+
+void RunStep::interrupt_run(RunCall& call, Error cause) {
+  if (call.result) return;
+  if (const std::shared_ptr<TransactionState> attempt = call.attempt.lock()) {
+    ClientCore& core = attempt->get_core();
+    core.get_delays().cancel_task(call.end_timeout);
+    attempt->discard_error_ = std::make_unique<Error>(cause);
+    // A step in progress continues to finish_run.
+    if (!call.step_promise) attempt->run_->release_turn(attempt->core_);
+    if (attempt->commit_callback_ && attempt->has_submitted_) {
+      attempt->is_reported_unknown_ = true;
+      ++core.get_counters().unknown_outcome_count;
+      cause = make_unknown_outcome(*attempt->commit_id_, cause).error();
+    }
+  }
+  deliver_result(call, std::unexpected(std::move(cause)));
+}
+
+void RunStep::deliver_result(RunCall& call, Result<void> result) {
+  if (!call.result) call.result = std::move(result);
+  using StepResult = Result<std::optional<Transaction>>;
+  if (const auto promise = std::exchange(call.step_promise, std::nullopt)) {
+    promise->set_result(*call.result ? StepResult() : StepResult(std::unexpect, call.result->error()));
+  }
+  if (const auto promise = std::exchange(call.end_promise, std::nullopt)) {
+    promise->set_result(Result<void>(*call.result));
+  }
 }
 
 void RunStep::submit_attempt(bool has_function_failed) {
   TransactionState& attempt = *attempt_;
   ClientCore& core = attempt.get_core();
+  if (attempt.discard_error_) return finish_run(std::unexpected(*attempt.discard_error_));
   // Whatever the function made of a failed read, it did not see the data that it asked for.
   if (attempt.read_error_) return handle_failure(Error(*attempt.read_error_));
   if (core.is_closed()) return finish_run(std::unexpected(make_closed_error()));
@@ -53,7 +115,7 @@ void RunStep::submit_attempt(bool has_function_failed) {
   }
   attempt.run_->plan_reservation(core.get_loop());
   attempt.start_commit(std::nullopt, attempt.run_->deadline, [step = *this](const Result<Version>& result) mutable {
-    result ? step.finish_run(std::nullopt) : step.handle_failure(result.error());
+    result ? step.finish_run({}) : step.handle_failure(result.error());
   });
 }
 
@@ -62,7 +124,7 @@ void RunStep::validate_attempt() {
   // Without reads, only a fence can invalidate the result.
   if (attempt.run_->is_snapshot_confirmed || (attempt.get_snapshot_version() == 0 && !attempt.session_)) {
     if (attempt.run_->is_snapshot_confirmed) attempt.record_commit_result(attempt.get_snapshot_version());
-    return finish_run(std::nullopt);
+    return finish_run({});
   }
   // Reads that are too large to validate are repeated at a confirmed version.
   const bool has_reads = attempt.check_size({}).has_value();
@@ -74,7 +136,7 @@ void RunStep::validate_attempt() {
 void RunStep::handle_validation(Response& response, bool has_reads) {
   const Result<Version> result = TransactionState::decode_commit_result(response);
   if (has_reads || !result) attempt_->record_commit_result(result);
-  if (result && (has_reads || *result == attempt_->get_snapshot_version())) return finish_run(std::nullopt);
+  if (result && (has_reads || *result == attempt_->get_snapshot_version())) return finish_run({});
   if (result) return begin_attempt(*result);
   if (result.error().code != ErrorCode::conflict && result.error().code != ErrorCode::transaction_too_old) {
     return handle_failure(result.error());
@@ -86,7 +148,9 @@ void RunStep::handle_validation(Response& response, bool has_reads) {
 void RunStep::handle_failure(const Error& error) {
   ClientCore& core = attempt_->get_core();
   // The dispatcher has resent a refused request for as long as the deadline allows.
-  if (!is_decided_rejection(error.code) || core.is_closed()) return finish_run(std::unexpected(error));
+  if (!is_decided_rejection(error.code) || core.is_closed() || attempt_->discard_error_) {
+    return finish_run(std::unexpected(error));
+  }
   RunProgress& run = *attempt_->run_;
   const Duration backoff = run.draw_backoff(core.get_loop(), error.code);
   if (error.code != ErrorCode::conflict || run.is_reserved) return schedule_attempt(error, backoff, std::nullopt);
@@ -118,21 +182,28 @@ void RunStep::schedule_attempt(const Error& error, Duration delay, const std::op
 }
 
 void RunStep::begin_attempt(Version confirmed_version) {
-  if (attempt_->is_run_abandoned_) return finish_run(make_error(ErrorCode::cancelled, "the run was abandoned"));
+  RunCall& call = *attempt_->run_call_;
+  if (call.result) return finish_run(*call.result);
   RunProgress run = *attempt_->run_;
   run.is_snapshot_confirmed = confirmed_version != 0;
   run.attempt_start_time = attempt_->get_core().get_loop().get_time();
+  // end_timeout may have run during this step.
+  if (call.end_promise && run.attempt_start_time >= run.deadline) {
+    return finish_run(std::unexpected(make_timeout_error()));
+  }
   auto next = std::make_shared<TransactionState>(attempt_->core_, attempt_->session_, BeginOptions{.allow_stale = true},
                                                  std::move(run));
-  attempt_->next_attempt_ = next;
+  next->run_call_ = attempt_->run_call_;
+  call.attempt = next;
   next->snapshot_version_ = confirmed_version;
-  promise_.set_result(Transaction(std::move(next)));
+  std::exchange(call.step_promise, std::nullopt)->set_result(Transaction(std::move(next)));
 }
 
-void RunStep::finish_run(Result<std::optional<Transaction>>&& result) {
+void RunStep::finish_run(Result<void> result) {
   if (attempt_->run_->ticket.number != 0) attempt_->get_core().get_hot_keys().remove_ticket(attempt_->run_->ticket);
   if (attempt_->run_->is_reserved) attempt_->run_->release_turn(attempt_->core_);
-  promise_.set_result(std::move(result));
+  attempt_->get_core().get_delays().cancel_task(attempt_->run_call_->end_timeout);
+  deliver_result(*attempt_->run_call_, std::move(result));
 }
 
 }  // namespace tillerkv::client

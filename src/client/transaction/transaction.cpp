@@ -185,16 +185,21 @@ Future<void> Transaction::wait_for_turn() const {
 
 Future<void> Transaction::wait_for_run_end() const {
   TransactionState& state = get_state();
-  if (!state.get_call()) {
-    return make_failed_future<void>(format_error(
-        ErrorCode::invalid_argument, "wait_for_run_end requires an attempt in a session with cache_ranges"));
+  if (!state.is_run_attempt()) {
+    return make_failed_future<void>(
+        format_error(ErrorCode::invalid_argument, "wait_for_run_end requires a transaction from begin_run"));
   }
+  const std::shared_ptr<TransactionState> attempt = state.shared_from_this();
   return state.get_core().start_operation<void>(
-      [call = state.get_call()](Promise<void> promise) {
-        client::SessionPipeline::wait_for_run_end(*call, std::move(promise));
+      [attempt](Promise<void> promise) {
+        attempt->get_call() ? client::SessionPipeline::wait_for_run_end(*attempt->get_call(), std::move(promise))
+                            : client::RunStep::wait_for_run_end(*attempt, std::move(promise));
       },
-      [&core = state.get_core(), call = state.get_call()](const Promise<void>& promise) {
-        core.complete_after_close(promise, [call] { return client::SessionPipeline::get_result_after_close(*call); });
+      [attempt](const Promise<void>& promise) {
+        attempt->get_core().complete_after_close(promise, [attempt] {
+          return attempt->get_call() ? client::SessionPipeline::get_result_after_close(*attempt->get_call())
+                                     : client::RunStep::get_result_after_close(*attempt->get_run_call());
+        });
       });
 }
 
@@ -222,7 +227,7 @@ void Transaction::abandon_run() const {
   if (!state.is_run_attempt()) return;
   state.get_core().post_task([attempt = state.shared_from_this()] {
     attempt->get_call() ? client::SessionPipeline::abandon_run(attempt->get_call())
-                        : client::RunStep::abandon_run(attempt);
+                        : client::RunStep::abandon_run(*attempt->get_run_call());
   });
 }
 

@@ -117,6 +117,7 @@ Result<void> TransactionState::check_size(const TransactionSize& mutation_size) 
 
 Result<void> TransactionState::check_commit_preconditions() {
   if (write_error_) return std::unexpected(*write_error_);
+  if (discard_error_) return std::unexpected(*discard_error_);
   if (has_pending_reads()) return make_error(ErrorCode::timeout, "the timeout expired while reads were in progress");
   return check_size(mutation_size_);
 }
@@ -200,7 +201,7 @@ void TransactionState::handle_commit_response(IdSource source, Response& respons
     }
   } else if (is_outcome_unknown_) {
     count_probe("client_reports_unknown_outcome");
-    ++counters.unknown_outcome_count;
+    if (!is_reported_unknown_) ++counters.unknown_outcome_count;
     result = make_unknown_outcome(*commit_id_, result.error());
   } else {
     if (is_decided_rejection(result.error().code)) ++counters.abort_count;
@@ -213,10 +214,11 @@ void TransactionState::handle_commit_response(IdSource source, Response& respons
   if (session_ && !result && result.error().code == ErrorCode::session_fenced) {
     core_->get_sessions().mark_fenced(session_->entry);
   }
+  const bool is_delivered = !is_outcome_unknown_ && !is_reported_unknown_;
   if (source == IdSource::session) {
-    core_->get_sessions().finish_sequence(session_->entry, request.sequence(), !is_outcome_unknown_,
+    core_->get_sessions().finish_sequence(session_->entry, request.sequence(), is_delivered,
                                           result || is_decided_rejection(result.error().code));
-  } else if (source == IdSource::pool && !is_outcome_unknown_ && (result || !is_identity_error(result.error().code))) {
+  } else if (source == IdSource::pool && is_delivered && (result || !is_identity_error(result.error().code))) {
     core_->get_client_ids().release_id({std::move(*request.mutable_client_id()), request.sequence()});
   }
   finish_commit(result);

@@ -2,6 +2,7 @@
 #include "client/transaction/transaction_state.h"
 
 #include "client/session/session_pipeline.h"
+#include "client/transaction/run_step.h"
 #include "common/test_hooks.h"
 #include "protocol/validation.h"
 
@@ -16,6 +17,7 @@ TransactionState::~TransactionState() {
   release_watches(/*is_committed=*/false);
   if (run_ && !is_sealed_) run_->release_turn(core_);
   if (call_ && !is_sealed_) core_->post_task([call = call_] { SessionPipeline::abandon_run(call); });
+  if (run_call_ && !is_sealed_) core_->post_task([call = run_call_] { RunStep::abandon_run(*call); });
   if (!is_snapshot_) return;
   core_->post_task([core = core_, version = get_snapshot_version()] { core->remove_pin(version); });
 }

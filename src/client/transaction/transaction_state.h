@@ -9,6 +9,7 @@
 #include "client/client_core.h"
 #include "client/session/session_state.h"
 #include "client/transaction/read_operation.h"
+#include "client/transaction/run_call.h"
 #include "client/transaction/run_progress.h"
 
 namespace tillerkv::client {
@@ -46,6 +47,8 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   bool is_run_attempt() const { return run_.has_value(); }
   // Null unless this is an attempt of `run` in a cached session.
   const std::shared_ptr<PipelineCall>& get_call() const { return call_; }
+  // Null unless this is an attempt of any other `run`.
+  const std::shared_ptr<RunCall>& get_run_call() const { return run_call_; }
   SessionPipeline& get_pipeline() const { return *session_->entry->pipeline; }
   Instant compute_deadline(std::optional<Timeout> timeout = std::nullopt) const;
   Result<void> add_mutation(const Mutation& mutation);
@@ -122,8 +125,8 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   const std::shared_ptr<SessionState> session_;
   const Timeout timeout_;
   std::optional<RunProgress> run_;
-  std::weak_ptr<TransactionState> next_attempt_;
-  bool is_run_abandoned_ = false;
+  std::shared_ptr<RunCall> run_call_;
+  std::unique_ptr<Error> discard_error_;  // The run has ended without this attempt, whose reads fail with this.
   bool is_snapshot_ = false;
   bool needs_confirmation_;        // The first read must wait for a leader to confirm the newest version.
   Version confirmed_version_ = 0;  // That version.
@@ -157,7 +160,6 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   // Replaces read_ranges_, unless the attempt reads only from the servers.
   std::optional<CachedReads> cached_reads_;
   std::vector<std::unique_ptr<PendingRead>> blocked_reads_;  // Active ones that wait for a pending commit (R3).
-  std::unique_ptr<Error> discard_error_;                     // The attempt cannot commit, and its reads fail with this.
 
   std::vector<std::uint64_t> deferred_watch_ids_;
   CommitCallback commit_callback_;  // Set while a commit is in progress.
@@ -165,6 +167,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   bool has_caller_id_ = false;      // The caller has chosen commit_id_.
   bool is_decided_ = false;
   bool is_outcome_unknown_ = false;
+  bool is_reported_unknown_ = false;  // By an abandoned run. The outcome must stay stored, although a reply may come.
 };
 
 }  // namespace tillerkv::client

@@ -94,5 +94,62 @@ TEST_F(RunTest, AbandonedRunReleasesReservation) {
   EXPECT_EQ(first.commits[3].reservation_token(), first.commits[2].reservation_token());
 }
 
+TEST_F(RunTest, AbandonedRunKeepsOutcomeOfPendingCommit) {
+  const Transaction attempt = begin_contended_run(1);
+  Future<std::optional<Transaction>> step = finish_update(attempt);
+  attempt.abandon_run();
+  const Result<void> result = wait_for(attempt.wait_for_run_end());
+  ASSERT_THAT(result, HasError(ErrorCode::unknown_outcome, false));
+  EXPECT_THAT(wait_for(std::move(step)), HasError(ErrorCode::unknown_outcome, false));
+  scheduler.run_for(1s);
+  EXPECT_EQ(first.commits.back().client_id(), result.error().client_id);
+  EXPECT_EQ(first.commits.back().sequence(), result.error().sequence);
+  ASSERT_TRUE(commit_write(database));
+  EXPECT_NE(first.commits.back().client_id(), result.error().client_id);
+}
+
+TEST_F(RunTest, AbandonedRunOfSessionIsNotAcknowledged) {
+  const Session session = open_session();
+  const Transaction attempt = session.begin_run();
+  std::ignore = finish_update(attempt);
+  attempt.abandon_run();
+  const Result<void> result = wait_for(attempt.wait_for_run_end());
+  ASSERT_THAT(result, HasError(ErrorCode::unknown_outcome, false));
+  ASSERT_TRUE(wait_for(session.close()));
+  EXPECT_GT(first.commits.back().delivered_first(), result.error().sequence);
+}
+
+TEST_F(RunTest, AbandonedRunThatWaitsForEarlierCommitIsNeverSent) {
+  const Session session = open_session();
+  const Transaction earlier = session.begin();
+  std::ignore = earlier.get("key");
+  std::ignore = earlier.commit();
+  const Transaction attempt = session.begin_run();
+  ASSERT_TRUE(attempt.set("key", "value"));
+  std::ignore = attempt.finish_attempt(/*has_function_failed=*/false);
+  attempt.abandon_run();
+  EXPECT_THAT(wait_for(attempt.wait_for_run_end()), HasError(ErrorCode::cancelled, true));
+  scheduler.run_for(1s);
+  EXPECT_THAT(first.commits, testing::Each(testing::Property(&proto::CommitRequest::mutations, "")));
+}
+
+TEST_F(RunTest, FirstAttemptReportsSuccessOfLaterOneAfterClose) {
+  const Transaction attempt = database.begin_run();
+  first.add_error(ErrorCode::conflict, /*was_forwarded=*/true);
+  ASSERT_TRUE(wait_for(detail::run_asynchronously<void>(attempt, add_item)));
+  attempt.abandon_run();
+  scheduler.run_for(1ms);
+  database.close();
+  EXPECT_TRUE(wait_for(attempt.wait_for_run_end()));
+}
+
+TEST_F(RunTest, RunEndsAtTimeoutWhileFunctionIsRunning) {
+  const Transaction attempt = database.begin_run(1s);
+  ASSERT_TRUE(attempt.set("key", "value"));
+  EXPECT_THAT(wait_for(attempt.wait_for_run_end()), HasError(ErrorCode::timeout, true));
+  EXPECT_THAT(wait_for(attempt.finish_attempt(/*has_function_failed=*/false)), HasError(ErrorCode::timeout, true));
+  EXPECT_THAT(first.commits, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace tillerkv
