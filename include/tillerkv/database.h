@@ -83,7 +83,7 @@ struct ClientStatistics {
 //   commit has been submitted, and sees its writes. Reads inside cache_ranges need no message.
 // - A call returns when its commit has landed, also if the function has only read or has failed.
 // - After a rejection, that call and all later ones run again, in order. An attempt that is discarded may have seen a
-//   mixed state, and its reads may fail with `aborted`; whatever it returns is ignored.
+//   mixed state; whatever it returns is ignored.
 // - The timeout covers queueing and all attempts. A call whose commit is then pending with writes fails with
 //   unknown_outcome, and any other with a retryable error. A function that awaits another call of its own session may
 //   block until the timeout.

@@ -244,12 +244,13 @@ bool SessionPipeline::start_attempt() {
   return true;
 }
 
-void SessionPipeline::discard_running_attempt(const Error& error) {
+void SessionPipeline::discard_running_attempt(const Error* read_error) {
   if (!running_call_ || !running_call_->is_run) return;
   const std::shared_ptr<TransactionState> attempt = running_call_->attempt.lock();
-  if (!attempt || attempt->discard_error_) return;
+  if (!attempt) return;
   count_probe("running_attempt_discarded");
-  attempt->discard_error_ = std::make_unique<Error>(error);
+  attempt->is_discarded_ = true;
+  if (read_error != nullptr) attempt->discard_error_ = std::make_unique<Error>(*read_error);
   has_unblocked_reads_ = true;
 }
 
@@ -283,7 +284,7 @@ void SessionPipeline::retry_call(const CallPointer& call, const Error& error) {
 
 void SessionPipeline::return_call(const CallPointer& call, Result<Version> result) {
   if (call == running_call_) {
-    discard_running_attempt(result.error());
+    discard_running_attempt(&result.error());
     running_call_ = nullptr;
   }
   call->version = result.value_or(0);

@@ -72,7 +72,8 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   bool resume_blocked_reads();
   bool start_attempt();
   void end_attempt(const CallPointer& call);
-  void discard_running_attempt(const Error& error);
+  // Unless `read_error` is null, the reads of the attempt fail with it.
+  void discard_running_attempt(const Error* read_error);
   // `cause` is a timeout, a cancellation or the client's closing (T1).
   void interrupt_call(const CallPointer& call, Error cause);
   // Makes `call` the first to run again, after the backoff that `error` calls for.

@@ -24,7 +24,7 @@ void SessionPipeline::submit_attempt(const CallPointer& call) {
   // The call stays in its position, also behind the calls that a rejection has put back while its reads were ending.
   // If the session has ended, `advance` fails it.
   if (call != calls_[std::to_underlying(Stage::waiting)].front()) return;
-  if (attempt.discard_error_ || core_.is_closed() || !SessionRegistry::check_session(entry_)) return;
+  if (attempt.is_discarded_ || core_.is_closed() || !SessionRegistry::check_session(entry_)) return;
   if (core_.get_loop().get_time() >= call->run.deadline) {
     return interrupt_call(call, format_error(ErrorCode::timeout, "the timeout expired before the call could commit"));
   }
@@ -198,7 +198,7 @@ void SessionPipeline::reject_commits(PendingCommit& rejected) {
                         : classify_unapplied_error(format_error(
                               ErrorCode::aborted, "sequence {}, an earlier commit of the session, has the outcome {}",
                               rejected.sequence, get_error_name(error.code))));
-  discard_running_attempt(cascade.error());
+  discard_running_attempt(/*read_error=*/nullptr);
   std::list<PendingCommit> successors = std::exchange(pending_commits_, {});
   for (PendingCommit& commit : successors) {
     count_probe("pending_commit_discarded");

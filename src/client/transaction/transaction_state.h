@@ -157,6 +157,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   // Only for an attempt of `run` in a cached session.
   std::shared_ptr<PipelineCall> call_;
   bool has_turn_ = false;
+  bool is_discarded_ = false;  // It may have read the writes of a rejected commit, so it cannot commit.
   // Replaces read_ranges_, unless the attempt reads only from the servers.
   std::optional<CachedReads> cached_reads_;
   std::vector<std::unique_ptr<PendingRead>> blocked_reads_;  // Active ones that wait for a pending commit (R3).

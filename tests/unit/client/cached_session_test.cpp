@@ -36,5 +36,18 @@ TEST_F(CachedSessionTest, CommitWithPendingReadStaysBehindRejectedCall) {
   EXPECT_THAT(get_sent_values(), testing::ElementsAre("earlier", "earlier", "later"));
 }
 
+TEST_F(CachedSessionTest, ReadsOfDiscardedAttemptSucceed) {
+  first.add_error(ErrorCode::conflict, /*was_forwarded=*/true);
+  std::ignore = run_write("earlier");
+  const Transaction attempt = session.begin_run();
+  ASSERT_TRUE(wait_for(attempt.wait_for_turn()));
+  EXPECT_TRUE(wait_for(attempt.get("alice")));
+  EXPECT_TRUE(wait_for(attempt.get("bob")));
+  ASSERT_TRUE(attempt.set("key", "discarded"));
+  EXPECT_TRUE(wait_for(attempt.finish_attempt(/*has_function_failed=*/false)).value());
+  scheduler.run_for(1s);
+  EXPECT_THAT(get_sent_values(), testing::ElementsAre("earlier", "earlier"));
+}
+
 }  // namespace
 }  // namespace tillerkv
