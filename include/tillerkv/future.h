@@ -9,6 +9,7 @@
 #include <optional>
 #include <type_traits>
 #include <utility>
+#include <vector>
 
 #include "tillerkv/error.h"
 
@@ -16,6 +17,8 @@ namespace tillerkv {
 
 template <typename T>
 class Future;
+class Reader;
+class Transaction;
 
 namespace detail {
 
@@ -23,6 +26,11 @@ namespace detail {
 bool is_client_thread();
 // Returns an application_error that describes the exception being handled.
 Error describe_current_exception();
+// Returns the handle that `run` passes to its function. Its address stays valid during the attempt's reads.
+std::shared_ptr<Transaction> share_attempt(Transaction attempt);
+// For a coroutine with the argument `reader`. Until the result is destroyed, the handle from share_attempt stays valid,
+// and the attempt cannot commit if `can_write`. Returns null unless `reader` has such a handle.
+std::shared_ptr<void> retain_attempt(const Reader& reader, bool can_write);
 
 // The producer stores `result` and the consumer stores `callback`; whichever is second runs the callback.
 template <typename T>
@@ -118,6 +126,12 @@ class [[nodiscard]] Future {
       }
     };
 
+    // Receives the arguments of the coroutine.
+    template <typename... Arguments>
+    explicit promise_type(const Arguments&... arguments) {
+      (retain_argument(arguments), ...);
+    }
+
     Future get_return_object() { return Future(state_); }
     std::suspend_never initial_suspend() noexcept { return {}; }
     FinalAwaiter final_suspend() noexcept { return {}; }
@@ -125,7 +139,16 @@ class [[nodiscard]] Future {
     void unhandled_exception() { state_->result.emplace(std::unexpect, detail::describe_current_exception()); }
 
    private:
+    template <typename Argument>
+    void retain_argument(const Argument& argument) {
+      if constexpr (std::is_same_v<Argument, Transaction> || std::is_same_v<Argument, Reader>) {
+        std::shared_ptr<void> attempt = detail::retain_attempt(argument, std::is_same_v<Argument, Transaction>);
+        if (attempt) attempts_.push_back(std::move(attempt));
+      }
+    }
+
     std::shared_ptr<State> state_ = std::make_shared<State>();
+    std::vector<std::shared_ptr<void>> attempts_;
   };
 
  private:

@@ -95,6 +95,9 @@ class Reader {
   client::TransactionState& get_state() const { return *state_; }
 
  private:
+  friend std::shared_ptr<Transaction> detail::share_attempt(Transaction attempt);
+  friend std::shared_ptr<void> detail::retain_attempt(const Reader& reader, bool can_write);
+
   std::shared_ptr<client::TransactionState> state_;
 };
 

@@ -110,7 +110,8 @@ Future<T> run_asynchronously(Transaction transaction, Function function) {
     if (!started) co_return std::unexpected(std::move(started.error()));
   }
   while (true) {
-    Future<T> attempt = function(transaction);
+    const std::shared_ptr<Transaction> handle = share_attempt(transaction);
+    Future<T> attempt = function(*handle);
     Result<T> result = co_await attempt;
     Future<std::optional<Transaction>> step = transaction.finish_attempt(!result);
     Result<std::optional<Transaction>> next = co_await step;
@@ -133,10 +134,11 @@ FunctionResult run_synchronously(Transaction transaction, Function& function) {
     }
   }
   while (true) {
+    const std::shared_ptr<Transaction> handle = share_attempt(transaction);
     std::optional<FunctionResult> result;
     std::exception_ptr exception;
     try {
-      result.emplace(function(transaction));
+      result.emplace(function(*handle));
     } catch (...) {
       exception = std::current_exception();
     }
@@ -162,7 +164,8 @@ class TransactionSource {
 
   // Calls `function(Transaction&)`, commits, and repeats both after a decided rejection, for at most `timeout`. The
   // writes of at most one call are applied. If the function fails, nothing is written, and its error or exception is
-  // passed on once its reads are known to be current. A function that succeeds with a read in progress fails the run.
+  // passed on once its reads are known to be current. A function that succeeds fails the run if a read is in progress,
+  // or if a coroutine with the transaction as an argument is unfinished and has seen no watch start.
   // - A function that returns Future<T> is asynchronous, and `run` returns Future<T>.
   // - A function that returns Result<T> runs on the calling thread, and `run` blocks and returns Result<T>.
   template <typename Function>

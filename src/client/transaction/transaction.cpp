@@ -28,11 +28,13 @@ Future<T> start_read(TransactionState& state, ReadSet reads, Select select) {
   if (!mutation_offset) return make_failed_future<T>(std::move(mutation_offset.error()));
   state.add_caller_read();
   const auto lock = try_lock_loop(state);
-  return state.get_core().start_operation<T>([state = state.shared_from_this(), reads = std::move(reads),
-                                              offset = *mutation_offset, deadline = state.compute_deadline(),
-                                              select](Promise<T> promise) mutable {
+  return state.get_core().start_operation<T>([state = state.shared_from_this(), handle = state.get_handle(),
+                                              reads = std::move(reads), offset = *mutation_offset,
+                                              deadline = state.compute_deadline(), select](Promise<T> promise) mutable {
+    // The continuation may have a reference to `handle`.
     state->start_read(std::move(reads), offset, deadline,
-                      [reader = state.get(), promise = std::move(promise), select](Result<ReadResult>&& result) {
+                      [reader = state.get(), handle = std::move(handle), promise = std::move(promise),
+                       select](Result<ReadResult>&& result) {
                         reader->remove_caller_read();
                         if (!result) return promise.set_result(std::unexpected(std::move(result.error())));
                         promise.set_result(Result<T>(std::in_place, select(*result)));
@@ -56,6 +58,18 @@ Error detail::describe_current_exception() {
   } catch (...) {
     return format_error(ErrorCode::application_error, "an exception of unknown type was thrown");
   }
+}
+
+std::shared_ptr<Transaction> detail::share_attempt(Transaction attempt) {
+  auto handle = std::make_shared<Transaction>(std::move(attempt));
+  handle->state_->set_handle(handle);
+  return handle;
+}
+
+std::shared_ptr<void> detail::retain_attempt(const Reader& reader, bool can_write) {
+  // The argument may have been moved from.
+  if (!reader.state_) return nullptr;
+  return can_write ? reader.state_->register_coroutine() : reader.state_->get_handle();
 }
 
 std::string get_prefix_end(std::string_view prefix) {
@@ -100,11 +114,13 @@ Future<ReadResult> Reader::read(ReadSet reads) const {
 }
 
 Future<Version> Reader::watch(std::string_view key, const WatchOptions& options) const {
+  state_->unregister_coroutines();
   return client::WatchSet::start_watch(*state_, {std::string(key), get_successor_key(key)}, /*is_single_key=*/true,
                                        options);
 }
 
 Future<Version> Reader::watch_range(std::string_view begin, std::string_view end, const WatchOptions& options) const {
+  state_->unregister_coroutines();
   return client::WatchSet::start_watch(*state_, {std::string(begin), std::string(end)}, /*is_single_key=*/false,
                                        options);
 }
@@ -213,6 +229,7 @@ Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function
     return make_failed_future<std::optional<Transaction>>(
         format_error(ErrorCode::invalid_argument, "finish_attempt requires an unfinished transaction from begin_run"));
   }
+  if (!has_function_failed) state.check_coroutines();
   const auto lock = try_lock_loop(state);
   return state.get_core().start_operation<std::optional<Transaction>, Ordering::ordered>(
       [state = state.shared_from_this(), has_function_failed](client::RunStep::StepPromise promise) mutable {

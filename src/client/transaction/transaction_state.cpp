@@ -48,6 +48,7 @@ Result<std::unique_lock<std::mutex>> TransactionState::lock_unsealed() {
 // refused, the commit would apply only a part of what the caller meant.
 Result<std::unique_lock<std::mutex>> TransactionState::lock_for_call() {
   auto lock = lock_unsealed();
+  if (!lock) has_refused_call_ = true;
   if (!lock && core_->is_on_loop() && !has_submitted_ && !write_error_) {
     write_error_ = std::make_unique<Error>(format_error(
         ErrorCode::invalid_argument, "the transaction was used after its commit began: await every read first"));
@@ -84,6 +85,35 @@ Result<std::size_t> TransactionState::prepare_read(const ReadSet& reads) {
   auto lock = lock_for_call();
   RETURN_IF_ERROR(lock);
   return mutations_.size();
+}
+
+std::shared_ptr<void> TransactionState::register_coroutine() {
+  std::shared_ptr<Transaction> handle = get_handle();
+  if (!handle) return nullptr;
+  const auto lock = lock_unsealed();
+  if (!lock) return handle;
+  std::shared_ptr<void> token = coroutine_token_.lock();
+  if (!token) coroutine_token_ = token = std::make_shared<std::shared_ptr<Transaction>>(std::move(handle));
+  return token;
+}
+
+void TransactionState::unregister_coroutines() {
+  if (const auto lock = lock_unsealed()) coroutine_token_.reset();
+}
+
+// The check waits for a later task, because a coroutine may have resumed the function as its last action.
+void TransactionState::check_coroutines() {
+  if (coroutine_token_.expired() && !has_refused_call_) return;
+  const bool is_posted =
+      core_->post_operation([self = shared_from_this()] { self->fail_if_coroutine_is_unfinished(); });
+  if (!is_posted && core_->is_on_loop()) fail_if_coroutine_is_unfinished();
+}
+
+void TransactionState::fail_if_coroutine_is_unfinished() {
+  if (write_error_ || (coroutine_token_.expired() && !has_refused_call_)) return;
+  write_error_ = std::make_unique<Error>(format_error(
+      ErrorCode::invalid_argument,
+      "the function of run returned before a coroutine that has its transaction as an argument: co_await it"));
 }
 
 bool TransactionState::seal_transaction() {

@@ -61,6 +61,15 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   void add_caller_read() { ++caller_read_count_; }
   void remove_caller_read() { --caller_read_count_; }
   bool has_caller_reads() const { return caller_read_count_ > 0; }
+  // See detail::share_attempt. set_handle precedes the call of the function.
+  void set_handle(const std::shared_ptr<Transaction>& handle) { handle_ = handle; }
+  std::shared_ptr<Transaction> get_handle() const { return handle_.lock(); }
+  // Returns get_handle() in a form that counts as an unfinished coroutine until it is destroyed.
+  std::shared_ptr<void> register_coroutine();
+  // The unfinished coroutines no longer count, because they may await a watch, which outlives the transaction.
+  void unregister_coroutines();
+  // Requires seal_transaction(). Makes the commit fail if a registered coroutine is unfinished.
+  void check_coroutines();
   // Refuses further reads and writes. Returns false if they were refused already.
   bool seal_transaction();
   Version get_snapshot_version() const { return snapshot_version_.load(std::memory_order_relaxed); }
@@ -96,6 +105,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   // transaction_state.cpp
   Result<std::unique_lock<std::mutex>> lock_unsealed();
   Result<std::unique_lock<std::mutex>> lock_for_call();
+  void fail_if_coroutine_is_unfinished();
   void confirm_version(std::unique_ptr<PendingRead> read);
   bool can_start_read(const PendingRead& read) const;
   void activate_read(std::unique_ptr<PendingRead> read);
@@ -133,13 +143,16 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   std::atomic<std::uint32_t> caller_read_count_ = 0;
   std::atomic<Version> snapshot_version_ = 0;
   std::atomic<std::uint32_t> append_count_ = 0;
+  std::atomic<bool> has_refused_call_ = false;  // On any thread, because the transaction was sealed.
+  std::weak_ptr<Transaction> handle_;
 
   // Guards the next group. The loop reads it freely once the transaction is sealed, as only the loop then writes it.
   mutable std::mutex mutex_;
   bool is_sealed_ = false;
   std::string mutations_;
   TransactionSize mutation_size_;
-  std::unique_ptr<Error> write_error_;  // Of the first invalid call.
+  std::unique_ptr<Error> write_error_;   // Of the first invalid call.
+  std::weak_ptr<void> coroutine_token_;  // The registered coroutines own it.
   std::optional<CommitId> commit_id_;
   std::optional<Result<Version>> commit_result_;
 

@@ -1,0 +1,102 @@
+// Functions of `run` that return before the work that they have started.
+#include "tests/unit/client/client_fixture.h"
+
+namespace tillerkv {
+namespace {
+
+using UnawaitedWorkTest = ClientFixture;
+
+Future<void> write_after_read(Transaction& transaction) {
+  co_await transaction.get("bob");
+  co_return transaction.set("bob", "late");
+}
+
+template <typename Argument>
+Future<void> write_after(Future<void> event, Argument transaction) {
+  co_await event;
+  co_return transaction.set("bob", "late");
+}
+
+Future<void> clear_alice(Transaction& transaction) { co_return transaction.clear("alice"); }
+
+Future<void> write_and_notify(Transaction& transaction, Promise<void> promise) {
+  promise.set_result(co_await write_after_read(transaction));
+  co_return {};
+}
+
+Future<Version> wait_for_mail(Transaction& transaction) { co_return co_await transaction.watch("mail"); }
+
+TEST_F(UnawaitedWorkTest, CoroutineOfFailedRunCannotWriteToAnotherRun) {
+  std::optional<Future<void>> late_write;
+  const auto function = [&](Transaction& transaction) {
+    if (late_write) return database.sleep_for(1s);
+    late_write = write_after_read(transaction);
+    return clear_alice(transaction);
+  };
+  EXPECT_THAT(wait_for(database.run(function)), HasError(ErrorCode::invalid_argument, false));
+  EXPECT_TRUE(wait_for(database.run(function)));
+  EXPECT_THAT(wait_for(std::move(*late_write)), HasError(ErrorCode::invalid_argument, false));
+  EXPECT_THAT(first.commits, testing::IsEmpty());
+}
+
+TEST_F(UnawaitedWorkTest, CallbackOfFailedRunCannotWriteToAnotherRun) {
+  bool has_started_read = false;
+  Result<void> late_write;
+  const auto function = [&](Transaction& transaction) {
+    if (std::exchange(has_started_read, true)) return database.sleep_for(1s);
+    transaction.get("bob").then([&](const auto&) { late_write = transaction.set("bob", "late"); });
+    return clear_alice(transaction);
+  };
+  EXPECT_THAT(wait_for(database.run(function)), HasError(ErrorCode::invalid_argument, false));
+  EXPECT_TRUE(wait_for(database.run(function)));
+  EXPECT_THAT(late_write, HasError(ErrorCode::invalid_argument, false));
+  EXPECT_THAT(first.commits, testing::IsEmpty());
+}
+
+TEST_F(UnawaitedWorkTest, CoroutineOfRejectedAttemptCannotWriteToNextAttempt) {
+  const Session session = open_cached_session();
+  first.add_error(ErrorCode::aborted, /*was_forwarded=*/true);
+  std::optional<Future<void>> late_write;
+  EXPECT_TRUE(wait_for(session.run([&](Transaction& transaction) {
+    if (late_write) return database.sleep_for(2s);
+    late_write = write_after<Transaction&>(database.sleep_for(1s), transaction);
+    return clear_alice(transaction);
+  })));
+  EXPECT_THAT(wait_for(std::move(*late_write)), HasError(ErrorCode::invalid_argument, false));
+}
+
+TEST_F(UnawaitedWorkTest, CoroutineThatWaitsForAnotherEventFailsRun) {
+  const Session session = open_cached_session();
+  for (const bool is_reference : {false, true}) {
+    const auto function = [&](Transaction& transaction) {
+      std::ignore = is_reference ? write_after<const Transaction&>(database.sleep_for(1s), transaction)
+                                 : write_after<Transaction>(database.sleep_for(1s), transaction);
+      return clear_alice(transaction);
+    };
+    ASSERT_THAT(wait_for(database.run(function)), HasError(ErrorCode::invalid_argument, false));
+    ASSERT_THAT(wait_for(session.run(function)), HasError(ErrorCode::invalid_argument, false));
+  }
+  scheduler.run_for(2s);
+  EXPECT_THAT(first.commits, testing::Each(testing::Property(&proto::CommitRequest::mutations, "")));
+}
+
+TEST_F(UnawaitedWorkTest, CoroutineMayResumeFunctionAsItsLastAction) {
+  EXPECT_TRUE(wait_for(database.run([](Transaction& transaction) {
+    const Promise<void> promise;
+    std::ignore = write_and_notify(transaction, promise);
+    return promise.get_future();
+  })));
+  EXPECT_EQ(first.commits.size(), 1);
+}
+
+TEST_F(UnawaitedWorkTest, CoroutineMayAwaitWatchAfterRun) {
+  EXPECT_TRUE(wait_for(database.run([](Transaction& transaction) {
+    Future<void> result = clear_alice(transaction);
+    std::ignore = wait_for_mail(transaction);
+    return result;
+  })));
+  EXPECT_EQ(first.commits.size(), 1);
+}
+
+}  // namespace
+}  // namespace tillerkv
