@@ -42,7 +42,7 @@ struct CacheRange {
 struct SessionOptions {
   // Unless this is empty, the session is a cached session; see Session. The ranges may overlap, and anyone may write to
   // them. At most kMaxCacheRangeCount.
-  std::vector<CacheRange> cache_ranges = {};
+  detail::OptionMember<std::vector<CacheRange>> cache_ranges = {};
   // The number of commits that a cached session may have pending: 1 to kMaxPipelineDepth. Its rate is at most this
   // number divided by the commit latency.
   std::size_t pipeline_depth = 16;

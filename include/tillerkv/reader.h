@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "tillerkv/future.h"
+#include "tillerkv/option_member.h"
 
 namespace tillerkv {
 
@@ -64,7 +65,7 @@ struct WatchOptions {
   // The watch then ends with ErrorCode::timeout. At most one year.
   Timeout timeout = kDefaultTimeout;
   // A stop request ends the watch with ErrorCode::cancelled.
-  std::stop_token stop_token = {};
+  detail::OptionMember<std::stop_token> stop_token = {};
 };
 
 // Returns the lowest key above all keys that start with `prefix`: the `end` for a range that begins at `prefix`.
