@@ -146,7 +146,8 @@ class Database : public TransactionSource<Database> {
 
   ClientStatistics get_statistics() const;
   // Ends every operation in progress with ErrorCode::closed, or unknown_outcome for a commit that may take effect.
-  // Unless it is called on the client's thread, it first closes the sessions, for at most 1 s.
+  // Unless it is called on the client's thread, it first closes the sessions, for at most 1 s, and has released the
+  // client's threads and descriptors when it returns. On that thread, the operations end after the current callback.
   void close() const;
 
  private:

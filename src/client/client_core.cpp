@@ -61,8 +61,7 @@ bool ClientCore::post_task(Task task) {
 
 void ClientCore::post_final_task(Task task) {
   const std::lock_guard lock(post_mutex_);
-  is_accepting_tasks_ = false;
-  loop_.post(std::move(task));
+  if (std::exchange(is_accepting_tasks_, false)) loop_.post(std::move(task));
 }
 
 ClientCore::LoopLock ClientCore::try_lock_loop() {
@@ -85,6 +84,7 @@ void LoopUnlocker::operator()(ClientCore* core) const {
 
 void ClientCore::close() {
   if (std::exchange(is_closed_, true)) return;
+  refuse_operations();
   {
     const std::lock_guard lock(post_mutex_);
     is_accepting_tasks_ = false;

@@ -56,7 +56,7 @@ class ClientCore {
   Counters& get_counters() { return counters_; }
   // Returns false, and drops `task`, if the client is closing.
   bool post_task(Task task);
-  // Makes post_task fail, and posts `task` after all the tasks that it has accepted.
+  // Makes post_task fail, and posts `task` after all the tasks that it has accepted. A repetition does nothing.
   void post_final_task(Task task);
 
   // Until the result is destroyed, the calling thread acts as the loop if ConnectOptions::allows_inline_calls is set
@@ -81,10 +81,11 @@ class ClientCore {
   Future<T> start_operation(Start start, const Refuse& refuse) {
     Promise<T> promise;
     Future<T> future = promise.get_future();
-    if (is_on_loop() && !is_closed_ && (kOrdering == Ordering::unordered || posted_operation_count_ == 0)) {
+    if (is_on_loop() && !is_refusing_operations_ &&
+        (kOrdering == Ordering::unordered || posted_operation_count_ == 0)) {
       start(std::move(promise));
     } else if (!post_operation([this, promise, start = std::move(start), refuse]() mutable {
-                 is_closed_ ? refuse(promise) : start(std::move(promise));
+                 is_refusing_operations_ ? refuse(promise) : start(std::move(promise));
                })) {
       refuse(promise);
     }
@@ -119,6 +120,8 @@ class ClientCore {
   // `is_urgent`: the version may be about to expire.
   void add_pin(Version version, bool is_urgent) { dispatcher_->get_pins().add_pin(version, is_urgent); }
   void remove_pin(Version version) { dispatcher_->get_pins().remove_pin(version); }
+  // No further operation starts.
+  void refuse_operations() { is_refusing_operations_ = true; }
   // Ends all operations. The caller must hold a reference to the core.
   void close();
 
@@ -138,6 +141,7 @@ class ClientCore {
   bool has_ended_operations_ = false;
   std::vector<Task> after_close_tasks_;
 
+  bool is_refusing_operations_ = false;
   bool is_closed_ = false;
   std::optional<DelayQueue> delays_;
   std::optional<WatchSet> watches_;

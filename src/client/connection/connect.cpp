@@ -41,44 +41,60 @@ class HostThread : public ClientThread {
 class HostedCore {
  public:
   // Throws std::system_error if the process cannot get a thread or a descriptor.
-  HostedCore(std::unique_ptr<PosixHost> host, const std::vector<std::string>& addresses, const ConnectOptions& options)
-      : host_(std::move(host)) {
-    EventLoop& loop = host_->create_loop("tillerkv-client");
+  HostedCore(std::unique_ptr<PosixHost> host, const std::vector<std::string>& addresses,
+             const ConnectOptions& options) {
+    EventLoop& loop = host->create_loop("tillerkv-client");
     core_ = ClientCore::create_core(loop, std::make_unique<HostThread>(loop), addresses, options);
     try {
-      host_->start();
+      host->start();
     } catch (const std::system_error&) {
-      host_->stop();
+      host->stop();
       core_->close();
       throw;
     }
+    shutdown_->host = std::move(host);
   }
 
-  // Not on the core's thread.
-  ~HostedCore() {
-    close();
-    host_->stop();
-  }
+  ~HostedCore() { close(); }
 
   const std::shared_ptr<ClientCore>& get_core() const { return core_; }
 
+  // The core closes in a task of its own, because the caller may be a callback of an operation that is half done.
   void close() {
-    if (core_->is_on_loop()) return core_->close();
-    const auto is_closed = std::make_shared<std::atomic<bool>>(false);
-    core_->post_final_task([this, is_closed] {
-      core_->get_sessions().close_all_sessions(core_->compute_deadline(kSessionCloseTimeout),
-                                               [core = core_, is_closed] {
-                                                 core->close();
-                                                 *is_closed = true;
-                                                 is_closed->notify_one();
-                                               });
+    const bool is_on_loop = core_->is_on_loop();
+    core_->post_final_task([core = core_, shutdown = shutdown_, is_on_loop] {
+      const auto close_core = [core, shutdown] {
+        core->close();
+        shutdown->is_core_closed = true;
+        shutdown->is_core_closed.notify_all();
+      };
+      if (is_on_loop) return close_core();
+      core->get_sessions().close_all_sessions(core->compute_deadline(kSessionCloseTimeout), close_core);
     });
-    is_closed->wait(false);
+    if (!is_on_loop) return shutdown_->destroy_host();
+    core_->refuse_operations();
+    // A thread cannot join itself.
+    if (!std::exchange(has_shutdown_thread_, true)) std::thread(&Shutdown::destroy_host, shutdown_).detach();
   }
 
  private:
-  std::unique_ptr<PosixHost> host_;
+  // Shared with the threads that close the core.
+  struct Shutdown {
+    // Not on the core's thread.
+    void destroy_host() {
+      is_core_closed.wait(false);
+      const std::lock_guard lock(mutex);
+      host.reset();
+    }
+
+    std::atomic<bool> is_core_closed = false;
+    std::mutex mutex;  // Guards `host`.
+    std::unique_ptr<PosixHost> host;
+  };
+
+  const std::shared_ptr<Shutdown> shutdown_ = std::make_shared<Shutdown>();
   std::shared_ptr<ClientCore> core_;
+  bool has_shutdown_thread_ = false;  // Used only on the loop.
 };
 
 Result<std::unique_ptr<HostedCore>> start_core(const std::vector<std::string>& addresses,
@@ -99,12 +115,7 @@ class ThreadedOwner : public ClientOwner {
       : current_(core.release()), addresses_(std::move(addresses)), options_(std::move(options)) {}
 
   ~ThreadedOwner() override {
-    if (current_.load()->get_core()->is_lost_by_fork()) return;
-    std::unique_ptr<HostedCore> hosted(current_);
-    if (!hosted->get_core()->is_on_loop()) return;
-    hosted->close();
-    // A thread cannot join itself.
-    std::thread([hosted = std::move(hosted)] {}).detach();
+    if (!current_.load()->get_core()->is_lost_by_fork()) delete current_.load();
   }
 
   const std::shared_ptr<ClientCore>& get_core() override {

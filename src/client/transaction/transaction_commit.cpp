@@ -102,10 +102,14 @@ void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant d
   const std::shared_ptr<CommitQueue> queue(session_, &session_->waiting_commits);
   const auto entry = std::make_shared<CommitQueue::Entry>(std::move(send_task));
   DelayQueue& delays = core_->get_delays();
-  wait_for_reads(deadline, [queue, entry, &delays] {
-    entry->is_ready = true;
-    queue->send_ready_commits(delays);
-  });
+  // No callback may run before the entry is in the queue.
+  entry->is_ready = !must_wait_for_reads();
+  if (!entry->is_ready) {
+    wait_for_reads(deadline, [queue, entry, &delays] {
+      entry->is_ready = true;
+      queue->send_ready_commits(delays);
+    });
+  }
   CommitQueue::add_entry(queue, entry, delays, deadline);
 }
 

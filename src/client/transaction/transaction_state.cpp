@@ -257,8 +257,7 @@ void TransactionState::finish_read(std::unique_ptr<PendingRead> read, Result<Rea
 }
 
 void TransactionState::wait_for_reads(Instant deadline, Task task) {
-  // The commit of an invalid transaction fails whatever its reads return.
-  if (!has_pending_reads() || (write_error_ && !run_)) return task();
+  if (!must_wait_for_reads()) return task();
   // The commit of a cached session may have stopped waiting, and been called again.
   core_->get_delays().cancel_task(reads_finished_timeout_);
   reads_finished_task_ = std::move(task);

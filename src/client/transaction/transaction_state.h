@@ -114,6 +114,8 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   void handle_read_response(std::unique_ptr<PendingRead> read, Response& response);
   void finish_read(std::unique_ptr<PendingRead> read, Result<ReadResult>&& result);
   bool has_pending_reads() const { return active_read_count_ > 0 || !waiting_reads_.empty(); }
+  // The commit of an invalid transaction fails whatever its reads return.
+  bool must_wait_for_reads() const { return has_pending_reads() && (!write_error_ || run_); }
   // Runs `task` when no read is pending, or at `deadline`.
   void wait_for_reads(Instant deadline, Task task);
 

@@ -85,5 +85,21 @@ TEST_F(RunAfterCloseTest, RunEndHasResultOfCall) {
   EXPECT_THAT(wait_for(session.begin_run().wait_for_run_end()), HasError(ErrorCode::closed, false));
 }
 
+using CloseTest = ClientFixture;
+
+TEST_F(CloseTest, CallbackOfQueuedCommitMayCloseDatabase) {
+  const Session session = open_session();
+  const Transaction earlier = session.begin();
+  const Transaction later = session.begin();
+  std::ignore = earlier.get("key");
+  ASSERT_TRUE(earlier.set("sword", "") && later.set("shield", ""));
+  std::optional<Future<Version>> repetition;
+  earlier.commit().then([&](const Result<Version>&) { repetition = earlier.commit(); });
+  later.commit().then([&](const Result<Version>&) { database.close(); });
+  std::ignore = session.close();
+  ASSERT_TRUE(scheduler.run_until([&] { return repetition.has_value(); }, 1s));
+  EXPECT_THAT(wait_for(std::move(*repetition)), HasError(ErrorCode::closed, false));
+}
+
 }  // namespace
 }  // namespace tillerkv

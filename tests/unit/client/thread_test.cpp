@@ -1,6 +1,7 @@
 // The client on its own thread. No node is needed: nothing here waits for a reply.
 #include <gtest/gtest.h>
 
+#include <filesystem>
 #include <latch>
 #include <thread>
 
@@ -63,6 +64,31 @@ TEST_F(ThreadTest, CallOnClientThreadDoesNotOvertakeEarlierCall) {
   has_called.count_down();
   EXPECT_EQ(commit.wait().error().code, ErrorCode::unknown_outcome);
   EXPECT_EQ(transaction.get_commit_id(), (CommitId{"shop", 7}));
+}
+
+TEST_F(ThreadTest, CloseInCallbackRefusesCallsAndRunsNoOtherCallback) {
+  const Promise<void> promise;
+  database->post([&, promise] {
+    Future<void> sleep = database->sleep_for(1h);
+    database->close();
+    EXPECT_FALSE(sleep.await_ready());
+    EXPECT_EQ(database->sleep_for(1h).wait().error().code, ErrorCode::closed);
+    sleep.then([promise](Result<void> result) { promise.set_result(std::move(result)); });
+  });
+  EXPECT_EQ(promise.get_future().wait().error().code, ErrorCode::closed);
+}
+
+TEST_F(ThreadTest, ConcurrentClosesReleaseDescriptors) {
+  const auto count_descriptors = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  database.reset();
+  const auto initial_count = count_descriptors();
+  database = *connect(fmt::format("127.0.0.1:{}", silent_host->get_listen_port()));
+  const std::jthread other_thread([&] { database->close(); });
+  database->post([&] { database->close(); });
+  database->close();
+  EXPECT_LE(count_descriptors(), initial_count);
 }
 
 }  // namespace
