@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <coroutine>
+#include <cstdint>
 #include <exception>
 #include <functional>
 #include <memory>
@@ -26,6 +27,10 @@ namespace detail {
 bool is_client_thread();
 // Returns an application_error that describes the exception being handled.
 Error describe_current_exception();
+// Incremented in the child of each fork after the first `connect`.
+extern std::atomic<std::uint32_t> fork_count;
+// Returns the error of an object that was created before a fork.
+Error make_fork_error();
 // Returns the handle that `run` passes to its function. Its address stays valid during the attempt's reads.
 std::shared_ptr<Transaction> share_attempt(Transaction attempt);
 // For a coroutine with the argument `reader`. Until the result is destroyed, the handle from share_attempt stays valid,
@@ -45,11 +50,17 @@ struct FutureState {
 
   // Returns false if the result is already available.
   bool register_consumer(Stage consumer) {
+    // The producer's thread exists only in the parent process.
+    if (initial_fork_count != fork_count && stage != has_result) {
+      result.emplace(std::unexpect, make_fork_error());
+      return false;
+    }
     Stage expected = empty;
     return stage.compare_exchange_strong(expected, consumer, std::memory_order_acq_rel);
   }
 
   std::atomic<Stage> stage = empty;
+  const std::uint32_t initial_fork_count = fork_count;
   std::optional<Result<T>> result;
   std::move_only_function<void(Result<T>&)> callback;
 };
@@ -75,7 +86,7 @@ class Promise {
 
 // An operation that has already started; destroying the future does not cancel it. Consume it at most once.
 // Callbacks and coroutines continue on the client's thread, which they must not block, or at once on the calling
-// thread if the result is already available.
+// thread if the result is already available. In a forked child, a future that was pending yields ErrorCode::closed.
 //
 // A coroutine may return Future<T>. It starts at once, and ends with `co_return` of a Result<T> (`co_return {};` for
 // void). An exception that leaves it becomes ErrorCode::application_error.

@@ -43,8 +43,7 @@ std::shared_ptr<ClientCore> ClientCore::create_core(EventLoop& loop, std::unique
 }
 
 Error ClientCore::get_closed_error() const {
-  if (!is_lost_by_fork()) return make_closed_error();
-  return format_error(ErrorCode::closed, "this object was created before fork: create a new one from the database");
+  return is_lost_by_fork() ? detail::make_fork_error() : make_closed_error();
 }
 
 Instant ClientCore::compute_deadline(Timeout timeout) const {

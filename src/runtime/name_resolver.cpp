@@ -8,6 +8,8 @@
 #include <mutex>
 #include <thread>
 
+#include "runtime/fork_guard.h"
+
 namespace tillerkv {
 namespace {
 
@@ -16,6 +18,7 @@ constexpr Duration kRefreshInterval = 250ms;
 
 // Fails with invalid_argument if the name does not exist, and with unavailable if that is unknown.
 Result<NameResolver::Addresses> look_up_name(const std::string& host) {
+  const ForkGuard fork_guard;
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* first_entry = nullptr;
   if (const int code = ::getaddrinfo(host.c_str(), nullptr, &hints, &first_entry); code != 0) {
@@ -43,6 +46,7 @@ struct NameResolver::ResultReceiver {
 NameResolver::NameResolver(asio::io_context& context)
     : context_(context), receiver_(std::make_shared<ResultReceiver>()) {
   receiver_->resolver = this;
+  ForkGuard::register_fork_handlers();
 }
 
 NameResolver::~NameResolver() {

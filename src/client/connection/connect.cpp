@@ -13,9 +13,10 @@ namespace tillerkv {
 namespace client {
 namespace {
 
+using detail::fork_count;
+
 constexpr Timeout kSessionCloseTimeout = 1s;
 
-std::atomic<std::uint64_t> fork_count = 0;
 thread_local const ClientThread* current_thread = nullptr;
 
 class HostThread : public ClientThread {
@@ -34,7 +35,7 @@ class HostThread : public ClientThread {
   Instant get_time() const override { return std::chrono::steady_clock::now(); }
 
  private:
-  std::uint64_t initial_fork_count_ = fork_count;
+  std::uint32_t initial_fork_count_ = fork_count;
 };
 
 // A core and the host that runs it.
@@ -141,6 +142,12 @@ class ThreadedOwner : public ClientOwner {
 
 }  // namespace
 }  // namespace client
+
+std::atomic<std::uint32_t> detail::fork_count = 0;
+
+Error detail::make_fork_error() {
+  return format_error(ErrorCode::closed, "this object was created before fork: create a new one from the database");
+}
 
 bool detail::is_client_thread() { return client::current_thread != nullptr; }
 

@@ -1,5 +1,7 @@
 // The client on its own thread. No node is needed: nothing here waits for a reply.
 #include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <latch>
@@ -89,6 +91,20 @@ TEST_F(ThreadTest, ConcurrentClosesReleaseDescriptors) {
   database->post([&] { database->close(); });
   database->close();
   EXPECT_LE(count_descriptors(), initial_count);
+}
+
+TEST_F(ThreadTest, PendingFutureFailsInForkedChild) {
+  // A sanitizer's allocator is usable in the child only if no other thread is running.
+  database->close();
+  Future<void> future = Promise<void>().get_future();
+  const pid_t child_id = ::fork();
+  if (child_id == 0) {
+    future.then([](const Result<void>& result) { ::_exit(result.error().code != ErrorCode::closed); });
+    ::_exit(2);
+  }
+  int status = 0;
+  ASSERT_EQ(::waitpid(child_id, &status, 0), child_id);
+  EXPECT_EQ(status, 0);
 }
 
 }  // namespace
