@@ -55,7 +55,7 @@ Future<T> send_request(ClientCore& core, proto::Message message, Timeout timeout
 
 Error classify_opening_error(Response& response) {
   const Error& cause = *response.error;
-  if (!response.may_have_committed || (response.reply != nullptr && !client::is_refusal(cause.code)) ||
+  if (!response.may_have_committed || (response.reply != nullptr && client::is_request_error(cause.code)) ||
       !is_safeguard_enabled("unknown_session_opening")) {
     return classify_unapplied_error(cause);
   }
@@ -90,6 +90,7 @@ struct SessionOpening {
   std::shared_ptr<client::SessionPipeline> pipeline;  // Only for a cached session.
   Instant deadline;
   Promise<Session> promise;
+  bool may_have_fenced = false;  // A delayed copy of an earlier request may still take effect.
 };
 
 void create_session(SessionOpening opening, const std::string& client_id, const proto::CommitReply& reply) {
@@ -106,6 +107,8 @@ void request_session(SessionOpening opening, proto::Message message) {
   client::RequestDispatcher& dispatcher = opening.core->get_dispatcher();
   const Instant deadline = opening.deadline;
   dispatcher.submit_request(std::move(message), deadline, [opening = std::move(opening)](Response& response) mutable {
+    response.may_have_committed |= opening.may_have_fenced;
+    opening.may_have_fenced = response.may_have_committed;
     if (response.error && response.error->code != ErrorCode::conflict) {
       if (opening.pipeline) opening.pipeline->free_cache();
       return opening.promise.set_result(std::unexpected(classify_opening_error(response)));

@@ -23,6 +23,11 @@ inline bool is_refusal(ErrorCode code) {
          code == ErrorCode::unavailable || code == ErrorCode::timeout;
 }
 
+// The request itself is at fault.
+inline bool is_request_error(ErrorCode code) {
+  return code == ErrorCode::invalid_argument || code == ErrorCode::too_large || code == ErrorCode::permission_denied;
+}
+
 // Sets is_retryable for the error of an operation that has written nothing and cannot write.
 inline Error classify_unapplied_error(Error error) {
   error.is_retryable = is_decided_rejection(error.code) || is_refusal(error.code);

@@ -68,10 +68,16 @@ void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant d
     };
     return;
   }
+  // A later call must not commit the writes under another identity than the one that the caller meant.
+  const auto refuse_id = [&](Error error) {
+    if (!has_submitted_ && !write_error_) write_error_ = std::make_unique<Error>(error);
+    callback(std::unexpected(std::move(error)));
+  };
   const bool is_cached = session_ && session_->is_cached;
   if (is_cached && caller_id && caller_id != commit_id_) {
-    return callback(make_error(ErrorCode::invalid_argument,
-                               "a session with cache_ranges numbers its commits itself: omit client_id and sequence"));
+    return refuse_id(
+        format_error(ErrorCode::invalid_argument,
+                     "a session with cache_ranges numbers its commits itself: omit client_id and sequence"));
   }
   if (is_cached && !is_decided_) {
     commit_callback_ = std::move(callback);
@@ -83,7 +89,7 @@ void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant d
     caller_id = commit_id_;
   } else if (caller_id) {
     if (Result<void> checked = check_caller_id(*caller_id, session_.get()); !checked) {
-      return callback(std::unexpected(std::move(checked.error())));
+      return refuse_id(std::move(checked.error()));
     }
     // Every later call uses this identity, however this one ends.
     has_caller_id_ = true;
@@ -187,15 +193,15 @@ void TransactionState::handle_commit_response(IdSource source, Response& respons
 
   Result<Version> result = decode_commit_result(response);
   if (run_) run_->is_reserved = response.reply && response.reply->commit_reply().is_reserved();
-  is_decided_ = result || is_decided_rejection(result.error().code) || is_identity_error(result.error().code);
+  // No copy can commit under a session sequence that no session has assigned.
+  const bool is_unassigned = !result && result.error().code == ErrorCode::invalid_argument && has_caller_id_ &&
+                             is_session_sequence(request.sequence());
+  is_decided_ =
+      result || is_decided_rejection(result.error().code) || is_identity_error(result.error().code) || is_unassigned;
   // A caller-owned ID may have copies that this library did not send. Errors in the request itself are reported as
   // such unless a copy is known to be outstanding.
-  const auto is_request_error = [&] {
-    const ErrorCode code = result.error().code;
-    return code == ErrorCode::invalid_argument || code == ErrorCode::too_large || code == ErrorCode::permission_denied;
-  };
   is_outcome_unknown_ = !is_decided_ && (response.may_have_committed || is_outcome_unknown_ ||
-                                         (source == IdSource::caller && !is_request_error()));
+                                         (source == IdSource::caller && !is_request_error(result.error().code)));
 
   Counters& counters = core_->get_counters();
   if (result) {

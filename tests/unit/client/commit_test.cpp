@@ -187,5 +187,34 @@ TEST_F(CommitTest, FailedGetOutcomeIsNotRetryable) {
   EXPECT_THAT(wait_for(database.get_outcome("id", 1, 1s)), HasError(ErrorCode::no_leader, false));
 }
 
+TEST_F(CommitTest, OpeningIsUnknownWhileCopyOfItsFirstRequestMayArrive) {
+  first.add_error(ErrorCode::timeout, /*was_forwarded=*/true);
+  first.add_error(ErrorCode::conflict, /*was_forwarded=*/true);
+  first.add_error(ErrorCode::no_leader, /*was_forwarded=*/false, 1000);
+  EXPECT_THAT(wait_for(database.open_session("actor", 1s)), HasError(ErrorCode::unknown_outcome, false));
+}
+
+TEST_F(CommitTest, OpeningIsUnknownAfterServerErrorForForwardedCopy) {
+  first.add_error(ErrorCode::closed, /*was_forwarded=*/true, 1000);
+  EXPECT_THAT(wait_for(database.open_session("actor", 1s)), HasError(ErrorCode::unknown_outcome, false));
+}
+
+TEST_F(CommitTest, UnassignedSessionSequenceIsInvalidArgument) {
+  first.add_error(ErrorCode::timeout, /*was_forwarded=*/true);
+  first.add_error(ErrorCode::invalid_argument, /*was_forwarded=*/true);
+  EXPECT_THAT(commit_write(database, {.client_id = "shop", .sequence = kFirst + 5}),
+              HasError(ErrorCode::invalid_argument, false));
+}
+
+TEST_F(CommitTest, RefusedIdentityFailsLaterCommit) {
+  for (const Session& session : {open_session(), open_cached_session()}) {
+    const Transaction transaction = session.begin();
+    ASSERT_TRUE(transaction.set("key", "value"));
+    EXPECT_THAT(wait_for(transaction.commit({.client_id = "other", .sequence = 1})),
+                HasError(ErrorCode::invalid_argument, false));
+    EXPECT_THAT(wait_for(transaction.commit()), HasError(ErrorCode::invalid_argument, false));
+  }
+}
+
 }  // namespace
 }  // namespace tillerkv
