@@ -131,8 +131,9 @@ void SessionPipeline::handle_response(Response& response) {
   commit->may_have_committed |= response.may_have_committed;
   Result<Version> result = TransactionState::decode_commit_result(response);
   const bool is_decided = result || is_decided_rejection(result.error().code) || is_identity_error(result.error().code);
-  // An error that a resend would repeat is final only if no copy can take effect.
-  if (!is_decided && (commit->may_have_committed || is_refusal(result.error().code))) {
+  // out_of_space, or an error that a resend would repeat, is final only if no copy can take effect.
+  if (!is_decided && (commit->may_have_committed ||
+                      (is_refusal(result.error().code) && result.error().code != ErrorCode::out_of_space))) {
     // The timeouts of the calls run when the client closes.
     if (core_.is_closed()) return;
     commit->last_refusal = std::make_unique<Error>(std::move(result.error()));

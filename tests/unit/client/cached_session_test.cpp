@@ -49,5 +49,23 @@ TEST_F(CachedSessionTest, ReadsOfDiscardedAttemptSucceed) {
   EXPECT_THAT(get_sent_values(), testing::ElementsAre("earlier", "earlier"));
 }
 
+TEST_F(CachedSessionTest, FullDiskFailsCallsAtOnce) {
+  first.add_error(ErrorCode::out_of_space, /*was_forwarded=*/false, 3);
+  Future<void> earlier = run_write("earlier");
+  EXPECT_THAT(wait_for(run_write("later")), HasError(ErrorCode::out_of_space, true));
+  EXPECT_THAT(wait_for(std::move(earlier)), HasError(ErrorCode::out_of_space, true));
+  first.commits.clear();
+  EXPECT_TRUE(wait_for(run_write("last")));
+  EXPECT_FALSE(first.commits.back().is_pipelined());
+  scheduler.run_for(1s);
+  EXPECT_THAT(get_sent_values(), testing::ElementsAre("last"));
+}
+
+TEST_F(CachedSessionTest, FullDiskDoesNotFailForwardedCommit) {
+  first.add_error(ErrorCode::timeout, /*was_forwarded=*/true);
+  first.add_error(ErrorCode::out_of_space, /*was_forwarded=*/false, 3);
+  EXPECT_TRUE(wait_for(run_write("value")));
+}
+
 }  // namespace
 }  // namespace tillerkv
