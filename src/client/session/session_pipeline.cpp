@@ -79,10 +79,7 @@ void SessionPipeline::commit_transaction(const std::shared_ptr<TransactionState>
   call->is_run = false;
   call->attempt = call->sealed_attempt = transaction;
   if (transaction->is_outcome_unknown_) {
-    PendingCommit* commit = find_commit(transaction->commit_id_->sequence);
-    // The session has been closed.
-    if (commit == nullptr) return transaction->finish_commit(Result<Version>(*transaction->commit_result_));
-    commit->call = call;
+    find_commit(transaction->commit_id_->sequence)->call = call;
     call->stage = Stage::submitted;
   }
   add_call(call);

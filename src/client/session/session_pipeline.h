@@ -36,11 +36,14 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   static void abandon_run(const CallPointer& call);
   // The result of wait_for_run_end, for ClientCore::complete_after_close.
   static Result<void> get_result_after_close(const PipelineCall& call);
-  // Ends with TransactionState::finish_commit. After unknown_outcome, waits for the same commit again.
+  // Ends with TransactionState::finish_commit. After unknown_outcome, waits for the same commit again, which requires
+  // that the pipeline has not stopped.
   void commit_transaction(const std::shared_ptr<TransactionState>& transaction, Instant deadline);
 
   // Refuses further calls. Once all have returned, stops resending, frees the cache, and closes the registry entry.
   void close();
+  // True once `close` has taken effect.
+  bool is_stopped() const { return is_stopped_; }
   // Does whatever has become possible, also by a change to the registry entry.
   void advance();
 
@@ -52,6 +55,7 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
     // Null once the call has returned.
     CallPointer call;
     std::weak_ptr<TransactionState> transaction;
+    std::uint64_t reservation_token = 0;
     bool is_reported_unknown = false;
     bool may_have_committed = false;
     std::uint64_t request_id = 0;  // Of the dispatcher's request, if it has one.

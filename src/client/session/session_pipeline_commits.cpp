@@ -89,7 +89,8 @@ void SessionPipeline::submit_commit(const CallPointer& call, bool has_reads, boo
   if (has_mutations) {
     call->run.plan_reservation(core_.get_loop());
     cache_.get_overlay().add_commit(request.sequence(), attempt.mutations_);
-    request.mutable_mutations()->swap(attempt.mutations_);
+    // A transaction from `begin` may send its commit again after the session has closed.
+    request.set_mutations(call->is_run ? std::exchange(attempt.mutations_, {}) : attempt.mutations_);
     const std::lock_guard lock(attempt.mutex_);
     attempt.commit_id_ = {entry_->client_id, request.sequence()};
   }
@@ -102,7 +103,8 @@ void SessionPipeline::submit_commit(const CallPointer& call, bool has_reads, boo
                               .has_mutations = has_mutations,
                               .read_version = has_reads ? 0 : attempt.get_snapshot_version(),
                               .call = call,
-                              .transaction = call->sealed_attempt});
+                              .transaction = call->sealed_attempt,
+                              .reservation_token = request.reservation_token()});
   send_commit(pending_commits_.back(), std::move(message));
 }
 
@@ -213,7 +215,10 @@ void SessionPipeline::reject_commits(PendingCommit& rejected) {
   }
 
   const CallPointer& call = rejected.call;
-  if (!call) return;
+  if (!call) {
+    if (rejected.is_reserved) release_reservation(core_, rejected.reservation_token);
+    return;
+  }
   call->run.is_reserved = rejected.is_reserved;
   if (!call->is_run || !is_rejection) return return_call(call, *rejected.result);
   if (rejected.has_mutations || (error.code != ErrorCode::conflict && error.code != ErrorCode::transaction_too_old)) {

@@ -13,6 +13,14 @@ constexpr Duration kReservationMargin = 100ms;
 
 }  // namespace
 
+void release_reservation(ClientCore& core, std::uint64_t token) {
+  proto::Message message;
+  message.mutable_commit_request()->set_kind(proto::CommitRequest::VALIDATE);
+  message.mutable_commit_request()->set_reservation_token(token);
+  core.get_dispatcher().submit_request(std::move(message), core.compute_deadline(kMaxReservedAttemptDuration),
+                                       [](Response&) {});
+}
+
 void RunProgress::plan_reservation(EventLoop& loop) {
   if (rejection_count < kRejectionsBeforeReservation) return;
   const Duration attempt_duration = loop.get_time() - attempt_start_time;
@@ -45,12 +53,7 @@ void RunProgress::release_turn(const std::shared_ptr<ClientCore>& core) {
   core->post_task([core, run = *this] {
     if (core->is_closed()) return;
     core->get_hot_keys().remove_ticket(run.ticket);
-    if (!run.is_reserved) return;
-    proto::Message message;
-    message.mutable_commit_request()->set_kind(proto::CommitRequest::VALIDATE);
-    message.mutable_commit_request()->set_reservation_token(run.reservation_token);
-    core->get_dispatcher().submit_request(std::move(message), core->compute_deadline(kMaxReservedAttemptDuration),
-                                          [](Response&) {});
+    if (run.is_reserved) release_reservation(*core, run.reservation_token);
   });
   ticket = {};
   is_reserved = false;

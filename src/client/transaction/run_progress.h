@@ -28,4 +28,7 @@ struct RunProgress {
   bool is_reserved = false;
 };
 
+// Call on the loop. Tells the leader that no attempt will use the reservation of `token`.
+void release_reservation(ClientCore& core, std::uint64_t token);
+
 }  // namespace tillerkv::client

@@ -79,7 +79,7 @@ void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant d
         format_error(ErrorCode::invalid_argument,
                      "a session with cache_ranges numbers its commits itself: omit client_id and sequence"));
   }
-  if (is_cached && !is_decided_) {
+  if (is_cached && !is_decided_ && (!is_outcome_unknown_ || !get_pipeline().is_stopped())) {
     commit_callback_ = std::move(callback);
     return get_pipeline().commit_transaction(shared_from_this(), deadline);
   }

@@ -67,5 +67,37 @@ TEST_F(CachedSessionTest, FullDiskDoesNotFailForwardedCommit) {
   EXPECT_TRUE(wait_for(run_write("value")));
 }
 
+TEST_F(CachedSessionTest, ReservationOfCancelledCallIsReleased) {
+  first.add_error(ErrorCode::conflict, /*was_forwarded=*/true, 3);
+  first.script.back()->set_is_reserved(true);
+  const Transaction attempt = session.begin_run();
+  int attempt_count = 0;
+  const auto function = [&](Transaction& transaction) {
+    if (++attempt_count == 3) attempt.abandon_run();
+    return set_key(transaction, "value");
+  };
+  EXPECT_THAT(wait_for(detail::run_asynchronously<void>(attempt, function)),
+              HasError(ErrorCode::unknown_outcome, false));
+  scheduler.run_for(50ms);
+  ASSERT_EQ(first.commits.size(), 5);
+  EXPECT_EQ(first.commits[4].kind(), proto::CommitRequest::VALIDATE);
+  EXPECT_EQ(first.commits[4].reservation_token(), first.commits[3].reservation_token());
+}
+
+TEST_F(CachedSessionTest, UnknownCommitIsResentAfterSessionHasClosed) {
+  const Transaction transaction = session.begin(50ms);
+  ASSERT_TRUE(wait_for(transaction.get("key")));
+  ASSERT_TRUE(transaction.set("key", "value"));
+  first.script.emplace_back();
+  ASSERT_THAT(wait_for(transaction.commit()), HasError(ErrorCode::unknown_outcome, false));
+  const proto::CommitRequest original = first.commits.back();
+  ASSERT_TRUE(wait_for(session.close()));
+  ASSERT_TRUE(wait_for(transaction.commit()));
+  const proto::CommitRequest& copy = first.commits.back();
+  EXPECT_EQ(std::tuple(copy.sequence(), copy.generation(), copy.snapshot_version(), copy.reads(), copy.mutations()),
+            std::tuple(original.sequence(), original.generation(), original.snapshot_version(), original.reads(),
+                       original.mutations()));
+}
+
 }  // namespace
 }  // namespace tillerkv
