@@ -24,6 +24,8 @@ struct PipelineCall {
   List::iterator position;  // In the pipeline's list for `stage`.
   DelayQueue::Handle timeout;
   Instant backoff_end{};
+  bool is_in_hot_key_queue = false;   // It has a ticket that is not yet the first.
+  bool needs_empty_pipeline = false;  // The next attempt waits for the pending commits.
 
   // The newest attempt. Its caller owns it while the function runs, so that destroying it abandons the call.
   std::weak_ptr<TransactionState> attempt;

@@ -206,8 +206,7 @@ bool SessionPipeline::start_attempt() {
   const PipelineCall::List& waiting_calls = calls_[std::to_underlying(Stage::waiting)];
   if (running_call_ || waiting_calls.empty() || pending_commits_.size() >= depth_) return false;
   const CallPointer call = waiting_calls.front();
-  // Reads from the servers alone see no pending write.
-  if (call->needs_confirmation && !pending_commits_.empty()) return false;
+  if (call->is_in_hot_key_queue || (call->needs_empty_pipeline && !pending_commits_.empty())) return false;
   if (!call->turn_promise) {
     call->run.attempt_start_time = core_.get_loop().get_time();
     if (call->run.attempt_start_time < call->backoff_end) return false;
@@ -269,14 +268,29 @@ void SessionPipeline::interrupt_call(const CallPointer& call, Error cause) {
   return_call(call, std::unexpected(std::move(cause)));
 }
 
-void SessionPipeline::retry_call(const CallPointer& call, const Error& error) {
+void SessionPipeline::retry_call(const CallPointer& call, const Error& error,
+                                 const std::optional<std::string>& hot_key) {
   move_call(*call, Stage::waiting, /*is_first=*/true);
   if (error.code == ErrorCode::aborted) return;
   const Duration backoff = call->run.draw_backoff(core_.get_loop(), error.code);
   call->backoff_end = core_.get_loop().get_time() + backoff;
   if (call->backoff_end >= call->run.deadline) return return_call(call, std::unexpected(error));
-  if (backoff == Duration::zero() || core_.is_closed()) return;
+  if (core_.is_closed()) return;
+  const RunProgress& run = call->run;
+  if (hot_key && run.rejection_count > 1 && !run.has_turn(core_.get_hot_keys())) {
+    return enqueue_at_hot_key(call, *hot_key);
+  }
+  if (backoff == Duration::zero()) return;
   core_.get_delays().schedule_task(call->backoff_end, [self = shared_from_this()] { self->advance(); });
+}
+
+void SessionPipeline::enqueue_at_hot_key(const CallPointer& call, std::string_view key) {
+  call->is_in_hot_key_queue = true;
+  call->run.ticket =
+      core_.get_hot_keys().enqueue_task(key, call->backoff_end, call->run.deadline, [self = shared_from_this(), call] {
+        call->is_in_hot_key_queue = false;
+        self->advance();
+      });
 }
 
 void SessionPipeline::return_call(const CallPointer& call, Result<Version> result) {
@@ -287,6 +301,8 @@ void SessionPipeline::return_call(const CallPointer& call, Result<Version> resul
   call->version = result.value_or(0);
   call->error = result ? nullptr : std::make_unique<Error>(std::move(result.error()));
   core_.get_delays().cancel_task(call->timeout);
+  // At once: the next call would otherwise queue behind this ticket.
+  core_.get_hot_keys().remove_ticket(std::exchange(call->run.ticket, {}));
   call->run.release_turn(call->session->core);
   move_call(*call, Stage::returned);
 }

@@ -64,6 +64,7 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
     std::optional<Result<Version>> result;
     Version known_version = 0;
     bool is_reserved = false;
+    std::optional<std::string> hot_key;  // After a conflict; see find_queue_key.
   };
 
   // session_pipeline.cpp: the calls.
@@ -81,13 +82,18 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   // `cause` is a timeout, a cancellation or the client's closing (T1).
   void interrupt_call(const CallPointer& call, Error cause);
   // Makes `call` the first to run again, after the backoff that `error` calls for.
-  void retry_call(const CallPointer& call, const Error& error);
+  void retry_call(const CallPointer& call, const Error& error, const std::optional<std::string>& hot_key = {});
+  // Delays the next attempt of `call` until its turn at `key`. No earlier call of the session may be unfinished,
+  // because it could need a later turn.
+  void enqueue_at_hot_key(const CallPointer& call, std::string_view key);
   void return_call(const CallPointer& call, Result<Version> result);
   void move_call(PipelineCall& call, PipelineCall::Stage stage, bool is_first = false);
   void stop_pipeline();
 
   // session_pipeline_commits.cpp
   void submit_attempt(const CallPointer& call);
+  // Returns true if the attempt would overtake the runs that wait for a key. The call then runs again.
+  bool defer_to_hot_key_queue(const CallPointer& call);
   void submit_commit(const CallPointer& call, bool has_reads, bool has_mutations);
   void send_commit(PendingCommit& commit, proto::Message message);
   PendingCommit* find_commit(std::uint64_t sequence);

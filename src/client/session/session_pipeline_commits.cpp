@@ -19,7 +19,7 @@ constexpr Duration kResendDelay = 100ms;
 void SessionPipeline::submit_attempt(const CallPointer& call) {
   TransactionState& attempt = *call->sealed_attempt;
   const bool follows_rejection = std::exchange(call->confirmed_version, 0) != 0;
-  call->needs_confirmation = false;
+  call->needs_confirmation = call->needs_empty_pipeline = false;
   call->error = nullptr;
   // The call stays in its position, also behind the calls that a rejection has put back while its reads were ending.
   // If the session has ended, `advance` fails it.
@@ -45,6 +45,7 @@ void SessionPipeline::submit_attempt(const CallPointer& call) {
     call->error = std::make_unique<Error>(*attempt.write_error_);
     has_mutations = false;
   }
+  if (has_mutations && defer_to_hot_key_queue(call)) return;
   const TransactionSize mutation_size = has_mutations ? attempt.mutation_size_ : TransactionSize();
   if (attempt.cached_reads_) {
     const std::optional<TransactionSize> read_size = attempt.cached_reads_->normalize_groups();
@@ -52,7 +53,8 @@ void SessionPipeline::submit_attempt(const CallPointer& call) {
       return submit_commit(call, /*has_reads=*/true, has_mutations);
     }
     count_probe("cached_reads_exceed_request");
-    call->needs_confirmation = true;
+    // Reads from the servers alone see no pending write.
+    call->needs_confirmation = call->needs_empty_pipeline = true;
     return;
   }
   if (Result<void> checked = has_mutations ? attempt.check_size(mutation_size) : Result<void>(); !checked) {
@@ -65,6 +67,21 @@ void SessionPipeline::submit_attempt(const CallPointer& call) {
       call->error ? Result<Version>(std::unexpect, *call->error) : attempt.get_snapshot_version();
   attempt.record_commit_result(result);
   return_call(call, result);
+}
+
+bool SessionPipeline::defer_to_hot_key_queue(const CallPointer& call) {
+  const HotKeyQueues& hot_keys = core_.get_hot_keys();
+  if (hot_keys.is_empty() || call->run.has_turn(hot_keys)) return false;
+  TransactionState& attempt = *call->sealed_attempt;
+  const std::optional<std::string> key = find_queue_key(
+      attempt.cached_reads_ ? attempt.cached_reads_->concatenate_groups() : attempt.read_ranges_.get_packed(),
+      attempt.mutations_,
+      [&](std::string_view queue_key, std::string_view /*begin*/) { return hot_keys.has_queue(queue_key); });
+  if (!key) return false;
+  count_probe("client_defers_to_hot_key_queue");
+  call->needs_empty_pipeline = true;
+  if (pending_commits_.empty()) enqueue_at_hot_key(call, *key);
+  return true;
 }
 
 void SessionPipeline::submit_commit(const CallPointer& call, bool has_reads, bool has_mutations) {
@@ -152,6 +169,11 @@ void SessionPipeline::handle_response(Response& response) {
     result.error().client_id = request.client_id();
     result.error().sequence = request.sequence();
   }
+  if (!result && result.error().code == ErrorCode::conflict) {
+    commit->hot_key = find_queue_key(
+        request.reads(), request.mutations(),
+        [&](std::string_view /*key*/, std::string_view begin) { return begin == result.error().conflict_begin; });
+  }
   commit->result = std::move(result);
   if (response.reply != nullptr) {
     commit->known_version = response.reply->commit_reply().known_point().version();
@@ -222,7 +244,7 @@ void SessionPipeline::reject_commits(PendingCommit& rejected) {
   call->run.is_reserved = rejected.is_reserved;
   if (!call->is_run || !is_rejection) return return_call(call, *rejected.result);
   if (rejected.has_mutations || (error.code != ErrorCode::conflict && error.code != ErrorCode::transaction_too_old)) {
-    return retry_call(call, error);
+    return retry_call(call, error, rejected.hot_key);
   }
   // C5.
   count_probe("client_reruns_at_confirmed_version");

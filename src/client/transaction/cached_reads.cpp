@@ -33,6 +33,12 @@ ReadDependency CachedReads::read_key(std::string_view key, std::optional<std::st
   return ReadDependency::none;
 }
 
+std::string CachedReads::concatenate_groups() {
+  std::string packed;
+  for (Group& group : groups_) packed += group.ranges.get_packed();
+  return packed;
+}
+
 std::optional<TransactionSize> CachedReads::normalize_groups() {
   if (groups_.size() > kMaxReadGroupCount) return std::nullopt;
   const auto compute_size = [this] {

@@ -22,6 +22,8 @@ class CachedReads {
   // Unless the result is a dependency, records the read, and sets `value` until the current task ends.
   ReadDependency read_key(std::string_view key, std::optional<std::string_view>& value);
 
+  // Returns the packed ranges of all groups.
+  std::string concatenate_groups();
   // Puts the groups in the form that a request needs. Returns nothing if they are too many for one.
   std::optional<TransactionSize> normalize_groups();
   // Follows normalize_groups. `request` has its sequence.

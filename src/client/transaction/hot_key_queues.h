@@ -35,7 +35,7 @@ class HotKeyQueues {
   // Runs `task` from the delay queue: when the ticket is first in its queue, but between `earliest_time` and
   // `deadline`. A ticket is removed automatically if it stays first for too long.
   Ticket enqueue_task(std::string_view key, Instant earliest_time, Instant deadline, Task task);
-  // Requires that the ticket's task has run. Does nothing if the ticket has been removed.
+  // Drops the ticket's task, unless it is first in its queue. Does nothing if the ticket has been removed.
   void remove_ticket(const Ticket& ticket);
   // Call before closing the delay queue, which runs the waiting tasks.
   void close() { is_closed_ = true; }
