@@ -1,9 +1,11 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "client/transaction/write_index.h"
 #include "protocol/validation.h"
 
 namespace tillerkv::client {
@@ -35,6 +37,26 @@ class ReadRanges {
     for (const auto& [begin, end] : ranges) append_range({begin, end});
     sorted_count_ = ranges.size();
     compaction_bytes_ = std::max(compaction_bytes_, 2 * packed_.size());
+  }
+
+  // Joins the ranges between which no read depends on stored rows. A scan has one for each gap between `writes`, which
+  // counts each written key twice more. The transaction then also conflicts with other writes to those keys.
+  void join_ranges(const WriteIndex& writes) {
+    remove_duplicates();
+    const std::string packed = std::exchange(packed_, {});
+    size_ = {};
+    std::optional<ReadRange> joined;
+    visit_read_ranges(packed, [&](const ReadRange& range) {
+      if (range.end.empty()) return append_range(range);
+      if (joined && !writes.has_stored_part(joined->end, range.begin)) {
+        joined->end = std::max(joined->end, range.end);
+      } else if (const std::optional<ReadRange> previous = std::exchange(joined, range)) {
+        append_range(*previous);
+      }
+    });
+    if (joined) append_range(*joined);
+    sorted_count_ = 0;
+    remove_duplicates();
   }
 
   const TransactionSize& get_size() const { return size_; }

@@ -122,6 +122,9 @@ void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant d
 Result<void> TransactionState::check_size(const TransactionSize& mutation_size) {
   read_ranges_.normalize_ranges();
   if ((mutation_size + read_ranges_.get_size()).byte_count > kMaxTransactionBytes) read_ranges_.remove_duplicates();
+  if (writes_ && !validate_transaction_size(mutation_size + read_ranges_.get_size())) {
+    read_ranges_.join_ranges(*writes_);
+  }
   return validate_transaction_size(mutation_size + read_ranges_.get_size());
 }
 

@@ -48,6 +48,12 @@ class WriteIndex {
     }
   }
 
+  bool has_stored_part(std::string_view begin, std::string_view end) const {
+    bool has_part = false;
+    visit_stored_parts(begin, end, [&](std::string_view, std::string_view) { has_part = true; });
+    return has_part;
+  }
+
  private:
   template <typename Visitor>
   void visit_unwritten_parts(std::string begin, std::string_view end, Visitor& visit) const {

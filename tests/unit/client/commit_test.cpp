@@ -1,3 +1,4 @@
+#include "protocol/operations.h"
 #include "protocol/sequences.h"
 #include "tests/unit/client/client_fixture.h"
 
@@ -214,6 +215,22 @@ TEST_F(CommitTest, RefusedIdentityFailsLaterCommit) {
                 HasError(ErrorCode::invalid_argument, false));
     EXPECT_THAT(wait_for(transaction.commit()), HasError(ErrorCode::invalid_argument, false));
   }
+}
+
+TEST_F(CommitTest, ScanOfOwnWritesCountsAsOneRange) {
+  const Transaction transaction = database.begin();
+  for (int index = 0; index < 4000; ++index) {
+    const std::string key = fmt::format("row/{:01000}", index);
+    ASSERT_TRUE(index % 2 == 0 ? transaction.set(key, "") : transaction.clear(key));
+  }
+  ASSERT_TRUE(wait_for(transaction.get_range("row/", "row0")));
+  ASSERT_TRUE(wait_for(transaction.get("single")));
+  ASSERT_TRUE(wait_for(transaction.get_range("x", "y")));
+  ASSERT_TRUE(wait_for(transaction.commit()));
+  std::vector<std::string> ranges;
+  visit_read_ranges(first.commits.back().reads(),
+                    [&](const ReadRange& range) { ranges.push_back(fmt::format("{},{}", range.begin, range.end)); });
+  EXPECT_THAT(ranges, ElementsAre("row/,row0", "single,", "x,y"));
 }
 
 }  // namespace
