@@ -39,7 +39,8 @@ class NodeConnections {
                   const ConnectOptions& options, const proto::CommitPoint& known_point, Handlers handlers);
 
   ConnectionId get_active_id() const { return active_id_; }
-  // These three require an active connection.
+  // These four require an active connection.
+  const std::string& get_active_address() const { return active_->address; }
   bool take_transfer_progress() { return active_->channel->take_transfer_progress(); }
   std::size_t get_queued_bytes() const { return active_->channel->get_queued_bytes(); }
   bool is_first_address_active() const { return active_->address == addresses_.front(); }
@@ -51,8 +52,6 @@ class NodeConnections {
   // Sends `cancellation` on connection `id`, if it is open, and finishes one request.
   void cancel_request(ConnectionId id, const proto::Message& cancellation);
 
-  // A connection is active, and another address is known.
-  bool has_alternative() const { return active_ && addresses_.size() > 1; }
   std::size_t get_address_count() const { return addresses_.size(); }
   const std::string& get_first_address() const { return addresses_.front(); }
   // Returns the addresses in turn, without the active one.

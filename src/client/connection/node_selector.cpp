@@ -85,7 +85,7 @@ void NodeSelector::report_watch_failure(std::string_view key) {
 }
 
 bool NodeSelector::can_start_check(const Check& check) const {
-  return connections_.has_alternative() && !check.is_running && !check.round_timer->is_pending() &&
+  return connections_.get_active_id() != 0 && !check.is_running && !check.round_timer->is_pending() &&
          check.late_success_time < loop_.get_time() - delay_threshold_;
 }
 
@@ -102,7 +102,7 @@ Duration NodeSelector::get_probe_timeout(const Check& check) const {
 }
 
 void NodeSelector::start_round(Check& check, bool has_active_failed) {
-  if (!connections_.has_alternative()) return;
+  if (connections_.get_active_id() == 0) return;
   check.is_running = true;
   check.start_time = loop_.get_time();
   check.active = {.connection_id = connections_.get_active_id()};
@@ -113,12 +113,24 @@ void NodeSelector::start_round(Check& check, bool has_active_failed) {
   }
   count_probe("client_probes_other_node");
   check.active.is_sent = has_active_failed;
-  check.spares.resize(std::min(get_spare_count(check), connections_.get_address_count() - 1));
-  for (Probe& spare : check.spares) {
-    spare.connection_id = connections_.open_spare(connections_.select_next_address(), [this, &check, &spare] {
+  const std::size_t other_count = std::min(get_spare_count(check), connections_.get_address_count() - 1);
+  // The active address may be a load balancer's, where a new connection reaches another node.
+  const bool reconnects = other_count == 0 || check.failure_count >= kFastRoundCount - 1;
+  check.spares.resize(other_count + reconnects);
+  for (std::size_t index = 0; index < check.spares.size(); ++index) {
+    Probe& spare = check.spares[index];
+    const std::string& address =
+        index < other_count ? connections_.select_next_address() : connections_.get_active_address();
+    spare.connection_id = connections_.open_spare(address, [this, &check, &spare] {
       if (!check.active.is_sent) send_probe(check.active, check.request, get_probe_timeout(check));
       // The shorter timeout keeps the client from moving between equally slow nodes, or at the end of an election.
-      send_probe(spare, check.request, get_probe_timeout(check) / 2);
+      const Duration timeout = get_probe_timeout(check) / 2;
+      send_probe(spare, check.request, timeout);
+      // A client whose reads have never been late has no read probe.
+      if (read_check_.request.has_read_request()) {
+        spare.other_id = send_request(spare.connection_id,
+                                      &check == &read_check_ ? create_leader_probe() : read_check_.request, timeout);
+      }
     });
   }
 }
@@ -133,19 +145,24 @@ void NodeSelector::handle_round_timer(Check& check) {
   if (check.failure_count > 0 && check.failure_count < kFastRoundCount) start_round(check, false);
 }
 
-// The node enforces `timeout`, so time in the connection's queues does not count against it.
 void NodeSelector::send_probe(Probe& probe, proto::Message request, Duration timeout) {
-  probe.id = ++last_probe_id_;
+  probe.id = send_request(probe.connection_id, std::move(request), timeout);
   probe.is_sent = true;
+}
+
+// The node enforces `timeout`, so time in the connection's queues does not count against it.
+std::uint64_t NodeSelector::send_request(ConnectionId connection_id, proto::Message request, Duration timeout) {
+  const std::uint64_t id = ++last_probe_id_;
   if (request.has_read_request()) {
-    request.mutable_read_request()->set_id(probe.id);
+    request.mutable_read_request()->set_id(id);
     request.mutable_read_request()->set_timeout_ms(to_milliseconds(timeout));
     *request.mutable_read_request()->mutable_known_point() = known_point_;
   } else {
-    request.mutable_commit_request()->set_id(probe.id);
+    request.mutable_commit_request()->set_id(id);
     request.mutable_commit_request()->set_timeout_ms(to_milliseconds(timeout));
   }
-  connections_.send_message(probe.connection_id, request);
+  connections_.send_message(connection_id, request);
+  return id;
 }
 
 void NodeSelector::cancel_probe(Probe& probe) { connections_.close_spare(std::exchange(probe, {}).connection_id); }
@@ -159,6 +176,11 @@ void NodeSelector::handle_reply(std::uint64_t id, bool is_served) {
   if (id <= kFirstProbeId) return;
   if (id == return_probe_.id) return finish_return(is_served);
   for (Check& check : checks_) {
+    if (const auto spare = std::ranges::find(check.spares, id, &Probe::other_id); spare != check.spares.end()) {
+      spare->other_id = 0;
+      spare->has_other_failed = !is_served;
+      return evaluate_round(check);
+    }
     const auto spare = std::ranges::find(check.spares, id, &Probe::id);
     Probe& probe = spare == check.spares.end() ? check.active : *spare;
     if (probe.id != id) continue;
@@ -171,14 +193,19 @@ void NodeSelector::handle_reply(std::uint64_t id, bool is_served) {
 void NodeSelector::evaluate_round(Check& check) {
   if (check.active.is_served || check.late_success_time >= check.start_time) return finish_round(check, false);
   if (check.active.id != 0) return;
-  const auto served = std::ranges::find_if(check.spares, &Probe::is_served);
-  if (served != check.spares.end()) return leave_active_node(check, *served);
+  const auto healthy = std::ranges::find_if(check.spares, [](const Probe& spare) {
+    return spare.is_served && spare.other_id == 0 && !spare.has_other_failed;
+  });
+  if (healthy != check.spares.end()) return leave_active_node(check, *healthy);
   // A fast round does not wait for a node that the client cannot reach.
   const bool awaits_handshakes = check.round_timer->is_pending() || check.failure_count >= kFastRoundCount;
   const auto is_pending = [&](const Probe& spare) {
-    return spare.is_sent ? spare.id != 0 : spare.connection_id != 0 && awaits_handshakes;
+    return spare.is_sent ? spare.id != 0 || (spare.is_served && spare.other_id != 0)
+                         : spare.connection_id != 0 && awaits_handshakes;
   };
-  if (std::ranges::none_of(check.spares, is_pending)) finish_round(check, true);
+  if (std::ranges::any_of(check.spares, is_pending)) return;
+  const auto served = std::ranges::find_if(check.spares, &Probe::is_served);
+  served != check.spares.end() ? leave_active_node(check, *served) : finish_round(check, true);
 }
 
 void NodeSelector::finish_round(Check& check, bool has_failed) {

@@ -12,7 +12,8 @@ namespace tillerkv::client {
 //
 // A late or refused request only starts a check: it may be due to the caller's deadline, an election or overload. A
 // check sends a probe to the active node. While that fails, it sends the probe to the active and some other nodes at
-// once, and moves only if another one alone serves it. See journal/node-selection.md.
+// once, and moves only if another one alone serves it. It prefers a node that also serves the probe of the other check.
+// See journal/node-selection.md.
 class NodeSelector {
  public:
   // `known_point` is the client's newest commit point.
@@ -42,6 +43,9 @@ class NodeSelector {
     std::uint64_t id = 0;  // 0 unless it awaits a reply.
     bool is_sent = false;
     bool is_served = false;
+    // The same for the request of the other check, which only a spare gets.
+    std::uint64_t other_id = 0;
+    bool has_other_failed = false;
   };
 
   // Tests one path of the active node in rounds: to the shard replicas, or to the leader.
@@ -68,6 +72,8 @@ class NodeSelector {
   void reset_checks();
   Duration get_probe_timeout(const Check& check) const;
   void send_probe(Probe& probe, proto::Message request, Duration timeout);
+  // Returns the ID of the request.
+  std::uint64_t send_request(ConnectionId connection_id, proto::Message request, Duration timeout);
   void cancel_probe(Probe& probe);
   void schedule_return();
   void start_return();

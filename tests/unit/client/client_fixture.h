@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "client/client_factory.h"
 #include "protocol/channel_server.h"
@@ -22,7 +23,8 @@ class ScriptedNode {
       : host(network, address),
         channels_(host, host.create_loop("node"), Service::client, {.cluster_id = cluster_id}, 30s, Role::read_only,
                   {.handle_open =
-                       [this](ChannelId, Channel& channel) {
+                       [this](ChannelId id, Channel& channel) {
+                         serving_ids_.insert(id);
                          proto::Message message;
                          message.mutable_node_list()->mutable_addresses()->Assign(peers.begin(), peers.end());
                          channel.send_message(message);
@@ -36,6 +38,9 @@ class ScriptedNode {
     script.insert(script.end(), count, reply);
   }
 
+  // Acts as a load balancer whose node is cut off: only new connections get replies to commit requests.
+  void isolate_open_channels() { serving_ids_.clear(); }
+
   SimulatedHost host;
   std::vector<std::string> peers;
   std::map<std::string, std::string> rows;
@@ -48,9 +53,11 @@ class ScriptedNode {
   std::optional<ErrorCode> probe_error;    // The reply to probes of the leader, which bypass the script.
   std::vector<std::vector<Version>> pins;  // Of each PinRequest.
   std::size_t returned_row_count = 0;
+  std::optional<ErrorCode> read_error;  // The reply to all reads.
 
  private:
-  Result<void> handle_message(ChannelId, Channel& channel, proto::Message& message) {
+  Result<void> handle_message(ChannelId id, Channel& channel, proto::Message& message) {
+    if (message.has_commit_request() && !serving_ids_.contains(id)) return {};
     proto::Message reply;
     if (message.has_subscription_request()) return {};
     if (message.has_pin_request()) {
@@ -82,6 +89,7 @@ class ScriptedNode {
 
   void answer_read(const proto::ReadRequest& request, proto::ReadReply& reply) {
     reply.set_id(request.id());
+    if (read_error) return encode_error({.code = *read_error, .message = "scripted"}, *reply.mutable_error());
     reply.set_version(request.version() != 0 ? request.version() : ++version);
     encode_point({version, 1, version}, *reply.mutable_known_point());
     std::size_t budget = max_reply_entries;
@@ -107,6 +115,7 @@ class ScriptedNode {
     }
   }
 
+  std::set<ChannelId> serving_ids_;
   ChannelServer channels_;
 };
 

@@ -194,5 +194,40 @@ TEST_F(ConnectionTest, CallbackMayDestroyLastHandle) {
   EXPECT_THAT(wait_for(owned->sleep_for(1h)), HasError(ErrorCode::closed, false));
 }
 
+TEST_F(ConnectionTest, PrefersNodeThatServesBothReadsAndCommits) {
+  ScriptedNode third(network, "third:1");
+  database = *create_database(loop, "first:1,second:1,third:1");
+  ASSERT_TRUE(commit_write(database));
+  first.read_error = ErrorCode::unavailable;
+  second.probe_error = ErrorCode::no_leader;
+  // The healthy node answers last.
+  third.host.set_paused(true);
+  Future<Snapshot> snapshot = database.snapshot({.allow_stale = true});
+  ASSERT_TRUE(scheduler.run_until([&] { return !second.reads.empty(); }, 1s));
+  scheduler.run_for(10ms);
+  third.host.set_paused(false);
+  EXPECT_TRUE(wait_for(std::move(snapshot)));
+  EXPECT_TRUE(commit_write(database));
+  EXPECT_EQ(third.commits.size(), 1);
+}
+
+TEST_F(ConnectionTest, MovesForReadsWhileNoNodeHasLeader) {
+  first.peers = {"second:1"};
+  first.read_error = ErrorCode::unavailable;
+  first.probe_error = second.probe_error = ErrorCode::no_leader;
+  EXPECT_TRUE(wait_for(database.snapshot({.allow_stale = true, .timeout = 1s})));
+}
+
+TEST_F(ConnectionTest, ReconnectsThroughLoadBalancerWhenNodeIsCutOff) {
+  for (const std::vector<std::string>& peers : {std::vector<std::string>{}, {"unreachable:1"}}) {
+    first.peers = peers;
+    database = *create_database(loop, "first:1");
+    ASSERT_TRUE(commit_write(database));
+    first.isolate_open_channels();
+    EXPECT_TRUE(commit_write(database, {.timeout = 2s}));
+    EXPECT_EQ(database.get_statistics().connection_count, 2);
+  }
+}
+
 }  // namespace
 }  // namespace tillerkv
