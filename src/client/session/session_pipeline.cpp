@@ -277,7 +277,7 @@ void SessionPipeline::retry_call(const CallPointer& call, const Error& error,
   if (call->backoff_end >= call->run.deadline) return return_call(call, std::unexpected(error));
   if (core_.is_closed()) return;
   const RunProgress& run = call->run;
-  if (hot_key && run.rejection_count > 1 && !run.has_turn(core_.get_hot_keys())) {
+  if (hot_key && run.rejection_count > 1 && !run.is_reserved && !core_.get_hot_keys().has_ticket(run.ticket)) {
     return enqueue_at_hot_key(call, *hot_key);
   }
   if (backoff == Duration::zero()) return;

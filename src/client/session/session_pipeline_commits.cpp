@@ -71,7 +71,7 @@ void SessionPipeline::submit_attempt(const CallPointer& call) {
 
 bool SessionPipeline::defer_to_hot_key_queue(const CallPointer& call) {
   const HotKeyQueues& hot_keys = core_.get_hot_keys();
-  if (hot_keys.is_empty() || call->run.has_turn(hot_keys)) return false;
+  if (hot_keys.is_empty() || call->run.has_had_turn()) return false;
   TransactionState& attempt = *call->sealed_attempt;
   const std::optional<std::string> key = find_queue_key(
       attempt.cached_reads_ ? attempt.cached_reads_->concatenate_groups() : attempt.read_ranges_.get_packed(),

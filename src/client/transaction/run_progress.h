@@ -13,8 +13,8 @@ struct RunProgress {
   void encode_reservation(proto::CommitRequest& request) const;
   // Counts a rejection with `code`, and returns the delay before the next attempt.
   Duration draw_backoff(EventLoop& loop, ErrorCode code);
-  // True if other runs wait for this one, which must therefore join no queue.
-  bool has_turn(const HotKeyQueues& hot_keys) const { return is_reserved || hot_keys.has_ticket(ticket); }
+  // True if the run has waited for its turn, also if its ticket has expired since. Its attempts are then submitted.
+  bool has_had_turn() const { return is_reserved || ticket.number != 0; }
   // Callable from any thread. Gives up the hot-key ticket and the reservation of a run that will not commit.
   void release_turn(const std::shared_ptr<ClientCore>& core);
 

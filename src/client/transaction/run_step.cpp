@@ -103,7 +103,7 @@ void RunStep::submit_attempt(bool has_function_failed) {
   if (has_function_failed || attempt.mutations_.empty()) return validate_attempt();
 
   HotKeyQueues& hot_keys = core.get_hot_keys();
-  if (!hot_keys.is_empty() && !attempt.run_->has_turn(hot_keys)) {
+  if (!hot_keys.is_empty() && !attempt.run_->has_had_turn()) {
     const auto has_queue = [&](std::string_view key, std::string_view /*begin*/) { return hot_keys.has_queue(key); };
     if (const auto key = find_queue_key(attempt.read_ranges_.get_packed(), attempt.mutations_, has_queue)) {
       count_probe("client_defers_to_hot_key_queue");

@@ -151,5 +151,12 @@ TEST_F(RunTest, RunEndsAtTimeoutWhileFunctionIsRunning) {
   EXPECT_THAT(first.commits, testing::IsEmpty());
 }
 
+TEST_F(RunTest, SlowAttemptIsSubmittedAfterItsTicketHasExpired) {
+  const Transaction head = begin_contended_run(2);
+  const Transaction successor = wait_for(finish_update(database.begin_run())).value().value();
+  EXPECT_FALSE(wait_for(finish_update(head)).value());
+  EXPECT_EQ(database.get_statistics().commit_count, 1);
+}
+
 }  // namespace
 }  // namespace tillerkv
