@@ -75,7 +75,11 @@ class HostedCore {
     if (!is_on_loop) return shutdown_->destroy_host();
     core_->refuse_operations();
     // A thread cannot join itself.
-    if (!std::exchange(has_shutdown_thread_, true)) std::thread(&Shutdown::destroy_host, shutdown_).detach();
+    try {
+      if (!std::exchange(has_shutdown_thread_, true)) std::thread(&Shutdown::destroy_host, shutdown_).detach();
+    } catch (const std::system_error&) {
+      has_shutdown_thread_ = false;  // The destructor tries again.
+    }
   }
 
  private:

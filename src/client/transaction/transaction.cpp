@@ -242,7 +242,7 @@ Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function
 void Transaction::abandon_run() const {
   TransactionState& state = get_state();
   if (!state.is_run_attempt()) return;
-  state.get_core().post_task([attempt = state.shared_from_this()] {
+  state.get_core().post_operation([attempt = state.shared_from_this()] {
     attempt->get_call() ? client::SessionPipeline::abandon_run(attempt->get_call())
                         : client::RunStep::abandon_run(*attempt->get_run_call());
   });

@@ -73,7 +73,7 @@ TEST_F(CachedSessionTest, ReservationOfCancelledCallIsReleased) {
   const Transaction attempt = session.begin_run();
   int attempt_count = 0;
   const auto function = [&](Transaction& transaction) {
-    if (++attempt_count == 3) attempt.abandon_run();
+    if (++attempt_count == 3) database.post([&] { attempt.abandon_run(); });
     return set_key(transaction, "value");
   };
   EXPECT_THAT(wait_for(detail::run_asynchronously<void>(attempt, function)),

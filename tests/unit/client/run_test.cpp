@@ -158,5 +158,14 @@ TEST_F(RunTest, SlowAttemptIsSubmittedAfterItsTicketHasExpired) {
   EXPECT_EQ(database.get_statistics().commit_count, 1);
 }
 
+TEST_F(RunTest, AttemptThatEndsAfterAbandonRunIsNeverSent) {
+  const Transaction attempt = database.begin_run();
+  ASSERT_TRUE(attempt.set("key", "value"));
+  attempt.abandon_run();
+  EXPECT_THAT(wait_for(attempt.finish_attempt(/*has_function_failed=*/false)), HasError(ErrorCode::cancelled, true));
+  scheduler.run_for(1s);
+  EXPECT_THAT(first.commits, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace tillerkv

@@ -2,6 +2,8 @@
 #include <dlfcn.h>
 #include <gtest/gtest.h>
 #include <netdb.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <condition_variable>
 #include <future>
@@ -150,6 +152,19 @@ TEST_F(NameResolutionTest, TriesNextAddressWhileFirstDropsPackets) {
   ASSERT_EQ(::connect(backlog_entry.get_number(), generic_address, sizeof(address)), 0);
   name_server.set_record("several.test", {.addresses = {"127.0.0.2", "127.0.0.1"}});
   EXPECT_TRUE(connect_to_host("several.test"));
+}
+
+TEST_F(NameResolutionTest, ForkWaitsForLookupUpToItsLimit) {
+  name_server.set_record("fork.test", {.is_blocked = true});
+  Attempt attempt = start_attempt("fork.test");
+  while (name_server.get_lookup_count("fork.test") == 0) std::this_thread::sleep_for(1ms);
+  const Instant start_time = std::chrono::steady_clock::now();
+  const pid_t child_id = ::fork();
+  if (child_id == 0) ::_exit(0);
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, 1s);
+  ASSERT_EQ(::waitpid(child_id, nullptr, 0), child_id);
+  name_server.set_record("fork.test", {});
+  EXPECT_TRUE(connect_to_host("after-fork.test"));
 }
 
 }  // namespace
