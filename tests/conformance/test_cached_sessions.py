@@ -12,6 +12,8 @@ import tillerkv
 CACHED_RANGE = (b"cached/", b"cached0")
 COUNT_KEY = b"cached/count"
 TIMEOUT = 60
+# For a call that must reach a state before its timeout. The next is used only if the machine was too slow for that.
+INCREASING_TIMEOUTS = (0.2, 1, 4, 16)
 
 
 @pytest.fixture
@@ -281,17 +283,23 @@ def test_timeout_covers_the_wait_for_earlier_calls(db, session):
 
 
 def test_function_that_exceeds_its_timeout_blocks_no_later_call_and_writes_nothing(db, session):
-    is_released = threading.Event()
+    has_written, is_released = threading.Event(), threading.Event()
 
     def write_and_wait(tx):
         tx.add(COUNT_KEY, 100)
+        has_written.set()
         assert is_released.wait(TIMEOUT)
 
-    future = session.submit(write_and_wait, timeout=0.2)
-    assert session.run(increment_count) == 1
+    futures = []
+    for timeout in INCREASING_TIMEOUTS:
+        futures.append(session.submit(write_and_wait, timeout))
+        assert session.run(increment_count) == len(futures)
+        if has_written.is_set():
+            break
     is_released.set()
-    assert future.exception(TIMEOUT).is_retryable
-    assert session.run(increment_count) == read_count(db) == 2
+    assert has_written.is_set()
+    assert all(future.exception(TIMEOUT).is_retryable for future in futures)
+    assert session.run(increment_count) == read_count(db) == len(futures) + 1
 
 
 def test_timeout_of_a_pending_commit_is_an_unknown_outcome_only_with_writes(db, shared_cluster, session, client_id):

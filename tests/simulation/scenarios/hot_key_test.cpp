@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace tillerkv::simulation {
@@ -61,6 +63,16 @@ TEST_F(HotKeyTest, AbandonedReservationExpires) {
   EXPECT_EQ(get_result_name(wait_for(std::move(slow_client))), "closed");
   const int fast_count = stop_fast_clients();
   EXPECT_EQ(get_value(connect_client(get_follower()), "hot"), std::to_string(fast_count));
+}
+
+// Expected to fail: a function that takes over 400 ms reserves nothing.
+TEST_F(HotKeyTest, FunctionThatOutlastsReservationCommitsAgainstFastClients) {
+  start_fast_clients();
+  const bool is_committed = wait_for(repeat_increments(connect_client(get_follower()), 600ms, [](int count) {
+                              return count == 1;
+                            })).has_value();
+  stop_fast_clients();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_committed), "is_committed");
 }
 
 }  // namespace

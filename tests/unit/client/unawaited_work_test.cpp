@@ -1,4 +1,6 @@
 // Functions of `run` that return before the work that they have started.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/client/client_fixture.h"
 
 namespace tillerkv {
@@ -96,6 +98,16 @@ TEST_F(UnawaitedWorkTest, CoroutineMayAwaitWatchAfterRun) {
     return result;
   })));
   EXPECT_EQ(first.commits.size(), 1);
+}
+
+// Expected to fail: the library cannot tell this copy of the handle from one that is never used for a write.
+TEST_F(UnawaitedWorkTest, CallbackThatWaitsForAnotherEventFailsRun) {
+  const bool is_committed = wait_for(database.run([&](Transaction& transaction) {
+                              database.sleep_for(1s).then(
+                                  [transaction](const Result<void>&) { std::ignore = transaction.set("bob", "late"); });
+                              return clear_alice(transaction);
+                            })).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_committed), "is_committed");
 }
 
 }  // namespace
