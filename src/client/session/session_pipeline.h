@@ -39,6 +39,8 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   // Ends with TransactionState::finish_commit. After unknown_outcome, waits for the same commit again, which requires
   // that the pipeline has not stopped.
   void commit_transaction(const std::shared_ptr<TransactionState>& transaction, Instant deadline);
+  // Leaves the acknowledgement of `sequence` to the caller. Returns false unless its commit is pending.
+  bool keep_outcome(std::uint64_t sequence);
 
   // Refuses further calls. Once all have returned, stops resending, frees the cache, and closes the registry entry.
   void close();

@@ -141,6 +141,12 @@ SessionPipeline::PendingCommit* SessionPipeline::find_commit(std::uint64_t seque
   return commit != pending_commits_.end() ? &*commit : nullptr;
 }
 
+bool SessionPipeline::keep_outcome(std::uint64_t sequence) {
+  PendingCommit* commit = find_commit(sequence);
+  if (commit != nullptr) commit->is_reported_unknown = true;
+  return commit != nullptr;
+}
+
 // C3.
 void SessionPipeline::handle_response(Response& response) {
   proto::CommitRequest& request = *response.request.mutable_commit_request();

@@ -60,14 +60,7 @@ void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant d
   if (commit_callback_ && caller_id && caller_id != commit_id_) {
     return callback(make_error(ErrorCode::invalid_argument, "a commit of this transaction is already in progress"));
   }
-  if (commit_callback_) {
-    commit_callback_ = [first = std::move(commit_callback_),
-                        second = std::move(callback)](const Result<Version>& result) mutable {
-      first(result);
-      second(result);
-    };
-    return;
-  }
+  if (commit_callback_) return join_commit(deadline, std::move(callback));
   // A later call must not commit the writes under another identity than the one that the caller meant.
   const auto refuse_id = [&](Error error) {
     if (!has_submitted_ && !write_error_) write_error_ = std::make_unique<Error>(error);
@@ -117,6 +110,31 @@ void TransactionState::start_commit(std::optional<CommitId> caller_id, Instant d
     });
   }
   CommitQueue::add_entry(queue, entry, delays, deadline);
+}
+
+void TransactionState::join_commit(Instant deadline, CommitCallback callback) {
+  const auto second = std::make_shared<CommitCallback>(std::move(callback));
+  // The commit outlives this task, which its end cancels.
+  const DelayQueue::Handle timeout = core_->get_delays().schedule_task(deadline, [this, second] {
+    const Error cause = core_->is_closed()
+                            ? make_closed_error()
+                            : format_error(ErrorCode::timeout, "the timeout expired before the commit was decided");
+    if (!has_caller_id_ && mutation_size_.mutation_count == 0) {
+      return std::exchange(*second, nullptr)(std::unexpected(classify_unapplied_error(cause)));
+    }
+    const bool is_pipelined =
+        session_ && session_->is_cached && commit_id_ && get_pipeline().keep_outcome(commit_id_->sequence);
+    // A commit that waits for its reads or for earlier calls has no identity to report.
+    if (!is_pipelined && !is_request_pending_) return;
+    if (!std::exchange(is_reported_unknown_, true)) ++core_->get_counters().unknown_outcome_count;
+    std::exchange(*second, nullptr)(make_unknown_outcome(*commit_id_, cause));
+  });
+  commit_callback_ = [&delays = core_->get_delays(), timeout, first = std::move(commit_callback_),
+                      second](const Result<Version>& result) mutable {
+    delays.cancel_task(timeout);
+    first(result);
+    if (*second) (*second)(result);
+  };
 }
 
 Result<void> TransactionState::check_size(const TransactionSize& mutation_size) {
@@ -178,7 +196,7 @@ void TransactionState::send_commit(std::optional<CommitId> caller_id, Instant de
   // The response returns both lists.
   request.mutable_reads()->swap(read_ranges_.get_packed());
   request.mutable_mutations()->swap(mutations_);
-  has_submitted_ = true;
+  has_submitted_ = is_request_pending_ = true;
   {
     const std::lock_guard lock(mutex_);
     commit_id_ = std::move(id);
@@ -193,6 +211,7 @@ void TransactionState::handle_commit_response(IdSource source, Response& respons
   proto::CommitRequest& request = *response.request.mutable_commit_request();
   request.mutable_reads()->swap(read_ranges_.get_packed());
   request.mutable_mutations()->swap(mutations_);
+  is_request_pending_ = false;
 
   Result<Version> result = decode_commit_result(response);
   if (run_) run_->is_reserved = response.reply && response.reply->commit_reply().is_reserved();

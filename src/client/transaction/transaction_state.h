@@ -123,6 +123,8 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   Result<void> check_commit_preconditions();
   // Also puts the read ranges in the order that a request needs.
   Result<void> check_size(const TransactionSize& mutation_size);
+  // Passes the result of the commit in progress to `callback`, or its state at `deadline`.
+  void join_commit(Instant deadline, CommitCallback callback);
   void send_commit(std::optional<CommitId> caller_id, Instant deadline);
   void handle_commit_response(IdSource source, Response& response);
   // Sends VALIDATE, with the transaction's reads if `has_reads`, and passes the response to `callback`.
@@ -183,7 +185,8 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   bool has_caller_id_ = false;      // The caller has chosen commit_id_.
   bool is_decided_ = false;
   bool is_outcome_unknown_ = false;
-  bool is_reported_unknown_ = false;  // By an abandoned run. The outcome must stay stored, although a reply may come.
+  bool is_request_pending_ = false;   // send_commit awaits its response.
+  bool is_reported_unknown_ = false;  // Before that response. The outcome must then stay stored.
 };
 
 }  // namespace tillerkv::client

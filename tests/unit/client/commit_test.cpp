@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "protocol/operations.h"
 #include "protocol/sequences.h"
 #include "tests/unit/client/client_fixture.h"
@@ -231,6 +233,34 @@ TEST_F(CommitTest, ScanOfOwnWritesCountsAsOneRange) {
   visit_read_ranges(first.commits.back().reads(),
                     [&](const ReadRange& range) { ranges.push_back(fmt::format("{},{}", range.begin, range.end)); });
   EXPECT_THAT(ranges, ElementsAre("row/,row0", "single,", "x,y"));
+}
+
+TEST_F(CommitTest, RepeatedCommitEndsAtItsOwnTimeoutAndKeepsOutcome) {
+  network.get_options().latency = {.minimum = 2ms, .maximum = 2ms};
+  for (const bool is_cached : {false, true}) {
+    const Session session = is_cached ? open_cached_session() : open_session();
+    const Transaction transaction = session.begin();
+    ASSERT_TRUE(transaction.set("key", "value"));
+    Future<Version> commit = transaction.commit();
+    const Result<Version> result = wait_for(transaction.commit({.timeout = 1ms}));
+    ASSERT_THAT(result, HasError(ErrorCode::unknown_outcome, false));
+    EXPECT_EQ(result.error().sequence, kFirst);
+    EXPECT_TRUE(wait_for(std::move(commit)));
+    ASSERT_TRUE(wait_for(session.close()));
+    EXPECT_GT(first.commits.back().delivered_first(), kFirst);
+  }
+}
+
+// Expected to fail: the commit has no identity yet, and may still take effect.
+TEST_F(CommitTest, RepeatedCommitThatIsUnsentEndsAtItsOwnTimeout) {
+  const Session session = open_cached_session();
+  const Transaction earlier = session.begin_run();
+  const Transaction transaction = session.begin();
+  ASSERT_TRUE(transaction.set("key", "value"));
+  std::ignore = transaction.commit();
+  const Future<Version> repetition = transaction.commit({.timeout = 1ms});
+  scheduler.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repetition.await_ready()), "await_ready");
 }
 
 }  // namespace
