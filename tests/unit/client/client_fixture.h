@@ -38,7 +38,7 @@ class ScriptedNode {
     script.insert(script.end(), count, reply);
   }
 
-  // Acts as a load balancer whose node is cut off: only new connections get replies to commit requests.
+  // Acts as a load balancer whose node is cut off: only new connections reach a leader.
   void isolate_open_channels() { serving_ids_.clear(); }
 
   SimulatedHost host;
@@ -57,7 +57,6 @@ class ScriptedNode {
 
  private:
   Result<void> handle_message(ChannelId id, Channel& channel, proto::Message& message) {
-    if (message.has_commit_request() && !serving_ids_.contains(id)) return {};
     proto::Message reply;
     if (message.has_subscription_request()) return {};
     if (message.has_pin_request()) {
@@ -66,6 +65,10 @@ class ScriptedNode {
     }
     if (message.has_read_request()) {
       answer_read(reads.emplace_back(message.read_request()), *reply.mutable_read_reply());
+    } else if (!serving_ids_.contains(id)) {
+      reply.mutable_commit_reply()->set_id(message.commit_request().id());
+      encode_error({.code = ErrorCode::no_leader, .message = "scripted"},
+                   *reply.mutable_commit_reply()->mutable_error());
     } else if (message.commit_request().is_probe()) {
       reply.mutable_commit_reply()->set_id(message.commit_request().id());
       if (probe_error)
@@ -73,6 +76,7 @@ class ScriptedNode {
     } else {
       commits.push_back(message.commit_request());
       std::optional<proto::CommitReply> scripted = proto::CommitReply();
+      scripted->set_generation(commits.back().generation());
       if (!script.empty()) {
         scripted = script.front();
         script.pop_front();
