@@ -16,7 +16,7 @@ class OptionMember : public T {
   OptionMember(T value) : T(std::move(value)) {}  // NOLINT(google-explicit-constructor)
   OptionMember(const OptionMember& other) : T(other) {}
   OptionMember& operator=(const OptionMember& other) {
-    T::operator=(other);
+    if (this != &other) T::operator=(other);
     return *this;
   }
   ~OptionMember() {

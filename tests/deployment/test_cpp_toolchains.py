@@ -28,7 +28,11 @@ def install_prefix(tmp_path_factory):
 )
 def test_program_with_braced_options_runs(install_prefix, shared_cluster, tmp_path, compiler, flags):
     (tmp_path / "CMakeLists.txt").write_text(PROJECT_TEXT)
-    options = [f"-DCMAKE_PREFIX_PATH={install_prefix}", f"-DCMAKE_CXX_COMPILER={compiler}", f"-DCMAKE_CXX_FLAGS={flags}"]
+    options = [
+        f"-DCMAKE_PREFIX_PATH={install_prefix}",
+        f"-DCMAKE_CXX_COMPILER={compiler}",
+        f"-DCMAKE_CXX_FLAGS={flags}",
+    ]
     subprocess.run(["cmake", "-S", tmp_path, "-B", tmp_path / "build", "-GNinja", *options], check=True)
     subprocess.run(["cmake", "--build", tmp_path / "build"], check=True)
     subprocess.run([tmp_path / "build/program", shared_cluster.addresses], check=True, timeout=120)

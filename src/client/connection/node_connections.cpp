@@ -59,6 +59,10 @@ NodeConnections::NodeConnections(EventLoop& loop, std::weak_ptr<void> owner, std
   open_candidate();
 }
 
+bool NodeConnections::is_active_address_listed() const {
+  return std::ranges::find(listed_addresses_, active_->address) != listed_addresses_.end();
+}
+
 void NodeConnections::send_message(ConnectionId id, const proto::Message& message) {
   if (const auto entry = entries_.find(id); entry != entries_.end()) entry->second.channel->send_message(message);
 }

@@ -39,7 +39,8 @@ class NodeConnections {
                   const ConnectOptions& options, const proto::CommitPoint& known_point, Handlers handlers);
 
   ConnectionId get_active_id() const { return active_id_; }
-  // These four require an active connection.
+  // These five require an active connection.
+  bool is_active_address_listed() const;  // As the advertised address of a node.
   const std::string& get_active_address() const { return active_->address; }
   bool take_transfer_progress() { return active_->channel->take_transfer_progress(); }
   std::size_t get_queued_bytes() const { return active_->channel->get_queued_bytes(); }

@@ -115,7 +115,8 @@ void NodeSelector::start_round(Check& check, bool has_active_failed) {
   check.active.is_sent = has_active_failed;
   const std::size_t other_count = std::min(get_spare_count(check), connections_.get_address_count() - 1);
   // The active address may be a load balancer's, where a new connection reaches another node.
-  const bool reconnects = other_count == 0 || check.failure_count >= kFastRoundCount - 1;
+  const bool reconnects =
+      other_count == 0 || (check.failure_count >= kFastRoundCount - 1 && !connections_.is_active_address_listed());
   check.spares.resize(other_count + reconnects);
   for (std::size_t index = 0; index < check.spares.size(); ++index) {
     Probe& spare = check.spares[index];
@@ -127,7 +128,7 @@ void NodeSelector::start_round(Check& check, bool has_active_failed) {
       const Duration timeout = get_probe_timeout(check) / 2;
       send_probe(spare, check.request, timeout);
       // A client whose reads have never been late has no read probe.
-      if (read_check_.request.has_read_request()) {
+      if (check.spares.size() > 1 && read_check_.request.has_read_request()) {
         spare.other_id = send_request(spare.connection_id,
                                       &check == &read_check_ ? create_leader_probe() : read_check_.request, timeout);
       }
