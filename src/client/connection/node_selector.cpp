@@ -125,13 +125,7 @@ void NodeSelector::start_round(Check& check, bool has_active_failed) {
     spare.connection_id = connections_.open_spare(address, [this, &check, &spare] {
       if (!check.active.is_sent) send_probe(check.active, check.request, get_probe_timeout(check));
       // The shorter timeout keeps the client from moving between equally slow nodes, or at the end of an election.
-      const Duration timeout = get_probe_timeout(check) / 2;
-      send_probe(spare, check.request, timeout);
-      // A client whose reads have never been late has no read probe.
-      if (check.spares.size() > 1 && read_check_.request.has_read_request()) {
-        spare.other_id = send_request(spare.connection_id,
-                                      &check == &read_check_ ? create_leader_probe() : read_check_.request, timeout);
-      }
+      send_probe(spare, check.request, get_probe_timeout(check) / 2);
     });
   }
 }
@@ -187,6 +181,12 @@ void NodeSelector::handle_reply(std::uint64_t id, bool is_served) {
     if (probe.id != id) continue;
     probe.id = 0;
     probe.is_served = is_served;
+    // A client whose reads have never been late has no read probe.
+    if (is_served && &probe != &check.active && check.spares.size() > 1 && read_check_.request.has_read_request()) {
+      probe.other_id =
+          send_request(probe.connection_id, &check == &read_check_ ? create_leader_probe() : read_check_.request,
+                       get_probe_timeout(check) / 2);
+    }
     return evaluate_round(check);
   }
 }
