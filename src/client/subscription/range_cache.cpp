@@ -17,6 +17,8 @@ constexpr Duration kMinRetryDelay = 4ms;
 constexpr int kMaxRetryDoublings = 8;
 // After this many failures, about 60 ms of retry delays, nobody should wait for the range.
 constexpr int kMaxLoadingFailureCount = 5;
+// A resumption that fails sooner was refused, which is no reason to discard the rows.
+constexpr Duration kStalledResumeDuration = 500ms;
 // The state of a range, its bounds' allocations, and its entries in the tables.
 constexpr std::size_t kRangeOverheadBytes = sizeof(RangeState) + 192;
 // Loads leave this fraction of the limit free, so that the ranges in use can grow.
@@ -151,14 +153,14 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
   void handle_confirmation(RangeState& range) override {
     if (!range.is_usable()) return loader_.enqueue_range(range);
     count_probe("cached_range_resumed");
-    range.failure_count = 0;
+    range.failure_count = range.stalled_resume_count = 0;
     apply_buffered_writes(range);
   }
 
   void handle_loaded_rows(RangeState& range, Version version, bool is_complete) override {
     if (!enforce_limit(range) || !is_complete) return;
     range.base_version = version;
-    range.failure_count = 0;
+    range.failure_count = range.stalled_resume_count = 0;
     set_state(range, State::usable);
     apply_buffered_writes(range);
     // A range without rows is charged from here on.
@@ -169,6 +171,10 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
   void handle_load_reply() override { finish_task(); }
 
   void handle_interruption(RangeState& range, bool is_failure) override {
+    if (range.can_resume() && !range.is_confirmed() &&
+        core_.get_loop().get_time() - range.subscription_time >= kStalledResumeDuration) {
+      ++range.stalled_resume_count;
+    }
     end_attempt(range);
     if (is_failure) {
       range.split_keys.clear();

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/subscription/row_map.h"
+#include "common/time.h"
 
 namespace tillerkv::client {
 
@@ -30,6 +31,9 @@ struct RangeSubscription {
 
 // Names a range until it is removed, or loses its subscriptions.
 using AttemptId = std::uint64_t;
+
+// After this many, which is more than a shard has replicas, a range reloads instead of resuming.
+inline constexpr int kMaxStalledResumeCount = 4;
 
 struct RangeState final : CachedRange {
   RangeState(KeyRange range, Version min_version, Listener& listener)
@@ -63,6 +67,8 @@ struct RangeState final : CachedRange {
     return !subscriptions.empty() && std::ranges::all_of(subscriptions, &RangeSubscription::is_confirmed);
   }
 
+  bool can_resume() const { return is_usable() && stalled_resume_count < kMaxStalledResumeCount; }
+
   const KeyRange bounds;
   Listener& listener;
   RowMap rows;
@@ -75,9 +81,11 @@ struct RangeState final : CachedRange {
   std::string buffered_writes;
   std::size_t charged_bytes = 0;
   std::size_t evicted_bytes = 0;  // What it had reached at its last eviction.
+  Instant subscription_time;      // When `subscriptions` were sent.
   State state = State::loading;
-  std::uint8_t failure_count = 0;  // Since the range was last usable and confirmed.
-  bool is_new = true;              // It is in its first State::loading.
+  std::uint8_t failure_count = 0;         // Since the range was last usable and confirmed.
+  std::uint8_t stalled_resume_count = 0;  // Those of the failures that ended a long wait for a resumption.
+  bool is_new = true;                     // It is in its first State::loading.
   bool is_change_queued = false;
 };
 

@@ -84,11 +84,12 @@ void RangeSubscriber::send_subscriptions() {
   for (std::size_t count = 0; count < kRangesPerStep && batches.size() < 2 && can_subscribe(); ++count) {
     RangeState* range = queue_.pop_range(unconfirmed_count_ < kRecoveryUnconfirmedCount);
     if (!range) break;
+    range->subscription_time = core_.get_loop().get_time();
     const std::vector<std::string>& keys = range->split_keys;
     for (std::size_t index = 0; index <= keys.size(); ++index) {
       if (batches.empty() || batches.back().size() >= kRequestBytes) batches.emplace_back();
       append_subscription(batches.back(), {.id = ++last_subscription_id_,
-                                           .version = range->is_usable() ? range->base_version : 0,
+                                           .version = range->can_resume() ? range->base_version : 0,
                                            .begin = index == 0 ? range->bounds.begin : keys[index - 1],
                                            .end = index == keys.size() ? range->bounds.end : keys[index]});
       range->subscriptions.push_back({last_subscription_id_, unrouted_.get()});

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <limits>
 #include <span>
 #include <tuple>
@@ -64,7 +65,7 @@ class RangeIndex::Node {
     child.remove_range(range);
     if (child.count_ == 0) return erase_entry(index);
     update_child_entry(index);
-    if (count_ > 1 && child.count_ <= kCapacity / 4) merge_children(std::max(index - 1, 0));
+    merge_small_child(index);
   }
 
   // Returns a node with the upper half of the entries.
@@ -75,7 +76,9 @@ class RangeIndex::Node {
     return sibling;
   }
 
-  void find_ranges(std::string_view begin, std::string_view end, std::vector<IndexedRange*>& output) const {
+  // Calls `visit(int index)` for each entry that may hold a range which overlaps the write, in descending order.
+  template <typename Visitor>
+  void visit_entries(std::string_view begin, std::string_view end, Visitor visit) const {
     prefetch_words();
     const std::uint64_t word = compute_word(begin);
     const int position =
@@ -85,9 +88,31 @@ class RangeIndex::Node {
       return end_words_[index] != word ? end_words_[index] > word : entries_[index].highest->bounds.end > begin;
     };
     for (int index = position - 1; index >= 0 && ends_after_begin(highest_indexes_[index]); --index) {
-      if (!ends_after_begin(index)) continue;
-      is_leaf_ ? output.push_back(entries_[index].first) : entries_[index].child->find_ranges(begin, end, output);
+      if (ends_after_begin(index)) visit(index);
     }
+  }
+
+  void find_ranges(std::string_view begin, std::string_view end, std::vector<IndexedRange*>& output) const {
+    visit_entries(begin, end, [&](int index) {
+      is_leaf_ ? output.push_back(entries_[index].first) : entries_[index].child->find_ranges(begin, end, output);
+    });
+  }
+
+  // Returns whether it removed any range.
+  bool remove_ranges(std::string_view begin, std::string_view end, const RangePredicate& should_remove) {
+    std::bitset<kCapacity> is_changed;
+    visit_entries(begin, end, [&](int index) {
+      const Entry& entry = entries_[index];
+      is_changed[index] =
+          is_leaf_ ? should_remove(*entry.first) : entry.child->remove_ranges(begin, end, should_remove);
+    });
+    if (is_changed.none()) return false;
+    for (int index = count_ - 1; index >= 0; --index) {
+      if (!is_changed[index]) continue;
+      is_leaf_ || entries_[index].child->count_ == 0 ? erase_entry(index) : update_child_entry(index);
+    }
+    for (int index = count_ - 1; !is_leaf_ && index >= 0; --index) merge_small_child(index);
+    return true;
   }
 
   // Returns the entry that most likely leads to the ranges that contain `key`, or null.
@@ -140,6 +165,10 @@ class RangeIndex::Node {
               entries_.begin() + count_);
     count_ += std::exchange(source.count_, first_index) - first_index;
     compute_all_words();
+  }
+
+  void merge_small_child(int index) {
+    if (count_ > 1 && entries_[index].child->count_ <= kCapacity / 4) merge_children(std::max(index - 1, 0));
   }
 
   // Merges children `index` and `index + 1` if the result has room to grow.
@@ -213,6 +242,14 @@ void RangeIndex::add_range(IndexedRange& range) {
 
 void RangeIndex::remove_range(const IndexedRange& range) {
   root_->remove_range(range);
+  shrink_root();
+}
+
+void RangeIndex::remove_ranges(std::string_view begin, std::string_view end, const RangePredicate& should_remove) {
+  if (root_ && root_->remove_ranges(begin, end, should_remove)) shrink_root();
+}
+
+void RangeIndex::shrink_root() {
   while (std::unique_ptr<Node> child = root_->take_single_child()) root_ = std::move(child);
   if (root_->get_count() == 0) root_.reset();
 }

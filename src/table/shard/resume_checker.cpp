@@ -20,74 +20,89 @@ ResumeChecker::ResumeChecker(EventLoop& loop, const WriteHistory& history,
 bool ResumeChecker::add_check(Check check) {
   if (waiting_bytes_ > kMaxWaitingBytes) return false;
   waiting_bytes_ += sizeof(check) + check.bounds.begin.size() + check.bounds.end.size();
-  waiting_checks_.push_back(std::move(check));
+  const Version version = check.version;
+  waiting_checks_.emplace(version, std::move(check));
   if (!step_timer_->is_pending()) step_timer_->start(kStepInterval);
   return true;
 }
 
+void ResumeChecker::start_pass() {
+  pass_ = Pass{.checks = std::exchange(waiting_checks_, {}),
+               .missed_version = history_.get_floor(),
+               .end_block_number = history_.get_end_block_number()};
+  pass_->next_check = pass_->checks.begin();
+  pass_->next_block_number = history_.find_block_after(pass_->next_check->first);
+  waiting_bytes_ = 0;
+}
+
 void ResumeChecker::run_step() {
-  if (!pass_) {
-    pass_ = Pass{.checks = std::exchange(waiting_checks_, {}), .end_block_number = history_.get_end_block_number()};
-    waiting_bytes_ = 0;
-  }
+  if (!pass_) start_pass();
   Pass& pass = *pass_;
-  if (!pass.index) {
-    report_results(pass);
-  } else if (pass.indexed_count < pass.checks.size()) {
-    index_checks(pass);
+  if (pass.index) {
+    const std::size_t max_indexed_count = pass.indexed_count + kChecksPerStep;
+    for (int count = 0; count < kBlocksPerStep; ++count) {
+      if (!scan_block(pass, max_indexed_count)) break;
+    }
   } else {
-    for (int count = 0; count < kBlocksPerStep && pass.index; ++count) scan_block(pass);
+    report_results(pass);
   }
   if (pass.checks.empty()) pass_.reset();
   if (pass_ || !waiting_checks_.empty()) step_timer_->start(kStepInterval);
 }
 
-void ResumeChecker::index_checks(Pass& pass) {
-  const std::size_t end_count = std::min(pass.checks.size(), pass.indexed_count + kChecksPerStep);
-  for (; pass.indexed_count < end_count; ++pass.indexed_count) {
-    Check& check = pass.checks[pass.indexed_count];
-    check.tiebreaker = pass.indexed_count;
+bool ResumeChecker::index_checks(Pass& pass, Version version, std::size_t max_indexed_count) {
+  for (; pass.next_check != pass.checks.end() && pass.next_check->first < version; ++pass.next_check) {
+    if (pass.indexed_count == max_indexed_count) return false;
+    Check& check = pass.next_check->second;
+    check.tiebreaker = pass.indexed_count++;
     pass.index->add_range(check);
-    pass.min_version = std::min(pass.min_version, check.version);
   }
-  pass.next_block_number = history_.find_block_after(pass.min_version);
-  pass.missed_version = history_.get_floor();
+  return true;
 }
 
-void ResumeChecker::scan_block(Pass& pass) {
+bool ResumeChecker::scan_block(Pass& pass, std::size_t max_indexed_count) {
   if (pass.next_block_number < history_.get_first_block_number()) {
     pass.next_block_number = history_.get_first_block_number();
+    pass.next_write_index = 0;
     pass.missed_version = std::max(pass.missed_version, history_.get_floor());
   }
-  if (pass.next_block_number >= pass.end_block_number) return pass.index.reset();
+  const bool are_all_decided = pass.next_check == pass.checks.end() && pass.index->is_empty();
+  if (are_all_decided || pass.next_block_number >= pass.end_block_number) {
+    pass.index.reset();
+    return false;
+  }
   std::vector<std::string_view> begins;
   std::vector<std::pair<Version, std::string_view>> versions_and_ends;
-  history_.visit_block(pass.next_block_number++, [&](Version version, std::string_view begin, std::string_view end) {
+  history_.visit_block(pass.next_block_number, [&](Version version, std::string_view begin, std::string_view end) {
     begins.push_back(begin);
     versions_and_ends.emplace_back(version, end);
   });
-  std::vector<IndexedRange*> matches;
-  for (std::size_t index = 0; index < begins.size(); ++index) {
+  for (std::size_t index = std::exchange(pass.next_write_index, 0); index < begins.size(); ++index) {
     if (index % RangeIndex::kPrefetchKeyCount == 0) {
       pass.index->prefetch_paths(
           std::span(begins).subspan(index, std::min(RangeIndex::kPrefetchKeyCount, begins.size() - index)));
     }
-    const auto [version, end] = versions_and_ends[index];
-    matches.clear();
-    pass.index->find_ranges(begins[index], end, matches);
-    for (IndexedRange* match : matches) {
-      auto& check = static_cast<Check&>(*match);
-      check.may_have_changed |= check.version < version && version <= check.last_version;
+    const Version version = versions_and_ends[index].first;
+    if (!index_checks(pass, version, max_indexed_count)) {
+      pass.next_write_index = index;
+      return false;
     }
+    pass.index->remove_ranges(begins[index], versions_and_ends[index].second, [version](IndexedRange& match) {
+      auto& check = static_cast<Check&>(match);
+      check.may_have_changed = version <= check.last_version;
+      return true;
+    });
   }
+  ++pass.next_block_number;
+  return true;
 }
 
 void ResumeChecker::report_results(Pass& pass) {
   for (std::size_t count = 0; count < kChecksPerStep && !pass.checks.empty(); ++count) {
-    Check& check = pass.checks.front();
+    Check& check = pass.checks.begin()->second;
     check.may_have_changed |= check.version < pass.missed_version;
     handle_result_(check);
-    pass.checks.pop_front();
+    pass.checks.erase(pass.checks.begin());
   }
 }
 

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <deque>
 #include <functional>
-#include <limits>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -13,7 +12,8 @@
 namespace tillerkv {
 
 // Finds out which ranges were written between two recent versions. One pass over the history answers all the checks
-// that were waiting when it began, and runs in short steps.
+// that were waiting when it began, and runs in short steps. A check is in the index only from its version to the first
+// later write to its range, so a pass costs the sum of the checks and the writes, and not their product.
 class ResumeChecker {
  public:
   struct Check : IndexedRange {
@@ -34,24 +34,30 @@ class ResumeChecker {
   bool add_check(Check check);
 
  private:
+  using Checks = std::multimap<Version, Check>;  // By Check::version.
+
   struct Pass {
-    std::deque<Check> checks;
+    Checks checks;
     std::unique_ptr<RangeIndex> index = std::make_unique<RangeIndex>();  // Null once the scan has ended.
+    Checks::iterator next_check;                                         // The first that was never in the index.
     std::size_t indexed_count = 0;
-    Version min_version = std::numeric_limits<Version>::max();
     Version missed_version = 0;  // The history discarded writes through this version before the scan reached them.
     std::uint64_t next_block_number = 0;
+    std::size_t next_write_index = 0;  // In that block.
     std::uint64_t end_block_number = 0;
   };
 
+  void start_pass();
   void run_step();
-  void index_checks(Pass& pass);
-  void scan_block(Pass& pass);
+  // Adds the checks below `version` to the index. Returns false if indexed_count reaches `max_indexed_count` first.
+  static bool index_checks(Pass& pass, Version version, std::size_t max_indexed_count);
+  // Returns false if the step must end.
+  bool scan_block(Pass& pass, std::size_t max_indexed_count);
   void report_results(Pass& pass);
 
   const WriteHistory& history_;
   std::function<void(const Check&)> handle_result_;
-  std::deque<Check> waiting_checks_;
+  Checks waiting_checks_;
   std::size_t waiting_bytes_ = 0;
   std::optional<Pass> pass_;
   std::unique_ptr<Timer> step_timer_;

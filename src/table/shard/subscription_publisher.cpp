@@ -14,6 +14,9 @@ constexpr std::size_t kLargeMessageBytes = std::size_t{1} << 20;
 constexpr Duration kPointInterval = 100ms;
 // Beyond this, each further write to a node ends its subscription.
 constexpr std::size_t kMaxUnsentBytes = std::size_t{16} << 20;
+// Beyond this many in one iteration of the loop, each further match ends its subscription. An iteration must be much
+// shorter than the 1 s of silence after which the nodes leave this replica.
+constexpr std::size_t kMaxMatchCount = 1'000'000;
 constexpr std::size_t kRemovalsPerStep = 1024;
 constexpr Duration kRemovalInterval = 500us;
 
@@ -26,7 +29,8 @@ SubscriptionPublisher::SubscriptionPublisher(EventLoop& loop, const ChannelServe
       history_(kHistoryBytes),
       checker_(loop, history_, std::bind_front(&SubscriptionPublisher::handle_check_result, this)),
       send_timer_(loop.create_timer([this] { send_messages(); })),
-      removal_timer_(loop.create_timer([this] { unindex_registrations(); })) {}
+      removal_timer_(loop.create_timer([this] { unindex_registrations(); })),
+      iteration_timer_(loop.create_timer([this] { match_count_ = 0; })) {}
 
 Result<void> SubscriptionPublisher::handle_request(ChannelId channel_id, const proto::SubscriptionRequest& request,
                                                    const AvailableRanges& available) {
@@ -100,9 +104,20 @@ void SubscriptionPublisher::add_write(Version version, const Mutation& mutation,
   history_.add_write(version, mutation.key, end);
   matches_.clear();
   index_.find_ranges(mutation.key, end, matches_);
+  if (matches_.empty()) return;
+  if (!iteration_timer_->is_pending()) iteration_timer_->start(Duration::zero());
+  bool has_removed_match = false;
   for (IndexedRange* match : matches_) {
     auto& registration = static_cast<Registration&>(*match);
-    if (!registration.stream || version <= registration.version) continue;
+    if (!registration.stream) {
+      has_removed_match = true;
+      continue;
+    }
+    if (++match_count_ > kMaxMatchCount) {
+      end_subscription(registration);
+      continue;
+    }
+    if (version <= registration.version) continue;
     Node& node = *registration.stream->node;
     // Any other kind of write to a range has rows that the log does not hold.
     const bool has_unlogged_rows = !end.empty() && mutation.type != MutationType::clear_range;
@@ -122,6 +137,7 @@ void SubscriptionPublisher::add_write(Version version, const Mutation& mutation,
     node.write_bytes += writes.size() - old_size;
     has_large_message_ |= node.write_bytes >= kLargeMessageBytes;
   }
+  if (has_removed_match) unindex_matches(mutation.key, end);
 }
 
 void SubscriptionPublisher::handle_point_change() {
@@ -137,6 +153,7 @@ void SubscriptionPublisher::end_subscriptions(const KeyRange& range) {
     count_probe("subscription_revoked");
     end_subscription(registration);
   }
+  unindex_matches(range.begin, range.end);
 }
 
 void SubscriptionPublisher::end_subscription(Registration& registration) {
@@ -157,10 +174,18 @@ void SubscriptionPublisher::unindex_registrations() {
   for (std::size_t count = 0; count < kRemovalsPerStep && !removed_registrations_.empty(); ++count) {
     const Registration& registration = removed_registrations_.front().mapped();
     quota_.remove_watch(count_bound_bytes(registration.bounds));
-    index_.remove_range(registration);
+    if (registration.is_indexed) index_.remove_range(registration);
     removed_registrations_.pop_front();
   }
   if (!removed_registrations_.empty()) removal_timer_->start(kRemovalInterval);
+}
+
+void SubscriptionPublisher::unindex_matches(std::string_view begin, std::string_view end) {
+  index_.remove_ranges(begin, end, [](IndexedRange& match) {
+    auto& registration = static_cast<Registration&>(match);
+    registration.is_indexed = registration.stream != nullptr;
+    return !registration.is_indexed;
+  });
 }
 
 void SubscriptionPublisher::remove_stream(Stream& stream) {

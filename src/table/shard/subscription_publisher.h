@@ -45,7 +45,8 @@ class SubscriptionPublisher {
   struct Registration : IndexedRange {
     std::uint64_t id = 0;
     Version version = 0;       // Only later writes are sent.
-    Stream* stream = nullptr;  // Null once it is removed, while it is still in the index.
+    Stream* stream = nullptr;  // Null once it is removed.
+    bool is_indexed = true;
   };
   using Registrations = std::unordered_map<std::uint64_t, Registration>;
 
@@ -75,6 +76,8 @@ class SubscriptionPublisher {
   void remove_stream(Stream& stream);
   // Takes a bounded number of removed registrations out of the index, because one event can remove all of them.
   void unindex_registrations();
+  // Takes the removed registrations that overlap a write out of the index, so that no later write visits them.
+  void unindex_matches(std::string_view begin, std::string_view end);
   proto::StreamUpdate& get_update(Stream& stream);
   void send_messages();
 
@@ -85,6 +88,7 @@ class SubscriptionPublisher {
   RangeIndex index_;
   std::deque<Registrations::node_type> removed_registrations_;
   std::vector<IndexedRange*> matches_;
+  std::size_t match_count_ = 0;  // In this iteration of the loop.
   std::uint64_t registration_count_ = 0;
   WatchQuota quota_ = WatchQuota::create_for_subscriptions();
   WriteHistory history_;
@@ -94,6 +98,7 @@ class SubscriptionPublisher {
   Instant send_time_{};
   std::unique_ptr<Timer> send_timer_;
   std::unique_ptr<Timer> removal_timer_;
+  std::unique_ptr<Timer> iteration_timer_;  // Resets match_count_.
 };
 
 }  // namespace tillerkv

@@ -534,6 +534,24 @@ TEST_F(RangeCacheTest, RangeWithoutReplicaBecomesUncachedUntilOneReturns) {
   expect_current_ranges();
 }
 
+TEST_F(RangeCacheTest, ReloadsWhenEveryResumptionStalls) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  start_cache(get_follower());
+  add_actor_ranges();
+  expect_current_ranges();
+  // A replica is silent from each request to resume until the next request to load.
+  const auto is_silent = std::make_shared<bool>(true);
+  intercept_frames(FrameAction::hold, [is_silent](const SimulatedFrame& frame) {
+    if (frame.get_type() == Message::kSubscriptionRequest) {
+      visit_subscriptions(frame.decode_message().subscription_request().subscriptions(),
+                          [&](const Subscription& subscription) { *is_silent = subscription.version != 0; });
+    }
+    return *is_silent && frame.service == Service::watch && frame.source_address.starts_with("table");
+  });
+  fill_actors(0, kActorCount, 100);
+  expect_current_ranges(20s);
+}
+
 TEST_F(RangeCacheTest, NodeRefusesSystemKeys) {
   start_cluster();
   Message request;

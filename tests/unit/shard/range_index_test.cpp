@@ -11,10 +11,10 @@ namespace {
 class RangeIndexTest : public testing::TestWithParam<std::vector<std::string>> {};
 
 // The index grows to three levels and shrinks again, twice.
-TEST_P(RangeIndexTest, FindsTheSameRangesAsALinearScan) {
+void compare_with_linear_scan(const std::vector<std::string>& prefixes, bool uses_bulk_removal) {
   std::mt19937 random(1);
   const auto draw_range = [&] {
-    const std::string& prefix = GetParam()[random() % GetParam().size()];
+    const std::string& prefix = prefixes[random() % prefixes.size()];
     const int number = static_cast<int>(10'000 + random() % 2000);
     const std::string begin = prefix + std::to_string(number);
     if (random() % 200 == 0) return KeyRange{prefix, std::string(kSystemKeyBegin)};
@@ -44,8 +44,19 @@ TEST_P(RangeIndexTest, FindsTheSameRangesAsALinearScan) {
     index.find_ranges(written.begin, is_single_key ? "" : end, found);
     std::ranges::sort(found, {}, &IndexedRange::tiebreaker);
     ASSERT_EQ(found, expected) << "step " << step;
+    if (!uses_bulk_removal || step % 100 > 5) continue;
+    const auto should_remove = [divisor = 1 + random() % 3](IndexedRange& range) {
+      return range.tiebreaker % divisor == 0;
+    };
+    index.remove_ranges(written.begin, is_single_key ? "" : end, should_remove);
+    for (IndexedRange* range : expected) {
+      if (should_remove(*range)) ranges.erase(ranges.find(range->tiebreaker));
+    }
   }
 }
+
+TEST_P(RangeIndexTest, FindsTheSameRangesAsALinearScan) { compare_with_linear_scan(GetParam(), false); }
+TEST_P(RangeIndexTest, BulkRemovalKeepsTheOtherRanges) { compare_with_linear_scan(GetParam(), true); }
 
 INSTANTIATE_TEST_SUITE_P(
     KeyPrefixes, RangeIndexTest,
