@@ -1,7 +1,7 @@
 """The tillerkv client. `tillerkv.aio` has the same interface for asyncio."""
 
 from ._blocking import Database, Session, Snapshot, Transaction, Watch, connect
-from ._common import CommitId, Interruption, Outcome, Range, Statistics, get_interruption, get_prefix_range
+from ._common import CommitId, Outcome, Range, Statistics, get_prefix_range
 from ._errors import (
     AbortedError,
     ClosedError,
@@ -25,6 +25,7 @@ from ._errors import (
     WatchCancelledError,
     WrongClusterError,
 )
+from ._interruption import Interruption, get_interruption
 
 __all__ = [
     "AbortedError",

@@ -7,7 +7,7 @@ import weakref
 from collections.abc import Callable, Iterable
 from typing import Any, Self, TypeVar
 
-from . import _common, _native, _submission
+from . import _common, _interruption, _native, _submission
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 from ._errors import Error
 
@@ -112,9 +112,10 @@ class _TransactionSource(_common.SourceBase):
         The writes of at most one call are applied. If `fn` raises, nothing is written, and the exception propagates
         once its reads are known to be current.
         """
-        attempt = self._source.begin_run(timeout)
+        attempt = None
         has_failed = False
         try:
+            attempt = self._source.begin_run(timeout)
             if self._is_cached:
                 attempt.wait_for_turn().wait()
             while True:
@@ -132,10 +133,12 @@ class _TransactionSource(_common.SourceBase):
                         return result
                 attempt = next_attempt
         except BaseException as error:
-            attempt.abandon_run()
-            # A signal handler may raise any exception.
-            if self._is_cached and not isinstance(error, Exception if has_failed else Error):
-                _common.record_interruption(error, attempt.wait_for_run_end(), has_failed)
+            if attempt is not None:
+                attempt.abandon_run()
+                # A signal handler may raise any exception.
+                if not isinstance(error, Exception if has_failed else Error):
+                    outcome = _interruption.get_run_outcome(attempt, attempt.wait_for_run_end(), has_failed)
+                    _interruption.set_records(error, [outcome])
             raise
 
     def _call_function(self, fn: Callable[[Transaction], _T], attempt: _native.Transaction) -> _T:

@@ -7,10 +7,9 @@ from types import CoroutineType
 from typing import NamedTuple, Self, TypeVar, cast
 
 from . import _native
-from ._errors import ClosedError, Error, InvalidArgumentError, OutcomeDiscardedError, UnknownOutcomeError
+from ._errors import ClosedError, Error, InvalidArgumentError
 
 DEFAULT_TIMEOUT = 30.0
-_INTERRUPTION_ATTRIBUTE = "_tillerkv_interruption"
 
 PathName = str | os.PathLike[str]
 Rows = list[tuple[bytes, bytes]]
@@ -37,16 +36,6 @@ class Outcome(NamedTuple):
 
     is_committed: bool
     version: int | None
-
-
-class Interruption(NamedTuple):
-    """What became of a cached session's `run` that was cancelled or interrupted.
-
-    `is_committed` is None if its commit was pending. Then pass `commit_id` to `get_outcome`, and acknowledge it.
-    """
-
-    is_committed: bool | None
-    commit_id: CommitId | None
 
 
 class Statistics(NamedTuple):
@@ -85,30 +74,6 @@ def normalize_cache_ranges(ranges: Iterable[tuple[bytes, bytes]]) -> list[tuple[
         if not isinstance(pair, (tuple, list)) or len(pair) != 2:
             raise TypeError(f"cache_ranges must hold (begin, end) pairs, not {pair!a:.100}")
     return [(begin, end) for begin, end in pairs]
-
-
-def record_interruption(exception: BaseException, run_end: "_native.Operation[None]", has_failed: bool) -> None:
-    """Stores the result for `get_interruption`. The run has been abandoned, so `run_end` needs no reply."""
-    try:
-        run_end.wait()
-        interruption = Interruption(not has_failed, None)
-    except (UnknownOutcomeError, OutcomeDiscardedError) as error:
-        interruption = Interruption(None, CommitId(error.client_id, error.sequence))
-    except Error:
-        interruption = Interruption(False, None)
-    vars(exception)[_INTERRUPTION_ATTRIBUTE] = interruption
-
-
-def get_interruption(exception: BaseException) -> Interruption | None:
-    """Returns what became of the cached session's `run` that `exception` ended, or None if it holds no such record.
-
-    `exception` is a CancelledError, a KeyboardInterrupt, or the TimeoutError of `asyncio.wait_for` or `timeout`.
-    """
-    for candidate in (exception, exception.__context__ if isinstance(exception, TimeoutError) else None):
-        interruption: Interruption | None = getattr(candidate, _INTERRUPTION_ATTRIBUTE, None)
-        if interruption is not None:
-            return interruption
-    return None
 
 
 def invalidate_on_error(method: _Method) -> _Method:

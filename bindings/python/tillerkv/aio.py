@@ -1,8 +1,7 @@
 """The asyncio interface. Each name means what it means in `tillerkv`, and calls that wait are awaitable.
 
 Cancellation stops the wait. A commit that has been submitted continues, and is applied at most once; awaiting
-`commit` on the same transaction again returns its result. For the `run` of a cached session, see
-`tillerkv.get_interruption`.
+`commit` on the same transaction again returns its result. For `run`, see `tillerkv.get_interruption`.
 """
 
 import asyncio
@@ -16,7 +15,7 @@ from collections.abc import Awaitable, Callable, Generator, Iterable
 from types import CoroutineType
 from typing import Any, Self, TypeVar, overload
 
-from . import _common, _native, _references
+from . import _cancellation, _common, _interruption, _native, _references
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 
 __all__ = ["Database", "Session", "Snapshot", "Transaction", "Watch", "connect"]
@@ -296,10 +295,10 @@ class _TransactionSource(_common.SourceBase):
 
     async def run(self, fn: Callable[[Transaction], Awaitable[_T] | _T], timeout: float = DEFAULT_TIMEOUT) -> _T:
         """`fn` is an `async def` function, or an ordinary one if it only writes."""
-        attempt = self._source.begin_run(timeout)
-        call = None
+        attempt = call = None
         has_failed = False
         try:
+            attempt = self._source.begin_run(timeout)
             if self._is_cached:
                 call = _CachedCall(attempt)
                 await _wait_for(attempt.wait_for_turn())
@@ -318,9 +317,15 @@ class _TransactionSource(_common.SourceBase):
                         return result
                 attempt = next_attempt
         except BaseException as error:
-            attempt.abandon_run()
-            if call is not None and not isinstance(error, (Exception, GeneratorExit)):
-                _common.record_interruption(error, call.get_run_end(), has_failed)
+            if attempt is not None:
+                attempt.abandon_run()
+            if not isinstance(error, (Exception, GeneratorExit)):
+                outcome = _interruption.NOT_COMMITTED
+                if attempt is not None:
+                    run_end = call.get_run_end() if call else attempt.wait_for_run_end()
+                    outcome = _interruption.get_run_outcome(attempt, run_end, has_failed)
+                _interruption.set_records(error, [outcome])
+                _cancellation.notify_cancelled_parents(outcome)
             raise
 
     async def _call_function(
