@@ -133,6 +133,23 @@ class _CachedCall:
             self._has_cancelled_task = self._task.cancel()
 
 
+class _CallOrder:
+    """Starts the calls of one session in the order of their coroutines, although `commit` first yields to the loop."""
+
+    __slots__ = ("deferred_call_count",)
+
+    def __init__(self) -> None:
+        self.deferred_call_count = 0
+
+    async def defer_call(self) -> None:
+        """Waits one iteration of the event loop, which resumes tasks in FIFO order, also if they are cancelled."""
+        self.deferred_call_count += 1
+        try:
+            await asyncio.sleep(0)
+        finally:
+            self.deferred_call_count -= 1
+
+
 class Watch(_common.WatchBase):
     __slots__ = ()
 
@@ -180,10 +197,17 @@ class Snapshot(_Reader, _common.SnapshotBase):
 
 
 class Transaction(_Reader, _common.TransactionBase):
-    __slots__ = ("_is_run_attempt", "_pending_read_count")
+    __slots__ = ("_call_order", "_is_run_attempt", "_pending_read_count")
 
-    def __init__(self, database: _native.Database, transaction: _native.Transaction, is_run_attempt: bool) -> None:
+    def __init__(
+        self,
+        database: _native.Database,
+        transaction: _native.Transaction,
+        call_order: _CallOrder,
+        is_run_attempt: bool,
+    ) -> None:
         super().__init__(database, transaction)
+        self._call_order = call_order
         self._is_run_attempt = is_run_attempt
         # Unlike the C++ client's count, this includes the reads whose tasks have yet to receive the result.
         self._pending_read_count = 0
@@ -191,13 +215,12 @@ class Transaction(_Reader, _common.TransactionBase):
     async def commit(
         self, client_id: bytes | None = None, sequence: int | None = None, timeout: float | None = None
     ) -> int:
-        if not self._was_commit_called:
-            self._was_commit_called = True
-            try:
-                await asyncio.sleep(0)  # Lets a task that has just been created start its read.
-            except asyncio.CancelledError:
-                self._start_checked_commit(client_id, sequence, timeout)
-                raise
+        self._was_commit_called = True
+        try:
+            await self._call_order.defer_call()  # Lets a task that has just been created start its read.
+        except asyncio.CancelledError:
+            self._start_checked_commit(client_id, sequence, timeout)
+            raise
         return await _wait_for(self._start_checked_commit(client_id, sequence, timeout))
 
     async def __aenter__(self) -> Self:
@@ -281,9 +304,11 @@ _install_unawaited_coroutine_hook()
 
 class _TransactionSource(_common.SourceBase):
     __slots__ = ()
+    _call_order: _CallOrder
 
     def begin(self, timeout: float = DEFAULT_TIMEOUT, *, allow_stale: bool = False) -> Transaction:
-        return Transaction(self._database, self._source.begin(timeout, allow_stale), is_run_attempt=False)
+        transaction = self._source.begin(timeout, allow_stale)
+        return Transaction(self._database, transaction, self._call_order, is_run_attempt=False)
 
     @overload
     async def run(self, fn: Callable[[Transaction], Awaitable[_T]], timeout: float = DEFAULT_TIMEOUT) -> _T:
@@ -298,6 +323,8 @@ class _TransactionSource(_common.SourceBase):
         attempt = call = None
         has_failed = False
         try:
+            if self._call_order.deferred_call_count:
+                await self._call_order.defer_call()
             attempt = self._source.begin_run(timeout)
             if self._is_cached:
                 call = _CachedCall(attempt)
@@ -331,7 +358,7 @@ class _TransactionSource(_common.SourceBase):
     async def _call_function(
         self, fn: Callable[[Transaction], Awaitable[_T] | _T], attempt: _native.Transaction, call: _CachedCall | None
     ) -> _T:
-        transaction = Transaction(self._database, attempt, is_run_attempt=True)
+        transaction = Transaction(self._database, attempt, self._call_order, is_run_attempt=True)
         with call or _NO_CANCELLATION:
             returned = fn(transaction)
             result: _T = await returned if inspect.isawaitable(returned) else returned
@@ -351,7 +378,11 @@ class _TransactionSource(_common.SourceBase):
 class Session(_TransactionSource, _common.SessionBase):
     """With `cache_ranges`, concurrent calls of `run` execute in the order in which they start."""
 
-    __slots__ = ()
+    __slots__ = ("_call_order",)
+
+    def __init__(self, database: _native.Database, session: _native.Session, is_cached: bool) -> None:
+        super().__init__(database, session, is_cached)
+        self._call_order = _CallOrder()
 
     async def wait_until_fenced(self, timeout: float = DEFAULT_TIMEOUT) -> None:
         watch = self._source.watch_fence(timeout)
@@ -362,7 +393,9 @@ class Session(_TransactionSource, _common.SessionBase):
 
     async def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
         try:
-            await asyncio.sleep(0)  # Lets a task that has just been created start its `run`.
+            await asyncio.sleep(0)  # Lets a task that has just been created start its `run` or `commit`.
+            if self._call_order.deferred_call_count:
+                await self._call_order.defer_call()
         finally:
             closing = self._source.close(timeout)
         await _wait_for(closing)
@@ -375,7 +408,11 @@ class Session(_TransactionSource, _common.SessionBase):
 
 
 class Database(_TransactionSource, _common.DatabaseBase):
-    __slots__ = ()
+    __slots__ = ("_call_order",)
+
+    def __init__(self, database: _native.Database) -> None:
+        super().__init__(database)
+        self._call_order = _CallOrder()
 
     async def snapshot(
         self, version: int | None = None, allow_stale: bool = False, timeout: float = DEFAULT_TIMEOUT
