@@ -179,6 +179,25 @@ def test_timeout_cancels_the_running_function_and_not_its_caller(run_with_sessio
     assert read_count(db) == 1
 
 
+def test_cancellation_is_kept_if_the_call_ends_during_the_cleanup_of_its_function(db, shared_cluster, client_id):
+    async def cancel_call():
+        async def close_during_cleanup(tx):
+            try:
+                task.cancel()
+                await asyncio.Event().wait()
+            finally:
+                await database.close()  # Ends the call, as its timeout does.
+                await asyncio.Event().wait()
+
+        database = tillerkv.aio.connect(shared_cluster.addresses)
+        session = await database.open_session(client_id, cache_ranges=CACHE_RANGES)
+        task = asyncio.create_task(session.run(close_during_cleanup))
+        await asyncio.wait([task], timeout=TIMEOUT)
+        assert task.cancelled()
+
+    asyncio.run(cancel_call())
+
+
 def test_cancellation_before_the_commit_writes_nothing(run_with_session, db):
     async def cancel_calls(session):
         has_started = asyncio.Event()

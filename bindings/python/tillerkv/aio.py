@@ -116,6 +116,7 @@ class _CachedCall:
     def __enter__(self) -> None:
         loop = asyncio.get_running_loop()
         self._task = asyncio.current_task(loop)
+        self._cancel_count = self._task.cancelling() if self._task else 0
         self._waiters = _get_waiters(loop)
         self._waiters.add_running_call(loop, self)
 
@@ -129,7 +130,6 @@ class _CachedCall:
 
     def cancel_task(self) -> None:
         if self._task is not None and not self._has_cancelled_task:
-            self._cancel_count = self._task.cancelling()
             self._has_cancelled_task = self._task.cancel()
 
 
