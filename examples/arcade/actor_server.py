@@ -18,11 +18,13 @@ import tillerkv.aio
 from tillerkv.aio import Transaction
 
 MAX_PENDING_COMMANDS = 100
-MAX_NAME_LENGTH = 100
+MAX_NAME_LENGTH = 100  # In bytes: a player's name is a part of a client ID.
+# Keeps a transaction below the limit on its writes, whatever the size of the mailbox.
+MAX_MAIL_BATCH_SIZE = 1000
 
 
 def is_valid_name(name: str) -> bool:
-    return name.isalnum() and len(name) <= MAX_NAME_LENGTH
+    return name.isalnum() and len(name.encode()) <= MAX_NAME_LENGTH
 
 
 def get_inventory_prefix(player: str) -> bytes:
@@ -31,6 +33,11 @@ def get_inventory_prefix(player: str) -> bytes:
 
 def get_mailbox_prefix(player: str) -> bytes:
     return f"arcade/mailbox/{player}/".encode()
+
+
+def decode_item_count(value: bytes | None) -> int:
+    """An inventory row's `value` is the decimal number of items with its name, or empty for one item."""
+    return 0 if value is None else int(value or b"1")
 
 
 class Actor:
@@ -43,26 +50,38 @@ class Actor:
 
     async def list_items(self, tx: Transaction) -> str:
         rows = await tx.get_range(*tillerkv.get_prefix_range(self.prefix))
-        return f"started with {[key.removeprefix(self.prefix).decode() for key, _ in rows]}"
+        counts = {key.removeprefix(self.prefix).decode(): decode_item_count(value) for key, value in rows}
+        return f"started with {counts}"
+
+    async def change_item_count(self, item: bytes, delta: int, tx: Transaction) -> bool:
+        """Returns False, and writes nothing, if `delta` would make the count of `item` negative."""
+        key = self.prefix + item
+        item_count = decode_item_count(await tx.get(key)) + delta
+        if item_count > 0:
+            tx.set(key, b"%d" % item_count if item_count > 1 else b"")
+        elif item_count == 0:
+            tx.clear(key)
+        return item_count >= 0
 
     async def mint_item(self, item: str, tx: Transaction) -> str:
-        tx.set(self.prefix + item.encode(), b"")
+        await self.change_item_count(item.encode(), 1, tx)
         return f"minted {item}"
 
     async def give_item(self, item: str, recipient: str, tx: Transaction) -> str:
-        if await tx.get(self.prefix + item.encode()) is None:
+        if not await self.change_item_count(item.encode(), -1, tx):
             return f"refused: the inventory has no {item}"
-        tx.clear(self.prefix + item.encode())
         tx.append_row(get_mailbox_prefix(recipient), item.encode())
         return f"gave {item} to {recipient}"
 
-    async def take_mail(self, tx: Transaction) -> tuple[list[str], tillerkv.aio.Watch]:
+    async def take_mail(self, tx: Transaction) -> tuple[list[str], tillerkv.aio.Watch | None]:
+        """Returns no watch if the mailbox may hold more rows."""
         mailbox = tillerkv.get_prefix_range(get_mailbox_prefix(self.player))
-        rows = await tx.get_range(*mailbox)
+        rows = await tx.get_range(*mailbox, limit=MAX_MAIL_BATCH_SIZE)
         for key, item in rows:
             tx.clear(key)
-            tx.set(self.prefix + item, b"")
-        return [f"received {item.decode()}" for _, item in rows], tx.watch_range(*mailbox, timeout=math.inf)
+            await self.change_item_count(item, 1, tx)
+        watch = tx.watch_range(*mailbox, timeout=math.inf) if len(rows) < MAX_MAIL_BATCH_SIZE else None
+        return [f"received {item.decode()}" for _, item in rows], watch
 
     def print_event(self, event: str) -> None:
         print(f"{self.player} {event}", flush=True)
@@ -75,7 +94,8 @@ class Actor:
             events, watch = await self.session.run(self.take_mail)
             for event in events:
                 self.print_event(event)
-            await watch.wait()
+            if watch is not None:
+                await watch.wait()
 
     async def serve_commands(self) -> None:
         """Starts each command without waiting for the previous one: the session keeps their order."""

@@ -54,6 +54,28 @@ def test_arcade_actor_executes_pipelined_commands_in_order(db, shared_cluster):
     assert len(db.snapshot().get_range(*tillerkv.get_prefix_range(b"arcade/"))) == 100
 
 
+def test_arcade_actor_keeps_every_item_with_the_same_name(db, shared_cluster):
+    mail_count = 1001  # More than one batch of the actor.
+    db.run(lambda tx: [tx.append_row(b"arcade/mailbox/alice/", b"sword") for _ in range(mail_count)])
+    with start_example("arcade/actor_server.py", shared_cluster.addresses, "alice", stdin=subprocess.PIPE) as actor:
+        assert "started" in actor.stdout.readline()
+        for _ in range(mail_count):
+            assert "received sword" in actor.stdout.readline()
+        output, errors = actor.communicate("mint sword\n" * 2 + "give sword bob\n" * (mail_count + 3), timeout=120)
+    assert (actor.returncode, errors, output.count("refused")) == (0, "", 1)
+    rows = db.snapshot().get_range(*tillerkv.get_prefix_range(b"arcade/"))
+    assert [value for _, value in rows] == [b"sword"] * (mail_count + 2)
+
+
+def test_arcade_actor_refuses_a_recipient_whose_client_id_would_be_too_long(db, shared_cluster):
+    actor = start_example(
+        "arcade/actor_server.py", shared_cluster.addresses, "alice", stdin=subprocess.PIPE, encoding="utf-8"
+    )
+    output, errors = actor.communicate("mint sword\ngive sword " + 100 * "\u5263" + "\n", timeout=120)
+    assert (actor.returncode, errors, output.count("refused")) == (0, "", 1)
+    assert db.snapshot().get_range(b"", b"\xff") == [(b"arcade/inventory/alice/sword", b"")]
+
+
 def test_idle_arcade_actor_stops_when_it_is_fenced(db, shared_cluster):
     with start_example("arcade/actor_server.py", shared_cluster.addresses, "alice", stdin=subprocess.PIPE) as actor:
         assert "started" in actor.stdout.readline()
