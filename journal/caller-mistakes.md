@@ -17,7 +17,7 @@ the transaction as well as the call. The options below were compared by reasonin
 | Yield only if something still refers to the transaction | Chosen. A weak reference shows that in the usual case nothing does. The same test tells `map(tx.clear, keys)` from an iterator over rows that were already read. |
 
 The most common form in Python is a coroutine that is created and dropped. It never runs, so the transaction sees
-nothing. CPython reports it only by calling a private function of `warnings`, which `tillerkv.aio` wraps. A warning
+nothing. CPython reports it only by calling a private function of `warnings`, which `tillerkv` wraps. A warning
 filter was rejected, because an exception in a finalizer is ignored.
 
 The checks cost about 2 µs of the Python thread's time for an asyncio `run` with one read and two writes: 28.3 to 30.5 µs
@@ -34,7 +34,7 @@ The figures are the Python thread's time for a `run`, in three alternating runs 
 | Fail whenever the transaction is still referenced | Breaks `return tx` and an actor's `self.tx = tx`. |
 | List the tasks that the attempt created | Misses stored coroutines and timers. |
 | `gc.get_referrers` | Traverses the whole heap for each level of references. |
-| Search the collector's generations, up to the transaction's own, for coroutines and timers that hold it | Chosen. It runs only if the weak reference is alive, and the function, its result and the context variables do not account for the reference count. |
+| Search the collector's generations, up to the transaction's own, for coroutines and timers that hold it | Used at first. It missed older tasks and broke other threads; bug-heap-search.md describes its replacement. |
 
 The search follows an object only if pending work holds all references to it. Otherwise an actor's background task would
 fail every `run` that sets `self.tx`. A dropped coroutine is destroyed before the search, so the wrapper in `warnings` stays.

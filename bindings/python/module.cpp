@@ -6,6 +6,7 @@
 
 #include "common/result.h"
 #include "operation.h"
+#include "references.h"
 #include "tillerkv/tillerkv.h"
 
 namespace tillerkv::python {
@@ -295,6 +296,7 @@ void define_module(py::module_& module) {
   define_readers(module);
   define_transaction(module);
   define_database(module);
+  define_reference_functions(module);
 }
 
 }  // namespace

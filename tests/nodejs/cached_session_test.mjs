@@ -81,3 +81,19 @@ test("cancels the wait for a fence", async () => {
   const { session } = await openCounter();
   await assert.rejects(session.waitUntilFenced({ signal: AbortSignal.abort() }), tillerkv.WatchCancelledError);
 });
+
+test("a cached read that is not awaited fails the call", async () => {
+  const { session, incrementCount } = await openCounter();
+  const payGold = async (tx) => {
+    if ((await tx.get(`${session.clientId}/gold`)) === undefined) throw new RangeError("no gold");
+  };
+  const buyItem = async (tx) => {
+    payGold(tx).catch(() => undefined);
+    tx.set(session.clientId, "100");
+  };
+  const buyItemDuringRead = (tx) => Promise.all([tx.get(session.clientId), buyItem(tx)]);
+  for (const fn of [buyItem, async (tx) => buyItem(tx), buyItemDuringRead]) {
+    for (let index = 0; index < 10; ++index) await assert.rejects(session.run(fn), /await every read/);
+  }
+  assert.equal(await session.run(incrementCount), 1);
+});

@@ -3,13 +3,17 @@
 import asyncio
 import collections
 import concurrent.futures
+import contextlib
 import os
 import pathlib
 import subprocess
 import sys
+import threading
 import time
+import types
 
 import pytest
+from local_cluster import wait_until
 
 import tillerkv
 import tillerkv.aio
@@ -38,6 +42,11 @@ def run_async(addresses, function):
         lambda tx: tx.append_row("prefix", b""),
         lambda tx: tx.set_versionstamped_key(bytes(8), -1, b""),
         lambda tx: tx.get("text"),
+        lambda tx: tx.get(b"key", b"default"),
+        lambda tx: tx.get_many(),
+        lambda tx: tx.get_range(b"a", b"b", limt=1),
+        lambda tx: tx.read(key=b"key"),
+        lambda tx: tx.commit(sequense=1),
         lambda tx: tx.get_range(b"a", b"b", limit=-1),
         lambda tx: tx.read(ranges=[(b"a",)]),
         lambda tx: tx.watch(b"key", timeout=-1),
@@ -156,6 +165,10 @@ async def return_coroutine(tx):
         lambda tx: (tx.clear(key) for key in [b"key"]),
         lambda tx: map(tx.clear, [b"key"]),
         lambda tx: [add_item(tx)],
+        lambda tx: {"writes": generate_writes(tx)},
+        lambda tx: [[{generate_writes(tx)}]],
+        lambda tx: {"work": add_item(tx)},
+        lambda tx: types.SimpleNamespace(writes=map(tx.clear, [b"key"])),
     ],
 )
 def test_run_rejects_a_lazy_function(db, shared_cluster, function):
@@ -173,6 +186,74 @@ def test_run_may_return_an_iterator_over_its_rows_or_its_transaction(db, shared_
     assert db.run(write_key).commit_id
     assert run_async(shared_cluster.addresses, lambda database: database.run(write_key)).commit_id
     assert list(db.run(lambda tx: (key for key, _ in tx.get_range(b"", b"\xff")))) == [b"key"]
+
+
+def test_function_that_keeps_its_transaction_may_return_only_iterators_that_cannot_use_it(db):
+    inventory = Inventory(None)
+
+    def keep_and_return(create_result, tx):
+        inventory.tx = tx
+        return create_result()
+
+    assert list(db.run(lambda tx: keep_and_return(lambda: zip([1], [2]), tx))) == [(1, 2)]
+    with pytest.raises(TypeError, match="after the commit"):
+        db.run(lambda tx: keep_and_return(lambda: (inventory.tx.clear(key) for key in [b"key"]), tx))
+
+
+UNAWAITED_COROUTINE_SCRIPT = """
+import sys, tillerkv
+
+async def add_credit(tx):
+    tx.add(b"credit", 1)
+
+def transfer(tx):
+    tx.add(b"debit", -1)
+    add_credit(tx)
+
+tillerkv.connect(sys.argv[1]).run(transfer)
+"""
+
+
+def test_unawaited_coroutine_fails_a_blocking_transaction(db, shared_cluster):
+    # A separate process, which does not import tillerkv.aio.
+    environment = os.environ | {"PYTHONPATH": str(pathlib.Path(tillerkv.__file__).parents[1])}
+    command = [sys.executable, "-c", UNAWAITED_COROUTINE_SCRIPT, shared_cluster.addresses]
+    process = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=120)
+    assert "the transaction is invalid: coroutine 'add_credit' was never awaited" in process.stderr
+    assert db.snapshot().get(b"debit") is None
+
+
+@pytest.mark.parametrize("is_run", [False, True])
+def test_waiting_thread_timer_fails_the_transaction(db, request, is_run):
+    def transfer(tx):
+        tx.add(b"debit", -1)
+        timer = threading.Timer(3600, lambda: tx.add(b"credit", 1))
+        request.addfinalizer(timer.cancel)
+        timer.start()
+        wait_until(lambda: timer.finished._cond._waiters, "the wait of the timer")
+
+    with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
+        if is_run:
+            db.run(transfer)
+        else:
+            with db.begin() as tx:
+                transfer(tx)
+    assert db.snapshot().get(b"debit") is None
+
+
+@pytest.mark.xfail(strict=True, reason="the thread has the same references as one that has finished its calls")
+def test_late_work_of_a_running_thread_writes_nothing(db):
+    has_returned = threading.Event()
+
+    def transfer(tx):
+        tx.add(b"debit", -1)
+        executor.submit(lambda: has_returned.wait(120) and tx.add(b"credit", 1))
+
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        with contextlib.suppress(tillerkv.InvalidArgumentError):
+            db.run(transfer)
+        has_returned.set()
+    assert db.snapshot().get(b"debit") is None
 
 
 def test_cancelled_runs_do_not_block_their_hot_key(db, shared_cluster):

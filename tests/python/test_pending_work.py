@@ -1,25 +1,21 @@
 """The asyncio `run` fails if work that is pending when its function returns holds the transaction."""
 
 import asyncio
+import contextlib
 import contextvars
 import functools
 import gc
+import unittest.mock
 
 import pytest
 
 import tillerkv
 import tillerkv.aio
-from tillerkv import _references
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 
 current_transaction = contextvars.ContextVar("current_transaction")
 actors = {}
-
-
-@pytest.fixture(autouse=True)
-def reset_search_times():
-    _references._next_search_times.clear()
 
 
 def run_function(cluster, function, is_cached=False):
@@ -60,7 +56,30 @@ def start_methods(tx):
     return asyncio.gather(account.credit_later(), account.credit_later())
 
 
+def start_task_with_container(container):
+    return asyncio.create_task(asyncio.sleep(3600, container))
+
+
+def add_done_callback(future, tx):
+    future.add_done_callback(lambda _: future.cancelled() or tx.add(b"credit", 1))
+    return future
+
+
+async def refuse_credit(tx):
+    raise LookupError
+
+
+def start_failing_task(tx):
+    asyncio.create_task(refuse_credit(tx)).add_done_callback(asyncio.Task.exception)
+
+
 MISTAKES = {
+    "failing_task": start_failing_task,
+    "large_container": lambda tx: start_task_with_container([tx, *([] for _ in range(10_000))]),
+    "deep_container": lambda tx: start_task_with_container(functools.reduce(lambda inner, _: [inner], range(100), tx)),
+    "task_callback": lambda tx: add_done_callback(asyncio.create_task(asyncio.sleep(3600)), tx),
+    "future_callback": lambda tx: add_done_callback(asyncio.Future(), tx),
+    "global_coroutine": lambda tx: actors.update(work=credit_later(tx)),
     "task": lambda tx: asyncio.create_task(credit_later(tx)),
     "wait_for": lambda tx: asyncio.create_task(asyncio.wait_for(credit_later(tx), 3600)),
     "closures": start_closures,
@@ -133,7 +152,8 @@ def test_background_task_without_the_transaction_continues(db, shared_cluster, l
     assert db.snapshot().get(b"debit") == b"1"
 
 
-def test_transaction_that_its_caller_keeps_causes_no_heap_search(shared_cluster, monkeypatch):
+@pytest.mark.parametrize("has_cycle", [False, True])
+def test_transaction_that_its_caller_keeps_causes_no_heap_search(shared_cluster, monkeypatch, has_cycle):
     account = Account()
     transactions = []
 
@@ -142,33 +162,187 @@ def test_transaction_that_its_caller_keeps_causes_no_heap_search(shared_cluster,
         account.tx = tx
         transactions.append(tx)
         current_transaction.set(tx)
+        if has_cycle:
+            cycle = [tx]
+            cycle.append(cycle)
         return tx
 
-    monkeypatch.setattr(gc, "get_objects", lambda generation: pytest.fail("the heap was searched"))
+    # Their results refer to the tuples that other threads are building, which raises SystemError there.
+    for name in ("get_objects", "get_referrers"):
+        monkeypatch.setattr(gc, name, lambda *arguments: pytest.fail("the heap was searched"))
     assert run_function(shared_cluster, keep_transaction).commit_id
 
 
-def test_search_without_a_result_is_repeated_only_for_another_reference(shared_cluster, monkeypatch):
-    searches = []
-    list_pending_work = _references._list_pending_work
-
-    def record_search(*arguments):
-        searches.append(None)
-        return list_pending_work(*arguments)
-
+def test_correct_calls_do_not_hide_a_later_mistake_of_the_same_function(shared_cluster):
     async def transfer(has_mistake, tx):
         actors["alice"] = Account(tx)
-        if has_mistake:
-            actors["task"] = asyncio.create_task(credit_later(tx))
+        actors["work"] = asyncio.create_task(credit_later(tx)) if has_mistake else Account(tx)
 
-    monkeypatch.setattr(_references, "_list_pending_work", record_search)
-    monkeypatch.setattr(_references, "_SEARCH_INTERVAL_FACTOR", 1e12)
     for _ in range(3):
         run_function(shared_cluster, functools.partial(transfer, False))
-    assert len(searches) == 1
     for _ in range(2):
         with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
             run_function(shared_cluster, functools.partial(transfer, True))
+
+
+def run_with_database(cluster, function):
+    async def call_function():
+        async with tillerkv.aio.connect(cluster.addresses) as database:
+            return await function(database)
+
+    return asyncio.run(call_function())
+
+
+@pytest.mark.parametrize("is_awaited", [False, True])
+@pytest.mark.parametrize("create_item", [lambda tx: tx, Account])
+def test_older_worker_must_finish_before_the_function_returns(db, shared_cluster, create_item, is_awaited):
+    async def run_with_worker(database):
+        async def serve_credits():
+            while item := await queue.get():
+                await asyncio.sleep(0 if is_awaited else 3600)
+                getattr(item, "tx", item).add(b"credit", 1)
+                queue.task_done()
+
+        async def transfer(tx):
+            tx.add(b"debit", -1)
+            queue.put_nowait(create_item(tx))
+            if is_awaited:
+                await queue.join()
+
+        queue = asyncio.Queue()
+        worker = asyncio.create_task(serve_credits())
+        gc.collect()
+        with contextlib.nullcontext() if is_awaited else pytest.raises(tillerkv.InvalidArgumentError):
+            await database.run(transfer)
+        worker.cancel()
+
+    run_with_database(shared_cluster, run_with_worker)
+    assert len(db.snapshot().get_range(b"a", b"z")) == (2 if is_awaited else 0)
+
+
+def test_concurrent_runs_share_one_check_that_fails_only_the_mistakes(db, shared_cluster, monkeypatch):
+    async def write_row(index, tx):
+        cycle = [tx]
+        cycle.append(cycle)
+        tx.set(b"%02d" % index, b"")
+        if index % 2:
+            asyncio.create_task(credit_later(tx))
+        await asyncio.sleep(0)
+        return tx
+
+    async def run_calls(database):
+        with monkeypatch.context() as patch:
+            patch.setattr(asyncio, "all_tasks", unittest.mock.Mock(wraps=asyncio.all_tasks))
+            calls = [database.run(functools.partial(write_row, index)) for index in range(20)]
+            results = await asyncio.gather(*calls, return_exceptions=True)
+            assert asyncio.all_tasks.call_count == 1
+        assert [isinstance(result, tillerkv.InvalidArgumentError) for result in results] == [False, True] * 10
+
+    run_with_database(shared_cluster, run_calls)
+    assert [int(key) for key, _ in db.snapshot().get_range(b"0", b"9")] == list(range(0, 20, 2))
+
+
+def test_timers_whose_context_holds_the_transaction_do_not_fail_the_run(db, shared_cluster):
+    async def transfer(tx):
+        # An earlier timer keeps the cancelled ones in the queue of the event loop.
+        asyncio.get_running_loop().call_later(600, print)
+        await tx.get(b"debit")
+        token = current_transaction.set(tx)
+        async with asyncio.timeout(3600):
+            await asyncio.wait_for(tx.get(b"debit"), 3600)
+        asyncio.get_running_loop().call_later(3600, print)
+        tx.set(b"debit", b"1")
+        current_transaction.reset(token)
+
+    run_function(shared_cluster, transfer)
+    assert db.snapshot().get(b"debit") == b"1"
+
+
+def test_cancelled_task_and_abandoned_generator_do_not_fail_the_run(db, shared_cluster):
+    async def generate_values(tx):
+        while True:
+            yield await tx.get(b"debit")
+
+    async def transfer(tx):
+        task = asyncio.create_task(credit_later(tx))
+        async for _ in generate_values(tx):
+            break
+        task.cancel()
+        tx.set(b"debit", b"1")
+
+    run_function(shared_cluster, transfer)
+    assert db.snapshot().get(b"debit") == b"1"
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_unawaited_task_whose_read_completes_at_once_fails_the_run(db, shared_cluster, is_cached):
+    account = Account()
+
+    async def pay_gold():
+        if await account.tx.get(b"gold") is None:
+            raise LookupError
+
+    async def buy_sword(tx):
+        account.tx = tx
+        asyncio.create_task(pay_gold()).add_done_callback(lambda task: task.cancelled() or task.exception())
+        tx.set(b"sword", b"")
+
+    for _ in range(5):
+        with pytest.raises(tillerkv.InvalidArgumentError, match="await"):
+            run_function(shared_cluster, buy_sword, is_cached)
+    assert db.snapshot().get(b"sword") is None
+
+
+@pytest.mark.parametrize("mistake_name", ["task", "closures", "methods", "failing_task", "timer", "task_callback"])
+def test_work_that_outlives_its_block_fails_the_commit(db, shared_cluster, mistake_name):
+    async def transfer(database):
+        async with database.begin() as tx:
+            tx.add(b"debit", -1)
+            actors["work"] = MISTAKES[mistake_name](tx)
+
+    with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
+        run_with_database(shared_cluster, transfer)
+    assert db.snapshot().get(b"debit") is None
+
+
+@pytest.mark.parametrize("has_mistake", [False, True])
+def test_task_fails_a_block_only_if_it_shares_the_variable_of_the_transaction(db, shared_cluster, has_mistake):
+    async def transfer(database):
+        async with database.begin() as tx:
+            tx.add(b"debit", -1)
+            start_task_with_container((lambda: tx) if has_mistake else (lambda: database))
+
+    with pytest.raises(tillerkv.InvalidArgumentError) if has_mistake else contextlib.nullcontext():
+        run_with_database(shared_cluster, transfer)
+    assert (db.snapshot().get(b"debit") is None) == has_mistake
+
+
+@pytest.mark.xfail(strict=True, reason="the task has the same references as a correct background task")
+@pytest.mark.parametrize("location", ["attribute", "context", "explicit_commit"])
+def test_late_work_that_resembles_a_background_task_writes_nothing(db, shared_cluster, location):
+    account = Account()
+
+    async def credit_through_context():
+        await asyncio.sleep(3600)
+        current_transaction.get().add(b"credit", 1)
+
+    async def transfer(tx):
+        account.tx = tx
+        current_transaction.set(tx)
+        tx.add(b"debit", -1)
+        asyncio.create_task(account.credit_later() if location == "attribute" else credit_through_context())
+
+    async def commit_transfer(database):
+        if location != "explicit_commit":
+            return await database.run(transfer)
+        tx = database.begin()
+        tx.add(b"debit", -1)
+        asyncio.create_task(credit_later(tx))
+        await tx.commit()
+
+    with contextlib.suppress(tillerkv.InvalidArgumentError):
+        run_with_database(shared_cluster, commit_transfer)
+    assert db.snapshot().get(b"debit") is None
 
 
 @pytest.mark.parametrize("is_cached", [False, True])

@@ -84,8 +84,7 @@ Napi::Value read_rows(Arguments arguments) {
                     limit.IsUndefined() ? 0 : parse_unsigned(limit, "limit", kMaxUint32),
                     parse_flag(range.Get("reverse"), "reverse"));
   }
-  return convert_future(arguments, get_reader(arguments).read(std::move(reads)),
-                        /*allows_immediate_result=*/arguments[3].ToBoolean());
+  return convert_future(arguments, get_reader(arguments).read(std::move(reads)));
 }
 
 // Returns the handle that cancels the watch, and its promise.
@@ -101,8 +100,7 @@ Napi::Value start_watch(Arguments arguments, Start start) {
 
 void add_reader_functions(Exports& exports) {
   exports.add_function("get", [](Arguments arguments) {
-    return convert_future(arguments, get_reader(arguments).get(parse_bytes(arguments[1], "key")),
-                          /*allows_immediate_result=*/arguments[2].ToBoolean());
+    return convert_future(arguments, get_reader(arguments).get(parse_bytes(arguments[1], "key")));
   });
   exports.add_function("read", [](Arguments arguments) { return read_rows(arguments); });
   exports.add_function("watch", [](Arguments arguments) {

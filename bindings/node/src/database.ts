@@ -29,7 +29,7 @@ async function runAttempts<T>(fn: TransactionFunction<T>, attempt: Handle, call?
     const watches: Watch[] = [];
     let result: { value: T } | { error: unknown };
     try {
-      const value = callFunction(fn, new Transaction(attempt, (watch) => watches.push(watch), call !== undefined));
+      const value = callFunction(fn, new Transaction(attempt, (watch) => watches.push(watch)));
       result = { value: await (call?.raceWithEnd(value) ?? value) };
     } catch (error) {
       result = { error };

@@ -20,8 +20,8 @@ interface Native {
   setErrorFactory(factory: typeof createError): void;
   getPrefixEnd(prefix: Bytes): Buffer;
 
-  get(reader: Handle, key: Bytes, isCached: boolean): Promise<Buffer | undefined>;
-  read(reader: Handle, keys: readonly Bytes[], ranges: readonly Range[], isCached: boolean): Promise<ReadResult>;
+  get(reader: Handle, key: Bytes): Promise<Buffer | undefined>;
+  read(reader: Handle, keys: readonly Bytes[], ranges: readonly Range[]): Promise<ReadResult>;
   watch(reader: Handle, timeoutMs: Timeout, key: Bytes): NativeWatch;
   watchRange(reader: Handle, timeoutMs: Timeout, begin: Bytes, end: Bytes): NativeWatch;
   cancelWatch(watch: Handle): void;

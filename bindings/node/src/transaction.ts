@@ -34,17 +34,15 @@ export abstract class Reader {
     protected readonly handle: Handle,
     /** @internal */
     private readonly handleNewWatch?: (watch: Watch) => void,
-    /** @internal Whether this is an attempt of a cached session, whose reads can complete at once. */
-    private readonly isCached = false,
   ) {}
 
   /** Yields `undefined` for an absent key. */
   async get(key: Bytes): Promise<Buffer | undefined> {
-    return await this.awaitRead("get", arguments.length, 1, () => native.get(this.handle, key, this.isCached));
+    return await this.awaitRead("get", arguments.length, 1, () => native.get(this.handle, key));
   }
 
   async getMany(keys: readonly Bytes[]): Promise<(Buffer | undefined)[]> {
-    const start = () => native.read(this.handle, copyList(keys, "keys"), [], this.isCached);
+    const start = () => native.read(this.handle, copyList(keys, "keys"), []);
     return (await this.awaitRead("getMany", arguments.length, 1, start)).values;
   }
 
@@ -53,7 +51,7 @@ export abstract class Reader {
     const result = await this.awaitRead("getRange", arguments.length, 3, () => {
       checkOptions("getRange", options, ["limit", "reverse"]);
       const range = { begin, end, limit: options.limit, reverse: options.reverse };
-      return native.read(this.handle, [], [range], this.isCached);
+      return native.read(this.handle, [], [range]);
     });
     return result.ranges[0] as Row[];
   }
@@ -63,7 +61,7 @@ export abstract class Reader {
     return await this.awaitRead("read", arguments.length, 2, () => {
       const rangeList = copyList(ranges, "ranges");
       for (const range of rangeList) checkOptions("a range of read", range, ["begin", "end", "limit", "reverse"]);
-      return native.read(this.handle, copyList(keys, "keys"), rangeList, this.isCached);
+      return native.read(this.handle, copyList(keys, "keys"), rangeList);
     });
   }
 

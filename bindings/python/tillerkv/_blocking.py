@@ -7,7 +7,7 @@ import weakref
 from collections.abc import Callable, Iterable
 from typing import Any, Self, TypeVar
 
-from . import _common, _interruption, _native, _submission
+from . import _common, _interruption, _native, _references, _submission
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 from ._errors import Error
 
@@ -92,6 +92,7 @@ class Transaction(_Reader, _common.TransactionBase):
 
     def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
         if exception_type is None and not self._was_commit_called:
+            self._check_holders(_references.list_waiting_thread_timers(), is_variable=True)
             self.commit()
 
 
@@ -146,7 +147,9 @@ class _TransactionSource(_common.SourceBase):
         result = fn(transaction)
         reference = weakref.ref(transaction)
         del transaction
-        _common.check_function_result(result, reference() is not None)
+        _common.check_function_result(result, reference())
+        if retained_transaction := reference():
+            retained_transaction._check_holders(_references.list_waiting_thread_timers(), is_variable=False)
         return result
 
 
@@ -232,7 +235,7 @@ class Database(_TransactionSource, _common.DatabaseBase):
         timeout: float = DEFAULT_TIMEOUT,
         *,
         cache_ranges: Iterable[tuple[bytes, bytes]] = (),
-        pipeline_depth: int | None = None
+        pipeline_depth: int | None = None,
     ) -> Session:
         """Fences the older sessions of `client_id`, and loads the (begin, end) pairs of `cache_ranges` into memory.
 
@@ -258,7 +261,7 @@ def connect(
     *,
     cluster_id: str | None = None,
     tls_directory: PathName | None = None,
-    cache_memory_bytes: int | None = None
+    cache_memory_bytes: int | None = None,
 ) -> Database:
     """Starts a client for "host:port,host:port,...", without waiting for a connection. One live node is enough.
 

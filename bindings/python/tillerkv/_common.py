@@ -1,15 +1,19 @@
 """The value types, and the operations that never wait, which the blocking and asyncio interfaces share."""
 
 import functools
+import gc
+import inspect
 import os
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+import warnings
+from collections.abc import Awaitable, Callable, Iterable
 from types import CoroutineType
-from typing import NamedTuple, Self, TypeVar, cast
+from typing import Any, NamedTuple, Self, TypeVar, cast
 
-from . import _native
+from . import _native, _references
 from ._errors import ClosedError, Error, InvalidArgumentError
 
 DEFAULT_TIMEOUT = 30.0
+PENDING_WORK_REASON = "an unfinished coroutine, a timer or a callback held the transaction at its commit; await it"
 
 PathName = str | os.PathLike[str]
 Rows = list[tuple[bytes, bytes]]
@@ -90,12 +94,25 @@ def invalidate_on_error(method: _Method) -> _Method:
     return cast(_Method, call_method)
 
 
-def check_function_result(result: object, is_transaction_referenced: bool) -> None:
-    """Raises TypeError if the result of a transaction function holds work that would use the transaction later."""
-    if not is_transaction_referenced and not isinstance(result, CoroutineType):
+def invalidate_on_argument_error(method: _Method) -> _Method:
+    """Like `invalidate_on_error`, for arguments that do not match the signature of the coroutine function `method`."""
+    create_coroutine = invalidate_on_error(method)
+
+    @functools.wraps(method)
+    async def call_method(self: "ReaderBase", /, *arguments: object, **options: object) -> object:
+        return await cast(Any, create_coroutine(self, *arguments, **options))
+
+    return cast(_Method, call_method)
+
+
+def check_function_result(result: object, transaction: "TransactionBase | None") -> None:
+    """Raises TypeError if `result` holds work that would use `transaction` later, which is None if it was destroyed."""
+    if isinstance(result, CoroutineType):
+        lazy_elements = [result]
+    elif transaction is None:
         return
-    elements = result if isinstance(result, (list, tuple)) else [result]
-    lazy_elements = [element for element in elements if isinstance(element, (Iterator, AsyncIterator, CoroutineType))]
+    else:
+        lazy_elements = _references.list_deferred_work(result, transaction)
     for element in lazy_elements:
         if isinstance(element, CoroutineType):
             element.close()
@@ -159,12 +176,14 @@ class SnapshotBase(ReaderBase):
 
 
 class TransactionBase(ReaderBase):
-    __slots__ = ("_transaction", "_was_commit_called", "__weakref__")
+    __slots__ = ("_transaction", "_was_commit_called", "_has_ended", "__weakref__")
 
     def __init__(self, database: _native.Database, transaction: _native.Transaction) -> None:
         self._database = database
         self._transaction = transaction
         self._was_commit_called = False
+        # asyncio yields to the event loop between the end of the caller's code and the start of the commit.
+        self._has_ended = False
 
     @property
     def snapshot_version(self) -> int | None:
@@ -179,21 +198,21 @@ class TransactionBase(ReaderBase):
 
     @invalidate_on_error
     def set(self, key: bytes, value: bytes) -> None:
-        self._transaction.set(key, value)
+        self._start_call().set(key, value)
 
     @invalidate_on_error
     def clear(self, key: bytes) -> None:
-        self._transaction.clear(key)
+        self._start_call().clear(key)
 
     @invalidate_on_error
     def clear_range(self, begin: bytes, end: bytes) -> None:
         """Clears the keys in [begin, end)."""
-        self._transaction.clear_range(begin, end)
+        self._start_call().clear_range(begin, end)
 
     @invalidate_on_error
     def add(self, key: bytes, delta: int) -> None:
         """Adds to a little-endian int64 without reading it. An absent key is 0, and overflow wraps."""
-        self._transaction.add(key, delta)
+        self._start_call().add(key, delta)
 
     @invalidate_on_error
     def set_versionstamped_key(self, key: bytes, offset: int, value: bytes) -> None:
@@ -201,7 +220,7 @@ class TransactionBase(ReaderBase):
 
         This transaction's own reads do not see the row.
         """
-        self._transaction.set_versionstamped_key(key, offset, value)
+        self._start_call().set_versionstamped_key(key, offset, value)
 
     @invalidate_on_error
     def append_row(self, prefix: bytes, value: bytes) -> None:
@@ -209,7 +228,7 @@ class TransactionBase(ReaderBase):
 
         The keys under `prefix` then sort in commit order, and concurrent appends never conflict.
         """
-        self._transaction.append_row(prefix, value)
+        self._start_call().append_row(prefix, value)
 
     @invalidate_on_error
     def _start_commit(
@@ -219,12 +238,47 @@ class TransactionBase(ReaderBase):
         return self._transaction.commit(client_id, sequence, timeout)
 
     def _get_reader(self) -> _native.Reader:
+        return self._start_call()
+
+    def _check_holders(self, pending_work: list[Any], is_variable: bool) -> None:
+        if _references.select_held_objects([self], pending_work, is_variable=is_variable):
+            self._transaction.invalidate(PENDING_WORK_REASON)
+
+    def _start_call(self) -> _native.Transaction:
+        if self._has_ended:
+            self._transaction.invalidate(PENDING_WORK_REASON)
         return self._transaction
 
     def _record_error(self, error: Exception) -> None:
         # The C++ client has recorded what it refused itself, and a failure of the cluster is not the caller's mistake.
         if isinstance(error, InvalidArgumentError) or not isinstance(error, Error):
             self._transaction.invalidate(f"an earlier call raised {error!a}")
+
+
+def _install_unawaited_coroutine_hook() -> None:
+    """Invalidates the transactions in the arguments, or their attributes, of a coroutine that is never awaited.
+
+    Such a coroutine is usually destroyed before the transaction's function returns, so no later check can
+    find it. CPython reports it only through this function of `warnings`, which still issues its warning.
+    """
+    hook_name = "_warn_unawaited_coroutine"
+    if not hasattr(warnings, hook_name):
+        return
+    issue_warning = getattr(warnings, hook_name)
+
+    def handle_unawaited_coroutine(coroutine: "CoroutineType[Any, Any, Any]") -> None:
+        arguments = list(inspect.getcoroutinelocals(coroutine).values())
+        # An attribute is a referent of its object, or of that object's `__dict__`.
+        referents = gc.get_referents(*arguments)
+        for value in (*arguments, *referents, *gc.get_referents(*referents)):
+            if issubclass(type(value), TransactionBase):
+                value._transaction.invalidate(f"coroutine {coroutine.__qualname__!a} was never awaited")
+        issue_warning(coroutine)
+
+    setattr(warnings, hook_name, handle_unawaited_coroutine)
+
+
+_install_unawaited_coroutine_hook()
 
 
 class SourceBase:

@@ -4,6 +4,7 @@ from ._common import Range
 
 _T = TypeVar("_T")
 _Rows = list[tuple[bytes, bytes]]
+_Types = tuple[type, ...]
 
 class CompletionQueue:
     def get_descriptor(self) -> int: ...
@@ -70,3 +71,9 @@ class Database:
 
 def connect(addresses: str, cluster_id: str, tls_directory: bytes, cache_memory_bytes: int | None, /) -> Database: ...
 def get_prefix_end(prefix: bytes, /) -> bytes: ...
+
+# These follow the objects that only `owners` refer to; see OwnershipTraversal in references.cpp.
+def select_held_objects(
+    targets: list[_T], owners: list[object], follows_cells: bool, opaque_types: _Types, is_bounded: bool, /
+) -> list[_T]: ...
+def list_held_iterators(owners: list[object], opaque_types: _Types, /) -> list[object]: ...

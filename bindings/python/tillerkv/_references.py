@@ -1,128 +1,121 @@
-"""Finds the coroutine or timer that could use a transaction after its function has returned.
+"""Determines which objects refer to a transaction, by following references from known roots.
 
-`gc.get_referrers` would traverse the whole heap at each call. journal/caller-mistakes.md compares the options.
+Nothing here enumerates the heap, or depends on the clock or on the generations of the garbage collector.
+journal/caller-mistakes.md compares the options.
 """
 
 import asyncio
+import collections
 import contextvars
-import functools
 import gc
+import inspect
+import itertools
 import sys
-import time
+import threading
 import weakref
-from collections.abc import Iterable
-from types import CoroutineType, FunctionType, ModuleType
-from typing import Any
+from collections.abc import Iterable, Iterator
+from types import CoroutineType, FrameType, FunctionType, ModuleType
+from typing import Any, NamedTuple, TypeVar
 
-# The longest chain of references that a search follows. A closure adds three: its function, a tuple and a cell.
-_MAX_DEPTH = 6
+from . import _native
+
+_T = TypeVar("_T")
+
+# The limits of `trace_references`. In a longer container, it follows the newest elements.
+_MAX_REFERENCE_COUNT = 4096
 _MAX_CONTAINER_LENGTH = 256
-# Bounds the search from the transaction function, which only saves the search of the heap.
-_MAX_OBJECT_COUNT = 512
-_CONTAINER_TYPES = (list, tuple, dict, set, frozenset)
-_OPAQUE_TYPES = (CoroutineType, asyncio.Handle, asyncio.Future, asyncio.AbstractEventLoop, ModuleType, type)
-# A function may leave each transaction in a global variable or a reference cycle. After a search without a result, the
-# same function with the same number of unknown references is not searched again for this multiple of its duration.
-_SEARCH_INTERVAL_FACTOR = 100
-_MAX_SEARCH_KEY_COUNT = 1024
-
-_next_search_times: dict[tuple[object, int], float] = {}
+_WORK_TYPES = (CoroutineType, asyncio.Future)
+_UNTRACED_TYPES = (asyncio.Handle, asyncio.AbstractEventLoop, threading.Timer, ModuleType, type)
+# Every task and timer inherits a context, and a frame object is only the record of a traceback.
+_OPAQUE_TYPES = (contextvars.Context, asyncio.Future, FrameType)
 
 
-def is_held_by_pending_work(reference: weakref.ref[Any], fn: object, results: list[Any], loop_time: float) -> bool:
-    """Returns whether an unfinished coroutine, or a timer that expires after `loop_time`, holds the referent.
+class ReferenceTrace(NamedTuple):
+    # The references to the target that the roots hold, other than through a coroutine, future or timer.
+    reference_count: int
+    # The coroutines and futures that the roots refer to.
+    work: list[Any]
 
-    It may hold it directly, or through objects that only such work refers to. A shared object does not count, so an
-    actor may keep its last transaction in an attribute. `results` holds the result of the transaction function `fn`.
+
+def count_references(reference: weakref.ref[Any]) -> int:
+    return 0 if reference() is None else sys.getrefcount(reference()) - 1
+
+
+def trace_references(target_id: int, expected_count: int, root_groups: Iterable[Iterable[object]]) -> ReferenceTrace:
+    """Follows each of `root_groups` in turn, and then the global variables of the functions that they refer to.
+
+    Stops when it has found `expected_count` references to the object with `target_id`.
     """
-    unknown_count = _count_unknown_references(reference, [fn, results])
-    if unknown_count == 0:
-        return False
-    function = fn.func if isinstance(fn, functools.partial) else fn
-    key = (getattr(function, "__code__", type(function)), unknown_count)
-    start_time = time.monotonic()
-    if start_time < _next_search_times.get(key, start_time):
-        return False
-    target = reference()
-    if _is_reachable_from(_list_pending_work(target, loop_time), target):
-        return True
-    if len(_next_search_times) >= _MAX_SEARCH_KEY_COUNT:
-        _next_search_times.clear()
-    _next_search_times[key] = start_time + _SEARCH_INTERVAL_FACTOR * (time.monotonic() - start_time)
-    return False
-
-
-def _count_unknown_references(reference: weakref.ref[Any], roots: list[object]) -> int:
-    """Counts the references to the referent that are not reachable from `roots` or the context variables."""
-    unknown_count = sys.getrefcount(reference()) - 1
-    target = reference()
-    if target is None:
-        return 0
-    visited_ids: set[int] = set()
-    values = [*roots, *contextvars.copy_context().values()]
-    for _ in range(_MAX_DEPTH):
-        referents: list[object] = []
+    reference_count = 0
+    remaining_count = _MAX_REFERENCE_COUNT
+    work: list[Any] = []
+    global_groups: list[list[object]] = []
+    # Keeps each object alive, so that its ID stays unique.
+    visited: dict[int, object] = {}
+    for roots in itertools.chain(root_groups, global_groups):
+        values: list[Any] = list(roots)
         for value in filter(gc.is_tracked, values):
-            if value is target:
-                unknown_count -= 1
-                if unknown_count == 0:
-                    return 0
-            elif id(value) not in visited_ids and len(visited_ids) < _MAX_OBJECT_COUNT:
-                visited_ids.add(id(value))
-                referents += _list_bounded_referents(value)
-        values = referents
-    return unknown_count
+            remaining_count -= 1
+            if id(value) == target_id:
+                reference_count += 1
+            elif id(value) not in visited:
+                visited[id(value)] = value
+                if issubclass(type(value), _WORK_TYPES):
+                    work.append(value)
+                elif type(value) is FunctionType:
+                    global_groups.append([value.__globals__])
+                    values += (*(value.__closure__ or ()), value.__defaults__)
+                elif len(values) < _MAX_REFERENCE_COUNT:
+                    values += filter(gc.is_tracked, _iterate_bounded_referents(value))
+            if reference_count >= expected_count or remaining_count == 0:
+                return ReferenceTrace(reference_count, work)
+    return ReferenceTrace(reference_count, work)
 
 
-def _list_bounded_referents(value: Any) -> Iterable[object]:
+def _iterate_bounded_referents(value: Any) -> Iterator[object]:
     value_type = type(value)
-    if value_type is FunctionType:
-        return value.__closure__ or ()
-    if issubclass(value_type, _OPAQUE_TYPES) or _is_large_container(value):
-        return ()
-    return gc.get_referents(value)[:_MAX_CONTAINER_LENGTH]
+    try:
+        if value_type in (list, tuple, collections.deque, dict):
+            referents: Iterable[object] = reversed(value.values() if value_type is dict else value)
+        elif value_type in (set, frozenset):
+            referents = value
+        else:
+            referents = () if issubclass(value_type, _UNTRACED_TYPES) else reversed(gc.get_referents(value))
+        return iter(list(itertools.islice(referents, _MAX_CONTAINER_LENGTH)))
+    except RuntimeError:  # Another thread has resized the container.
+        return iter(gc.get_referents(value)[-_MAX_CONTAINER_LENGTH:])
 
 
-def _is_large_container(value: Any) -> bool:
-    return type(value) in _CONTAINER_TYPES and len(value) > _MAX_CONTAINER_LENGTH
+def select_held_objects(
+    targets: list[_T], owners: list[Any], *, is_bounded: bool = False, is_variable: bool = False
+) -> list[_T]:
+    """Returns the `targets` that `owners` refer to, directly or through objects that only they refer to.
+
+    A shared object does not count, so an actor may keep its last transaction in an attribute. With `is_variable`, a
+    variable that a closure shares with other code counts.
+    """
+    if not targets or not owners:
+        return []
+    return _native.select_held_objects(targets, owners, is_variable, _OPAQUE_TYPES, is_bounded)
 
 
-def _list_pending_work(target: object, loop_time: float) -> list[object]:
-    """Omits the generations of the garbage collector that are older than `target`."""
-    work: list[object] = []
-    for generation in range(len(gc.get_count())):
-        has_target = False
-        for value in gc.get_objects(generation):
-            if type(value) is CoroutineType:
-                if not value.cr_running:
-                    work.append(value)
-            elif type(value) is asyncio.TimerHandle:
-                if value.when() > loop_time:
-                    work.append(value)
-            elif value is target:
-                has_target = True
-        if has_target:
-            break
-    return work
+def list_waiting_thread_timers() -> list[threading.Timer]:
+    """Omits a timer whose function has started: it may have signalled its completion already."""
+    timers = (thread for thread in threading.enumerate() if isinstance(thread, threading.Timer))
+    return [timer for timer in timers if type(timer) is threading.Timer and vars(timer.finished)["_cond"]._waiters]
 
 
-def _is_reachable_from(owners: list[object], target: object) -> bool:
-    """Follows an object's references once `owners`, and the objects followed so far, hold every reference to it."""
-    # An entry holds an object and the number of references found. The first measures those of this function itself.
-    calibration: list[Any] = [object(), 0]
-    own_count = sys.getrefcount(calibration[0])
-    entries: dict[int, list[Any]] = {}
-    for _ in range(_MAX_DEPTH):
-        _count_referents(owners, entries)
-        if id(target) in entries:
-            return True
-        owned_ids = [key for key, entry in entries.items() if sys.getrefcount(entry[0]) - own_count == entry[1]]
-        owners = [entries.pop(key)[0] for key in owned_ids]
-    return False
-
-
-def _count_referents(owners: list[object], entries: dict[int, list[Any]]) -> None:
-    for value in filter(gc.is_tracked, gc.get_referents(*owners)):
-        # An awaited coroutine is among the first owners, and its references must be counted once.
-        if type(value) not in (CoroutineType, asyncio.TimerHandle) and not _is_large_container(value):
-            entries.setdefault(id(value), [value, 0])[1] += 1
+def list_deferred_work(result: object, transaction: object) -> list[Any]:
+    """Returns the iterators and coroutines in `result` if any of them can use `transaction`, and otherwise none."""
+    elements = result if isinstance(result, (list, tuple)) else [result]
+    work = _native.list_held_iterators([elements, result], _OPAQUE_TYPES)
+    if not work or select_held_objects([transaction], work, is_variable=True):
+        return work
+    # At the top level of `result`, work also counts if it shares the object that holds `transaction`.
+    element_ids = set(map(id, elements))
+    work = [value for value in work if id(value) in element_ids]
+    if any(map(inspect.iscoroutine, work)):
+        return work
+    has_code = any(isinstance(value, FunctionType) for value in gc.get_referents(*work))
+    roots = [*work, contextvars.copy_context()] if has_code else work
+    return work if trace_references(id(transaction), 1, [roots]).reference_count else []

@@ -6,26 +6,25 @@ Cancellation stops the wait. A commit that has been submitted continues, and is 
 
 import asyncio
 import contextlib
-import gc
 import inspect
 import itertools
-import warnings
+import sys
 import weakref
 from collections.abc import Awaitable, Callable, Generator, Iterable
 from types import CoroutineType
 from typing import Any, Self, TypeVar, overload
 
-from . import _cancellation, _common, _interruption, _native, _references
+from . import _cancellation, _common, _interruption, _native, _pending_work
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 
 __all__ = ["Database", "Session", "Snapshot", "Transaction", "Watch", "connect"]
 
 _T = TypeVar("_T")
 
-# A task starts after one iteration of the event loop, and each `gather` or `wait_for` around it adds up to two.
-_MAX_TASK_START_ITERATIONS = 4
 # Seconds. Most functions return sooner, and so save the operation that reports the end of their call.
 _RUN_END_DELAY = 0.01
+# The references to a transaction in `__aexit__`: the caller's variable, `self`, and the argument of `getrefcount`.
+_BLOCK_REFERENCE_COUNT = 3
 _NO_CANCELLATION = contextlib.nullcontext()
 
 
@@ -160,15 +159,19 @@ class Watch(_common.WatchBase):
 class _Reader(_common.ReaderBase):
     __slots__ = ()
 
+    @_common.invalidate_on_argument_error
     async def get(self, key: bytes) -> bytes | None:
         return await self._await_read(lambda reader: reader.get(key))
 
+    @_common.invalidate_on_argument_error
     async def get_many(self, keys: Iterable[bytes]) -> list[bytes | None]:
         return await self._await_read(lambda reader: reader.get_many(list(keys)))
 
+    @_common.invalidate_on_argument_error
     async def get_range(self, begin: bytes, end: bytes, limit: int = 0, reverse: bool = False) -> Rows:
         return await self._await_read(lambda reader: reader.get_range(begin, end, limit, reverse))
 
+    @_common.invalidate_on_argument_error
     async def read(
         self, keys: Iterable[bytes] = (), ranges: Iterable[Range | tuple[bytes, bytes]] = ()
     ) -> tuple[list[bytes | None], list[Rows]]:
@@ -197,7 +200,7 @@ class Snapshot(_Reader, _common.SnapshotBase):
 
 
 class Transaction(_Reader, _common.TransactionBase):
-    __slots__ = ("_call_order", "_is_run_attempt", "_pending_read_count")
+    __slots__ = ("_call_order", "_is_run_attempt", "_pending_read_count", "_block_scopes")
 
     def __init__(
         self,
@@ -211,30 +214,35 @@ class Transaction(_Reader, _common.TransactionBase):
         self._is_run_attempt = is_run_attempt
         # Unlike the C++ client's count, this includes the reads whose tasks have yet to receive the result.
         self._pending_read_count = 0
+        self._block_scopes: tuple[_pending_work.WorkScope, ...] = ()
 
+    @_common.invalidate_on_argument_error
     async def commit(
         self, client_id: bytes | None = None, sequence: int | None = None, timeout: float | None = None
     ) -> int:
         self._was_commit_called = True
+        self._has_ended |= not self._is_run_attempt
+        self._check_reads()
         try:
             await self._call_order.defer_call()  # Lets a task that has just been created start its read.
         except asyncio.CancelledError:
-            self._start_checked_commit(client_id, sequence, timeout)
+            self._start_commit(client_id, sequence, timeout)
             raise
-        return await _wait_for(self._start_checked_commit(client_id, sequence, timeout))
+        return await _wait_for(self._start_commit(client_id, sequence, timeout))
 
     async def __aenter__(self) -> Self:
+        self._block_scopes += (_pending_work.WorkScope(),)
         return self
 
     async def __aexit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
-        if exception_type is None and not self._was_commit_called:
-            await self.commit()
-
-    def _start_checked_commit(
-        self, client_id: bytes | None, sequence: int | None, timeout: float | None
-    ) -> "_native.Operation[int]":
-        self._check_reads()
-        return self._start_commit(client_id, sequence, timeout)
+        scope, self._block_scopes = self._block_scopes[-1], self._block_scopes[:-1]
+        scope.close_scope()
+        if exception_type is not None or self._was_commit_called:
+            return
+        # A closure shares the caller's variable, and so adds no reference.
+        if sys.getrefcount(self) > _BLOCK_REFERENCE_COUNT or sys._getframe(1).f_code.co_cellvars:
+            _pending_work.check_block_work(self, scope)
+        await self.commit()
 
     def _check_reads(self) -> None:
         if self._pending_read_count > 0:
@@ -243,7 +251,7 @@ class Transaction(_Reader, _common.TransactionBase):
     async def _await_read(self, start_read: Callable[[_native.Reader], "_native.Operation[_T]"]) -> _T:
         self._pending_read_count += 1
         try:
-            return await _wait_for(start_read(self._transaction))
+            return await _wait_for(start_read(self._start_call()))
         except Exception as error:
             self._record_error(error)
             raise
@@ -254,52 +262,6 @@ class Transaction(_Reader, _common.TransactionBase):
             raise
         finally:
             self._pending_read_count -= 1
-
-
-async def _check_pending_work(reference: weakref.ref[Transaction], fn: object, results: list[Any]) -> None:
-    """Invalidates a transaction that a task reads through, or that an unfinished coroutine or a timer holds."""
-    loop = asyncio.get_running_loop()
-    loop_time = loop.time()
-    for _ in range(_MAX_TASK_START_ITERATIONS):
-        _check_referent_reads(reference)
-        await asyncio.sleep(0)
-    _check_referent_reads(reference)
-    if _references.is_held_by_pending_work(reference, fn, results, loop_time) and (transaction := reference()):
-        transaction._transaction.invalidate(
-            "an unfinished coroutine or a timer held the transaction when its function returned; await it"
-        )
-
-
-def _check_referent_reads(reference: weakref.ref[Transaction]) -> None:
-    transaction = reference()
-    if transaction is not None:
-        transaction._check_reads()
-
-
-def _install_unawaited_coroutine_hook() -> None:
-    """Invalidates the transactions in the arguments, or their attributes, of a coroutine that is never awaited.
-
-    Such a coroutine is usually destroyed before the transaction's function returns, so `_check_pending_work` cannot
-    find it. CPython reports it only through this function of `warnings`, which still issues its warning.
-    """
-    hook_name = "_warn_unawaited_coroutine"
-    if not hasattr(warnings, hook_name):
-        return
-    issue_warning = getattr(warnings, hook_name)
-
-    def handle_unawaited_coroutine(coroutine: "CoroutineType[Any, Any, Any]") -> None:
-        arguments = list(inspect.getcoroutinelocals(coroutine).values())
-        # An attribute is a referent of its object, or of that object's `__dict__`.
-        referents = gc.get_referents(*arguments)
-        for value in (*arguments, *referents, *gc.get_referents(*referents)):
-            if type(value) is Transaction:
-                value._transaction.invalidate(f"coroutine {coroutine.__qualname__!a} was never awaited")
-        issue_warning(coroutine)
-
-    setattr(warnings, hook_name, handle_unawaited_coroutine)
-
-
-_install_unawaited_coroutine_hook()
 
 
 class _TransactionSource(_common.SourceBase):
@@ -359,20 +321,26 @@ class _TransactionSource(_common.SourceBase):
         self, fn: Callable[[Transaction], Awaitable[_T] | _T], attempt: _native.Transaction, call: _CachedCall | None
     ) -> _T:
         transaction = Transaction(self._database, attempt, self._call_order, is_run_attempt=True)
-        with call or _NO_CANCELLATION:
-            returned = fn(transaction)
-            result: _T = await returned if inspect.isawaitable(returned) else returned
+        scope = _pending_work.WorkScope()
+        try:
+            with call or _NO_CANCELLATION:
+                returned = fn(transaction)
+                frame = returned.cr_frame if isinstance(returned, CoroutineType) else None
+                # A list, because the result may be the transaction, whose references are counted.
+                results: list[_T] = [await returned if inspect.isawaitable(returned) else returned]
+        finally:
+            scope.close_scope()
+        transaction._has_ended = True
+        transaction._check_reads()
         reference = weakref.ref(transaction)
         del transaction, returned
-        is_retained = reference() is not None
-        _common.check_function_result(result, is_retained)
-        if is_retained:
-            # `result` may be the transaction, whose references are counted.
-            results = [result]
-            del result
-            await _check_pending_work(reference, fn, results)
-            result = results[0]
-        return result
+        # The frame outlives the function only if another object refers to it, such as the traceback of an exception.
+        if sys.getrefcount(frame) <= 2:
+            frame = None
+        _common.check_function_result(results[0], reference())
+        if reference() is not None:
+            await _pending_work.check_function_work(reference, scope, [fn, results, frame])
+        return results[0]
 
 
 class Session(_TransactionSource, _common.SessionBase):
