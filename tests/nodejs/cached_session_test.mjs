@@ -97,3 +97,18 @@ test("a cached read that is not awaited fails the call", async () => {
   }
   assert.equal(await session.run(incrementCount), 1);
 });
+
+test("reads that fail together cause no unhandled rejection", async () => {
+  const { session, incrementCount } = await openCounter();
+  const controller = new AbortController();
+  let functionResult;
+  const readAfterCancellation = async (tx) => {
+    controller.abort();
+    const reads = [tx.get("a"), tx.get("b"), tx.getMany(["c"]), tx.getRange("d", "e"), tx.read(["f"])];
+    for (const read of reads) await read;
+  };
+  const call = session.run((tx) => (functionResult = readAfterCancellation(tx)), { signal: controller.signal });
+  await assert.rejects(call, tillerkv.RunCancelledError);
+  await assert.rejects(functionResult, tillerkv.RunCancelledError);
+  assert.equal(await session.run(incrementCount), 1);
+});

@@ -32,33 +32,32 @@ export abstract class Reader {
   constructor(
     /** @internal */
     protected readonly handle: Handle,
-    /** @internal */
+    /** @internal Set only for an attempt of `run`. */
     private readonly handleNewWatch?: (watch: Watch) => void,
   ) {}
 
   /** Yields `undefined` for an absent key. */
-  async get(key: Bytes): Promise<Buffer | undefined> {
-    return await this.awaitRead("get", arguments.length, 1, () => native.get(this.handle, key));
+  get(key: Bytes): Promise<Buffer | undefined> {
+    return this.startRead("get", arguments.length, 1, () => native.get(this.handle, key));
   }
 
-  async getMany(keys: readonly Bytes[]): Promise<(Buffer | undefined)[]> {
-    const start = () => native.read(this.handle, copyList(keys, "keys"), []);
-    return (await this.awaitRead("getMany", arguments.length, 1, start)).values;
+  getMany(keys: readonly Bytes[]): Promise<(Buffer | undefined)[]> {
+    const start = () => native.read(this.handle, copyList(keys, "keys"), []).then((result) => result.values);
+    return this.startRead("getMany", arguments.length, 1, start);
   }
 
   /** Yields the first `limit` rows of [begin, end), in descending order if `reverse`. */
-  async getRange(begin: Bytes, end: Bytes, options: RangeOptions = {}): Promise<Row[]> {
-    const result = await this.awaitRead("getRange", arguments.length, 3, () => {
+  getRange(begin: Bytes, end: Bytes, options: RangeOptions = {}): Promise<Row[]> {
+    return this.startRead("getRange", arguments.length, 3, () => {
       checkOptions("getRange", options, ["limit", "reverse"]);
       const range = { begin, end, limit: options.limit, reverse: options.reverse };
-      return native.read(this.handle, [], [range]);
+      return native.read(this.handle, [], [range]).then((result) => result.ranges[0] as Row[]);
     });
-    return result.ranges[0] as Row[];
   }
 
   /** Reads several keys and ranges in one round trip. */
-  async read(keys: readonly Bytes[], ranges: readonly Range[] = []): Promise<ReadResult> {
-    return await this.awaitRead("read", arguments.length, 2, () => {
+  read(keys: readonly Bytes[], ranges: readonly Range[] = []): Promise<ReadResult> {
+    return this.startRead("read", arguments.length, 2, () => {
       const rangeList = copyList(ranges, "ranges");
       for (const range of rangeList) checkOptions("a range of read", range, ["begin", "end", "limit", "reverse"]);
       return native.read(this.handle, copyList(keys, "keys"), rangeList);
@@ -88,6 +87,14 @@ export abstract class Reader {
   protected startCall<T>(method: string, argumentCount: number, maxArgumentCount: number, start: () => T): T {
     checkArgumentCount(method, argumentCount, maxArgumentCount);
     return start();
+  }
+
+  /** @internal */
+  private startRead<T>(method: string, count: number, maxCount: number, start: () => Promise<T>): Promise<T> {
+    const result = this.awaitRead(method, count, maxCount, start);
+    // `run` handles a failed read. Its function may have exited at an earlier one, before it could await `result`.
+    if (this.handleNewWatch) result.catch(() => undefined);
+    return result;
   }
 
   /** @internal */
