@@ -5,6 +5,7 @@ import concurrent.futures
 import itertools
 import os
 import signal
+import sys
 import threading
 import time
 
@@ -71,11 +72,76 @@ def test_future_can_be_cancelled_only_until_its_function_starts(db, session):
     assert read_count(db) == 2
 
 
-def test_future_reports_the_timeout_while_its_function_runs(db, session):
+def iterate_timeouts():
+    """A call can expire before its function starts. Its test then needs a longer timeout to reach the function."""
+    yield from (0.1 * 2**exponent for exponent in range(9))
+    pytest.fail("the function did not start within any timeout")
+
+
+@pytest.mark.parametrize("cache_ranges", [[], CACHE_RANGES], ids=["uncached", "cached"])
+def test_future_reports_the_timeout_while_its_function_runs(db, client_id, cache_ranges):
+    has_started, is_released = threading.Event(), threading.Event()
+
+    def add_and_wait(tx):
+        add_one(tx)
+        has_started.set()
+        is_released.wait(2 * TIMEOUT)
+
+    with db.open_session(client_id, cache_ranges=cache_ranges) as session:
+        for timeout in iterate_timeouts():
+            error = session.submit(add_and_wait, timeout).exception(TIMEOUT)
+            assert isinstance(error, tillerkv.RequestTimeoutError) and error.is_retryable
+            if has_started.is_set():
+                break
+        is_released.set()
+    assert read_count(db) == 0
+
+
+def test_future_reports_the_timeout_while_its_function_waits_for_a_thread(db, client_id):
     is_released = threading.Event()
-    error = session.submit(lambda tx: is_released.wait(TIMEOUT), timeout=0.1).exception(TIMEOUT / 2)
-    is_released.set()
+    with db.open_session(client_id) as session:
+        for _ in range(tillerkv._submission._MAX_FUNCTION_THREADS):
+            session.submit(lambda tx: is_released.wait(2 * TIMEOUT), 2 * TIMEOUT)
+        try:
+            error = session.submit(add_one, timeout=0.1).exception(TIMEOUT)
+        finally:
+            is_released.set()
     assert isinstance(error, tillerkv.RequestTimeoutError) and error.is_retryable
+    assert read_count(db) == 0
+
+
+def test_system_exit_in_a_callback_stops_no_other_callback_or_call(session, caplog):
+    is_released, has_called_back = threading.Event(), threading.Event()
+    future = session.submit(lambda tx: is_released.wait(TIMEOUT))
+    future.add_done_callback(lambda _: sys.exit(3))
+    future.add_done_callback(lambda _: has_called_back.set())
+    is_released.set()
+    assert has_called_back.wait(TIMEOUT)
+    session.submit(add_one).result(TIMEOUT)
+    assert "SystemExit(3)" in caplog.text
+
+
+def test_interruption_at_each_call_inside_submit_blocks_no_later_call(db, session):
+    def raise_interruption(frame, event, argument):
+        if frame.f_globals["__name__"].startswith("tillerkv") and next(call_indexes) == interrupted_index:
+            raise KeyboardInterrupt
+
+    errors = []  # Their tracebacks keep the attempts alive.
+    for interrupted_index in itertools.count():
+        call_indexes = itertools.count()
+        previous_count = read_count(db)
+        sys.settrace(raise_interruption)
+        try:
+            session.submit(add_one, timeout=3600)
+            break
+        except KeyboardInterrupt as error:
+            errors.append(error)
+        finally:
+            sys.settrace(None)
+        session.run(lambda tx: None, TIMEOUT)
+        is_committed, commit_id = tillerkv.get_interruption(errors[-1]) or (False, None)
+        assert read_count(db) - previous_count == (db.get_outcome(*commit_id)[0] if commit_id else is_committed)
+    assert len(errors) > 5
 
 
 def test_function_that_waits_for_its_own_session_times_out(db, session):
@@ -165,13 +231,19 @@ def test_close_waits_for_a_task_that_has_just_been_created(run_with_session, db)
 
 
 def test_timeout_cancels_the_running_function_and_not_its_caller(run_with_session, db):
+    has_started = threading.Event()
+
     async def add_and_wait(tx):
         add_one(tx)
+        has_started.set()
         await asyncio.Event().wait()
 
     async def exceed_timeout(session):
-        with pytest.raises(tillerkv.RequestTimeoutError):
-            await session.run(add_and_wait, timeout=0.1)
+        for timeout in iterate_timeouts():
+            with pytest.raises(tillerkv.RequestTimeoutError):
+                await session.run(add_and_wait, timeout)
+            if has_started.is_set():
+                break
         await session.run(add_one)
         return asyncio.current_task().cancelling()
 

@@ -174,13 +174,25 @@ class Session(_TransactionSource, _common.SessionBase):
 
         The future can be cancelled until `fn` starts. Its callbacks must not block.
         """
-        call: _submission.SubmittedCall[_T] = _submission.SubmittedCall(
-            self._source.begin_run(timeout), lambda attempt: self._call_function(fn, attempt)
-        )
-        self._futures.add(call.future)
-        call.future.add_done_callback(self._futures.discard)
-        call.start_call(self._is_cached)
-        return call.future
+        attempt = run_end = call = None
+        try:
+            attempt = self._source.begin_run(timeout)
+            run_end = attempt.wait_for_run_end()
+            call = _submission.SubmittedCall(attempt, lambda attempt: self._call_function(fn, attempt))
+            self._futures.add(call.future)
+            call.future.add_done_callback(self._futures.discard)
+            call.start_call(run_end)
+            return call.future
+        except BaseException as error:
+            if attempt is not None:
+                attempt.abandon_run()
+                if call is not None and run_end is not None:
+                    self._futures.discard(call.future)
+                    outcome = _interruption.get_run_outcome(attempt, run_end, has_failed=False)
+                    # The function runs on another thread, so its result is final only after the end of the run.
+                    is_validation = outcome.is_committed and call.has_function_failed()
+                    _interruption.set_records(error, [_interruption.NOT_COMMITTED if is_validation else outcome])
+            raise
 
     def wait_until_fenced(self, timeout: float = DEFAULT_TIMEOUT) -> None:
         """Returns once a newer session has been opened. RequestTimeoutError does not prove that there is none."""

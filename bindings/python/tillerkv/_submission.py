@@ -88,6 +88,18 @@ class _CallFuture(concurrent.futures.Future[_T]):
     # Set until the function starts. Afterwards, `cancel` fails as for any running future.
     queued_attempt: _native.Transaction | None = None
 
+    def add_done_callback(self, fn: Callable[[concurrent.futures.Future[_T]], object]) -> None:
+        def call_callback(future: concurrent.futures.Future[_T]) -> None:
+            try:
+                fn(future)
+            except BaseException as error:
+                if isinstance(error, Exception) or not is_completion_thread():
+                    raise
+                # The base class logs an Exception and continues. SystemExit would end the completion thread.
+                raise RuntimeError(f"the done callback {fn!r} raised {error!r}") from error
+
+        super().add_done_callback(call_callback)
+
     def cancel(self) -> bool:
         attempt = self.queued_attempt
         is_cancelled = super().cancel()
@@ -108,11 +120,13 @@ class SubmittedCall(Generic[_T]):
         self._result: _T
         self._function_error: BaseException | None = None
 
-    def start_call(self, is_cached: bool) -> None:
+    def start_call(self, run_end: "_native.Operation[None]") -> None:
         self._await_step(self._attempt.wait_for_turn(), self._handle_turn)
-        if is_cached:
-            # Reports a timeout while the function is still running.
-            self._await_step(self._attempt.wait_for_run_end(), lambda _: None)
+        # Reports a timeout while the function waits for a thread, or is still running.
+        self._await_step(run_end, lambda _: None)
+
+    def has_function_failed(self) -> bool:
+        return self._function_error is not None
 
     def _await_step(self, step: "_native.Operation[Any]", handle_result: Callable[[Any], None]) -> None:
         def handle_completion() -> None:
