@@ -146,6 +146,9 @@ test("a refused call fails the transaction although it is caught", async () => {
 test("run rejects a generator function", async () => {
   await assert.rejects(db.run(function* (tx) { yield tx.set("key", "value"); }), /generator/);
   await assert.rejects(db.run(async function* (tx) { yield tx.set("key", "value"); }), /generator/);
+  const generateWrites = function* (tx) { yield tx.set("key", "value"); };
+  await assert.rejects(db.run((tx) => [generateWrites(tx)]), /generator/);
+  await assert.rejects(db.run((tx) => ({ writes: generateWrites(tx) })), /generator/);
 });
 
 test("rejects extra arguments and unknown options", async () => {

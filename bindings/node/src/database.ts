@@ -9,10 +9,18 @@ import type { SessionOptions, SnapshotOptions, Statistics, TimeoutOptions } from
 
 type TransactionFunction<T> = (tx: Transaction) => T | PromiseLike<T>;
 
+/** Whether `value` is a generator, or an array or plain object with one as an element. Calls no getter of an object. */
+function containsGenerator(value: unknown): boolean {
+  if (Array.isArray(value)) return value.some(types.isGeneratorObject);
+  if (typeof value !== "object" || value === null) return false;
+  if (Object.getPrototypeOf(value) !== Object.prototype) return types.isGeneratorObject(value);
+  return Object.values(Object.getOwnPropertyDescriptors(value)).some((field) => types.isGeneratorObject(field.value));
+}
+
 /** Calls `fn`, and checks that it has left no work for after the commit. */
 async function callFunction<T>(fn: TransactionFunction<T>, tx: Transaction): Promise<T> {
   const value = await fn(tx);
-  if (types.isGeneratorObject(value)) {
+  if (containsGenerator(value)) {
     throw new TypeError("fn returned a generator, which would run after the commit: use an async function");
   }
   tx.checkReads();
