@@ -270,7 +270,7 @@ void define_database(py::module_& module) {
              return py::make_tuple(totals.commit_attempt_count, totals.commit_count, totals.abort_count,
                                    totals.unknown_outcome_count, totals.resend_count, totals.connection_count);
            })
-      .def("close", &Database::close);
+      .def("close", [](const Database& database) { call_without_gil([&database] { database.close(); }); });
 
   module.def("connect", [](const std::string& addresses, const std::string& cluster_id,
                            const std::string& tls_directory, py::handle cache_memory_bytes) {

@@ -46,6 +46,12 @@ void raise_error(const Error& error) {
   throw py::error_already_set();
 }
 
+void call_without_gil(const std::function<void()>& function) {
+  PyThreadState* thread_state = PyEval_SaveThread();
+  function();
+  call_interpreter([thread_state] { PyEval_RestoreThread(thread_state); });
+}
+
 CompletionQueue::CompletionQueue() : descriptor_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   if (descriptor_ >= 0) return;
   PyErr_SetFromErrno(PyExc_OSError);
@@ -69,9 +75,9 @@ std::vector<std::uint64_t> CompletionQueue::take_tokens() {
 
 py::object Operation::wait() {
   while (!is_finished_) {
-    PyThreadState* thread_state = PyEval_SaveThread();
-    const bool has_result = wait_for_result(kSignalCheckInterval);
-    call_interpreter([thread_state] { PyEval_RestoreThread(thread_state); });
+    if (is_inherited()) raise_error(detail::make_fork_error());
+    bool has_result = false;
+    call_without_gil([&] { has_result = wait_for_result(kSignalCheckInterval); });
     // Only the main thread runs signal handlers.
     if (!has_result && PyErr_CheckSignals() != 0) throw py::error_already_set();
   }
@@ -79,6 +85,7 @@ py::object Operation::wait() {
 }
 
 bool Operation::subscribe(std::shared_ptr<CompletionQueue> queue, std::uint64_t token) {
+  if (is_inherited()) return false;
   const std::lock_guard lock(mutex_);
   if (!is_finished_) subscribers_.emplace_back(std::move(queue), token);
   return !is_finished_;

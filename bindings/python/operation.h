@@ -9,6 +9,7 @@
 #include <pybind11/pybind11.h>
 
 #include <condition_variable>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -33,6 +34,8 @@ class GarbageCollectionPause {
 
 // Raises the tillerkv.Error subclass for `error`.
 [[noreturn]] void raise_error(const Error& error);
+// `function` must not throw.
+void call_without_gil(const std::function<void()>& function);
 
 // Collects the tokens of finished operations for an asyncio loop, which polls the descriptor.
 class CompletionQueue {
@@ -70,7 +73,7 @@ class Operation {
     return operation;
   }
 
-  bool is_finished() const { return is_finished_; }
+  bool is_finished() const { return is_finished_ || is_inherited(); }
   // Returns or raises the result. Until there is one, releases the GIL and runs signal handlers.
   pybind11::object wait();
   // Returns false if the result is already available. Otherwise `queue` will receive `token`. A watch may have several
@@ -81,12 +84,15 @@ class Operation {
   using Converter = std::move_only_function<pybind11::object()>;
 
   void finish(Converter converter);
+  // The thread that would finish the operation, and that may have held `mutex_`, exists only in the parent process.
+  bool is_inherited() const { return initial_fork_count_ != detail::fork_count; }
   bool wait_for_result(std::chrono::milliseconds timeout);
 
   std::mutex mutex_;
   std::condition_variable finished_;
   std::atomic<bool> is_finished_ = false;
   Converter converter_;
+  const std::uint32_t initial_fork_count_ = detail::fork_count;
   std::vector<std::pair<std::shared_ptr<CompletionQueue>, std::uint64_t>> subscribers_;
 };
 

@@ -77,6 +77,43 @@ print_client_id()
     assert db.snapshot().get(b"count") == (3).to_bytes(8, "little")
 
 
+def test_watch_from_before_a_fork_fails_in_the_child(db, shared_cluster):
+    result = run_script(
+        f"""
+import os, signal, tillerkv
+watch = tillerkv.connect("{shared_cluster.addresses}").snapshot().watch(b"key", timeout=1000)
+if os.fork() == 0:
+    signal.alarm(60)
+    try:
+        watch.wait()
+    except tillerkv.ClosedError:
+        os._exit(0)
+    os._exit(1)
+assert os.wait()[1] == 0
+"""
+    )
+    assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_close_releases_the_gil(unused_address):
+    result = run_script(
+        f"""
+import sys, threading, time, tillerkv
+db = tillerkv.connect("{unused_address}")
+sys.setswitchinterval(1000)  # The second thread then runs only if the first releases the GIL.
+is_released = threading.Event()
+results = []
+threading.Thread(target=lambda: results.append(is_released.wait())).start()
+is_released.set()
+deadline = time.monotonic() + 60
+while not results and time.monotonic() < deadline:
+    db.close()
+assert results
+"""
+    )
+    assert (result.returncode, result.stderr) == (0, "")
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
 def test_run_applies_once_when_its_only_given_node_fails(disposable_cluster, signal_number):
     tillerkv.connect(disposable_cluster.addresses).snapshot()
