@@ -20,7 +20,9 @@ const call = db.run(async (tx) => {
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="V8 does not expose the variables of a suspended function")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="V8 does not expose the variables of a suspended function"
+)
 def test_late_work_of_an_unawaited_function_writes_nothing(db, shared_cluster):
     subprocess.run(["node", "--eval", SCRIPT, PACKAGE_DIRECTORY, shared_cluster.addresses], check=True, timeout=300)
     assert db.snapshot().get(b"debit") is None
