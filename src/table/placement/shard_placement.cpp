@@ -183,12 +183,16 @@ class MovePlanner {
     for (const std::string& replica : next_.shards(index).replicas()) ++servers_[replica].shared_copy_count;
   }
 
-  bool can_serve_copy(int index) const {
-    // A copy may lack a snapshot that was opened while it ran. A later copy takes it from the remaining replica.
+  bool can_serve_copy(int index, bool is_rebuild = false) const {
+    // A copy may lack a snapshot that was opened while it ran. Moves therefore copy a shard in turn, which leaves
+    // the snapshot on two replicas. Redundancy of the newest rows comes first, so rebuilds leave it on one.
     const auto is_copying = [&](const std::string& name) {
       return !view_.has_durable_copy(name, index) && !view_.is_down(name);
     };
-    if (std::ranges::count_if(next_.shards(index).incoming(), is_copying) >= kShardReplicaCount - 1) return false;
+    if (std::ranges::count_if(next_.shards(index).incoming(), is_copying) >=
+        (is_rebuild ? kShardReplicaCount - 1 : 1)) {
+      return false;
+    }
     const int limit = view_.options.max_copies_per_server * kShardReplicaCount;
     return usage_[index].is_known && std::ranges::all_of(next_.shards(index).replicas(), [&](const std::string& name) {
              return view_.is_down(name) || servers_.at(name).shared_copy_count < limit;
@@ -221,7 +225,7 @@ class MovePlanner {
   }
 
   void start_repair(int index, const std::string& source) {
-    if (!can_serve_copy(index)) return;
+    if (!can_serve_copy(index, /*is_rebuild=*/source.empty() || view_.is_down(source))) return;
     if (drain_copy_count_ >= view_.options.max_copies_for_drain && is_routine_drain(index)) return;
     const auto get_rank = [](const Server& server) {
       return std::pair(!server.has_spare_disk, server.weight.get_sum());

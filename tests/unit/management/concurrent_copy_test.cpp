@@ -1,0 +1,36 @@
+// A snapshot that opens during a copy is missing from it, so concurrent copies of a shard leave it fewer replicas.
+#include <gmock/gmock.h>
+
+#include "tests/unit/management/model_cluster.h"
+
+namespace tillerkv {
+namespace {
+
+class ConcurrentCopyTest : public testing::Test {
+ protected:
+  ConcurrentCopyTest() {
+    for (auto& [name, server] : cluster.servers) server.has_durable_copies = server.has_full_history = false;
+  }
+
+  int count_started_copies() {
+    cluster.run_until_stable();
+    return cluster.topology.shards(0).incoming_size();
+  }
+
+  ModelCluster cluster{7, /*log_member_count=*/5};
+};
+
+TEST_F(ConcurrentCopyTest, DrainsCopyOneShardInTurn) {
+  for (const char* name : {"t0", "t1"}) ASSERT_TRUE(cluster.drain_server(name));
+  ASSERT_EQ(count_started_copies(), 1);
+  cluster.servers[cluster.topology.shards(0).incoming(0)].has_durable_copies = true;
+  EXPECT_EQ(count_started_copies(), 2);
+}
+
+TEST_F(ConcurrentCopyTest, RebuildsCopyOneShardConcurrently) {
+  for (const char* name : {"t0", "t1"}) cluster.servers[name].outage_duration = 60s;
+  EXPECT_EQ(count_started_copies(), 2);
+}
+
+}  // namespace
+}  // namespace tillerkv
