@@ -317,6 +317,24 @@ def test_task_fails_a_block_only_if_it_shares_the_variable_of_the_transaction(db
     assert (db.snapshot().get(b"debit") is None) == has_mistake
 
 
+EXCEEDS_TRACE_LIMIT = pytest.mark.xfail(strict=True, reason="only a search of the heap finds this coroutine")
+
+
+@pytest.mark.parametrize("later_element_count", [0, pytest.param(1000, marks=EXCEEDS_TRACE_LIMIT)])
+def test_coroutine_that_is_stored_in_a_class_attribute_writes_nothing(db, shared_cluster, later_element_count):
+    class Registry:
+        coroutines = []
+
+    async def transfer(tx):
+        tx.add(b"debit", -1)
+        Registry.coroutines += [credit_later(tx), *[None] * later_element_count]
+
+    with contextlib.suppress(tillerkv.InvalidArgumentError):
+        run_function(shared_cluster, transfer)
+    Registry.coroutines[0].close()
+    assert db.snapshot().get(b"debit") is None
+
+
 @pytest.mark.xfail(strict=True, reason="the task has the same references as a correct background task")
 @pytest.mark.parametrize("location", ["attribute", "context", "explicit_commit"])
 def test_late_work_that_resembles_a_background_task_writes_nothing(db, shared_cluster, location):

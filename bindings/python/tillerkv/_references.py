@@ -25,7 +25,7 @@ _T = TypeVar("_T")
 _MAX_REFERENCE_COUNT = 4096
 _MAX_CONTAINER_LENGTH = 256
 _WORK_TYPES = (CoroutineType, asyncio.Future)
-_UNTRACED_TYPES = (asyncio.Handle, asyncio.AbstractEventLoop, threading.Timer, ModuleType, type)
+_UNTRACED_TYPES = (asyncio.Handle, asyncio.AbstractEventLoop, threading.Timer)
 # Every task and timer inherits a context, and a frame object is only the record of a traceback.
 _OPAQUE_TYPES = (contextvars.Context, asyncio.Future, FrameType)
 
@@ -42,7 +42,7 @@ def count_references(reference: weakref.ref[Any]) -> int:
 
 
 def trace_references(target_id: int, expected_count: int, root_groups: Iterable[Iterable[object]]) -> ReferenceTrace:
-    """Follows each of `root_groups` in turn, and then the global variables of the functions that they refer to.
+    """Follows each of `root_groups` in turn, and then the variables of the modules and classes that they refer to.
 
     Stops when it has found `expected_count` references to the object with `target_id`.
     """
@@ -65,6 +65,8 @@ def trace_references(target_id: int, expected_count: int, root_groups: Iterable[
                 elif type(value) is FunctionType:
                     global_groups.append([value.__globals__])
                     values += (*(value.__closure__ or ()), value.__defaults__)
+                elif issubclass(type(value), (ModuleType, type)):
+                    global_groups.append(gc.get_referents(value))
                 elif len(values) < _MAX_REFERENCE_COUNT:
                     values += filter(gc.is_tracked, _iterate_bounded_referents(value))
             if reference_count >= expected_count or remaining_count == 0:
