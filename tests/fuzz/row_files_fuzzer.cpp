@@ -1,6 +1,5 @@
 // Damages the files of a row store with history. Every read must return the right rows or an error, and an error
-// other than transaction_too_old must be `corruption`, which makes the replica rebuild the store, or the refusal of
-// a newer table format, which the damage can imitate.
+// other than transaction_too_old must be `corruption`, which makes the replica rebuild the store.
 #include <unistd.h>
 
 #include <filesystem>
@@ -97,8 +96,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const fs::path sequence_path = get_directory() / "newest/SEQUENCE";
   const Result<void> result = check_rows(files[sequence_path] == original_files.at(sequence_path));
   fs::remove_all(get_directory());
-  if (result || result.error().code == ErrorCode::corruption) return 0;
-  const std::string& message = result.error().message;
-  if (!message.contains("unsupported format_version")) fail_check(__FILE__, __LINE__, message);
+  if (!result && result.error().code != ErrorCode::corruption) fail_check(__FILE__, __LINE__, result.error().message);
   return 0;
 }

@@ -4,6 +4,7 @@
 
 #include "protocol/rows.h"
 #include "table/rows/buffer/empty_ranges.h"
+#include "tillerkv/limits.h"
 
 namespace tillerkv {
 namespace {
@@ -50,6 +51,12 @@ class LayerMerger {
     return {};
   }
 
+  // The bound at which the scan continues after its last row; without a row, its start.
+  std::string get_bound_after_rows() const {
+    if (!has_row_) return std::string(whole_scan_.is_reverse ? whole_scan_.end : whole_scan_.begin);
+    return whole_scan_.is_reverse ? last_row_key_ : get_successor_key(last_row_key_);
+  }
+
  private:
   // Reports the range from the last row, or the start of the scan, to `bound`.
   void record_empty_range(std::string_view bound, bool is_at_row) {
@@ -58,11 +65,9 @@ class LayerMerger {
     budget_.empty_range_cost = cost;
     budget_.is_empty_range_reverse = whole_scan_.is_reverse;
     if (whole_scan_.is_reverse) {
-      budget_.empty_range = KeyRange{is_at_row ? get_successor_key(bound) : std::string(bound),
-                                     has_row_ ? last_row_key_ : std::string(whole_scan_.end)};
+      budget_.empty_range = KeyRange{is_at_row ? get_successor_key(bound) : std::string(bound), get_bound_after_rows()};
     } else {
-      budget_.empty_range =
-          KeyRange{has_row_ ? get_successor_key(last_row_key_) : std::string(whole_scan_.begin), std::string(bound)};
+      budget_.empty_range = KeyRange{get_bound_after_rows(), std::string(bound)};
     }
   }
 
@@ -74,7 +79,8 @@ class LayerMerger {
     }
     for (bool is_first_key = true; select_next_key(); is_first_key = false) {
       if (is_suspended_ || (budget_.is_exhausted() && !is_first_key)) {
-        reply.set_resume_key(scan_.is_reverse ? get_successor_key(key_) : key_);
+        // A longer key_ is a range bound and not a row, and its successor would be too long for a bound.
+        reply.set_resume_key(scan_.is_reverse && key_.size() <= kMaxKeyBytes ? get_successor_key(key_) : key_);
         return {};
       }
       const auto value = resolve_key();
@@ -87,15 +93,22 @@ class LayerMerger {
         reply.set_row_count(reply.row_count() + 1);
         if (reply.row_count() == limit) return {};
       }
-      for (const auto& cursor : cursors_) {
-        if (!is_at_key(*cursor)) continue;
-        RETURN_IF_ERROR(cursor->advance_key());
-        budget_.key_count -= 1 + static_cast<std::int64_t>(cursor->get_position().skipped_count);
-      }
-      budget_.key_count -= std::ssize(layers_) / kLayersPerKeyCost;
+      Result<void> result = advance_cursors();
       if (*value) last_row_key_.swap(key_);
       has_row_ |= value->has_value();
+      if (!result) return result;
     }
+    return {};
+  }
+
+  // Moves all cursors past key_.
+  Result<void> advance_cursors() {
+    for (const auto& cursor : cursors_) {
+      if (!is_at_key(*cursor)) continue;
+      RETURN_IF_ERROR(cursor->advance_key());
+      budget_.key_count -= 1 + static_cast<std::int64_t>(cursor->get_position().skipped_count);
+    }
+    budget_.key_count -= std::ssize(layers_) / kLayersPerKeyCost;
     return {};
   }
 
@@ -169,7 +182,10 @@ class LayerMerger {
 
 Result<void> scan_layers(std::span<const RowLayer* const> layers, const Scan& scan, std::uint32_t limit,
                          DeltaResolver resolve_delta, ReadBudget& budget, proto::RangeReply& reply) {
-  return LayerMerger(layers, scan, resolve_delta, budget).scan_rows(limit, reply);
+  LayerMerger merger(layers, scan, resolve_delta, budget);
+  Result<void> result = merger.scan_rows(limit, reply);
+  if (!result) reply.set_resume_key(merger.get_bound_after_rows());
+  return result;
 }
 
 bool ValueBuilder::add_row(const RowVersion& row) {

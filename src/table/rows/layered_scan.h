@@ -26,7 +26,7 @@ struct ReadBudget {
 using DeltaResolver = absl::FunctionRef<Result<std::string>(std::string_view key)>;
 
 // Adds to `reply` the rows of `scan` in `layers`, which are newest first. A `limit` of 0 is no limit.
-// Makes progress even if `budget` is exhausted.
+// Makes progress even if `budget` is exhausted. After an error, `reply` has the rows before it, and a resume key.
 Result<void> scan_layers(std::span<const RowLayer* const> layers, const Scan& scan, std::uint32_t limit,
                          DeltaResolver resolve_delta, ReadBudget& budget, proto::RangeReply& reply);
 

@@ -43,6 +43,13 @@ constexpr Duration kRetiredReadTimeout = 2ms;
 // A key may have to be sought in any number of history files. After this long, a reply omits the remaining keys.
 constexpr Duration kMaxHistoryReadDuration = 20ms;
 
+// A DeltaResolver for scans that need only the keys of rows.
+Result<std::string> omit_value(std::string_view /*key*/) { return {}; }
+
+bool has_progress(const proto::ReadReply& reply) {
+  return !reply.values().empty() || std::ranges::any_of(reply.ranges(), &proto::RangeReply::row_count);
+}
+
 class RocksRowStore final : public RowStore {
  public:
   explicit RocksRowStore(const RocksRowStoreOptions& options)
@@ -63,10 +70,10 @@ class RocksRowStore final : public RowStore {
 
   Result<void> open_store(bool should_erase) {
     if (should_erase) RETURN_IF_ERROR(directory_.erase_database());
-    auto state = recover_state(/*is_read_only=*/false);
+    auto state = database_.recover_state(/*is_read_only=*/false);
     if (!state && state.error().code == ErrorCode::out_of_space) {
       record_failure(state.error());
-      if (auto read_only_state = recover_state(/*is_read_only=*/true)) state = std::move(read_only_state);
+      if (auto read_only_state = database_.recover_state(/*is_read_only=*/true)) state = std::move(read_only_state);
     }
     RETURN_IF_ERROR(state);
     horizon_ = state->history.get_oldest_version().value_or(state->version);
@@ -137,22 +144,21 @@ class RocksRowStore final : public RowStore {
   Version get_horizon() const override { return horizon_; }
 
   Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) override {
-    const auto read_version = [&](Version attempted_version) {
-      return damage_detector_.repeat_read([&] { return read_layers(request, attempted_version, reply); });
-    };
-    Result<void> result = read_version(version);
+    Result<void> result = damage_detector_.repeat_read([&] { return read_layers(request, version, reply); });
     if (result || result.error().code != ErrorCode::corruption) return result;
-    if (const Version flushed_version = get_view()->flushed->version; version < flushed_version) {
-      const Error history_error = result.error();
-      result = read_version(flushed_version);
-      if (result) {
-        LOG_ERROR("discarding the damaged history below version {}: {}", flushed_version, history_error.message);
-        RETURN_IF_ERROR(raise_horizon(flushed_version));
-        return read_layers(request, version, reply);
-      }
+    const Version flushed_version = get_view()->flushed->version;
+    Result<void> tables_result =
+        version < flushed_version ? damage_detector_.repeat_read([&] { return probe_tables(request); }) : result;
+    if (!tables_result) {
+      if (tables_result.error().code != ErrorCode::corruption) return tables_result;
+      damage_detector_.record_read_damage(request, tables_result.error());
+    } else if (!is_failed_read_call(result.error().message)) {
+      LOG_ERROR("discarding the damaged history below version {}: {}", flushed_version, result.error().message);
+      RETURN_IF_ERROR(raise_horizon(flushed_version));
+      return read_layers(request, version, reply);
     }
-    if (result.error().code == ErrorCode::corruption) damage_detector_.record_read_damage(request, result.error());
-    return result;
+    // Another replica may be able to read the remaining rows, but not these.
+    return has_progress(reply) ? Result<void>() : result;
   }
 
   std::optional<Error> get_damage() const override { return damage_detector_.get_damage(); }
@@ -192,16 +198,30 @@ class RocksRowStore final : public RowStore {
     Version version;
   };
 
-  Result<FlushedState> recover_state(bool is_read_only) {
-    Result<FlushedState> state;
-    RETURN_IF_ERROR(damage_detector_.repeat_read([&]() -> Result<void> {
-      state = database_.recover_state(is_read_only);
-      RETURN_IF_ERROR(state);
-      return {};
-    }));
-    return state;
+  // Reads the rows of `request` from the tables of the newest state, also where a buffer or a cache hides those.
+  Result<void> probe_tables(const proto::ReadRequest& request) {
+    const std::shared_ptr<const ReadView> view = get_view();
+    proto::ReadReply reply;
+    // Only a point read uses the filter blocks.
+    RETURN_IF_ERROR(read_layers(request, std::max(horizon_.load(), view->flushed->version), reply));
+    const RowLayers layers = {view->flushed->newest_rows.get()};
+    ReadBudget budget{2 * kReadReplyBytes, 2 * kMaxScannedKeys, std::numeric_limits<std::int64_t>::max()};
+    const auto scan_tables = [&](const Scan& scan, std::uint32_t limit) -> Result<void> {
+      if (scan.begin >= scan.end || budget.is_exhausted()) return {};
+      proto::RangeReply range_reply;
+      return scan_layers(layers, scan, limit, omit_value, budget, range_reply);
+    };
+    for (ByteReader keys(request.keys()); !keys.is_at_end();) {
+      const std::string_view key = keys.read_string();
+      RETURN_IF_ERROR(scan_tables({key, get_successor_key(key), false, kNewestVersion}, /*limit=*/1));
+    }
+    for (const proto::RangeRequest& range : request.ranges()) {
+      RETURN_IF_ERROR(scan_tables({range.begin(), range.end(), range.is_reverse(), kNewestVersion}, range.limit()));
+    }
+    return {};
   }
 
+  // After `corruption`, `reply` is valid, and ends before the damage.
   Result<void> read_layers(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) {
     // The view holds every version at or above any horizon that is read after it.
     const std::shared_ptr<const ReadView> view = get_view();
@@ -210,7 +230,7 @@ class RocksRowStore final : public RowStore {
     }
     reply.clear_values();
     reply.clear_ranges();
-    RETURN_IF_ERROR(read_keys(*view, request.keys(), version, *reply.mutable_values()));
+    Result<void> result = read_keys(*view, request.keys(), version, *reply.mutable_values());
 
     ReadBudget budget{static_cast<std::int64_t>(kReadReplyBytes) - std::ssize(reply.values()), kMaxScannedKeys,
                       min_empty_range_cost_};
@@ -219,13 +239,13 @@ class RocksRowStore final : public RowStore {
                       &empty_ranges_};
       proto::RangeReply& range_reply = *reply.add_ranges();
       if (scan.begin >= scan.end) continue;
-      if (budget.is_exhausted()) {
-        range_reply.set_resume_key(std::string(scan.is_reverse ? scan.end : scan.begin));
-        continue;
+      if (result && !budget.is_exhausted()) {
+        result = database_.scan_rows(*view, scan, range.limit(), budget, range_reply);
+        if (result || range_reply.has_resume_key()) continue;
       }
-
-      RETURN_IF_ERROR(database_.scan_rows(*view, scan, range.limit(), budget, range_reply));
+      range_reply.set_resume_key(std::string(scan.is_reverse ? scan.end : scan.begin));
     }
+    RETURN_IF_ERROR(result);
     return budget.empty_range ? add_empty_range(*budget.empty_range, budget.is_empty_range_reverse) : Result<void>();
   }
 
@@ -304,8 +324,6 @@ class RocksRowStore final : public RowStore {
     layers.push_back(view->flushed->newest_rows.get());
     ReadBudget budget{kReadReplyBytes, 2 * kMaxScannedKeys, std::numeric_limits<std::int64_t>::max()};
     proto::RangeReply reply;
-    // Only the key of a row matters.
-    const auto omit_value = [](std::string_view /*key*/) -> Result<std::string> { return {}; };
     const Result<void> result = scan_layers(layers, scan, /*limit=*/1, omit_value, budget, reply);
     KeyRange empty_range = result ? candidate : KeyRange{};
     std::string& bound = is_reverse ? empty_range.begin : empty_range.end;
@@ -418,10 +436,7 @@ class RocksRowStore final : public RowStore {
   Result<void> maintain_files() {
     RETURN_IF_ERROR(maintain_history());
     if (are_erased_rows_released_.exchange(false)) RETURN_IF_ERROR(directory_.delete_erased_database());
-    damage_detector_.recheck_read_damage([&](const proto::ReadRequest& request) {
-      proto::ReadReply reply;
-      return read_layers(request, std::max(horizon_.load(), get_view()->flushed->version), reply);
-    });
+    damage_detector_.recheck_read_damage([&](const proto::ReadRequest& request) { return probe_tables(request); });
     disk_bytes_ = directory_.measure_used_bytes();
     return {};
   }

@@ -79,6 +79,7 @@ class RowStore {
   // Sets `values` and `ranges` of `reply` for the keys and ranges of `request`, as of `version`. The reply is bounded
   // by kReadReplyBytes. Requires that all writes through `version` to those keys have completed.
   // Returns transaction_too_old if `version` is below the horizon. Damage that affects only old versions raises it.
+  // Other damage ends the reply early, or gives `corruption` if no value or row precedes it.
   virtual Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) = 0;
   // Why some of the newest rows are unreadable. The store serves the others, and accepts writes. Does not block.
   virtual std::optional<Error> get_damage() const = 0;

@@ -53,6 +53,35 @@ class PersistentFaultTest : public ModelledStoreTest {
     return store_->read_rows(request, version, reply);
   }
 
+  // Returns the table that holds most rows.
+  fs::path find_largest_table() const {
+    return std::ranges::max(list_files("newest", ".sst"), {}, [](const fs::path& path) { return fs::file_size(path); });
+  }
+
+  // An obsolete manifest may still exist.
+  fs::path find_current_manifest() const {
+    std::string name;
+    std::ifstream(options_.directory + "/newest/CURRENT") >> name;
+    return options_.directory + "/newest/" + name;
+  }
+
+  // Removes the files of the database whose names start with `prefix`.
+  void remove_files(std::string_view prefix) const {
+    for (const fs::path& path : list_files("newest", "")) {
+      if (path.filename().string().starts_with(prefix)) fs::remove(path);
+    }
+  }
+
+  Result<void> scan_large_rows(Version version, proto::ReadReply& reply, const KeyRange& range = {"large/", "large0"},
+                               bool is_reverse = false) {
+    proto::ReadRequest request;
+    proto::RangeRequest& range_request = *request.add_ranges();
+    range_request.set_begin(range.begin);
+    range_request.set_end(range.end);
+    range_request.set_is_reverse(is_reverse);
+    return store_->read_rows(request, version, reply);
+  }
+
   static ErrorCode get_code(const Result<void>& result) { return result ? ErrorCode{} : result.error().code; }
 
   static constexpr std::size_t kLargeValueBytes = 200'000;
@@ -113,14 +142,123 @@ TEST_F(PersistentFaultTest, DamagedHistoryCostsOnlyOldVersions) {
   }
 }
 
+TEST_F(PersistentFaultTest, ReturnsRowsBeforeDamage) {
+  const ScopedFileFaults faults(options_.directory, create_unreadable_sector());
+  for (const bool is_reverse : {false, true}) {
+    reopen_store();
+    KeyRange range{"large/148", "large/153"};
+    proto::ReadReply reply;
+    ASSERT_TRUE(scan_large_rows(1, reply, range, is_reverse));
+    // A reverse iterator reads one row ahead.
+    EXPECT_EQ(reply.ranges(0).row_count(), is_reverse ? 1 : 2);
+    EXPECT_EQ(reply.ranges(0).resume_key(), is_reverse ? "large/152" : get_successor_key("large/149"));
+    EXPECT_TRUE(store_->get_damage());
+    (is_reverse ? range.end : range.begin) = reply.ranges(0).resume_key();
+    EXPECT_EQ(get_code(scan_large_rows(1, reply, range, is_reverse)), ErrorCode::corruption);
+  }
+
+  proto::ReadRequest request;
+  for (const char* key : {"large/149", "large/150", "large/151"}) append_string(*request.mutable_keys(), key);
+  request.add_ranges()->set_end("z");
+  proto::ReadReply reply;
+  ASSERT_TRUE(store_->read_rows(request, 1, reply));
+  std::string expected_values;
+  append_optional_value(expected_values, std::string(kLargeValueBytes, 'v'));
+  EXPECT_TRUE(reply.values() == expected_values);
+  EXPECT_TRUE(reply.ranges(0).has_resume_key() && reply.ranges(0).resume_key().empty());
+}
+
+// The history shares the table by a hard link.
+TEST_F(PersistentFaultTest, ReportsDamageOfCachedRowsThatOldReadFinds) {
+  std::string mutations;
+  for (int index = 1000; index < 3000; ++index) {
+    append_mutation(mutations, {MutationType::set, fmt::format("large/{}", index), std::string(50, 'v')});
+  }
+  write_version(1, mutations);
+  flush_versions(2, 2);
+  // The second flush ends the reads of the first buffer.
+  flush_versions(3, 3);
+  const fs::path path = find_largest_table();
+  std::fstream(path).seekp(static_cast<std::streamoff>(fs::file_size(path) / 2)) << "damage";
+  proto::ReadReply reply;
+  std::ignore = scan_large_rows(1, reply);
+  EXPECT_TRUE(store_->get_damage());
+  EXPECT_EQ(store_->get_horizon(), 0);
+  // The damage is checked again after 5 s.
+  std::this_thread::sleep_for(7s);
+  EXPECT_TRUE(store_->get_damage());
+}
+
+TEST_F(PersistentFaultTest, KeepsHistoryThroughRepeatedReadErrors) {
+  write_version(1, pack_mutations({{MutationType::set, "zone", "value"}}));
+  require_success(apply_version(1));
+  flush_versions(2, 3);
+  reopen_store();
+  {
+    const ScopedFileFaults faults(options_.directory, [](const FileCall& call) {
+      return call.function == "pread" && call.path.ends_with(".versions") ? EIO : 0;
+    });
+    EXPECT_EQ(get_code(check_version(1)), ErrorCode::corruption);
+    // This value needs no history. The range must not pass for an empty one.
+    proto::ReadRequest request;
+    append_string(*request.mutable_keys(), "zone");
+    request.add_ranges()->set_end("z");
+    proto::ReadReply reply;
+    ASSERT_TRUE(store_->read_rows(request, 1, reply));
+    EXPECT_TRUE(reply.ranges(0).has_resume_key());
+  }
+  EXPECT_FALSE(store_->get_damage());
+  EXPECT_TRUE(check_version(1));
+}
+
+TEST_F(PersistentFaultTest, RecoversEveryFlushWithoutManifestOrCurrentFile) {
+  const std::vector<std::function<void(const fs::path&)>> faults = {
+      [](const fs::path& path) { fs::remove(path); }, [](const fs::path& path) { fs::resize_file(path, 0); },
+      [](const fs::path& path) { fs::resize_file(path, fs::file_size(path) / 2); },
+      [](const fs::path& path) { fs::resize_file(path, fs::file_size(path) - 1); },
+      [](const fs::path& path) { std::fstream(path).seekp(10) << "99"; }};
+  Version version = 0;
+  for (const auto& damage_file : faults) {
+    for (const bool is_manifest : {false, true}) {
+      flush_versions(version + 1, version + 2);
+      version += 2;
+      store_.reset();
+      damage_file(is_manifest ? find_current_manifest() : fs::path(options_.directory) / "newest/CURRENT");
+      ASSERT_TRUE(open_store()) << "version " << version;
+      ASSERT_EQ(get_durable_version(), version);
+      for (const Version read_version : {Version{1}, version}) EXPECT_TRUE(check_version(read_version));
+    }
+  }
+}
+
+// A power loss keeps the new size of the files, and only the first part of the appended bytes.
+TEST_F(PersistentFaultTest, DiscardsTornAppendToManifestAndMirror) {
+  // A header that declares a whole record of 100 bytes.
+  const std::string record = std::string("csum\x64\x00\x01", 7) + std::string(100, 'r');
+  Version version = 0;
+  for (const std::size_t kept_bytes : {0, 3, 5, 7, 50}) {
+    ++version;
+    flush_versions(version, version);
+    store_.reset();
+    for (const fs::path& path : list_files("newest", "")) {
+      if (!path.string().contains("/MANIFEST-") && !path.string().contains("/MIRROR-")) continue;
+      const std::uintmax_t size = fs::file_size(path);
+      std::ofstream(path, std::ios::app) << record.substr(0, kept_bytes);
+      fs::resize_file(path, size + record.size());
+    }
+    ASSERT_TRUE(open_store()) << "kept_bytes=" << kept_bytes;
+    ASSERT_EQ(get_durable_version(), version);
+    EXPECT_TRUE(check_version(version));
+  }
+}
+
 TEST_F(PersistentFaultTest, KeepsTablesWhenEndOfManifestIsLost) {
   flush_versions(1, 1);
-  const auto is_manifest = [](const fs::path& path) { return path.filename().string().starts_with("MANIFEST-"); };
-  const std::set<fs::path> paths = list_files("newest", "");
-  const fs::path path = *std::ranges::find_if(paths, is_manifest);
+  const fs::path path = find_current_manifest();
   const std::uintmax_t earlier_size = fs::file_size(path);
   flush_versions(2, 2);
   store_.reset();
+  remove_files("MIRROR-");
   const std::uintmax_t size = fs::file_size(path);
   const std::set<fs::path> table_paths = list_files("newest", ".sst");
   fs::copy_file(path, directory_ + "/MANIFEST");
@@ -146,9 +284,11 @@ TEST_F(PersistentFaultTest, OpensWithDamagedSequenceFile) {
   EXPECT_TRUE(check_version(2));
 }
 
+// Without the sequence file, no manifest is known to be complete.
 TEST_F(PersistentFaultTest, KeepsTablesWhenCurrentFileIsMissing) {
   flush_versions(1, 2);
   store_.reset();
+  remove_files("SEQUENCE");
   const fs::path path = options_.directory + "/newest/CURRENT";
   fs::rename(path, directory_ + "/CURRENT");
   EXPECT_EQ(get_code(open_store()), ErrorCode::corruption);
@@ -164,9 +304,15 @@ TEST_F(PersistentFaultTest, WritesTableFormatVersion5AndRefusesNewerOneWithoutDa
   // The footer ends with the format version and an 8-byte magic number.
   const auto offset = static_cast<std::streamoff>(fs::file_size(path) - 12);
   ASSERT_EQ(std::fstream(path).seekg(offset).get(), 5);
-  std::fstream(path).seekp(offset).put(6);
+  fs::copy_file(path, directory_ + "/table");
+  for (const char format_version : {'\6', '\7', '\15'}) {
+    std::fstream(path).seekp(offset).put(format_version);
+    EXPECT_EQ(get_code(open_store()), ErrorCode::corruption);
+  }
+  // From version 6 on, the 40 bytes before the format version start with a second magic number.
+  std::fstream(path).seekp(offset - 40).write("\x3e\x00\x7a\x00", 4);
   EXPECT_EQ(get_code(open_store()), ErrorCode::invalid_argument);
-  std::fstream(path).seekp(offset).put(5);
+  fs::copy_file(directory_ + "/table", path, fs::copy_options::overwrite_existing);
   reopen_store();
   EXPECT_TRUE(check_version(1));
 }
@@ -182,7 +328,7 @@ TEST_F(PersistentFaultTest, QuotaAndExhaustedInodesKeepReadsWorkingUntilFlushesR
     {
       const ScopedFileFaults faults(options_.directory, [&](const FileCall& call) {
         // A failed write of the manifest, by a merge, would require reopening the store.
-        return call.path.contains("/MANIFEST-") ? 0 : selector(call);
+        return call.path.contains("/MANIFEST-") || call.path.contains("/MIRROR-") ? 0 : selector(call);
       });
       require_success(apply_version(++version));
       for (int attempt = 0; attempt < 10; ++attempt) {

@@ -7,6 +7,7 @@
 
 #include "tests/support/memory_row_store.h"
 #include "tests/unit/rows/row_store_fixture.h"
+#include "tillerkv/limits.h"
 
 namespace tillerkv {
 namespace {
@@ -173,6 +174,53 @@ TEST_F(RowStoreTest, SplitsRangeNearMiddle) {
   EXPECT_NEAR(store_->estimate_size(range), 6000 * 110, 100'000);
   EXPECT_GT(store_->find_split_key(range), make_key(6500));
   EXPECT_LT(store_->find_split_key(range), make_key(7500));
+}
+
+TEST_F(RowStoreTest, SplitsRangeWhoseKeysShareLongPrefix) {
+  for (const std::size_t prefix_size : {30, 300, 9900}) {
+    reopen_store(/*should_erase=*/true);
+    const std::string prefix = "p" + std::string(prefix_size / 2, '\xff') + std::string(prefix_size / 2, '\0');
+    const std::string value(2000, 'v');
+    // The first rows share only a part of the prefix.
+    std::string mutations = pack_mutations({{MutationType::set, "a", value},
+                                            {MutationType::set, prefix.substr(0, prefix_size - 3), value},
+                                            {MutationType::set, prefix, value}});
+    for (int index = 0; index < 1000; ++index) {
+      mutations += pack_mutations({{MutationType::set, prefix + make_key(index), value}});
+    }
+    write_version(1, mutations);
+    require_success(store_->flush_writes());
+    for (const int first_index : {0, 600}) {
+      const std::string key = store_->find_split_key({first_index == 0 ? "" : prefix + make_key(first_index), "z"});
+      const int middle_index = (first_index + 1000) / 2;
+      EXPECT_TRUE(key > prefix + make_key(middle_index - 100) && key < prefix + make_key(middle_index + 100))
+          << "prefix_size=" << prefix_size << " first_index=" << first_index << " key_size=" << key.size();
+    }
+  }
+}
+
+// Each cleared range leaves a segment in the row cache, and a scan suspends at a segment's bound.
+TEST_F(RowStoreTest, ResumeKeyIsValidBoundAfterClearsWithLongestBounds) {
+  options_.cache_bytes = std::size_t{256} << 20;
+  reopen_store();
+  std::string mutations = pack_mutations({{MutationType::set, "a", "value"}});
+  const auto make_bound = [](int index) { return get_successor_key(fmt::format("{:x<{}}", make_key(index), kMaxKeyBytes)); };
+  for (int index = 0; index < 1200; index += 2) {
+    append_mutation(mutations, {MutationType::clear_range, make_bound(index), make_bound(index + 1)});
+  }
+  write_version(1, mutations);
+  require_success(store_->flush_writes());
+  // The second flush ends the reads of the first buffer.
+  write_version(2, pack_mutations({{MutationType::set, "a", "value"}}));
+  require_success(store_->flush_writes());
+  proto::ReadRequest request;
+  request.add_ranges()->set_end("z");
+  request.mutable_ranges(0)->set_is_reverse(true);
+  proto::ReadReply reply;
+  require_success(store_->read_rows(request, 2, reply));
+  ASSERT_TRUE(reply.ranges(0).has_resume_key());
+  EXPECT_LE(reply.ranges(0).resume_key().size(), kMaxKeyBytes + 1);
+  EXPECT_EQ(scan_range(*store_, {"", reply.ranges(0).resume_key()}, 2, /*is_reverse=*/true).rows, (Rows{{"a", "value"}}));
 }
 
 TEST_F(RowStoreTest, ReportsCorruptionOfRowsFile) {

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <rocksdb/file_system.h>
 #include <rocksdb/sst_file_reader.h>
+#include <rocksdb/utilities/checkpoint.h>
+#include <rocksdb/utilities/stackable_db.h>
 #include <unistd.h>
 
 #include <array>
@@ -48,6 +50,10 @@ class OpenDatabases {
     if (const auto entry = databases_.find(directory); entry != databases_.end()) entry->second.is_uncertain = true;
     return status;
   }
+  bool has_database(const fs::path& directory) const {
+    const std::lock_guard lock(mutex_);
+    return databases_.contains(directory);
+  }
   bool is_uncertain(const fs::path& directory) const {
     const std::lock_guard lock(mutex_);
     const auto entry = databases_.find(directory);
@@ -70,7 +76,20 @@ OpenDatabases& get_open_databases() {
   return *databases;
 }
 
-bool is_manifest_path(const fs::path& path) { return path.filename().string().starts_with("MANIFEST-"); }
+bool is_manifest_path(const fs::path& path) { return path.filename().string().starts_with(kManifestPrefix); }
+
+fs::path get_mirror_path(const fs::path& manifest_path) {
+  return manifest_path.parent_path() /
+         manifest_path.filename().string().replace(0, kManifestPrefix.size(), kMirrorPrefix);
+}
+
+// Returns `status`, which is that of creating or writing the file at `path`.
+IOStatus record_write_status(const fs::path& path, const IOStatus& status) {
+  const std::string name = path.filename();
+  const bool is_next_current_file = name.ends_with(".dbtmp") && !name.starts_with("OPTIONS-");
+  const bool changes_manifest = is_manifest_path(path) || name.starts_with(kMirrorPrefix) || is_next_current_file;
+  return changes_manifest ? get_open_databases().record_status(path.parent_path(), status) : status;
+}
 
 class DeferringFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
@@ -106,12 +125,41 @@ class DeferringFile final : public rocksdb::FSWritableFileOwnerWrapper {
   }
 
  private:
-  IOStatus report_status() const {
-    return is_manifest_path(path_) ? get_open_databases().record_status(path_.parent_path(), status_) : status_;
-  }
+  IOStatus report_status() const { return record_write_status(path_, status_); }
 
   const fs::path path_;
   IOStatus status_;
+};
+
+// Requires: both files are a DeferringFile.
+class MirroredFile final : public rocksdb::FSWritableFile {
+ public:
+  MirroredFile(std::unique_ptr<FSWritableFile> file, std::unique_ptr<FSWritableFile> mirror)
+      : file_(std::move(file)), mirror_(std::move(mirror)) {}
+
+  using FSWritableFile::Append;
+  IOStatus Append(const rocksdb::Slice& data, const IOOptions& options, IODebugContext* context) override {
+    return apply_to_both([&](FSWritableFile& file) { return file.Append(data, options, context); });
+  }
+  IOStatus Flush(const IOOptions& options, IODebugContext* context) override {
+    return apply_to_both([&](FSWritableFile& file) { return file.Flush(options, context); });
+  }
+  IOStatus Sync(const IOOptions& options, IODebugContext* context) override {
+    return apply_to_both([&](FSWritableFile& file) { return file.Sync(options, context); });
+  }
+  IOStatus Close(const IOOptions& options, IODebugContext* context) override {
+    return apply_to_both([&](FSWritableFile& file) { return file.Close(options, context); });
+  }
+
+ private:
+  IOStatus apply_to_both(const auto& operation) {
+    const IOStatus status = operation(*file_);
+    const IOStatus mirror_status = operation(*mirror_);
+    return status.ok() ? mirror_status : status;
+  }
+
+  const std::unique_ptr<FSWritableFile> file_;
+  const std::unique_ptr<FSWritableFile> mirror_;
 };
 
 // The sync of a directory completes the replacement of its manifest.
@@ -152,9 +200,14 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
   }
 
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
-                           std::unique_ptr<rocksdb::FSWritableFile>* file, IODebugContext* context) override {
-    IOStatus status = target()->NewWritableFile(path, options, file, context);
-    if (status.ok()) *file = std::make_unique<DeferringFile>(std::move(*file), path);
+                           std::unique_ptr<rocksdb::FSWritableFile>* file, IODebugContext* /*context*/) override {
+    IOStatus status = create_file(path, options, *file);
+    if (!status.ok() || !is_manifest_path(path) || !get_open_databases().has_database(fs::path(path).parent_path())) {
+      return status;
+    }
+    std::unique_ptr<rocksdb::FSWritableFile> mirror;
+    status = create_file(get_mirror_path(path), options, mirror);
+    *file = status.ok() ? std::make_unique<MirroredFile>(std::move(*file), std::move(mirror)) : nullptr;
     return status;
   }
 
@@ -163,11 +216,6 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
     IOStatus status = target()->NewDirectory(path, options, directory, context);
     if (status.ok()) *directory = std::make_unique<GuardedDirectory>(std::move(*directory), path);
     return status;
-  }
-
-  // No database archives its write-ahead log, and a checkpoint aborts the process if this check fails.
-  IOStatus FileExists(const std::string& path, const IOOptions& options, IODebugContext* context) override {
-    return path.ends_with("/archive") ? IOStatus::NotFound() : target()->FileExists(path, options, context);
   }
 
   // A rename of CURRENT that reports an error may have taken effect.
@@ -190,10 +238,22 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
         may_be_current_manifest(path)) {
       return IOStatus::IOError("the database may need this file", path);
     }
+    if (is_manifest_path(path)) {
+      // RocksDB repeats a failed deletion only of the manifest.
+      IOStatus status = target()->DeleteFile(get_mirror_path(path), options, context);
+      if (!status.ok() && !status.IsPathNotFound()) return status;
+    }
     return target()->DeleteFile(path, options, context);
   }
 
  private:
+  IOStatus create_file(const fs::path& path, const rocksdb::FileOptions& options,
+                       std::unique_ptr<rocksdb::FSWritableFile>& file) {
+    const IOStatus status = target()->NewWritableFile(path, options, &file, nullptr);
+    if (status.ok()) file = std::make_unique<DeferringFile>(std::move(file), path);
+    return record_write_status(path, status);
+  }
+
   // After a failure to open a new table, RocksDB can adopt the number of a manifest that it never wrote.
   bool may_be_current_manifest(const fs::path& path) {
     if (!is_manifest_path(path)) return false;
@@ -220,15 +280,36 @@ void write_sequence_file(const rocksdb::DB& database) {
   if (file.is_open()) std::ignore = ::pwrite(file.get_number(), bytes.data(), bytes.size(), 0);
 }
 
-// Returns 0 if the file is absent, unreadable or damaged.
-std::uint64_t read_sequence_file(const fs::path& directory) {
-  std::string bytes;
-  if (!rocksdb::ReadFileToString(rocksdb::Env::Default(), directory / kSequenceFileName, &bytes).ok()) return 0;
-  ByteReader reader(bytes);
-  reader.read_fixed64();  // The format version.
-  const std::uint64_t sequence = reader.read_fixed64();
-  return bytes == encode_sequence_file(sequence) ? sequence : 0;
-}
+// Lists the files of a checkpoint without the write-ahead logs, which are empty. Before RocksDB lists those, it waits
+// until no thread searches for obsolete files, and a search that finds none omits the signal that ends the wait.
+class CheckpointSource final : public rocksdb::StackableDB {
+ public:
+  explicit CheckpointSource(DB& database) : StackableDB(std::shared_ptr<DB>(&database, [](DB* /*unowned*/) {})) {}
+
+  rocksdb::Status GetLiveFilesStorageInfo(const rocksdb::LiveFilesStorageInfoOptions& /*options*/,
+                                          std::vector<rocksdb::LiveFileStorageInfo>* files) override {
+    std::vector<std::string> paths;
+    std::uint64_t manifest_bytes = 0;
+    if (auto status = GetLiveFiles(paths, &manifest_bytes, /*flush_memtable=*/false); !status.ok()) return status;
+    // After some failed changes, RocksDB records this size and the number of a manifest that it has abandoned.
+    if (manifest_bytes == 0) return rocksdb::Status::IOError("the last change of the manifest failed", GetName());
+    for (const std::string& path : paths) {
+      if (!path.ends_with(".sst") && !is_manifest_path(path)) continue;
+      rocksdb::LiveFileStorageInfo file;
+      file.directory = GetName();
+      file.relative_filename = fs::path(path).filename();
+      file.trim_to_size = is_manifest_path(path);
+      if (file.trim_to_size) file.size = manifest_bytes;
+      files->push_back(file);
+      if (!is_manifest_path(path)) continue;
+      file.file_type = rocksdb::kCurrentFile;
+      file.replacement_contents = std::exchange(file.relative_filename, "CURRENT") + "\n";
+      file.size = file.replacement_contents.size();
+      files->push_back(std::move(file));
+    }
+    return rocksdb::Status::OK();
+  }
+};
 
 class ForwardingLogger final : public rocksdb::Logger {
  public:
@@ -282,6 +363,13 @@ rocksdb::Status ingest_file(rocksdb::DB& database, const fs::path& path) {
   return status;
 }
 
+rocksdb::Status create_checkpoint(rocksdb::DB& database, const fs::path& path) {
+  CheckpointSource source(database);
+  rocksdb::Checkpoint* checkpoint = nullptr;
+  if (rocksdb::Status status = rocksdb::Checkpoint::Create(&source, &checkpoint); !status.ok()) return status;
+  return std::unique_ptr<rocksdb::Checkpoint>(checkpoint)->CreateCheckpoint(path);
+}
+
 std::set<std::string, std::less<>> list_split_keys(rocksdb::DB& database) {
   rocksdb::ColumnFamilyMetaData metadata;
   database.GetColumnFamilyMetaData(&metadata);
@@ -295,8 +383,17 @@ std::set<std::string, std::less<>> list_split_keys(rocksdb::DB& database) {
   return keys;
 }
 
-rocksdb::Status check_manifest_complete(const rocksdb::Options& options, const fs::path& directory) {
-  const std::uint64_t expected_sequence = read_sequence_file(directory);
+std::uint64_t read_sequence_file(const fs::path& directory) {
+  std::string bytes;
+  if (!rocksdb::ReadFileToString(rocksdb::Env::Default(), directory / kSequenceFileName, &bytes).ok()) return 0;
+  ByteReader reader(bytes);
+  reader.read_fixed64();  // The format version.
+  const std::uint64_t sequence = reader.read_fixed64();
+  return bytes == encode_sequence_file(sequence) ? sequence : 0;
+}
+
+rocksdb::Status check_manifest_complete(const rocksdb::Options& options, const fs::path& directory,
+                                        std::uint64_t expected_sequence) {
   if (expected_sequence == 0) return rocksdb::Status::OK();
   rocksdb::DB* opened = nullptr;
   if (rocksdb::Status status = rocksdb::DB::OpenForReadOnly(options, directory, &opened); !status.ok()) return status;

@@ -9,9 +9,15 @@
 
 namespace tillerkv {
 
+// The tables are unreadable without the manifest, which holds their order. So each manifest of a writable database has
+// a mirror, with the same number and content.
+inline constexpr std::string_view kManifestPrefix = "MANIFEST-";
+inline constexpr std::string_view kMirrorPrefix = "MIRROR-";
+
 // Debian builds RocksDB with assertions, and one of them aborts the process when RocksDB uses a file again after a
 // failed write. So the files of this environment report the first failed write from every later Sync and Close, and
-// discard the writes in between. It also refuses to delete a file that the stored manifest may need.
+// discard the writes in between. It also writes the mirrors, and refuses to delete a file that the stored manifest may
+// need.
 rocksdb::Env* get_rocks_environment();
 // Writes RocksDB's errors to the server's log. RocksDB's own log file would trigger the same assertion.
 std::shared_ptr<rocksdb::Logger> create_rocks_logger();
@@ -29,14 +35,20 @@ rocksdb::Status take_read_error();
 // Requires: `database` has a snapshot. Without one, RocksDB can put the rows below older ones.
 rocksdb::Status ingest_file(rocksdb::DB& database, const std::filesystem::path& path);
 
+// Creates a checkpoint of the ingested rows of `database` in the new directory `path`.
+rocksdb::Status create_checkpoint(rocksdb::DB& database, const std::filesystem::path& path);
+
 // Returns the keys whose entries may lie in two adjacent files of a level, as those of release 7d41fee can. DB::Get
 // stops at the first file in which a range tombstone covers the key, even if the next holds a newer entry than that
 // tombstone, and so returns a delta without its base. Iterators and merges read both files.
 std::set<std::string, std::less<>> list_split_keys(rocksdb::DB& database);
 
+// Returns a sequence number that ingest_file has made durable in `directory`, or 0 if that record is absent or damaged.
+std::uint64_t read_sequence_file(const std::filesystem::path& directory);
 // RocksDB takes a truncated or damaged end of the manifest for an interrupted write: it opens an earlier state, and
-// deletes the later tables. Returns Corruption if the closed database in `directory` lacks a file that ingest_file has
-// reported as durable. Changes no file.
-rocksdb::Status check_manifest_complete(const rocksdb::Options& options, const std::filesystem::path& directory);
+// deletes the later tables. Returns Corruption if the closed database in `directory` ends before `expected_sequence`.
+// Changes no file.
+rocksdb::Status check_manifest_complete(const rocksdb::Options& options, const std::filesystem::path& directory,
+                                        std::uint64_t expected_sequence);
 
 }  // namespace tillerkv

@@ -10,8 +10,13 @@
 namespace tillerkv {
 
 // `corruption` means that a file is invalid, missing or unreadable in this attempt; DamageDetector confirms it.
-// A format that only a newer RocksDB supports is invalid_argument.
+// A manifest that only a newer RocksDB supports is invalid_argument.
 Result<void> convert_status(const rocksdb::Status& status);
+// Whether the `message` of an error reports a failed system call for reading, and so says nothing of the stored bytes.
+bool is_failed_read_call(std::string_view message);
+// Returns invalid_argument if a newer RocksDB wrote a table in `directory`. RocksDB's status does not tell that from
+// damage to a table's format_version, which has no checksum.
+Result<void> check_table_formats(const std::filesystem::path& directory);
 // Returns out_of_space or io_error.
 Result<void> convert_file_error(const std::error_code& error, const std::filesystem::path& path);
 

@@ -1,13 +1,16 @@
 #include "table/rows/rocksdb/row_database.h"
 
 #include <rocksdb/listener.h>
-#include <rocksdb/utilities/checkpoint.h>
 
 #include <atomic>
 #include <future>
+#include <ranges>
 
+#include "common/logging.h"
 #include "protocol/rows.h"
+#include "table/rows/rocksdb/manifest_recovery.h"
 #include "table/rows/rocksdb/rocks_defects.h"
+#include "tillerkv/limits.h"
 
 namespace tillerkv {
 namespace {
@@ -21,7 +24,10 @@ constexpr std::string_view kIngestedName = "ingested.tmp";
 // The block cache gets this fraction of cache_bytes, and the row cache the rest.
 constexpr std::size_t kBlockCacheDivisor = 4;
 constexpr Duration kOldReadTimeout = 100ms;
-constexpr std::size_t kMaxSplitKeyBytes = 256;
+// The search for a split key takes at most this many steps, and reads a row in each one after the first few.
+constexpr int kMaxSplitStepCount = 256;
+constexpr int kEstimatedSplitStepCount = 24;
+constexpr std::uint64_t kMaxSkippedSplitKeyCount = 10'000;
 constexpr std::size_t kDeletionSampleCount = 1024;
 
 Result<void> remove_path(const fs::path& path) {
@@ -40,6 +46,12 @@ Result<void> sync_manifest(const fs::path& directory) {
   return convert_status(file->Sync());
 }
 
+// Unlike get_prefix_range, it also covers the system keys.
+std::string get_prefix_end(const std::string& prefix) {
+  return prefix.find_first_not_of('\xff') == std::string::npos ? std::string(kKeySpaceEnd)
+                                                               : get_prefix_range(prefix).end;
+}
+
 }  // namespace
 
 class RowDatabase::Listener final : public rocksdb::EventListener {
@@ -49,6 +61,13 @@ class RowDatabase::Listener final : public rocksdb::EventListener {
   // CompactFiles returns the error too. Otherwise RocksDB would refuse every later ingestion.
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* status) override {
     if (reason == rocksdb::BackgroundErrorReason::kCompaction) *status = rocksdb::Status::OK();
+  }
+
+  // RocksDB's recovery from a failed manifest write fails an assertion if an ingestion or a merge runs beside it. The
+  // store is reopened instead.
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
+                            bool* should_recover) override {
+    *should_recover = false;
   }
 
   std::atomic<std::uint64_t> written_bytes = 0;
@@ -65,6 +84,24 @@ RowDatabase::RowDatabase(const RocksRowStoreOptions& options)
 }
 
 Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
+  Result<FlushedState> state;
+  const auto open_files = [&]() -> Result<void> {
+    state = open_state(is_read_only);
+    RETURN_IF_ERROR(state);
+    return {};
+  };
+  const Result<void> result = damage_detector_.repeat_read(open_files);
+  if (result) return state;
+  if (result.error().code != ErrorCode::corruption) return std::unexpected(result.error());
+  database_.reset();
+  RETURN_IF_ERROR(check_table_formats(directory_.get_database_path()));
+  if (!recover_manifest(rows_options_, directory_)) return std::unexpected(result.error());
+  RETURN_IF_ERROR(damage_detector_.repeat_read(open_files));
+  LOG_WARNING("recovered the manifest of the row store after: {}", result.error().message);
+  return state;
+}
+
+Result<FlushedState> RowDatabase::open_state(bool is_read_only) {
   RETURN_IF_ERROR(directory_.create_directories());
   const fs::path path = directory_.get_database_path();
   const Result<bool> has_tables = directory_.has_table_files();
@@ -284,12 +321,38 @@ std::uint64_t RowDatabase::estimate_size(std::string_view begin, std::string_vie
   return database_->GetApproximateSizes(&range, 1, &size).ok() ? size : 0;
 }
 
-// Extends the key by one byte at a time, each the highest that leaves at most half of the size below the key.
+bool RowDatabase::extend_split_key(const KeyRange& range, std::uint64_t half_size, std::string& key) const {
+  const std::string end = std::min(get_prefix_end(key), range.end);
+  const rocksdb::Slice upper_bound(end);
+  rocksdb::ReadOptions options;
+  options.iterate_upper_bound = &upper_bound;
+  options.max_skippable_internal_keys = kMaxSkippedSplitKeyCount;
+  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
+  iterator->Seek(std::max(key, range.begin));
+  if (!iterator->Valid()) return !iterator->status().ok();
+  const std::string row_key = iterator->key().ToString();
+  const auto contains_middle = [&](std::size_t length) {
+    const std::string prefix = row_key.substr(0, length);
+    return estimate_size(range.begin, prefix) <= half_size &&
+           estimate_size(range.begin, std::min(get_prefix_end(prefix), range.end)) > half_size;
+  };
+  const auto lengths = std::views::iota(key.size() + 1, row_key.size() + 1);
+  key = row_key.substr(0, key.size() + (std::ranges::partition_point(lengths, contains_middle) - lengths.begin()));
+  return true;
+}
+
+// Extends the key by one byte at a time, each the highest that leaves at most half of the size below the key. That
+// takes 8 estimates for each byte, so a long prefix is copied from a row instead.
 std::string RowDatabase::find_split_key(const KeyRange& range) const {
   const std::uint64_t total_size = estimate_size(range.begin, range.end);
   std::string key;
   std::uint64_t size_below = 0;
-  while (total_size > 0 && size_below * 100 < total_size * 45 && key.size() < kMaxSplitKeyBytes) {
+  for (int step = 0; step < kMaxSplitStepCount && size_below * 100 < total_size * 45; ++step) {
+    if (step >= kEstimatedSplitStepCount) {
+      if (!extend_split_key(range, total_size / 2, key)) break;
+      size_below = estimate_size(range.begin, key);
+      if (key.size() >= kMaxKeyBytes) break;
+    }
     key += '\0';
     for (int bit = 0x80; bit != 0; bit >>= 1) {
       key.back() = static_cast<char>(key.back() | bit);
@@ -323,9 +386,7 @@ void RowDatabase::take_snapshot(FlushedState& state) const {
 Result<void> RowDatabase::add_checkpoint(FlushedState& state, RowHistory::Files& new_files) const {
   auto file =
       std::make_shared<HistoryFile>(history_directory_, HistoryFile::Type::checkpoint, state.generation, state.version);
-  rocksdb::Checkpoint* created = nullptr;
-  RETURN_IF_ERROR(convert_status(rocksdb::Checkpoint::Create(database_.get(), &created)));
-  const rocksdb::Status status = std::unique_ptr<rocksdb::Checkpoint>(created)->CreateCheckpoint(file->path);
+  const rocksdb::Status status = create_checkpoint(*database_, file->path);
   // The last step, a sync, follows the rename of the directory.
   if (std::error_code error; status.ok() || fs::exists(file->path, error)) new_files.push_back(file);
   RETURN_IF_ERROR(convert_status(status));

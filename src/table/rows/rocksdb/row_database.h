@@ -57,6 +57,10 @@ class RowDatabase {
  private:
   class Listener;
 
+  Result<FlushedState> open_state(bool is_read_only);
+  // Extends `key` to the longest prefix of the first row that starts with it, such that the keys with that prefix still
+  // contain the middle of `range`. Returns false if no row starts with `key`.
+  bool extend_split_key(const KeyRange& range, std::uint64_t half_size, std::string& key) const;
   Result<void> append_flushed_value(const ReadView& view, const HashedKey& key, Version version, RowSegment& segment,
                                     ValueBuilder& value);
   void take_snapshot(FlushedState& state) const;
