@@ -21,6 +21,7 @@ class MemoryRowStore final : public RowStore {
  public:
   MemoryRowStore(MemoryRowState& durable_state, MemoryRowStoreOptions options)
       : durable_state_(durable_state), options_(std::move(options)), state_(durable_state) {
+    if (state_.other_state && !state_.has_erased_rows) damage_ = format_error(ErrorCode::corruption, "restored rows");
     for (const auto& [key, versions] : state_.rows) {
       for (const auto& [version, value] : versions) collectable_keys_.emplace(version, key);
     }
@@ -67,7 +68,18 @@ class MemoryRowStore final : public RowStore {
 
   void release_erased_rows() override {
     const std::lock_guard lock(mutex_);
-    durable_state_.has_erased_rows = false;
+    if (std::exchange(durable_state_.has_erased_rows, false)) durable_state_.other_state.reset();
+  }
+
+  std::string get_erased_metadata() const override {
+    const std::lock_guard lock(mutex_);
+    return durable_state_.has_erased_rows ? durable_state_.other_state->metadata : std::string();
+  }
+
+  Result<void> restore_erased_rows() override {
+    const std::lock_guard lock(mutex_);
+    durable_state_.should_restore = durable_state_.has_erased_rows;
+    return {};
   }
 
   Version get_horizon() const override {
@@ -215,7 +227,15 @@ class MemoryRowStore final : public RowStore {
 RowStoreFactory make_memory_row_store_factory(MemoryRowState& durable_state, MemoryRowStoreOptions options) {
   return [&durable_state, options = std::move(options)](bool should_erase) -> Result<std::unique_ptr<RowStore>> {
     if (options.inject_error) RETURN_IF_ERROR(options.inject_error(RowStoreOperation::open));
-    if (should_erase) durable_state = {.has_erased_rows = true};
+    if (should_erase && durable_state.has_erased_rows) {
+      durable_state = {.has_erased_rows = true, .other_state = durable_state.other_state};
+    } else if (std::exchange(durable_state.should_restore, false) || should_erase) {
+      const auto next_state = std::exchange(durable_state.other_state, nullptr);
+      auto previous_state = std::make_shared<MemoryRowState>(std::move(durable_state));
+      durable_state = next_state ? *next_state : MemoryRowState{};
+      durable_state.has_erased_rows = should_erase;
+      durable_state.other_state = std::move(previous_state);
+    }
     return std::make_unique<MemoryRowStore>(durable_state, options);
   };
 }

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -20,6 +21,9 @@ struct MemoryRowState {
   Version horizon = 0;
   bool has_erased_rows = false;
   bool is_disk_nearly_full = false;
+  bool should_restore = false;
+  // The erased rows if has_erased_rows; otherwise a suspended rebuild, or null.
+  std::shared_ptr<const MemoryRowState> other_state;
 };
 
 enum class RowStoreOperation { open, write, flush, raise_horizon, read };

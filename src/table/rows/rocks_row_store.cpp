@@ -36,6 +36,7 @@ constexpr std::size_t kMinCachePrefetchCount = 8;
 // A flushed buffer stays readable for this long, so that short transactions do not need the history.
 constexpr Duration kBufferRetention = 200ms;
 constexpr Duration kPollInterval = 1s;
+constexpr Duration kErasedLoadInterval = 5s;
 constexpr Duration kMinFullDiskPollInterval = 10ms;
 constexpr Duration kCompactionPollInterval = 10ms;
 // Most reads of a replaced state end within this time, so its files and its snapshot are released at once.
@@ -70,6 +71,10 @@ class RocksRowStore final : public RowStore {
 
   Result<void> open_store(bool should_erase) {
     if (should_erase) RETURN_IF_ERROR(directory_.erase_database());
+    const Result<bool> is_rebuild_suspended = directory_.select_database();
+    RETURN_IF_ERROR(is_rebuild_suspended);
+    is_rebuild_suspended_ = *is_rebuild_suspended;
+    load_erased_metadata();
     auto state = database_.recover_state(/*is_read_only=*/false);
     if (!state && state.error().code == ErrorCode::out_of_space) {
       record_failure(state.error());
@@ -161,7 +166,13 @@ class RocksRowStore final : public RowStore {
     return has_progress(reply) ? Result<void>() : result;
   }
 
-  std::optional<Error> get_damage() const override { return damage_detector_.get_damage(); }
+  std::optional<Error> get_damage() const override {
+    // Other replicas would otherwise erase their stores, until a read finds the damage again.
+    if (is_rebuild_suspended_) {
+      return format_error(ErrorCode::corruption, "the rebuild of the damaged rows waits for an intact replica");
+    }
+    return damage_detector_.get_damage();
+  }
 
   std::uint64_t estimate_size(const KeyRange& range) override {
     return database_.estimate_size(range.begin, range.end);
@@ -184,6 +195,15 @@ class RocksRowStore final : public RowStore {
   }
 
   void release_erased_rows() override { are_erased_rows_released_ = true; }
+
+  std::string get_erased_metadata() const override {
+    const std::lock_guard lock(mutex_);
+    return are_erased_rows_released_ ? std::string() : erased_metadata_;
+  }
+
+  Result<void> restore_erased_rows() override {
+    return are_erased_rows_released_ ? Result<void>() : directory_.restore_erased_database();
+  }
 
  private:
   struct SealedBuffer {
@@ -432,10 +452,21 @@ class RocksRowStore final : public RowStore {
     }
   }
 
+  // Repeats a failed attempt periodically: the errors that caused the erasure may end.
+  void load_erased_metadata() {
+    const Instant now = std::chrono::steady_clock::now();
+    if (now < erased_load_time_ || !directory_.has_erased_database()) return;
+    const Result<std::string> metadata = database_.read_erased_metadata();
+    erased_load_time_ = metadata ? Instant::max() : now + kErasedLoadInterval;
+    const std::lock_guard lock(mutex_);
+    erased_metadata_ = metadata.value_or("");
+  }
+
   // Needs no free space.
   Result<void> maintain_files() {
     RETURN_IF_ERROR(maintain_history());
-    if (are_erased_rows_released_.exchange(false)) RETURN_IF_ERROR(directory_.delete_erased_database());
+    if (are_erased_rows_released_) RETURN_IF_ERROR(directory_.delete_erased_database());
+    load_erased_metadata();
     damage_detector_.recheck_read_damage([&](const proto::ReadRequest& request) { return probe_tables(request); });
     disk_bytes_ = directory_.measure_used_bytes();
     return {};
@@ -562,9 +593,11 @@ class RocksRowStore final : public RowStore {
   std::optional<CachePreloader> preloader_;
   std::chrono::steady_clock::time_point flush_retry_time_;
   Duration full_disk_poll_interval_ = kMinFullDiskPollInterval;
-  bool is_reserve_in_use_ = false;    // Until the flushes and merges that follow its release have ended.
-  RetiredStates retired_states_;      // Likewise.
-  Version measured_min_version_ = 0;  // Likewise.
+  bool is_reserve_in_use_ = false;     // Until the flushes and merges that follow its release have ended.
+  RetiredStates retired_states_;       // Likewise.
+  Version measured_min_version_ = 0;   // Likewise.
+  Instant erased_load_time_;           // Likewise.
+  bool is_rebuild_suspended_ = false;  // Constant once the store is open.
   EmptyRanges empty_ranges_;
   std::atomic<bool> is_closing_ = false;
   std::atomic<bool> has_failed_ = false;
@@ -593,6 +626,7 @@ class RocksRowStore final : public RowStore {
   std::uint64_t sealed_count_ = 0;
   std::uint64_t durable_count_ = 0;
   std::string durable_metadata_;
+  std::string erased_metadata_;
   Result<void> result_;
   RetainedVersions retained_versions_;
   HistoryUsage history_usage_;  // Only the background thread writes it.

@@ -91,6 +91,11 @@ class RowStore {
 
   // Allows the content that an earlier open erased to be deleted. Does not block.
   virtual void release_erased_rows() = 0;
+  // The durable metadata of that content; empty if it is absent, released or cannot be opened. Does not block.
+  virtual std::string get_erased_metadata() const = 0;
+  // Makes the next open return to that content, unless it is released. The present content stays on disk, and the next
+  // erasure returns to it. Until then the store reports damage.
+  virtual Result<void> restore_erased_rows() = 0;
 };
 
 // Opens the store, or creates it. With `should_erase`, first discards its content, which is the remedy for

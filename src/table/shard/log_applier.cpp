@@ -19,6 +19,8 @@ constexpr Duration kMaxReopenDelay = 8s;
 constexpr Duration kStableDuration = 60s;
 constexpr Duration kReleasePollInterval = 10ms;
 constexpr Duration kRepairPollInterval = 20ms;
+// Twice the timeout of a copy's read.
+constexpr Duration kRebuildStallTimeout = 10s;
 
 }  // namespace
 
@@ -70,7 +72,7 @@ void LogApplier::open_store() {
   damage_.reset();
   repair_sources_.reset();
   ++store_generation_;
-  open_time_ = flush_time_ = loop_.get_time();
+  open_time_ = flush_time_ = rebuild_progress_time_ = loop_.get_time();
   if (should_erase_) {
     count_probe("shard_store_erased");
     LOG_WARNING(
@@ -79,6 +81,9 @@ void LogApplier::open_store() {
   Result<std::unique_ptr<RowStore>> store = open_store_(std::exchange(should_erase_, false));
   if (!store) return record_error(store.error());
   store_ = std::move(*store);
+  // Both precede the first status of this store.
+  check_damage();
+  track_erased_rows();
   auto writer = ShardWriter::open(loop_, state_, directory_.get_identity(), store_, store_generation_, notify_readers_);
   if (!writer) return record_error(writer.error());
   writer_ = std::move(*writer);
@@ -120,6 +125,7 @@ void LogApplier::record_error(const Error& error) {
 // The error is published before the other servers are asked, so two damaged replicas never rely on each other.
 void LogApplier::record_damage(const Error& error) {
   damage_ = error;
+  state_.is_claiming_repair = true;
   state_.store_error.set_value(error);
   has_reported_error_ = true;
   repair_sources_.reset();
@@ -137,16 +143,22 @@ void LogApplier::check_damage() {
 
 void LogApplier::advance_repair() {
   const bool needs_space = follower_ && state_.statistics.get_value().needs_erased_space;
-  if (should_erase_ || (!damage_ && !needs_space)) return repair_sources_.reset();
+  if (should_erase_ || (!damage_ && !needs_space && !is_rebuild_stalled())) return repair_sources_.reset();
   repair_timer_->start(kRepairPollInterval);
-  if (!repair_sources_) repair_sources_ = std::make_unique<RepairSources>(loop_, directory_);
+  if (!repair_sources_) repair_sources_ = std::make_unique<RepairSources>(loop_, directory_, state_.is_claiming_repair);
   repair_sources_->connect_servers();
-  if (!damage_) {
-    if (repair_sources_->can_delete_erased_rows()) store_->release_erased_rows();
-  } else if (repair_sources_->can_erase_store(/*is_serving=*/follower_ != nullptr)) {
+  if (damage_ && repair_sources_->request_erasure(/*is_serving=*/follower_ != nullptr)) {
     should_erase_ = true;
     if (follower_) stop_store();
     close_store();
+  } else if (is_rebuild_stalled() && repair_sources_->lacks_intact_replica()) {
+    count_probe("shard_erased_rows_restored");
+    LOG_WARNING("the rebuild of the row store has no source; returning to the damaged rows");
+    if (const Result<void> result = store_->restore_erased_rows(); !result) return record_error(result.error());
+    stop_store();
+    close_store();
+  } else if (!damage_ && needs_space && repair_sources_->can_delete_erased_rows()) {
+    store_->release_erased_rows();
   }
 }
 
@@ -227,11 +239,13 @@ void LogApplier::run_maintenance() {
   maintenance_timer_->start(kMaintenanceInterval);
   state_.hinted_index = 0;
   check_damage();
-  if (state_.statistics.get_value().needs_erased_space) repair_timer_->start(Duration::zero());
+  track_rebuild_progress();
+  if (state_.statistics.get_value().needs_erased_space || is_rebuild_stalled()) repair_timer_->start(Duration::zero());
   const std::string durable_metadata = store_->get_durable_metadata();
   const ShardPosition durable_position = decode_position(durable_metadata).value_or(ShardPosition{});
   flush_if_due(durable_metadata, durable_position.point.index);
   release_if_rebuilt(durable_position);
+  track_erased_rows();
   advance_horizon(durable_position);
 }
 
@@ -265,8 +279,32 @@ void LogApplier::revoke_excess_pins(Version retention_version, Instant now) {
   }
 }
 
+void LogApplier::track_erased_rows() {
+  trimmed_index_ = std::max(trimmed_index_, directory_.get_highest_base_index());
+  const std::uint64_t index = decode_position(store_->get_erased_metadata()).value_or(ShardPosition{}).point.index;
+  state_.erased_index = index >= trimmed_index_ ? index : 0;
+}
+
+void LogApplier::track_rebuild_progress() {
+  if (const std::uint64_t commit_index = directory_.get_commit_point().index;
+      rebuild_index_ == 0 && commit_index != 0) {
+    rebuild_index_ = std::max<std::uint64_t>(commit_index, state_.erased_index);
+  }
+  const ShardPosition& position = writer_->get_position();
+  const bool has_replayed_log = rebuild_index_ != 0 && position.point.index >= rebuild_index_;
+  if (has_replayed_log && !damage_) state_.is_claiming_repair = false;
+  const bool is_copying = writer_->has_missing_ranges();
+  const std::uint64_t progress = position.copy_sequence + std::min(position.point.index, rebuild_index_);
+  if (std::exchange(rebuild_progress_, progress) != progress || (has_replayed_log && !is_copying)) {
+    rebuild_progress_time_ = loop_.get_time();
+  }
+}
+
+bool LogApplier::is_rebuild_stalled() const {
+  return follower_ && state_.erased_index != 0 && loop_.get_time() - rebuild_progress_time_ >= kRebuildStallTimeout;
+}
+
 void LogApplier::release_if_rebuilt(const ShardPosition& durable_position) {
-  if (rebuild_index_ == 0) rebuild_index_ = directory_.get_commit_point().index;
   if (rebuild_index_ != 0 && durable_position.point.index >= rebuild_index_ && !writer_->has_missing_ranges() &&
       durable_position.copy_sequence == writer_->get_position().copy_sequence) {
     store_->release_erased_rows();

@@ -16,6 +16,7 @@ class WatchNotifier;
 
 // Owns the store: opens it, feeds it the committed log and copied chunks, decides when to flush it and how far to
 // raise its horizon, reopens it after an error, and erases it after damage if other servers hold its rows.
+// If they turn out not to, it returns to the erased rows.
 // Its methods run on `loop`, which blocks while the store does.
 class LogApplier {
  public:
@@ -46,6 +47,9 @@ class LogApplier {
   void advance_horizon(const ShardPosition& durable_position);
   void revoke_excess_pins(Version retention_version, Instant now);
   void flush_if_due(const std::string& durable_metadata, std::uint64_t durable_index);
+  void track_erased_rows();
+  void track_rebuild_progress();
+  bool is_rebuild_stalled() const;
   void release_if_rebuilt(const ShardPosition& durable_position);
 
   EventLoop& loop_;
@@ -70,13 +74,18 @@ class LogApplier {
   // An error stays in the status until the reopened store has flushed: opening it does not show that the disk works.
   bool has_reported_error_ = false;
   std::optional<Error> damage_;
-  // Non-null while the store waits to be erased, or needs the space of its erased rows.
+  // Non-null while the store waits to be erased, needs the space of its erased rows, or is_rebuild_stalled.
   std::unique_ptr<RepairSources> repair_sources_;
   bool should_erase_ = false;
   Duration reopen_delay_{};
   Instant open_time_;
   // The first commit index that was announced after the store opened. The erased rows are not newer.
   std::uint64_t rebuild_index_ = 0;
+  // The highest index through which a log replica is known to have discarded records.
+  std::uint64_t trimmed_index_ = 0;
+  // A number that changes while a rebuild advances, and the time of its last change.
+  std::uint64_t rebuild_progress_ = 0;
+  Instant rebuild_progress_time_;
 
   bool is_flushing_ = false;
   bool needs_prompt_flush_ = false;

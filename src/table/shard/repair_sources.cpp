@@ -26,7 +26,9 @@ void RepairSources::connect_servers() {
   for (const proto::Shard& shard : topology->shards()) {
     if (!is_shard_assigned(shard, identity.name)) continue;
     for (const std::string& name : shard.replicas()) {
-      if (name != identity.name) monitors_.try_emplace(name, loop_, identity, name, kIdleTimeout, [](const auto&) {});
+      if (name == identity.name || monitors_.contains(name)) continue;
+      monitors_.try_emplace(name, loop_, identity, name, kIdleTimeout, [](const auto&) {});
+      start_time_ = loop_.get_time();
     }
   }
   for (auto& [name, monitor] : monitors_) {
@@ -40,6 +42,9 @@ RepairSources::ReplicaCounts RepairSources::count_replicas(const proto::Topology
   const proto::Shard& shard = topology.shards(shard_index);
   const std::string& own_name = directory_.get_identity().name;
   ReplicaCounts counts;
+  counts.is_in_log = !is_log_trimmed_ && logged_index_ >= std::max(required_index_, topology.index()) &&
+                     logged_ranges_.find_range(shard.begin(), get_shard_end(topology, shard_index));
+  const std::uint64_t min_applied_index = std::max(required_index_, directory_.get_highest_base_index());
   for (const std::string& name : shard.replicas()) {
     if (name == own_name) continue;
     ++counts.other_count;
@@ -50,10 +55,14 @@ RepairSources::ReplicaCounts RepairSources::count_replicas(const proto::Topology
     const bool is_damaged = status->has_error() && code == ErrorCode::corruption;
     // A replica with a full disk serves reads.
     if (status->has_error() && !is_damaged && code != ErrorCode::out_of_space) continue;
+    if (status->is_claiming_repair() && !monitor.is_disk_full()) {
+      ++counts.claim_count;
+      if (name < own_name) ++counts.earlier_claim_count;
+    }
     const auto reports = monitor.create_view().status;
     if (!reports || !is_range_durable(*reports, shard.begin(), get_shard_end(topology, shard_index))) {
       if (!monitor.is_disk_full()) ++counts.earlier_repair_count;
-    } else if (status->applied_point().index() >= required_index_) {
+    } else if (status->applied_point().index() >= min_applied_index) {
       ++counts.durable_count;
       if (!is_damaged) ++counts.intact_count;
       if (is_damaged && name < own_name) ++counts.earlier_repair_count;
@@ -74,20 +83,55 @@ bool RepairSources::check_shards(const std::function<bool(const ReplicaCounts&)>
   return true;
 }
 
-bool RepairSources::can_erase_store(bool is_serving) const {
-  const bool has_notice = std::ranges::any_of(directory_.get_replicas(), [&](const auto& entry) {
-    return entry.second.has_notice && directory_.is_log_member(entry.second);
+void RepairSources::read_log_topologies() {
+  is_log_trimmed_ |= directory_.get_highest_base_index() != 0;
+  if (is_log_trimmed_) return follower_.reset();
+  if (follower_) return;
+  const auto handle_records = [this](std::span<const LogRecordPtr> records) {
+    for (const LogRecordPtr& record : records) {
+      if (const TopologyPtr& topology = record->get_topology()) {
+        logged_ranges_.retain_ranges(get_assigned_ranges(*topology, directory_.get_identity().name));
+      }
+      logged_index_ = record->get_header().index;
+    }
+  };
+  follower_ = std::make_unique<LogFollower>(
+      loop_, directory_, LogFollower::Options{.next_index = 1, .filter = std::vector<KeyRange>()},
+      LogFollower::Handlers{.handle_gap = [this](const proto::LogBase& /*base*/) { is_log_trimmed_ = true; },
+                            .handle_records = handle_records});
+}
+
+// Each status arrives separately, and one that is missing may be that of a repair.
+bool RepairSources::has_all_statuses() const {
+  return loop_.get_time() - start_time_ >= kIdleTimeout ||
+         std::ranges::all_of(monitors_, [](const auto& entry) { return entry.second.get_status() != nullptr; });
+}
+
+// A server erases only by statuses that it requested after its claim, so of two claimants at least one sees the other.
+// The one with the higher name then withdraws.
+bool RepairSources::request_erasure(bool is_serving) {
+  read_log_topologies();
+  const bool is_next = check_shards([&](const ReplicaCounts& counts) {
+    // A replay does not wait for the copies of other replicas, which may need the damaged rows.
+    const int earlier_count = counts.earlier_claim_count + (counts.is_in_log ? 0 : counts.earlier_repair_count);
+    return (counts.is_in_log || counts.intact_count > 0) && (!is_serving || earlier_count == 0);
   });
-  // The notice of a trim may be in flight.
-  const bool has_waited = loop_.get_time() - start_time_ >= kIdleTimeout;
-  if (has_waited && required_index_ != 0 && has_notice && directory_.get_highest_base_index() == 0) return true;
-  // Each status arrives separately, and one that is missing may be that of a repair.
-  const bool has_all_statuses = has_waited || std::ranges::all_of(monitors_, [](const auto& entry) {
-                                  return entry.second.get_status() != nullptr;
-                                });
-  return check_shards([&](const ReplicaCounts& counts) {
-    return counts.intact_count > 0 && (!is_serving || (has_all_statuses && counts.earlier_repair_count == 0));
-  });
+  if (!is_next) {
+    if (has_all_statuses()) is_claiming_repair_ = false;
+    return false;
+  }
+  if (!is_claiming_repair_.exchange(true)) {
+    monitors_.clear();
+    connect_servers();
+    return false;
+  }
+  return !is_serving ||
+         (has_all_statuses() && check_shards([](const ReplicaCounts& counts) { return counts.claim_count == 0; }));
+}
+
+bool RepairSources::lacks_intact_replica() const {
+  return required_index_ != 0 && has_all_statuses() &&
+         !check_shards([](const ReplicaCounts& counts) { return counts.intact_count > 0; });
 }
 
 bool RepairSources::can_delete_erased_rows() const {

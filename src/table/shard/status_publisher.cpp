@@ -50,8 +50,17 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status() const {
 
 std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& subscriber) const {
   const Instant now = loop_.get_time();
+  // A status with the view before an erasure must have the claim.
+  const bool was_claiming_repair = state_.is_claiming_repair;
   const ShardViewPtr view = state_.view.get_value();
+  // While the server may return to its erased rows, it needs their log, and no other server may rely on its new rows.
+  const std::uint64_t erased_index = state_.erased_index;
   std::string durable_metadata = view->store ? view->store->get_durable_metadata() : "";
+  std::uint64_t flushed_index = decode_position(durable_metadata).value_or(ShardPosition{}).point.index;
+  if (erased_index != 0) {
+    flushed_index = std::min(flushed_index, erased_index);
+    durable_metadata.clear();
+  }
   const ShardPosition durable_position = decode_position(durable_metadata).value_or(ShardPosition{});
   const RowStoreStatistics statistics = state_.statistics.get_value();
   proto::ShardStatus status;
@@ -59,7 +68,8 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
   encode_point(state_.applied_point.load_point(), *status.mutable_applied_point());
   // The positions may be past the removal of a range that `view` still has.
   if (state_.revocation_count > view->revocation_count) return std::nullopt;
-  status.set_flushed_index(durable_position.point.index);
+  status.set_flushed_index(flushed_index);
+  status.set_is_claiming_repair(was_claiming_repair);
   status.set_horizon(state_.horizon);
   status.set_topology_index(view->layout.topology ? view->layout.topology->index() : 0);
   if (const std::optional<Error> error = state_.store_error.get_value()) encode_error(*error, *status.mutable_error());

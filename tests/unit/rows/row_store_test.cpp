@@ -204,7 +204,9 @@ TEST_F(RowStoreTest, ResumeKeyIsValidBoundAfterClearsWithLongestBounds) {
   options_.cache_bytes = std::size_t{256} << 20;
   reopen_store();
   std::string mutations = pack_mutations({{MutationType::set, "a", "value"}});
-  const auto make_bound = [](int index) { return get_successor_key(fmt::format("{:x<{}}", make_key(index), kMaxKeyBytes)); };
+  const auto make_bound = [](int index) {
+    return get_successor_key(fmt::format("{:x<{}}", make_key(index), kMaxKeyBytes));
+  };
   for (int index = 0; index < 1200; index += 2) {
     append_mutation(mutations, {MutationType::clear_range, make_bound(index), make_bound(index + 1)});
   }
@@ -220,7 +222,8 @@ TEST_F(RowStoreTest, ResumeKeyIsValidBoundAfterClearsWithLongestBounds) {
   require_success(store_->read_rows(request, 2, reply));
   ASSERT_TRUE(reply.ranges(0).has_resume_key());
   EXPECT_LE(reply.ranges(0).resume_key().size(), kMaxKeyBytes + 1);
-  EXPECT_EQ(scan_range(*store_, {"", reply.ranges(0).resume_key()}, 2, /*is_reverse=*/true).rows, (Rows{{"a", "value"}}));
+  EXPECT_EQ(scan_range(*store_, {"", reply.ranges(0).resume_key()}, 2, /*is_reverse=*/true).rows,
+            (Rows{{"a", "value"}}));
 }
 
 TEST_F(RowStoreTest, ReportsCorruptionOfRowsFile) {
@@ -253,6 +256,36 @@ TEST_F(RowStoreTest, KeepsFirstErasedDatabaseUntilReleased) {
   options_.directory = directory_ + "/copy";
   reopen_store();
   EXPECT_EQ(read_value(*store_, "a", 1), "original");
+}
+
+TEST_F(RowStoreTest, AlternatesBetweenErasedRowsAndTheirRebuild) {
+  for (const Version version : {4, 6}) {
+    reopen_store(/*should_erase=*/version == 6);
+    write_version(version, pack_mutations({{MutationType::set, "a", std::to_string(version)}}));
+    require_success(store_->flush_writes());
+  }
+  for (const bool is_interrupted : {false, true}) {
+    EXPECT_EQ(store_->get_erased_metadata(), "4");
+    require_success(store_->restore_erased_rows());
+    store_.reset();
+    if (is_interrupted) fs::rename(options_.directory + "/newest", options_.directory + "/suspended");
+    for (int count = 0; count < 2; ++count) {
+      reopen_store();
+      store_->release_erased_rows();
+      EXPECT_EQ(read_value(*store_, "a", 6), "4");
+      // Both databases are at generation 1, but neither may use the history of the other.
+      EXPECT_EQ(store_->get_horizon(), 4);
+      EXPECT_TRUE(store_->get_damage());
+    }
+
+    store_.reset();
+    if (is_interrupted) fs::rename(options_.directory + "/newest", options_.directory + "/damaged");
+    reopen_store(/*should_erase=*/!is_interrupted);
+    EXPECT_EQ(read_value(*store_, "a", 6), "6");
+    EXPECT_FALSE(store_->get_damage());
+  }
+  store_->release_erased_rows();
+  EXPECT_EQ(store_->get_erased_metadata(), "");
 }
 
 TEST_F(RowStoreTest, RaisesHorizonWhenHistoryIsIncomplete) {

@@ -146,7 +146,10 @@ TEST_F(ShardReplicaTest, KeepsErasedRowsUntilRebuildIsDurable) {
 
   for (const char name : {'b', 'c'}) cluster.start_server(name);
   ASSERT_TRUE(cluster.scheduler.run_until([&] { return !cluster.get_server('a').disk.has_erased_rows; }));
-  EXPECT_TRUE(cluster.is_durable('a'));
+  for (const char name : {'a', 'b', 'c'}) cluster.stop_server(name);
+  cluster.start_server('a');
+  ASSERT_TRUE(cluster.wait_until_durable('a'));
+  EXPECT_EQ(cluster.scan_server('a'), kRowCount);
 }
 
 class DamagedReplicaTest : public ShardReplicaTest {

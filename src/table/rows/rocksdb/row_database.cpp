@@ -46,6 +46,26 @@ Result<void> sync_manifest(const fs::path& directory) {
   return convert_status(file->Sync());
 }
 
+// Leaves `state` and `deleted_bytes` unchanged for a new database.
+Result<void> read_state_record(rocksdb::DB& database, FlushedState& state, std::uint64_t& deleted_bytes) {
+  std::string record;
+  const rocksdb::Status status = database.Get({}, kReservedKey, &record);
+  if (status.IsNotFound()) return {};
+  RETURN_IF_ERROR(convert_status(status));
+  ByteReader reader(record);
+  if (const std::uint64_t format_version = reader.read_varint();
+      format_version < kMinFormatVersion || format_version > kFormatVersion) {
+    return make_error(ErrorCode::invalid_argument,
+                      "directory {} has row format version {}; the supported ones are {} to {}", database.GetName(),
+                      format_version, kMinFormatVersion, kFormatVersion);
+  }
+  state.generation = reader.read_varint();
+  state.version = reader.read_varint();
+  deleted_bytes = reader.read_varint();
+  state.metadata = reader.get_remaining();
+  return {};
+}
+
 // Unlike get_prefix_range, it also covers the system keys.
 std::string get_prefix_end(const std::string& prefix) {
   return prefix.find_first_not_of('\xff') == std::string::npos ? std::string(kKeySpaceEnd)
@@ -81,6 +101,24 @@ RowDatabase::RowDatabase(const RocksRowStoreOptions& options)
       rows_options_(make_rows_options(options.cache_bytes / kBlockCacheDivisor, options.write_buffer_bytes)),
       cached_rows_(options.cache_bytes - options.cache_bytes / kBlockCacheDivisor) {
   rows_options_.rate_limiter = write_pacer_.get_limiter();
+}
+
+Result<std::string> RowDatabase::read_erased_metadata() const {
+  rocksdb::Options options = rows_options_;
+  options.create_if_missing = false;
+  const auto database = open_database(options, directory_.get_erased_path(), /*is_read_only=*/true);
+  RETURN_IF_ERROR(database);
+  FlushedState state;
+  std::uint64_t deleted_bytes = 0;
+  RETURN_IF_ERROR(read_state_record(**database, state, deleted_bytes));
+  // The owner cannot use the database without its own rows.
+  const RocksLayer rows([&](rocksdb::ReadOptions& read_options) { return (*database)->NewIterator(read_options); });
+  const auto cursor = rows.create_cursor({.begin = kKeySpaceEnd, .end = kRowKeyLimit});
+  RETURN_IF_ERROR(cursor->seek_key(kKeySpaceEnd));
+  while (!cursor->get_position().is_at_end && !cursor->get_position().is_suspended) {
+    RETURN_IF_ERROR(cursor->advance_key());
+  }
+  return state.metadata;
 }
 
 Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
@@ -124,21 +162,7 @@ Result<FlushedState> RowDatabase::open_state(bool is_read_only) {
 
   FlushedState state;
   std::uint64_t deleted_bytes = 0;
-  std::string record;
-  if (const auto status = database_->Get({}, kReservedKey, &record); !status.IsNotFound()) {
-    RETURN_IF_ERROR(convert_status(status));
-    ByteReader reader(record);
-    if (const std::uint64_t format_version = reader.read_varint();
-        format_version < kMinFormatVersion || format_version > kFormatVersion) {
-      return make_error(ErrorCode::invalid_argument,
-                        "directory {} has row format version {}; the supported ones are {} to {}", path.string(),
-                        format_version, kMinFormatVersion, kFormatVersion);
-    }
-    state.generation = reader.read_varint();
-    state.version = reader.read_varint();
-    deleted_bytes = reader.read_varint();
-    state.metadata = reader.get_remaining();
-  }
+  RETURN_IF_ERROR(read_state_record(*database_, state, deleted_bytes));
   auto history = RowHistory::recover_files(history_directory_, state.generation);
   RETURN_IF_ERROR(history);
   state.history = std::move(*history);

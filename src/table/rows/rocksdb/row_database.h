@@ -21,6 +21,7 @@ class RowDatabase {
   RowsDirectory& get_directory() { return directory_; }
   DamageDetector& get_damage_detector() { return damage_detector_; }
   WritePacer& get_write_pacer() { return write_pacer_; }
+  Result<std::string> read_erased_metadata() const;
 
   // Must succeed once, before any of the following methods is called.
   // With `is_read_only` it needs no free space, and flush_buffer and advance_compaction must not be called.

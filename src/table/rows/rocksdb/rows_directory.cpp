@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <mutex>
+#include <set>
 
 #include "runtime/descriptor.h"
 #include "table/rows/rocksdb/rocks_support.h"
@@ -71,8 +72,40 @@ Result<void> RowsDirectory::erase_database() {
   if (!fs::exists(get_database_path(), error)) return convert_file_error(error, path_);
   // The present database is an unfinished rebuild of the erased one.
   if (fs::exists(get_erased_path(), error)) return delete_database(get_database_path());
-  if (!error) fs::rename(get_database_path(), get_erased_path(), error);
   RETURN_IF_ERROR(convert_file_error(error, path_));
+  return move_database(get_database_path(), get_erased_path());
+}
+
+Result<void> RowsDirectory::restore_erased_database() const {
+  return move_database(get_erased_path(), get_restored_path());
+}
+
+Result<bool> RowsDirectory::select_database() const {
+  std::set<fs::path> paths;
+  std::error_code error;
+  for (const fs::path& path : {get_database_path(), get_restored_path(), get_suspended_path()}) {
+    if (fs::exists(path, error)) paths.insert(path);
+    RETURN_IF_ERROR(convert_file_error(error, path));
+  }
+  const bool is_restoring = paths.contains(get_restored_path());
+  if (paths.contains(get_database_path())) {
+    if (!is_restoring) return paths.contains(get_suspended_path());
+    RETURN_IF_ERROR(move_database(get_database_path(), get_suspended_path()));
+  } else if (paths.empty()) {
+    return false;
+  }
+  // The history is that of the other database, whose generations may have the same numbers.
+  fs::remove_all(get_history_path(), error);
+  RETURN_IF_ERROR(convert_file_error(error, get_history_path()));
+  RETURN_IF_ERROR(sync_directory(path_));
+  RETURN_IF_ERROR(move_database(is_restoring ? get_restored_path() : get_suspended_path(), get_database_path()));
+  return is_restoring;
+}
+
+Result<void> RowsDirectory::move_database(const fs::path& source_path, const fs::path& target_path) const {
+  std::error_code error;
+  fs::rename(source_path, target_path, error);
+  RETURN_IF_ERROR(convert_file_error(error, source_path));
   return sync_directory(path_);
 }
 

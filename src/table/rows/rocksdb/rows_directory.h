@@ -14,6 +14,7 @@ class RowsDirectory {
 
   std::filesystem::path get_database_path() const { return path_ / "newest"; }
   std::filesystem::path get_history_path() const { return path_ / "history"; }
+  std::filesystem::path get_erased_path() const { return path_ / "damaged"; }
 
   // Creates the missing directories durably.
   Result<void> create_directories() const;
@@ -25,6 +26,11 @@ class RowsDirectory {
   // False after an error.
   bool has_erased_database() const;
   Result<void> delete_erased_database() const;
+  // Makes select_database exchange the database, which may be open, for the erased one.
+  Result<void> restore_erased_database() const;
+  // Completes an erasure or a restoration, also after a crash. A restoration suspends the unfinished rebuild, and an
+  // erasure resumes it. Returns whether one is suspended. Requires: the database is closed.
+  Result<bool> select_database() const;
 
   // Excludes the reserve.
   std::uint64_t measure_used_bytes() const;
@@ -39,9 +45,11 @@ class RowsDirectory {
   std::uint64_t get_reserve_bytes();
 
  private:
-  std::filesystem::path get_erased_path() const { return path_ / "damaged"; }
+  std::filesystem::path get_restored_path() const { return path_ / "restored"; }
+  std::filesystem::path get_suspended_path() const { return path_ / "suspended"; }
   std::filesystem::path get_reserve_path() const { return path_ / "reserve"; }
   std::filesystem::path get_reserve_file_path(std::uint64_t index) const;
+  Result<void> move_database(const std::filesystem::path& source_path, const std::filesystem::path& target_path) const;
   Result<void> delete_database(const std::filesystem::path& path) const;
   std::uint64_t& get_reserve_file_count();
 

@@ -1,0 +1,135 @@
+// No replica gives up rows that exist nowhere else.
+#include <gtest/gtest.h>
+
+#include "tests/unit/shard/shard_cluster.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr int kRowCount = 300;
+
+class RepairCluster : public ShardCluster {
+ public:
+  explicit RepairCluster(std::uint64_t seed = 1) : ShardCluster({{"", "abc"}}, get_test_options(), seed) {
+    commit_rows(kRowCount, "value");
+    run_commits(1s);
+  }
+
+  void trim_log() { log.trim_through(get_server('a').status.flushed_index()); }
+
+  void damage_store(char name) {
+    get_server(name).inject_error = [](RowStoreOperation operation) -> Result<void> {
+      if (operation == RowStoreOperation::read) return make_error(ErrorCode::corruption, "injected");
+      return {};
+    };
+    EXPECT_EQ(get_error_code(read_direct(name, request_keys({"k000"}))), ErrorCode::unavailable);
+    get_server(name).inject_error = nullptr;
+  }
+
+  bool is_erased(char name) { return get_server(name).disk.has_erased_rows; }
+
+  // Commits for `duration`, and returns the most servers that could not read "k000" at one time.
+  int count_concurrent_repairs(std::string_view names, Duration duration) {
+    int max_count = 0;
+    for (const Duration end_time = scheduler.get_time() + duration; scheduler.get_time() < end_time;) {
+      int count = 0;
+      for (const char name : names) count += read_direct(name, request_keys({"k000"})).has_error() ? 1 : 0;
+      max_count = std::max(max_count, count);
+      run_commits(50ms);
+    }
+    return max_count;
+  }
+
+  // Erases the store of "a", and stops the other replicas before it has copied a row.
+  void interrupt_rebuild() {
+    trim_log();
+    damage_store('a');
+    ASSERT_TRUE(scheduler.run_until([&] { return is_erased('a'); }));
+    for (const char name : {'b', 'c'}) stop_server(name);
+  }
+};
+
+TEST(RepairTest, CompleteLogIsNoSourceForMovedShard) {
+  RepairCluster cluster;
+  cluster.change_shards({{"", "abc", "de"}});
+  for (const char name : {'d', 'e'}) ASSERT_TRUE(cluster.wait_until_durable(name));
+  cluster.change_shards({{"", "de"}});
+  // This server held the shard in the first topology, but not in all.
+  cluster.change_shards({{"", "de", "a"}});
+  ASSERT_TRUE(cluster.wait_until_durable('a'));
+  cluster.change_shards({{"", "ade"}});
+  cluster.run_commits(1s);
+  cluster.stop_server('e');
+  for (const char name : {'a', 'd'}) cluster.damage_store(name);
+  EXPECT_EQ(cluster.count_concurrent_repairs("ad", 8s), 0);
+  for (const char name : {'a', 'd'}) EXPECT_EQ(cluster.scan_server(name, "k", "l"), kRowCount);
+}
+
+TEST(RepairTest, ReplicasTakeTurnsWhicheverFindsItsDamageFirst) {
+  for (const bool is_log_trimmed : {false, true}) {
+    for (int delay_ms = 0; delay_ms <= 60; delay_ms += 3) {
+      for (const std::string_view names : {"ab", "ba"}) {
+        SCOPED_TRACE(fmt::format("is_log_trimmed={} delay_ms={} names={}", is_log_trimmed, delay_ms, names));
+        RepairCluster cluster(delay_ms);
+        if (is_log_trimmed) cluster.trim_log();
+        cluster.damage_store(names[0]);
+        cluster.scheduler.run_for(std::chrono::milliseconds(delay_ms));
+        cluster.damage_store(names[1]);
+        ASSERT_EQ(cluster.count_concurrent_repairs(names, 5s), 1);
+        for (const char name : names) ASSERT_TRUE(cluster.wait_until_durable(name));
+      }
+    }
+  }
+}
+
+TEST(RepairTest, RebuildWithoutSourceReturnsToErasedRowsAndResumesLater) {
+  for (const bool should_restart : {false, true}) {
+    RepairCluster cluster;
+    ASSERT_NO_FATAL_FAILURE(cluster.interrupt_rebuild());
+    cluster.commit_rows(kRowCount + 1, "newer value");
+    for (int second = 0; second < 20; ++second) {
+      cluster.run_commits(1s);
+      // The leader keeps the log from the flushed index of each server on.
+      cluster.trim_log();
+      if (!should_restart || (second != 2 && second != 18)) continue;
+      cluster.stop_server('a');
+      cluster.start_server('a');
+    }
+    ASSERT_FALSE(cluster.read_direct('a', request_keys({"k000"})).has_error());
+    EXPECT_EQ(cluster.scan_server('a', "k", "l"), kRowCount + 1);
+    EXPECT_EQ(decode_error(cluster.get_server('a').status.error()).code, ErrorCode::corruption);
+
+    // This replica is behind the log, and copies the restored rows.
+    cluster.start_server('b');
+    cluster.run_commits(15s);
+    EXPECT_TRUE(cluster.is_durable('a') && !cluster.is_erased('a'));
+    EXPECT_EQ(cluster.scan_server('a', "k", "l"), kRowCount + 1);
+  }
+}
+
+TEST(RepairTest, ErasedRowsBehindTheLogAreKeptAndNotServed) {
+  RepairCluster cluster;
+  ASSERT_NO_FATAL_FAILURE(cluster.interrupt_rebuild());
+  cluster.commit_rows(kRowCount, "newer value");
+  cluster.log.trim_through(cluster.log.get_point().index);
+  cluster.run_commits(20s);
+  EXPECT_TRUE(cluster.is_erased('a'));
+  EXPECT_EQ(get_error_code(cluster.read_direct('a', request_keys({"k000"}))), ErrorCode::wrong_shard);
+}
+
+// A move would otherwise end, and rely on a copy that the return to the erased rows sets aside.
+TEST(RepairTest, UnfinishedRebuildReportsNoShardAsDurable) {
+  RepairCluster cluster;
+  cluster.change_shards({{"", "abc"}, {"k100", "abc", "d"}});
+  ASSERT_TRUE(cluster.wait_until_durable('d'));
+  cluster.change_shards({{"", "abc"}, {"k100", "bcd"}});
+  cluster.run_commits(1s);
+  ASSERT_NO_FATAL_FAILURE(cluster.interrupt_rebuild());
+  cluster.change_shards({{"", "abc"}, {"k100", "bcd", "a"}});
+  cluster.run_commits(6s);
+  ASSERT_FALSE(cluster.read_direct('a', request_keys({"k299"})).has_error());
+  EXPECT_FALSE(cluster.get_server('a').status.shards(1).is_durable());
+}
+
+}  // namespace
+}  // namespace tillerkv
