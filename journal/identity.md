@@ -37,9 +37,8 @@ starts before its volume is mounted.
 The normal election has no new message and no new sync: the IDs arrive in the handshake. A replica now saves its state when a
 topology is committed.
 
-One window remains in theory. After an election without a verified quorum, a copy counts under its earlier ID until the record
-that binds its new one has reached the other members, about one round trip. Losing a commit there needs the original to be
-alive and verified, and two members to fail within that time.
+This design let a disk count under any ID in its list, which lost commits; see [bug-readmitted-disk.md](bug-readmitted-disk.md)
+and [bug-copy-in-recovery-election.md](bug-copy-in-recovery-election.md).
 
 ### A lease without a commit quorum
 

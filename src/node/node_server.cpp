@@ -16,7 +16,7 @@ class NodeServer::Implementation : private Store::Listener {
         lease_loop_(host.create_loop("lease")),
         identity_{options_.cluster_id, "", options_.address, loop_.draw_random() | 1},
         store_(create_quorum_store(loop_, loop_, identity_, options_.table_addresses, options_.store, *this)),
-        authenticator_(options_.commit_point_hash),
+        authenticator_(options_.commit_point_hash, *identity_.context),
         forwarder_(loop_, *store_, known_point_, authenticator_),
         locator_(loop_, identity_, *store_, forwarder_, known_point_,
                  std::bind_front(&Implementation::publish_route, this)),

@@ -4,6 +4,7 @@
 #include <functional>
 #include <string_view>
 
+#include "protocol/cluster_context.h"
 #include "protocol/conversions.h"
 
 namespace tillerkv {
@@ -15,7 +16,10 @@ using KeyedHash = std::function<std::uint64_t(std::string_view)>;
 // A node therefore tags each point that it gives to a client, and accepts only tagged ones. See journal/tls.md.
 class PointAuthenticator {
  public:
-  explicit PointAuthenticator(KeyedHash keyed_hash) : keyed_hash_(std::move(keyed_hash)) {}
+  // A tag is valid only in the cluster instance of `context`, since a cluster that is created again may have the same
+  // key.
+  PointAuthenticator(KeyedHash keyed_hash, const ClusterContext& context)
+      : keyed_hash_(std::move(keyed_hash)), context_(context) {}
 
   // Requires that `point` is committed.
   void encode_tagged_point(const CommitPoint& point, proto::CommitPoint& output) {
@@ -28,11 +32,13 @@ class PointAuthenticator {
   }
 
  private:
-  using Fields = std::array<std::uint64_t, 3>;
+  using Fields = std::array<std::uint64_t, 4>;
 
   // Consecutive replies mostly carry the same point.
   std::uint64_t compute_tag(const CommitPoint& point) {
-    if (const Fields fields{point.version, point.epoch, point.index}; fields != cached_fields_) {
+    if (point.version == 0 && point.epoch == 0 && point.index == 0) return 0;
+    if (const Fields fields{point.version, point.epoch, point.index, context_.get_instance_id()};
+        fields != cached_fields_) {
       cached_fields_ = fields;
       cached_tag_ = keyed_hash_({reinterpret_cast<const char*>(fields.data()), sizeof(fields)});
     }
@@ -40,7 +46,8 @@ class PointAuthenticator {
   }
 
   KeyedHash keyed_hash_;
-  Fields cached_fields_{};  // The unset point has tag 0.
+  const ClusterContext& context_;
+  Fields cached_fields_{};
   std::uint64_t cached_tag_ = 0;
 };
 

@@ -79,7 +79,7 @@ void Channel::send_message(const proto::Message& message) {
 }
 
 void Channel::announce_instance() {
-  if (sent_instance_id_ != 0 || context_->get_instance_id() == 0) return;
+  if (sent_instance_id_ == context_->get_instance_id()) return;
   proto::Message message;
   message.mutable_hello()->set_instance_id(sent_instance_id_ = context_->get_instance_id());
   connection_->send_frame(message);
@@ -94,7 +94,7 @@ Result<void> Channel::accept_instance(std::uint64_t peer_instance_id) {
 
 Result<void> Channel::check_instance() const {
   const std::uint64_t instance_id = context_->get_instance_id();
-  if (peer_instance_id_ == instance_id || peer_instance_id_ == 0 || instance_id == 0) return {};
+  if (are_instances_compatible(peer_instance_id_, instance_id) || peer_instance_id_ == 0 || instance_id == 0) return {};
   if (!is_safeguard_enabled("cluster_instance")) return {};
   count_probe("other_cluster_instance_refused");
   return make_error(ErrorCode::wrong_cluster,
@@ -119,7 +119,8 @@ void Channel::handle_frame(std::string_view payload) {
     return close_with_error(format_error(ErrorCode::protocol_error, "frame of {} bytes is malformed", payload.size()));
   }
   if (message.has_close_reason()) return handle_close(decode_error(message.close_reason()));
-  const bool is_repeated_hello = peer_ && peer_instance_id_ == 0 && message.hello().instance_id() != 0;
+  const bool is_repeated_hello =
+      peer_ && peer_instance_id_ <= kProvisionalInstanceId && message.hello().instance_id() > peer_instance_id_;
   if (const Result<void> result = is_repeated_hello ? accept_instance(message.hello().instance_id()) : check_instance();
       !result) {
     return close_with_error(result.error());
@@ -150,7 +151,7 @@ Result<void> Channel::handle_hello(proto::Message& message) {
   }
   RETURN_IF_ERROR(accept_instance(hello.instance_id()));
   // The point is evidence only within one cluster instance, so the client must present it again.
-  if (hello.has_known_point() && hello.instance_id() != 0 && context_->get_instance_id() == 0) {
+  if (hello.has_known_point() && context_->is_instance_pending(hello.instance_id())) {
     return make_error(ErrorCode::unavailable, "the server has not yet joined a cluster");
   }
   if (peer_role_ == Role::server) {

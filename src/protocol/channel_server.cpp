@@ -42,7 +42,7 @@ Result<void> ChannelServer::check_cluster(const Channel& channel, const proto::M
   const ClusterContext& context = *identity_.context;
   if (context.has_fork()) return make_error(ErrorCode::wrong_cluster, "{}", context.get_fork_reason());
   // A request that waits in this process would take effect in whichever cluster it joins.
-  if (context.get_instance_id() == 0 && channel.get_peer().instance_id() != 0) {
+  if (context.is_instance_pending(channel.get_peer().instance_id())) {
     return make_error(ErrorCode::unavailable, "{} has not yet joined a cluster", identity_.address);
   }
   return {};

@@ -11,9 +11,23 @@ constexpr std::size_t kMaxReceivedAddressCount = 32;
 }  // namespace
 
 bool ClusterContext::bind_instance(std::uint64_t instance_id) {
-  std::uint64_t bound_id = 0;
-  return instance_id_.compare_exchange_strong(bound_id, instance_id) || bound_id == instance_id ||
-         !is_safeguard_enabled("cluster_instance");
+  const std::lock_guard lock(mutex_);
+  const std::uint64_t bound_id = instance_id_;
+  if (bound_id != 0 && !are_instances_compatible(bound_id, instance_id)) {
+    return !is_safeguard_enabled("cluster_instance");
+  }
+  instance_id_ = std::max(bound_id, instance_id);
+  return true;
+}
+
+std::uint64_t ClusterContext::get_topology_index() const {
+  const std::lock_guard lock(mutex_);
+  return topology_index_;
+}
+
+void ClusterContext::advance_topology_index(std::uint64_t index) {
+  const std::lock_guard lock(mutex_);
+  topology_index_ = std::max(topology_index_, index);
 }
 
 std::string ClusterContext::get_fork_reason() const {

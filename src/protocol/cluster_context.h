@@ -6,15 +6,22 @@
 #include <string>
 #include <vector>
 
+#include "protocol/instance_id.h"
+
 namespace tillerkv {
 
 // What all loops and channels of one process know about their cluster. Thread-safe.
 class ClusterContext {
  public:
-  // The ID that `tillerkv init` generated for the cluster; 0 until bind_instance.
+  // 0 until bind_instance. After that, only kProvisionalInstanceId can change.
   std::uint64_t get_instance_id() const { return instance_id_.load(std::memory_order_acquire); }
   // Binds the process to one cluster for the rest of its lifetime. Returns false if it is bound to another one.
   bool bind_instance(std::uint64_t instance_id);
+  // Returns whether this process cannot yet tell that it belongs to the cluster with `peer_instance_id`.
+  bool is_instance_pending(std::uint64_t peer_instance_id) const {
+    const std::uint64_t instance_id = get_instance_id();
+    return instance_id <= kProvisionalInstanceId && peer_instance_id > instance_id;
+  }
 
   bool has_fork() const { return has_fork_.load(std::memory_order_acquire); }
   // Empty unless has_fork().
@@ -30,11 +37,16 @@ class ClusterContext {
   std::vector<std::string> get_received_log_addresses() const;
   void add_received_log_address(const std::string& address);
 
+  // The highest index of a topology, committed or not, that a log replica has announced.
+  std::uint64_t get_topology_index() const;
+  void advance_topology_index(std::uint64_t index);
+
  private:
   std::atomic<std::uint64_t> instance_id_ = 0;
   std::atomic<bool> has_fork_ = false;
   mutable std::mutex mutex_;
   std::string fork_reason_;
+  std::uint64_t topology_index_ = 0;
   std::vector<std::string> log_addresses_;
   std::vector<std::string> received_log_addresses_;
 };

@@ -21,7 +21,10 @@ std::string compare_recovery_points(const proto::Topology& first, const proto::T
   if (later_points.empty()) return "";
   for (const proto::CommitPoint& point : earlier_points) {
     if (later_points.size() >= kMaxRecoveryPointCount && point.index() < later_points[0].index()) continue;
-    if (std::ranges::count(later_points, point.epoch(), &proto::CommitPoint::epoch) != 0) continue;
+    const auto is_same_election = [&](const proto::CommitPoint& later_point) {
+      return later_point.epoch() == point.epoch() && later_point.tag() == point.tag();
+    };
+    if (std::ranges::any_of(later_points, is_same_election)) continue;
     return describe_fork(decode_point(point), decode_point(*later_points.rbegin()));
   }
   return "";

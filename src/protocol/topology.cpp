@@ -14,13 +14,25 @@ const proto::Server* find_server(const proto::Topology& topology, std::string_vi
   return server == servers.end() ? nullptr : &*server;
 }
 
-bool is_disk_bound(const proto::Server& server, std::span<const std::uint64_t> disk_ids) {
+bool is_disk_bound(const proto::Server& server, const proto::Hello& peer) {
   if (!is_safeguard_enabled("disk_binding")) return true;
-  return !server.is_disk_revoked() && (server.disk_id() == 0 || std::ranges::count(disk_ids, server.disk_id()) != 0);
+  return !server.is_disk_revoked() && server.disk_id() == get_newest_disk_id(peer);
 }
 
-bool is_disk_bound(const proto::Server& server, const proto::Hello& peer) {
-  return is_disk_bound(server, std::span(peer.disk_ids().data(), peer.disk_ids().size()));
+bool descends_from_bound_disk(const proto::Server& server, const proto::Hello& peer) {
+  const auto has_bound_prefix = [&](std::uint64_t id) { return ((id ^ server.disk_id()) & kDiskIdPrefixMask) == 0; };
+  return !server.is_disk_revoked() && (server.disk_id() == 0 || std::ranges::any_of(peer.disk_ids(), has_bound_prefix));
+}
+
+bool is_disk_admissible(const proto::Topology& topology, const proto::Hello& peer, const proto::LogStatus& status) {
+  const proto::Server* server = find_server(topology, peer.name());
+  if (!server) return false;
+  if (!status.is_verified()) return descends_from_bound_disk(*server, peer);
+  if (!status.is_trusted()) return is_disk_bound(*server, peer);
+  if (topology.index() <= status.trusted_topology_index()) return true;
+  // An ID that only shares a prefix may belong to a copy that has replaced this disk since it was trusted.
+  return !server->is_disk_revoked() &&
+         (server->disk_id() == 0 || std::ranges::count(peer.disk_ids(), server->disk_id()) != 0);
 }
 
 std::uint64_t get_newest_disk_id(const proto::Hello& peer) {
@@ -33,6 +45,15 @@ proto::Server describe_server(const proto::Hello& peer) {
   server.set_address(peer.address());
   server.set_disk_id(get_newest_disk_id(peer));
   return server;
+}
+
+std::pair<std::uint64_t, std::uint64_t> get_log_position(const proto::LogStatus& status) {
+  return {status.epochs().empty() ? 0 : status.epochs().rbegin()->epoch(), status.last_index()};
+}
+
+bool is_table_address(const proto::Topology& topology, const std::string& address) {
+  return contains_name(topology.table_addresses(), address) ||
+         std::ranges::count(topology.servers(), address, &proto::Server::address) != 0;
 }
 
 int find_shard_index(const proto::Topology& topology, std::string_view key) {

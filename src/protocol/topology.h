@@ -9,12 +9,14 @@
 #include "common.pb.h"
 #include "common/keys.h"
 #include "common/result.h"
+#include "protocol/instance_id.h"
 
 namespace tillerkv {
 
 namespace proto {
 class Hello;
-}
+class LogStatus;
+}  // namespace proto
 
 using TopologyPtr = std::shared_ptr<const proto::Topology>;
 
@@ -23,6 +25,8 @@ inline constexpr int kShardReplicaCount = 3;
 inline constexpr int kMinLogReplicaCount = 3;
 // A log member whose LogStatus.lag_ms reaches this value is reported, and does not count as a spare.
 inline constexpr std::uint64_t kMaxLogLagMs = 2000;
+// The disk IDs of consecutive unverified starts are equal in these bits.
+inline constexpr std::uint64_t kDiskIdPrefixMask = ~std::uint64_t{0} << 32;
 
 template <typename Names>
 bool contains_name(const Names& names, std::string_view name) {
@@ -39,23 +43,31 @@ inline bool is_log_assigned(const proto::Topology& topology, std::string_view se
   return contains_name(topology.log_members(), server_name) || topology.log_learner() == server_name;
 }
 
-// Never 0. All clusters that were created without an instance ID share one.
+// Never 0.
 inline std::uint64_t get_instance_id(const proto::Topology& topology) {
-  return std::max<std::uint64_t>(topology.instance_id(), 1);
+  return std::max(topology.instance_id(), kProvisionalInstanceId);
 }
 
-// Returns whether a process with `disk_ids` counts as `server`.
-bool is_disk_bound(const proto::Server& server, std::span<const std::uint64_t> disk_ids);
+// Returns whether `server` binds the newest disk ID of `peer`. No other process counts under that name.
 bool is_disk_bound(const proto::Server& server, const proto::Hello& peer);
+// Returns whether the disk of `peer` is the bound one, or that disk after unverified starts, or a copy of it.
+bool descends_from_bound_disk(const proto::Server& server, const proto::Hello& peer);
+// Returns whether `topology` lets the disk of `peer`, which reported `status`, count in a recovery election.
+bool is_disk_admissible(const proto::Topology& topology, const proto::Hello& peer, const proto::LogStatus& status);
 // Returns the ID that only the process that sent `peer` and its verified successors have; 0 if it is no table server.
 std::uint64_t get_newest_disk_id(const proto::Hello& peer);
 // Returns the name, the address and the newest disk ID in `peer`.
 proto::Server describe_server(const proto::Hello& peer);
 
+// Returns the epoch and the index of the last record. An election adopts the log with the highest, and its topology.
+std::pair<std::uint64_t, std::uint64_t> get_log_position(const proto::LogStatus& status);
+
 inline int get_quorum_size(const proto::Topology& topology) { return topology.log_members_size() / 2 + 1; }
 
 // Returns null if there is no server with `name`.
 const proto::Server* find_server(const proto::Topology& topology, std::string_view name);
+// Returns whether a table server of this cluster runs or has run at `address`.
+bool is_table_address(const proto::Topology& topology, const std::string& address);
 // Returns the index of the shard that holds `key`.
 int find_shard_index(const proto::Topology& topology, std::string_view key);
 std::string_view get_shard_end(const proto::Topology& topology, int shard_index);

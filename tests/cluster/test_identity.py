@@ -59,6 +59,22 @@ def test_replaced_disk_forms_no_quorum(cluster, is_copy):
     assert read_item(cluster) == b"confirmed"
 
 
+def test_marker_verifies_no_copy_at_path_of_original(cluster):
+    original = cluster.tables[0]
+    original.send_signal(signal.SIGSTOP)
+    replacement = cluster.create_server(original, "replacement")
+    for option in ("--name", "--data-dir"):
+        set_option(replacement, option, get_option(original, option))
+    cluster.servers.append(replacement)
+    try:
+        shutil.copytree(shutil.move(original.data_dir, f"{original.data_dir}-moved"), original.data_dir)
+        replacement.start_if_stopped()
+        wait_until(lambda: "is_old_disk=" in replacement.log_path.read_text(), "the recovery of the log")
+    finally:
+        original.stop_process()
+    assert "is_verified=false" in replacement.log_path.read_text()
+
+
 def test_open_transaction_does_not_commit_in_recreated_cluster(cluster):
     write_item(cluster, b"earlier")
     transaction = cluster.database.begin(timeout=TIMEOUT)

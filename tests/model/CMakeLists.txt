@@ -26,3 +26,15 @@ foreach(rule DISK_BINDING REVOCATION COMMITTED_REVOCATION)
   add_test(NAME model_WITHOUT_${rule}
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh disk_replacement fails -DWITHOUT_${rule})
 endforeach()
+
+function(add_disk_copies_test name expected_result)
+  add_test(NAME model_${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh disk_copies ${expected_result} ${ARGN})
+endfunction()
+
+add_disk_copies_test(disk_copies holds)
+add_disk_copies_test(disk_copies_three_candidates holds -DCANDIDATE_COUNT=3 -DMAX_RECORD_COUNT=0)
+foreach(rule NEWEST_ID AWAITED_VOTERS REVOCATION_FOR_VERIFIED_COPY TRUST_LIMIT)
+  add_disk_copies_test(WITHOUT_${rule} fails -DWITHOUT_${rule})
+endforeach()
+# An expected failure; see journal/bug-trust-outlives-replacement.md.
+add_disk_copies_test(known_issue_trust_beside_copy fails -DTRUST_BESIDE_COPY)

@@ -37,7 +37,7 @@ class StateCollector {
     for (const std::string& address : request_.table_addresses) query_table(address);
     for (const std::string& address : request_.seed_addresses) query_table(address);
     queries_.run_queries();
-    if (state_.topology.index() == 0) state_.topology = logged_topology_;
+    if (is_logged_topology_in_force()) state_.topology = logged_topology_;
     add_replying_tables();
     // A server that replied may also have been tried at a former address.
     for (const auto& [address, table] : tables_by_address_) {
@@ -55,6 +55,13 @@ class StateCollector {
     proto::Hello peer;
     TableState state;
   };
+
+  // An election takes the membership from the highest log, of which the nodes may know little to be committed.
+  bool is_logged_topology_in_force() const {
+    const auto has_leader = [](const auto& entry) { return entry.second && !entry.second->leader_address().empty(); };
+    return state_.topology.index() == 0 ||
+           (logged_topology_.index() > state_.topology.index() && std::ranges::none_of(state_.nodes, has_leader));
+  }
 
   void query_node(const std::string& address) {
     if (address.empty() || !queried_nodes_.insert(address).second) return;
@@ -106,10 +113,11 @@ class StateCollector {
     if (table.state.is_requested) {
       for (const std::string& address : peer.log_addresses()) query_table(address);
     }
-    if (status.topology().index() <= logged_topology_.index()) return;
+    if (get_log_position(status) <= logged_position_) return;
+    logged_position_ = get_log_position(status);
     logged_topology_ = status.topology();
     // The addresses in the log may be older than those of the nodes.
-    if (state_.topology.index() != 0) return;
+    if (!is_logged_topology_in_force()) return;
     for (const proto::Server& server : status.topology().servers()) {
       const auto has_name = [&](const auto& entry) { return entry.second.name == server.name(); };
       if (std::ranges::none_of(tables_by_address_, has_name)) query_server(server);
@@ -129,7 +137,7 @@ class StateCollector {
       if (!table.state.log || !is_reported(table)) continue;
       if (!processes.emplace(table.name, table.peer.incarnation()).second) continue;
       const proto::Server* server = find_server(state_.topology, table.name);
-      table.state.is_disk_bound = !server || table.state.log->is_trusted() || is_disk_bound(*server, table.peer);
+      table.state.is_disk_bound = !server || is_disk_admissible(state_.topology, table.peer, *table.state.log);
       const auto [entry, is_first] = state_.tables.emplace(table.name, table.state);
       if (is_first) continue;
       const auto get_rank = [&](const TableState& process) {
@@ -149,6 +157,7 @@ class StateCollector {
   std::set<std::string> queried_nodes_;
   std::map<std::string, NamedTable> tables_by_address_;
   proto::Topology logged_topology_;
+  std::pair<std::uint64_t, std::uint64_t> logged_position_;
   ClusterState state_;
 };
 

@@ -31,7 +31,8 @@ struct ClusterState {
   std::string cluster_id;                                  // Empty if no server replied.
   std::map<std::string, Result<proto::NodeStatus>> nodes;  // By address.
   std::map<std::string, TableState> tables;                // By name, or by address if the name is unknown.
-  proto::Topology topology;  // The newest that a node knows to be committed; failing that, the newest in a log.
+  // The newest that a node knows to be committed; without a leader, that of the highest log if it is newer.
+  proto::Topology topology;
   std::uint64_t committed_index = 0;  // The highest that a table server reported in its first reply.
   bool has_all_nodes = true;          // Otherwise `nodes` holds only those that were asked for.
 };

@@ -153,7 +153,7 @@ std::string describe_missing_quorum(const ClusterState& state, int missing_count
     const TableState& table = state.tables.at(name);
     if (!table.log) {
       unreachable_names.push_back(name);
-    } else if (!table.log->is_verified() &&
+    } else if ((!table.log->is_verified() || (table.log->is_trusted() && !table.is_disk_bound)) &&
                (!newest_unverified || get_rank(*table.log) > get_rank(*newest_unverified->log))) {
       newest_unverified = &table;
     }

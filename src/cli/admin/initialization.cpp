@@ -1,5 +1,6 @@
 #include "cli/admin/initialization.h"
 
+#include <map>
 #include <random>
 
 #include "cli/admin/query_set.h"
@@ -44,6 +45,24 @@ Result<std::vector<TableLog>> query_logs(const std::string& cluster_id, const st
   return tables;
 }
 
+// Sends the first record to the log members at `addresses`. One that holds a log already keeps it.
+Result<std::vector<TableLog>> initialize_logs(const std::string& cluster_id, std::span<const std::string> addresses,
+                                              const proto::Topology& topology, Duration timeout) {
+  std::vector<Query> queries;
+  for (const std::string& address : addresses) {
+    queries.push_back(make_log_status_query(address));
+    *queries.back().request.mutable_initialize_request()->mutable_topology() = topology;
+  }
+  auto members = query_logs(cluster_id, queries, timeout);
+  RETURN_IF_ERROR(members);
+  for (const auto& [server, status, applied_index] : *members) {
+    if (!status.has_disk_error()) continue;
+    return make_error(ErrorCode::io_error, "{} did not write the first record: {}", server.name(),
+                      status.disk_error().message());
+  }
+  return members;
+}
+
 }  // namespace
 
 Result<proto::Topology> choose_initial_topology(std::span<const TableLog> tables, int log_replica_count) {
@@ -58,7 +77,7 @@ Result<proto::Topology> choose_initial_topology(std::span<const TableLog> tables
   topology.set_is_log_size_fixed(log_replica_count < kMinLogReplicaCount && std::ssize(tables) >= kMinLogReplicaCount);
   RETURN_IF_ERROR(validate_topology(topology));
   std::random_device random;
-  topology.set_instance_id(std::uniform_int_distribution<std::uint64_t>(2)(random));
+  topology.set_instance_id(std::uniform_int_distribution<std::uint64_t>(kMinInitialInstanceId)(random));
   for (const auto& [server, status, applied_index] : tables) {
     if (const std::uint64_t index = std::max(status.last_index(), applied_index); index > kGenesisPoint.index) {
       return make_error(ErrorCode::invalid_argument, "the cluster already exists: {} holds data through log index {}",
@@ -78,24 +97,29 @@ Result<proto::Topology> initialize_cluster(const std::string& cluster_id, std::s
                                            int log_replica_count, Duration timeout) {
   std::vector<Query> queries;
   for (const std::string& address : table_addresses) queries.push_back(make_log_status_query(address));
-  const auto tables = query_logs(cluster_id, std::exchange(queries, {}), timeout);
-  if (!tables) return std::unexpected(tables.error());
+  auto tables = query_logs(cluster_id, queries, timeout);
+  RETURN_IF_ERROR(tables);
   Result<proto::Topology> topology = choose_initial_topology(*tables, log_replica_count);
   RETURN_IF_ERROR(topology);
 
+  std::map<std::string, std::size_t> member_indexes;  // By name.
+  std::vector<std::string> member_addresses;
   for (std::size_t index = 0; index < tables->size(); ++index) {
-    if (!contains_name(topology->log_members(), (*tables)[index].server.name())) continue;
-    queries.push_back(make_log_status_query(table_addresses[index]));
-    *queries.back().request.mutable_initialize_request()->mutable_topology() = *topology;
+    const std::string& name = (*tables)[index].server.name();
+    if (!contains_name(topology->log_members(), name)) continue;
+    member_indexes[name] = index;
+    member_addresses.push_back(table_addresses[index]);
   }
-  const auto members = query_logs(cluster_id, queries, timeout);
-  if (!members) return std::unexpected(members.error());
-  for (const auto& [server, status, applied_index] : *members) {
-    if (status.last_index() == 0 || status.has_disk_error()) {
-      return make_error(ErrorCode::io_error, "{} did not write the first record: {}", server.name(),
-                        status.has_disk_error() ? status.disk_error().message() : "its directory is not new");
-    }
+  // Concurrent commands all continue with the record that reaches the member with the lowest name first.
+  const std::size_t first_index = member_indexes.begin()->second;
+  const auto first_logs = initialize_logs(cluster_id, table_addresses.subspan(first_index, 1), *topology, timeout);
+  RETURN_IF_ERROR(first_logs);
+  if (first_logs->front().status.topology().instance_id() != topology->instance_id()) {
+    (*tables)[first_index] = first_logs->front();
+    topology = choose_initial_topology(*tables, log_replica_count);
+    RETURN_IF_ERROR(topology);
   }
+  RETURN_IF_ERROR(initialize_logs(cluster_id, member_addresses, *topology, timeout));
   return topology;
 }
 

@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include <filesystem>
 #include <random>
 
@@ -54,6 +56,15 @@ std::string read_boot_id() {
   LOG_WARNING("/proc/sys/kernel/random/boot_id is unreadable, so every restart of this server counts as a boot");
   std::random_device random;
   return std::to_string(std::uniform_int_distribution<std::uint64_t>()(random));
+}
+
+// Returns the device and inode numbers. No other directory has them while `directory` is open.
+Result<std::string> read_directory_id(const Descriptor& directory, const std::string& path) {
+  struct stat status{};
+  if (::fstat(directory.get_number(), &status) != 0) {
+    return make_error(ErrorCode::io_error, "cannot stat {}: {}", path, describe_errno());
+  }
+  return fmt::format("{}:{}", status.st_dev, status.st_ino);
 }
 
 constexpr std::string_view kOwnerPrefix = "owner-";
@@ -118,6 +129,9 @@ Result<ExitCode> run_table(const CLI::App& command, TableArguments arguments, bo
                 options.log.storage.directory);
   }
   options.log.boot_id = read_boot_id();
+  const Result<std::string> directory_id = read_directory_id(*log_lock, options.log.storage.directory);
+  RETURN_IF_ERROR(directory_id);
+  options.log.directory_id = *directory_id;
   auto server = TableServer::open(**host, options, open_rows);
   RETURN_IF_ERROR(server);
   log_location.record_location();

@@ -11,6 +11,11 @@ namespace {
 constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kTickInterval = 1s;
 
+// Requires an unjoined_topology.
+std::uint64_t get_announced_instance_id(const LogDirectory::Replica& replica) {
+  return std::max(get_instance_id(*replica.unjoined_topology), replica.link->get_peer().instance_id());
+}
+
 }  // namespace
 
 LogDirectory::LogDirectory(EventLoop& loop, Identity identity, bool is_node,
@@ -31,12 +36,9 @@ void LogDirectory::handle_tick() {
   join_instance(/*accepts_minority=*/true);
   send_history_report();
   // The configured servers may all have been replaced. Any server that has connected to this one knows the new ones.
-  const bool has_source = std::ranges::any_of(selected_replicas_, [this](const auto& entry) {
-    const Replica& replica = *entry.second;
-    // A node whose configured servers await `tillerkv init` must not join another cluster meanwhile.
-    if (!topology_) return is_node_ && replica.link->get_peer().instance_id() == 0;
-    return replica.has_notice && !replica.notice.is_vacant();
-  });
+  const bool has_source = topology_ && std::ranges::any_of(selected_replicas_, [](const auto& entry) {
+                            return entry.second->has_notice && !entry.second->notice.is_vacant();
+                          });
   if (!has_source && is_safeguard_enabled("received_log_addresses")) {
     for (const std::string& address : identity_.context->get_received_log_addresses()) add_replica(address);
     if (!topology_) connect_all_servers(proto::Topology::default_instance());
@@ -108,14 +110,40 @@ void LogDirectory::add_replica(const std::string& address, bool is_only_seed) {
 
 void LogDirectory::handle_notice(Replica& replica, proto::LogNotice& notice) {
   if (!notice.has_presence()) notice.mutable_presence()->Swap(replica.notice.mutable_presence());
-  TopologyPtr topology;
-  if (notice.has_topology()) topology = std::make_shared<proto::Topology>(std::move(*notice.mutable_topology()));
+  if (notice.has_topology()) {
+    replica.unjoined_topology = std::make_shared<proto::Topology>(std::move(*notice.mutable_topology()));
+  }
   notice.clear_topology();
   replica.notice = std::move(notice);
   replica.has_notice = true;
-  if (topology_) return adopt_notice(replica, topology);
-  if (topology) replica.unjoined_topology = std::move(topology);
-  join_instance(/*accepts_minority=*/false);
+  topology_ ? adopt_notice(replica) : join_instance(/*accepts_minority=*/false);
+}
+
+bool LogDirectory::may_belong_to_other_cluster(const Replica& replica) const {
+  const std::uint64_t instance_id = replica.link->get_peer().instance_id();
+  const ClusterContext& context = *identity_.context;
+  return instance_id != 0 && is_safeguard_enabled("cluster_instance") &&
+         (context.is_instance_pending(instance_id) ||
+          !are_instances_compatible(instance_id, context.get_instance_id()));
+}
+
+// Any cluster with the same cluster ID that knows the address of this process introduces its log members. The seeds say
+// which cluster the operator means.
+bool LogDirectory::can_join_cluster(const Replica& source) const {
+  const proto::Topology& topology = *source.unjoined_topology;
+  const std::uint64_t instance_id = get_announced_instance_id(source);
+  bool has_other_seed = false;
+  for (const std::string& address : seed_addresses_) {
+    const auto seed = replicas_.find(address);
+    if (seed == replicas_.end() || seed->second.name.empty()) continue;
+    const std::uint64_t seed_instance_id = seed->second.link->get_peer().instance_id();
+    if (&seed->second == &source || seed_instance_id == instance_id) return true;
+    // A node waits for a seed without an instance. Table servers, such as erased ones, must not wait for each other.
+    has_other_seed |= is_node_ || seed_instance_id > kProvisionalInstanceId;
+  }
+  const auto is_known = [&](const std::string& address) { return is_table_address(topology, address); };
+  return !has_other_seed && std::ranges::all_of(seed_addresses_, is_known) &&
+         (is_node_ || find_server(topology, identity_.name));
 }
 
 // One seed may be left over from an earlier cluster with the same cluster ID, so the first notice does not decide.
@@ -125,28 +153,41 @@ void LogDirectory::join_instance(bool accepts_minority) {
   std::map<std::uint64_t, int> replica_counts;
   std::pair<int, std::uint64_t> best_minority;
   for (const auto& [address, replica] : replicas_) {
-    if (!replica.unjoined_topology) continue;
-    const std::uint64_t instance_id = get_instance_id(*replica.unjoined_topology);
+    if (!replica.unjoined_topology || !can_join_cluster(replica)) continue;
+    const std::uint64_t instance_id = get_announced_instance_id(replica);
     const int count = ++replica_counts[instance_id];
     if (count >= get_quorum_size(*replica.unjoined_topology) || !replica.notice.is_vacant())
       context.bind_instance(instance_id);
     if (contains_name(seed_addresses_, address)) best_minority = std::max(best_minority, {count, instance_id});
   }
   if (accepts_minority) context.bind_instance(best_minority.second);
+  if (context.get_instance_id() == 0) return;
+  // The handlers that the first adoption calls must see no notice of another cluster.
   for (auto& [address, replica] : replicas_) {
-    if (!replica.unjoined_topology || context.get_instance_id() == 0) continue;
-    const TopologyPtr topology = std::exchange(replica.unjoined_topology, nullptr);
-    if (context.bind_instance(get_instance_id(*topology))) {
-      adopt_notice(replica, topology);
-    } else {
-      // The link closes at its next frame.
-      replica.notice.Clear();
-    }
+    replica.has_notice = replica.has_notice && !may_belong_to_other_cluster(replica);
+  }
+  for (auto& [address, replica] : replicas_) {
+    if (replica.unjoined_topology) adopt_notice(replica);
   }
 }
 
-void LogDirectory::adopt_notice(const Replica& replica, const TopologyPtr& topology) {
+void LogDirectory::adopt_notice(Replica& replica) {
+  ClusterContext& context = *identity_.context;
+  if (replica.unjoined_topology) {
+    const std::uint64_t instance_id = get_announced_instance_id(replica);
+    const bool can_bind = !context.is_instance_pending(instance_id) || can_join_cluster(replica);
+    replica.has_notice = can_bind && context.bind_instance(instance_id);
+  } else {
+    replica.has_notice = !may_belong_to_other_cluster(replica);
+  }
+  if (!replica.has_notice) return;
+  const TopologyPtr topology = std::exchange(replica.unjoined_topology, nullptr);
   const proto::LogNotice& notice = replica.notice;
+  context.advance_topology_index(notice.newest_topology_index());
+  const std::string& address = replica.link->get_address();
+  if (replica.link->get_peer().instance_id() != 0 && contains_name(seed_addresses_, address)) {
+    reached_seed_addresses_.insert(address);
+  }
   if (topology && topology_) {
     if (const std::string reason = compare_recovery_points(*topology, *topology_); !reason.empty()) record_fork(reason);
   }
@@ -157,8 +198,8 @@ void LogDirectory::adopt_notice(const Replica& replica, const TopologyPtr& topol
       if (const proto::Server* server = find_server(*topology, name)) addresses.push_back(server->address());
     }
     identity_.context->set_log_addresses(std::move(addresses));
-    select_replicas();
   }
+  if (topology || !find_replica(replica.name)) select_replicas();
   if (!notice.history().fork_reason().empty()) record_fork(notice.history().fork_reason());
   const std::uint64_t known_index = known_point_.index;
   merge_point(decode_point(notice.commit_point()));
@@ -205,14 +246,14 @@ int LogDirectory::rank_replica(const Replica& replica) const {
   const proto::Server* server = topology_ ? find_server(*topology_, replica.name) : nullptr;
   if (!server) return 0;
   const proto::Hello& peer = replica.link->get_peer();
-  return server->disk_id() == get_newest_disk_id(peer) ? 2 : is_disk_bound(*server, peer) ? 1 : 0;
+  return server->disk_id() == get_newest_disk_id(peer) ? 2 : descends_from_bound_disk(*server, peer) ? 1 : 0;
 }
 
 void LogDirectory::select_replicas() {
   const auto previous = selected_replicas_;
   std::erase_if(selected_replicas_, [](const auto& entry) { return entry.second->name.empty(); });
   for (const auto& [address, replica] : replicas_) {
-    if (replica.name.empty()) continue;
+    if (replica.name.empty() || may_belong_to_other_cluster(replica)) continue;
     const Replica*& selected = selected_replicas_[replica.name];
     if (!selected || (selected != &replica && rank_replica(replica) > rank_replica(*selected))) selected = &replica;
   }
@@ -247,10 +288,19 @@ bool LogDirectory::has_bound_disk(const proto::Server& present_server) const {
   return !server || server->disk_id() == 0 || server->disk_id() == present_server.disk_id();
 }
 
+// Until a process has joined a cluster, it also subscribes to the replicas of others.
+const proto::Presence& LogDirectory::get_presence(const Replica& replica) const {
+  if (!replica.has_notice) return proto::Presence::default_instance();
+  const bool is_same_cluster =
+      topology_ ? are_instances_compatible(replica.link->get_peer().instance_id(), identity_.context->get_instance_id())
+                : contains_name(seed_addresses_, replica.link->get_address());
+  return is_same_cluster ? replica.notice.presence() : proto::Presence::default_instance();
+}
+
 const proto::Server* LogDirectory::find_present_server(std::string_view name) const {
   const proto::Server* first = nullptr;
   for (const auto& [address, replica] : replicas_) {
-    for (const proto::Server& server : replica.notice.presence().servers()) {
+    for (const proto::Server& server : get_presence(replica).servers()) {
       if (server.name() != name) continue;
       if (has_bound_disk(server)) return &server;
       if (!first) first = &server;
@@ -289,14 +339,16 @@ std::string LogDirectory::resolve_address(const proto::Server& server) const {
 
 std::uint64_t LogDirectory::get_highest_base_index() const {
   std::uint64_t index = 0;
-  for (const auto& [address, replica] : replicas_) index = std::max(index, replica.notice.base_index());
+  for (const auto& [address, replica] : replicas_) {
+    if (replica.has_notice) index = std::max(index, replica.notice.base_index());
+  }
   return index;
 }
 
 std::vector<proto::Server> LogDirectory::get_present_servers() const {
   std::map<std::string_view, const proto::Server*> by_name;
   for (const auto& [address, replica] : replicas_) {
-    for (const proto::Server& server : replica.notice.presence().servers()) {
+    for (const proto::Server& server : get_presence(replica).servers()) {
       const proto::Server*& selected = by_name[server.name()];
       if (!selected ||
           (selected->disk_id() != server.disk_id() && !has_bound_disk(*selected) && has_bound_disk(server)))
@@ -313,7 +365,7 @@ std::vector<proto::Server> LogDirectory::get_ignored_servers() const {
   const std::vector<proto::Server> present_servers = get_present_servers();
   std::vector<proto::Server> servers;
   for (const auto& [address, replica] : replicas_) {
-    for (const proto::Server& server : replica.notice.presence().servers()) {
+    for (const proto::Server& server : get_presence(replica).servers()) {
       const auto selected = std::ranges::lower_bound(present_servers, server.name(), {}, &proto::Server::name);
       const bool is_ignored = selected->address() != server.address() || !has_bound_disk(*selected);
       if (is_ignored && std::ranges::count(servers, server.address(), &proto::Server::address) == 0)
@@ -324,9 +376,11 @@ std::vector<proto::Server> LogDirectory::get_ignored_servers() const {
 }
 
 std::vector<std::string> LogDirectory::get_node_addresses() const {
+  // A node would forward commits to any leader among them.
+  if (!topology_) return {};
   std::set<std::string_view> addresses;
   for (const auto& [address, replica] : replicas_) {
-    const auto& reported = replica.notice.presence().node_addresses();
+    const auto& reported = get_presence(replica).node_addresses();
     addresses.insert(reported.begin(), reported.end());
   }
   return {addresses.begin(), addresses.end()};

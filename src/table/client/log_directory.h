@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,8 +32,8 @@ class LogDirectory {
     std::unique_ptr<Link> link;
     std::string name;  // Empty while the link is closed.
     Instant open_time;
-    TopologyPtr unjoined_topology;  // From a notice that arrived before the process joined a cluster instance.
-    bool has_notice = false;        // False while the link is closed.
+    TopologyPtr unjoined_topology;  // From a notice that arrived before the process joined its cluster instance.
+    bool has_notice = false;        // False while the link is closed, or may lead to another cluster.
     proto::LogNotice notice;        // Without topology; with the latest presence.
     bool is_only_seed = false;      // No topology or election has asked for this link.
   };
@@ -60,7 +61,9 @@ class LogDirectory {
   // The connected table servers that do not count: another process has the name, or another disk is bound to it.
   std::vector<proto::Server> get_ignored_servers() const;
   const std::vector<std::string>& get_seed_addresses() const { return seed_addresses_; }
-  // The nodes that are connected to some log replica. Sorted.
+  // Those at which a table server of this cluster instance has answered.
+  const std::set<std::string>& get_reached_seed_addresses() const { return reached_seed_addresses_; }
+  // The nodes that are connected to some log replica. Sorted. Empty until this process has joined a cluster.
   std::vector<std::string> get_node_addresses() const;
 
   // By address.
@@ -83,11 +86,16 @@ class LogDirectory {
   void handle_tick();
   void update_seed_links();
   void handle_notice(Replica& replica, proto::LogNotice& notice);
-  void adopt_notice(const Replica& replica, const TopologyPtr& topology);
+  void adopt_notice(Replica& replica);
+  bool may_belong_to_other_cluster(const Replica& replica) const;
+  // Requires an unjoined_topology.
+  bool can_join_cluster(const Replica& source) const;
   void join_instance(bool accepts_minority);
   void select_replicas();
   // Returns a higher rank for a process that the topology identifies more exactly.
   int rank_replica(const Replica& replica) const;
+  // Returns the subscribers of `replica`, or none if they may belong to another cluster.
+  const proto::Presence& get_presence(const Replica& replica) const;
   // Returns the present server with `name`, preferably with the bound disk, or null.
   const proto::Server* find_present_server(std::string_view name) const;
   bool has_bound_disk(const proto::Server& present_server) const;
@@ -106,6 +114,7 @@ class LogDirectory {
   CommitPoint commit_point_;
   CommitPoint known_point_;
   std::vector<std::string> seed_addresses_;
+  std::set<std::string> reached_seed_addresses_;
   bool was_lease_held_ = true;  // At the last update_seed_links.
   NodeIntroducer introducer_;
   std::unique_ptr<Timer> tick_timer_;

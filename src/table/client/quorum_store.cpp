@@ -231,8 +231,8 @@ class QuorumStore : public Store {
   }
 
   void adopt_tail(const ElectionResult& result) {
-    // A recovery appends its recovery point before any batch.
-    if (result.verifies_voters) tail_.reset();
+    // The `epoch_start` of a recovery has a topology, which deliver_tail omits.
+    if (result.is_recovery()) tail_.reset();
     if (tail_) tail_->adopt_log(result.adopted_name, result.voters.at(result.adopted_name));
   }
 

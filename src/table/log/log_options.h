@@ -13,6 +13,8 @@ struct LogOptions {
   std::string marker_directory = "/dev/shm";
   // Differs after every boot of the machine. A marker that was written under another boot_id is ignored.
   std::string boot_id;
+  // Differs between the log's directory and every copy of it on this machine. A start with another value is unverified.
+  std::string directory_id;
   // A holder whose deciding thread renews nothing for this long, or for its own lease duration if that is longer, loses
   // the lease.
   Duration lease_duration = 300ms;

@@ -9,7 +9,6 @@ namespace tillerkv {
 namespace {
 
 constexpr std::uint32_t kStateFormatVersion = 2;
-constexpr int kMaxDiskIdCount = 32;
 // No commit has this version, so an entry with it identifies a base record.
 constexpr Version kBaseRecordVersion = 0;
 
@@ -65,27 +64,24 @@ Result<void> parse_state(const std::string& bytes, const Identity& identity, con
   return {};
 }
 
-// An unverified directory may be a copy, whose original still runs. The new ID tells the two apart. The earlier IDs
-// stay, since after a power loss the topology binds one of them.
-void add_disk_id(const TopologyPtr& topology, const Identity& identity, proto::LogState& state) {
+// An unverified directory may be a copy, whose original still runs. The new ID tells the two apart. The topology binds
+// the first ID or that of any later start, so the later ones share a prefix, and the newest stands for all of them.
+void add_disk_id(const Identity& identity, proto::LogState& state) {
   auto& ids = *state.mutable_disk_ids();
-  if (ids.size() >= kMaxDiskIdCount) {
-    const proto::Server* server = topology ? find_server(*topology, identity.name) : nullptr;
-    // This log may lack the newest binding, so the IDs that follow the one that it binds stay, as do the newest.
-    const bool is_first_obsolete = server && std::find(ids.begin() + 1, ids.end(), server->disk_id()) != ids.end();
-    ids.erase(ids.begin() + (is_first_obsolete ? 0 : kMaxDiskIdCount / 2));
-  }
-  ids.Add(identity.incarnation);
+  if (ids.size() < 2) return ids.Add(identity.incarnation);
+  std::uint64_t& newest_id = *ids.rbegin();
+  newest_id = (newest_id & kDiskIdPrefixMask) | (identity.incarnation & ~kDiskIdPrefixMask);
 }
 
 void restore_identity(RecoveredLog& log, Identity& identity) {
   proto::LogState& state = log.state;
   const TopologyPtr topology = log.index.find_topology(log.index.get_last().index);
   if (state.disk_ids().empty() || (!log.is_verified && is_safeguard_enabled("copied_disk"))) {
-    add_disk_id(topology, identity, state);
+    add_disk_id(identity, state);
   }
   identity.disk_ids.assign(state.disk_ids().begin(), state.disk_ids().end());
-  if (topology) state.set_instance_id(get_instance_id(*topology));
+  // A saved ID takes precedence: the record that replaces a provisional one may be uncommitted.
+  if (topology && state.instance_id() == 0) state.set_instance_id(get_instance_id(*topology));
   identity.context->bind_instance(state.instance_id());
   if (!state.fork_reason().empty()) identity.context->record_fork(state.fork_reason());
 }
@@ -111,7 +107,6 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, Identity& identity, co
   const bool is_damaged = !apply_saved_base(log.index, state) || recovery.is_damaged;
   if (is_damaged) count_probe("log_recovery_found_damage");
 
-  // The marker proves nothing about a copy in another directory, whose original may still run on this machine.
   const std::string marker_scope = options.boot_id + ":" + options.storage.directory;
   auto marker =
       RestartMarker::open(file_system, options.marker_directory, marker_scope, identity.cluster_id, identity.name);
@@ -123,13 +118,20 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, Identity& identity, co
   const bool is_behind_marker = has_marker && (content->incarnation != state.incarnation() ||
                                                content->write_count > log.storage->get_write_count());
   if (is_behind_marker) count_probe("log_recovery_found_old_disk");
+  // `init` stores the first record before the state. A leader's records follow a promise.
+  if (log.index.get_last().index == kGenesisPoint.index && state.promised_epoch() == 0) state.clear_has_lost_state();
   state.set_has_lost_state(state.has_lost_state() || recovery.state.empty() || is_damaged || is_behind_marker);
-  log.is_verified = has_marker && (!state.has_lost_state() || !is_safeguard_enabled("verify_marker"));
+  // One path can lead to a copy and to its original, which may still run on this machine.
+  const bool is_same_directory = state.directory_id() == options.directory_id;
+  log.is_verified =
+      has_marker && is_same_directory && (!state.has_lost_state() || !is_safeguard_enabled("verify_marker"));
+  if (!log.is_verified) state.clear_trusted_topology_index();
 
   restore_identity(log, identity);
   state.set_format_version(kStateFormatVersion);
   state.set_cluster_id(identity.cluster_id);
   state.set_name(identity.name);
+  state.set_directory_id(options.directory_id);
   state.set_promised_epoch(std::max(state.promised_epoch(), log.index.get_last().epoch));
   // A new incarnation makes every older copy of the directory differ from the marker. A marker that is about to
   // differ from a good disk is erased first, so that a crash here does not look like an old disk.

@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kIdleTimeout = 3s;
 constexpr Duration kTickInterval = 100ms;
 constexpr Duration kObsoleteCheckDelay = 20ms;
+// A save of the commit point takes two syncs, during which appends wait.
+constexpr Duration kMinSaveInterval = 1s;
+constexpr int kMinSyncsPerSaveInterval = 20;
 // One lease holder's window is far smaller; this bounds what successive holders queue on a stalled disk.
 constexpr std::size_t kMaxPendingBytes = std::size_t{128} << 20;
 
@@ -43,7 +46,8 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
               // The reply tells the holder that its append is arriving.
               .handle_partial_append = [this] { reply_timer_->start(Duration::zero()); },
               .get_sync_duration = [this] { return disk_.get_recent_sync_duration(); }}),
-      broadcaster_(loop, channels_, [this](proto::LogNotice& notice) { return describe_notice(notice); }),
+      broadcaster_(loop, channels_, *identity.context,
+                   [this](proto::LogNotice& notice) { return describe_notice(notice); }),
       obsolete_check_timer_(loop.create_timer([this] { detect_obsolete_log(); })),
       reply_timer_(loop.create_timer(
           [this] { channels_.send_message(lease_.get_channel_id(), create_append_reply(state_.promised_epoch())); })) {
@@ -54,8 +58,7 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
   RETURN_IF_ERROR(validate_log_request(message, channel, identity_.cluster_id, state_.promised_epoch()));
   switch (message.body_case()) {
     case proto::Message::kAppendRequest:
-      if (has_fork()) return {};
-      RETURN_IF_ERROR(join_instance(channel.get_peer().instance_id()));
+      if (has_fork() || !has_joined()) return {};
       if (message.append_request().is_relayed()) {
         handle_relayed_append(id, *message.mutable_append_request());
         return {};
@@ -93,13 +96,7 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
     case proto::Message::kInitializeRequest:
       return handle_initialize(id, message.initialize_request().topology());
     case proto::Message::kTrustRequest:
-      LOG_WARNING("an operator declared the disk trusted at last_index={}", index_.get_last().index);
-      is_trusted_ = true;
-      // The service stays stopped until the next start: the other processes would report the fork again.
-      state_.clear_fork_reason();
-      save_state();
-      mark_verified();
-      disk_.wait_until_durable([this, id] { send_status(id, 0, true, true); });
+      handle_trust(id);
       return {};
     default:
       return reject_message(message);
@@ -117,6 +114,7 @@ void LogReplica::handle_tick() {
   tick_timer_->start(kTickInterval);
   save_cluster_context();
   trim_log();
+  save_commit_point();
   update_lag();
   relay_sender_.close_unused_links();
   publisher_.schedule_publication();
@@ -131,7 +129,8 @@ void LogReplica::handle_vote(ChannelId id, const proto::VoteRequest& request) {
   switch (request.phase()) {
     case proto::VoteRequest::PRE_VOTE: {
       const bool is_available = lease_.is_vacant() || is_granted_to(state_.promised_epoch(), request.holder());
-      return send_status(id, request.request_id(), is_available && !disk_.get_error() && !has_fork(), false);
+      return send_status(id, request.request_id(), is_available && !disk_.get_error() && !has_fork() && has_joined(),
+                         false);
     }
     case proto::VoteRequest::GRANT:
       return handle_grant(id, request);
@@ -152,7 +151,8 @@ void LogReplica::handle_vote(ChannelId id, const proto::VoteRequest& request) {
 }
 
 void LogReplica::handle_grant(ChannelId id, const proto::VoteRequest& request) {
-  if (request.epoch() > state_.promised_epoch() && request.observed_epoch() >= state_.promised_epoch()) {
+  if (has_joined() && request.epoch() > state_.promised_epoch() &&
+      request.observed_epoch() >= state_.promised_epoch()) {
     promise_epoch(request.epoch(), request.holder());
   }
   if (!is_granted_to(request.epoch(), request.holder())) return send_status(id, request.request_id(), false, false);
@@ -320,27 +320,32 @@ void LogReplica::handle_commit_hint(const proto::CommitPoint& hint) {
 
 void LogReplica::advance_commit(std::uint64_t index) {
   if (index <= commit_index_) return;
-  const TopologyPtr topology = index_.find_topology(index);
-  if (topology != index_.find_topology(commit_index_)) {
+  const std::uint64_t previous_index = std::exchange(commit_index_, index);
+  if (index_.find_topology(index) != index_.find_topology(previous_index)) {
     // After a restart, this replica then still announces the membership that old copies of other disks lack.
-    encode_point(index_.get_header(index).get_point(), *state_.mutable_commit_point());
     save_state();
-    const proto::Server* server = find_server(*topology, identity_.name);
-    if (server && !server->is_disk_revoked() && server->disk_id() == identity_.disk_ids.back()) is_trusted_ = false;
     broadcaster_.schedule_notice();
   }
-  commit_index_ = index;
   failed_epoch_count_ = 0;
   publisher_.schedule_publication();
 }
 
-Result<void> LogReplica::join_instance(std::uint64_t instance_id) {
-  if (instance_id != 0 && !identity_.context->bind_instance(instance_id)) {
-    return make_error(ErrorCode::wrong_cluster, "{} belongs to cluster instance {:016x}, not to instance {:016x}",
-                      quote_key(identity_.name), identity_.context->get_instance_id(), instance_id);
+void LogReplica::save_state() {
+  encode_point(index_.get_header(commit_index_).get_point(), *state_.mutable_commit_point());
+  // No later topology binds an earlier ID of this disk, unless that ID then belongs to the original of this copy.
+  const TopologyPtr topology = index_.find_topology(commit_index_);
+  const proto::Server* server = topology ? find_server(*topology, identity_.name) : nullptr;
+  if (auto& ids = *state_.mutable_disk_ids(); server && server->disk_id() == *ids.rbegin()) {
+    ids.erase(ids.begin(), ids.end() - 1);
   }
-  save_cluster_context();
-  return {};
+  save_time_ = loop_.get_time();
+  disk_.save_state(state_.SerializeAsString());
+}
+
+// After a restart, the records above the saved point pass for uncommitted, and the leader of a fork would replace them.
+void LogReplica::save_commit_point() {
+  const Duration interval = std::max(kMinSaveInterval, kMinSyncsPerSaveInterval * disk_.get_recent_sync_duration());
+  if (commit_index_ > state_.commit_point().index() && loop_.get_time() - save_time_ >= interval) save_state();
 }
 
 void LogReplica::handle_history_report(const proto::HistoryReport& report) {
@@ -375,8 +380,8 @@ proto::Message LogReplica::create_append_reply(std::uint64_t epoch) const {
   reply.set_promised_epoch(state_.promised_epoch());
   reply.set_durable_index(alignment_.durable_index);
   reply.set_relayed_index(alignment_.relays.get_relayed_index());
-  reply.set_is_verified(is_verified_);
-  reply.set_is_trusted(is_trusted_);
+  reply.set_is_verified(is_verified_ && !is_trusted());
+  reply.set_needs_verification(!is_verified_ && !is_verifying_ && alignment_.verify_index == 0);
   if (disk_.get_error()) encode_error(*disk_.get_error(), *reply.mutable_disk_error());
   return message;
 }
@@ -407,24 +412,51 @@ void LogReplica::trim_log() {
 
 Result<void> LogReplica::handle_initialize(ChannelId id, const proto::Topology& topology) {
   RETURN_IF_ERROR(validate_topology(topology));
-  const bool is_empty = index_.get_last().index == 0 && state_.promised_epoch() == 0;
+  const bool is_empty = index_.get_last().index == 0;
   if (is_empty) {
-    RETURN_IF_ERROR(join_instance(get_instance_id(topology)));
+    if (!identity_.context->bind_instance(get_instance_id(topology))) {
+      return make_error(ErrorCode::wrong_cluster, "{} belongs to cluster instance {:016x}, not to instance {:016x}",
+                        quote_key(identity_.name), identity_.context->get_instance_id(), get_instance_id(topology));
+    }
     LOG_INFO("creating cluster {}", quote_key(identity_.cluster_id));
     const LogRecordPtr genesis =
         LogRecord::create({kGenesisPoint.epoch, kGenesisPoint.index, kGenesisPoint.version, 0}, "", &topology);
     index_.put_record(genesis);
+    // The record comes first, because recover_log derives the state from it.
     disk_.append_records({genesis});
-    state_.set_has_lost_state(false);
-    promise_epoch(kGenesisPoint.epoch, {});
-    advance_commit(kGenesisPoint.index);
+    // The first election may have reached this replica already, and then verifies it.
+    if (state_.promised_epoch() == 0) {
+      state_.set_has_lost_state(false);
+      promise_epoch(kGenesisPoint.epoch, {});
+    }
   }
-  disk_.wait_until_durable([this, id, is_empty] { send_status(id, 0, is_empty, true); });
+  disk_.wait_until_durable([this, id, is_empty] {
+    // The servers that join at this notice keep the instance ID, so a repeated `init` must find the record.
+    if (is_empty) advance_commit(kGenesisPoint.index);
+    send_status(id, 0, is_empty, true);
+  });
   return {};
 }
 
+void LogReplica::handle_trust(ChannelId id) {
+  LOG_WARNING("an operator declared the disk trusted at last_index={}", index_.get_last().index);
+  const TopologyPtr topology = index_.find_topology(index_.get_last().index);
+  state_.set_trusted_topology_index(
+      std::max(topology ? topology->index() : kGenesisPoint.index, identity_.context->get_topology_index()));
+  // The service stays stopped until the next start: the other processes would report the fork again.
+  state_.clear_fork_reason();
+  save_state();
+  mark_verified();
+  disk_.wait_until_durable([this, id] { send_status(id, 0, true, true); });
+}
+
 void LogReplica::verify_if_caught_up() {
-  if (alignment_.verify_index != 0 && alignment_.durable_index >= alignment_.verify_index) mark_verified();
+  if (alignment_.verify_index == 0 || alignment_.durable_index < alignment_.verify_index) return;
+  if (is_trusted()) {
+    state_.clear_trusted_topology_index();
+    save_state();
+  }
+  mark_verified();
 }
 
 void LogReplica::mark_verified() {
@@ -478,7 +510,8 @@ void LogReplica::describe_replica(proto::LogStatus& status) const {
   status.set_promised_epoch(state_.promised_epoch());
   *status.mutable_holder() = state_.holder();
   status.set_is_verified(is_verified_);
-  status.set_is_trusted(is_trusted_);
+  status.set_is_trusted(is_trusted());
+  status.set_trusted_topology_index(state_.trusted_topology_index());
   status.set_suspicion_timeout_us(lease_.get_suspicion_timeout() / 1us);
   if (has_fork()) status.set_fork_reason(identity_.context->get_fork_reason());
   status.set_has_lost_state(state_.has_lost_state());
@@ -515,7 +548,7 @@ TopologyPtr LogReplica::describe_notice(proto::LogNotice& notice) const {
   notice.set_promised_epoch(state_.promised_epoch());
   notice.set_holder_address(state_.holder().address());
   notice.set_is_vacant(lease_.is_vacant());
-  notice.set_can_vote(is_verified_ && !disk_.get_error() && !has_fork());
+  notice.set_can_vote(is_verified_ && !is_trusted() && !disk_.get_error() && !has_fork());
   notice.set_failed_epoch_count(failed_epoch_count_);
   for (const std::string& address : lease_.get_standbys()) notice.add_standbys(address);
   encode_point(index_.get_header(commit_index_).get_point(), *notice.mutable_commit_point());

@@ -58,10 +58,14 @@ class LogReplica {
   void trim_log();
 
   Result<void> handle_initialize(ChannelId id, const proto::Topology& topology);
+  void handle_trust(ChannelId id);
+  // Until a leader verifies it, a trusted replica counts only in a recovery election.
+  bool is_trusted() const { return state_.trusted_topology_index() != 0; }
   void verify_if_caught_up();
   void mark_verified();
   void detect_obsolete_log();
-  Result<void> join_instance(std::uint64_t instance_id);
+  // Until `init` or the LogDirectory has chosen a cluster, any candidate or leader may belong to another one.
+  bool has_joined() const { return identity_.context->get_instance_id() != 0; }
   void handle_history_report(const proto::HistoryReport& report);
   void detect_fork(const CommitPoint& point);
   void save_cluster_context();
@@ -71,7 +75,8 @@ class LogReplica {
   void describe_replica(proto::LogStatus& status) const;
   void send_status(ChannelId id, std::uint64_t request_id, bool is_granted, bool needs_shards);
   TopologyPtr describe_notice(proto::LogNotice& notice) const;
-  void save_state() { disk_.save_state(state_.SerializeAsString()); }
+  void save_state();
+  void save_commit_point();
 
   EventLoop& loop_;
   Identity identity_;
@@ -79,11 +84,11 @@ class LogReplica {
   proto::LogState state_;
   LogIndex index_;
   std::uint64_t commit_index_;
+  Instant save_time_;
   std::uint64_t trim_index_ = 0;
   std::uint32_t failed_epoch_count_ = 0;
   bool is_verified_;
   bool is_verifying_ = false;
-  bool is_trusted_ = false;  // Until a topology that binds this disk is committed.
   bool has_saved_fork_;
   CommitPoint reported_point_;  // The newest in a HistoryReport.
   Alignment alignment_;

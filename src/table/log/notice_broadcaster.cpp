@@ -11,8 +11,10 @@ constexpr Duration kBroadcastDelay = 10ms;
 
 }  // namespace
 
-NoticeBroadcaster::NoticeBroadcaster(EventLoop& loop, const ChannelServer& channels, NoticeSource describe_notice)
+NoticeBroadcaster::NoticeBroadcaster(EventLoop& loop, const ChannelServer& channels, const ClusterContext& context,
+                                     NoticeSource describe_notice)
     : channels_(channels),
+      context_(context),
       describe_notice_(std::move(describe_notice)),
       standby_timer_(loop.create_timer([this] { send_notice(/*is_for_all=*/false); })),
       broadcast_timer_(loop.create_timer([this] { send_notice(/*is_for_all=*/true); })) {}
@@ -36,14 +38,22 @@ void NoticeBroadcaster::send_periodic_notice() {
   send_notice(/*is_for_all=*/true);
 }
 
+// The leader adds every listed server to its cluster, so the list omits those that have joined another one, or none.
 void NoticeBroadcaster::update_presence() {
+  instance_id_ = context_.get_instance_id();
+  for (auto& [id, subscriber] : subscribers_) {
+    const Channel* channel = channels_.find_channel(id);
+    const bool is_listed =
+        instance_id_ == 0 || (channel && are_instances_compatible(channel->get_peer().instance_id(), instance_id_));
+    is_presence_stale_ |= std::exchange(subscriber.is_listed, is_listed) != is_listed;
+  }
   if (!std::exchange(is_presence_stale_, false)) return;
   ++presence_generation_;
   presence_.Clear();
   std::set<std::string_view> node_addresses;
   // Newest first: a restarted server's old connection may not have closed yet.
   for (const auto& [id, subscriber] : std::views::reverse(subscribers_)) {
-    if (subscriber.server.address().empty()) continue;
+    if (subscriber.server.address().empty() || !subscriber.is_listed) continue;
     if (subscriber.is_node) {
       if (node_addresses.insert(subscriber.server.address()).second) {
         presence_.add_node_addresses(subscriber.server.address());
@@ -55,6 +65,7 @@ void NoticeBroadcaster::update_presence() {
 }
 
 void NoticeBroadcaster::send_notice(bool is_for_all) {
+  if (instance_id_ != context_.get_instance_id()) update_presence();
   proto::LogNotice notice;
   const TopologyPtr topology = describe_notice_(notice);
   std::string topology_bytes;

@@ -15,7 +15,8 @@ class NoticeBroadcaster {
   // Sets the fields of a notice other than its topology and presence. Returns the committed topology, or null.
   using NoticeSource = std::function<TopologyPtr(proto::LogNotice&)>;
 
-  NoticeBroadcaster(EventLoop& loop, const ChannelServer& channels, NoticeSource describe_notice);
+  NoticeBroadcaster(EventLoop& loop, const ChannelServer& channels, const ClusterContext& context,
+                    NoticeSource describe_notice);
 
   void add_subscriber(ChannelId id, const proto::Hello& peer, bool is_node);
   void remove_subscriber(ChannelId id);
@@ -29,6 +30,7 @@ class NoticeBroadcaster {
   struct Subscriber {
     proto::Server server;
     bool is_node = false;
+    bool is_listed = false;
     std::uint64_t topology_index = 0;
     std::uint64_t presence_generation = 0;  // 0 before the first notice.
   };
@@ -38,11 +40,13 @@ class NoticeBroadcaster {
   void send_notice(bool is_for_all);
 
   const ChannelServer& channels_;
+  const ClusterContext& context_;
   NoticeSource describe_notice_;
   std::map<ChannelId, Subscriber> subscribers_;
   proto::Presence presence_;
   std::uint64_t presence_generation_ = 1;
   bool is_presence_stale_ = false;
+  std::uint64_t instance_id_ = 0;  // Of this process, at the last update_presence.
   std::unique_ptr<Timer> standby_timer_;
   std::unique_ptr<Timer> broadcast_timer_;
 };

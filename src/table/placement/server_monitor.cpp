@@ -118,10 +118,9 @@ bool ServerMonitor::is_disk_full() const {
 ServerView ServerMonitor::create_view() const {
   const std::uint64_t free_bytes = status_ ? status_->free_disk_bytes() : 0;
   const std::uint64_t unbound_disk_id = find_unbound_disk_id();
-  // The rows on a disk that has replaced the bound one, or was replaced by it, are no copies: they permit no trim, no
-  // end of a move and no erasure elsewhere.
-  const bool is_bound = unbound_disk_id == 0 || bound_disk_id_ == 0 ||
-                        std::ranges::count(link_->get_peer().disk_ids(), bound_disk_id_) != 0;
+  // The rows on any other disk than the bound one, even on a copy of it, permit no trim, no end of a move and no
+  // erasure elsewhere.
+  const bool is_bound = unbound_disk_id == 0 || bound_disk_id_ == 0;
   return {.is_connected = status_.has_value(),
           .is_healthy = !outage_start_,
           .is_disk_full = is_disk_full(),

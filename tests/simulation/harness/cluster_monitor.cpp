@@ -94,7 +94,7 @@ void ClusterMonitor::poll_table(TableView& view) {
   view.log_link->send_message(message);
 }
 
-void ClusterMonitor::send_request(const Machine& node, proto::Message request,
+void ClusterMonitor::send_request(const Machine& server, proto::Message request,
                                   std::function<void(Result<proto::Message>)> handle_reply) {
   const std::uint64_t id = ++request_count_;
   const auto finish_request = [this, id, handle_reply = std::move(handle_reply)](Result<proto::Message> reply) {
@@ -102,7 +102,7 @@ void ClusterMonitor::send_request(const Machine& node, proto::Message request,
     handle_reply(std::move(reply));
   };
   request_links_[id] = std::make_unique<Link>(
-      loop_, get_operator_identity(), node.address, Service::client, kIdleTimeout,
+      loop_, get_operator_identity(), server.address, server.is_table ? Service::log : Service::client, kIdleTimeout,
       Channel::Handlers{
           .handle_open = [this, id, request = std::move(request)] { request_links_.at(id)->send_message(request); },
           .handle_message = [finish_request](proto::Message& message) -> Result<void> {
@@ -160,7 +160,8 @@ void ClusterMonitor::observe_frame(const SimulatedFrame& frame) {
 bool ClusterMonitor::has_log_caught_up(const Machine& table, std::uint64_t index) const {
   const proto::LogStatus& status = get_log_status(table);
   const bool is_member = contains_name(topology_.log_members(), table.name) || topology_.log_learner() == table.name;
-  return !is_member || (status.is_verified() && status.commit_index() >= index);
+  return !is_member || (status.is_verified() && status.commit_index() >= index &&
+                        is_disk_bound(*find_server(topology_, table.name), views_.at(table.name).log_link->get_peer()));
 }
 
 bool ClusterMonitor::have_rows_caught_up(const Machine& table, std::uint64_t index) const {

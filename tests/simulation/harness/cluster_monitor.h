@@ -20,8 +20,8 @@ class ClusterMonitor {
   // Sends InitializeRequest to each initial log member.
   void initialize_cluster();
   bool is_initialized() const;
-  // Calls `handle_reply` on the monitor's loop with the reply of `node`, or with the error that closed the connection.
-  void send_request(const Machine& node, proto::Message request,
+  // Calls `handle_reply` on the monitor's loop with the reply of `server`, or the error that closed the connection.
+  void send_request(const Machine& server, proto::Message request,
                     std::function<void(Result<proto::Message>)> handle_reply);
   void send_admin_request(const Machine& node, const proto::AdminRequest& request,
                           std::function<void(const Result<void>&)> handle_result);

@@ -187,6 +187,7 @@ bool FaultInjector::reserve_loss(Machine& table, bool loses_log, bool loses_rows
     return damage_counts_[loss.first] == 0 && !lost_table.row_faults.is_corrupt &&
            monitor_.have_rows_caught_up(lost_table, loss.second);
   });
+  if (loses_log && pending_trust_names_.contains(table.name)) return false;
   const auto count_others = [&](const Losses& losses) {
     return static_cast<int>(losses.size() - losses.count(table.name));
   };

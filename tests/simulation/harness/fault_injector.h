@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -88,6 +89,8 @@ class FaultInjector {
   Task replace_table_disk(Machine& table, DiskCopy copy);
 
   Task duplicate_server(Machine& table);
+  Task switch_to_copy(Machine& table);
+  Task trust_disk(Machine& table);
   Task add_server(Machine& machine);
   Task drain_server(Machine& table);
   Task drain_server_briefly(Machine& table);
@@ -119,6 +122,8 @@ class FaultInjector {
   std::map<std::string, std::vector<DiskCopy>> disk_copies_;
   // Losses that are still growing, by table: bit flips that a running process may not have found, and duplicates.
   std::map<std::string, int> damage_counts_;
+  std::map<std::string, Machine*> copy_machines_;
+  std::set<std::string> pending_trust_names_;  // Tables that a TrustRequest may still reach.
   Losses log_losses_;
   Losses row_losses_;
 };

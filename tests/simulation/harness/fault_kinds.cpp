@@ -66,6 +66,8 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
       {"fault_restore_old_disk", Target::table, &FaultInjector::restore_old_disk},
       {"fault_roll_back_disk", Target::table, &FaultInjector::roll_back_disk, true},
       {"fault_duplicate_server", Target::table, &FaultInjector::duplicate_server, true},
+      {"fault_switch_to_copy", Target::table, &FaultInjector::switch_to_copy, true},
+      {"fault_trust_disk", Target::table, &FaultInjector::trust_disk, true},
       {"fault_add_server", Target::table, &FaultInjector::add_server},
       {"fault_drain_server", Target::table, &FaultInjector::drain_server},
       {"fault_drain_server_briefly", Target::table, &FaultInjector::drain_server_briefly},
@@ -354,6 +356,42 @@ Task FaultInjector::duplicate_server(Machine& table) {
     log_losses_[table.name] = row_losses_[table.name] = monitor_.get_commit_index() + 1;
     cluster_.start_process(table);
   };
+}
+
+// Neither machine reboots, so the original returns verified, as does the copy in a later fault.
+Task FaultInjector::switch_to_copy(Machine& table) {
+  if (damage_counts_[table.name] != 0 || !reserve_loss(table, /*loses_log=*/true, /*loses_rows=*/true)) return nullptr;
+  ++damage_counts_[table.name];
+  Machine*& copy = copy_machines_[table.name];
+  if (!copy) {
+    copy = &cluster_.add_duplicate(table);
+    cluster_.replace_disk(*copy, SimulatedCluster::copy_disk(table));
+  }
+  cluster_.kill_process(table);
+  cluster_.start_process(*copy);
+  return [this, &table, copy] {
+    cluster_.kill_process(*copy);
+    monitor_.reconnect_table(table);
+    --damage_counts_[table.name];
+    log_losses_[table.name] = row_losses_[table.name] = monitor_.get_commit_index() + 1;
+    cluster_.start_process(table);
+  };
+}
+
+// Only a disk that holds everything that was acknowledged under its name may be trusted.
+Task FaultInjector::trust_disk(Machine& table) {
+  reserve_loss(table, /*loses_log=*/false, /*loses_rows=*/false);
+  if (log_losses_.contains(table.name) || copy_machines_.contains(table.name) ||
+      !contains_name(monitor_.get_topology().log_members(), table.name) ||
+      !pending_trust_names_.insert(table.name).second) {
+    return nullptr;
+  }
+  proto::Message request;
+  request.mutable_trust_request();
+  monitor_.send_request(table, std::move(request), [this, &table](const Result<proto::Message>& reply) {
+    if (reply) pending_trust_names_.erase(table.name);
+  });
+  return do_nothing;
 }
 
 Task FaultInjector::add_server(Machine& /*machine*/) {

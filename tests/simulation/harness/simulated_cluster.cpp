@@ -12,15 +12,17 @@ constexpr Duration kRestartDelay = 200ms;
 
 SimulatedCluster::SimulatedCluster(SimulatedNetwork& network, ClusterOptions options)
     : network_(network), scheduler_(network.get_scheduler()), options_(std::move(options)) {
+  std::vector<std::string> table_addresses;
   for (int index = 0; index < options_.table_count + options_.spare_table_count; ++index) {
     Machine& table = tables_.emplace_back(scheduler_, fmt::format("table{}", index), /*is_table=*/true);
     table.disk.get_faults().sync_latency = options_.sync_latency;
     machines_.push_back(&table);
-    if (index < options_.table_count) table_addresses_.push_back(table.address);
+    if (index < options_.table_count) table_addresses.push_back(table.address);
   }
   for (int index = 0; index < options_.node_count; ++index) {
     machines_.push_back(&nodes_.emplace_back(scheduler_, fmt::format("node{}", index), /*is_table=*/false));
   }
+  for (Machine* machine : machines_) machine->table_addresses = table_addresses;
 }
 
 SimulatedCluster::~SimulatedCluster() {
@@ -29,7 +31,10 @@ SimulatedCluster::~SimulatedCluster() {
 }
 
 Machine& SimulatedCluster::add_duplicate(const Machine& table) {
-  return duplicates_.emplace_back(scheduler_, table.name, /*is_table=*/true, static_cast<int>(duplicates_.size()) + 2);
+  Machine& duplicate =
+      duplicates_.emplace_back(scheduler_, table.name, /*is_table=*/true, static_cast<int>(duplicates_.size()) + 2);
+  duplicate.table_addresses = table.table_addresses;
+  return duplicate;
 }
 
 void SimulatedCluster::start_process(Machine& machine) {
@@ -45,7 +50,7 @@ void SimulatedCluster::start_process(Machine& machine) {
     options.commit_point_hash = std::hash<std::string_view>();
     options.cluster_id = kClusterId;
     options.address = machine.address;
-    options.table_addresses = table_addresses_;
+    options.table_addresses = machine.table_addresses;
     machine.node_server = std::make_unique<NodeServer>(*machine.host, std::move(options));
     return true;
   });
@@ -56,7 +61,7 @@ bool SimulatedCluster::open_table(Machine& table) {
   options.cluster_id = kClusterId;
   options.name = table.name;
   options.address = table.address;
-  options.table_addresses = table_addresses_;
+  options.table_addresses = table.table_addresses;
   options.log.storage.directory = "/data/log";
   options.log.marker_directory = kVolatileDirectory;
   auto server = TableServer::open(*table.host, options, make_row_store_factory(table));

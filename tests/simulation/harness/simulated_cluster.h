@@ -32,6 +32,7 @@ struct Machine {
   MemoryRowState rows;
   RowFaults row_faults;
   double clock_rate = 1;
+  std::vector<std::string> table_addresses;  // Its --tables; by default, those of the initial topology.
   // Increases when a process starts and when it stops.
   std::uint64_t generation = 0;
   std::unique_ptr<SimulatedHost> host;  // Null while no process exists.
@@ -90,7 +91,6 @@ class SimulatedCluster {
   std::deque<Machine> nodes_;
   std::deque<Machine> duplicates_;
   std::vector<Machine*> machines_;
-  std::vector<std::string> table_addresses_;
   std::uint64_t instance_id_ = 2;
 };
 

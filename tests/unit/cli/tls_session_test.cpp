@@ -67,15 +67,31 @@ TEST_F(TlsSessionTest, ContinuesAcrossKeyUpdate) {
 }
 
 TEST(PointAuthenticatorTest, AcceptsOnlyUnchangedPointOfSameKey) {
+  const ClusterContext context;
   proto::CommitPoint point;
-  PointAuthenticator(create_keyed_hash("secret")).encode_tagged_point({.version = 7, .epoch = 2, .index = 5}, point);
-  PointAuthenticator receiver(create_keyed_hash("secret"));
+  PointAuthenticator(create_keyed_hash("secret"), context)
+      .encode_tagged_point({.version = 7, .epoch = 2, .index = 5}, point);
+  PointAuthenticator receiver(create_keyed_hash("secret"), context);
   EXPECT_TRUE(receiver.is_authentic(point));
-  EXPECT_FALSE(PointAuthenticator(create_keyed_hash("other secret")).is_authentic(point));
+  EXPECT_FALSE(PointAuthenticator(create_keyed_hash("other secret"), context).is_authentic(point));
   for (const CommitPoint& changed : {CommitPoint{8, 2, 5}, CommitPoint{7, 3, 5}, CommitPoint{7, 2, 6}}) {
     encode_point(changed, point);
     EXPECT_FALSE(receiver.is_authentic(point));
   }
+}
+
+TEST(PointAuthenticatorTest, RefusesPointOfOtherInstanceWithSameKey) {
+  ClusterContext earlier_context;
+  ClusterContext later_context;
+  earlier_context.bind_instance(kMinInitialInstanceId);
+  later_context.bind_instance(kMinInitialInstanceId + 1);
+  PointAuthenticator earlier_node(create_keyed_hash("secret"), earlier_context);
+  PointAuthenticator later_node(create_keyed_hash("secret"), later_context);
+  proto::CommitPoint point;
+  EXPECT_TRUE(later_node.is_authentic(point));
+  earlier_node.encode_tagged_point({.version = 7, .epoch = 2, .index = 5}, point);
+  EXPECT_TRUE(earlier_node.is_authentic(point));
+  EXPECT_FALSE(later_node.is_authentic(point));
 }
 
 }  // namespace

@@ -1,11 +1,21 @@
 #include "tests/unit/shard/scripted_log.h"
 
 namespace tillerkv {
+namespace {
+
+std::shared_ptr<ClusterContext> create_joined_context() {
+  auto context = std::make_shared<ClusterContext>();
+  context->bind_instance(kProvisionalInstanceId);
+  return context;
+}
+
+}  // namespace
 
 ScriptedLog::ScriptedLog(SimulatedNetwork& network)
     : host_(network, kAddress),
       loop_(host_.create_loop("log")),
-      server_(host_, loop_, Service::log, {.name = kName, .address = kAddress}, 2s, Role::server,
+      server_(host_, loop_, Service::log, {.name = kName, .address = kAddress, .context = create_joined_context()}, 2s,
+              Role::server,
               {.handle_message = [this](ChannelId id, Channel& channel,
                                         proto::Message& message) { return handle_message(id, channel, message); },
                .handle_close =

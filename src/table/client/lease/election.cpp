@@ -21,15 +21,12 @@ constexpr int kContestedTimeoutDivisor = 10;
 // the two histories do not use the same positions.
 constexpr std::uint64_t kMinRecoveryEpochGap = 1000;
 
-std::pair<std::uint64_t, std::uint64_t> get_position(const proto::LogStatus& status) {
-  return {status.epochs().empty() ? 0 : status.epochs().rbegin()->epoch(), status.last_index()};
-}
-
-std::string describe_member(const proto::LogStatus* status, bool is_bound) {
+std::string describe_member(const proto::LogStatus* status, bool is_admissible) {
   if (!status) return "is unreachable";
   if (status->has_disk_error()) return fmt::format("cannot write: {}", status->disk_error().message());
-  if (!status->is_granted()) return "has granted the lease to another node";
-  if (!is_bound && !status->has_lost_state()) return "runs on an old or replaced disk";
+  // A replica without a promise refuses only because it has not yet joined the cluster.
+  if (!status->is_granted() && status->promised_epoch() != 0) return "has granted the lease to another node";
+  if (!is_admissible && !status->has_lost_state()) return "runs on an old or replaced disk";
   if (status->is_verified()) return "is verified";
   return status->has_lost_state() ? "has an empty, old or damaged disk" : "is unverified after a restart";
 }
@@ -37,7 +34,7 @@ std::string describe_member(const proto::LogStatus* status, bool is_bound) {
 // Considers the members according to the log with the highest position.
 bool has_member_with_lost_state(const auto& statuses) {
   const auto highest =
-      std::ranges::max_element(statuses, {}, [](const auto& entry) { return get_position(entry.second); });
+      std::ranges::max_element(statuses, {}, [](const auto& entry) { return get_log_position(entry.second); });
   return std::ranges::any_of(statuses, [&](const auto& entry) {
     const auto& members = highest->second.topology().log_members();
     return entry.second.has_lost_state() && contains_name(members, entry.first);
@@ -58,8 +55,7 @@ Election::Election(EventLoop& loop, LogDirectory& directory, proto::Holder holde
       deadline_(loop.get_time() + lease_duration_),
       timer_(loop.create_timer([this] { handle_tick(); })) {
   timer_->start(lease_duration_ / kRenewalsPerLease);
-  has_skipped_pre_vote_ = is_successor && adopt_notices();
-  if (has_skipped_pre_vote_) {
+  if (is_successor && adopt_notices()) {
     count_probe("pre_vote_skipped");
     start_grants(/*epoch_gap=*/0);
     return;
@@ -93,6 +89,9 @@ void Election::start_grants(std::uint64_t epoch_gap) {
   std::uint32_t failure_count = 0;
   for (const auto& [address, replica] : directory_.get_replicas()) {
     if (directory_.is_log_member(replica)) failure_count = std::max(failure_count, replica.notice.failed_epoch_count());
+    // A replica that answers after the quorum, such as a learner, may keep the promise of a candidate that has lost.
+    if (replica.has_notice && replica.notice.is_vacant())
+      epoch_ = std::max(epoch_, replica.notice.promised_epoch() + 1);
   }
   disk_timeout_ = kMinDiskTimeout * (1 << std::min(failure_count, kMaxTimeoutDoublings));
   phase_ = Request::GRANT;
@@ -103,8 +102,9 @@ void Election::start_grants(std::uint64_t epoch_gap) {
 }
 
 Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
-  const auto highest = std::ranges::max_element(
-      statuses, {}, [](const auto& entry) { return std::pair(entry.second.is_granted(), get_position(entry.second)); });
+  const auto highest = std::ranges::max_element(statuses, {}, [](const auto& entry) {
+    return std::pair(entry.second.is_granted(), get_log_position(entry.second));
+  });
   if (highest == statuses.end()) return make_error(ErrorCode::no_leader, "no log replica is reachable");
   const proto::Topology& topology = highest->second.topology();
   if (topology.log_members().empty()) {
@@ -115,30 +115,40 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
   int granted_count = 0;
   int verified_count = 0;
   int intact_count = 0;
+  std::vector<std::string> trusted_names;
+  std::vector<std::string> admissible_names;
   std::vector<std::string> descriptions;
   for (const std::string& name : topology.log_members()) {
     const auto entry = statuses.find(name);
     const proto::LogStatus* status = entry == statuses.end() ? nullptr : &entry->second;
     const LogDirectory::Replica* replica = directory_.find_replica(name);
-    const proto::Server* server = find_server(topology, name);
     // Without the safeguard `voter_recheck`, a status outlives its link.
-    const bool is_bound =
-        status && server && (!replica || status->is_trusted() || is_disk_bound(*server, replica->link->get_peer()));
-    descriptions.push_back(fmt::format("{} {}", name, describe_member(status, is_bound)));
+    const bool is_admissible = status && (!replica || is_disk_admissible(topology, replica->link->get_peer(), *status));
+    descriptions.push_back(fmt::format("{} {}", name, describe_member(status, is_admissible)));
     if (!status || !status->is_granted()) continue;
     ++granted_count;
-    if (!is_bound) count_probe("election_heard_unbound_disk");
-    verified_count += is_bound && status->is_verified();
-    intact_count += is_bound && (status->is_verified() || !status->has_lost_state());
     result.voters.insert(*entry);
+    if (!is_admissible) {
+      count_probe("election_heard_unbound_disk");
+      continue;
+    }
+    admissible_names.push_back(name);
+    if (status->is_verified() && status->is_trusted()) trusted_names.push_back(name);
+    verified_count += status->is_verified() && !status->is_trusted();
+    intact_count += status->is_verified() || !status->has_lost_state();
   }
   result.voters.insert(*highest);
 
   const int quorum_size = get_quorum_size(topology);
   if (verified_count >= quorum_size) return result;
+  const bool can_recover = phase_ == Request::PRE_VOTE || is_recovery_expected_;
+  if (can_recover && verified_count + std::ssize(trusted_names) >= quorum_size) {
+    result.admitted_names = std::move(trusted_names);
+    return result;
+  }
   // Any committed record is on a quorum, so with a reply from every member, one that holds it is among the intact ones.
-  result.verifies_voters = true;
-  if (granted_count == topology.log_members_size() && intact_count >= quorum_size && !has_skipped_pre_vote_) {
+  result.admitted_names = std::move(admissible_names);
+  if (can_recover && granted_count == topology.log_members_size() && intact_count >= quorum_size) {
     RETURN_IF_ERROR(check_recovery(directory_, options_, highest->second, pre_votes_, loop_.get_time()));
     return result;
   }
@@ -173,9 +183,10 @@ void Election::handle_pre_vote(const std::string& name) {
     if (!pre_votes_[name].is_granted()) shorten_deadline();
     return;
   }
-  const bool is_recovery =
-      votes->verifies_voters && votes->voters.at(votes->adopted_name).last_index() > kGenesisPoint.index;
-  start_grants(is_recovery ? kMinRecoveryEpochGap + loop_.draw_random() % (64 * kMinRecoveryEpochGap) : 0);
+  is_recovery_expected_ = votes->is_recovery();
+  const bool needs_gap =
+      is_recovery_expected_ && votes->voters.at(votes->adopted_name).last_index() > kGenesisPoint.index;
+  start_grants(needs_gap ? kMinRecoveryEpochGap + loop_.draw_random() % (64 * kMinRecoveryEpochGap) : 0);
 }
 
 void Election::handle_grant(const std::string& name) {
@@ -189,7 +200,7 @@ void Election::handle_grant(const std::string& name) {
   }
   result_->epoch = epoch_;
   result_->disk_timeout = disk_timeout_;
-  if (result_->verifies_voters) count_probe("election_heard_all_replicas");
+  if (result_->is_recovery()) count_probe("election_heard_all_replicas");
   if (!is_safeguard_enabled("voter_recheck")) return finish_election(std::move(result_));
   // A voter that restarts from an old disk loses its grant. If it still holds the grant after all grants were
   // made, then the whole quorum was fenced at one instant.

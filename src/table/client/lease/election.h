@@ -12,11 +12,14 @@ namespace tillerkv {
 
 // What the winner of an epoch starts from.
 struct ElectionResult {
+  // Whether all log members, or trusted ones, have voted in place of a verified quorum.
+  bool is_recovery() const { return !admitted_names.empty(); }
+
   std::uint64_t epoch = 0;
   std::map<std::string, proto::LogStatus> voters;  // By name. Each was fenced at `epoch` and then rechecked.
   std::string adopted_name;                        // The voter with the highest log position.
-  // All log members voted, but no verified quorum. Those with a bound disk become verified through `epoch_start`.
-  bool verifies_voters = false;
+  // The voters whose newest disk IDs `epoch_start` binds, and which become verified through it.
+  std::vector<std::string> admitted_names;
   // For each step that waits for disks. It doubles with each epoch that committed nothing.
   Duration disk_timeout{};
 };
@@ -71,7 +74,7 @@ class Election {
   Statuses grants_;
   std::vector<std::string> unchecked_names_;
   Result<ElectionResult> result_;
-  bool has_skipped_pre_vote_ = false;
+  bool is_recovery_expected_ = false;  // The pre-vote has found no verified quorum, and has chosen epoch_ accordingly.
   bool is_finished_ = false;
   Duration disk_timeout_{};
   Instant deadline_;

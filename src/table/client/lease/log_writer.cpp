@@ -7,7 +7,7 @@
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "protocol/borrowed_strings.h"
-#include "protocol/fork_detection.h"
+#include "table/client/lease/topology_records.h"
 
 namespace tillerkv {
 namespace {
@@ -44,24 +44,23 @@ LogWriter::LogWriter(EventLoop& loop, LogDirectory& directory, proto::Holder hol
   epochs_.assign(adopted.epochs().begin(), adopted.epochs().end());
   epochs_.emplace_back().set_epoch(epoch_start_.epoch);
   epochs_.back().set_first_index(epoch_start_.index);
-  topology_ = std::make_shared<proto::Topology>(adopted.topology());
+  topology_ = std::make_shared<proto::Topology>(
+      election.is_recovery() ? create_recovery_topology(loop, directory, election, epoch_start_.get_point())
+                             : adopted.topology());
   binding_index_ = topology_->index();
-  is_recovery_ = election.verifies_voters && adopted.last_index() > kGenesisPoint.index;
   // The adopted replica is a source of records even if its own newest topology has removed it.
   for (const auto& [name, status] : election.voters) {
     ReplicaProgress& progress = replicas_[name];
     progress.align_with(status, epochs_);
     progress.reply_time = loop.get_time();
-    compare_disk(name, progress);
-    // The verification of an unbound disk needs a commit, so it must not keep the lease of a writer that cannot commit.
-    progress.is_verified_by_election = election.verifies_voters && progress.is_bound;
-    if (progress.is_verified_by_election) {
-      progress.verify_index = is_safeguard_enabled("verify_epoch_start") ? epoch_start_.index : kGenesisPoint.index;
+    progress.is_verified_by_election = contains_name(election.admitted_names, name);
+    if (election.is_recovery() && (status.is_verified() || has_bound_disk(adopted.topology(), name))) {
+      awaited_names_.insert(name);
     }
   }
   update_replica_set();
   for (const LogRecordPtr& record : adopted_tail) tail_.append_record(record);
-  append_record(LogRecord::create(epoch_start_, "", nullptr));
+  append_record(LogRecord::create(epoch_start_, "", election.is_recovery() ? topology_.get() : nullptr));
   request_round();
   tick_timer_->start(get_tick_interval());
 }
@@ -80,55 +79,42 @@ void LogWriter::update_replica_set() {
   directory_.connect_members(*topology_);
   for (const std::string& name : topology_->log_members()) replicas_.try_emplace(name);
   if (!topology_->log_learner().empty()) replicas_.try_emplace(topology_->log_learner());
-  for (auto& [name, progress] : replicas_) compare_disk(name, progress);
+  for (auto& [name, progress] : replicas_) progress.is_bound = has_bound_disk(*topology_, name);
   if (!is_serving()) return;
   std::erase_if(replicas_, [&](const auto& entry) { return !is_log_assigned(*topology_, entry.first); });
 }
 
-void LogWriter::compare_disk(const std::string& name, ReplicaProgress& progress) const {
+bool LogWriter::has_bound_disk(const proto::Topology& topology, const std::string& name) const {
   const LogDirectory::Replica* replica = directory_.find_replica(name);
-  const proto::Server* server = find_server(*topology_, name);
-  progress.is_bound = replica && server && is_disk_bound(*server, replica->link->get_peer());
-  progress.has_newest_id_bound =
-      progress.is_bound &&
-      (server->disk_id() == get_newest_disk_id(replica->link->get_peer()) || !is_safeguard_enabled("disk_binding"));
+  const proto::Server* server = find_server(topology, name);
+  return replica && server && is_disk_bound(*server, replica->link->get_peer());
 }
 
 // Replacing a disk is a change of the membership. It takes two records, one that revokes the old disk and one that
-// binds the new one, so that the quorums of consecutive topologies intersect. A newer ID of a bound disk only excludes
-// copies, and takes one record.
+// binds the new one, so that the quorums of consecutive topologies intersect. The bound disk after an unverified start,
+// or a copy of it, takes one record, since it counts only after that record's commit.
 void LogWriter::update_disk_bindings() {
   if (!can_change_topology()) return;
   for (const auto& [name, progress] : replicas_) {
     const LogDirectory::Replica* replica = directory_.find_replica(name);
-    if (!replica || !progress.is_aligned || progress.has_newest_id_bound) continue;
+    if (!replica || !progress.is_aligned || progress.is_bound || progress.acknowledged_round == 0) continue;
     // A record that cannot be committed now would still exclude the bound disk when it returns.
     const auto is_available = [&](const ReplicaProgress& other) {
       return other.is_counted() && other.is_responsive(options_, loop_.get_time());
     };
     if (find_quorum_value(is_available) == 0) return;
-    const bool is_revoked = find_server(*topology_, name)->is_disk_revoked();
-    if (is_revoked && progress.durable_index < topology_->index() && !progress.is_trusted) continue;
-    proto::Topology next = *topology_;
-    proto::Server& server = *std::ranges::find(*next.mutable_servers(), name, &proto::Server::name);
+    const proto::Server& server = *find_server(*topology_, name);
+    if (server.is_disk_revoked() && progress.durable_index < topology_->index()) continue;
     const proto::Hello& peer = replica->link->get_peer();
-    server.set_is_disk_revoked(!is_revoked && !progress.is_bound && !progress.is_trusted);
-    server.set_disk_id(get_newest_disk_id(peer));
-    server.set_address(peer.address());
-    count_probe(server.is_disk_revoked() ? "log_disk_revoked" : "log_disk_bound");
-    LOG_INFO("table server {} at {}: {} disk {:016x}", name, peer.address(),
-             server.is_disk_revoked() ? "revoking the bound disk in favor of" : "binding", server.disk_id());
+    const bool can_bind =
+        server.is_disk_revoked() || (progress.needs_verification && descends_from_bound_disk(server, peer));
+    count_probe(can_bind ? "log_disk_bound" : "log_disk_revoked");
+    proto::Topology next = *topology_;
+    bind_disk(peer, /*is_revoked=*/!can_bind, next);
     append_topology(std::move(next));
     binding_index_ = topology_->index();
     return;
   }
-}
-
-void LogWriter::append_recovery_point() {
-  proto::Topology next = *topology_;
-  if (next.recovery_points_size() >= kMaxRecoveryPointCount) next.mutable_recovery_points()->DeleteSubrange(0, 1);
-  encode_point(epoch_start_.get_point(), *next.add_recovery_points());
-  append_topology(std::move(next));
 }
 
 void LogWriter::append_batch(std::string_view entries, Version last_version, std::uint64_t history_time_ms) {
@@ -145,6 +131,7 @@ void LogWriter::append_topology(proto::Topology topology) {
   CHECK(validate_topology(topology).has_value());
   RecordHeader header = tail_.get_last();
   topology.set_index(++header.index);
+  record_table_addresses(directory_, topology);
   if (!std::ranges::equal(topology.log_members(), topology_->log_members())) relay_.stop_relay();
   if (topology.log_learner() != topology_->log_learner()) learner_change_index_ = header.index;
   append_record(LogRecord::create(header, "", &topology));
@@ -377,7 +364,10 @@ void LogWriter::handle_link_reset(const std::string& name) {
   if (entry == replicas_.end()) return;
   entry->second = {};
   relay_.stop_relay();
-  compare_disk(name, entry->second);
+  entry->second.is_bound = has_bound_disk(*topology_, name);
+  if (awaited_names_.contains(name)) {
+    return report_failure(fmt::format("the connection to {} closed before it stored epoch_start", name));
+  }
   // The replica may have been the source of a fetch.
   for (auto& [other_name, progress] : replicas_) progress.fetch_id = 0;
   request_round();
@@ -400,6 +390,7 @@ void LogWriter::handle_append_reply(const std::string& name, const proto::Append
   }
   if (reply.durable_index() > progress.durable_index) recovery_progress_time_ = loop_.get_time();
   progress.record_reply(reply, loop_.get_time(), tick_count_);
+  if (progress.durable_index >= epoch_start_.index) awaited_names_.erase(name);
   // The replica has received further records from other replicas.
   if (progress.is_aligned && !progress.refill && progress.durable_index > progress.sent_index &&
       progress.durable_index >= tail_.get_first_index() && progress.durable_index <= tail_.get_last().index) {
@@ -431,13 +422,21 @@ void LogWriter::update_confirmation() {
 
 // An unverified replica generated its newest disk ID when it started. The commit that binds this ID therefore shows
 // that a quorum accepted this writer after that start, and has excluded the disk that the replica replaces or copies.
+//
+// A recovery binds several disks in one record, and the original of one of them may still run. It forms no quorum of
+// the adopted topology once every voter that can count in that topology holds the record.
 void LogWriter::start_verifications() {
+  if (!failure_reason_.empty() || (!awaited_names_.empty() && is_safeguard_enabled("verify_epoch_start"))) return;
   for (auto& [name, progress] : replicas_) {
     if (!progress.is_aligned || progress.is_verified || progress.verify_index != 0) continue;
-    const bool is_binding_committed = progress.has_newest_id_bound && binding_index_ <= commit_index_;
-    if (!is_binding_committed && is_safeguard_enabled("verify_confirmation")) continue;
-    count_probe("verification_by_catch_up");
-    progress.verify_index = tail_.get_last().index;
+    if (progress.is_verified_by_election) {
+      progress.verify_index = epoch_start_.index;
+    } else {
+      const bool is_binding_committed = progress.is_bound && binding_index_ <= commit_index_;
+      if (!is_binding_committed && is_safeguard_enabled("verify_confirmation")) continue;
+      count_probe("verification_by_catch_up");
+      progress.verify_index = tail_.get_last().index;
+    }
     send_heartbeat(name, progress);
   }
 }
@@ -456,8 +455,10 @@ void LogWriter::update_commit() {
   commit_index_ = index;
   commit_point_ = tail_.get_record(index).get_header().get_point();
   tail_.evict_records(commit_index_, options_.retained_log_bytes);
-  if (!was_serving) update_replica_set();
-  if (!was_serving && is_recovery_) append_recovery_point();
+  if (!was_serving) {
+    update_replica_set();
+    directory_.get_identity().context->bind_instance(get_instance_id(*topology_));
+  }
   // The replicas receive the commit point before the clients do, since the clients' next reads wait for them.
   schedule_flush();
   event_timer_->start(Duration::zero());

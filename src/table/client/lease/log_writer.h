@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "table/client/lease/commit_pacer.h"
 #include "table/client/lease/election.h"
@@ -62,10 +63,9 @@ class LogWriter : public LogControl {
 
   void append_record(LogRecordPtr record);
   void update_replica_set();
-  void compare_disk(const std::string& name, ReplicaProgress& progress) const;
+  bool has_bound_disk(const proto::Topology& topology, const std::string& name) const;
   void update_disk_bindings();
   void start_verifications();
-  void append_recovery_point();
   void schedule_flush();
   void flush_messages();
   proto::AppendRequest& start_request(const ReplicaProgress& progress, proto::Message& message) const;
@@ -97,7 +97,8 @@ class LogWriter : public LogControl {
   Handlers handlers_;
   std::vector<proto::EpochSpan> epochs_;
   RecordHeader epoch_start_;
-  bool is_recovery_ = false;  // No verified quorum elected this writer, and the cluster is not new.
+  // The voters of a recovery that can count in the adopted topology, and have not yet stored `epoch_start`.
+  std::set<std::string> awaited_names_;
   TopologyPtr topology_;
   std::vector<std::string> standbys_;
   std::map<std::string, ReplicaProgress, std::less<>> replicas_;  // The members and the learner.

@@ -10,26 +10,21 @@ namespace {
 
 using Statuses = std::map<std::string, proto::LogStatus>;
 
-std::uint64_t get_last_epoch(const proto::LogStatus& status) {
-  return status.epochs().empty() ? 0 : status.epochs().rbegin()->epoch();
-}
-
 Result<void> check_known_history(const LogDirectory& directory, const proto::LogStatus& adopted,
                                  const Statuses& pre_votes) {
   const auto& members = adopted.topology().log_members();
   const CommitPoint& point = directory.get_known_point();
-  if (adopted.last_index() < point.index || get_last_epoch(adopted) < point.epoch) {
+  if (adopted.last_index() < point.index || get_log_position(adopted).first < point.epoch) {
     count_probe("election_refused_old_logs");
     return make_error(ErrorCode::no_leader,
                       "the unverified logs of {} are old copies: they end at index {} of epoch {}, and index {} of "
                       "epoch {} was committed; start the current log members",
-                      fmt::join(members, ", "), adopted.last_index(), get_last_epoch(adopted), point.index,
+                      fmt::join(members, ", "), adopted.last_index(), get_log_position(adopted).first, point.index,
                       point.epoch);
   }
   for (const auto& [name, status] : pre_votes) {
     if (contains_name(status.topology().log_members(), name) && !contains_name(members, name) &&
-        std::pair(get_last_epoch(status), status.last_index()) >
-            std::pair(get_last_epoch(adopted), adopted.last_index())) {
+        get_log_position(status) > get_log_position(adopted)) {
       return make_error(ErrorCode::no_leader, "the unverified logs of {} are older than that of log member {}",
                         fmt::join(members, ", "), name);
     }
@@ -37,22 +32,25 @@ Result<void> check_known_history(const LogDirectory& directory, const proto::Log
   return {};
 }
 
-// Returns the names, or else the addresses, of the known servers that have not answered.
+// Returns the names of the known servers that have not answered, and the silent seeds that may be further servers.
 std::vector<std::string> find_absent_servers(const LogDirectory& directory, const proto::Topology& topology,
                                              const Statuses& pre_votes) {
   std::vector<std::string> names;
   for (const proto::Server& server : topology.servers()) {
     if (!pre_votes.contains(server.name())) names.push_back(server.name());
   }
-  for (const proto::Server& server : directory.get_present_servers()) {
+  const std::vector<proto::Server> present_servers = directory.get_present_servers();
+  for (const proto::Server& server : present_servers) {
     if (!pre_votes.contains(server.name()) && !find_server(topology, server.name())) names.push_back(server.name());
   }
-  std::vector<std::string> addresses;
+  // A topology without table_addresses does not tell which seeds belong to drained servers.
+  int excused_count = topology.table_addresses().empty() ? topology.retired_names_size() : 0;
   for (const std::string& address : directory.get_seed_addresses()) {
-    if (directory.get_replicas().at(address).name.empty()) addresses.push_back(address);
+    const bool is_known = !directory.get_replicas().at(address).name.empty() || is_table_address(topology, address) ||
+                          std::ranges::count(present_servers, address, &proto::Server::address) != 0;
+    if (!is_known && --excused_count < 0) names.push_back(address);
   }
-  // A seed can be a drained server, and a second address of one in `names`.
-  return addresses.size() > names.size() + topology.retired_names_size() ? addresses : names;
+  return names;
 }
 
 }  // namespace

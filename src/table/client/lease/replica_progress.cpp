@@ -56,7 +56,7 @@ void ReplicaProgress::record_reply(const proto::AppendReply& reply, Instant now,
   reply_time = now;
   reply_tick = tick_count;
   is_verified = reply.is_verified();
-  is_trusted = reply.is_trusted();
+  needs_verification = reply.needs_verification();
   disk_error = reply.has_disk_error() ? std::optional(decode_error(reply.disk_error())) : std::nullopt;
 }
 

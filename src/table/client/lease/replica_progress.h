@@ -36,7 +36,7 @@ struct ReplicaProgress {
   }
   // Whether its replies keep the lease. Commits and confirmations require is_counted.
   bool is_voter() const { return is_counted() || (is_bound && is_verified_by_election); }
-  bool is_counted() const { return is_verified && (is_bound || is_trusted); }
+  bool is_counted() const { return is_verified && is_bound; }
   // The replica's log is known to match through this index.
   std::uint64_t get_held_index() const { return std::max(aligned_index, durable_index); }
 
@@ -58,10 +58,9 @@ struct ReplicaProgress {
   std::uint64_t reply_tick = 0;  // The writer's tick count at reply_time.
   std::optional<Error> disk_error;
 
-  // The newest topology binds one of the IDs of the replica's disk.
+  // The newest topology binds the newest ID of the replica's disk.
   bool is_bound = false;
-  bool has_newest_id_bound = false;
-  bool is_trusted = false;
+  bool needs_verification = false;  // As in AppendReply.
   bool is_verified = false;
   bool is_verified_by_election = false;
   std::uint64_t verify_index = 0;

@@ -1,0 +1,32 @@
+# Old copies of a whole log membership can serve
+
+A model acting as tester listed it from the records of the project (model-labelled). They elect a leader, return old values and
+reuse versions.
+
+## Cause
+
+They look like a cluster after a power loss. Two cases had evidence that went unused:
+
+- Each drained server excused one silent seed, even a seed that named a current member.
+- Copies from before the first election repeat its epoch, and left no recovery point, so that fork was never detected.
+
+## Fix
+
+A silent seed is excused only if the topology records its address. Every recovery election, including the first election, writes a
+recovery point with a random tag. See also [bug-undetected-forks.md](bug-undetected-forks.md).
+
+## Test
+
+`DrainedServersExcuseNoUnknownSeed`, `ForkByCopyFromBeforeFirstElectionIsDetected`.
+
+## Cost
+
+A seed at which no server of the cluster has ever answered counts as an absent server.
+
+## No fix is possible for the rest
+
+Take two runs. In the first, all machines lose power at time T and restart. In the second, all disks are copied at T, the cluster
+commits further, and then only the copies and new nodes run. These processes have the same disks and receive the same messages in
+both runs, so they act alike. The first run must resume service, and the second therefore does too. Only state outside the disks
+could separate them, or an operator's confirmation after every power loss. `KnownIssueOldCopiesOfAllMembersServe` is the expected
+failure.

@@ -1,0 +1,35 @@
+"""`tillerkv init` on separate table servers."""
+
+import contextlib
+import signal
+import subprocess
+import time
+
+import pytest
+from cluster_harness import BINARY, TIMEOUT, reserve_ports
+
+
+@pytest.mark.parametrize("attempt", range(4))
+def test_concurrent_commands_create_one_cluster(tmp_path, attempt):
+    with reserve_ports() as base_port, contextlib.ExitStack() as processes:
+        *table_addresses, node_address = (f"127.0.0.1:{base_port + offset}" for offset in range(4))
+
+        def start_process(*arguments):
+            command = [BINARY, *map(str, arguments), "--cluster-id", "game", "--tables", ",".join(table_addresses)]
+            process = processes.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+            processes.callback(process.kill)
+            return process
+
+        for index, address in enumerate(table_addresses):
+            directories = ["--data-dir", tmp_path / str(index), "--marker-dir", tmp_path]
+            table = start_process("table", "--json", "--name", f"t{index}", "--listen", address, *directories)
+            assert table.stdout.readline()
+        # The commands wait for the same server, and then continue at once.
+        table.send_signal(signal.SIGSTOP)
+        commands = [start_process("init", "--timeout", TIMEOUT) for _ in range(8)]
+        time.sleep(0.5)
+        table.send_signal(signal.SIGCONT)
+        assert [command.wait() for command in commands] == [0] * len(commands)
+
+        start_process("node", "--listen", node_address)
+        subprocess.run([BINARY, "wait", "--addresses", node_address, "--timeout", str(TIMEOUT)], check=True)

@@ -1,0 +1,199 @@
+// A process joins one cluster, although others have the same cluster ID and know its address.
+#include "tests/simulation/scenarios/identity_fixture.h"
+
+namespace tillerkv::simulation {
+namespace {
+
+constexpr std::uint64_t kSecondInstanceId = std::uint64_t{1} << 63;
+
+// Tables 0 to 2 hold the log of the first cluster, which keeps running.
+class ClusterJoiningTest : public IdentityTest {
+ protected:
+  void SetUp() override {
+    start_idle_cluster(4, 3);
+    skip_final_checks();
+    write_item("first");
+    run_for(1s);
+    // Every client has the addresses of all nodes.
+    for (const int index : {1, 2})
+      get_network().set_partitioned(std::string(kClientAddress), get_node(index).address, true);
+  }
+
+  std::string read_first_cluster() {
+    get_cluster().kill_process(get_node());
+    get_network().heal_partitions();
+    return read_item(connect_client(get_node(1)));
+  }
+
+  // Stops node 0, and gives it and the tables with `indexes` only those as seeds. Returns their first topology.
+  proto::Topology configure_cluster(std::initializer_list<int> indexes, std::uint64_t instance_id = kSecondInstanceId) {
+    get_cluster().kill_process(get_node());
+    get_node().table_addresses.clear();
+    std::vector<proto::Server> servers;
+    for (const int index : indexes) {
+      servers.emplace_back().set_name(get_table(index).name);
+      servers.back().set_address(get_node().table_addresses.emplace_back(get_table(index).address));
+    }
+    for (const int index : indexes) {
+      get_cluster().cut_power(get_table(index));
+      get_cluster().replace_disk(get_table(index), {});
+      get_table(index).table_addresses = get_node().table_addresses;
+    }
+    proto::Topology topology = create_initial_topology(servers, static_cast<int>(servers.size()));
+    topology.set_instance_id(instance_id);
+    return topology;
+  }
+
+  Future<proto::Message> initialize_table(std::string_view name, const proto::Topology& topology) {
+    proto::Message request;
+    *request.mutable_initialize_request()->mutable_topology() = topology;
+    return send_request(*get_cluster().find_machine(name), request);
+  }
+
+  void create_cluster(std::initializer_list<int> indexes, std::uint64_t instance_id = kSecondInstanceId) {
+    const proto::Topology topology = configure_cluster(indexes, instance_id);
+    start_tables(indexes);
+    get_cluster().start_process(get_node());
+    run_for(5s);
+    for (const std::string& name : topology.log_members()) require_value(wait_for(initialize_table(name, topology)));
+  }
+
+  void expect_separate_clusters(std::initializer_list<int> indexes) {
+    const int server_count = get_monitor().get_topology().servers_size();
+    create_cluster(indexes);
+    ASSERT_EQ(read_item(), "absent");
+    write_item("second");
+
+    kill_tables(indexes);
+    get_cluster().kill_process(get_node());
+    get_cluster().start_process(get_node());
+    run_for(5s);
+    start_tables(indexes);
+    EXPECT_EQ(read_item(), "second");
+    EXPECT_EQ(get_node_status(get_node()).topology().servers_size(), indexes.size());
+    EXPECT_EQ(read_first_cluster(), "first");
+    EXPECT_EQ(get_node_status(get_node(1)).topology().servers_size(), server_count);
+  }
+};
+
+TEST_F(ClusterJoiningTest, EarlierClusterCapturesNoNodeAtKnownAddress) { expect_separate_clusters({4, 5, 6}); }
+
+TEST_F(ClusterJoiningTest, EarlierClusterCapturesNoServerAtDrainedAddress) {
+  drain_table(0);
+  expect_separate_clusters({0, 5, 6});
+}
+
+TEST_F(ClusterJoiningTest, EarlierClusterCapturesNoServerWithNameAndAddressOfMember) {
+  expect_separate_clusters({0, 5, 6});
+}
+
+TEST_F(ClusterJoiningTest, NodeWithoutClusterForwardsNoCommitToEarlierCluster) {
+  configure_cluster({4, 5, 6});
+  get_cluster().start_process(get_node());
+  run_for(5s);
+  const Database database = connect_client(get_node());
+  EXPECT_FALSE(wait_for(set_value(database, "item", "second")));
+  database.close();
+  EXPECT_EQ(read_first_cluster(), "first");
+}
+
+TEST_F(ClusterJoiningTest, ClustersCreatedWithoutInstanceIdRefuseClientsOfEachOther) {
+  create_cluster({4}, /*instance_id=*/0);
+  const Database database = connect_client(get_node());
+  require_value(wait_for(set_value(database, "item", "second")));
+  run_for(5s);
+  kill_tables({4});
+  create_cluster({5}, /*instance_id=*/0);
+  for (int count = 0; count < 5; ++count) write_item("third");
+
+  EXPECT_EQ(read_item(), "third");
+  get_network().heal_partitions();
+  EXPECT_EQ(read_item(database), "wrong_cluster");
+  EXPECT_EQ(get_node_status(get_node()).fork_reason(), "");
+}
+
+TEST_F(ClusterJoiningTest, ServerThatMissedGeneratedInstanceIdRejoins) {
+  const proto::Topology topology = configure_cluster({4, 5, 6}, /*instance_id=*/0);
+  start_tables({4, 5, 6});
+  run_for(1s);
+  for (const std::string& name : topology.log_members()) require_value(wait_for(initialize_table(name, topology)));
+  run_for(2s);
+  kill_tables({6});
+  get_cluster().start_process(get_node());
+  const Database database = connect_client(get_node());
+  for (const int index : {4, 5}) trust_table(get_table(index));
+  write_item("second");
+
+  start_tables({6});
+  run_for(3s);
+  kill_tables({4});
+  EXPECT_EQ(read_item(database), "second");
+}
+
+// Both histories begin with the same epoch.
+TEST_F(ClusterJoiningTest, ForkByCopyFromBeforeFirstElectionIsDetected) {
+  const proto::Topology topology = configure_cluster({4});
+  start_tables({4});
+  run_for(1s);
+  require_value(wait_for(initialize_table(get_table(4).name, topology)));
+  Machine& copy = copy_table(4);
+  get_node().table_addresses.push_back(copy.address);
+  copy.table_addresses.push_back(copy.address);
+  for (Machine* table : {&get_table(4), &copy}) {
+    get_cluster().kill_process(get_node());
+    kill_tables({4});
+    get_cluster().start_process(*table);
+    get_cluster().start_process(get_node());
+    write_item(table->address);
+  }
+  start_tables({4});
+  run_for(3s);
+  EXPECT_THAT(get_node_status(get_node()).fork_reason(), testing::HasSubstr("has forked"));
+}
+
+TEST_F(ClusterJoiningTest, InitializationIsRepeatableAfterPowerLossAtAnyTime) {
+  for (Duration delay = 5ms; delay < 200ms; delay += 10ms) {
+    proto::Topology topology = configure_cluster({4, 5, 6});
+    for (const int index : {4, 5, 6}) get_table(index).disk.get_faults().sync_latency = {15ms, 15ms};
+    start_tables({4, 5, 6});
+    run_for(1s);
+    std::vector<Future<proto::Message>> replies;
+    for (const int index : {4, 5}) replies.push_back(initialize_table(get_table(index).name, topology));
+    run_for(delay);
+    for (const int index : {4, 5, 6}) get_cluster().cut_power(get_table(index));
+    start_tables({4, 5, 6});
+    run_for(2s);
+
+    // As `tillerkv init` does, this generates another instance ID unless a server holds the record.
+    proto::Message request;
+    request.mutable_vote_request();
+    const auto has_record = [&](int index) {
+      return require_value(wait_for(send_request(get_table(index), request))).log_status().last_index() != 0;
+    };
+    if (!has_record(4) && !has_record(5)) topology.set_instance_id(kSecondInstanceId + 1);
+    for (const std::string& name : topology.log_members()) require_value(wait_for(initialize_table(name, topology)));
+    get_cluster().start_process(get_node());
+    ASSERT_EQ(read_item(), "absent") << "delay_ms=" << to_milliseconds(delay);
+  }
+}
+
+TEST_F(ClusterJoiningTest, InitializationAcceptsMemberThatHasVotedInFirstElection) {
+  const proto::Topology topology = configure_cluster({4, 5, 6});
+  start_tables({4, 5, 6});
+  run_for(1s);
+  intercept_frames(FrameAction::drop, [this](const SimulatedFrame& frame) {
+    return frame.target_address == get_table(6).address && frame.get_type() == proto::Message::kAppendRequest;
+  });
+  for (const int index : {4, 5}) require_value(wait_for(initialize_table(get_table(index).name, topology)));
+  get_cluster().start_process(get_node());
+  run_for(2s);
+
+  const proto::LogStatus status = require_value(wait_for(initialize_table(get_table(6).name, topology))).log_status();
+  EXPECT_GT(status.promised_epoch(), 1);
+  EXPECT_EQ(status.last_index(), 1);
+  release_frames();
+  write_item("second");
+}
+
+}  // namespace
+}  // namespace tillerkv::simulation

@@ -1,0 +1,167 @@
+// Elections without a verified quorum: which absent servers delay them, and the detection of the forks that they begin.
+#include <gtest/gtest-spi.h>
+
+#include "tests/simulation/scenarios/identity_fixture.h"
+
+namespace tillerkv::simulation {
+namespace {
+
+class RecoveryElectionTest : public IdentityTest {
+ protected:
+  void start_with_item(int table_count, int spare_table_count) {
+    start_idle_cluster(table_count, spare_table_count);
+    skip_final_checks();
+    write_item("old");
+    run_for(2s);
+  }
+
+  // Commits "confirmed", kills all servers after `kill_delay`, and starts the nodes and earlier copies of the first
+  // `copy_count` tables. The rows of the originals lack that commit, as they do before a flush.
+  std::vector<Machine*> start_old_copies(int copy_count, Duration kill_delay = 2s) {
+    std::vector<Machine*> copies{&copy_table(0), &copy_table(1), &copy_table(2)};
+    kill_nodes();
+    start_nodes();
+    write_item("confirmed");
+    run_for(kill_delay);
+    kill_nodes();
+    kill_tables({0, 1, 2});
+    for (const int index : {0, 1, 2}) get_table(index).rows = copies[index]->rows;
+    copies.resize(copy_count);
+    for (Machine* copy : copies) {
+      for (Machine* machine : get_cluster().get_machines()) machine->table_addresses.push_back(copy->address);
+      for (Machine* other : copies) other->table_addresses.push_back(copy->address);
+    }
+    for (Machine& node : get_cluster().get_nodes()) {
+      node.table_addresses.erase(node.table_addresses.begin(), node.table_addresses.begin() + copy_count);
+    }
+    for (Machine* copy : copies) get_cluster().start_process(*copy);
+    start_nodes();
+    return copies;
+  }
+
+  void expect_fork_after_start(int index) {
+    start_tables({index});
+    run_for(3s);
+    EXPECT_EQ(read_item(), "wrong_cluster");
+    EXPECT_THAT(get_monitor().get_log_status(get_table(index)).fork_reason(), testing::HasSubstr("has forked"));
+  }
+};
+
+TEST_F(RecoveryElectionTest, ForkByTrustedCopiesIsDetected) {
+  start_with_item(3, 0);
+  for (const Machine* copy : start_old_copies(2)) trust_table(*copy);
+  write_item("forked");
+  expect_fork_after_start(2);
+}
+
+TEST_F(RecoveryElectionTest, ForkByTrustedCopiesIsDetectedAfterTrim) {
+  ClusterOptions options = get_default_options();
+  options.table.log.cache_bytes = 8192;
+  options.node.store.management.max_retained_log_records = 16;
+  start_cluster(options, /*has_workload=*/false);
+  skip_final_checks();
+  const std::vector<Machine*> copies = start_old_copies(2, /*kill_delay=*/40s);
+  const std::uint64_t commit_index = get_monitor().get_commit_index();
+  for (const Machine* copy : copies) trust_table(*copy);
+  for (int count = 0; count < 200; ++count) write_item("forked");
+  run_for(70s);
+  proto::Message request;
+  request.mutable_vote_request();
+  for (const Machine* copy : copies) {
+    ASSERT_GT(require_value(wait_for(send_request(*copy, request))).log_status().base_index(), commit_index);
+  }
+  expect_fork_after_start(2);
+}
+
+TEST_F(RecoveryElectionTest, ForkIsDetectedByMemberWithoutFlushedRows) {
+  start_with_item(3, 0);
+  Machine& third_copy = *start_old_copies(3).back();
+  write_item("forked");
+  get_cluster().kill_process(third_copy);
+  expect_fork_after_start(2);
+}
+
+TEST_F(RecoveryElectionTest, FormerAddressesInSeedsDoNotBlockRecovery) {
+  start_with_item(3, 0);
+  std::vector<Machine*> moved_tables;
+  for (const int index : {0, 1}) {
+    kill_tables({index});
+    get_cluster().start_process(*moved_tables.emplace_back(&copy_table(index)));
+    run_for(3s);
+  }
+  write_item("confirmed");
+  cut_all_power();
+  for (Machine* table : moved_tables) get_cluster().cut_power(*table);
+  for (Machine* table : moved_tables) get_cluster().start_process(*table);
+  start_tables({2});
+  start_nodes();
+  EXPECT_EQ(read_item(), "confirmed");
+}
+
+TEST_F(RecoveryElectionTest, DrainedServersExcuseNoUnknownSeed) {
+  start_with_item(5, 2);
+  for (const int index : {3, 4}) drain_table(index);
+  std::vector<DiskCopy> copies;
+  for (const int index : {0, 1, 2}) copies.push_back(SimulatedCluster::copy_disk(get_table(index)));
+  start_tables({5, 6});
+  run_for(1s);
+  for (const int index : {0, 1}) {
+    for (Machine& node : get_cluster().get_nodes()) node.table_addresses[index + 3] = get_table(index + 5).address;
+    replace_log_member(get_table(index), get_table(index + 5));
+    run_for(500ms);
+  }
+  write_item("confirmed");
+  cut_all_power();
+  for (const int index : {0, 1, 2}) get_cluster().replace_disk(get_table(index), copies[index]);
+  start_tables({0, 1, 2});
+  start_nodes();
+  run_for(10s);
+  ASSERT_EQ(read_item(), "no_leader");
+  start_tables({5, 6});
+  EXPECT_EQ(read_item(), "confirmed");
+}
+
+TEST_F(RecoveryElectionTest, SpareWithPromiseOfLosingCandidateBecomesMember) {
+  start_with_item(4, 0);
+  proto::Message message;
+  proto::VoteRequest& request = *message.mutable_vote_request();
+  request.set_phase(proto::VoteRequest::GRANT);
+  request.set_epoch(50'000);
+  request.set_observed_epoch(request.epoch());
+  ASSERT_TRUE(require_value(wait_for(send_request(get_table(3), message))).log_status().is_granted());
+  // The spare never answers a pre-vote before the quorum does.
+  intercept_frames(FrameAction::drop, [this](const SimulatedFrame& frame) {
+    return frame.target_address == get_table(3).address && frame.get_type() == proto::Message::kVoteRequest;
+  });
+  kill_tables({0});
+
+  run_for(get_cluster().get_options().node.store.management.dead_server_timeout + 5s);
+
+  EXPECT_THAT(get_monitor().get_topology().log_members(), testing::ElementsAre("table1", "table2", "table3"));
+  EXPECT_EQ(read_item(), "old");
+}
+
+// Expected failure: the copies receive the same input as after a power loss. See journal/bug-old-copies-serve.md.
+TEST_F(RecoveryElectionTest, KnownIssueOldCopiesOfAllMembersServe) {
+  start_with_item(3, 0);
+  start_old_copies(3);
+  run_for(10s);
+  const std::string value = read_item();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "old"), "old");
+}
+
+// Expected failure. See journal/bug-former-addresses-block-recovery.md.
+TEST_F(RecoveryElectionTest, KnownIssueTwoDeadServersWithoutDrainBlockRecovery) {
+  start_with_item(5, 0);
+  kill_tables({3, 4});
+  run_for(get_cluster().get_options().node.store.management.dead_server_timeout + 5s);
+  cut_all_power();
+  start_tables({0, 1, 2});
+  start_nodes();
+  run_for(10s);
+  const std::string value = read_item();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "old"), "no_leader");
+}
+
+}  // namespace
+}  // namespace tillerkv::simulation
