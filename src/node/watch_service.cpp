@@ -8,6 +8,7 @@ namespace {
 // 128,000 watches per second and client, which is more than a client can register again.
 constexpr std::size_t kSliceWatchCount = 256;
 constexpr Duration kSliceInterval = 2ms;
+constexpr Duration kIsolationCheckInterval = 500ms;
 
 }  // namespace
 
@@ -17,7 +18,8 @@ WatchService::WatchService(EventLoop& loop, Store& store, const ChannelServer& c
       store_(store),
       channels_(channels),
       authenticator_(authenticator),
-      slice_timer_(loop.create_timer([this] { run_slice(); })) {}
+      slice_timer_(loop.create_timer([this] { run_slice(); })),
+      isolation_timer_(loop.create_timer([this] { check_isolation(); })) {}
 
 void WatchService::handle_request(ChannelId channel_id, const proto::WatchRequest& request) {
   Client& client = clients_[channel_id];
@@ -52,7 +54,23 @@ Result<void> WatchService::add_watch(ChannelId channel_id, Client& client, const
   client.watches[request.id()] = {*store_id, bound_bytes};
   client.quota.add_watch(bound_bytes);
   quota_.add_watch(bound_bytes);
+  if (!isolation_timer_->is_pending()) isolation_timer_->start(kIsolationCheckInterval);
   return {};
+}
+
+// Without a log quorum, the node cannot tell an idle replica from a stale one. The watches stay registered, because a
+// client may have no better node.
+void WatchService::check_isolation() {
+  const bool has_watches = quota_.get_count() > 0;
+  if (has_watches) isolation_timer_->start(kIsolationCheckInterval);
+  const bool is_isolated = has_watches && !store_.get_lease_view().is_reachable;
+  if (!std::exchange(was_isolated_, is_isolated) || !is_isolated) return;
+  proto::WatchReply reply;
+  encode_error(format_error(ErrorCode::unavailable, "the node reaches no quorum of the log replicas"),
+               *reply.mutable_error());
+  for (const auto& [channel_id, client] : clients_) {
+    if (!client.watches.empty()) send_reply(channel_id, /*id=*/0, reply);
+  }
 }
 
 void WatchService::handle_ending(ChannelId channel_id, Client& client, std::uint64_t id,

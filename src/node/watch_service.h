@@ -49,6 +49,7 @@ class WatchService {
   void send_endings(ChannelId channel_id, Client& client);
   void defer_work(ChannelId channel_id);
   void run_slice();
+  void check_isolation();
   void cancel_watch(Client& client, std::uint64_t id);
   void remove_watch(Client& client, std::uint64_t id);
   void send_reply(ChannelId channel_id, std::uint64_t id, const proto::WatchReply& reply);
@@ -62,6 +63,8 @@ class WatchService {
   std::shared_ptr<const Error> last_error_;   // Consecutive endings with one error share it.
   std::set<ChannelId> deferred_channel_ids_;  // The clients that are closed or have unsent endings.
   std::unique_ptr<Timer> slice_timer_;
+  bool was_isolated_ = false;  // At the last check_isolation.
+  std::unique_ptr<Timer> isolation_timer_;
 };
 
 }  // namespace tillerkv

@@ -84,6 +84,11 @@ void NodeSelector::report_watch_failure(std::string_view key) {
   start_check(read_check_, std::move(probe), true);
 }
 
+// A read is no test here: a stale replica would serve it.
+void NodeSelector::report_isolation() {
+  if (can_start_check(leader_check_)) start_check(leader_check_, create_leader_probe(), true);
+}
+
 bool NodeSelector::can_start_check(const Check& check) const {
   return connections_.get_active_id() != 0 && !check.is_running && !check.round_timer->is_pending() &&
          check.late_success_time < loop_.get_time() - delay_threshold_;

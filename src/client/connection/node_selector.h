@@ -30,6 +30,8 @@ class NodeSelector {
   void report_late_success(const proto::Message& request);
   // The active node has lost all replicas of a watch that begins at `key`.
   void report_watch_failure(std::string_view key);
+  // The active node holds watches and reaches no log quorum, so its replicas may be stale without its knowledge.
+  void report_isolation();
 
   void handle_activation();
   void handle_loss(ConnectionId connection_id);

@@ -167,7 +167,7 @@ Result<void> RequestDispatcher::handle_reply(ConnectionId connection_id, proto::
   }
   if (message.has_watch_reply()) {
     if (message.watch_reply().point().index() > known_point_.index()) known_point_ = message.watch_reply().point();
-    watches_.handle_reply(message.watch_reply());
+    watches_.handle_reply(connection_id, message.watch_reply());
     return {};
   }
   const bool is_read = message.has_read_reply();

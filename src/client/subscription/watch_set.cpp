@@ -203,18 +203,22 @@ void WatchSet::register_watch(std::uint64_t id, Watch& watch) {
   connections.send_request(message);
 }
 
-void WatchSet::handle_reply(const proto::WatchReply& reply) {
+void WatchSet::handle_reply(ConnectionId connection_id, const proto::WatchReply& reply) {
+  NodeConnections& connections = core_.get_dispatcher().get_connections();
+  // The node reaches no log quorum.
+  if (reply.id() == 0) {
+    if (connection_id == connections.get_active_id()) return core_.get_dispatcher().get_selector().report_isolation();
+    return recover_registrations(connection_id, /*first_id=*/0);
+  }
   Watch* watch = find_watch(reply.id());
-  if (!watch || watch->connection_id == 0) return;
+  if (!watch || watch->connection_id != connection_id) return;
   if (reply.is_registered()) {
     watch->failure_count = 0;
     watch->last_failure.reset();
     if (reply.point().version() > watch->compared_version) return compare_rows(reply.id(), *watch);
     return release_slot(reply.id());
   }
-  NodeConnections& connections = core_.get_dispatcher().get_connections();
-  const ConnectionId connection_id = end_registration(*watch);
-  connections.finish_request(connection_id);
+  connections.finish_request(end_registration(*watch));
   if (!reply.has_error()) {
     if (!std::exchange(watch->is_reading, true)) enqueue_watch(reply.id(), Cause::notification);
     return;
@@ -232,6 +236,13 @@ ConnectionId WatchSet::end_registration(Watch& watch) {
   return std::exchange(watch.connection_id, 0);
 }
 
+void WatchSet::cancel_registration(std::uint64_t id, Watch& watch) {
+  proto::Message message;
+  message.mutable_watch_request()->set_id(id);
+  message.mutable_watch_request()->set_is_cancellation(true);
+  core_.get_dispatcher().get_connections().cancel_request(end_registration(watch), message);
+}
+
 void WatchSet::recover_registrations(ConnectionId connection_id, std::uint64_t first_id) {
   if (core_.is_closed() || !registration_counts_.contains(connection_id)) return;
   const auto error = std::make_shared<Error>(format_error(ErrorCode::unavailable, "the connection to the node closed"));
@@ -240,7 +251,7 @@ void WatchSet::recover_registrations(ConnectionId connection_id, std::uint64_t f
     auto& [id, watch] = *entry;
     if (watch.connection_id != connection_id) continue;
     count_probe("client_registers_watch_again");
-    end_registration(watch);
+    cancel_registration(id, watch);
     watch.last_failure = error;
     // The connections have a backoff of their own.
     if (!watch.is_reading) enqueue_watch(id, Cause::failure);
@@ -299,12 +310,7 @@ void WatchSet::finish_watch(std::uint64_t id, Result<Version> result) {
   core_.get_delays().cancel_task(watch.expiry);
   release_slot(id);
   // Closing the connection cancels all of its registrations.
-  if (watch.connection_id != 0 && !core_.is_closed()) {
-    proto::Message message;
-    message.mutable_watch_request()->set_id(id);
-    message.mutable_watch_request()->set_is_cancellation(true);
-    core_.get_dispatcher().get_connections().cancel_request(end_registration(watch), message);
-  }
+  if (watch.connection_id != 0 && !core_.is_closed()) cancel_registration(id, watch);
   // The watch's transaction may have committed.
   if (!result) result.error().is_retryable = false;
   watch.promise.set_result(std::move(result));

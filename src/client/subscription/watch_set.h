@@ -33,7 +33,7 @@ class WatchSet {
   // Yields a version at which `key` does not have `value`. It had that value at a version that this client has seen.
   Future<Version> watch_value(const std::string& key, std::string value, const WatchOptions& options);
 
-  void handle_reply(const proto::WatchReply& reply);
+  void handle_reply(ConnectionId connection_id, const proto::WatchReply& reply);
   void handle_loss(ConnectionId connection_id) { recover_registrations(connection_id, /*first_id=*/0); }
   // Starts a watch that waits for the commit of its transaction, or cancels it. Does nothing if the watch has ended.
   void handle_commit_result(std::uint64_t id, bool is_committed);
@@ -82,7 +82,8 @@ class WatchSet {
   void register_watch(std::uint64_t id, Watch& watch);
   // Returns the connection that held the registration.
   ConnectionId end_registration(Watch& watch);
-  // Enqueues, in slices, the watches from `first_id` on that were registered on a lost connection.
+  void cancel_registration(std::uint64_t id, Watch& watch);
+  // Enqueues, in slices, the watches from `first_id` on that were registered on a lost connection or an isolated node.
   void recover_registrations(ConnectionId connection_id, std::uint64_t first_id);
   void compare_rows(std::uint64_t id, Watch& watch);
   void read_rows(std::uint64_t id, Watch& watch);
