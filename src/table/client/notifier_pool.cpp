@@ -30,7 +30,10 @@ NotifierPool::Replica* NotifierPool::select_replica(const proto::Shard& shard) {
   for (const std::string& name : shard.replicas()) {
     Replica& replica = replicas_[name];
     replica.name = name;
-    if (replica.failure_time && now - *replica.failure_time > kAvoidanceDuration) replica.failure_time.reset();
+    if (replica.failure_time && now - *replica.failure_time > kAvoidanceDuration) {
+      replica.failure_time.reset();
+      replica.loss_count = 0;
+    }
     const std::tuple rank(replica.failure_time, contains_name(shard.outgoing(), name),
                           XXH3_64bits_withSeed(name.data(), name.size(), directory_.get_identity().incarnation));
     if ((selected && rank >= lowest_rank) || (!replica.channel && directory_.find_address(name).empty())) continue;
@@ -48,6 +51,19 @@ NotifierPool::Replica* NotifierPool::select_replica(const proto::Shard& shard) {
   return selected;
 }
 
+bool NotifierPool::is_shard_lost(const proto::Shard& shard) const {
+  int loss_count = 0;
+  for (const std::string& name : shard.replicas()) {
+    const auto entry = replicas_.find(name);
+    if (entry == replicas_.end() || entry->second.loss_count == 0 ||
+        entry->second.failure_time < loop_.get_time() - kAvoidanceDuration) {
+      return false;
+    }
+    loss_count += entry->second.loss_count;
+  }
+  return loss_count >= kShardReplicaCount;
+}
+
 Result<void> NotifierPool::handle_message(Replica& replica, proto::Message& message) {
   if (!message.has_watch_reply() || message.watch_reply().id() != 0) return handlers_.handle_message(replica, message);
   const std::uint64_t index = message.watch_reply().point().index();
@@ -55,7 +71,10 @@ Result<void> NotifierPool::handle_message(Replica& replica, proto::Message& mess
   if (replica.committed_indexes.size() < kLagCheckCount) return {};
   const std::uint64_t expected_index = replica.committed_indexes.front();
   replica.committed_indexes.pop_front();
-  if (index >= expected_index) return {};
+  if (index >= expected_index) {
+    replica.loss_count = 0;
+    return {};
+  }
   count_probe("watch_replica_stalled");
   return make_error(ErrorCode::unavailable, "the replica has applied index {}, and not yet {}", index, expected_index);
 }
@@ -63,6 +82,7 @@ Result<void> NotifierPool::handle_message(Replica& replica, proto::Message& mess
 void NotifierPool::handle_close(Replica& replica, const Error& cause) {
   count_probe("watch_replica_lost");
   replica.channel.reset();
+  replica.loss_count = std::min(replica.loss_count + 1, kShardReplicaCount);
   avoid_replica(replica);
   handlers_.handle_loss(replica, cause);
 }

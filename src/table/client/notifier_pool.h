@@ -19,6 +19,7 @@ class NotifierPool {
     std::string name;
     std::unique_ptr<Channel> channel;  // Null after a loss, until the replica is selected again.
     std::optional<Instant> failure_time;
+    int loss_count = 0;  // Of channels, since the replica last passed a progress check or its avoidance expired.
     // The committed index of the log at each of the last progress checks, oldest first.
     std::deque<std::uint64_t> committed_indexes;
   };
@@ -36,6 +37,8 @@ class NotifierPool {
   // servers in its own random order, so that it needs few connections and the nodes spread over all servers.
   Replica* select_replica(const proto::Shard& shard);
   void avoid_replica(Replica& replica) { replica.failure_time = loop_.get_time(); }
+  // Whether every replica of `shard` was lost recently, and they were lost kShardReplicaCount times in total.
+  bool is_shard_lost(const proto::Shard& shard) const;
 
  private:
   Result<void> handle_message(Replica& replica, proto::Message& message);

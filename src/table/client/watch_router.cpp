@@ -52,7 +52,6 @@ Result<void> WatchRouter::handle_message(Replica& replica, proto::Message& messa
   Watch& watch = (--entry)->second;
   if (reply.id() - entry->first >= watch.parts.size()) return {};
   if (reply.is_registered()) {
-    failure_count_ = 0;
     watch.point.advance_to(decode_point(reply.point()));
     encode_point(watch.point, *reply.mutable_point());
     if (++watch.registered_count == watch.parts.size()) watch.callback(reply);
@@ -66,11 +65,12 @@ Result<void> WatchRouter::handle_message(Replica& replica, proto::Message& messa
 }
 
 void WatchRouter::drop_replica(Replica& replica, const Error& cause) {
-  failure_count_ = std::min(failure_count_ + 1, kShardReplicaCount);
+  const bool has_lost_shard = std::ranges::any_of(directory_.get_topology()->shards(), [&](const proto::Shard& shard) {
+    return contains_name(shard.replicas(), replica.name) && pool_.is_shard_lost(shard);
+  });
   // `unavailable` makes a client leave this node, which one failed replica does not justify.
-  const Error error =
-      format_error(failure_count_ < kShardReplicaCount ? ErrorCode::wrong_shard : ErrorCode::unavailable,
-                   "the connection to a shard replica closed: {}", cause.message);
+  const Error error = format_error(has_lost_shard ? ErrorCode::unavailable : ErrorCode::wrong_shard,
+                                   "the connection to a shard replica closed: {}", cause.message);
   losses_.emplace_back(&replica, error, std::exchange(first_live_ids_[replica.name], next_id_), next_id_);
   if (!loss_timer_->is_pending()) report_losses();
 }

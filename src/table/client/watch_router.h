@@ -56,7 +56,6 @@ class WatchRouter {
   std::map<std::string, std::uint64_t> first_live_ids_;
   Watches watches_;
   std::uint64_t next_id_ = 1;
-  int failure_count_ = 0;  // Since the last registration that succeeded.
   std::deque<Loss> losses_;
   std::unique_ptr<Timer> loss_timer_;
 };
