@@ -19,6 +19,9 @@ constexpr int kMaxRetryDoublings = 8;
 constexpr int kMaxLoadingFailureCount = 5;
 // A resumption that fails sooner was refused, which is no reason to discard the rows.
 constexpr Duration kStalledResumeDuration = 500ms;
+// Each slow load occupies the link. From this many on, the next one waits, twice as long each time.
+constexpr int kMaxSlowLoadCount = 3;
+constexpr Duration kSlowLoadRetryDelay = 8s;
 // The state of a range, its bounds' allocations, and its entries in the tables.
 constexpr std::size_t kRangeOverheadBytes = sizeof(RangeState) + 192;
 // Loads leave this fraction of the limit free, so that the ranges in use can grow.
@@ -167,7 +170,14 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
     enforce_limit(range);
   }
 
-  void handle_load_failure(RangeState& range) override { handle_interruption(range, /*is_failure=*/true); }
+  void handle_load_failure(RangeState& range, bool is_slow) override {
+    if (is_slow) range.slow_load_count = std::min(range.slow_load_count + 1, kMaxRetryDoublings);
+    if (!is_slow || range.slow_load_count < kMaxSlowLoadCount) return handle_interruption(range, /*is_failure=*/true);
+    end_attempt(range);
+    set_state(range, State::uncached);
+    schedule_retry(range, kSlowLoadRetryDelay * (1 << (range.slow_load_count - kMaxSlowLoadCount)));
+  }
+
   void handle_load_reply() override { finish_task(); }
 
   void handle_interruption(RangeState& range, bool is_failure) override {
@@ -182,7 +192,10 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
     }
     if (range.failure_count >= kMaxLoadingFailureCount && !range.is_usable()) set_state(range, State::uncached);
     if (!is_failure || range.failure_count == 1) return subscriber_.enqueue_range(range);
-    const Duration delay = kMinRetryDelay * (1 << (range.failure_count - 2));
+    schedule_retry(range, kMinRetryDelay * (1 << (range.failure_count - 2)));
+  }
+
+  void schedule_retry(const RangeState& range, Duration delay) {
     core_.get_delays().schedule_task(core_.get_loop().get_time() + delay, [this, id = range.attempt_id] {
       if (const RangeState* waiting_range = ranges_.find_range(id)) subscriber_.enqueue_range(*waiting_range);
       schedule_step();

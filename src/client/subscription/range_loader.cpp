@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kMaxReadCount = 16;
 // After a server's failure every client reloads at once, and nobody waits for those ranges.
 constexpr std::size_t kMaxRecoveryReadCount = 2;
+// Doubles with each RangeState::slow_load_count, so that a load ends on a link of any speed.
 constexpr Duration kReadTimeout = 5s;
 
 // Returns whether the rows of `reply` ascend inside [begin, end), and its resume key follows them.
@@ -52,23 +53,34 @@ void RangeLoader::send_read(std::vector<Scan> scans, Version version) {
   if (scans.empty()) return;
   proto::Message message;
   message.mutable_read_request()->set_version(version);
+  // The version of a first read is unknown until its reply has arrived, and a pin also keeps the later versions.
+  Version pinned_version = version;
+  Duration timeout = kReadTimeout;
   for (const Scan& scan : scans) {
+    const RangeState& range = *ranges_.find_range(scan.attempt_id);
     proto::RangeRequest& request = *message.mutable_read_request()->add_ranges();
     request.set_begin(scan.next_key);
-    request.set_end(ranges_.find_range(scan.attempt_id)->bounds.end);
+    request.set_end(range.bounds.end);
+    pinned_version = std::max(pinned_version, range.base_version);
+    timeout = std::max(timeout, kReadTimeout * (1 << range.slow_load_count));
   }
   ++read_count_;
-  core_.get_dispatcher().submit_request(std::move(message), core_.get_loop().get_time() + kReadTimeout,
-                                        [this, scans = std::move(scans)](Response& response) mutable {
+  core_.add_pin(pinned_version, /*is_urgent=*/false);
+  core_.get_dispatcher().submit_request(std::move(message), core_.get_loop().get_time() + timeout,
+                                        [this, pinned_version, scans = std::move(scans)](Response& response) mutable {
                                           --read_count_;
                                           if (core_.is_closed()) return;
                                           handle_response(scans, response);
+                                          core_.remove_pin(pinned_version);
                                           listener_.handle_load_reply();
                                         });
 }
 
 void RangeLoader::handle_response(std::vector<Scan>& scans, const Response& response) {
   const proto::ReadReply& reply = response.error ? proto::ReadReply::default_instance() : response.reply->read_reply();
+  // For a read without a reply, may_have_committed means that a node had received it and had not answered.
+  const bool is_slow = response.error && (response.error->code == ErrorCode::transaction_too_old ||
+                                          (!response.reply && response.may_have_committed));
   std::vector<Scan> remaining_scans;
   for (int index = 0; index < std::ssize(scans); ++index) {
     Scan& scan = scans[index];
@@ -77,7 +89,7 @@ void RangeLoader::handle_response(std::vector<Scan>& scans, const Response& resp
     const proto::RangeReply* rows = index < reply.ranges_size() ? &reply.ranges(index) : nullptr;
     if (reply.ranges().empty() || reply.version() < range->base_version ||
         (rows && !is_valid_reply(*rows, scan.next_key, range->bounds.end))) {
-      listener_.handle_load_failure(*range);
+      listener_.handle_load_failure(*range, is_slow);
       continue;
     }
     if (rows) {

@@ -17,7 +17,8 @@ class RangeLoader {
    public:
     // Rows were appended to `range`. If `is_complete`, it now has all those of `version`.
     virtual void handle_loaded_rows(RangeState& range, Version version, bool is_complete) = 0;
-    virtual void handle_load_failure(RangeState& range) = 0;
+    // `is_slow`: a reply was outstanding at the timeout, or the version expired.
+    virtual void handle_load_failure(RangeState& range, bool is_slow) = 0;
     // Follows the other calls for one reply.
     virtual void handle_load_reply() = 0;
 

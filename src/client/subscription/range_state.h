@@ -85,7 +85,8 @@ struct RangeState final : CachedRange {
   State state = State::loading;
   std::uint8_t failure_count = 0;         // Since the range was last usable and confirmed.
   std::uint8_t stalled_resume_count = 0;  // Those of the failures that ended a long wait for a resumption.
-  bool is_new = true;                     // It is in its first State::loading.
+  std::uint8_t slow_load_count = 0;  // Those of the failures in which a load was too slow for its timeout or version.
+  bool is_new = true;                // It is in its first State::loading.
   bool is_change_queued = false;
 };
 
