@@ -9,6 +9,9 @@ namespace {
 
 // With one more update, the client's channel stays below the size at which it closes.
 constexpr std::size_t kMaxUnsentBytes = std::size_t{24} << 20;
+// Of all clients with at least kMinBacklogBytes each. The others keep up, and are spared.
+constexpr std::size_t kMaxTotalUnsentBytes = std::size_t{128} << 20;
+constexpr std::size_t kMinBacklogBytes = std::size_t{1} << 20;
 
 Result<void> validate_request(const proto::SubscriptionRequest& request) {
   const std::size_t byte_count = request.subscriptions().size() + request.cancelled_ids().size();
@@ -38,10 +41,23 @@ Result<void> SubscriptionService::handle_request(ChannelId channel_id, const pro
   return {};
 }
 
+bool SubscriptionService::is_client_too_slow(ChannelId channel_id, const Channel& channel) {
+  if (channel.get_queued_bytes() < kMinBacklogBytes) return false;
+  backlogged_ids_.insert(channel_id);
+  std::size_t total_bytes = 0;
+  std::erase_if(backlogged_ids_, [&](ChannelId id) {
+    const Channel* backlogged = channels_.find_channel(id);
+    if (!backlogged || backlogged->get_queued_bytes() < kMinBacklogBytes) return true;
+    total_bytes += backlogged->get_queued_bytes();
+    return false;
+  });
+  return channel.get_queued_bytes() > kMaxUnsentBytes || total_bytes > kMaxTotalUnsentBytes;
+}
+
 bool SubscriptionService::send_reply(ChannelId channel_id, proto::SubscriptionReply& reply) {
   Channel* channel = channels_.find_channel(channel_id);
   if (!channel) return false;
-  if (reply.updates_size() > 0 && channel->get_queued_bytes() > kMaxUnsentBytes) {
+  if (reply.updates_size() > 0 && is_client_too_slow(channel_id, *channel)) {
     count_probe("subscription_client_too_slow");
     return false;
   }

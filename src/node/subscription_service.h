@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "node/point_authenticator.h"
 #include "protocol/channel_server.h"
@@ -18,9 +19,11 @@ class SubscriptionService {
 
  private:
   bool send_reply(ChannelId channel_id, proto::SubscriptionReply& reply);
+  bool is_client_too_slow(ChannelId channel_id, const Channel& channel);
 
   const ChannelServer& channels_;
   PointAuthenticator& authenticator_;
+  std::set<ChannelId> backlogged_ids_;
   std::unique_ptr<SubscriptionSource> source_;
 };
 

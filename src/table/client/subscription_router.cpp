@@ -11,6 +11,8 @@ constexpr std::size_t kMaxUnsentBytes = std::size_t{16} << 20;
 // The last part of a range may be split again.
 constexpr int kMaxSplitKeyCount = 64;
 constexpr std::size_t kMaxSplitBytesPerReply = std::size_t{1} << 20;
+// Above the quota of a client, which may have to replace all its subscriptions at once.
+constexpr std::size_t kSubscriptionBurstCount = 1'000'000;
 
 }  // namespace
 
@@ -27,21 +29,38 @@ SubscriptionRouter::SubscriptionRouter(EventLoop& loop, const LogDirectory& dire
              .has_registrations = [this] { return !streams_.empty(); }}) {}
 
 void SubscriptionRouter::handle_request(std::uint64_t client_id, const proto::SubscriptionRequest& request) {
-  if (request.ends_stream() && request.stream_id() == 0) remove_client(client_id);
+  if (request.ends_stream() && request.stream_id() == 0) end_client_streams(client_id);
   if (client_streams_.contains({client_id, request.stream_id()})) {
     if (request.ends_stream()) {
       end_stream(request.stream_id(), /*notifies_client=*/false);
-    } else {
-      proto::Message message;
-      message.mutable_subscription_request()->set_stream_id(request.stream_id());
-      message.mutable_subscription_request()->set_cancelled_ids(request.cancelled_ids());
-      streams_.at(request.stream_id()).replica->channel->send_message(message);
+    } else if (!request.cancelled_ids().empty()) {
+      forward_cancellations(request.stream_id(), request.cancelled_ids());
     }
   }
   if (!request.subscriptions().empty()) route_subscriptions(client_id, request.subscriptions());
 }
 
+// A client cancels each subscription at most once, so its limiter also bounds the cancellations.
+void SubscriptionRouter::forward_cancellations(std::uint64_t stream_id, std::string_view ids) {
+  Stream& stream = streams_.at(stream_id);
+  std::size_t id_count = 0;
+  visit_ids(ids, [&](std::uint64_t /*id*/) { ++id_count; });
+  if (id_count > stream.cancellable_count || ids.size() > id_count * kMaxVarintBytes) {
+    return end_stream(stream_id, /*notifies_client=*/true);
+  }
+  stream.cancellable_count -= id_count;
+  proto::Message message;
+  message.mutable_subscription_request()->set_stream_id(stream_id);
+  message.mutable_subscription_request()->set_cancelled_ids(std::string(ids));
+  stream.replica->channel->send_message(message);
+}
+
 void SubscriptionRouter::remove_client(std::uint64_t client_id) {
+  end_client_streams(client_id);
+  limiters_.erase(client_id);
+}
+
+void SubscriptionRouter::end_client_streams(std::uint64_t client_id) {
   auto entry = client_streams_.lower_bound({client_id, 0});
   while (entry != client_streams_.end() && entry->first == client_id) {
     end_stream((entry++)->second, /*notifies_client=*/false);
@@ -52,15 +71,20 @@ void SubscriptionRouter::route_subscriptions(std::uint64_t client_id, std::strin
   struct Batch {
     std::string ids;
     std::string subscriptions;
+    std::size_t count = 0;
   };
   std::map<std::uint64_t, Batch> batches;  // By stream ID.
   proto::SubscriptionReply reply;
   proto::SubscriptionRoutes& routes = *reply.mutable_routes();
   ReplicaSelection selection;
   std::size_t split_bytes = 0;
+  RegistrationLimiter& limiter = limiters_.try_emplace(client_id, kSubscriptionBurstCount).first->second;
+  const Instant now = loop_.get_time();
   visit_subscriptions(subscriptions, [&](const Subscription& subscription) {
     proto::SubscriptionRoutes::Split split;
-    Replica* replica = split_bytes < kMaxSplitBytesPerReply ? route_range(subscription, selection, split) : nullptr;
+    const bool is_admitted = split_bytes < kMaxSplitBytesPerReply &&
+                             limiter.take_tokens(now, 1, subscription.begin.size() + subscription.end.size());
+    Replica* replica = is_admitted ? route_range(subscription, selection, split) : nullptr;
     if (replica && split.keys_size() > 0) {
       split.set_id(subscription.id);
       split_bytes += split.ByteSizeLong();
@@ -68,6 +92,7 @@ void SubscriptionRouter::route_subscriptions(std::uint64_t client_id, std::strin
       return;
     }
     Batch& batch = batches[replica ? open_stream(client_id, *replica) : 0];
+    ++batch.count;
     append_varint(batch.ids, subscription.id);
     append_subscription(batch.subscriptions, subscription);
   });
@@ -76,6 +101,7 @@ void SubscriptionRouter::route_subscriptions(std::uint64_t client_id, std::strin
     route.set_stream_id(stream_id);
     route.set_ids(std::move(batch.ids));
     if (stream_id == 0) continue;
+    streams_.at(stream_id).cancellable_count += batch.count;
     proto::Message message;
     message.mutable_subscription_request()->set_stream_id(stream_id);
     message.mutable_subscription_request()->set_subscriptions(std::move(batch.subscriptions));

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "protocol/registration_limiter.h"
 #include "protocol/subscriptions.h"
 #include "store/subscription_source.h"
 #include "table/client/notifier_pool.h"
@@ -26,11 +27,14 @@ class SubscriptionRouter : public SubscriptionSource {
     std::uint64_t client_id;
     Replica* replica;
     Version sent_version = 0;
+    std::size_t cancellable_count = 0;  // Subscriptions minus cancellations.
   };
 
   // For one request: the replica of each shard index, or null.
   using ReplicaSelection = std::map<int, Replica*>;
 
+  void end_client_streams(std::uint64_t client_id);
+  void forward_cancellations(std::uint64_t stream_id, std::string_view ids);
   void route_subscriptions(std::uint64_t client_id, std::string_view subscriptions);
   Replica* select_replica(int shard_index, ReplicaSelection& selection);
   // Returns the replica for the beginning of the range, or null. Adds the keys at which another replica must take over.
@@ -48,6 +52,7 @@ class SubscriptionRouter : public SubscriptionSource {
   NotifierPool pool_;
   std::map<std::uint64_t, Stream> streams_;
   std::set<std::pair<std::uint64_t, std::uint64_t>> client_streams_;  // Client ID, then stream ID.
+  std::map<std::uint64_t, RegistrationLimiter> limiters_;             // By client ID.
   std::uint64_t last_stream_id_ = 0;
   std::map<std::string, Instant> point_times_;  // By replica name: when its streams without updates got its point.
 };

@@ -12,6 +12,8 @@ constexpr Duration kIdleTimeout = 10s;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{128} << 20;
 // Without registrations, the loop is woken for this many bytes of records.
 constexpr std::size_t kWakeupBytes = std::size_t{256} << 10;
+constexpr std::size_t kReportsPerStep = 2048;
+constexpr Duration kReportInterval = 1ms;
 
 }  // namespace
 
@@ -176,18 +178,33 @@ void WatchNotifier::handle_close(ChannelId channel_id) {
 }
 
 void WatchNotifier::end_watches(std::string_view begin, std::string_view end, const Result<CommitPoint>& result) {
-  std::vector<IndexedRange*> matches;
-  index_.find_ranges(begin, end, matches);
-  for (const IndexedRange* match : matches) {
+  std::vector<Watch*> matches;
+  index_.remove_ranges(begin, end, [&](IndexedRange& match) {
+    matches.push_back(static_cast<Watch*>(&match));
+    return true;
+  });
+  if (matches.empty()) return;
+  const auto shared_result = std::make_shared<const Result<CommitPoint>>(result);
+  for (Watch* watch : matches) {
     if (!result) count_probe("watch_revoked");
-    const WatchId id = static_cast<const Watch*>(match)->id;
-    send_reply(id, result, /*is_registered=*/false);
-    remove_watch(watches_.find(id));
+    watch->result = shared_result;
+    ended_ids_.push_back(watch->id);
   }
+  if (!report_timer_->is_pending()) report_timer_->start(Duration::zero());
+}
+
+void WatchNotifier::report_ended_watches() {
+  for (std::size_t count = 0; count < kReportsPerStep && !ended_ids_.empty(); ++count, ended_ids_.pop_front()) {
+    const auto entry = watches_.find(ended_ids_.front());
+    if (entry == watches_.end() || !entry->second.result) continue;
+    send_reply(entry->first, *entry->second.result, /*is_registered=*/false);
+    remove_watch(entry);
+  }
+  if (!ended_ids_.empty()) report_timer_->start(kReportInterval);
 }
 
 WatchNotifier::Watches::iterator WatchNotifier::remove_watch(Watches::iterator entry) {
-  index_.remove_range(entry->second);
+  if (!entry->second.result) index_.remove_range(entry->second);
   quota_.remove_watch(count_bound_bytes(entry->second.bounds));
   return watches_.erase(entry);
 }

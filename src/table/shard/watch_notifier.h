@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <mutex>
 #include <span>
@@ -33,6 +34,7 @@ class WatchNotifier {
 
   struct Watch : IndexedRange {
     WatchId id;
+    std::shared_ptr<const Result<CommitPoint>> result;  // Set once it has ended and left the index.
   };
   using Watches = std::map<WatchId, Watch>;
 
@@ -62,6 +64,8 @@ class WatchNotifier {
   void handle_close(ChannelId channel_id);
   // Ends the watches that overlap [begin, end), or contain `begin` if `end` is empty.
   void end_watches(std::string_view begin, std::string_view end, const Result<CommitPoint>& result);
+  // Sends a bounded number of results, because one write can end all watches.
+  void report_ended_watches();
   Watches::iterator remove_watch(Watches::iterator entry);
   void send_reply(WatchId id, const Result<CommitPoint>& point, bool is_registered);
 
@@ -72,6 +76,8 @@ class WatchNotifier {
   std::uint64_t revocation_count_ = 0;
   Watches watches_;
   RangeIndex index_;
+  std::deque<WatchId> ended_ids_;
+  std::unique_ptr<Timer> report_timer_ = loop_.create_timer([this] { report_ended_watches(); });
   std::uint64_t registration_count_ = 0;
   WatchQuota quota_ = WatchQuota::create_for_server();
   SubscriptionPublisher subscriptions_{loop_, server_, point_};
