@@ -552,6 +552,67 @@ TEST_F(RangeCacheTest, ReloadsWhenEveryResumptionStalls) {
   expect_current_ranges(20s);
 }
 
+class SlowLoadTest : public RangeCacheTest {
+ protected:
+  // Loads a range of three pages, each of which arrives `reply_delay` late, while other keys are written.
+  const CachedRange& run_load(Duration reply_delay, Duration version_retention, Duration duration) {
+    ClusterOptions options = get_default_options();
+    options.table.shard.version_retention = version_retention;
+    start_cluster(options, /*has_workload=*/false);
+    start_cache(get_follower());
+    fill_actors(0, 10, 60'000);
+    intercept_frames(FrameAction::drop, [this](const SimulatedFrame& frame) {
+      return drops_pins_ && frame.get_type() == Message::kPinRequest;
+    });
+    intercept_frames(FrameAction::postpone, [this, reply_delay](const SimulatedFrame& frame) {
+      if (frame.get_type() != Message::kReadReply || frame.target_address != kCacheAddress) return false;
+      const Message message = frame.decode_message();
+      if (message.ByteSizeLong() < 100'000) return false;
+      return get_time() < arrival_times_.try_emplace(message.read_reply().id(), get_time() + reply_delay).first->second;
+    });
+    const CachedRange& range = add_range(get_prefix_range("cached/"));
+    for (const Duration end_time = get_time() + duration; get_time() < end_time; run_for(200ms)) {
+      expect_commit();
+      get_network().retry_held_frames();
+    }
+    return range;
+  }
+
+  bool drops_pins_ = false;
+  std::map<std::uint64_t, Duration> arrival_times_;  // By request ID.
+};
+
+TEST_F(SlowLoadTest, EndsAlthoughEachReplyTakesManySeconds) { EXPECT_TRUE(run_load(7s, 60s, 35s).is_usable()); }
+TEST_F(SlowLoadTest, OutlastsVersionRetention) { EXPECT_TRUE(run_load(2s, 500ms, 10s).is_usable()); }
+
+TEST_F(SlowLoadTest, BacksOffWhileItsVersionsExpire) {
+  drops_pins_ = true;
+  EXPECT_EQ(run_load(2s, 500ms, 60s).get_state(), State::uncached);
+  EXPECT_LE(arrival_times_.size(), 10);
+}
+
+TEST_F(RangeCacheTest, SlowClientsShareOneLimitOfUnsentUpdates) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  const Machine& node = get_follower();
+  start_cache(node);
+  struct IdleListener final : client::CachedRange::Listener {
+    void handle_range_change(CachedRange& /*range*/) override {}
+  } listener;
+  std::vector<std::shared_ptr<client::ClientCore>> clients;
+  for (int count = 0; count < 10; ++count) {
+    clients.push_back(client::ClientCore::create_core(core_->get_loop(), nullptr, {node.address}, {}));
+    for (int index = 0; index < 10; ++index)
+      clients.back()->get_range_cache().add_range(get_actor_range(0), 0, listener);
+  }
+  run_for(1s);
+  get_network().set_bandwidth(node.address, kCacheAddress, 20e6);
+  // Each client gets 20 MB, which is below the limit for one.
+  for (int round = 0; round < 20; ++round) fill_actors(0, 1, 20'000 + round);
+  run_for(20ms);
+  EXPECT_GT(probe_counts["subscription_client_too_slow"], 0);
+  for (const auto& client : clients) client->close();
+}
+
 TEST_F(RangeCacheTest, NodeRefusesSystemKeys) {
   start_cluster();
   Message request;

@@ -44,6 +44,30 @@ class WatchTest : public Scenario {
 
   std::uint64_t count_watches(const Machine& node) { return get_node_status(node).counters().at("watches"); }
 
+  // Cuts `node` and watched_table_ off from all other servers, except `node` from the nodes if `keeps_peers`.
+  void isolate_with_table(const Machine& node, bool keeps_peers = false) {
+    for (const Machine* other : get_cluster().get_machines()) {
+      if (other == &node || other == watched_table_) continue;
+      get_network().set_partitioned(watched_table_->address, other->address, true);
+      get_network().set_partitioned(node.address, other->address, !keeps_peers || other->address.starts_with("table"));
+    }
+  }
+
+  void start_sharded_cluster(int table_count) {
+    ClusterOptions options = get_default_options();
+    options.table_count = table_count;
+    options.table.shard.version_retention = 500ms;
+    options.table.shard.pin_duration = 1s;
+    options.node.store.management.min_split_bytes = 500;
+    options.node.store.management.max_shard_bytes = 2'000;
+    start_cluster(options, /*has_workload=*/false);
+    const Database database = connect_client(get_leader());
+    for (int index = 100; index < 200; ++index) {
+      require_value(wait_for(set_value(database, fmt::format("watched/{}", index), std::string(400, 'v'))));
+    }
+    run_for(60s);
+  }
+
   Machine* watched_table_ = nullptr;
   int read_count_ = 0;
 };
@@ -91,6 +115,76 @@ TEST_F(WatchTest, LeavesNodeThatReachesNoTableServer) {
   Future<Version> watch = start_watch(database, "watched");
   for (const Machine& table : get_cluster().get_tables()) get_network().set_blocked(node.address, table.address, true);
   expect_notification(std::move(watch), "watched");
+}
+
+TEST_F(WatchTest, LeavesNodeThatIsCutOffWithOneTableServer) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  observe_frames();
+  const Machine& node = get_follower();
+  const Database database = connect_client(node);
+  run_for(500ms);
+  Future<Version> watch = start_watch(database, "watched");
+  isolate_with_table(node);
+  run_for(100ms);
+  expect_notification(std::move(watch), "watched");
+}
+
+TEST_F(WatchTest, LeavesNodeThatReachesLeaderAndOnlyStaleTableServer) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  observe_frames();
+  const Machine& node = get_follower();
+  const Database database = connect_client(node);
+  run_for(500ms);
+  Future<Version> watch = start_watch(database, "watched");
+  isolate_with_table(node, /*keeps_peers=*/true);
+  run_for(100ms);
+  expect_notification(std::move(watch), "watched");
+}
+
+TEST_F(WatchTest, LeavesFormerNodeThatIsCutOffWithOneTableServer) {
+  ClusterOptions options = get_default_options();
+  options.node_count = 2;
+  start_cluster(options, /*has_workload=*/false);
+  observe_frames();
+  Machine& first_node = get_follower();
+  const Machine& former_node = get_leader();
+  const Database database = connect_client(first_node);
+  run_for(500ms);
+  get_cluster().kill_process(first_node);
+  Future<Version> watch = start_watch(database, "watched");
+  get_cluster().start_process(first_node);
+  // The client returns to its first address, and the watch stays registered where it is.
+  run_for(15s);
+  ASSERT_EQ(count_watches(former_node), 1);
+  isolate_with_table(former_node);
+  require_value(wait_for(set_value(database, "watched", "changed")));
+  wait_until([&] { return watch.await_ready(); });
+  require_value(watch.await_resume());
+}
+
+TEST_F(WatchTest, LeavesBusyNodeThatHasLostOneShard) {
+  start_sharded_cluster(6);
+  const proto::Topology topology = get_monitor().get_topology();
+  const proto::Shard& lost_shard = topology.shards(find_shard_index(topology, "watched/"));
+  const auto other_shard = std::ranges::find_if(topology.shards(), [&](const proto::Shard& shard) {
+    return shard.begin().starts_with("watched/") &&
+           !std::ranges::is_permutation(shard.replicas(), lost_shard.replicas());
+  });
+  ASSERT_NE(other_shard, topology.shards().end());
+  const Machine& node = get_follower();
+  const Database database = connect_client(node);
+  const Database other_database = connect_client(node);
+  run_for(500ms);
+  Future<Version> watch = start_watch(database, "watched/");
+  // The node keeps its log quorum, wherever the log is.
+  intercept_frames(FrameAction::hold, [this, &node, lost_shard](const SimulatedFrame& frame) {
+    return frame.service == Service::watch && frame.target_address == node.address &&
+           contains_name(lost_shard.replicas(), get_cluster().find_machine(frame.source_address)->name);
+  });
+  require_value(wait_for(set_value(connect_client(get_leader()), "watched/", "changed")));
+  for (int count = 0; count < 50; ++count) std::ignore = start_watch(other_database, other_shard->begin());
+  ASSERT_TRUE(watch.await_ready());
+  require_value(watch.await_resume());
 }
 
 TEST_F(WatchTest, SurvivesCrashedPausedAndStalledReplica) {
@@ -184,6 +278,17 @@ TEST_F(ManyWatchesTest, RecoveryFromLossOfNodeKeepsFewRegistrationsInFlight) {
   release_frames();
   run_for(3s);
   expect_paced_notifications();
+}
+
+TEST_F(ManyWatchesTest, ReplicaReportsOneRecordInSlices) {
+  start_watches();
+  const auto reply_count_by_time = std::make_shared<std::map<Duration, int>>();
+  intercept_frames(FrameAction::drop, [this, reply_count_by_time](const SimulatedFrame& frame) {
+    (*reply_count_by_time)[get_time()] += frame.get_type() == Message::kWatchReply && frame.service == Service::watch;
+    return false;
+  });
+  expect_paced_notifications();
+  for (const auto& [time, count] : *reply_count_by_time) ASSERT_LT(count, kWatchCount);
 }
 
 TEST_F(ManyWatchesTest, ClosedClientLosesItsRegistrationsInSlices) {

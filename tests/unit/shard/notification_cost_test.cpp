@@ -86,5 +86,49 @@ void expect_linear_write_cost(Version version) {
 TEST(NotificationCostTest, WriteBurstToSharedRange) { expect_linear_write_cost(0); }
 TEST(NotificationCostTest, WriteBurstToSubscriptionsAtFutureVersion) { expect_linear_write_cost(Version{1} << 60); }
 
+TEST(NotificationCostTest, RouterLimitsSubscriptionRateOfEachClient) {
+  ShardCluster cluster({ShardSpec{"", "abc", ""}});
+  std::map<std::uint64_t, int> refusal_counts;
+  SubscriptionRouter router(cluster.node.loop, cluster.node.directory, [&](auto client_id, auto& reply) {
+    for (const auto& route : reply.routes().routes()) refusal_counts[client_id] += route.stream_id() == 0;
+    return true;
+  });
+  // Each request ends the earlier subscriptions, so the client stays below its quota.
+  proto::SubscriptionRequest request;
+  request.set_ends_stream(true);
+  for (std::uint64_t id = 1; id <= 100; ++id) {
+    append_subscription(*request.mutable_subscriptions(), {id, 0, std::string(4'000, 'b'), std::string(4'000, 'c')});
+  }
+  for (int count = 0; count < 200; ++count) {
+    router.handle_request(1, request);
+    cluster.scheduler.run_for(1ms);
+  }
+  router.handle_request(2, request);
+  EXPECT_GT(std::exchange(refusal_counts[1], 0), 0);
+  EXPECT_EQ(refusal_counts[2], 0);
+  cluster.scheduler.run_for(1s);
+  router.handle_request(1, request);
+  EXPECT_EQ(refusal_counts[1], 0);
+}
+
+TEST(NotificationCostTest, RouterEndsStreamWithMoreCancellationsThanSubscriptions) {
+  ShardCluster cluster({ShardSpec{"", "abc", ""}});
+  proto::SubscriptionReply last_reply;
+  SubscriptionRouter router(cluster.node.loop, cluster.node.directory, [&](auto, auto& reply) {
+    last_reply = reply;
+    return true;
+  });
+  proto::SubscriptionRequest request;
+  append_subscription(*request.mutable_subscriptions(), {1, 0, "b", "c"});
+  router.handle_request(1, request);
+  request.Clear();
+  request.set_stream_id(last_reply.routes().routes(0).stream_id());
+  append_varint(*request.mutable_cancelled_ids(), 1);
+  router.handle_request(1, request);
+  EXPECT_EQ(last_reply.ended_stream_ids_size(), 0);
+  router.handle_request(1, request);
+  EXPECT_EQ(last_reply.ended_stream_ids_size(), 1);
+}
+
 }  // namespace
 }  // namespace tillerkv
