@@ -33,6 +33,17 @@ double CommitHistory::get_peak_rate() const {
   return samples_.empty() ? 0 : std::ranges::max(samples_, {}, &Sample::median_rate).median_rate;
 }
 
+double CommitHistory::compute_deficit(double max_rate) const {
+  double deficit = 0;
+  for (const Sample& sample : samples_) {
+    if (sample.median_rate > max_rate) continue;
+    const Sample& newest = samples_.back();
+    deficit = std::max(deficit, sample.median_rate * to_seconds(newest.time - sample.time) -
+                                    static_cast<double>(newest.version - sample.version));
+  }
+  return deficit;
+}
+
 Version CommitHistory::find_version(Instant time) const {
   const auto later = std::ranges::upper_bound(samples_, time, {}, &Sample::time);
   return later == samples_.begin() ? 0 : std::prev(later)->version;

@@ -18,6 +18,8 @@ class CommitHistory {
   double get_rate() const;
   // The highest such median.
   double get_peak_rate() const;
+  // Returns how many more versions would exist if an earlier rate of at most `max_rate` had continued.
+  double compute_deficit(double max_rate) const;
   // Returns a version that was committed by `time`; 0 if no sample is that old.
   Version find_version(Instant time) const;
   // Returns a time by which `version` was committed, or that of the newest sample.

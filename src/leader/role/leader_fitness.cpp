@@ -48,7 +48,10 @@ bool LeaderFitness::check_load(const Load& load, const Succession::Reports& repo
     backlog_samples_.clear();
     return false;
   }
-  is_overloaded_ = is_cluster_overloaded(reports, rate, now);
+  // The nodes admit waiting transactions as others commit, so their backlog does not shrink during a long drain.
+  const bool is_draining = history_.compute_deficit(rate) >= held_count;
+  if (is_draining) backlog_start_ = now;
+  is_overloaded_ = is_draining || is_cluster_overloaded(reports, rate, now);
   const auto limiting_count =
       std::ranges::count_if(backlog_samples_, [](const auto& sample) { return sample.load.is_leader_limiting; });
   if (window < kBacklogWindow || held_count < kMaxShrinkage * static_cast<double>(first.load.held_count) ||

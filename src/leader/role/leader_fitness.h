@@ -30,7 +30,8 @@ class LeaderFitness {
   // These two are called periodically during a lease, and return true if it should be handed over now.
   bool check_load(const Load& load, const Succession::Reports& reports, Instant now);
   bool check_reach(const Reach& reach, Instant now);
-  bool is_backlogged() const { return !backlog_samples_.empty(); }
+  // The first sample has no rate, so any busy leader produces one.
+  bool is_backlogged() const { return backlog_samples_.size() > 1; }
   // Handovers have not ended the present backlog, so the leader's latency is no reason for another one.
   bool is_overloaded() const { return is_backlogged() && is_overloaded_; }
 
