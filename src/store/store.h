@@ -20,6 +20,8 @@ namespace tillerkv {
 struct LeaseView {
   bool is_reachable = false;                  // This node could win an election and append.
   bool is_vacant = false;                     // An election could succeed now.
+  bool has_writable_quorum = false;           // This node reaches a quorum of log replicas whose disks work.
+  bool may_have_writable_quorum = false;      // The same if the unreachable log replicas count too.
   std::vector<std::string> holder_addresses;  // Nodes that may hold the lease.
   std::vector<std::string> standbys;          // In order of succession.
 

@@ -109,9 +109,12 @@ void add_shard_problems(const ClusterState& state, const TableState& table, cons
   if (status.has_error()) {
     output.add_problem(ProblemKind::failing, "cannot apply records: " + describe_error(status.error()));
   } else if (table.are_rows_behind) {
+    const bool lacks_source =
+        !status.is_write_stalled() && status.announced_point().index() <= status.applied_point().index();
     output.add_problem(ProblemKind::lagging,
-                       fmt::format("serves no current reads: it has applied the log through index {} of {}",
-                                   status.applied_point().index(), state.committed_index));
+                       fmt::format("serves no current reads: it has applied the log through index {} of {}{}",
+                                   status.applied_point().index(), state.committed_index,
+                                   lacks_source ? ", and reaches no log replica with newer records" : ""));
   }
   const auto missing_count = std::ranges::count(status.shards(), 0U, &proto::ShardReport::readable_from);
   if (missing_count > 0) {

@@ -23,6 +23,8 @@ constexpr std::uint64_t kMinLimitingLatencyUs = 5000;
 constexpr std::uint64_t kLimitingLatencyRatio = 2;
 // A standby that lacks only this much of the oldest history is not reported.
 constexpr Duration kHistoryTolerance = 1s;
+// When a log disk fails or recovers, all nodes learn that within far fewer ticks.
+constexpr std::uint64_t kMaxUnwritableTicks = 10;
 
 }  // namespace
 
@@ -86,6 +88,7 @@ void PeerService::handle_leadership_change() {
     peer.report.reset();
   }
   fitness_.start_lease();
+  unwritable_tick_count_ = 0;
   if (candidacy_.get_pipeline()) {
     succession_.emplace(store_.get_lease_view().list_inherited_standbys(address_), loop_.get_time());
     broadcast_timer_->start(options_.broadcast_interval);
@@ -176,6 +179,7 @@ void PeerService::broadcast_version() {
 proto::PeerReport PeerService::create_report() const {
   proto::PeerReport report;
   report.set_is_eligible(candidacy_.is_eligible());
+  report.set_has_writable_quorum(store_.get_lease_view().has_writable_quorum);
   report.set_peer_count(peers_.size());
   report.set_store_latency_us(store_.get_latency() / 1us);
   report.set_queued_store_latency_us(store_.get_queued_latency() / 1us);
@@ -201,6 +205,7 @@ void PeerService::handle_tick() {
   check_load();
   check_reach();
   check_client_rows();
+  check_writable_quorum();
   for (auto& [id, peer] : peers_) {
     ++peer.request_age;
     ++peer.input_age;
@@ -278,6 +283,10 @@ void PeerService::check_reach() {
     reach.has_requests |= peer.request_age < kSilenceTicks;
   }
   reach.reached_count = reach.node_count - silent_addresses.size();
+  // A leader that cannot commit serves none of the nodes that it reaches, and a silent node may be able to commit.
+  const LeaseView& view = store_.get_lease_view();
+  if (!view.has_writable_quorum && view.may_have_writable_quorum)
+    reach = {.node_count = reach.node_count, .has_requests = true};
   if (silent_addresses.empty()) reach = {.reached_count = 1, .node_count = 1};
   if (!fitness_.check_reach(reach, loop_.get_time())) return;
   count_probe("leader_isolated");
@@ -292,15 +301,34 @@ void PeerService::check_reach() {
 void PeerService::check_client_rows() {
   const std::string& key = candidacy_.get_pipeline()->get_unreadable_key();
   if (key.empty()) return;
+  const auto successor = find_capable_node([&](const auto& report) { return report.readable_key() == key; });
+  if (!successor) return;
+  count_probe("leader_cannot_read_client_rows");
+  LOG_WARNING("this leader cannot read a client row that {} can read", *successor);
+  hand_over_lease(*successor);
+}
+
+// Log replicas renew the lease without their disks.
+void PeerService::check_writable_quorum() {
+  const auto successor = store_.get_lease_view().has_writable_quorum
+                             ? std::nullopt
+                             : find_capable_node(&proto::PeerReport::has_writable_quorum);
+  unwritable_tick_count_ = successor ? unwritable_tick_count_ + 1 : 0;
+  if (unwritable_tick_count_ < kMaxUnwritableTicks) return;
+  count_probe("leader_without_writable_quorum");
+  LOG_WARNING("this leader reaches no quorum of log replicas that can write, but {} does", *successor);
+  hand_over_lease(*successor);
+}
+
+std::optional<std::string> PeerService::find_capable_node(
+    const std::function<bool(const proto::PeerReport&)>& is_capable) const {
   std::vector<std::string> addresses;
   for (const auto& [address, report] : collect_reports()) {
-    if (report && report->is_eligible() && report->readable_key() == key) addresses.push_back(address);
+    if (report && report->is_eligible() && is_capable(*report)) addresses.push_back(address);
   }
-  if (addresses.empty()) return;
-  count_probe("leader_cannot_read_client_rows");
-  LOG_WARNING("this leader cannot read a client row that {} other node(s) can read", addresses.size());
+  if (addresses.empty()) return std::nullopt;
   const auto standby = std::ranges::find_first_of(addresses, succession_->get_standbys());
-  hand_over_lease(standby != addresses.end() ? *standby : addresses.front());
+  return standby != addresses.end() ? *standby : addresses.front();
 }
 
 void PeerService::describe_succession(proto::NodeStatus& status) const {

@@ -60,6 +60,9 @@ class PeerService {
   void check_load();
   void check_reach();
   void check_client_rows();
+  void check_writable_quorum();
+  // Returns an eligible node whose report satisfies `is_capable`, preferably a standby.
+  std::optional<std::string> find_capable_node(const std::function<bool(const proto::PeerReport&)>& is_capable) const;
   proto::Announcement describe_leadership() const;
   // Returns one announcement for each of peers_, in their order.
   std::vector<proto::Announcement> grant_credits(const proto::Announcement& announcement) const;
@@ -80,6 +83,8 @@ class PeerService {
   bool has_new_active_peer_ = false;
   std::optional<Succession> succession_;
   std::optional<Handover> handover_;  // Until the lease has ended.
+  // For how many ticks another node has had the writable quorum that this leader lacks.
+  std::uint64_t unwritable_tick_count_ = 0;
   KeyProbe key_probe_{store_};
   CommitHistory history_;
   LeaderFitness fitness_{history_};

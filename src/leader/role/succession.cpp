@@ -36,6 +36,7 @@ bool is_better_leader(const proto::PeerReport& standby, const proto::PeerReport&
     return left.store_latency_us() != 0 && right.store_latency_us() >= kSlowLatencyUs &&
            right.store_latency_us() >= kSlowLatencyRatio * left.store_latency_us();
   };
+  if (own.has_writable_quorum() && !standby.has_writable_quorum()) return false;
   return standby.is_eligible() && (reaches_more_peers(standby, own) || is_faster(standby, own)) &&
          !reaches_more_peers(own, standby) && !is_faster(own, standby);
 }

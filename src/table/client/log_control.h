@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "protocol/conversions.h"
@@ -20,6 +21,10 @@ class LogControl {
   virtual void append_topology(proto::Topology topology) = 0;
   // True if log member or learner `name` is connected, verified and close to the end of the log.
   virtual bool is_replica_current(std::string_view name) const = 0;
+  // The index through which log member or learner `name` has acknowledged the log. Absent while its writes fail.
+  virtual std::optional<std::uint64_t> find_durable_index(std::string_view name) const = 0;
+  // Returns a replica's error if too few can write for a quorum.
+  virtual std::optional<Error> find_write_error() const = 0;
   virtual CommitPoint get_commit_point() const = 0;
   // Total size of the records that this lease holder has committed.
   virtual std::uint64_t get_committed_bytes() const = 0;

@@ -25,6 +25,20 @@ constexpr Duration kSourceCheckInterval = 250ms;
 constexpr Avoidance::Options kAvoidance{.min_duration = 2s, .max_duration = 8s, .repetition_interval = 500ms};
 constexpr Duration kHintLifetime = 1s;
 constexpr std::uint64_t kProgressIntervalBytes = std::uint64_t{1} << 20;
+constexpr Duration kWindowDoublingInterval = 500ms;
+constexpr std::int64_t kMaxWindowDoublings = 16;
+// Of a source that has trimmed the next record.
+constexpr int kGapScore = 2;
+
+// A source starts the tail near its own commit point, and the follower then has to receive all records that the source
+// lacks. The median leaves a choice among the current sources.
+void remove_stale_sources(std::vector<const LogDirectory::Replica*>& sources) {
+  if (sources.empty()) return;
+  const auto get_commit_index = [](const auto* replica) { return replica->notice.commit_point().index(); };
+  std::ranges::stable_sort(sources, {}, get_commit_index);
+  const std::uint64_t median_index = get_commit_index(sources[sources.size() / 2]);
+  std::erase_if(sources, [&](const auto* replica) { return get_commit_index(replica) < median_index; });
+}
 
 }  // namespace
 
@@ -161,7 +175,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   // Returns 0 for a replica that cannot serve, and otherwise a higher score for a better one.
   int score_source(const Replica& replica, bool allows_gap) const {
     if (!replica.has_notice || replica.notice.last_index() == 0) return 0;
-    if (has_trimmed(replica)) return allows_gap && replica.notice.base_index() >= next_index_ ? 2 : 0;
+    if (has_trimmed(replica)) return allows_gap && replica.notice.base_index() >= next_index_ ? kGapScore : 0;
     // A removed replica never learns that the rest of its log is committed.
     const bool is_member = directory_.is_log_member(replica);
     const std::uint64_t end_index = is_member && options_.awaits_uncommitted_records
@@ -183,6 +197,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
       best_score = std::max(best_score, score);
       if (score == best_score) best.push_back(&replica);
     }
+    if (next_index_ == 0 || best_score == kGapScore) remove_stale_sources(best);
     if (best.size() > 1) std::erase_if(best, [&](const Replica* replica) { return replica->name == source_name_; });
     if (best.empty()) return nullptr;
     const auto preferred = std::ranges::find(best, get_preferred_name(), &Replica::name);
@@ -205,6 +220,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     proto::FollowRequest& request = *message.mutable_follow_request();
     request.set_next_index(next_index_);
     request.set_tail_bytes(options_.tail_bytes);
+    request.set_window_bytes(update_window());
     request.set_omits_user_values(options_.omits_user_values);
     request.set_has_filter(options_.filter.has_value());
     request.set_clips_cleared_ranges(request.has_filter());
@@ -267,7 +283,15 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     consumed_bytes_ += std::exchange(pending_bytes_, 0);
     delivery_time_ = loop_.get_time();
     handlers_.handle_records(records);
-    if (consumed_bytes_ - reported_bytes_ >= kProgressIntervalBytes) send_progress({});
+    const std::uint64_t unreported_bytes = consumed_bytes_ - reported_bytes_;
+    if (unreported_bytes >= kProgressIntervalBytes || (window_bytes_ != 0 && 4 * unreported_bytes >= window_bytes_)) {
+      send_progress({});
+    }
+  }
+
+  std::uint64_t update_window() {
+    const std::int64_t doubling_count = (loop_.get_time() - start_time_) / kWindowDoublingInterval;
+    return window_bytes_ = options_.initial_window_bytes << std::min(doubling_count, kMaxWindowDoublings);
   }
 
   void handle_hint_timer() {
@@ -285,6 +309,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     if (!channel_) return;
     proto::Message message;
     message.mutable_follow_progress()->set_consumed_bytes(reported_bytes_ = consumed_bytes_);
+    message.mutable_follow_progress()->set_window_bytes(update_window());
     encode_point(hint, *message.mutable_follow_progress()->mutable_commit_hint());
     channel_->send_message(message);
   }
@@ -307,6 +332,8 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   std::uint64_t pending_bytes_ = 0;
   std::uint64_t consumed_bytes_ = 0;
   std::uint64_t reported_bytes_ = 0;
+  std::uint64_t window_bytes_ = 0;  // As last sent to the source.
+  Instant start_time_ = loop_.get_time();
 
   int cost_factor_ = 1;
   FailureDetector detector_{loop_,

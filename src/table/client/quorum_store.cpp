@@ -21,12 +21,15 @@ LeaseView compute_lease_view(const LogDirectory& directory) {
   if (!topology || directory.get_identity().context->has_fork()) return view;
   int reachable_count = 0;
   int vacant_count = 0;
+  int writable_count = 0;
   std::tuple<std::uint64_t, bool, std::uint64_t> newest_standbys_rank;
   for (const auto& [address, replica] : directory.get_replicas()) {
     const proto::LogNotice& notice = replica.notice;
     if (!replica.has_notice || !directory.is_log_member(replica)) continue;
     ++reachable_count;
     vacant_count += notice.is_vacant();
+    const proto::Server* server = find_server(*topology, replica.name);
+    writable_count += notice.can_vote() && server && is_disk_bound(*server, replica.link->get_peer());
     if (!notice.is_vacant() && !contains_name(view.holder_addresses, notice.holder_address())) {
       view.holder_addresses.push_back(notice.holder_address());
     }
@@ -38,6 +41,9 @@ LeaseView compute_lease_view(const LogDirectory& directory) {
     }
   }
   view.is_reachable = reachable_count >= get_quorum_size(*topology);
+  view.has_writable_quorum = writable_count >= get_quorum_size(*topology);
+  view.may_have_writable_quorum =
+      writable_count + topology->log_members_size() - reachable_count >= get_quorum_size(*topology);
   view.is_vacant = vacant_count >= get_quorum_size(*topology);
   return view;
 }
@@ -158,9 +164,12 @@ class QuorumStore : public Store {
 
   void describe_store(proto::NodeStatus& status) const override {
     status.set_election_obstacle(election_obstacle_);
+    (*status.mutable_counters())["wrong_suspicions_total"] = wrong_suspicion_count_;
     if (manager_) {
       const std::string& reason = manager_->get_throttle_reason();
       status.set_throttle_reason(reason.empty() ? writer_->get_pacer().get_reason() : reason);
+      if (!view_.has_writable_quorum)
+        status.set_throttle_reason("the leader reaches no quorum of log replicas that can write");
     }
     const TopologyPtr& topology = directory_.get_topology();
     if (!topology) {
@@ -306,6 +315,7 @@ class QuorumStore : public Store {
   void handle_writer_failure(const std::string& reason) {
     LOG_WARNING("giving up epoch {}: {}", writer_->get_epoch_start().epoch, reason);
     election_obstacle_ = reason;
+    wrong_suspicion_count_ += writer_->is_wrongly_suspected();
     release_lease("");
     listener_.handle_lease_end();
   }
@@ -320,6 +330,7 @@ class QuorumStore : public Store {
   WatchRouter watches_{loop_, directory_};
   LeaseView view_;
   std::string election_obstacle_;
+  std::uint64_t wrong_suspicion_count_ = 0;
   const std::string probe_throttle_reason_ = "the leader measures its round trip to the log replicas";
   std::unique_ptr<Election> election_;
   std::unique_ptr<LogWriter> writer_;

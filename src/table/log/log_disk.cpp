@@ -9,11 +9,13 @@ namespace {
 constexpr Duration kRetryDelay = 200ms;
 constexpr Duration kPrepareInterval = 50ms;
 constexpr int kSyncSampleCount = 16;
+// The records of one sync must fit into a recycled segment, because a full disk cannot extend it.
+constexpr std::size_t kMaxSyncBytes = std::size_t{16} << 20;
 
 }  // namespace
 
 LogDisk::LogDisk(Host& host, EventLoop& loop, std::unique_ptr<LogStorage> storage, RestartMarker marker,
-                 std::uint64_t incarnation, bool is_verified)
+                 std::uint64_t incarnation, bool is_verified, proto::LogState saved_state)
     : loop_(loop),
       writer_loop_(host.create_loop("log-write")),
       reader_loop_(host.create_loop("log-read")),
@@ -22,6 +24,7 @@ LogDisk::LogDisk(Host& host, EventLoop& loop, std::unique_ptr<LogStorage> storag
       marker_(std::move(marker)),
       incarnation_(incarnation),
       is_marker_enabled_(is_verified),
+      saved_state_(std::move(saved_state)),
       write_timer_(writer_loop_.create_timer([this] { execute_operations(); })),
       prepare_timer_(background_loop_.create_timer([this] { prepare_segment(); })) {}
 
@@ -31,13 +34,16 @@ void LogDisk::append_records(std::vector<LogRecordPtr> records) {
   submit_operation(std::move(records), bytes);
 }
 
-void LogDisk::save_state(std::string state) {
-  const std::size_t bytes = state.size();
-  submit_operation(SaveState{std::move(state)}, bytes);
-}
+void LogDisk::save_state(const proto::LogState& state) { submit_operation(state, state.ByteSizeLong()); }
 
 void LogDisk::enable_marker() { submit_operation(EnableMarker{}, 0); }
-void LogDisk::trim_records(std::uint64_t index) { submit_operation(Trim{index}, 0); }
+
+void LogDisk::trim_records(proto::LogBase base) {
+  writer_loop_.post([this, base = std::move(base)]() mutable {
+    trim_base_ = std::move(base);
+    if (!write_timer_->is_pending()) write_timer_->start(Duration::zero());
+  });
+}
 
 void LogDisk::wait_until_durable(Task callback) {
   if (pending_.empty() || !is_safeguard_enabled("sync")) return callback();
@@ -83,7 +89,7 @@ void LogDisk::handle_progress(std::size_t completed_count, std::optional<Error> 
 }
 
 void LogDisk::execute_operations() {
-  Result<void> result;
+  Result<void> result = execute_trim();
   while (result && !operations_.empty()) {
     const Result<std::size_t> count = execute_next_operations();
     if (!count) {
@@ -108,23 +114,21 @@ void LogDisk::execute_operations() {
 
 Result<std::size_t> LogDisk::execute_next_operations() {
   const Operation& first = operations_.front();
-  if (const auto* save = std::get_if<SaveState>(&first)) {
-    RETURN_IF_ERROR(storage_->save_state(save->state));
-  } else if (const auto* trim = std::get_if<Trim>(&first)) {
-    // The next trim covers these segments again.
-    if (const auto trimmed = storage_->trim_records(trim->index); !trimmed) {
-      LOG_WARNING("log trim through index {} failed: {}", trim->index, trimmed.error().message);
-    }
+  if (const auto* state = std::get_if<proto::LogState>(&first)) {
+    RETURN_IF_ERROR(write_state(*state));
   } else if (std::holds_alternative<EnableMarker>(first)) {
     is_marker_enabled_ = true;
   } else {
     std::vector<LogRecordPtr> records;
     std::size_t count = 0;
+    std::size_t bytes = 0;
     for (const Operation& operation : operations_) {
       const auto* next = std::get_if<std::vector<LogRecordPtr>>(&operation);
       if (!next || (count > 0 && next->front()->get_header().index != records.back()->get_header().index + 1)) break;
       records.insert(records.end(), next->begin(), next->end());
       ++count;
+      for (const LogRecordPtr& record : *next) bytes += record->get_bytes().size();
+      if (bytes >= kMaxSyncBytes) break;
     }
     // Only a server that stores records needs spare segments.
     if (!std::exchange(has_appended_, true)) background_loop_.post([this] { prepare_segment(); });
@@ -132,6 +136,25 @@ Result<std::size_t> LogDisk::execute_next_operations() {
     return count;
   }
   return 1;
+}
+
+// Only the base changes: the other fields of a pending state may depend on pending records.
+Result<void> LogDisk::execute_trim() {
+  if (!trim_base_) return {};
+  proto::LogState state = saved_state_;
+  *state.mutable_base() = *trim_base_;
+  RETURN_IF_ERROR(write_state(std::move(state)));
+  RETURN_IF_ERROR(storage_->trim_records(trim_base_->point().index()));
+  trim_base_.reset();
+  return {};
+}
+
+Result<void> LogDisk::write_state(proto::LogState state) {
+  // A trim may have overtaken this state.
+  if (state.base().point().index() < saved_state_.base().point().index()) *state.mutable_base() = saved_state_.base();
+  RETURN_IF_ERROR(storage_->save_state(state.SerializeAsString()));
+  saved_state_ = std::move(state);
+  return {};
 }
 
 void LogDisk::prepare_segment() {

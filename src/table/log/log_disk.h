@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "log_state.pb.h"
 #include "protocol/latency_histogram.h"
 #include "runtime/host.h"
 #include "table/log/restart_marker.h"
@@ -16,42 +17,43 @@ namespace tillerkv {
 
 // Runs a log replica's disk operations on their own threads, so that lease renewals never wait for a sync.
 // Writes complete in order, and those that wait together share one sync. A failed write is repeated from memory
-// until it succeeds; nothing after it completes meanwhile.
+// until it succeeds; nothing after it completes meanwhile, except for a trim.
 class LogDisk {
  public:
   using ReadCallback = std::move_only_function<void(Result<std::vector<LogRecordPtr>>)>;
 
   // All methods and callbacks run on `loop`. The marker is maintained from the start if `is_verified`.
+  // `saved_state` is the state that `storage` holds.
   LogDisk(Host& host, EventLoop& loop, std::unique_ptr<LogStorage> storage, RestartMarker marker,
-          std::uint64_t incarnation, bool is_verified);
+          std::uint64_t incarnation, bool is_verified, proto::LogState saved_state);
 
   void append_records(std::vector<LogRecordPtr> records);
-  void save_state(std::string state);
+  void save_state(const proto::LogState& state);
   void enable_marker();
   // Calls `callback` when all earlier writes are durable and the marker covers them; at once if there are none.
   void wait_until_durable(Task callback);
 
-  void trim_records(std::uint64_t index);
+  // Saves `base`, whose record must be durable, and then releases the records through it. It precedes the pending
+  // writes, which may be waiting for that space.
+  void trim_records(proto::LogBase base);
   void read_records(std::uint64_t first_index, std::size_t max_bytes, ReadCallback callback);
 
   // Why the oldest pending write failed.
   const std::optional<Error>& get_error() const { return error_; }
   std::size_t get_pending_bytes() const { return pending_bytes_; }
   Duration get_pending_duration() const;
+  bool is_stalled() const { return get_pending_duration() >= kMinStallDuration; }
+  bool can_write() const { return !error_ && !is_stalled(); }
   // A moving average of the last few syncs, or the age of the pending one if that is more.
   Duration get_recent_sync_duration() const { return std::max(mean_sync_duration_, get_pending_duration()); }
   // For each sync, how long its oldest write was pending.
   const LatencyHistogram& get_sync_latency() const { return sync_latency_; }
 
  private:
-  struct SaveState {
-    std::string state;
-  };
+  static constexpr Duration kMinStallDuration = 1s;
+
   struct EnableMarker {};
-  struct Trim {
-    std::uint64_t index;
-  };
-  using Operation = std::variant<std::vector<LogRecordPtr>, SaveState, EnableMarker, Trim>;
+  using Operation = std::variant<std::vector<LogRecordPtr>, proto::LogState, EnableMarker>;
 
   struct PendingOperation {
     Instant start_time;
@@ -64,6 +66,8 @@ class LogDisk {
   // On the writer's loop.
   void execute_operations();
   Result<std::size_t> execute_next_operations();
+  Result<void> execute_trim();
+  Result<void> write_state(proto::LogState state);
   // On the background loop.
   void prepare_segment();
 
@@ -83,6 +87,8 @@ class LogDisk {
   RestartMarker marker_;
   std::uint64_t incarnation_;
   bool is_marker_enabled_;
+  proto::LogState saved_state_;
+  std::optional<proto::LogBase> trim_base_;  // Of the pending trim.
   std::deque<Operation> operations_;
   std::size_t unreported_count_ = 0;
   bool has_appended_ = false;

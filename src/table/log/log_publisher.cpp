@@ -10,6 +10,10 @@ namespace {
 constexpr std::size_t kChunkBytes = std::size_t{1} << 20;
 constexpr std::uint64_t kFollowerWindowBytes = std::uint64_t{8} << 20;
 
+std::uint64_t limit_window(std::uint64_t requested_bytes) {
+  return requested_bytes == 0 ? kFollowerWindowBytes : std::min(requested_bytes, kFollowerWindowBytes);
+}
+
 }  // namespace
 
 LogPublisher::LogPublisher(EventLoop& loop, const ChannelServer& channels, const LogIndex& index, LogDisk& disk,
@@ -26,6 +30,7 @@ Result<void> LogPublisher::add_follower(ChannelId id, const proto::FollowRequest
   Follower follower{.next_index = request.next_index(),
                     .tail_bytes = request.tail_bytes(),
                     .omits_user_values = request.omits_user_values()};
+  follower.window_bytes = limit_window(request.window_bytes());
   if (request.has_filter()) {
     if (!request.clips_cleared_ranges()) {
       return make_error(ErrorCode::protocol_error, "has_filter requires clips_cleared_ranges; upgrade the follower");
@@ -45,10 +50,11 @@ Result<void> LogPublisher::add_follower(ChannelId id, const proto::FollowRequest
   return {};
 }
 
-void LogPublisher::handle_progress(ChannelId id, std::uint64_t consumed_bytes) {
+void LogPublisher::handle_progress(ChannelId id, const proto::FollowProgress& progress) {
   const auto entry = followers_.find(id);
   if (entry == followers_.end()) return;
-  entry->second.consumed_bytes = std::min(consumed_bytes, entry->second.sent_bytes);
+  entry->second.consumed_bytes = std::min(progress.consumed_bytes(), entry->second.sent_bytes);
+  entry->second.window_bytes = limit_window(progress.window_bytes());
   schedule_publication();
 }
 
@@ -66,7 +72,7 @@ void LogPublisher::publish_records(ChannelId id, Follower& follower) {
     channels_.send_message(id, message);
     follower.next_index = start_index + 1;
   }
-  if (follower.next_index > commit_index_ || follower.sent_bytes - follower.consumed_bytes >= kFollowerWindowBytes) {
+  if (follower.next_index > commit_index_ || follower.sent_bytes - follower.consumed_bytes >= follower.window_bytes) {
     return;
   }
   follower.is_loading = true;
@@ -89,9 +95,12 @@ void LogPublisher::send_records(ChannelId id, std::span<const LogRecordPtr> reco
     if (follower.omits_user_values) selected = selected->omit_user_values();
     batch.add_string(selected->get_bytes());
     follower.sent_bytes += selected->get_bytes().size();
+    ++follower.next_index;
+    // The rest of a chunk would be loaded again, so only a window below its size divides it.
+    if (follower.window_bytes < kChunkBytes && follower.sent_bytes - follower.consumed_bytes >= follower.window_bytes)
+      break;
   }
   channels_.send_message(id, message);
-  follower.next_index += records.size();
   if (follower.next_index <= commit_index_) schedule_publication();
 }
 

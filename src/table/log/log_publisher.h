@@ -21,7 +21,7 @@ class LogPublisher {
 
   Result<void> add_follower(ChannelId id, const proto::FollowRequest& request);
   void remove_follower(ChannelId id) { followers_.erase(id); }
-  void handle_progress(ChannelId id, std::uint64_t consumed_bytes);
+  void handle_progress(ChannelId id, const proto::FollowProgress& progress);
   // Call when the commit index has advanced.
   void schedule_publication();
 
@@ -39,6 +39,7 @@ class LogPublisher {
     std::optional<std::vector<KeyRange>> filter;
     std::uint64_t sent_bytes = 0;
     std::uint64_t consumed_bytes = 0;
+    std::uint64_t window_bytes = 0;
     bool is_loading = false;
   };
 

@@ -35,7 +35,7 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
       commit_index_(recover_commit_index(index_, state_.commit_point())),
       is_verified_(log.is_verified),
       has_saved_fork_(!state_.fork_reason().empty()),
-      disk_(host, loop, std::move(log.storage), std::move(log.marker), identity.incarnation, log.is_verified),
+      disk_(host, loop, std::move(log.storage), std::move(log.marker), identity.incarnation, log.is_verified, state_),
       channels_(host, loop, Service::log, identity, kIdleTimeout, Role::admin,
                 {.handle_message = std::bind_front(&LogReplica::handle_message, this),
                  .handle_close = std::bind_front(&LogReplica::handle_close, this)}),
@@ -80,7 +80,7 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
       return publisher_.add_follower(id, message.follow_request());
     case proto::Message::kFollowProgress:
       if (channel.get_peer_role() == Role::server) handle_commit_hint(message.follow_progress().commit_hint());
-      publisher_.handle_progress(id, message.follow_progress().consumed_bytes());
+      publisher_.handle_progress(id, message.follow_progress());
       return {};
     case proto::Message::kNoticeRequest:
       broadcaster_.add_subscriber(id, channel.get_peer(), message.notice_request().is_node());
@@ -129,7 +129,7 @@ void LogReplica::handle_vote(ChannelId id, const proto::VoteRequest& request) {
   switch (request.phase()) {
     case proto::VoteRequest::PRE_VOTE: {
       const bool is_available = lease_.is_vacant() || is_granted_to(state_.promised_epoch(), request.holder());
-      return send_status(id, request.request_id(), is_available && !disk_.get_error() && !has_fork() && has_joined(),
+      return send_status(id, request.request_id(), is_available && disk_.can_write() && !has_fork() && has_joined(),
                          false);
     }
     case proto::VoteRequest::GRANT:
@@ -258,6 +258,9 @@ Result<void> LogReplica::install_base(const proto::LogBase& base) {
   RETURN_IF_ERROR(validate_topology(base.topology()));
   count_probe("log_reset_to_base");
   LOG_INFO("log restarts after index {}, which the other replicas have trimmed", point.index);
+  // On a full disk, the base record needs the space of the records that it replaces.
+  trim_index_ = std::max(trim_index_, point.index);
+  trim_log();
   index_.reset_to_base(base);
   commit_index_ = point.index;
   disk_.append_records({create_base_record(base)});
@@ -339,7 +342,7 @@ void LogReplica::save_state() {
     ids.erase(ids.begin(), ids.end() - 1);
   }
   save_time_ = loop_.get_time();
-  disk_.save_state(state_.SerializeAsString());
+  disk_.save_state(state_);
 }
 
 // After a restart, the records above the saved point pass for uncommitted, and the leader of a fork would replace them.
@@ -402,12 +405,11 @@ void LogReplica::handle_fetch(ChannelId id, const proto::FetchRequest& request) 
 void LogReplica::trim_log() {
   // The records in memory stay, so that a node that takes over without having been a standby finds a tail to replay.
   const std::uint64_t index = std::min({trim_index_, commit_index_, index_.get_first_cached_index() - 1});
-  if (index <= index_.get_base().index || disk_.get_error()) return;
+  if (index <= index_.get_base().index) return;
   count_probe("log_trimmed");
   *state_.mutable_base() = index_.describe_base(index);
   index_.trim_to_base(state_.base());
-  save_state();
-  disk_.trim_records(index);
+  disk_.trim_records(state_.base());
 }
 
 Result<void> LogReplica::handle_initialize(ChannelId id, const proto::Topology& topology) {
@@ -517,6 +519,7 @@ void LogReplica::describe_replica(proto::LogStatus& status) const {
   status.set_has_lost_state(state_.has_lost_state());
   status.set_commit_index(commit_index_);
   status.set_lag_ms(to_milliseconds(lag_.get_lag(loop_.get_time())));
+  status.set_is_disk_stalled(disk_.is_stalled());
   status.set_sync_pending_ms(to_milliseconds(disk_.get_pending_duration()));
   if (disk_.get_error()) encode_error(*disk_.get_error(), *status.mutable_disk_error());
 }
@@ -548,7 +551,7 @@ TopologyPtr LogReplica::describe_notice(proto::LogNotice& notice) const {
   notice.set_promised_epoch(state_.promised_epoch());
   notice.set_holder_address(state_.holder().address());
   notice.set_is_vacant(lease_.is_vacant());
-  notice.set_can_vote(is_verified_ && !is_trusted() && !disk_.get_error() && !has_fork());
+  notice.set_can_vote(is_verified_ && !is_trusted() && disk_.can_write() && !has_fork());
   notice.set_failed_epoch_count(failed_epoch_count_);
   for (const std::string& address : lease_.get_standbys()) notice.add_standbys(address);
   encode_point(index_.get_header(commit_index_).get_point(), *notice.mutable_commit_point());

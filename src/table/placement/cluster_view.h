@@ -18,12 +18,18 @@ struct ServerView {
   // Connected, without an error, and within max_apply_lag_bytes.
   bool is_healthy = false;
   bool is_log_current = false;
+  // As a log member or the learner, it has stored no record for dead_server_timeout.
+  bool is_log_dead = false;
   // It reports out_of_space. That is an outage, but it still serves reads and copies.
   bool is_disk_full = false;
   // Its free disk space has halved within the last one to two minutes.
   bool is_disk_filling = false;
-  // For how long the server has been disconnected or has reported an error. Starts at 0 under a new lease.
+  // For how long the server has been disconnected, has reported an error or has lacked a log source. It includes
+  // earlier leases and stalled row writes once the sum has reached dead_server_timeout.
   Duration outage_duration{};
+  // The next values of Server.outage_ms and Server.log_outage_ms.
+  std::uint64_t recorded_outage_ms = 0;
+  std::uint64_t recorded_log_outage_ms = 0;
   // The last value reported under this lease, possibly on a closed connection; otherwise 0.
   std::uint64_t flushed_index = 0;
   // The last status with shards, in ascending order, from the open connection; otherwise null.

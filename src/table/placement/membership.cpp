@@ -1,5 +1,7 @@
 #include "table/placement/membership.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "common/logging.h"
@@ -20,23 +22,28 @@ bool has_role(const proto::Topology& topology, const std::string& name) {
 }
 
 // Returns the eligible server other than a log member that has the fewest shards, or an empty name.
+// Servers whose log has failed earlier come last, in a varying order, since any of them may have been repaired.
 std::string choose_log_learner(const ClusterView& view) {
   std::string best_name;
-  int best_shard_count = 0;
+  std::pair<bool, std::uint64_t> best_rank;
   for (const proto::Server& server : view.topology->servers()) {
     if (!view.is_eligible(server.name()) || contains_name(view.topology->log_members(), server.name())) continue;
     const auto& status = view.get_server(server.name()).status;
-    const int shard_count = status ? status->shards_size() : 0;
-    if (best_name.empty() || shard_count < best_shard_count) {
+    std::pair<bool, std::uint64_t> rank(false, status ? status->shards_size() : 0);
+    if (server.log_outage_ms() != 0) {
+      rank = {true, XXH3_64bits_withSeed(server.name().data(), server.name().size(), view.topology->index())};
+    }
+    if (best_name.empty() || rank < best_rank) {
       best_name = server.name();
-      best_shard_count = shard_count;
+      best_rank = rank;
     }
   }
   return best_name;
 }
 
 bool is_log_leaving(const ClusterView& view, const std::string& name) {
-  return view.is_draining(name) || (view.is_dead(name) && !view.get_server(name).is_log_current);
+  const ServerView& server = view.get_server(name);
+  return view.is_draining(name) || server.is_log_dead || (view.is_dead(name) && !server.is_log_current);
 }
 
 // Sets the members of `next` if that is safe.
@@ -66,13 +73,14 @@ void start_log_growth(const ClusterView& view, proto::Topology& next) {
 }
 
 void start_automatic_replacement(const ClusterView& view, proto::Topology& next) {
+  const auto is_dead = [&](const std::string& name) { return view.is_dead(name) || view.get_server(name).is_log_dead; };
   const std::string* outgoing = nullptr;
   for (const std::string& name : view.topology->log_members()) {
-    if (is_log_leaving(view, name) && (!outgoing || view.is_dead(name))) outgoing = &name;
+    if (is_log_leaving(view, name) && (!outgoing || is_dead(name))) outgoing = &name;
   }
   if (!outgoing) return start_log_growth(view, next);
   if (const std::string learner = choose_log_learner(view); !learner.empty()) {
-    count_probe(view.is_dead(*outgoing) ? "log_member_replaced_when_dead" : "log_member_replaced_for_drain");
+    count_probe(is_dead(*outgoing) ? "log_member_replaced_when_dead" : "log_member_replaced_for_drain");
     start_log_replacement(*outgoing, learner, next);
   }
 }
@@ -116,6 +124,18 @@ Result<void> check_drain_is_safe(const ClusterView& view, const std::string& nam
     if (contains_name(shard.replicas(), name) &&
         std::ranges::none_of(shard.replicas(), [&](auto& replica) { return view.can_serve_reads(replica); })) {
       return make_error(ErrorCode::unavailable, "cannot drain {}: shard {} has no working replica to copy from",
+                        quote_key(name), quote_key(shard.begin()));
+    }
+    const auto keeps_shard = [&](const std::string& server_name) {
+      return is_shard_assigned(shard, server_name) && !contains_name(shard.outgoing(), server_name);
+    };
+    const auto is_target = [&](const proto::Server& server) {
+      return !server.is_draining() && !view.is_down(server.name()) && !view.get_server(server.name()).is_disk_full &&
+             !keeps_shard(server.name());
+    };
+    if (keeps_shard(name) && std::ranges::none_of(topology.servers(), is_target)) {
+      return make_error(ErrorCode::unavailable,
+                        "cannot drain {}: every table server that lacks shard {} is full or down; add a server first",
                         quote_key(name), quote_key(shard.begin()));
     }
   }
@@ -240,6 +260,8 @@ void plan_server_list(const ClusterView& view, proto::Topology& next) {
       continue;
     }
     plan_disk_binding(view, next, *server);
+    server->set_outage_ms(view.get_server(server->name()).recorded_outage_ms);
+    server->set_log_outage_ms(view.get_server(server->name()).recorded_log_outage_ms);
     // Only an open connection proves an address: the log replicas may still report an earlier one.
     if (const ServerView& state = view.get_server(server->name());
         state.is_connected && state.unbound_disk_id == 0 && state.address != server->address()) {

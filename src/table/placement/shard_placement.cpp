@@ -268,11 +268,16 @@ class MovePlanner {
   }
 
   bool start_balancing_move() {
+    // A full server cannot take a shard back, so a move from it uses up a target that a drain may need.
+    const bool has_spare_server = std::ranges::count_if(servers_, [](const NamedServer& server) {
+                                    return server.second.is_eligible;
+                                  }) > kShardReplicaCount;
     std::vector<const NamedServer*> sources;
     Weight total;
     for (const NamedServer& server : servers_) {
       // A server that lags is no target, but it is a source: it may lag because it holds too much.
       if (server.second.is_leaving || !view_.get_server(server.first).is_connected) continue;
+      if (view_.get_server(server.first).is_disk_full && !has_spare_server) continue;
       sources.push_back(&server);
       total = total + server.second.weight;
     }

@@ -9,6 +9,7 @@
 #include "table/placement/commit_throttle.h"
 #include "table/placement/log_trimming.h"
 #include "table/placement/membership.h"
+#include "table/placement/outage_tracker.h"
 #include "table/placement/server_monitor.h"
 #include "table/placement/shard_placement.h"
 #include "table/placement/topology_planner.h"
@@ -123,8 +124,10 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
     for (const proto::Server& server : topology_->servers()) {
       monitors_.at(server.name()).update_address(server, directory_.resolve_address(server));
     }
+    sample_progress();
     request_flushes();
-    if (is_planning_ || !log_.can_change_topology()) return;
+    if (!log_.can_change_topology()) return trim_flushed_records();
+    if (is_planning_) return;
     is_planning_ = true;
     // The view is immutable, and is released on planning_loop_ too.
     planning_loop_.post([&loop = loop_, self = weak_from_this(), view = create_view(),
@@ -134,6 +137,25 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
         if (const auto manager = self.lock()) manager->execute_plan(std::move(plan));
       });
     });
+  }
+
+  void sample_progress() {
+    const std::uint64_t commit_index = log_.get_commit_point().index;
+    for (auto& [name, tracker] : outage_trackers_) {
+      tracker.sample_rows(monitors_.at(name).get_status(), commit_index, loop_.get_time());
+      tracker.sample_log(is_log_assigned(*topology_, name), log_.find_durable_index(name), commit_index,
+                         loop_.get_time());
+    }
+  }
+
+  // The commit of the newest topology may wait for the space that only a trim frees on the log disks. Without a
+  // retention index, the trim passes no server, and is therefore safe under both topologies.
+  void trim_flushed_records() {
+    if (!previous_topology_ || !log_.find_write_error()) return;
+    ClusterView view = create_view();
+    view.topology = previous_topology_;
+    trim_index_ = std::max(trim_index_, std::min(plan_trim_index(view, 0), log_.get_commit_point().index));
+    log_.set_trim_index(trim_index_);
   }
 
   // A server flushes by the size of its own writes, which says nothing about the log that it would need after a
@@ -162,17 +184,19 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
 
   void adopt_topology() {
     if (topology_ == log_.get_topology()) return;
-    const TopologyPtr previous = std::exchange(topology_, log_.get_topology());
+    previous_topology_ = std::exchange(topology_, log_.get_topology());
     std::erase_if(monitors_, [&](const auto& entry) {
       if (find_server(*topology_, entry.first)) return false;
       throttle_.remove_server(entry.first);
+      outage_trackers_.erase(entry.first);
       return true;
     });
     for (const proto::Server& server : topology_->servers()) {
       monitors_.try_emplace(server.name(), loop_, directory_.get_identity(), server.name(), options_.connection_timeout,
                             [this](const ServerMonitor& monitor) { handle_server_change(monitor); });
+      outage_trackers_.try_emplace(server.name(), server);
     }
-    update_shard_creation_times(previous ? *previous : proto::Topology::default_instance());
+    update_shard_creation_times(previous_topology_ ? *previous_topology_ : proto::Topology::default_instance());
     throttle_.set_topology(*topology_);
     update_throttle();
   }
@@ -199,6 +223,7 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
     for (const auto& [name, monitor] : monitors_) {
       ServerView& server = view.servers[name] = monitor.create_view();
       server.is_log_current = log_.is_replica_current(name);
+      outage_trackers_.at(name).describe_outages(options_, server);
       if (!server.is_healthy) continue;
       const std::int64_t applied_offset = history_.estimate_offset(monitor.get_status()->applied_point().index());
       server.is_healthy = std::cmp_less_equal(get_committed_offset() - applied_offset, options_.max_apply_lag_bytes);
@@ -223,7 +248,9 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
   }
 
   void handle_server_change(const ServerMonitor& monitor) {
-    if (const proto::ShardStatus* status = monitor.get_status(); status && !monitor.is_suspected()) {
+    const proto::ShardStatus* status = monitor.get_status();
+    // A server that receives no records gains nothing from slower commits.
+    if (status && !monitor.is_suspected() && !outage_trackers_.at(monitor.get_name()).lacks_log_source()) {
       history_.add_sample(get_commit_sample());
       throttle_.record_progress(monitor.get_name(), status->applied_point().index(), get_committed_offset());
     } else {
@@ -260,8 +287,10 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
   std::unique_ptr<Timer> throttle_timer_;
 
   TopologyPtr topology_;
-  std::map<std::string, ServerMonitor> monitors_;  // Of topology_, by server name.
-  std::vector<Instant> shard_creation_times_;      // Of topology_, by shard index.
+  TopologyPtr previous_topology_;
+  std::map<std::string, OutageTracker> outage_trackers_;  // Of topology_, by server name.
+  std::map<std::string, ServerMonitor> monitors_;         // Of topology_, by server name.
+  std::vector<Instant> shard_creation_times_;             // Of topology_, by shard index.
   bool is_planning_ = false;
   std::uint64_t trim_index_ = 0;
   bool was_full_ = false;

@@ -15,6 +15,7 @@ namespace tillerkv::simulation {
 struct RowFaults {
   bool is_write_stalled = false;
   bool is_disk_full = false;  // Unlike DiskFaults::is_full, it does not affect the log.
+  bool has_own_disk = false;  // DiskFaults::is_full then affects only the log.
   int io_error_count = 0;
   // Every operation returns `corruption` until the store is erased.
   bool is_corrupt = false;

@@ -114,7 +114,8 @@ TEST_F(ElectionSafetyTest, CommittedBindingVerifiesNoReplicaThatLacksRecords) {
   wait_until([&] { return get_bound_disk_id() != disk_id; });
   expect_commit();
   run_for(1s);
-  EXPECT_FALSE(get_monitor().get_log_status(table).is_verified());
+  // The safeguard test matches the message of EXPECT_EQ.
+  EXPECT_EQ(get_monitor().get_log_status(table).is_verified(), false);
 
   release_frames();
   wait_until([&] { return get_monitor().get_log_status(table).is_verified(); });

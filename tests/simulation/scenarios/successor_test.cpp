@@ -210,5 +210,61 @@ TEST_F(SuccessorTest, LossOfLeaderAndStandbysStallsForLessThan150Milliseconds) {
   }
 }
 
+TEST_F(SuccessorTest, DrainAfterOutageCausesNoHandover) {
+  start_nodes(5);
+  // The cluster has once been much faster than its drain is.
+  run_load(1200ms, 60);
+  run_load(1500ms, 10);
+  for (const Machine& node : get_cluster().get_nodes()) limit_bandwidth(node, 3 * kSlowBytesPerSecond);
+  const std::uint64_t epoch = get_epoch();
+  // 2,000 actions arrive in each second. The outage delays 10,000 of them, and at most 1,000 are in flight.
+  const Duration start_time = get_time();
+  run_for(5s);
+  int started_count = 0;
+  while (started_count < 2 * to_milliseconds(get_time() - start_time)) {
+    ASSERT_LT(get_time() - start_time, 20s);
+    const int count = static_cast<int>(1000 - *pending_count_);
+    run_load(5ms, count);
+    started_count += count;
+  }
+  EXPECT_EQ(get_epoch(), epoch);
+}
+
+TEST_F(SuccessorTest, TakeoverDoesNotWaitForErasedLogReplica) {
+  start_nodes(12, /*replay_tail_bytes=*/100'000);
+  for (int count = 0; count < 400; ++count) {
+    require_value(wait_for(set_value(*database_, "item", std::string(30'000, 'v'))));
+  }
+  get_cluster().replace_disk(get_table(0), {});
+  get_cluster().start_process(get_table(0));
+  intercept_frames(FrameAction::hold, [this, frame_count = 0](const SimulatedFrame& frame) mutable {
+    // The erased replica receives only the start of the log.
+    return frame.target_address == get_table(0).address && has_records(frame) && ++frame_count > 1;
+  });
+  run_load(1s, 1);
+  ASSERT_GT(get_monitor().get_log_status(get_table(0)).last_index(), 0);
+  for (const Machine& node : get_cluster().get_nodes()) {
+    for (const Machine& table : get_cluster().get_tables())
+      get_network().set_bandwidth(table.address, node.address, 25e6);
+  }
+  for (int round = 0; round < 12; ++round) {
+    const std::uint64_t epoch = get_epoch();
+    // In every other round no standby survives, so the successor chooses a source for the tail of the log.
+    std::vector<Machine*> machines{&get_leader()};
+    const proto::NodeStatus status = get_node_status(get_leader());
+    for (const std::string& address : status.standbys()) {
+      if (round % 2 == 1) machines.push_back(get_cluster().find_machine(address));
+    }
+    for (Machine* machine : machines) get_cluster().kill_process(*machine);
+    const Duration start_time = get_time();
+    require_value(wait_for(set_value(*database_, "item", "value")));
+    EXPECT_LT(to_milliseconds(get_time() - start_time), 150) << round;
+    for (Machine* machine : machines) get_cluster().start_process(*machine);
+    run_load(500ms, 1);
+    EXPECT_EQ(get_epoch(), epoch + 1) << round;
+  }
+  EXPECT_FALSE(get_monitor().get_log_status(get_table(0)).is_verified());
+}
+
 }  // namespace
 }  // namespace tillerkv::simulation

@@ -27,7 +27,8 @@ class ModelCluster {
     // The progress of all its incoming shards.
     bool has_durable_copies = true;
     bool has_full_history = true;
-    double size_factor = 1;  // Of its reports: rows that no compaction has removed yet.
+    double size_factor = 1;     // Of its reports: rows that no compaction has removed yet.
+    bool is_disk_full = false;  // It stays connected during its outage.
   };
 
   explicit ModelCluster(int server_count, int log_member_count = 3) {
@@ -50,9 +51,10 @@ class ModelCluster {
     for (const auto& [name, server] : servers) {
       ServerView& state = view.servers[name];
       state = {.outage_duration = server.outage_duration, .flushed_index = server.flushed_index};
-      if (server.outage_duration > 0s) continue;
+      if (server.outage_duration > 0s && !server.is_disk_full) continue;
+      state.is_disk_full = server.is_disk_full;
       state.is_connected = true;
-      state.is_healthy = !server.is_lagging;
+      state.is_healthy = !server.is_lagging && !server.is_disk_full;
       state.is_log_current = server.is_log_current && is_log_assigned(topology, name);
       state.address = name + ":1";
       state.status = create_status(name, server);

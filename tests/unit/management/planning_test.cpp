@@ -216,6 +216,45 @@ TEST(ShardPlacementTest, DoesNotBalanceOntoHalfFullDisk) {
   EXPECT_GT(cluster.sum_by_server(cluster.key_bytes).at("t4"), 0);
 }
 
+ModelCluster create_full_cluster() {
+  ModelCluster cluster(3);
+  cluster.set_total_bytes(1024 * kMebibyte);
+  cluster.run_until_stable();
+  for (auto& [name, server] : cluster.servers) server = {.outage_duration = 10s, .is_disk_full = true};
+  cluster.servers["t3"];
+  cluster.run_until_stable();
+  EXPECT_TRUE(cluster.drain_server("t0"));
+  cluster.run_until_stable();
+  EXPECT_EQ(find_server(cluster.topology, "t0"), nullptr);
+  cluster.servers["t4"];
+  return cluster;
+}
+
+TEST(ShardPlacementTest, BalancingLeavesTargetForDrainOfEitherFullServer) {
+  for (const char* name : {"t1", "t2"}) {
+    ModelCluster cluster = create_full_cluster();
+    cluster.run_until_stable();
+    EXPECT_TRUE(cluster.drain_server(name));
+    cluster.run_until_stable();
+    EXPECT_EQ(find_server(cluster.topology, name), nullptr);
+  }
+}
+
+TEST(ShardPlacementTest, RefusesDrainWhoseOnlyTargetIsFull) {
+  ModelCluster cluster = create_full_cluster();
+  cluster.servers["t2"].outage_duration = cluster.options.dead_server_timeout;
+  cluster.run_until_stable();
+  const Result<void> refusal = cluster.drain_server("t1");
+  ASSERT_FALSE(refusal);
+  EXPECT_EQ(refusal.error().code, ErrorCode::unavailable);
+
+  cluster.servers["t5"];
+  cluster.run_planner();
+  EXPECT_TRUE(cluster.drain_server("t1"));
+  cluster.run_until_stable();
+  EXPECT_EQ(find_server(cluster.topology, "t1"), nullptr);
+}
+
 TEST(ShardPlacementTest, BoundsConcurrentCopies) {
   ModelCluster cluster(3);
   cluster.set_total_bytes(60'000 * kMebibyte);

@@ -23,6 +23,8 @@ class FakeLog : public LogControl {
     topology = std::make_shared<proto::Topology>(std::move(next));
   }
   bool is_replica_current(std::string_view /*name*/) const override { return true; }
+  std::optional<std::uint64_t> find_durable_index(std::string_view /*name*/) const override { return commit_index; }
+  std::optional<Error> find_write_error() const override { return std::nullopt; }
   CommitPoint get_commit_point() const override { return {.index = commit_index}; }
   std::uint64_t get_committed_bytes() const override { return (commit_index - first_index) * kRecordBytes; }
   void set_trim_index(std::uint64_t index) override { trim_index = index; }
@@ -86,15 +88,18 @@ class TableManagerTest : public testing::Test {
 
   // Offers 10 records in each step of 10 ms. Returns the number that were committed.
   std::uint64_t run_steps(int step_count) {
-    const std::uint64_t first_index = log_.commit_index;
+    std::uint64_t committed_count = 0;
     for (int step = 0; step < step_count; ++step) {
-      for (int count = 0; count < 10 && manager_.get_throttle_reason().empty(); ++count) ++log_.commit_index;
+      for (int count = 0; count < 10 && manager_.get_throttle_reason().empty(); ++count) {
+        ++log_.commit_index;
+        ++committed_count;
+      }
       for (FakeShardServer& server : servers_) {
         if (server.host.is_running()) server.run_step(log_);
       }
       scheduler_.run_for(10ms);
     }
-    return log_.commit_index - first_index;
+    return committed_count;
   }
 
   SimulatedScheduler scheduler_;

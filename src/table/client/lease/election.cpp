@@ -24,6 +24,7 @@ constexpr std::uint64_t kMinRecoveryEpochGap = 1000;
 std::string describe_member(const proto::LogStatus* status, bool is_admissible) {
   if (!status) return "is unreachable";
   if (status->has_disk_error()) return fmt::format("cannot write: {}", status->disk_error().message());
+  if (!status->is_granted() && status->is_disk_stalled()) return "has a stalled disk";
   // A replica without a promise refuses only because it has not yet joined the cluster.
   if (!status->is_granted() && status->promised_epoch() != 0) return "has granted the lease to another node";
   if (!is_admissible && !status->has_lost_state()) return "runs on an old or replaced disk";
@@ -86,14 +87,18 @@ bool Election::adopt_notices() {
 }
 
 void Election::start_grants(std::uint64_t epoch_gap) {
-  std::uint32_t failure_count = 0;
+  // The lowest count: every epoch that commits resets those of a quorum, but not that of a lagging member.
+  std::optional<std::uint32_t> failure_count;
   for (const auto& [address, replica] : directory_.get_replicas()) {
-    if (directory_.is_log_member(replica)) failure_count = std::max(failure_count, replica.notice.failed_epoch_count());
+    const auto pre_vote = pre_votes_.find(replica.name);
+    if (directory_.is_log_member(replica) && pre_vote != pre_votes_.end() && pre_vote->second.is_granted()) {
+      failure_count = std::min(failure_count.value_or(kMaxTimeoutDoublings), replica.notice.failed_epoch_count());
+    }
     // A replica that answers after the quorum, such as a learner, may keep the promise of a candidate that has lost.
     if (replica.has_notice && replica.notice.is_vacant())
       epoch_ = std::max(epoch_, replica.notice.promised_epoch() + 1);
   }
-  disk_timeout_ = kMinDiskTimeout * (1 << std::min(failure_count, kMaxTimeoutDoublings));
+  disk_timeout_ = kMinDiskTimeout * (1 << failure_count.value_or(0));
   phase_ = Request::GRANT;
   deadline_ = loop_.get_time() + disk_timeout_;
   for (const auto& [voter, status] : pre_votes_) epoch_ = std::max(epoch_, status.promised_epoch() + 1);
@@ -161,7 +166,7 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
 void Election::handle_status(const std::string& name, proto::LogStatus& status) {
   if (is_finished_) return;
   const std::uint64_t phase = status.request_id() - first_request_id_;
-  if (phase == Request::PRE_VOTE && !pre_votes_.contains(name)) {
+  if (phase == Request::PRE_VOTE && needs_pre_vote(name)) {
     directory_.connect_members(status.topology());
     pre_votes_[name] = std::move(status);
     handle_pre_vote(name);
@@ -173,6 +178,13 @@ void Election::handle_status(const std::string& name, proto::LogStatus& status) 
   }
 }
 
+// While the grants wait for a hung disk, a member that returns or recovers can complete the quorum.
+bool Election::needs_pre_vote(const std::string& name) const {
+  const auto entry = pre_votes_.find(name);
+  return entry == pre_votes_.end() ||
+         (phase_ == Request::GRANT && !is_recovery_expected_ && !entry->second.is_granted());
+}
+
 void Election::handle_pre_vote(const std::string& name) {
   if (phase_ != Request::PRE_VOTE) {
     if (pre_votes_[name].is_granted()) send_request(name, Request::GRANT);
@@ -180,7 +192,8 @@ void Election::handle_pre_vote(const std::string& name) {
   }
   const Result<ElectionResult> votes = count_votes(pre_votes_);
   if (!votes) {
-    if (!pre_votes_[name].is_granted()) shorten_deadline();
+    const proto::LogStatus& status = pre_votes_[name];
+    if (!status.is_granted() && !status.has_disk_error() && !status.is_disk_stalled()) shorten_deadline();
     return;
   }
   is_recovery_expected_ = votes->is_recovery();
@@ -260,8 +273,13 @@ void Election::handle_tick() {
     return handle_done(std::move(result_));
   }
   timer_->start(std::min(lease_duration_ / kRenewalsPerLease, deadline_ - loop_.get_time()));
+  if (phase_ != Request::GRANT) return;
   // A repeated request renews the grant.
-  if (phase_ == Request::GRANT) request_grants();
+  request_grants();
+  for (const auto& [address, replica] : directory_.get_replicas()) {
+    if (directory_.is_log_member(replica) && needs_pre_vote(replica.name))
+      send_request(replica.name, Request::PRE_VOTE);
+  }
 }
 
 void Election::request_grants() {

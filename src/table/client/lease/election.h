@@ -52,6 +52,7 @@ class Election {
   // Returns false, and changes nothing, unless a verified quorum has announced a vacancy in the newest epoch.
   bool adopt_notices();
   void start_grants(std::uint64_t epoch_gap);
+  bool needs_pre_vote(const std::string& name) const;
   void handle_pre_vote(const std::string& name);
   void handle_grant(const std::string& name);
   void handle_recheck(const std::string& name, const proto::LogStatus& status);

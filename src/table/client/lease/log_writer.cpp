@@ -53,6 +53,7 @@ LogWriter::LogWriter(EventLoop& loop, LogDirectory& directory, proto::Holder hol
     ReplicaProgress& progress = replicas_[name];
     progress.align_with(status, epochs_);
     progress.reply_time = loop.get_time();
+    progress.is_verified = status.is_verified() && !status.is_trusted();
     progress.is_verified_by_election = contains_name(election.admitted_names, name);
     if (election.is_recovery() && (status.is_verified() || has_bound_disk(adopted.topology(), name))) {
       awaited_names_.insert(name);
@@ -193,7 +194,8 @@ bool LogWriter::send_records(const std::string& name, ReplicaProgress& progress)
   if (is_serving()) {
     update_refill(name, progress);
   } else if (progress.sent_index + 1 < tail_.get_first_index()) {
-    if (progress.unacknowledged_bytes < options_.replica_window_bytes && progress.fetch_id == 0) {
+    if (progress.unacknowledged_bytes < options_.replica_window_bytes && progress.fetch_id == 0 &&
+        is_needed_for_epoch_start(progress)) {
       request_fetch(name, progress);
     }
     return false;
@@ -271,8 +273,8 @@ void LogWriter::update_refill(const std::string& name, ReplicaProgress& progress
   } else if (!progress.refill) {
     count_probe("log_refill_started");
     progress.fetch_id = 0;
-    progress.refill =
-        std::make_unique<ReplicaRefill>(loop_, directory_, next_index, commit_point_, [this] { schedule_flush(); });
+    progress.refill = std::make_unique<ReplicaRefill>(loop_, directory_, next_index, commit_point_,
+                                                      options_.catch_up_window_bytes, [this] { schedule_flush(); });
   }
   if (!progress.refill) return;
   auto base = progress.refill->take_base(progress.sent_index, trim_index_, commit_index_);
@@ -286,6 +288,16 @@ void LogWriter::send_base(const std::string& name, ReplicaProgress& progress, pr
   proto::Message message;
   *start_request(progress, message).mutable_base() = std::move(base);
   directory_.send_message(name, message);
+}
+
+// A fetch delays the source's other replies on the same connection, so that the source may suspect this writer. Any
+// other lagging replica waits for its refill.
+bool LogWriter::is_needed_for_epoch_start(const ReplicaProgress& lagging) const {
+  const auto needs_no_fetch = [&](const ReplicaProgress& progress) {
+    return progress.is_voter() && progress.is_aligned && progress.sent_index + 1 >= tail_.get_first_index();
+  };
+  return tick_count_ >= kHeartbeatsPerLease || lagging.is_verified_by_election ||
+         (lagging.is_voter() && find_quorum_value(needs_no_fetch) == 0);
 }
 
 void LogWriter::request_fetch(const std::string& name, ReplicaProgress& progress) {
@@ -377,6 +389,7 @@ void LogWriter::handle_append_reply(const std::string& name, const proto::Append
   const auto entry = replicas_.find(name);
   if (entry == replicas_.end() || reply.epoch() != epoch_start_.epoch) return;
   if (reply.promised_epoch() > epoch_start_.epoch) {
+    is_wrongly_suspected_ = is_serving() && loop_.get_time() - renewal_time_ < options_.lease_duration;
     return report_failure(fmt::format("{} has promised epoch {}", name, reply.promised_epoch()));
   }
   ReplicaProgress& progress = entry->second;
@@ -435,7 +448,7 @@ void LogWriter::start_verifications() {
       const bool is_binding_committed = progress.is_bound && binding_index_ <= commit_index_;
       if (!is_binding_committed && is_safeguard_enabled("verify_confirmation")) continue;
       count_probe("verification_by_catch_up");
-      progress.verify_index = tail_.get_last().index;
+      progress.verify_index = is_safeguard_enabled("verify_whole_log") ? tail_.get_last().index : kGenesisPoint.index;
     }
     send_heartbeat(name, progress);
   }
@@ -503,6 +516,10 @@ void LogWriter::handle_tick() {
   update_relay();
   if (pacer_.is_period_over(now)) update_pacer();
   start_round();
+  if (answered_round_ >= timed_round_) {
+    timed_round_ = started_round_;
+    renewal_time_ = std::exchange(timed_round_start_, now);
+  }
   schedule_flush();
 }
 
@@ -525,6 +542,12 @@ bool LogWriter::is_replica_current(std::string_view name) const {
   if (name == topology_->log_learner() && progress.durable_index < learner_change_index_) return false;
   return progress.is_counted() && !progress.disk_error && progress.durable_index >= epoch_start_.index &&
          progress.durable_index + kMaxCurrentLag >= commit_index_ && progress.is_responsive(options_, loop_.get_time());
+}
+
+std::optional<std::uint64_t> LogWriter::find_durable_index(std::string_view name) const {
+  const auto entry = replicas_.find(name);
+  if (entry == replicas_.end() || entry->second.disk_error) return std::nullopt;
+  return entry->second.durable_index;
 }
 
 std::optional<Error> LogWriter::find_write_error() const {

@@ -41,8 +41,8 @@ class LogWriter : public LogControl {
 
   const RecordHeader& get_epoch_start() const { return epoch_start_; }
   std::uint64_t get_confirmed_round() const { return confirmed_round_; }
-  // Returns a replica's error if too few can write for a quorum.
-  std::optional<Error> find_write_error() const;
+  // True if a later epoch has deposed this writer before its lease could have expired.
+  bool is_wrongly_suspected() const { return is_wrongly_suspected_; }
   std::uint64_t get_uncommitted_bytes() const { return appended_bytes_ - committed_bytes_; }
   const CommitPacer& get_pacer() const { return pacer_; }
 
@@ -50,6 +50,8 @@ class LogWriter : public LogControl {
   bool can_change_topology() const override;
   void append_topology(proto::Topology topology) override;
   bool is_replica_current(std::string_view name) const override;
+  std::optional<std::uint64_t> find_durable_index(std::string_view name) const override;
+  std::optional<Error> find_write_error() const override;
   CommitPoint get_commit_point() const override { return commit_point_; }
   std::uint64_t get_committed_bytes() const override { return committed_bytes_; }
   void set_trim_index(std::uint64_t index) override { trim_index_ = std::max(trim_index_, index); }
@@ -79,6 +81,7 @@ class LogWriter : public LogControl {
   void send_base(const std::string& name, ReplicaProgress& progress, proto::LogBase base);
   // Returns null unless the record after the replica's sent position is in memory and fits into its window.
   const LogRecord* find_next_record(ReplicaProgress& progress) const;
+  bool is_needed_for_epoch_start(const ReplicaProgress& lagging) const;
   void request_fetch(const std::string& name, ReplicaProgress& progress);
   void send_heartbeat(const std::string& name, ReplicaProgress& progress);
   void start_round();
@@ -124,6 +127,10 @@ class LogWriter : public LogControl {
   // Ticks and not the clock, so that a pause of this process is not attributed to the replicas.
   std::uint64_t tick_count_ = 0;
   std::uint64_t contact_tick_ = 0;  // Since this tick, a quorum has replied.
+  std::uint64_t timed_round_ = 0;
+  Instant timed_round_start_ = loop_.get_time();
+  Instant renewal_time_ = loop_.get_time();  // The start of a recent round that a quorum has answered.
+  bool is_wrongly_suspected_ = false;
   Duration disk_timeout_;
   Instant recovery_progress_time_;
   Instant use_time_;  // Of the last batch or requested round.

@@ -4,15 +4,23 @@
 #include <limits>
 
 namespace tillerkv {
+namespace {
+
+// The source's replies to the lease holder wait behind one window on a shared link, so it starts small.
+constexpr std::uint64_t kMinWindowBytes = std::uint64_t{512} << 10;
+
+}  // namespace
 
 ReplicaRefill::ReplicaRefill(EventLoop& loop, const LogDirectory& directory, std::uint64_t next_index,
-                             const CommitPoint& commit_point, std::function<void()> handle_input)
+                             const CommitPoint& commit_point, std::uint64_t catch_up_window_bytes,
+                             std::function<void()> handle_input)
     : directory_(directory),
       handle_input_(std::move(handle_input)),
       follower_(loop, directory,
                 {.next_index = next_index,
                  .tail_bytes = std::numeric_limits<std::uint64_t>::max(),
-                 .awaits_uncommitted_records = false},
+                 .awaits_uncommitted_records = false,
+                 .initial_window_bytes = std::max(kMinWindowBytes, catch_up_window_bytes)},
                 {.handle_gap =
                      [this](const proto::LogBase& base) {
                        base_ = base;

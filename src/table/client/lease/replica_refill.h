@@ -12,7 +12,8 @@ class ReplicaRefill {
  public:
   // Calls `handle_input` when records or a base have arrived.
   ReplicaRefill(EventLoop& loop, const LogDirectory& directory, std::uint64_t next_index,
-                const CommitPoint& commit_point, std::function<void()> handle_input);
+                const CommitPoint& commit_point, std::uint64_t catch_up_window_bytes,
+                std::function<void()> handle_input);
 
   // Returns, once, the base that precedes the buffered records, if it is after `sent_index`. Fails if the records
   // before it are not known to be trimmed; the refill is then unusable. `trim_index` and `commit_index` are the lease
