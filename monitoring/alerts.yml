@@ -132,12 +132,22 @@ groups:
           runbook: docs/operations.md#tillerkvslowlogsync
 
       - alert: TillerkvFrequentElections
-        expr: sum by (job) (increase(tillerkv_node_elections_won_total[10m])) > 50
+        expr: >-
+          sum by (job) (increase(tillerkv_node_elections_won_total[10m]))
+          - sum by (job) (increase(tillerkv_node_wrong_suspicions_total[10m])) > 5
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "More than 50 elections in 10 minutes"
+          summary: "More than 5 elections in 10 minutes, not counting wrong suspicions"
           runbook: docs/operations.md#tillerkvfrequentelections
+
+      - alert: TillerkvFrequentWrongSuspicions
+        expr: sum by (job) (increase(tillerkv_node_wrong_suspicions_total[10m])) > 30
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 30 working leaders were deposed in 10 minutes"
+          runbook: docs/operations.md#tillerkvfrequentwrongsuspicions
 
       - alert: TillerkvCommitsThrottled
         expr: rate(tillerkv_node_leader_throttle_waits_total[1m]) > 0

@@ -162,17 +162,32 @@ tests:
   - interval: 10s
     input_series:
       - series: 'tillerkv_node_elections_won_total{job="tillerkv-healthy",instance="a"}'
-        values: 1x60 2x60
+        values: 1x80 34x40  # 4 failures and 29 wrong suspicions.
+      - series: 'tillerkv_node_wrong_suspicions_total{job="tillerkv-healthy",instance="b"}'
+        values: 0x80 29x40
       - series: 'tillerkv_node_elections_won_total{job="tillerkv",instance="a"}'
-        values: 0+1x120
+        values: 1x80 7x40
+      - series: 'tillerkv_node_wrong_suspicions_total{job="tillerkv",instance="a"}'
+        values: 0x120
+      - series: 'tillerkv_node_elections_won_total{job="tillerkv-suspected",instance="a"}'
+        values: 1x80 32x40
+      - series: 'tillerkv_node_wrong_suspicions_total{job="tillerkv-suspected",instance="b"}'
+        values: 0x80 31x40
     alert_rule_test:
       - eval_time: 18m
         alertname: TillerkvFrequentElections
         exp_alerts:
           - exp_labels: {job: tillerkv, severity: warning}
             exp_annotations:
-              summary: More than 50 elections in 10 minutes
+              summary: More than 5 elections in 10 minutes, not counting wrong suspicions
               runbook: docs/operations.md#tillerkvfrequentelections
+      - eval_time: 18m
+        alertname: TillerkvFrequentWrongSuspicions
+        exp_alerts:
+          - exp_labels: {job: tillerkv-suspected, severity: warning}
+            exp_annotations:
+              summary: More than 30 working leaders were deposed in 10 minutes
+              runbook: docs/operations.md#tillerkvfrequentwrongsuspicions
 
   - interval: 10s
     input_series:
