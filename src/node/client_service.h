@@ -20,6 +20,8 @@ class ClientService {
                 CommitPoint& known_point, PointAuthenticator& authenticator, StatusService::Collector collect_status);
 
   void describe_service(proto::NodeStatus& status) const;
+  // Sends the clients the list of nodes if it has changed. A client with one address needs it to leave this node.
+  void update_node_list();
 
  private:
   // Counts the unanswered first reads of the transactions that started since the previous window ended.
@@ -36,7 +38,6 @@ class ClientService {
   bool can_start_transaction(Duration max_delay) const;
   void release_delayed_reads();
   void refuse_read(ChannelId id, const proto::ReadRequest& request, const Error& error, Duration min_retry_delay = {});
-  void update_node_list();
 
   EventLoop& loop_;
   const ClusterContext& context_;

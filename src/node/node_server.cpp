@@ -45,7 +45,10 @@ class NodeServer::Implementation : private Store::Listener {
   }
 
  private:
-  void handle_view_change() override { locator_.handle_view_change(); }
+  void handle_view_change() override {
+    locator_.handle_view_change();
+    clients_.update_node_list();
+  }
 
   void publish_route(const proto::Announcement& announcement) {
     lease_loop_.post([this, announcement] { lease_host_.set_relay_announcement(announcement); });

@@ -61,10 +61,10 @@ void Simulation::set_filter(SimulatedNetwork::Filter filter) {
   network_.retry_held_frames();
 }
 
-Database Simulation::connect_client(const Machine& node) {
+Database Simulation::connect_client(const Machine& node, bool has_one_address) {
   std::string addresses = node.address;
   for (const Machine& other : cluster_.get_nodes()) {
-    if (&other != &node) addresses += "," + other.address;
+    if (&other != &node && !has_one_address) addresses += "," + other.address;
   }
   return databases_.emplace_back(create_database(client_loop_, addresses, cluster_.get_options().client).value());
 }

@@ -36,7 +36,7 @@ class Simulation {
   Result<void> finish_run(const checker::CheckOptions& checks = {});
 
   // Returns a client of the workload's machine that prefers `node`. The simulation closes it.
-  Database connect_client(const Machine& node);
+  Database connect_client(const Machine& node, bool has_one_address = false);
   void set_filter(SimulatedNetwork::Filter filter);
 
   SimulatedScheduler& get_scheduler() { return scheduler_; }

@@ -209,5 +209,19 @@ TEST_F(PeerSelectionTest, EachTableFaultStallsCommitsForLessThan20Milliseconds) 
   }
 }
 
+TEST_F(PeerSelectionTest, ClientWithOneAddressLeavesNodeThatPausesAfterFirstReply) {
+  start_client();
+  for (const Duration connect_delay : {0ms, 20ms, 100ms}) {
+    get_cluster().kill_process(*node_);
+    get_cluster().start_process(*node_);
+    run_for(connect_delay);
+    database_ = connect_client(*node_, /*has_one_address=*/true);
+    require_value(wait_for(add_to_counter()));
+    node_->host->set_paused(true);
+    EXPECT_LT(measure_milliseconds(add_to_counter()), 100) << connect_delay;
+  }
+  node_->host->set_paused(false);
+}
+
 }  // namespace
 }  // namespace tillerkv::simulation

@@ -47,7 +47,9 @@ class Scenario : public testing::Test {
   Machine& get_leader() { return *get_monitor().get_leader(); }
   // Returns one of the nodes other than the leader.
   Machine& get_follower(int index = 0);
-  Database connect_client(const Machine& node) { return simulation_->connect_client(node); }
+  Database connect_client(const Machine& node, bool has_one_address = false) {
+    return simulation_->connect_client(node, has_one_address);
+  }
   Duration get_time() { return simulation_->get_scheduler().get_time(); }
 
   void run_for(Duration duration) { simulation_->get_scheduler().run_for(duration); }
