@@ -321,7 +321,12 @@ EXCEEDS_TRACE_LIMIT = pytest.mark.xfail(strict=True, reason="only a search of th
 
 
 @pytest.mark.parametrize("later_element_count", [0, pytest.param(1000, marks=EXCEEDS_TRACE_LIMIT)])
-def test_coroutine_that_is_stored_in_a_class_attribute_writes_nothing(db, shared_cluster, later_element_count):
+def test_coroutine_that_is_stored_in_a_class_attribute_writes_nothing(
+    db, shared_cluster, later_element_count, monkeypatch
+):
+    # Global variables that exceed the limit of the trace must not hide a nearer class.
+    monkeypatch.setitem(globals(), "large_value", [[[] for _ in range(200)] for _ in range(200)])
+
     class Registry:
         coroutines = []
 

@@ -42,7 +42,7 @@ def count_references(reference: weakref.ref[Any]) -> int:
 
 
 def trace_references(target_id: int, expected_count: int, root_groups: Iterable[Iterable[object]]) -> ReferenceTrace:
-    """Follows each of `root_groups` in turn, and then the variables of the modules and classes that they refer to.
+    """Follows each of `root_groups` in turn, and then the variables of the modules that they refer to.
 
     Stops when it has found `expected_count` references to the object with `target_id`.
     """
@@ -65,7 +65,7 @@ def trace_references(target_id: int, expected_count: int, root_groups: Iterable[
                 elif type(value) is FunctionType:
                     global_groups.append([value.__globals__])
                     values += (*(value.__closure__ or ()), value.__defaults__)
-                elif issubclass(type(value), (ModuleType, type)):
+                elif issubclass(type(value), ModuleType):
                     global_groups.append(gc.get_referents(value))
                 elif len(values) < _MAX_REFERENCE_COUNT:
                     values += filter(gc.is_tracked, _iterate_bounded_referents(value))
