@@ -101,14 +101,11 @@ def test_deletion_frees_full_row_disks(small_disks, cluster):
     cluster.database.run(lambda transaction: transaction.clear_range(b"row/", b"row0"))
     cluster.value_sizes.clear()
 
-    def count_relieved_disks(free_mebibytes):
-        return sum(shutil.disk_usage(disk).free > free_mebibytes * MEBIBYTE for disk in small_disks)
+    def are_disks_free():
+        return all(shutil.disk_usage(disk).free > 100 * MEBIBYTE for disk in small_disks)
 
-    # Two servers repeat their flushes. The third may not have tried one yet, and does when its buffer is full.
-    wait_until(lambda: count_relieved_disks(100) >= 2, "free space without further commits")
-    for _ in range(10):
-        wait_until(write_if_accepted, "a commit")
-    wait_until(lambda: write_if_accepted(100) and count_relieved_disks(90) == 3, "free space on every disk")
+    # Two servers repeat their flushes. The third may not have tried one yet, and does within 30 s.
+    wait_until(are_disks_free, "free space on every disk without further commits", timeout=90)
     cluster.wait_until_healthy()
     cluster.write_mebibytes(20)
     cluster.check_rows()

@@ -22,9 +22,14 @@ namespace {
 constexpr std::size_t kMaxSealedBufferCount = 2;
 // On a full disk the last buffer grows by this much, for the commits that arrive before the leader learns of it.
 constexpr std::size_t kFullDiskExtraBytes = std::size_t{128} << 20;
-// The reserve holds the files of all buffers, but at most this fraction of the rows.
+// Buffers are flushed in order, so the reserve must hold all that precede a deletion. It is at least this fraction of
+// the rows, and this multiple of the unflushed bytes, up to the size of full buffers.
 constexpr std::uint64_t kReserveDivisor = 8;
-// Unflushed deletions may use the reserve if they free at least this fraction of its size.
+constexpr std::uint64_t kUnflushedReserveFactor = 2;
+// A buffer is flushed early at this fraction of the free space or of the smallest reserve, whichever is larger.
+constexpr std::uint64_t kBufferSpaceDivisor = 8;
+constexpr std::uint64_t kMinEarlyFlushBytes = std::uint64_t{1} << 20;
+// Unflushed deletions may use the reserve if they free at least this fraction of the smallest reserve.
 constexpr std::uint64_t kMinDeletionDivisor = 4;
 // A flush that fails takes all free space while it runs, so the pause before the next one is this many times as long.
 constexpr int kFlushRetryFactor = 10;
@@ -87,13 +92,14 @@ class RocksRowStore final : public RowStore {
     durable_metadata_ = active_metadata_ = state->metadata;
     active_buffer_ = std::make_shared<WriteBuffer>(mapping_pool_, write_buffer_bytes_);
     view_ = std::make_shared<ReadView>(ReadView{{active_buffer_}, std::make_shared<FlushedState>(std::move(*state))});
+    measure_disk();
     background_thread_ = std::thread([this] { run_background_thread(); });
     return {};
   }
 
   Result<void> write_mutations(std::span<const VersionedMutations> entries, std::string_view metadata) override {
     const std::lock_guard write_lock(write_mutex_);
-    if (has_failed_ || active_buffer_->get_charged_bytes() >= write_buffer_bytes_) RETURN_IF_ERROR(seal_buffer());
+    if (has_failed_ || active_buffer_->get_charged_bytes() >= buffer_limit_bytes_) RETURN_IF_ERROR(seal_buffer());
     const std::size_t old_bytes = active_buffer_->get_charged_bytes();
     if (auto result = apply_entries(entries); !result) {
       // The buffer holds a part of the call, so it must never be flushed.
@@ -102,6 +108,7 @@ class RocksRowStore final : public RowStore {
     }
     const std::size_t new_bytes = std::max(old_bytes, active_buffer_->get_charged_bytes());
     database_.get_write_pacer().record_buffered_bytes(new_bytes - old_bytes, WritePacer::Clock::now());
+    active_bytes_ = new_bytes;
     active_metadata_ = metadata;
     has_unsealed_writes_ = true;
     return {};
@@ -434,6 +441,7 @@ class RocksRowStore final : public RowStore {
     modify_view([&](ReadView& view) { view.buffers.insert(view.buffers.begin(), next_buffer); });
     sealed_buffers_.push_back({std::exchange(active_buffer_, next_buffer), active_metadata_});
     ++sealed_count_;
+    active_bytes_ = 0;
     has_unsealed_writes_ = false;
     state_changed_.notify_all();
     return {};
@@ -468,14 +476,22 @@ class RocksRowStore final : public RowStore {
     if (are_erased_rows_released_) RETURN_IF_ERROR(directory_.delete_erased_database());
     load_erased_metadata();
     damage_detector_.recheck_read_damage([&](const proto::ReadRequest& request) { return probe_tables(request); });
-    disk_bytes_ = directory_.measure_used_bytes();
+    measure_disk();
     return {};
+  }
+
+  void measure_disk() {
+    disk_bytes_ = directory_.measure_used_bytes();
+    const std::uint64_t space_bytes = std::max(directory_.measure_free_bytes(), disk_bytes_ / kReserveDivisor);
+    buffer_limit_bytes_ =
+        std::min(write_buffer_bytes_, std::max(space_bytes / kBufferSpaceDivisor, kMinEarlyFlushBytes));
   }
 
   // Resumes flushing when the disk accepts writes.
   Result<void> run_full_disk_step() {
     if (const std::uint64_t reserve_bytes = directory_.get_reserve_bytes();
-        reserve_bytes > 0 && estimate_unflushed_deletions() >= reserve_bytes / kMinDeletionDivisor) {
+        reserve_bytes > 0 && estimate_unflushed_deletions() >=
+                                 std::min(reserve_bytes, disk_bytes_ / kReserveDivisor) / kMinDeletionDivisor) {
       LOG_INFO("releasing the reserve of {} bytes to flush deletions", reserve_bytes);
       directory_.resize_reserve(0);
       is_reserve_in_use_ = true;
@@ -501,7 +517,18 @@ class RocksRowStore final : public RowStore {
     if (get_view()->buffers.size() == 1 && !database_.get_compactor().has_running_step()) is_reserve_in_use_ = false;
     if (is_reserve_in_use_) return;
     const std::uint64_t max_bytes = (kMaxSealedBufferCount + 1) * write_buffer_bytes_ + kFullDiskExtraBytes;
-    directory_.resize_reserve(std::min(max_bytes, disk_bytes_ / kReserveDivisor));
+    // It does not shrink with each flush, only with the buffers' limit.
+    covered_buffer_bytes_ =
+        std::max(sum_unflushed_bytes(), std::min<std::uint64_t>(covered_buffer_bytes_, buffer_limit_bytes_));
+    directory_.resize_reserve(
+        std::min(max_bytes, std::max(disk_bytes_ / kReserveDivisor, kUnflushedReserveFactor * covered_buffer_bytes_)));
+  }
+
+  std::uint64_t sum_unflushed_bytes() const {
+    const std::lock_guard lock(mutex_);
+    std::uint64_t bytes = active_bytes_;
+    for (const SealedBuffer& sealed : sealed_buffers_) bytes += sealed.buffer->get_charged_bytes();
+    return bytes;
   }
 
   Result<void> run_background_step() {
@@ -593,11 +620,12 @@ class RocksRowStore final : public RowStore {
   std::optional<CachePreloader> preloader_;
   std::chrono::steady_clock::time_point flush_retry_time_;
   Duration full_disk_poll_interval_ = kMinFullDiskPollInterval;
-  bool is_reserve_in_use_ = false;     // Until the flushes and merges that follow its release have ended.
-  RetiredStates retired_states_;       // Likewise.
-  Version measured_min_version_ = 0;   // Likewise.
-  Instant erased_load_time_;           // Likewise.
-  bool is_rebuild_suspended_ = false;  // Constant once the store is open.
+  bool is_reserve_in_use_ = false;          // Until the flushes and merges that follow its release have ended.
+  RetiredStates retired_states_;            // Likewise.
+  Version measured_min_version_ = 0;        // Likewise.
+  Instant erased_load_time_;                // Likewise.
+  std::uint64_t covered_buffer_bytes_ = 0;  // Likewise.
+  bool is_rebuild_suspended_ = false;       // Constant once the store is open.
   EmptyRanges empty_ranges_;
   std::atomic<bool> is_closing_ = false;
   std::atomic<bool> has_failed_ = false;
@@ -607,6 +635,8 @@ class RocksRowStore final : public RowStore {
   std::atomic<bool> is_preloading_cache_ = false;
   std::atomic<bool> are_erased_rows_released_ = false;
   std::atomic<std::uint64_t> disk_bytes_ = 0;
+  std::atomic<std::uint64_t> active_bytes_ = 0;
+  std::atomic<std::uint64_t> buffer_limit_bytes_ = 0;
   std::atomic<Version> horizon_ = 0;
   // The horizon at which the background thread can delete history.
   std::atomic<Version> collection_horizon_ = kNewestVersion;

@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <cstdio>
+#include <fstream>
 
 #include "row_store_fixture.h"
 #include "table/rows/compaction/merge_planner.h"
@@ -98,6 +99,16 @@ class SmallDiskTest : public CompactionTest {
     require_success(store_->raise_horizon(version_));
   }
 
+  void expect_deletion_frees_space(std::uint64_t min_free_bytes) {
+    write_version(++version_, pack_mutations({{MutationType::clear_range, "", "z"}}));
+    ASSERT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); }));
+    require_success(store_->raise_horizon(version_));
+    EXPECT_TRUE(wait_until([&] {
+      const RowStoreStatistics statistics = store_->get_statistics();
+      return statistics.disk_bytes < kRowsBytes / 16 && statistics.free_disk_bytes > min_free_bytes;
+    }));
+  }
+
   static constexpr int kPartCount = 20;
   std::unique_ptr<FILE, int (*)(FILE*)> holder_{nullptr, pclose};
   pid_t holder_pid_ = 0;
@@ -126,6 +137,27 @@ TEST_F(SmallDiskTest, DeletesExpiredHistoryAfterDiskIsFull) {
   ASSERT_EQ(result.error().code, ErrorCode::out_of_space);
   require_success(store_->raise_horizon(version_));
   EXPECT_TRUE(wait_until([&] { return store_->get_statistics().free_disk_bytes > kRowsBytes; }));
+}
+
+TEST_F(SmallDiskTest, DeletionFreesDiskThatIsSmallerThanWriteBuffer) {
+  options_.write_buffer_bytes = std::size_t{64} << 20;
+  reopen_store();
+  for (int index = 0; !store_->get_statistics().is_out_of_space; ++index) {
+    ASSERT_LT(index, 3 * kRowCount) << "the unflushed rows exceed the size of the disk";
+    write_version(++version_,
+                  pack_mutations({{MutationType::set, make_row_key(index), std::string(kValueBytes, 'v')}}));
+  }
+  expect_deletion_frees_space(kRowsBytes);
+}
+
+TEST_F(SmallDiskTest, DeletionFreesDiskThatAnotherFileHasFilled) {
+  options_.write_buffer_bytes = std::size_t{64} << 20;
+  reopen_store();
+  write_rows(/*stride=*/8, 'a');
+  write_version(++version_, pack_mutations({{MutationType::set, "key", std::string(std::size_t{1} << 20, 'v')}}));
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(options_.directory + "/reserve/1"); }));
+  for (std::ofstream filler(options_.directory + "/../filler"); filler;) filler << std::string(kValueBytes, 'f');
+  expect_deletion_frees_space(kRowsBytes / 16);
 }
 
 TEST_F(SmallDiskTest, AsksToRevokePinWhileFlushesStillSucceed) {
