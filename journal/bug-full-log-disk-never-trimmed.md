@@ -14,10 +14,17 @@ A trim overtakes the pending writes. It saves the last durable state with only t
 that base. A replica also trims before it installs the leader's base. One sync takes about 16 MiB at most, so that it fits
 into a recycled segment. While full disks keep a topology uncommitted, the leader trims what all servers have flushed.
 
+Each failed append also retires a segment, and the newest 64 MiB of records were never trimmed: in the simulator, 40 errors
+left 43 segments. While a write fails, a replica now trims those records too.
+
 ## Test
 
-`FullLogDiskTest.IsTrimmedWhenAbsentServerHasReturned`, with one and with three full disks.
+`FullLogDiskTest.IsTrimmedWhenAbsentServerHasReturned`, with one and with three full disks, and
+`StalledServerTest.IntermittentWriteErrorsDoNotAccumulateSegments`.
 
 ## Cost
 
-None known. If the leader is lost while most log disks are full, no node can be elected to trim them.
+A winner that replays from a replica with recent errors may get a shorter conflict history.
+
+Open (`FullLogDiskTest.CommitsResumeAfterLossOfLeader`, expected to fail with three full disks):
+if the leader is lost while most log disks are full, no node can be elected to trim them.

@@ -1,13 +1,23 @@
-# A node that reaches no other node cannot commit (open)
+# A node that reached no other node could not commit
 
-**Found by** a model acting as tester (model-labelled).
+A model acting as tester found it on real processes (model-labelled). The node reached the log quorum and all shards, and its
+commits failed with `no_leader`.
 
-**Symptom.** A node reaches the log quorum and all shards, but no other node. Its commits fail with `no_leader`. A client that
-reaches another node moves there; one that reaches only this node has no service.
+## Cause
 
-**Cause.** Only nodes relay commits, and the lease is not vacant.
+Only nodes relayed commits. The lease was not vacant, so the node rightly started no election.
 
-**Why it is open.** Taking the lease would cut off all other nodes instead. The only fix is a relay through the table servers, with the
-leader's announcements, credits and failure detection. That is a new path for commits, and was not built.
+## Fix
 
-**Test.** `PartialPartitionTest.NodeThatReachesOnlyTableServersCommits`, marked as expected to fail.
+After three failed searches for a relay, the node asks a log replica for a tunnel to the lease holder's peer service. Credits and
+announcements pass through it as on a direct link. The node's reports do not, so it becomes no standby. It offers no relay to
+others either: two such nodes would keep leaving their tunnels for each other. Any other route to the same epoch ends the tunnel.
+
+## Test
+
+`PartialPartitionTest.NodeThatReachesOnlyTableServersCommits`, also with each replica paused or cut off from the leader, and after a
+failover.
+
+## Cost
+
+One new message. A tunnel's requests pass through the thread of the log replica. The first commit waits about 2 s for the tunnel.

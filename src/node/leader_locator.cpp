@@ -14,6 +14,8 @@ constexpr FailureDetector::Options kDetection{.min_timeout = 100ms, .max_timeout
 constexpr Duration kRelayDelay = 100ms;
 // Without a route for this long although the lease is not vacant, the node tries another peer as a relay.
 constexpr Duration kRelaySearchInterval = 400ms;
+// A tunnel loads the thread of a log replica, so the node first tries this many peers.
+constexpr int kRelaySearchesBeforeTunnel = 3;
 constexpr std::uint64_t kReportsPerMeasurement = 10;
 // A node without commits suspects nothing, but receives a keepalive within fewer report intervals than this.
 constexpr int kMinSilentReportCount = 4;
@@ -53,14 +55,22 @@ void LeaderLocator::handle_view_change() {
   }
 }
 
-void LeaderLocator::connect_peer(const std::string& address) {
+void LeaderLocator::connect_peer(const std::string& address, bool is_tunnel) {
   if (address.empty()) return;
   Peer& peer = peers_[address];
   peer.last_use_time = loop_.get_time();
   if (peer.link) return;
+  peer.is_tunnel = is_tunnel;
   peer.link = std::make_unique<Link>(
-      loop_, identity_, address, Service::peer, kIdleTimeout,
+      loop_, identity_, address, is_tunnel ? Service::log : Service::peer, kIdleTimeout,
       Channel::Handlers{
+          .handle_open =
+              [&peer] {
+                if (!peer.is_tunnel) return;
+                proto::Message message;
+                message.mutable_tunnel_request();
+                peer.link->send_message(message);
+              },
           .handle_message = [this, &peer](proto::Message& message) { return handle_message(peer, message); },
           .handle_close =
               [this, &peer](const Error&) {
@@ -72,6 +82,15 @@ void LeaderLocator::connect_peer(const std::string& address) {
               [this, &peer] {
                 if (peer.link.get() == route_link_) detector_.record_arrival();
               }});
+}
+
+void LeaderLocator::connect_tunnel() {
+  std::vector<std::string> addresses = identity_.context->get_log_addresses();
+  // An existing tunnel must expire, because it may lead to an earlier holder.
+  std::erase_if(addresses, [this](const std::string& address) { return peers_.contains(address); });
+  if (addresses.empty()) return;
+  count_probe("tunnel_requested");
+  connect_peer(addresses[loop_.draw_random() % addresses.size()], /*is_tunnel=*/true);
 }
 
 Result<void> LeaderLocator::handle_message(Peer& peer, proto::Message& message) {
@@ -111,7 +130,7 @@ void LeaderLocator::handle_suspicion_change() {
 
 void LeaderLocator::send_report(const proto::PeerReport& report) {
   const auto peer = peers_.find(route_.address);
-  if (peer == peers_.end() || route_.is_relay) return;
+  if (peer == peers_.end() || is_route_indirect()) return;
   proto::Message message;
   proto::PeerReport& copy = *message.mutable_peer_report() = report;
   const std::uint64_t received_bytes = peer->second.link->get_received_bytes();
@@ -132,10 +151,12 @@ void LeaderLocator::handle_tick() {
   connect_peer(route_.address);
   const bool has_route = !route_.address.empty() && !peers_.at(route_.address).is_suspected;
   if (has_route || store_.get_lease_view().is_vacant) routed_time_ = now;
+  if (has_route && !peers_.at(route_.address).is_tunnel) relay_search_count_ = 0;
   if (now - routed_time_ >= kRelaySearchInterval) {
     routed_time_ = now;
     const std::vector<std::string> addresses = store_.get_node_addresses();
     if (!addresses.empty()) connect_peer(addresses[loop_.draw_random() % addresses.size()]);
+    if (++relay_search_count_ > kRelaySearchesBeforeTunnel) connect_tunnel();
   }
   std::erase_if(peers_, [&](const auto& entry) { return now - entry.second.last_use_time > kUnusedLinkLifetime; });
   update_route();
@@ -160,10 +181,12 @@ const proto::Announcement& LeaderLocator::get_announcement(const std::string& ad
 LeaderLocator::Route LeaderLocator::select_route() {
   Route direct;
   Route relay{.is_relay = true};
+  Route tunnel;
   for (const auto& [address, peer] : peers_) {
     if (address == identity_.address && !peer.announcement.is_leader()) continue;
     if (peer.is_suspected && !peer.announcement.is_leader()) continue;
-    Route& best = peer.announcement.is_leader() ? direct : relay;
+    if (peer.is_tunnel && (peer.is_suspected || !peer.announcement.is_leader())) continue;
+    Route& best = peer.is_tunnel ? tunnel : peer.announcement.is_leader() ? direct : relay;
     const std::uint64_t epoch = peer.announcement.epoch();
     if (epoch > best.epoch || (epoch == best.epoch && epoch != 0 && address == route_.address)) {
       best.address = address;
@@ -171,9 +194,11 @@ LeaderLocator::Route LeaderLocator::select_route() {
     }
   }
   const bool is_direct_suspected = direct.epoch != 0 && peers_.at(direct.address).is_suspected;
-  if (relay.epoch < direct.epoch + !is_direct_suspected) {
+  const std::uint64_t min_epoch = direct.epoch + !is_direct_suspected;
+  const bool needs_tunnel = tunnel.epoch >= min_epoch && tunnel.epoch > relay.epoch;
+  if (needs_tunnel || relay.epoch < min_epoch) {
     relay_wait_start_.reset();
-    return direct;
+    return needs_tunnel ? tunnel : direct;
   }
   if (!relay_wait_start_) {
     relay_wait_start_ = loop_.get_time();
@@ -209,6 +234,10 @@ void LeaderLocator::set_sender(Link* link) {
   forwarder_.set_limits(get_announcement(route_.address));
 }
 
+bool LeaderLocator::is_route_indirect() const {
+  return route_.is_relay || (route_link_ && peers_.at(route_.address).is_tunnel);
+}
+
 void LeaderLocator::update_route() {
   if (Route route = select_route(); route != route_ || (route.is_relay && detector_.is_suspected())) {
     route_ = std::move(route);
@@ -217,14 +246,14 @@ void LeaderLocator::update_route() {
     set_sender(route_.is_relay || route_.address.empty() ? nullptr : peers_.at(route_.address).link.get());
   }
   forwarder_.set_limits(get_announcement(route_.address));
-  handle_change_(get_announcement(route_.is_relay || detector_.is_suspected() ? "" : route_.address));
+  handle_change_(get_announcement(is_route_indirect() || detector_.is_suspected() ? "" : route_.address));
 }
 
 void LeaderLocator::describe_route(proto::NodeStatus& status) const {
   // A leader reports the epoch of its own lease. The route and the known point can be older or newer.
   if (status.role() != "leader") status.set_epoch(route_.epoch);
   status.set_leader_address(get_announcement(route_.address).leader_address());
-  status.set_is_relayed(route_.is_relay);
+  status.set_is_relayed(is_route_indirect());
 }
 
 }  // namespace tillerkv

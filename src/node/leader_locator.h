@@ -12,8 +12,8 @@
 namespace tillerkv {
 
 // Keeps links to the lease holder and the standbys, and gives the forwarder the best route to the leader:
-// a direct link, even to this node itself, or a client connection to another node as a relay. A route is suspected
-// while it owes a reply and answers no ping.
+// a direct link, even to this node itself, a client connection to another node as a relay, or else a tunnel through a
+// log replica. A route is suspected while it owes a reply and answers no ping.
 class LeaderLocator {
  public:
   // `handle_change` receives the announcement of the leader that the node reaches without a relay, or an empty one.
@@ -30,6 +30,7 @@ class LeaderLocator {
     proto::Announcement announcement;  // Empty while the link is closed.
     Instant last_use_time;
     bool is_suspected = false;  // Until it answers on this link.
+    bool is_tunnel = false;  // The address is that of a log replica, which passes on the messages of its lease holder.
   };
   struct Route {
     std::string address;  // Empty if there is no route.
@@ -40,7 +41,8 @@ class LeaderLocator {
   };
 
   void connect_holders_and_standbys();
-  void connect_peer(const std::string& address);
+  void connect_peer(const std::string& address, bool is_tunnel = false);
+  void connect_tunnel();
   Result<void> handle_message(Peer& peer, proto::Message& message);
   void record_answer(const proto::Message& message);
   void handle_suspicion_change();
@@ -50,6 +52,7 @@ class LeaderLocator {
   Route select_route();
   void connect_relay();
   void set_sender(Link* link);
+  bool is_route_indirect() const;
   void update_route();
 
   EventLoop& loop_;
@@ -65,6 +68,7 @@ class LeaderLocator {
   FailureDetector detector_;
   std::optional<Instant> relay_wait_start_;
   Instant routed_time_;
+  int relay_search_count_ = 0;  // Since the last route other than a tunnel.
   std::uint64_t report_count_ = 0;
   std::uint64_t received_bytes_at_report_ = 0;
   int silent_report_count_ = 0;  // Since the leader's last byte.

@@ -56,6 +56,7 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
 
 Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::Message& message) {
   RETURN_IF_ERROR(validate_log_request(message, channel, identity_.cluster_id, state_.promised_epoch()));
+  if (tunnels_.has_tunnel(id)) return tunnels_.forward_message(id, message);
   switch (message.body_case()) {
     case proto::Message::kAppendRequest:
       if (has_fork() || !has_joined()) return {};
@@ -95,6 +96,10 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
       return {};
     case proto::Message::kInitializeRequest:
       return handle_initialize(id, message.initialize_request().topology());
+    case proto::Message::kTunnelRequest:
+      if (lease_.is_vacant()) return make_error(ErrorCode::no_leader, "the lease is vacant at {}", identity_.name);
+      tunnels_.open_tunnel(id, state_.holder().address());
+      return {};
     case proto::Message::kTrustRequest:
       handle_trust(id);
       return {};
@@ -105,6 +110,7 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
 
 void LogReplica::handle_close(ChannelId id) {
   publisher_.remove_follower(id);
+  tunnels_.close_tunnel(id);
   broadcaster_.remove_subscriber(id);
   lease_.handle_channel_close(id);
   alignment_.relays.remove_stream(id);
@@ -404,7 +410,10 @@ void LogReplica::handle_fetch(ChannelId id, const proto::FetchRequest& request) 
 
 void LogReplica::trim_log() {
   // The records in memory stay, so that a node that takes over without having been a standby finds a tail to replay.
-  const std::uint64_t index = std::min({trim_index_, commit_index_, index_.get_first_cached_index() - 1});
+  // A failing disk needs their space: it is full, or each failed append retires a whole segment.
+  const std::uint64_t max_index =
+      std::max(index_.get_first_cached_index() - 1, disk_.get_error() ? alignment_.durable_index : 0);
+  const std::uint64_t index = std::min({trim_index_, commit_index_, max_index});
   if (index <= index_.get_base().index) return;
   count_probe("log_trimmed");
   *state_.mutable_base() = index_.describe_base(index);

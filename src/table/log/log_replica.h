@@ -4,6 +4,7 @@
 
 #include "protocol/channel_server.h"
 #include "table/log/append_relay.h"
+#include "table/log/leader_tunnels.h"
 #include "table/log/lease_state.h"
 #include "table/log/log_disk.h"
 #include "table/log/log_publisher.h"
@@ -100,6 +101,7 @@ class LogReplica {
   ChannelServer channels_;
   LogPublisher publisher_;
   RelaySender relay_sender_{loop_, identity_};
+  LeaderTunnels tunnels_{loop_, identity_, channels_};
   std::unique_ptr<Timer> tick_timer_;
   LeaseState lease_;
   NoticeBroadcaster broadcaster_;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace tillerkv::simulation {
@@ -49,7 +47,6 @@ TEST_F(PartialPartitionTest, LeaderReportsUnreadableClientRowsAndStaysIfNoNodeCa
   EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
 }
 
-// A known bug: only nodes relay commits.
 TEST_F(PartialPartitionTest, NodeThatReachesOnlyTableServersCommits) {
   const Machine& isolated_node = get_follower();
   for (const Machine& node : get_cluster().get_nodes()) {
@@ -58,8 +55,30 @@ TEST_F(PartialPartitionTest, NodeThatReachesOnlyTableServersCommits) {
     get_network().set_partitioned(node.address, std::string(kClientAddress), true);
   }
   const Database database = connect_client(isolated_node);
-  const Result<Version> version = wait_for(set_value(database, "row", "value"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_success(version)), "");
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+  EXPECT_TRUE(is_success(wait_for(set_value(database, "row", "value"))));
+  EXPECT_TRUE(get_node_status(isolated_node).is_relayed());
+
+  for (Machine& table : get_cluster().get_tables()) {
+    table.host->set_paused(true);
+    EXPECT_TRUE(is_success(wait_for(set_value(database, "row", "paused"))));
+    table.host->set_paused(false);
+    run_for(2s);
+    get_network().set_partitioned(get_leader().address, table.address, true);
+    EXPECT_TRUE(is_success(wait_for(set_value(database, "row", table.name))));
+    EXPECT_EQ(get_value(database, "row"), table.name);
+    get_network().set_partitioned(get_leader().address, table.address, false);
+    run_for(2s);
+  }
+  EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
+
+  Machine& old_leader = get_leader();
+  get_cluster().kill_process(old_leader);
+  get_cluster().start_process(old_leader);
+  EXPECT_TRUE(is_success(wait_for(set_value(database, "row", "after failover"))));
+  get_network().heal_partitions();
+  run_for(3s);
+  EXPECT_FALSE(get_node_status(isolated_node).is_relayed());
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // Servers that answer requests but make no progress.
+#include <gtest/gtest-spi.h>
+
 #include "common/test_hooks.h"
 #include "protocol/topology.h"
 #include "tests/simulation/scenarios/scenario.h"
@@ -135,33 +137,50 @@ TEST_F(StalledServerTest, WinnerWithoutHistoryTakesTailFromCurrentReplica) {
   EXPECT_EQ(*stale_request_count, 0);
 }
 
+// Each failed append retires its segment, however few records that holds.
+TEST_F(StalledServerTest, IntermittentWriteErrorsDoNotAccumulateSegments) {
+  start_cluster(create_options(3), /*has_workload=*/false);
+  for (int count = 0; count < 40; ++count, run_for(500ms)) {
+    get_table(0).disk.get_faults().sync_error_count = 1;
+    expect_commit();
+  }
+  ASSERT_GT(probe_counts["log_append_failed"], 30);
+  EXPECT_LT(std::ranges::count_if(get_table(0).disk.copy_image(),
+                                  [](const auto& file) { return file.first.contains("segment-"); }),
+            10);
+}
+
 // The parameter is the number of full disks. They stay full, so only the reuse of trimmed segments ends the errors.
-class FullLogDiskTest : public StalledServerTest, public testing::WithParamInterface<int> {};
+class FullLogDiskTest : public StalledServerTest, public testing::WithParamInterface<int> {
+ protected:
+  // Fills the disks while the log is kept for table 3.
+  void SetUp() override {
+    ClusterOptions options = create_options(4);
+    options.table.log.cache_bytes = options.node.store.replica_window_bytes = 50'000;
+    options.table.shard.version_retention = options.table.shard.pin_duration = 1s;
+    options.node.store.retained_log_bytes = 100'000;
+    options.node.store.management.min_split_bytes = 2000;
+    options.node.store.management.dead_server_timeout = 60s;
+    start_cluster(options, /*has_workload=*/false);
+    write_values(200, 500, /*key_count=*/200);
+    run_for(20s);
+    ASSERT_TRUE(has_shard(get_table(3)));
+    get_cluster().kill_process(get_table(3));
+    write_values(200, 10'000);
+    for (int index = 0; index < GetParam(); ++index) {
+      get_table(index).row_faults.has_own_disk = true;
+      get_table(index).disk.get_faults().is_full = true;
+    }
+    const Database database = connect_client(get_leader());
+    for (int count = 0; count < 300 && wait_for(set_value(database, "filler", std::string(10'000, 'x')));) ++count;
+    run_for(10s);
+    ASSERT_TRUE(get_monitor().get_log_status(get_table(0)).has_disk_error());
+  }
+};
 
 INSTANTIATE_TEST_SUITE_P(Counts, FullLogDiskTest, testing::Values(1, 3));
 
 TEST_P(FullLogDiskTest, IsTrimmedWhenAbsentServerHasReturned) {
-  ClusterOptions options = create_options(4);
-  options.table.log.cache_bytes = options.node.store.replica_window_bytes = 50'000;
-  options.table.shard.version_retention = options.table.shard.pin_duration = 1s;
-  options.node.store.retained_log_bytes = 100'000;
-  options.node.store.management.min_split_bytes = 2000;
-  options.node.store.management.dead_server_timeout = 60s;
-  start_cluster(options, /*has_workload=*/false);
-  write_values(200, 500, /*key_count=*/200);
-  run_for(20s);
-  ASSERT_TRUE(has_shard(get_table(3)));
-  get_cluster().kill_process(get_table(3));
-  write_values(200, 10'000);
-  for (int index = 0; index < GetParam(); ++index) {
-    get_table(index).row_faults.has_own_disk = true;
-    get_table(index).disk.get_faults().is_full = true;
-  }
-  const Database database = connect_client(get_leader());
-  for (int count = 0; count < 300 && wait_for(set_value(database, "filler", std::string(10'000, 'x')));) ++count;
-  run_for(10s);
-  ASSERT_TRUE(get_monitor().get_log_status(get_table(0)).has_disk_error());
-
   get_cluster().start_process(get_table(3));
 
   run_for(5s);
@@ -175,6 +194,19 @@ TEST_P(FullLogDiskTest, IsTrimmedWhenAbsentServerHasReturned) {
   get_cluster().start_process(get_table(0));
   run_for(1s);
   EXPECT_EQ(probe_counts["log_recovery_found_damage"], 0);
+}
+
+// A known bug with a full quorum: only a leader trims, and an election needs a quorum that can write.
+TEST_P(FullLogDiskTest, CommitsResumeAfterLossOfLeader) {
+  restart_leader();
+  get_cluster().start_process(get_table(3));
+  run_for(5s);
+  const Result<Version> version = wait_for(set_value(connect_client(get_leader()), "row", "value"));
+  if (GetParam() == 1) {
+    EXPECT_TRUE(is_success(version));
+  } else {
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_success(version)), "no_leader");
+  }
 }
 
 // The parameter is true for a disk that hangs, and false for one that returns errors.
