@@ -140,7 +140,8 @@ class EncodingStore final : public Store {
   void stop_following() override { std::abort(); }
   Duration get_latency() const override { std::abort(); }
   void read_rows(proto::ReadRequest /*request*/, ReadCallback /*callback*/) override { std::abort(); }
-  void pin_version(Version /*version*/) override { std::abort(); }
+  void pin_version(Version /*version*/, std::uint64_t /*holder_id*/) override { std::abort(); }
+  void release_pin(Version /*version*/, std::uint64_t /*holder_id*/) override { std::abort(); }
   Result<std::uint64_t> add_watch(const KeyRange& /*range*/, WatchCallback /*callback*/) override { std::abort(); }
   std::unique_ptr<SubscriptionSource> create_subscription_source(SubscriptionSource::ReplySender /*sender*/) override {
     return nullptr;

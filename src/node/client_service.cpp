@@ -18,6 +18,18 @@ constexpr std::uint32_t kMaxReadTimeoutMs = 10'000;
 constexpr std::size_t kMaxDelayedCount = 65'536;
 constexpr std::size_t kMaxDelayedBytes = std::size_t{64} << 20;
 
+Result<void> relay_pins(const proto::Message& message, Store& store) {
+  const proto::PinRequest& request = message.pin_request();
+  if (std::cmp_greater(std::max(request.versions_size(), request.releases_size()), kMaxPinsPerClient)) {
+    return reject_message(message);
+  }
+  for (int index = 0; index < request.versions_size(); ++index) {
+    store.pin_version(request.versions(index), get_holder_id(request.holder_ids(), index));
+  }
+  for (const auto& release : request.releases()) store.release_pin(release.version(), release.holder_id());
+  return {};
+}
+
 }  // namespace
 
 ClientService::ClientService(Host& host, EventLoop& loop, const Identity& identity, Store& store,
@@ -70,9 +82,7 @@ Result<void> ClientService::handle_message(ChannelId id, Channel& channel, proto
     case proto::Message::kSubscriptionRequest:
       return subscriptions_.handle_request(id, message.subscription_request());
     case proto::Message::kPinRequest:
-      if (std::cmp_greater(message.pin_request().versions_size(), kMaxPinsPerClient)) return reject_message(message);
-      for (const Version version : message.pin_request().versions()) store_.pin_version(version);
-      return {};
+      return relay_pins(message, store_);
     case proto::Message::kNodeStatusRequest:
       return statuses_.handle_request(id, message.node_status_request());
     default:

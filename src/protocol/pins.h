@@ -1,7 +1,9 @@
 // The limits and intervals of PinRequest, on which clients, nodes and table servers agree.
 #pragma once
 
-#include <vector>
+#include <absl/types/span.h>
+
+#include <cstdint>
 
 #include "client.pb.h"
 #include "common/time.h"
@@ -11,19 +13,25 @@ namespace tillerkv {
 
 // A client repeats its pins at this interval.
 inline constexpr Duration kPinRenewalInterval = 1s;
+// The shortest --version-retention: the time in which the first pin of a snapshot must reach the table servers.
+inline constexpr Duration kMinVersionRetention = 1s;
+// Limits both the versions and the releases in one request of a client.
 inline constexpr std::size_t kMaxPinsPerClient = 64;
 inline constexpr std::size_t kMaxPinsPerNode = 1024;
 
-// Adds at most `max_count` of the ascending `versions` to `request`: the oldest, and evenly spaced ones through the
-// newest. An omitted version stays readable for as long as a lower one does.
-inline void encode_pins(const std::vector<Version>& versions, std::size_t max_count, proto::PinRequest& request) {
-  const std::size_t oldest_count = versions.size() <= max_count ? versions.size() : max_count / 2;
-  request.mutable_versions()->Add(versions.begin(), versions.begin() + static_cast<std::ptrdiff_t>(oldest_count));
-  if (oldest_count == versions.size()) return;
-  const std::size_t step_count = max_count - oldest_count;
-  for (std::size_t step = 1; step <= step_count; ++step) {
-    request.add_versions(versions[oldest_count - 1 + (versions.size() - oldest_count) * step / step_count]);
-  }
+inline void append_pin(proto::PinRequest& request, Version version, std::uint64_t holder_id) {
+  request.add_versions(version);
+  request.add_holder_ids(holder_id);
+}
+
+inline void append_release(proto::PinRequest& request, Version version, std::uint64_t holder_id) {
+  proto::PinRequest::Release& release = *request.add_releases();
+  release.set_version(version);
+  release.set_holder_id(holder_id);
+}
+
+inline std::uint64_t get_holder_id(absl::Span<const std::uint64_t> holder_ids, std::size_t index) {
+  return index < holder_ids.size() ? holder_ids[index] : 0;
 }
 
 }  // namespace tillerkv

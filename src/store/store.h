@@ -109,7 +109,8 @@ class Store {
 
   // Calls `callback` once, within about request.timeout_ms.
   virtual void read_rows(proto::ReadRequest request, ReadCallback callback) = 0;
-  virtual void pin_version(Version version) = 0;
+  virtual void pin_version(Version version, std::uint64_t holder_id) = 0;
+  virtual void release_pin(Version version, std::uint64_t holder_id) = 0;
   // Passes the replies that proto::WatchReply describes to `callback`, which must not call the store. Returns the ID
   // for cancel_watch, after which no reply follows.
   virtual Result<std::uint64_t> add_watch(const KeyRange& range, WatchCallback callback) = 0;

@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import time
 
 import pytest
 import tillerkv
@@ -12,8 +13,8 @@ ROW_COUNT = 3000
 
 
 @pytest.fixture
-def short_cluster(tmp_path):
-    with start_fault_cluster(tmp_path, version_retention=1) as cluster:
+def short_cluster(tmp_path, request):
+    with start_fault_cluster(tmp_path, version_retention=getattr(request, "param", 1)) as cluster:
         yield cluster
     shutil.rmtree(tmp_path)
 
@@ -42,6 +43,24 @@ def check_snapshots(snapshots):
         assert dict(snapshot.get_range(b"item/", b"item0")) == rows
         keys = [b"item/%05d" % key for key in range(0, ROW_COUNT, 7)]
         assert snapshot.get_many(keys) == [rows.get(key) for key in keys]
+
+
+@pytest.mark.parametrize("short_cluster", [0.001], indirect=True)
+def test_version_outlasts_pin_delay_under_any_retention(short_cluster):
+    cluster = short_cluster
+
+    def has_expired(version):
+        cluster.write_row()
+        return any((entry.get("horizon") or 0) > version for entry in cluster.get_status()["tables"])
+
+    # The first round also waits for the pins that a new server collects. Load can only lengthen a round.
+    for _ in range(2):
+        start_time = time.monotonic()
+        transaction = cluster.database.begin()
+        transaction.set(b"tick", b"")
+        version = transaction.commit()
+        wait_until(lambda: has_expired(version), "the expiry of a version")
+        assert time.monotonic() - start_time > 0.9
 
 
 def test_snapshot_outlasts_retention(short_cluster):

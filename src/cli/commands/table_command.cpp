@@ -13,6 +13,7 @@
 #include "cli/support/small_file.h"
 #include "common/keys.h"
 #include "common/logging.h"
+#include "protocol/pins.h"
 #include "table/rows/rocks_row_store.h"
 #include "table/table_server.h"
 
@@ -95,6 +96,7 @@ Result<ExitCode> run_table(const CLI::App& command, TableArguments arguments, bo
   TableOptions& options = arguments.options;
   options.cluster_id = arguments.server.cluster_id;
   options.address = *address;
+  options.shard.version_retention = std::max(options.shard.version_retention, kMinVersionRetention);
   options.table_addresses = arguments.server.table_addresses;
   if (options.log.storage.directory.empty()) options.log.storage.directory = arguments.data_directory + "/log";
   arguments.rows.directory = arguments.data_directory + "/rows";
@@ -179,7 +181,7 @@ void add_table_command(CLI::App& app) {
   command.add_option("--read-threads", options.shard.read_thread_count, "Threads that serve reads")
       ->check(CLI::Range(1, 256));
   add_duration_option(command, "--version-retention", options.shard.version_retention, 1s,
-                      "How long old versions stay readable");
+                      "How long old versions stay readable; a value below 1 counts as 1");
   set_action(command, [&command, arguments](bool is_json) { return run_table(command, *arguments, is_json); });
 }
 

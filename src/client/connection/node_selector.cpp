@@ -72,7 +72,7 @@ void NodeSelector::report_delay(const proto::Message& request) {
 }
 
 void NodeSelector::report_late_success(const proto::Message& request) {
-  if (request.has_read_request()) read_check_.late_success_time = loop_.get_time();
+  if (request.has_read_request()) read_check_.late_success_time = pin_check_.late_success_time = loop_.get_time();
   if (needs_leader(request)) leader_check_.late_success_time = loop_.get_time();
 }
 
@@ -87,6 +87,13 @@ void NodeSelector::report_watch_failure(std::string_view key) {
 // A read is no test here: a stale replica would serve it.
 void NodeSelector::report_isolation() {
   if (can_start_check(leader_check_)) start_check(leader_check_, create_leader_probe(), true);
+}
+
+void NodeSelector::check_pin_delivery() {
+  if (!can_start_check(pin_check_)) return;
+  proto::Message probe;
+  probe.mutable_read_request()->set_is_pin_probe(true);
+  start_check(pin_check_, std::move(probe), false);
 }
 
 bool NodeSelector::can_start_check(const Check& check) const {

@@ -30,6 +30,8 @@ class NodeSelector {
   void report_late_success(const proto::Message& request);
   // The active node has lost all replicas of a watch that begins at `key`.
   void report_watch_failure(std::string_view key);
+  // A PinRequest has no reply, so a probe tests whether the active node can pass it to a replica of every shard.
+  void check_pin_delivery();
   // The active node holds watches and reaches no log quorum, so its replicas may be stale without its knowledge.
   void report_isolation();
 
@@ -85,9 +87,10 @@ class NodeSelector {
   NodeConnections& connections_;
   const proto::CommitPoint& known_point_;
   Duration delay_threshold_;
-  std::array<Check, 2> checks_;
+  std::array<Check, 3> checks_;
   Check& read_check_ = checks_[0];
   Check& leader_check_ = checks_[1];
+  Check& pin_check_ = checks_[2];
   std::uint64_t last_probe_id_;
   Instant activation_time_;
 

@@ -7,13 +7,16 @@
 namespace tillerkv::client {
 namespace {
 
-// A pin is sent one to two of these after its snapshot opened, well within the shortest --version-retention of 1 s.
+// A pin is sent one to two of these after its snapshot opened, well within kMinVersionRetention.
 constexpr Duration kPinDelay = 100ms;
 
 }  // namespace
 
-PinSender::PinSender(EventLoop& loop, NodeConnections& connections)
-    : loop_(loop), connections_(connections), timer_(loop.create_timer([this] { handle_timer(); })) {}
+PinSender::PinSender(EventLoop& loop, NodeConnections& connections, NodeSelector& selector)
+    : loop_(loop),
+      connections_(connections),
+      selector_(selector),
+      timer_(loop.create_timer([this] { handle_timer(); })) {}
 
 void PinSender::add_pin(Version version, bool is_urgent) {
   if (!timer_) return;
@@ -21,39 +24,64 @@ void PinSender::add_pin(Version version, bool is_urgent) {
   Pin& pin = pins_.try_emplace(version, Pin{.due_time = now + kPinDelay}).first->second;
   ++pin.snapshot_count;
   if (!timer_->is_pending()) timer_->start(kPinDelay);
-  if (!is_urgent || pin.due_time <= now || connections_.get_active_id() == 0) return;
+  if (!is_urgent || pin.is_sent) return;
   pin.due_time = now;
-  proto::Message message;
-  message.mutable_pin_request()->add_versions(version);
-  connections_.send_message(connections_.get_active_id(), message);
+  if (connections_.get_active_id() == 0) return;
+  pin.is_sent = true;
+  send_versions({version}, /*is_release=*/false);
 }
 
 void PinSender::remove_pin(Version version) {
   const auto pin = pins_.find(version);
-  if (pin != pins_.end() && --pin->second.snapshot_count == 0) pins_.erase(pin);
+  if (pin != pins_.end() && --pin->second.snapshot_count == 0 && !pin->second.is_sent) pins_.erase(pin);
 }
 
 void PinSender::handle_timer() {
   if (pins_.empty()) return;
   timer_->start(kPinDelay);
-  const Instant now = loop_.get_time();
-  const auto is_unsent = [&](const auto& pin) {
-    return pin.second.due_time > send_time_ && pin.second.due_time <= now;
-  };
-  if (now >= send_time_ + kPinRenewalInterval || std::ranges::any_of(pins_, is_unsent)) send_pins();
+  const bool is_renewal = loop_.get_time() >= renewal_time_ + kPinRenewalInterval;
+  if (!send_updates(is_renewal) || !is_renewal) return;
+  renewal_time_ = loop_.get_time();
+  selector_.check_pin_delivery();
 }
 
-void PinSender::send_pins() {
+bool PinSender::send_updates(bool is_renewal) {
+  if (connections_.get_active_id() == 0) return false;
   const Instant now = loop_.get_time();
-  std::vector<Version> versions;
-  for (const auto& [version, pin] : pins_) {
-    if (pin.due_time <= now) versions.push_back(version);
+  std::vector<Version> open_versions;
+  std::vector<Version> closed_versions;
+  for (auto& [version, pin] : pins_) {
+    if (pin.snapshot_count == 0) {
+      closed_versions.push_back(version);
+    } else if (pin.is_sent ? is_renewal : pin.due_time <= now) {
+      pin.is_sent = true;
+      open_versions.push_back(version);
+    }
   }
-  if (versions.empty() || connections_.get_active_id() == 0) return;
-  send_time_ = now;
-  proto::Message message;
-  encode_pins(versions, kMaxPinsPerClient, *message.mutable_pin_request());
-  connections_.send_message(connections_.get_active_id(), message);
+  for (const Version version : closed_versions) pins_.erase(version);
+  send_versions(open_versions, /*is_release=*/false);
+  send_versions(closed_versions, /*is_release=*/true);
+  return !open_versions.empty();
+}
+
+void PinSender::send_versions(const std::vector<Version>& versions, bool is_release) {
+  for (std::size_t index = 0; index < versions.size();) {
+    if (holder_id_ == 0) holder_id_ = loop_.draw_random();
+    proto::Message message;
+    for (const std::size_t end = std::min(versions.size(), index + kMaxPinsPerClient); index < end; ++index) {
+      (is_release ? append_release : append_pin)(*message.mutable_pin_request(), versions[index], holder_id_);
+    }
+    connections_.send_message(connections_.get_active_id(), message);
+  }
+}
+
+void PinSender::close() {
+  timer_.reset();
+  std::vector<Version> versions;
+  for (const auto& [version, pin] : std::exchange(pins_, {})) {
+    if (pin.is_sent) versions.push_back(version);
+  }
+  send_versions(versions, /*is_release=*/true);
 }
 
 }  // namespace tillerkv::client

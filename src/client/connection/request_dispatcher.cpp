@@ -95,13 +95,13 @@ void RequestDispatcher::cancel_request(std::uint64_t id) {
 
 void RequestDispatcher::close() {
   is_closed_ = true;
+  pins_.close();
   connections_.close();
   selector_.close();
   monitor_.close();
   delay_timer_.reset();
   expiry_timer_.reset();
   send_timer_.reset();
-  pins_.close();
   fail_requests(make_closed_error());
 }
 

@@ -98,7 +98,7 @@ class RequestDispatcher {
   NodeConnections connections_;
   NodeSelector selector_;
   NodeMonitor monitor_;
-  PinSender pins_{loop_, connections_};
+  PinSender pins_{loop_, connections_, selector_};
   // Not Abseil's map: Debian's static build of it cannot be linked into a shared library, such as a binding.
   std::unordered_map<std::uint64_t, Request> requests_;
   std::size_t pending_bytes_ = 0;

@@ -153,7 +153,8 @@ class QuorumStore : public Store {
   void read_rows(proto::ReadRequest request, ReadCallback callback) override {
     get_router().read_rows(std::move(request), std::move(callback));
   }
-  void pin_version(Version version) override { get_router().pin_version(version); }
+  void pin_version(Version version, std::uint64_t holder_id) override { get_router().pin_version(version, holder_id); }
+  void release_pin(Version version, std::uint64_t holder_id) override { get_router().release_pin(version, holder_id); }
   Result<std::uint64_t> add_watch(const KeyRange& range, WatchCallback callback) override {
     return watches_.add_watch(range, std::move(callback));
   }

@@ -9,28 +9,40 @@ namespace tillerkv {
 namespace {
 
 constexpr int kMaxExaminedPinCount = 8;
+// A further holder is recorded at a renewal after one of these has released the pin.
+constexpr std::size_t kMaxHolderCount = 64;
 
 }  // namespace
 
-bool PinSet::Pin::is_open(Instant now) const { return now - renewal_time < 3 * kPinRenewalInterval; }
+bool PinSet::Pin::is_open(Instant now) const {
+  return !holder_ids.empty() && now - renewal_time < 3 * kPinRenewalInterval;
+}
 
 void PinSet::add_pins(absl::Span<const Version> versions, Version horizon, Instant now, Duration duration,
-                      std::string_view node_address) {
+                      std::string_view node_address, absl::Span<const std::uint64_t> holder_ids) {
   const std::lock_guard lock(mutex_);
   pins_.erase(pins_.begin(), pins_.lower_bound(horizon));
-  for (const Version version : versions) {
+  for (std::size_t index = 0; index < versions.size(); ++index) {
+    const Version version = versions[index];
     if (version < horizon || version <= last_revoked_version_) continue;
     const auto pin = pins_.try_emplace(version, Pin{.creation_time = now}).first;
     pin->second.renewal_time = now;
     pin->second.expiry_time = std::max(pin->second.expiry_time, now + duration);
     pin->second.node_address = node_address;
+    if (pin->second.holder_ids.size() < kMaxHolderCount)
+      pin->second.holder_ids.insert(get_holder_id(holder_ids, index));
     if (pins_.size() <= kMaxPinCount) continue;
     // A closed snapshot needs no entry of its own. An open one that is evicted gets an entry at a later renewal.
-    auto evicted = find_closed_pin(now);
+    auto evicted = find_closed_pin();
     if (evicted == pins_.end()) --evicted;
     insert_hold(evicted->first, evicted->second.expiry_time);
     pins_.erase(evicted);
   }
+}
+
+void PinSet::release_pin(Version version, std::uint64_t holder_id) {
+  const std::lock_guard lock(mutex_);
+  if (const auto pin = pins_.find(version); pin != pins_.end()) pin->second.holder_ids.erase(holder_id);
 }
 
 void PinSet::hold_horizon(Instant expiry_time) {
@@ -43,12 +55,12 @@ void PinSet::insert_hold(Version version, Instant expiry_time) {
   lowest = std::min(lowest, version);
 }
 
-PinSet::Pins::iterator PinSet::find_closed_pin(Instant now) {
+PinSet::Pins::iterator PinSet::find_closed_pin() {
   auto pin = pins_.upper_bound(last_examined_version_);
   for (int count = 0; count < kMaxExaminedPinCount; ++count, ++pin) {
     if (pin == pins_.end()) pin = pins_.begin();
     last_examined_version_ = pin->first;
-    if (!pin->second.is_open(now)) return pin;
+    if (pin->second.holder_ids.empty()) return pin;
   }
   return pins_.end();
 }
@@ -100,6 +112,18 @@ std::vector<proto::PinReport> PinSet::list_open_snapshots(Version horizon, std::
     report.set_node_address(pin->second.node_address);
   }
   return reports;
+}
+
+std::vector<Version> PinSet::list_copied_versions(Version horizon, std::size_t max_count, Instant now) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Version> versions;
+  std::size_t renewed_count = 0;
+  std::size_t silent_count = 0;
+  for (auto pin = pins_.lower_bound(horizon); pin != pins_.end() && renewed_count < max_count; ++pin) {
+    if (pin->second.holder_ids.empty()) continue;
+    if (++(pin->second.is_open(now) ? renewed_count : silent_count) <= max_count) versions.push_back(pin->first);
+  }
+  return versions;
 }
 
 }  // namespace tillerkv

@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,7 +24,9 @@ class PinSet {
   // `horizon`.
   // Takes logarithmic time for each version, because every reader thread waits meanwhile.
   void add_pins(absl::Span<const Version> versions, Version horizon, Instant now, Duration duration,
-                std::string_view node_address);
+                std::string_view node_address, absl::Span<const std::uint64_t> holder_ids = {});
+  // A pin without holders is closed. It still limits the horizon until its expiry.
+  void release_pin(Version version, std::uint64_t holder_id);
   // Keeps all versions readable until `expiry_time`, for pins that are not known. Subject to revoke_pins.
   void hold_horizon(Instant expiry_time);
   // Removes the expired pins and those below `horizon`, which protect nothing. Returns the others and the lowest hold,
@@ -37,6 +40,9 @@ class PinSet {
   std::uint64_t get_revoked_count() const;
   // Returns the oldest pins at or above `horizon` that a client is still renewing, ascending.
   std::vector<proto::PinReport> list_open_snapshots(Version horizon, std::size_t max_count, Instant now) const;
+  // Returns the versions that a copy includes, ascending: the oldest `max_count` pins that a client is renewing, and as
+  // many whose holders are silent. Those may be paused or may have exited, so they do not displace the former.
+  std::vector<Version> list_copied_versions(Version horizon, std::size_t max_count, Instant now) const;
 
  private:
   struct Pin {
@@ -46,13 +52,14 @@ class PinSet {
     Instant renewal_time;
     Instant expiry_time;
     std::string node_address;
+    std::set<std::uint64_t> holder_ids;
   };
 
   using Pins = std::map<Version, Pin>;
 
   void insert_hold(Version version, Instant expiry_time);
   // Examines a few pins, from where the last call stopped. Returns a closed one, or the end.
-  Pins::iterator find_closed_pin(Instant now);
+  Pins::iterator find_closed_pin();
 
   mutable std::mutex mutex_;
   Pins pins_;

@@ -9,8 +9,6 @@ namespace tillerkv {
 namespace {
 
 constexpr Duration kReadTimeout = 5s;
-// Exceeds the 4 s for which the pin of a closed snapshot counts as open; see PinSet and PinRelay.
-constexpr Duration kMaxSnapshotWait = 5s;
 constexpr Duration kSnapshotReadTimeout = 2s;
 constexpr Duration kHedgeDelay = 250ms;
 constexpr Duration kRetryDelay = 100ms;
@@ -171,10 +169,6 @@ void RangeCopier::send_read(Transfer& transfer, const KeyRange& range, Version v
 void RangeCopier::handle_reply(std::uint64_t read_id, proto::ReadReply& reply) {
   const auto transfer = std::ranges::find(transfers_, read_id, &Transfer::read_id);
   if (transfer == transfers_.end()) return;
-  if (!reply.has_error()) {
-    starts_.record_start(
-        {std::max(reply.known_point().version(), directory_.get_commit_point().version), loop_.get_time()});
-  }
   if (!transfer->snapshot_versions.empty()) {
     if (!add_snapshot_rows(*transfer, reply)) {
       *transfer = {.chunk = {.range = {transfer->chunk.range.begin, transfer->end}},
@@ -182,8 +176,6 @@ void RangeCopier::handle_reply(std::uint64_t read_id, proto::ReadReply& reply) {
                    .omitted_versions = std::move(transfer->omitted_versions)};
       return timer_->start(Duration::zero());
     }
-  } else if (should_wait_for_snapshots(*transfer, reply)) {
-    return abandon_transfer(*transfer);
   } else if (const Result<void> result = add_newest_rows(*transfer, reply); !result) {
     log_message(result.error().code == ErrorCode::transaction_too_old ? LogLevel::debug : LogLevel::warning,
                 "cannot copy the rows from {}: {}", quote_key(transfer->chunk.range.begin), result.error().message);
@@ -194,17 +186,12 @@ void RangeCopier::handle_reply(std::uint64_t read_id, proto::ReadReply& reply) {
   send_read(*transfer, last_chunk.range, transfer->snapshot_versions.back(), kSnapshotReadTimeout);
 }
 
-// A full list may omit an open snapshot behind ones that have closed, or are about to.
-bool RangeCopier::should_wait_for_snapshots(const Transfer& transfer, const proto::ReadReply& reply) const {
-  return std::cmp_greater_equal(reply.open_snapshot_versions_size(), kMaxCopiedSnapshotCount) &&
-         loop_.get_time() < starts_.get_start(transfer.chunk.range).time + kMaxSnapshotWait;
-}
-
 Result<void> RangeCopier::add_newest_rows(Transfer& transfer, const proto::ReadReply& reply) {
   RETURN_IF_ERROR(fill_chunk(reply, transfer.chunk));
   transfer.received_bytes = transfer.chunk.mutations.size();
   Version min_version = writer_->get_min_copy_version(transfer.chunk.range);
-  const Version end_version = std::min(transfer.chunk.version, starts_.get_start(transfer.chunk.range).version + 1);
+  starts_.record_start(std::max(reply.known_point().version(), directory_.get_commit_point().version));
+  const Version end_version = std::min(transfer.chunk.version, starts_.get_start(transfer.chunk.range) + 1);
   for (const Version version : reply.open_snapshot_versions()) {
     if (version < min_version || version >= end_version || transfer.omitted_versions.contains(version)) continue;
     transfer.snapshot_versions.push_back(version);

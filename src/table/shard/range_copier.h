@@ -15,8 +15,8 @@ namespace tillerkv {
 Result<void> fill_chunk(const proto::ReadReply& reply, Chunk& chunk);
 
 // Copies the assigned ranges that are missing from other replicas, in chunks; see journal/checkpoints.md.
-// Each chunk is also read at the versions of the open snapshots that precede its CopyStart. That set only shrinks, so
-// short snapshots cannot slow a copy down; see journal/pins.md. Runs on the apply loop.
+// Each chunk is also read at the versions of the open snapshots that precede the start of its copy. That set only
+// shrinks, so short snapshots cannot slow a copy down; see journal/pins.md. Runs on the apply loop.
 class RangeCopier {
  public:
   struct Handlers {
@@ -64,7 +64,6 @@ class RangeCopier {
   void request_chunk(Transfer& transfer);
   void send_read(Transfer& transfer, const KeyRange& range, Version version, Duration timeout);
   void handle_reply(std::uint64_t read_id, proto::ReadReply& reply);
-  bool should_wait_for_snapshots(const Transfer& transfer, const proto::ReadReply& reply) const;
   Result<void> add_newest_rows(Transfer& transfer, const proto::ReadReply& reply);
   // Returns false if the chunk must be read again.
   bool add_snapshot_rows(Transfer& transfer, const proto::ReadReply& reply);

@@ -59,7 +59,10 @@ Result<void> ShardReader::handle_message(ChannelId id, Channel& channel, proto::
     state_.requested_flush_index = flush_index;
   } else if (message.has_pin_request()) {
     state_.pins.add_pins(message.pin_request().versions(), state_.horizon, loop_.get_time(), pin_duration_,
-                         channel.get_peer().address());
+                         channel.get_peer().address(), message.pin_request().holder_ids());
+    for (const auto& release : message.pin_request().releases()) {
+      state_.pins.release_pin(release.version(), release.holder_id());
+    }
   } else {
     return reject_message(message);
   }
@@ -223,8 +226,9 @@ Result<void> ShardReader::read_version(const proto::ReadRequest& request, const 
 
 void ShardReader::complete_copy_reply(const proto::CopyOptions& options, proto::ReadReply& reply) {
   if (!options.has_rows_digest()) {
-    for (const auto& pin : state_.pins.list_open_snapshots(state_.horizon, kMaxCopiedSnapshotCount, loop_.get_time())) {
-      reply.add_open_snapshot_versions(pin.version());
+    for (const Version version :
+         state_.pins.list_copied_versions(state_.horizon, kMaxCopiedSnapshotCount, loop_.get_time())) {
+      reply.add_open_snapshot_versions(version);
     }
   } else if (reply.ranges_size() == 1 && !reply.ranges(0).has_resume_key() &&
              compute_rows_digest(reply.ranges(0), options) == options.rows_digest()) {

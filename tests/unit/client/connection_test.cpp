@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "protocol/pins.h"
 #include "tests/unit/client/client_fixture.h"
 
@@ -160,14 +162,26 @@ TEST_F(ConnectionTest, PinsSnapshotsWhileTheyAreOpen) {
   std::optional<Snapshot> newer = *wait_for(database.snapshot());
   scheduler.run_for(250ms);
   ASSERT_FALSE(first.pins.empty());
-  EXPECT_EQ(first.pins.back(), (std::vector{older->get_version(), newer->get_version()}));
+  const std::vector versions{older->get_version(), newer->get_version()};
+  EXPECT_TRUE(std::ranges::equal(std::views::join(first.pins), versions));
   older.reset();
-  scheduler.run_for(1100ms);
+  scheduler.run_for(110ms);
+  EXPECT_EQ(first.released_versions, std::vector{versions.front()});
+  scheduler.run_for(990ms);
   EXPECT_EQ(first.pins.back(), std::vector{newer->get_version()});
   newer.reset();
   first.pins.clear();
   scheduler.run_for(30s);
   EXPECT_TRUE(first.pins.empty());
+  EXPECT_EQ(first.released_versions, versions);
+}
+
+TEST_F(ConnectionTest, CloseReleasesPins) {
+  const Snapshot snapshot = *wait_for(database.snapshot());
+  scheduler.run_for(250ms);
+  database.close();
+  scheduler.run_for(50ms);
+  EXPECT_EQ(first.released_versions, std::vector{snapshot.get_version()});
 }
 
 TEST_F(ConnectionTest, DoesNotPinShortSnapshots) {
@@ -178,14 +192,13 @@ TEST_F(ConnectionTest, DoesNotPinShortSnapshots) {
   EXPECT_TRUE(first.pins.empty());
 }
 
-TEST_F(ConnectionTest, PinsOldestAndNewestOfManySnapshots) {
+TEST_F(ConnectionTest, PinsEachOfManySnapshots) {
   std::vector<Snapshot> snapshots;
   snapshots.reserve(500);
   for (int index = 0; index < 500; ++index) snapshots.push_back(*wait_for(database.snapshot()));
   scheduler.run_for(250ms);
-  ASSERT_EQ(first.pins.back().size(), kMaxPinsPerClient);
-  EXPECT_EQ(first.pins.back().front(), snapshots.front().get_version());
-  EXPECT_EQ(first.pins.back().back(), snapshots.back().get_version());
+  for (const std::vector<Version>& versions : first.pins) EXPECT_LE(versions.size(), kMaxPinsPerClient);
+  EXPECT_TRUE(std::ranges::equal(std::views::join(first.pins), snapshots, {}, {}, &Snapshot::get_version));
 }
 
 TEST_F(ConnectionTest, CallbackMayDestroyLastHandle) {

@@ -101,7 +101,8 @@ class FakeLeader : private Store {
   void follow_log(std::uint64_t /*next_index*/, std::size_t /*tail_bytes*/) override {}
   void stop_following() override {}
   Duration get_latency() const override { return {}; }
-  void pin_version(Version /*version*/) override {}
+  void pin_version(Version /*version*/, std::uint64_t /*holder_id*/) override {}
+  void release_pin(Version /*version*/, std::uint64_t /*holder_id*/) override {}
   Result<std::uint64_t> add_watch(const KeyRange& /*range*/, WatchCallback /*callback*/) override { return 0; }
   void cancel_watch(std::uint64_t /*id*/) override {}
   std::unique_ptr<SubscriptionSource> create_subscription_source(SubscriptionSource::ReplySender /*sender*/) override {

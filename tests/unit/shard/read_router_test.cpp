@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/unit/shard/shard_cluster.h"
 
@@ -276,6 +277,24 @@ TEST_F(ReadRouterTest, ReadsFromIncomingServerWhenReplicasAreDown) {
   ASSERT_TRUE(cluster.wait_until_durable('d'));
   for (const char name : {'a', 'b', 'c'}) cluster.stop_server(name);
   EXPECT_FALSE(cluster.read_routed(request_keys({"k001"})).has_error());
+}
+
+// No replica serves a version above its last flush until it has replayed the log, which here takes 6 s.
+TEST(RestartReadTest, ExpectedFailureReadsCommittedVersionWhileAllReplicasReplayLog) {
+  ShardCluster cluster({{"", "abc"}});
+  proto::ReadRequest request = request_keys({"k000"}, cluster.commit_rows(1, "unflushed"));
+  request.set_timeout_ms(5000);
+  ASSERT_FALSE(cluster.read_routed(request).has_error());
+  for (const char name : {'a', 'b', 'c'}) {
+    cluster.stop_server(name);
+    cluster.get_server(name).inject_error = [](RowStoreOperation operation) {
+      if (operation == RowStoreOperation::write) block_running_loop(6s);
+      return Result<void>();
+    };
+    cluster.start_server(name);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.read_routed(request).has_error()), "has_error");
+  EXPECT_FALSE(cluster.read_routed(request).has_error());
 }
 
 TEST(SplitReadTest, MergesKeysAndCutsRangesAtServerBoundaries) {

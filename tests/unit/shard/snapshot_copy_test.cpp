@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <deque>
+
 #include "table/shard/chunk_history.h"
 #include "tests/unit/shard/shard_cluster.h"
 
@@ -10,8 +12,7 @@ namespace {
 
 constexpr int kRowCount = 1000;
 constexpr int kRowsPerSecond = 80;
-// A pin counts as open for 3 s after the node's last repetition, which is 1 s after the client's message.
-constexpr Duration kShortPinDuration = 4200ms;
+constexpr std::size_t kShortSnapshotCount = 20;
 
 ShardOptions get_slow_copy_options() {
   ShardOptions options = get_test_options();
@@ -27,7 +28,7 @@ class SnapshotCopyTest : public testing::Test {
     cluster.network.set_filter([this](const SimulatedFrame& frame) {
       if (frame.get_type() != proto::Message::kReadRequest) return FrameAction::deliver;
       const proto::ReadRequest request = frame.decode_message().read_request();
-      if (!request.has_copy_options()) return FrameAction::deliver;
+      if (!request.has_copy_options() || request.ranges(0).begin() == "x") return FrameAction::deliver;
       const bool is_snapshot_read = request.copy_options().has_rows_digest();
       ++(is_snapshot_read ? snapshot_read_count : chunk_count);
       const Duration now = cluster.scheduler.get_time();
@@ -36,17 +37,25 @@ class SnapshotCopyTest : public testing::Test {
     });
   }
 
-  // Renews long_snapshots every 50 ms. With has_short_snapshots, also pins the newest version once each time.
+  // Renews long_snapshots every 50 ms. With has_short_snapshots, also opens one each time, for 1 s.
   void run_snapshots(Duration duration) {
     for (Duration elapsed{}; elapsed < duration; elapsed += 50ms) {
-      if (has_short_snapshots) pin_version(cluster.log.get_point().version);
+      if (has_short_snapshots) pin_version(short_snapshots_.emplace_back(cluster.log.get_point().version));
+      if (short_snapshots_.size() > kShortSnapshotCount) {
+        release_pin(short_snapshots_.front());
+        short_snapshots_.pop_front();
+      }
       for (const Version version : long_snapshots) pin_version(version);
       cluster.run_commits(50ms);
     }
   }
 
-  void pin_version(Version version) {
-    cluster.node.loop.post([this, version] { cluster.node.router.pin_version(version); });
+  void pin_version(Version version, std::uint64_t holder_id = 1) {
+    cluster.node.loop.post([=, this] { cluster.node.router.pin_version(version, holder_id); });
+  }
+
+  void release_pin(Version version, std::uint64_t holder_id = 1) {
+    cluster.node.loop.post([=, this] { cluster.node.router.release_pin(version, holder_id); });
   }
 
   Version open_long_snapshot() { return long_snapshots.emplace_back(cluster.commit_rows(1, "pinned")); }
@@ -77,13 +86,15 @@ class SnapshotCopyTest : public testing::Test {
 
  private:
   Duration outage_end_{};
+  std::deque<Version> short_snapshots_;
 };
 
 TEST_F(SnapshotCopyTest, ShortSnapshotsCostNoReadsWhileOtherShardsChange) {
   has_short_snapshots = true;
   run_snapshots(2s);
   start_copy();
-  run_snapshots(kShortPinDuration);
+  run_snapshots(1200ms);
+  snapshot_read_count = 0;
   for (const char* incoming : {"d", "", "d", ""}) {
     cluster.change_shards({{"", "abc", "d"}, {"x", "abc", incoming}});
     run_snapshots(2s);
@@ -100,25 +111,39 @@ TEST_F(SnapshotCopyTest, ShortSnapshotsCostNoReadsInCopyOfManyShards) {
   for (int row = 20; row < kRowCount; row += 20) shards.push_back({fmt::format("k{:03}", row), "abc", "d"});
   cluster.change_shards(shards);
   const Duration start_time = cluster.scheduler.get_time();
+  run_snapshots(1200ms);
+  snapshot_read_count = 0;
   finish_copy();
   EXPECT_EQ(snapshot_read_count, 0) << chunk_count << " chunks";
-  EXPECT_LT(cluster.scheduler.get_time() - start_time, 1s * kRowCount / kRowsPerSecond + 9s);
+  EXPECT_LT(cluster.scheduler.get_time() - start_time, 1s * kRowCount / kRowsPerSecond + 3s);
 }
 
-TEST_F(SnapshotCopyTest, HoldsLongSnapshotThatIsAsYoungAsShortOnes) {
-  has_short_snapshots = true;
-  run_snapshots(2s);
-  const Version version = open_long_snapshot();
-  run_snapshots(200ms);
+TEST_F(SnapshotCopyTest, HoldsSnapshotWhoseVersionAnotherClientReleases) {
+  const Version version = cluster.commit_rows(1, "pinned");
+  for (const std::uint64_t holder_id : {1, 2}) pin_version(version, holder_id);
+  cluster.run_commits(1500ms);
+  release_pin(version, 2);
   start_copy();
   finish_copy();
   EXPECT_TRUE(is_snapshot_copied(version));
 }
 
+TEST_F(SnapshotCopyTest, PinsOfExitedClientDoNotDisplaceOpenSnapshot) {
+  while (long_snapshots.size() < 4 * kMaxCopiedSnapshotCount) open_long_snapshot();
+  run_snapshots(1s);
+  long_snapshots = {long_snapshots.back()};
+  run_snapshots(5s);
+  start_copy();
+  finish_copy();
+  EXPECT_TRUE(is_snapshot_copied(long_snapshots.front()));
+}
+
 TEST_F(SnapshotCopyTest, ClosedSnapshotsDoNotDisplaceOpenOne) {
   while (long_snapshots.size() < 2 * kMaxCopiedSnapshotCount) open_long_snapshot();
   run_snapshots(10s);
+  for (std::size_t index = 0; index + 1 < long_snapshots.size(); ++index) release_pin(long_snapshots[index]);
   long_snapshots = {long_snapshots.back()};
+  run_snapshots(50ms);
   start_copy();
   finish_copy();
   EXPECT_TRUE(is_snapshot_copied(long_snapshots.front()));
@@ -128,6 +153,8 @@ TEST_F(SnapshotCopyTest, HoldsOldestOfTooManyLongSnapshots) {
   while (long_snapshots.size() < 2 * kMaxCopiedSnapshotCount) open_long_snapshot();
   run_snapshots(2s);
   start_copy();
+  run_snapshots(1s);
+  EXPECT_GT(cluster.get_server('d').status.copied_bytes(), 0);
   finish_copy();
   EXPECT_TRUE(is_snapshot_copied(long_snapshots[kMaxCopiedSnapshotCount - 1]));
 }
@@ -172,11 +199,26 @@ TEST_F(SnapshotCopyTest, ExpectedFailureHoldsSnapshotThatOpensDuringCopy) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_snapshot_copied(version)), "is_snapshot_copied");
 }
 
-TEST_F(SnapshotCopyTest, ExpectedFailureHoldsSnapshotOfPausedClient) {
+TEST_F(SnapshotCopyTest, HoldsSnapshotOfPausedClient) {
   const Version version = open_long_snapshot();
   run_snapshots(2s);
   start_copy();
   cluster.run_commits(8s);
+  finish_copy();
+  EXPECT_TRUE(is_snapshot_copied(version));
+}
+
+// The sources keep the version, but do not know that it is pinned.
+TEST_F(SnapshotCopyTest, ExpectedFailureHoldsSnapshotOfPausedClientAfterRestartOfSources) {
+  const Version version = open_long_snapshot();
+  run_snapshots(2s);
+  cluster.run_commits(2s);
+  for (const char name : {'a', 'b', 'c'}) {
+    cluster.stop_server(name);
+    cluster.start_server(name);
+  }
+  start_copy();
+  cluster.run_commits(3s);
   finish_copy();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_snapshot_copied(version)), "is_snapshot_copied");
 }

@@ -92,6 +92,12 @@ bool EndpointPool::contains_all_replicas(std::size_t group_index, std::span<Shar
   });
 }
 
+bool EndpointPool::reaches_all_shards() const {
+  return std::ranges::all_of(groups_, [](const Group& group) {
+    return std::ranges::any_of(std::span(group.endpoints).first(group.replica_count), &ShardEndpoint::is_open);
+  });
+}
+
 void EndpointPool::record_reply_size(std::size_t reply_bytes) {
   transfer_time_ +=
       (kTransferTimePerByte * static_cast<std::int64_t>(reply_bytes) - transfer_time_) / kReplySampleCount;

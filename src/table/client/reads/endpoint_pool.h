@@ -31,6 +31,8 @@ class EndpointPool {
   // Ignores excluded_server.
   bool contains_all_replicas(std::size_t group_index, std::span<ShardEndpoint* const> endpoints) const;
   std::size_t get_replica_count(std::size_t group_index) const { return groups_[group_index].replica_count; }
+  // Whether a replica of every shard is connected.
+  bool reaches_all_shards() const;
   void send_probes(const CommitPoint& point, Instant now);
   Duration estimate_delay(const ShardEndpoint& endpoint, Instant now) const {
     return endpoint.estimate_delay(now, lowest_latency_, transfer_time_);

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <utility>
 
 #include "protocol/pins.h"
@@ -12,38 +11,49 @@ namespace tillerkv {
 
 // Combines the pins of a node's clients into one request, and repeats it until they renew them. A table server that
 // was not connected when a pin arrived therefore gets it shortly after it is. Between two repetitions, a request holds
-// only the new pins. A pin beyond kMaxPinsPerNode is not repeated, but sent once for each renewal. None is omitted:
-// the node cannot tell whether a lower pin protects it, or is itself below a horizon.
+// only the new pins and releases. A pin beyond kMaxPinsPerNode is not repeated, but sent once for each renewal. None is
+// omitted: the node cannot tell whether a lower pin protects it, or is itself below a horizon.
 class PinRelay {
  public:
-  void add_pin(Version version, Instant now) {
+  void add_pin(Version version, Instant now, std::uint64_t holder_id = 0) {
     if (version == 0) return;
-    const bool is_new = !expiry_times_.contains(version);
-    if (is_new) new_versions_.insert(version);
-    if (!is_new || expiry_times_.size() < kMaxPinsPerNode) expiry_times_[version] = now + kPinRenewalInterval;
+    const PinKey key{version, holder_id};
+    const bool is_new = !expiry_times_.contains(key);
+    if (is_new) updates_[key] = Update::pin;
+    if (!is_new || expiry_times_.size() < kMaxPinsPerNode) expiry_times_[key] = now + kPinRenewalInterval;
   }
 
-  // If true, take_due_request must precede the next add_pin.
-  bool has_full_request() const { return new_versions_.size() >= kMaxPinsPerNode; }
+  void release_pin(Version version, std::uint64_t holder_id) {
+    expiry_times_.erase({version, holder_id});
+    updates_[{version, holder_id}] = Update::release;
+  }
+
+  // If true, take_due_request must precede the next pin or release.
+  bool has_full_request() const { return updates_.size() >= kMaxPinsPerNode; }
 
   std::optional<proto::Message> take_due_request(Instant now) {
-    std::set<Version> versions = std::exchange(new_versions_, {});
     if (now >= due_time_ && !expiry_times_.empty()) {
       due_time_ = now + kRepeatInterval;
-      for (const auto& [version, expiry_time] : expiry_times_) versions.insert(version);
+      for (const auto& [key, expiry_time] : expiry_times_) updates_[key] = Update::pin;
       std::erase_if(expiry_times_, [now](const auto& pin) { return pin.second <= now; });
     }
-    if (versions.empty()) return std::nullopt;
+    if (updates_.empty()) return std::nullopt;
     proto::Message message;
-    message.mutable_pin_request()->mutable_versions()->Add(versions.begin(), versions.end());
+    proto::PinRequest& request = *message.mutable_pin_request();
+    for (const auto& [key, update] : std::exchange(updates_, {})) {
+      (update == Update::pin ? append_pin : append_release)(request, key.first, key.second);
+    }
     return message;
   }
 
  private:
+  enum class Update { pin, release };
+  using PinKey = std::pair<Version, std::uint64_t>;  // With the holder ID.
+
   static constexpr Duration kRepeatInterval = 100ms;
 
-  std::map<Version, Instant> expiry_times_;
-  std::set<Version> new_versions_;  // Since the last request.
+  std::map<PinKey, Instant> expiry_times_;
+  std::map<PinKey, Update> updates_;  // Since the last request.
   Instant due_time_;
 };
 

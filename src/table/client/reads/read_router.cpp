@@ -91,8 +91,13 @@ class ReadRouter::Implementation {
     start_read(std::move(request), std::move(callback), now + timeout, now);
   }
 
-  void pin_version(Version version) {
-    pins_.add_pin(version, loop_.get_time());
+  void pin_version(Version version, std::uint64_t holder_id) {
+    pins_.add_pin(version, loop_.get_time(), holder_id);
+    if (pins_.has_full_request()) send_due_pins();
+  }
+
+  void release_pin(Version version, std::uint64_t holder_id) {
+    pins_.release_pin(version, holder_id);
     if (pins_.has_full_request()) send_due_pins();
   }
 
@@ -149,7 +154,7 @@ class ReadRouter::Implementation {
   // Finds the group of `read` in the newest topology. Returns false if `read` was postponed or replaced by its parts.
   bool route_read(Read& read, Instant now) {
     const RouteTable* routes = pool_.refresh_routes();
-    if (!routes) {
+    if (!routes || (read.message.read_request().is_pin_probe() && !pool_.reaches_all_shards())) {
       schedule_retry(read, now);
       return false;
     }
@@ -421,6 +426,12 @@ void ReadRouter::read_rows(proto::ReadRequest request, Callback callback) {
   implementation_->read_rows(std::move(request), std::move(callback));
 }
 
-void ReadRouter::pin_version(Version version) { implementation_->pin_version(version); }
+void ReadRouter::pin_version(Version version, std::uint64_t holder_id) {
+  implementation_->pin_version(version, holder_id);
+}
+
+void ReadRouter::release_pin(Version version, std::uint64_t holder_id) {
+  implementation_->release_pin(version, holder_id);
+}
 
 }  // namespace tillerkv

@@ -25,7 +25,9 @@ class ReadRouter {
   // overloaded and timeout.
   void read_rows(proto::ReadRequest request, Callback callback);
   // Pins `version` on every table server, including those that become reachable within kPinRenewalInterval.
-  void pin_version(Version version);
+  void pin_version(Version version, std::uint64_t holder_id = 0);
+  // See proto::PinRequest::Release. A table server that is not connected keeps the holder until the pin expires.
+  void release_pin(Version version, std::uint64_t holder_id = 0);
 
  private:
   class Implementation;

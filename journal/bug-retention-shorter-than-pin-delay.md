@@ -1,0 +1,7 @@
+# A retention below 1 s let open snapshots expire
+
+- **Finder:** A model acting as tester, on real processes.
+- **Symptom:** With `--version-retention 0.05`, open snapshots failed with `transaction_too_old`.
+- **Cause:** A client sends its first pin after 100 to 200 ms and assumes a retention of at least 1 s, but the option accepted 1 ms.
+- **Fix:** A table server keeps versions for at least 1 s, whatever the option says. Existing configurations still start.
+- **Tests:** `test_snapshot_outlasts_retention` with 0.001 s.
