@@ -29,3 +29,4 @@ belonged to the cluster.
 
 A node stores nothing. If an earlier cluster knows its address and all of its seeds, and none of those answers, it cannot tell
 that cluster from its own after a replacement of all seeds, and joins it. Another `--cluster-id` prevents that.
+`KnownIssueEarlierClusterCapturesNodeWhoseSilentSeedsWereAllItsOwn` is the expected failure.

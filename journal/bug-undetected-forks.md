@@ -29,3 +29,4 @@ Up to two more syncs a second on each log replica, and fewer if a sync takes ove
 A member proves a fork only by a commit that it has saved as such. If all commits that the copies lack fall into the last second
 before it crashed, its log equals that of a member with an uncommitted suffix, which must not stop the service. A client that saw
 such a commit still reports the fork.
+`KnownIssueMemberThatSavedNoLaterCommitProvesNoFork` is the expected failure.

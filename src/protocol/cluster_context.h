@@ -23,6 +23,10 @@ class ClusterContext {
     return instance_id <= kProvisionalInstanceId && peer_instance_id > instance_id;
   }
 
+  // Whether servers of another cluster now answer at the addresses of a quorum of the log members.
+  bool is_superseded() const { return is_superseded_.load(std::memory_order_relaxed); }
+  void set_superseded(bool is_superseded) { is_superseded_ = is_superseded; }
+
   bool has_fork() const { return has_fork_.load(std::memory_order_acquire); }
   // Empty unless has_fork().
   std::string get_fork_reason() const;
@@ -43,6 +47,7 @@ class ClusterContext {
 
  private:
   std::atomic<std::uint64_t> instance_id_ = 0;
+  std::atomic<bool> is_superseded_ = false;
   std::atomic<bool> has_fork_ = false;
   mutable std::mutex mutex_;
   std::string fork_reason_;

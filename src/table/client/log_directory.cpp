@@ -45,10 +45,22 @@ void LogDirectory::handle_tick() {
   }
   if (!topology_) return;
   // Table servers keep their links: a new server may know only one that holds no log, and finds the others through it.
-  if (is_node_) return update_seed_links();
+  if (is_node_) {
+    identity_.context->set_superseded(is_refused_by_log_quorum());
+    return update_seed_links();
+  }
   if (contains_name(topology_->log_members(), identity_.name)) {
     introducer_.connect_absent_nodes(*topology_, get_node_addresses());
   }
+}
+
+bool LogDirectory::is_refused_by_log_quorum() const {
+  const auto is_refusing = [this](const std::string& name) {
+    const auto entry = replicas_.find(find_address(name));
+    return !find_replica(name) && entry != replicas_.end() &&
+           entry->second.link->get_last_error_code() == ErrorCode::wrong_cluster;
+  };
+  return std::ranges::count_if(topology_->log_members(), is_refusing) >= get_quorum_size(*topology_);
 }
 
 void LogDirectory::update_seed_links() {
@@ -89,6 +101,12 @@ void LogDirectory::add_replica(const std::string& address, bool is_only_seed) {
   handlers.handle_message = [this, &replica](proto::Message& message) -> Result<void> {
     if (message.has_log_notice()) {
       handle_notice(replica, *message.mutable_log_notice());
+      // A server without a log names the log members only in a handshake, and may not have known them in the last one.
+      const bool needs_handshake = !topology_ && !replica.unjoined_topology &&
+                                   replica.link->get_peer().instance_id() != 0 &&
+                                   loop_.get_time() - replica.open_time >= kTickInterval;
+      if (needs_handshake)
+        return make_error(ErrorCode::unavailable, "reconnecting for the addresses of the log members");
       return {};
     }
     if (!handlers_.handle_message) return reject_message(message);

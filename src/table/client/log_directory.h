@@ -84,6 +84,7 @@ class LogDirectory {
  private:
   void add_replica(const std::string& address, bool is_only_seed = false);
   void handle_tick();
+  bool is_refused_by_log_quorum() const;
   void update_seed_links();
   void handle_notice(Replica& replica, proto::LogNotice& notice);
   void adopt_notice(Replica& replica);

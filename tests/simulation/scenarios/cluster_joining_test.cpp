@@ -1,4 +1,6 @@
 // A process joins one cluster, although others have the same cluster ID and know its address.
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulation/scenarios/identity_fixture.h"
 
 namespace tillerkv::simulation {
@@ -95,6 +97,43 @@ TEST_F(ClusterJoiningTest, NodeWithoutClusterForwardsNoCommitToEarlierCluster) {
   EXPECT_FALSE(wait_for(set_value(database, "item", "second")));
   database.close();
   EXPECT_EQ(read_first_cluster(), "first");
+}
+
+// Expected failure. See journal/bug-earlier-cluster-captures-servers.md.
+TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterCapturesNodeWhoseSilentSeedsWereAllItsOwn) {
+  drain_table(0);
+  create_cluster({0});
+  write_item("second");
+  kill_tables({0});
+  get_cluster().kill_process(get_node());
+  get_cluster().start_process(get_node());
+  run_for(5s);
+  const std::string value = read_item();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "first"), "first");
+}
+
+TEST_F(ClusterJoiningTest, ProcessesJoinThroughSeedWithoutLogThatJoinsLater) {
+  configure_cluster({5});
+  get_node().table_addresses = get_table(5).table_addresses = {get_table(4).address};
+  for (const int index : {0, 1, 2, 3})
+    get_network().set_partitioned(get_table(4).address, get_table(index).address, true);
+  start_tables({4, 5});
+  get_cluster().start_process(get_node());
+  run_for(500ms);
+  get_network().heal_partitions();
+  run_for(5s);
+  EXPECT_NE(find_server(get_monitor().get_topology(), get_table(5).name), nullptr);
+  EXPECT_NE(get_node_status(get_node()).leader_address(), "");
+}
+
+TEST_F(ClusterJoiningTest, NodeWhoseLogMembersBelongToLaterClusterRefusesClients) {
+  kill_tables({3});
+  create_cluster({0, 1, 2});
+  write_item("second");
+  run_for(2s);
+  proto::Message request;
+  request.mutable_read_request();
+  EXPECT_EQ(get_result_name(wait_for(send_request(get_node(1), request))), "wrong_cluster");
 }
 
 TEST_F(ClusterJoiningTest, ClustersCreatedWithoutInstanceIdRefuseClientsOfEachOther) {

@@ -150,6 +150,18 @@ TEST_F(RecoveryElectionTest, KnownIssueOldCopiesOfAllMembersServe) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "old"), "old");
 }
 
+// Expected failure. See journal/bug-undetected-forks.md.
+TEST_F(RecoveryElectionTest, KnownIssueMemberThatSavedNoLaterCommitProvesNoFork) {
+  start_with_item(3, 0);
+  Machine& third_copy = *start_old_copies(3, /*kill_delay=*/0s).back();
+  write_item("forked");
+  get_cluster().kill_process(third_copy);
+  start_tables({2});
+  run_for(3s);
+  const std::string value = read_item();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "wrong_cluster"), "forked");
+}
+
 // Expected failure. See journal/bug-former-addresses-block-recovery.md.
 TEST_F(RecoveryElectionTest, KnownIssueTwoDeadServersWithoutDrainBlockRecovery) {
   start_with_item(5, 0);
