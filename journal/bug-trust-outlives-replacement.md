@@ -19,6 +19,9 @@ reaches it.
 `TrustEndsWhenClusterRecovers`, `TrustOverridesNoLaterReplacement`, `TrustOverridesEarlierReplacementAndSurvivesProcessRestart`;
 `disk_copies.pml` with `WITHOUT_TRUST_LIMIT`; `fault_trust_disk` in the simulator.
 
+That fault showed that the first version of the fix could leave a trusted disk worse off than an unverified one; see
+`LeaderDoesNotRevokeRebootedDiskThatIsTrusted` and `TrustedDiskThatMissedItsBindingStaysIntact`.
+
 ## Cost
 
 The log state has the new field `trusted_topology_index`. `trust` on an unbound disk must be repeated if a member with a newer

@@ -170,7 +170,7 @@ inline append_record() {
 #ifdef WITHOUT_REVOCATION_FOR_VERIFIED_COPY
 #define CAN_BIND (IS_REVOKED || (WITH_DESCENDANTS(CANDIDATE.topology) & BIT(d)))
 #else
-#define CAN_BIND (IS_REVOKED || (WITH_DESCENDANTS(CANDIDATE.topology) & BIT(d) & ~verified_ids & ~trusted_ids))
+#define CAN_BIND (IS_REVOKED || (WITH_DESCENDANTS(CANDIDATE.topology) & BIT(d) & ~verified_ids))
 #endif
 
 proctype exchange_messages(byte c; byte d) {

@@ -390,7 +390,7 @@ proto::Message LogReplica::create_append_reply(std::uint64_t epoch) const {
   reply.set_durable_index(alignment_.durable_index);
   reply.set_relayed_index(alignment_.relays.get_relayed_index());
   reply.set_is_verified(is_verified_ && !is_trusted());
-  reply.set_needs_verification(!is_verified_ && !is_verifying_ && alignment_.verify_index == 0);
+  reply.set_needs_verification((is_trusted() || (!is_verified_ && !is_verifying_)) && alignment_.verify_index == 0);
   if (disk_.get_error()) encode_error(*disk_.get_error(), *reply.mutable_disk_error());
   return message;
 }

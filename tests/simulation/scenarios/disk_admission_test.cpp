@@ -1,4 +1,5 @@
 // One disk counts for a name, also among copies, readmitted disks and trusted disks.
+#include "common/test_hooks.h"
 #include "tests/simulation/scenarios/identity_fixture.h"
 
 namespace tillerkv::simulation {
@@ -183,6 +184,35 @@ TEST_F(DiskAdmissionTest, TrustOfMemberInQuorumKeepsLeader) {
   trust_table(get_table(0));
   write_item("confirmed");
   EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
+}
+
+// A power loss after a revocation would leave one intact disk fewer.
+TEST_F(DiskAdmissionTest, LeaderDoesNotRevokeRebootedDiskThatIsTrusted) {
+  intercept_frames(FrameAction::drop, [this](const SimulatedFrame& frame) {
+    return frame.target_address == get_table(0).address && frame.get_type() == proto::Message::kAppendRequest;
+  });
+  const std::uint64_t first_id = get_bound_id(0);
+  reboot_table(0);
+  trust_table(get_table(0));
+  release_frames();
+  wait_until([&] { return get_bound_id(0) != first_id; });
+  EXPECT_EQ(probe_counts["log_disk_revoked"], 0);
+}
+
+TEST_F(DiskAdmissionTest, TrustedDiskThatMissedItsBindingStaysIntact) {
+  const std::uint64_t first_id = get_bound_id(0);
+  drop_records_to(get_table(0));
+  reboot_table(0);
+  wait_until([&] { return get_bound_id(0) != first_id; });
+  write_item("confirmed");
+  cut_all_power();
+  release_frames();
+  start_tables({0});
+  trust_table(get_table(0));
+  get_cluster().replace_disk(get_table(1), {});
+  start_tables({1, 2});
+  start_nodes();
+  EXPECT_EQ(read_item(), "confirmed");
 }
 
 TEST_F(DiskAdmissionTest, DiskStaysIntactThroughRebootsBeforeAndAfterMissedBinding) {

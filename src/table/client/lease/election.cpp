@@ -133,12 +133,16 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
     if (!status || !status->is_granted()) continue;
     ++granted_count;
     result.voters.insert(*entry);
-    if (!is_admissible) {
+    // A trust that does not apply leaves the disk as good as an unverified one.
+    const bool is_trusted_descendant =
+        status->is_trusted() && replica &&
+        descends_from_bound_disk(*find_server(topology, name), replica->link->get_peer());
+    if (!is_admissible && !is_trusted_descendant) {
       count_probe("election_heard_unbound_disk");
       continue;
     }
     admissible_names.push_back(name);
-    if (status->is_verified() && status->is_trusted()) trusted_names.push_back(name);
+    if (is_admissible && status->is_verified() && status->is_trusted()) trusted_names.push_back(name);
     verified_count += status->is_verified() && !status->is_trusted();
     intact_count += status->is_verified() || !status->has_lost_state();
   }
