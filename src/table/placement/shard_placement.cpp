@@ -165,6 +165,12 @@ class MovePlanner {
     }
   }
 
+  // True if the sustained load understates the shard's weight, as in the first seconds of writes in key order.
+  bool is_load_rising(int index) const {
+    const ShardUsage& shard = usage_[index];
+    return shard.load >= view_.options.min_split_load && static_cast<double>(shard.load) > 2 * shard.sustained_load;
+  }
+
   // True if the shard must leave a draining server, and nothing makes that urgent.
   bool is_routine_drain(int index) const {
     const NameList& replicas = next_.shards(index).replicas();
@@ -248,6 +254,7 @@ class MovePlanner {
     if (difference.size <= tolerance && !is_overloaded) return;
     if (!can_receive_copy(target.second) || !target.second.has_spare_disk) return;
     for (const int index : source.second.shard_indexes) {
+      if (is_load_rising(index)) continue;
       const Weight weight = weights_[index];
       // Otherwise a server whose size is just beyond the tolerance would move shards for the noise in its load.
       const bool is_for_size = difference.size > tolerance && weight.size >= kMinRelativeWeight * mean_shard_size_ &&
