@@ -111,14 +111,29 @@ and one `.versions` file, and each `MANIFEST` and `CURRENT`: 43,184 cases. None 
 The admission count, the preload status, the launcher's deadline and `is_before_copy` were read for correctness. One delay was found:
 a replica that rebuilds a shard waited 5 s for its own refusal when both peers lacked the version. f147ec3 fixes it.
 
+## Merge operands, range tombstones, ingestion and checkpoints
+
+A later model review, after [a point read lost a row's base](bug-add-loses-base.md). It searched the bug fixes and behavior changes in `HISTORY.md` from 7.8.1 to 11.13.0 for these
+subjects and `CompactFiles`. That defect matched no entry, so the list is no substitute for a test.
+
+| Release | Entry | Effect on the store |
+| --- | --- | --- |
+| 10.9.0 | `GetSortedWalFiles` can hang | Affected; see [bug-checkpoint-hang.md](bug-checkpoint-hang.md) |
+| 9.5.0, 9.6.0 | An ingestion races with error recovery; a checkpoint copies a manifest that does not exist | Affected; see [bug-manifest-error-recovery.md](bug-manifest-error-recovery.md) |
+| 8.7.0, 9.0.0, 9.5.0 | Iterators drop read errors; an ingested file goes below older data; the valid manifest is deleted | Guarded already, as described above |
+| 7.10.0 | Range tombstones past `iterate_upper_bound` are processed | Only speed, and also fixed in 7.8.2 |
+| 7.10.0, 9.2.0 | The order of level 0 after an ingestion; `DeleteRange` with insert hints | These need memtable entries, and the store writes none |
+| 7.10.0, 8.0.0, 8.1.0, 10.0.0 | `CompactRange`, `GetMergeOperands`, import of column families | Not called |
+| 8.8.0, 9.1.0 to 9.3.0, 10.6.0, 11.3.0, 11.4.0 | `max_successive_merges`, blob files, wide columns, tiering, `allow_ingest_behind`, transactions | Not enabled |
+| 10.9.0, 10.10.0, 11.3.0 | `kTypeMaxValid` in the manifest, resumable compaction, synthesized range tombstones | Later features, or only for readers of another version |
+
+Checked in the source of 7.8.3: a read-only `Get` passes the same merge context and range tombstone state as a writable one. `KeyNotExistsBeyondOutputLevel`, which the store wraps, decides only
+about tombstones; a delta becomes a value only in a bottommost merge.
+
 ## Remaining
 
 - No command repairs a shard from several `damaged/` directories. If every replica is damaged, the shard is unavailable until
   an operator restores a backup or extracts the rows.
-- After the failure in defect 3, a checkpoint can look for the manifest that was never written. That counts as corruption,
-  and causes a rebuild that was not needed.
-- Upstream fixed in 9.5.0 an assertion failure in a race between an ingestion and the recovery from a manifest error. Debian's
-  build has assertions, so a table server can abort then. Not reproduced.
 - An `EMFILE` or `EIO` that RocksDB wraps as `Corruption` during an open also causes a rebuild.
 
 ## A damaged properties block

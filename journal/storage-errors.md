@@ -69,6 +69,4 @@ open, and a whole rebuild where the log might have covered the lost flush.
 
 ## What remains
 
-- The footer of a table has no checksum. Damage that turns its format version into 6 to 15 is taken for a newer format, so the store is
-  refused and not rebuilt.
 - No scrubber looks for damage in rows that nothing reads.

@@ -105,7 +105,7 @@ class SmallDiskTest : public CompactionTest {
     require_success(store_->raise_horizon(version_));
     EXPECT_TRUE(wait_until([&] {
       const RowStoreStatistics statistics = store_->get_statistics();
-      return statistics.disk_bytes < kRowsBytes / 16 && statistics.free_disk_bytes > min_free_bytes;
+      return statistics.disk_bytes < kRowsBytes / 64 && statistics.free_disk_bytes > min_free_bytes;
     }));
   }
 
@@ -153,7 +153,7 @@ TEST_F(SmallDiskTest, DeletionFreesDiskThatIsSmallerThanWriteBuffer) {
 TEST_F(SmallDiskTest, DeletionFreesDiskThatAnotherFileHasFilled) {
   options_.write_buffer_bytes = std::size_t{64} << 20;
   reopen_store();
-  write_rows(/*stride=*/8, 'a');
+  write_rows(/*stride=*/32, 'a');
   write_version(++version_, pack_mutations({{MutationType::set, "key", std::string(std::size_t{1} << 20, 'v')}}));
   ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(options_.directory + "/reserve/1"); }));
   for (std::ofstream filler(options_.directory + "/../filler"); filler;) filler << std::string(kValueBytes, 'f');
