@@ -6,9 +6,12 @@
 `--version-retention`.
 
 **Cause.** Each page had a fixed timeout, the load's version was not pinned, and each failure restarted the load within 1 s.
+A first fix, with only a pin and a growing timeout, still failed on a real link: there the client also kept replacing its
+connection while large replies were queued, which ends a load too.
 
-**Fix.** Each read of a load pins its version. A reply that is outstanding at the timeout, or an expired version, doubles the
-range's timeout. From the third such failure on, the range is read from the servers, and the next load waits for 8 to 256 s.
+**Fix.** Each read of a load pins its version. If a load is interrupted after 250 ms or more, the next one has twice the timeout,
+and pages of about 32 KiB. From the third such failure on, the range is read from the servers, and the next load waits for 8 to
+256 s. The reads of an ended load are cancelled.
 
 **Tests.** `SlowLoadTest.*`.
 

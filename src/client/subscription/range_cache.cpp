@@ -19,6 +19,7 @@ constexpr int kMaxRetryDoublings = 8;
 constexpr int kMaxLoadingFailureCount = 5;
 // A resumption that fails sooner was refused, which is no reason to discard the rows.
 constexpr Duration kStalledResumeDuration = 500ms;
+constexpr Duration kSlowLoadDuration = 250ms;
 // Each slow load occupies the link. From this many on, the next one waits, twice as long each time.
 constexpr int kMaxSlowLoadCount = 3;
 constexpr Duration kSlowLoadRetryDelay = 8s;
@@ -163,24 +164,29 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
   void handle_loaded_rows(RangeState& range, Version version, bool is_complete) override {
     if (!enforce_limit(range) || !is_complete) return;
     range.base_version = version;
-    range.failure_count = range.stalled_resume_count = 0;
+    range.failure_count = range.stalled_resume_count = range.slow_load_count = 0;
     set_state(range, State::usable);
     apply_buffered_writes(range);
     // A range without rows is charged from here on.
     enforce_limit(range);
   }
 
-  void handle_load_failure(RangeState& range, bool is_slow) override {
-    if (is_slow) range.slow_load_count = std::min(range.slow_load_count + 1, kMaxRetryDoublings);
-    if (!is_slow || range.slow_load_count < kMaxSlowLoadCount) return handle_interruption(range, /*is_failure=*/true);
-    end_attempt(range);
-    set_state(range, State::uncached);
-    schedule_retry(range, kSlowLoadRetryDelay * (1 << (range.slow_load_count - kMaxSlowLoadCount)));
+  void handle_load_failure(RangeState& range, bool is_refused) override {
+    if (is_refused) range.load_time = Instant::max();
+    handle_interruption(range, /*is_failure=*/true);
   }
 
   void handle_load_reply() override { finish_task(); }
 
   void handle_interruption(RangeState& range, bool is_failure) override {
+    if (!range.is_usable() && range.load_time <= core_.get_loop().get_time() - kSlowLoadDuration) {
+      range.slow_load_count = std::min(range.slow_load_count + 1, kMaxRetryDoublings);
+      if (range.slow_load_count >= kMaxSlowLoadCount) {
+        end_attempt(range);
+        set_state(range, State::uncached);
+        return schedule_retry(range, kSlowLoadRetryDelay * (1 << (range.slow_load_count - kMaxSlowLoadCount)));
+      }
+    }
     if (range.can_resume() && !range.is_confirmed() &&
         core_.get_loop().get_time() - range.subscription_time >= kStalledResumeDuration) {
       ++range.stalled_resume_count;
@@ -204,6 +210,7 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
 
   void end_attempt(RangeState& range) {
     range.base_version = range.get_version();
+    range.load_time = Instant::max();
     if (!range.is_usable()) range.rows.clear_rows();
     std::string().swap(range.buffered_writes);
     subscriber_.cancel_subscriptions(range);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -17,8 +18,8 @@ class RangeLoader {
    public:
     // Rows were appended to `range`. If `is_complete`, it now has all those of `version`.
     virtual void handle_loaded_rows(RangeState& range, Version version, bool is_complete) = 0;
-    // `is_slow`: a reply was outstanding at the timeout, or the version expired.
-    virtual void handle_load_failure(RangeState& range, bool is_slow) = 0;
+    // `is_refused`: the servers could not serve the read, so its duration says nothing about the link.
+    virtual void handle_load_failure(RangeState& range, bool is_refused) = 0;
     // Follows the other calls for one reply.
     virtual void handle_load_reply() = 0;
 
@@ -37,8 +38,16 @@ class RangeLoader {
   struct Scan {
     AttemptId attempt_id;
     std::string next_key;
+    std::uint32_t row_limit = 0;  // Of the next page. 0: none.
   };
 
+  struct Read {
+    std::vector<Scan> scans;
+    std::uint64_t request_id = 0;
+  };
+
+  // The dispatcher would send them again to each new node.
+  void cancel_abandoned_reads();
   // `version` is 0 for the first read of these scans.
   void send_read(std::vector<Scan> scans, Version version);
   void handle_response(std::vector<Scan>& scans, const Response& response);
@@ -47,7 +56,8 @@ class RangeLoader {
   const RangeTable& ranges_;
   Listener& listener_;
   RangeQueue queue_;
-  std::size_t read_count_ = 0;
+  std::map<std::uint64_t, Read> reads_;  // In flight, by number.
+  std::uint64_t last_read_number_ = 0;
 };
 
 }  // namespace tillerkv::client

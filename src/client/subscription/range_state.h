@@ -80,13 +80,14 @@ struct RangeState final : CachedRange {
   // Packed writes that are received and not applied: the rows are loading, or another subscription is behind.
   std::string buffered_writes;
   std::size_t charged_bytes = 0;
-  std::size_t evicted_bytes = 0;  // What it had reached at its last eviction.
-  Instant subscription_time;      // When `subscriptions` were sent.
+  std::size_t evicted_bytes = 0;       // What it had reached at its last eviction.
+  Instant subscription_time;           // When `subscriptions` were sent.
+  Instant load_time = Instant::max();  // Of the first read of this attempt.
   State state = State::loading;
   std::uint8_t failure_count = 0;         // Since the range was last usable and confirmed.
   std::uint8_t stalled_resume_count = 0;  // Those of the failures that ended a long wait for a resumption.
-  std::uint8_t slow_load_count = 0;  // Those of the failures in which a load was too slow for its timeout or version.
-  bool is_new = true;                // It is in its first State::loading.
+  std::uint8_t slow_load_count = 0;       // Those of the failures that ended a long load.
+  bool is_new = true;                     // It is in its first State::loading.
   bool is_change_queued = false;
 };
 

@@ -1,6 +1,7 @@
 #include "client/subscription/range_cache.h"
 
 #include <random>
+#include <set>
 
 #include "client/client_core.h"
 #include "common/test_hooks.h"
@@ -554,20 +555,21 @@ TEST_F(RangeCacheTest, ReloadsWhenEveryResumptionStalls) {
 
 class SlowLoadTest : public RangeCacheTest {
  protected:
-  // Loads a range of three pages, each of which arrives `reply_delay` late, while other keys are written.
+  // Loads a range of several pages, each of which arrives `reply_delay` late, while other keys are written.
   const CachedRange& run_load(Duration reply_delay, Duration version_retention, Duration duration) {
     ClusterOptions options = get_default_options();
     options.table.shard.version_retention = version_retention;
     start_cluster(options, /*has_workload=*/false);
     start_cache(get_follower());
-    fill_actors(0, 10, 60'000);
+    fill_actors(0, 6, 90'000);
     intercept_frames(FrameAction::drop, [this](const SimulatedFrame& frame) {
       return drops_pins_ && frame.get_type() == Message::kPinRequest;
     });
     intercept_frames(FrameAction::postpone, [this, reply_delay](const SimulatedFrame& frame) {
       if (frame.get_type() != Message::kReadReply || frame.target_address != kCacheAddress) return false;
       const Message message = frame.decode_message();
-      if (message.ByteSizeLong() < 100'000) return false;
+      if (message.ByteSizeLong() < 50'000) return false;
+      load_versions_.insert(message.read_reply().version());
       return get_time() < arrival_times_.try_emplace(message.read_reply().id(), get_time() + reply_delay).first->second;
     });
     const CachedRange& range = add_range(get_prefix_range("cached/"));
@@ -579,16 +581,39 @@ class SlowLoadTest : public RangeCacheTest {
   }
 
   bool drops_pins_ = false;
+  std::set<Version> load_versions_;
   std::map<std::uint64_t, Duration> arrival_times_;  // By request ID.
 };
 
-TEST_F(SlowLoadTest, EndsAlthoughEachReplyTakesManySeconds) { EXPECT_TRUE(run_load(7s, 60s, 35s).is_usable()); }
+TEST_F(SlowLoadTest, EndsAlthoughEachReplyTakesManySeconds) { EXPECT_TRUE(run_load(7s, 60s, 240s).is_usable()); }
 TEST_F(SlowLoadTest, OutlastsVersionRetention) { EXPECT_TRUE(run_load(2s, 500ms, 10s).is_usable()); }
 
 TEST_F(SlowLoadTest, BacksOffWhileItsVersionsExpire) {
   drops_pins_ = true;
   EXPECT_EQ(run_load(2s, 500ms, 60s).get_state(), State::uncached);
-  EXPECT_LE(arrival_times_.size(), 10);
+  // Three attempts at once, one after 8 s, and one after 16 s more.
+  EXPECT_LE(load_versions_.size(), 5);
+}
+
+TEST_F(SlowLoadTest, EndsAlthoughLargeRepliesBreakTheConnection) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  start_cache(get_follower());
+  fill_actors(0, 20, 10'000);
+  std::optional<Duration> reset_time;
+  intercept_frames(FrameAction::drop, [&](const SimulatedFrame& frame) {
+    if (frame.target_address != kCacheAddress || frame.decode_message().ByteSizeLong() < 100'000) return false;
+    reset_time = reset_time.value_or(get_time() + 2s);
+    return true;
+  });
+  const CachedRange& range = add_range(get_prefix_range("cached/"));
+  for (int count = 0; count < 100; ++count, run_for(100ms)) {
+    if (!reset_time || get_time() < *reset_time) continue;
+    reset_time.reset();
+    get_network().reset_connections(kCacheAddress);
+  }
+  release_frames();
+  EXPECT_TRUE(range.is_usable());
+  EXPECT_FALSE(reset_time);
 }
 
 TEST_F(RangeCacheTest, SlowClientsShareOneLimitOfUnsentUpdates) {
