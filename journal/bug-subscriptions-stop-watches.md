@@ -13,11 +13,13 @@ connection's messages are now bounded too:
 | Cost | Bound |
 | --- | --- |
 | Replacing subscriptions | 100,000 a second after a burst of 1,000,000. Long bounds count once per 128 bytes |
+| A watch registers with each shard that it overlaps | 1,000,000 registrations, and 100,000 new ones a second |
 | Cancellations | One for each subscription; more end the stream |
 | One write that ends many watches | The replica reports 2,048 in a step |
 | Unread updates of many clients | 128 MiB for all that have over 1 MiB |
 
 **Tests.** `NotificationCostTest.WriteBurstToSubscriptionsAtFutureVersion`, `NotificationCostTest.Router*`,
+`WatchTest.WatchCountsOnceForEachShard`,
 `ManyWatchesTest.ReplicaReportsOneRecordInSlices`, `RangeCacheTest.SlowClientsShareOneLimitOfUnsentUpdates`.
 
 **Cost.** A client above a rate limit is refused, and tries again after its usual delay. No format changed.

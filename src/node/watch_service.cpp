@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kSliceWatchCount = 256;
 constexpr Duration kSliceInterval = 2ms;
 constexpr Duration kIsolationCheckInterval = 500ms;
+// Of one client. It is half the quota of a shard replica.
+constexpr std::size_t kMaxRegistrationCount = 1'000'000;
 
 }  // namespace
 
@@ -45,13 +47,23 @@ Result<void> WatchService::add_watch(ChannelId channel_id, Client& client, const
   const std::size_t bound_bytes = request.begin().size() + request.end().size();
   RETURN_IF_ERROR(client.quota.check_capacity(bound_bytes));
   RETURN_IF_ERROR(quota_.check_capacity(bound_bytes));
-  const Result<std::uint64_t> store_id = store_.add_watch(
-      {request.begin(), request.end()}, [this, channel_id, &client, id = request.id()](proto::WatchReply& reply) {
+  const KeyRange range{request.begin(), request.end()};
+  const std::size_t shard_count = store_.count_shards(range);
+  if (client.registration_count + shard_count > kMaxRegistrationCount) {
+    return make_error(ErrorCode::overloaded, "the client's watches have {} shard registrations; the limit is {}",
+                      client.registration_count, kMaxRegistrationCount);
+  }
+  if (!client.limiter.take_tokens(loop_.get_time(), shard_count, bound_bytes)) {
+    return make_error(ErrorCode::overloaded, "the client exceeds the rate limit of watch registrations");
+  }
+  const Result<std::uint64_t> store_id =
+      store_.add_watch(range, [this, channel_id, &client, id = request.id()](proto::WatchReply& reply) {
         if (client.is_closed) return;
         reply.is_registered() ? send_reply(channel_id, id, reply) : handle_ending(channel_id, client, id, reply);
       });
   RETURN_IF_ERROR(store_id);
-  client.watches[request.id()] = {*store_id, bound_bytes};
+  client.watches[request.id()] = {*store_id, bound_bytes, shard_count};
+  client.registration_count += shard_count;
   client.quota.add_watch(bound_bytes);
   quota_.add_watch(bound_bytes);
   if (!isolation_timer_->is_pending()) isolation_timer_->start(kIsolationCheckInterval);
@@ -131,9 +143,10 @@ void WatchService::cancel_watch(Client& client, std::uint64_t id) {
 
 void WatchService::remove_watch(Client& client, std::uint64_t id) {
   client.unsent_endings.erase(id);
-  const std::size_t bound_bytes = client.watches.extract(id).mapped().bound_bytes;
-  client.quota.remove_watch(bound_bytes);
-  quota_.remove_watch(bound_bytes);
+  const Watch watch = client.watches.extract(id).mapped();
+  client.registration_count -= watch.shard_count;
+  client.quota.remove_watch(watch.bound_bytes);
+  quota_.remove_watch(watch.bound_bytes);
 }
 
 void WatchService::send_reply(ChannelId channel_id, std::uint64_t id, const proto::WatchReply& reply) {

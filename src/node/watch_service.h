@@ -6,6 +6,7 @@
 
 #include "node/point_authenticator.h"
 #include "protocol/channel_server.h"
+#include "protocol/registration_limiter.h"
 #include "protocol/watch_quota.h"
 #include "store/store.h"
 
@@ -23,9 +24,13 @@ class WatchService {
   std::size_t get_watch_count() const { return quota_.get_count(); }
 
  private:
+  // Each is a message from this loop, which also serves commits.
+  static constexpr std::size_t kRegistrationBurstCount = 100'000;
+
   struct Watch {
     std::uint64_t store_id;
     std::size_t bound_bytes;
+    std::size_t shard_count;
   };
 
   // The last reply of a watch.
@@ -36,6 +41,8 @@ class WatchService {
 
   struct Client {
     WatchQuota quota = WatchQuota::create_for_client();
+    RegistrationLimiter limiter{kRegistrationBurstCount};
+    std::size_t registration_count = 0;              // With replicas: one for each watch and shard.
     std::map<std::uint64_t, Watch> watches;          // By request ID.
     std::map<std::uint64_t, Ending> unsent_endings;  // Of some of those watches.
     Instant slice_end_time{};

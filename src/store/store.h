@@ -111,6 +111,8 @@ class Store {
   virtual void read_rows(proto::ReadRequest request, ReadCallback callback) = 0;
   virtual void pin_version(Version version, std::uint64_t holder_id) = 0;
   virtual void release_pin(Version version, std::uint64_t holder_id) = 0;
+  // The number of shards that `range` overlaps. A watch registers with each of them.
+  virtual std::size_t count_shards(const KeyRange& /*range*/) const { return 1; }
   // Passes the replies that proto::WatchReply describes to `callback`, which must not call the store. Returns the ID
   // for cancel_watch, after which no reply follows.
   virtual Result<std::uint64_t> add_watch(const KeyRange& range, WatchCallback callback) = 0;

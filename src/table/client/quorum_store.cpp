@@ -155,6 +155,7 @@ class QuorumStore : public Store {
   }
   void pin_version(Version version, std::uint64_t holder_id) override { get_router().pin_version(version, holder_id); }
   void release_pin(Version version, std::uint64_t holder_id) override { get_router().release_pin(version, holder_id); }
+  std::size_t count_shards(const KeyRange& range) const override { return watches_.count_shards(range); }
   Result<std::uint64_t> add_watch(const KeyRange& range, WatchCallback callback) override {
     return watches_.add_watch(range, std::move(callback));
   }

@@ -16,13 +16,20 @@ WatchRouter::WatchRouter(EventLoop& loop, const LogDirectory& directory)
              .has_registrations = [this] { return !watches_.empty(); }}),
       loss_timer_(loop.create_timer([this] { report_losses(); })) {}
 
+std::size_t WatchRouter::count_shards(const KeyRange& range) const {
+  const TopologyPtr& topology = directory_.get_topology();
+  if (!topology) return 0;
+  const int end_index = find_shard_index(*topology, range.end);
+  return end_index - find_shard_index(*topology, range.begin) + (topology->shards(end_index).begin() < range.end);
+}
+
 Result<std::uint64_t> WatchRouter::add_watch(const KeyRange& range, Callback callback) {
   const TopologyPtr& topology = directory_.get_topology();
   if (!topology) return make_error(ErrorCode::unavailable, "the node has not received the shard map");
   const int first_index = find_shard_index(*topology, range.begin);
   std::vector<Replica*> parts;
-  for (int index = first_index; index < topology->shards_size(); ++index) {
-    if (topology->shards(index).begin() >= range.end) break;
+  const int end_index = first_index + static_cast<int>(count_shards(range));
+  for (int index = first_index; index < end_index; ++index) {
     parts.push_back(pool_.select_replica(topology->shards(index)));
     if (!parts.back()) return make_error(ErrorCode::unavailable, "no replica of shard {} has an address", index);
   }

@@ -20,6 +20,8 @@ class WatchRouter {
 
   WatchRouter(EventLoop& loop, const LogDirectory& directory);
 
+  // The number of shards that `range` overlaps, or 0 without a shard map.
+  std::size_t count_shards(const KeyRange& range) const;
   // Returns the ID for cancel_watch. `range` is valid and not empty. Never calls `callback` from inside this call.
   Result<std::uint64_t> add_watch(const KeyRange& range, Callback callback);
   // No callback follows. Does nothing if the watch has ended.

@@ -569,7 +569,8 @@ class SlowLoadTest : public RangeCacheTest {
       if (frame.get_type() != Message::kReadReply || frame.target_address != kCacheAddress) return false;
       const Message message = frame.decode_message();
       if (message.ByteSizeLong() < 50'000) return false;
-      load_versions_.insert(message.read_reply().version());
+      const bool is_node_probe = message.read_reply().id() >> 63 != 0;
+      if (!is_node_probe) load_versions_.insert(message.read_reply().version());
       return get_time() < arrival_times_.try_emplace(message.read_reply().id(), get_time() + reply_delay).first->second;
     });
     const CachedRange& range = add_range(get_prefix_range("cached/"));

@@ -187,6 +187,31 @@ TEST_F(WatchTest, LeavesBusyNodeThatHasLostOneShard) {
   require_value(watch.await_resume());
 }
 
+TEST_F(WatchTest, WatchCountsOnceForEachShard) {
+  start_sharded_cluster(3);
+  const int shard_count = find_shard_index(get_monitor().get_topology(), "x") + 1;
+  const Database database = connect_client(get_follower());
+  SimulatedHost host(get_network(), "watcher:1");
+  EventLoop& loop = host.create_loop("watcher");
+  int refusal_count = 0;
+  Channel channel(loop, loop.connect(get_follower().address, Service::client), {}, 10s, Role::server,
+                  {.handle_message = [&](Message& reply) -> Result<void> {
+                     refusal_count += reply.watch_reply().has_error();
+                     return {};
+                   },
+                   .handle_close = [](const Error& error) { ADD_FAILURE() << error.message; }});
+  const int watch_count = 150'000 / shard_count;
+  Message request;
+  request.mutable_watch_request()->set_end("x");
+  for (int id = 1; id <= watch_count; ++id) {
+    request.mutable_watch_request()->set_id(id);
+    channel.send_message(request);
+  }
+  run_for(200ms);
+  EXPECT_THAT(refusal_count, testing::AllOf(testing::Gt(0), testing::Lt(watch_count / 2)));
+  expect_notification(start_watch(database, "y"), "y");
+}
+
 TEST_F(WatchTest, SurvivesCrashedPausedAndStalledReplica) {
   start_cluster();
   observe_frames();
