@@ -8,4 +8,5 @@ Found by a model acting as tester (model-labelled).
 - **Fix.** Cached calls use them too. A call takes a ticket only once it is the oldest of its session, so the head of a queue
   never waits for a call behind it.
 - **Test.** `CachedHotKeyTest.SessionsOfOneDatabaseTakeTurns`.
-- **Cost.** While a key has a queue, the calls that read and write it are not pipelined.
+- **Cost.** While a key has a queue, the calls that read and write it are pipelined only
+  [within a turn](bug-hot-key-turn-has-one-commit.md).

@@ -319,6 +319,7 @@ void SessionPipeline::stop_pipeline() {
   for (const PendingCommit& commit : std::exchange(pending_commits_, {})) {
     cache_.get_overlay().remove_pending_commit(commit.sequence);
     core_.get_dispatcher().cancel_request(commit.request_id);
+    core_.get_hot_keys().remove_ticket(commit.ticket);
     core_.get_sessions().finish_sequence(entry_, commit.sequence, !commit.is_reported_unknown, /*is_recorded=*/false);
   }
   cache_.prune_overlay();

@@ -67,6 +67,7 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
     Version known_version = 0;
     bool is_reserved = false;
     std::optional<std::string> hot_key;  // After a conflict; see find_queue_key.
+    HotKeyQueues::Ticket ticket;         // Of an earlier call, whose turn ends with this commit.
   };
 
   // session_pipeline.cpp: the calls.

@@ -78,6 +78,11 @@ bool SessionPipeline::defer_to_hot_key_queue(const CallPointer& call) {
       attempt.mutations_,
       [&](std::string_view queue_key, std::string_view /*begin*/) { return hot_keys.has_queue(queue_key); });
   if (!key) return false;
+  // A turn includes the commits that the session submits while the first one is pending.
+  const PipelineCall* oldest_call = pending_commits_.empty() ? nullptr : pending_commits_.front().call.get();
+  if (oldest_call != nullptr && oldest_call->run.ticket.key == *key && hot_keys.has_ticket(oldest_call->run.ticket)) {
+    return false;
+  }
   count_probe("client_defers_to_hot_key_queue");
   call->needs_empty_pipeline = true;
   if (pending_commits_.empty()) enqueue_at_hot_key(call, *key);
@@ -201,6 +206,9 @@ bool SessionPipeline::handle_oldest_reply() {
     if (commit.read_version != 0) commit.result = commit.read_version;
     finish_commit(commit, result, /*is_recorded=*/true);
     if (commit.call) {
+      if (commit.call->run.ticket.number != 0 && !pending_commits_.empty()) {
+        std::swap(commit.call->run.ticket, pending_commits_.back().ticket);
+      }
       return_call(commit.call, commit.call->error ? Result<Version>(std::unexpect, *commit.call->error) : result);
     }
     return true;
@@ -259,6 +267,7 @@ void SessionPipeline::reject_commits(PendingCommit& rejected) {
 }
 
 void SessionPipeline::finish_commit(PendingCommit& commit, const Result<Version>& result, bool is_recorded) {
+  core_.get_hot_keys().remove_ticket(commit.ticket);
   cache_.get_overlay().remove_pending_commit(commit.sequence);
   core_.get_sessions().finish_sequence(entry_, commit.sequence, !commit.is_reported_unknown, is_recorded);
   const std::shared_ptr<TransactionState> transaction = commit.transaction.lock();
