@@ -124,8 +124,11 @@ void TransactionState::join_commit(Instant deadline, CommitCallback callback) {
     }
     const bool is_pipelined =
         session_ && session_->is_cached && commit_id_ && get_pipeline().keep_outcome(commit_id_->sequence);
-    // A commit that waits for its reads or for earlier calls has no identity to report.
-    if (!is_pipelined && !is_request_pending_) return;
+    if (!is_pipelined && !is_request_pending_ && !has_caller_id_ && !is_outcome_unknown_) {
+      // A commit that waits for its reads or for earlier calls has no identity to report, so it must never be sent.
+      discard_error_ = std::make_unique<Error>(classify_unapplied_error(cause));
+      return std::exchange(*second, nullptr)(std::unexpected(*discard_error_));
+    }
     if (!std::exchange(is_reported_unknown_, true)) ++core_->get_counters().unknown_outcome_count;
     std::exchange(*second, nullptr)(make_unknown_outcome(*commit_id_, cause));
   });

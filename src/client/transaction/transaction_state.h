@@ -140,7 +140,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   const Timeout timeout_;
   std::optional<RunProgress> run_;
   std::shared_ptr<RunCall> run_call_;
-  std::unique_ptr<Error> discard_error_;  // The run has ended without this attempt, whose reads fail with this.
+  std::unique_ptr<Error> discard_error_;  // The caller was told this failure, so reads and commits repeat it.
   bool is_snapshot_ = false;
   bool needs_confirmation_;        // The first read must wait for a leader to confirm the newest version.
   Version confirmed_version_ = 0;  // That version.

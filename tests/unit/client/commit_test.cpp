@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "protocol/operations.h"
 #include "protocol/sequences.h"
 #include "tests/unit/client/client_fixture.h"
@@ -251,16 +249,34 @@ TEST_F(CommitTest, RepeatedCommitEndsAtItsOwnTimeoutAndKeepsOutcome) {
   }
 }
 
-// Expected to fail: the commit has no identity yet, and may still take effect.
 TEST_F(CommitTest, RepeatedCommitThatIsUnsentEndsAtItsOwnTimeout) {
   const Session session = open_cached_session();
   const Transaction earlier = session.begin_run();
   const Transaction transaction = session.begin();
   ASSERT_TRUE(transaction.set("key", "value"));
-  std::ignore = transaction.commit();
-  const Future<Version> repetition = transaction.commit({.timeout = 1ms});
+  Future<Version> commit = transaction.commit();
+  Future<Version> repetition = transaction.commit({.timeout = 1ms});
   scheduler.run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repetition.await_ready()), "await_ready");
+  ASSERT_TRUE(repetition.await_ready());
+  EXPECT_THAT(wait_for(std::move(repetition)), HasError(ErrorCode::timeout, true));
+  earlier.abandon_run();
+  EXPECT_THAT(wait_for(std::move(commit)), HasError(ErrorCode::timeout, true));
+  EXPECT_THAT(wait_for(transaction.commit()), HasError(ErrorCode::timeout, true));
+  EXPECT_FALSE(transaction.get_commit_id());
+}
+
+TEST_F(CommitTest, RepeatedCommitThatWaitsForReadIsUnknownOnlyWithCallerId) {
+  network.get_options().latency = {.minimum = 2ms, .maximum = 2ms};
+  for (const CommitOptions& options : {CommitOptions(), CommitOptions{.client_id = "shop", .sequence = 1}}) {
+    const bool has_caller_id = options.sequence.has_value();
+    const Transaction transaction = database.begin();
+    ASSERT_TRUE(transaction.set("key", "value"));
+    std::ignore = transaction.get("other");
+    Future<Version> commit = transaction.commit(options);
+    EXPECT_THAT(wait_for(transaction.commit({.timeout = 1ms})),
+                HasError(has_caller_id ? ErrorCode::unknown_outcome : ErrorCode::timeout, !has_caller_id));
+    EXPECT_EQ(wait_for(std::move(commit)).has_value(), has_caller_id);
+  }
 }
 
 }  // namespace
