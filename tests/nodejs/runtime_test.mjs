@@ -210,3 +210,12 @@ test("a worker thread can be terminated with calls in progress", async () => {
     assert.equal(await worker.terminate(), 1);
   }
 });
+
+test("run does not visit the absent indexes of a sparse result", async () => {
+  let lookupCount = 0;
+  const sparse = new Proxy(Object.assign([], { 100000: "gold" }), {
+    has: (target, key) => ++lookupCount > 0 && key in target,
+  });
+  assert.equal(await db.run(() => sparse), sparse);
+  assert.ok(lookupCount <= 1, `${lookupCount} lookups`);
+});

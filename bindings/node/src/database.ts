@@ -11,7 +11,8 @@ type TransactionFunction<T> = (tx: Transaction) => T | PromiseLike<T>;
 
 /** Whether `value` is a generator, or an array or plain object with one as an element. Calls no getter of an object. */
 function containsGenerator(value: unknown): boolean {
-  if (Array.isArray(value)) return value.some(types.isGeneratorObject);
+  // `some` alone would visit every absent index of a sparse array.
+  if (Array.isArray(value)) return Object.values(value).some(types.isGeneratorObject);
   if (typeof value !== "object" || value === null) return false;
   if (Object.getPrototypeOf(value) !== Object.prototype) return types.isGeneratorObject(value);
   return Object.values(Object.getOwnPropertyDescriptors(value)).some((field) => types.isGeneratorObject(field.value));
