@@ -67,3 +67,24 @@ def test_watch_outlives_a_cancelled_wait_and_wakes_every_task(run_with_database)
 
     first_version, second_version = run_with_database(share_watch)
     assert first_version == second_version > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a cached session cancels its function")
+def test_uncached_run_ends_at_its_timeout_while_its_function_waits(run_with_database):
+    async def wait_for_run(db):
+        task = asyncio.create_task(db.run(lambda tx: asyncio.sleep(3600), timeout=0.01))
+        await asyncio.wait([task], timeout=0.5)
+        return task.done()
+
+    assert run_with_database(wait_for_run)
+
+
+def test_function_that_outlasts_the_timeout_of_an_uncached_run_writes_nothing(run_with_database, db):
+    async def write_late(tx):
+        await asyncio.sleep(0.05)
+        tx.set(b"key", b"")
+
+    with pytest.raises(tillerkv.Error) as raised:
+        run_with_database(lambda database: database.run(write_late, timeout=0.01))
+    assert raised.value.is_retryable
+    assert db.snapshot().get(b"key") is None

@@ -205,3 +205,25 @@ def test_watch_quota_is_freed_by_garbage_collection(db):
     watches.append(snapshot.watch(key, timeout=600))
     db.run(lambda tx: tx.set(key, b""))
     assert all(watch.wait() > snapshot.version for watch in watches)
+
+
+def test_submitted_call_from_before_a_fork_fails_in_the_child(db, shared_cluster, client_id):
+    result = run_script(
+        f"""
+import contextlib, os, signal, threading, tillerkv
+session = tillerkv.connect("{shared_cluster.addresses}").open_session({client_id!r}, cache_ranges=[(b"a", b"b")])
+has_forked, callback_arguments = threading.Event(), []
+futures = [session.submit(lambda tx: has_forked.wait(), timeout=1000) for _ in range(2)]
+futures[0].add_done_callback(callback_arguments.append)
+if os.fork() == 0:
+    signal.alarm(60)
+    assert all(isinstance(future.exception(0), tillerkv.ClosedError) for future in futures)
+    with contextlib.suppress(tillerkv.ClosedError):
+        session.close(timeout=1000)
+    os._exit(len(callback_arguments))
+has_forked.set()
+assert os.wait()[1] == 0
+assert all(future.result() for future in futures)
+"""
+    )
+    assert (result.returncode, result.stderr) == (0, "")

@@ -1,7 +1,9 @@
-"""An asyncio call takes its position in its session, and its identity, when its coroutine starts."""
+"""An asyncio call takes its identity when it is made, and its position in its session when its coroutine starts."""
 
 import asyncio
+import inspect
 import itertools
+import unittest.mock
 
 import pytest
 
@@ -72,3 +74,30 @@ def test_second_commit_keeps_the_identity_of_the_first(db, shared_cluster, clien
 
     assert len({*asyncio.run(deliver_payment()), *asyncio.run(deliver_payment())}) == 1
     assert db.snapshot().get(b"gold") == (100).to_bytes(8, "little")
+
+
+@pytest.mark.parametrize("repetition", ["commit", "block", "other_sequence"])
+def test_commit_that_is_cancelled_before_its_start_keeps_its_identity(db, shared_cluster, client_id, repetition):
+    async def deliver_payment():
+        async with tillerkv.aio.connect(shared_cluster.addresses) as database:
+            async with database.begin() as tx:
+                tx.add(b"gold", 100)
+                with pytest.raises(TimeoutError):
+                    await asyncio.wait_for(tx.commit(client_id, sequence=1), 0)
+                if repetition == "other_sequence":
+                    with pytest.raises(tillerkv.InvalidArgumentError):
+                        await tx.commit(client_id, 2)
+                if repetition != "block":
+                    await tx.commit()
+            assert tx.commit_id == (client_id, 1)
+
+    for _ in range(2):
+        asyncio.run(deliver_payment())
+    assert db.snapshot().get(b"gold") == (100).to_bytes(8, "little")
+
+
+def test_commit_is_a_coroutine_function(unused_address):
+    assert inspect.iscoroutinefunction(tillerkv.aio.connect(unused_address).begin().commit)
+    transaction = unittest.mock.create_autospec(tillerkv.aio.Transaction, instance=True)
+    asyncio.run(transaction.commit(b"payments", 1))
+    transaction.commit.assert_awaited_once_with(b"payments", 1)

@@ -1,8 +1,12 @@
 """`get_interruption` reports the outcome of every `run` that a cancellation or a signal ends."""
 
 import asyncio
+import contextlib
+import functools
+import itertools
 import os
 import signal
+import sys
 import threading
 
 import pytest
@@ -187,3 +191,182 @@ def test_signal_exposes_the_pending_commit_of_a_blocking_run(db, shared_cluster,
     assert is_committed is None
     source.run(lambda tx: tx.set(b"other", b""))
     assert db.get_outcome(*commit_id).is_committed == read_count(db)
+
+
+def test_pending_commit_can_be_resolved_through_nested_wrappers(db, shared_cluster):
+    async def cancel_calls():
+        interruptions = {}
+        async with tillerkv.aio.connect(shared_cluster.addresses) as database:
+            await database.snapshot()
+            with shared_cluster.pause_servers(shared_cluster.node_addresses):
+                for index, (*names, cancel_count) in enumerate(itertools.product(*[kinds] * 3, [1, 2])):
+                    key = f"{names} {cancel_count}".encode()
+                    call = database.run(lambda tx: tx.set(key, b"1"), TIMEOUT)
+                    for name in names:
+                        call = await_call(call, name)
+                    task = asyncio.create_task(call)
+                    await wait_for_submissions(database, index + 1)
+                    for _ in range(cancel_count):
+                        task.cancel()
+                        await asyncio.sleep(0)
+                    (exception,) = await asyncio.gather(task, return_exceptions=True)
+                    interruptions[key] = tillerkv.get_interruption(exception)
+        return interruptions
+
+    kinds = ["task", "wait_for", "gather", "task_group", "task_group_body"]
+    for key, interruption in asyncio.run(cancel_calls()).items():
+        assert interruption and interruption.commit_id, key
+        assert db.get_outcome(*interruption.commit_id).is_committed == bool(db.snapshot().get(key)), key
+
+
+async def await_call(call, wrapper_name="direct"):
+    return await WRAPPERS[wrapper_name](call)
+
+
+def test_keyboard_interrupt_of_asyncio_run_has_the_pending_commit(run_with_source, db, shared_cluster, request):
+    async def interrupt_main_task(database, source):
+        async def raise_signal():
+            await wait_for_submissions(database, 1)
+            signal.raise_signal(signal.SIGINT)
+
+        with shared_cluster.pause_servers(shared_cluster.node_addresses):
+            await asyncio.gather(source.run(add_one, TIMEOUT), raise_signal())
+
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    request.addfinalizer(lambda: signal.signal(signal.SIGINT, previous_handler))
+    with pytest.raises(KeyboardInterrupt) as raised:
+        run_with_source(interrupt_main_task)
+    assert db.get_outcome(*tillerkv.get_interruption(raised.value).commit_id).is_committed == read_count(db)
+
+
+@pytest.mark.parametrize("is_shielded", [False, True])
+def test_run_that_no_cancellation_reaches_continues(run_with_source, db, is_shielded):
+    async def leave_run(database, source):
+        async def add_later(tx):
+            has_started.set()
+            await can_return.wait()
+            add_one(tx)
+
+        async def raise_timeout():
+            await has_started.wait()
+            raise TimeoutError
+
+        has_started, can_return = asyncio.Event(), asyncio.Event()
+        task = asyncio.create_task(source.run(add_later, TIMEOUT))
+        call = asyncio.shield(task) if is_shielded else await_call(asyncio.gather(task, raise_timeout()))
+        assert await catch_interruption(lambda: asyncio.wait_for(call, 0.01 if is_shielded else TIMEOUT)) is None
+        can_return.set()
+        await task
+
+    run_with_source(leave_run)
+    assert read_count(db) == 1
+
+
+def test_rejected_commit_is_not_committed_after_close(db, shared_cluster, client_id):
+    """The second call's commit is rejected with the first's, and its next attempt waits for the first's function."""
+
+    async def cancel_after_close():
+        async def write_after_conflict(tx):
+            attempts.append(None)
+            await tx.get(b"uncached")
+            if len(attempts) > 1:
+                is_repeated.set()
+                await asyncio.Event().wait()
+            db.run(lambda other: other.set(b"uncached", b""))
+            pause.enter_context(shared_cluster.pause_servers(shared_cluster.node_addresses))
+            add_one(tx)
+
+        attempts, is_repeated = [], asyncio.Event()
+        async with tillerkv.aio.connect(shared_cluster.addresses) as database:
+            session = await database.open_session(client_id, cache_ranges=[(b"a", b"b")])
+            calls = [functools.partial(session.run, function, TIMEOUT) for function in (write_after_conflict, add_one)]
+            with contextlib.ExitStack() as pause:
+                tasks = [asyncio.create_task(catch_interruption(call)) for call in calls]
+                await wait_for_submissions(database, 2)
+            await is_repeated.wait()
+        for task in tasks:
+            task.cancel()
+        return await asyncio.gather(*tasks)
+
+    assert asyncio.run(cancel_after_close()) == [(False, None)] * 2
+    assert read_count(db) == 0
+
+
+def test_signal_while_a_blocking_run_raises_unknown_outcome_keeps_the_commit(db, shared_cluster):
+    def abandon_submitted_run(attempt):
+        wait_until(attempt.get_commit_id, "the submission of the commit")
+        attempt.abandon_run()
+
+    def add_and_abandon(tx):
+        add_one(tx)
+        threading.Thread(target=abandon_submitted_run, args=[tx._transaction]).start()
+
+    def interrupt_handler(frame, event, argument):
+        if frame.f_code.co_name == "run" and isinstance(sys.exception(), tillerkv.UnknownOutcomeError):
+            raise KeyboardInterrupt
+
+    with shared_cluster.pause_servers(shared_cluster.node_addresses), pytest.raises(KeyboardInterrupt) as raised:
+        sys.setprofile(interrupt_handler)
+        try:
+            db.run(add_and_abandon, TIMEOUT)
+        finally:
+            sys.setprofile(None)
+    assert db.get_outcome(*tillerkv.get_interruption(raised.value).commit_id).is_committed == read_count(db)
+
+
+LACKS_GATHER_LINK = pytest.mark.xfail(strict=True, reason="the gather ends before any code of the client has seen it")
+
+
+@pytest.mark.parametrize(
+    "wrapper_names, cancel_count",
+    [
+        *(([name], 1) for name in ["task", "wait_for", "gather", "gather_wait_for", "task_group"]),
+        (["task", "task_group_body", "nested_wait_for"], 2),
+        pytest.param(["wait_for", "task_group", "gather"], 1, marks=LACKS_GATHER_LINK),
+    ],
+)
+def test_run_that_started_before_it_was_awaited_is_reported(run_with_source, wrapper_names, cancel_count):
+    async def cancel_waiter(database, source):
+        async def wait_forever(tx):
+            has_started.set()
+            await asyncio.Event().wait()
+
+        has_started = asyncio.Event()
+        call = asyncio.create_task(source.run(wait_forever, TIMEOUT))
+        await has_started.wait()
+        for name in wrapper_names:
+            call = WRAPPERS[name](await_call(call))
+        task = asyncio.create_task(catch_interruption(lambda: call))
+        for _ in range(20):
+            await asyncio.sleep(0)
+        for _ in range(cancel_count):
+            task.cancel()
+            await asyncio.sleep(0)
+        return await task
+
+    assert run_with_source(cancel_waiter) == (False, None)
+
+
+@pytest.mark.parametrize("wrapper_name", ["task", "wait_for", "gather", "task_group"])
+def test_cancellation_that_races_with_an_inner_timeout_is_reported(run_with_source, wrapper_name):
+    async def race_cancellation(iteration_count, database, source):
+        async def expire_deadline(tx):
+            deadline.reschedule(0)
+            has_started.set()
+            await asyncio.Event().wait()
+
+        async def run_with_deadline():
+            async with deadline:
+                await asyncio.create_task(source.run(expire_deadline, TIMEOUT))
+
+        deadline, has_started = asyncio.timeout(None), asyncio.Event()
+        task = asyncio.create_task(await_call(run_with_deadline(), wrapper_name))
+        await has_started.wait()
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
+        task.cancel()
+        (exception,) = await asyncio.gather(task, return_exceptions=True)
+        return tillerkv.get_interruption(getattr(exception, "exceptions", [exception])[0])
+
+    for iteration_count in range(8):
+        assert run_with_source(functools.partial(race_cancellation, iteration_count)) == (False, None), iteration_count

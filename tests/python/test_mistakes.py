@@ -4,6 +4,7 @@ import asyncio
 import collections
 import concurrent.futures
 import contextlib
+import contextvars
 import os
 import pathlib
 import subprocess
@@ -313,3 +314,39 @@ def test_interpreter_exits_while_daemon_threads_are_in_calls(shared_cluster):
 
     with concurrent.futures.ThreadPoolExecutor(2) as executor:
         assert collections.Counter(executor.map(run_process, 6 * ["close", "open"])) == {(0, ""): 12}
+
+
+current_transaction = contextvars.ContextVar("current_transaction")
+global_transaction = None
+
+
+class Item:
+    def __init__(self, key):
+        self.key = key
+
+    def clear_row(self):
+        global_transaction.clear(self.key)
+
+
+@pytest.mark.parametrize(
+    "create_result, uses_transaction",
+    [
+        (lambda keys: (key for key in keys), False),
+        (lambda keys: map(Item, keys), False),
+        (lambda keys: reversed(list(map(Item, keys))), False),
+        (lambda keys: (item.key for item in map(Item, keys)), False),
+        (lambda keys: (current_transaction.get().clear(key) for key in keys), True),
+        (lambda keys: (global_transaction.clear(key) for key in keys), True),
+        (lambda keys: (item.clear_row() for item in list(map(Item, keys))), True),
+        (lambda keys: map(Item.clear_row, map(Item, keys)), True),
+    ],
+)
+def test_iterator_is_refused_only_if_its_code_reaches_a_global_transaction(db, create_result, uses_transaction):
+    def list_items(tx):
+        global global_transaction
+        global_transaction = tx
+        current_transaction.set(tx)
+        return create_result([b"key"])
+
+    with pytest.raises(TypeError, match="after the commit") if uses_transaction else contextlib.nullcontext():
+        assert len(list(contextvars.copy_context().run(db.run, list_items))) == 1

@@ -5,6 +5,7 @@ import contextlib
 import contextvars
 import functools
 import gc
+import tracemalloc
 import unittest.mock
 
 import pytest
@@ -388,3 +389,93 @@ def test_call_after_the_run_fails(shared_cluster, start_transaction, is_cached):
                     await account.tx.get(b"key")
 
     asyncio.run(call_late())
+
+
+async def run_in_block(database, function):
+    async with database.begin() as tx:
+        await function(tx)
+
+
+@pytest.mark.parametrize("has_mistake", [False, True])
+@pytest.mark.parametrize("start_call", [run_in_block, tillerkv.aio.Database.run])
+@pytest.mark.parametrize("depth", [1, 2, 6])
+def test_cancellation_exempts_only_the_tasks_that_it_reaches(db, shared_cluster, start_call, depth, has_mistake):
+    async def transfer(tx):
+        call = credit_later(tx)
+        for _ in range(depth):
+            call = asyncio.wait_for(call, 3600)
+        task = asyncio.create_task(call)
+        if has_mistake:
+            asyncio.create_task(credit_later(tx))
+        for _ in range(depth + 1):
+            await asyncio.sleep(0)
+        tx.add(b"debit", -1)
+        task.cancel()
+
+    with pytest.raises(tillerkv.InvalidArgumentError) if has_mistake else contextlib.nullcontext():
+        run_with_database(shared_cluster, lambda database: start_call(database, transfer))
+    assert (db.snapshot().get(b"debit") is None) == has_mistake
+
+
+@pytest.mark.parametrize("start_call", [run_in_block, tillerkv.aio.Database.run])
+@pytest.mark.parametrize("depth", [3, 20])
+def test_abandoned_generator_pipeline_commits(db, shared_cluster, start_call, depth):
+    async def generate_values(tx, level):
+        if level == depth:
+            yield await tx.get(b"debit")
+        async for value in generate_values(tx, level + 1):
+            yield value
+
+    async def transfer(tx):
+        values = generate_values(tx, 1)
+        async for _ in values:
+            break
+        tx.set(b"debit", b"1")
+
+    run_with_database(shared_cluster, lambda database: start_call(database, transfer))
+    assert db.snapshot().get(b"debit") == b"1"
+
+
+async def gather_in_block(database):
+    async with database.begin() as tx:
+        tasks = [asyncio.create_task(tx.get(key)) for key in (b"a", b"b")]
+        await asyncio.gather(*tasks)
+
+
+async def catch_error_of_helper(database):
+    async def load_item(tx):
+        await tx.get(b"a")
+        raise LookupError
+
+    async def catch_error(tx):
+        with contextlib.suppress(LookupError):
+            await asyncio.wait_for(load_item(tx), 3600)
+
+    await database.run(catch_error)
+
+
+@pytest.mark.parametrize("start_call", [gather_in_block, catch_error_of_helper])
+def test_finished_work_causes_no_traversal_of_all_tasks(shared_cluster, start_call):
+    async def count_traversals(database):
+        with unittest.mock.patch.object(asyncio, "all_tasks", wraps=asyncio.all_tasks) as all_tasks:
+            await start_call(database)
+        return all_tasks.call_count
+
+    assert run_with_database(shared_cluster, count_traversals) == 0
+
+
+@pytest.mark.parametrize("base", [dict, list, set, tuple])
+def test_large_container_subclass_is_not_copied(shared_cluster, base):
+    element_count = 500_000
+    account = Account()
+    account.scores = type("Scores", (base,), {})(dict.fromkeys(range(element_count)))
+
+    async def keep_transaction(tx):
+        account.tx = [[[tx]]]
+
+    tracemalloc.start()
+    try:
+        run_function(shared_cluster, keep_transaction)
+        assert tracemalloc.get_traced_memory()[1] < 4 * element_count
+    finally:
+        tracemalloc.stop()

@@ -25,7 +25,8 @@ from ._errors import (
     WatchCancelledError,
     WrongClusterError,
 )
-from ._interruption import Interruption, get_interruption
+from ._interruption import get_interruption
+from ._run_record import Interruption
 
 __all__ = [
     "AbortedError",

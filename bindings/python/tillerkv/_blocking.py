@@ -7,9 +7,10 @@ import weakref
 from collections.abc import Callable, Iterable
 from typing import Any, Self, TypeVar
 
-from . import _common, _interruption, _native, _references, _submission
+from . import _common, _native, _references, _submission
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 from ._errors import Error
+from ._run_record import RunRecord
 
 _T = TypeVar("_T")
 
@@ -113,33 +114,31 @@ class _TransactionSource(_common.SourceBase):
         The writes of at most one call are applied. If `fn` raises, nothing is written, and the exception propagates
         once its reads are known to be current.
         """
-        attempt = None
-        has_failed = False
+        record = RunRecord()
         try:
-            attempt = self._source.begin_run(timeout)
+            attempt = record.attempt = self._source.begin_run(timeout)
             if self._is_cached:
                 attempt.wait_for_turn().wait()
             while True:
                 try:
                     result = self._call_function(fn, attempt)
                 except Exception:
-                    has_failed = True
+                    record.has_failed = True
                     next_attempt = attempt.finish_attempt(True).wait()
                     if next_attempt is None:
                         raise
                 else:
-                    has_failed = False
+                    record.has_failed = False
                     next_attempt = attempt.finish_attempt(False).wait()
                     if next_attempt is None:
                         return result
                 attempt = next_attempt
         except BaseException as error:
-            if attempt is not None:
-                attempt.abandon_run()
+            if record.attempt is not None:
+                record.attempt.abandon_run()
                 # A signal handler may raise any exception.
-                if not isinstance(error, Exception if has_failed else Error):
-                    outcome = _interruption.get_run_outcome(attempt, attempt.wait_for_run_end(), has_failed)
-                    _interruption.set_records(error, [outcome])
+                if not isinstance(error, Exception if record.has_failed else Error):
+                    record.record_interruption(error)
             raise
 
     def _call_function(self, fn: Callable[[Transaction], _T], attempt: _native.Transaction) -> _T:
@@ -174,24 +173,20 @@ class Session(_TransactionSource, _common.SessionBase):
 
         The future can be cancelled until `fn` starts. Its callbacks must not block.
         """
-        attempt = run_end = call = None
+        record, call = RunRecord(), None
         try:
-            attempt = self._source.begin_run(timeout)
+            attempt = record.attempt = self._source.begin_run(timeout)
             run_end = attempt.wait_for_run_end()
-            call = _submission.SubmittedCall(attempt, lambda attempt: self._call_function(fn, attempt))
+            call = _submission.SubmittedCall(attempt, record, lambda attempt: self._call_function(fn, attempt))
             self._futures.add(call.future)
             call.future.add_done_callback(self._futures.discard)
             call.start_call(run_end)
             return call.future
         except BaseException as error:
-            if attempt is not None:
-                attempt.abandon_run()
-                if call is not None and run_end is not None:
-                    self._futures.discard(call.future)
-                    outcome = _interruption.get_run_outcome(attempt, run_end, has_failed=False)
-                    # The function runs on another thread, so its result is final only after the end of the run.
-                    is_validation = outcome.is_committed and call.has_function_failed()
-                    _interruption.set_records(error, [_interruption.NOT_COMMITTED if is_validation else outcome])
+            if record.attempt is not None:
+                record.record_interruption(error)
+            if call is not None:
+                self._futures.discard(call.future)
             raise
 
     def wait_until_fenced(self, timeout: float = DEFAULT_TIMEOUT) -> None:

@@ -1,12 +1,13 @@
 """The value types, and the operations that never wait, which the blocking and asyncio interfaces share."""
 
+import contextlib
 import functools
 import gc
 import inspect
 import os
 import warnings
 from collections.abc import Awaitable, Callable, Iterable
-from types import CoroutineType
+from types import CoroutineType, MethodType
 from typing import Any, NamedTuple, Self, TypeVar, cast
 
 from . import _native, _references
@@ -103,6 +104,33 @@ def invalidate_on_argument_error(method: _Method) -> _Method:
         return await cast(Any, create_coroutine(self, *arguments, **options))
 
     return cast(_Method, call_method)
+
+
+class _CoroutineMethod:
+    """Runs `hook` at the call, which `async def` cannot. `inspect` and `mock` see the coroutine function `method`."""
+
+    def __init__(self, hook: Callable[..., None], method: Callable[..., object]) -> None:
+        self._hook = hook
+        self._method = method
+        functools.update_wrapper(self, method)
+
+    def __call__(self, /, *arguments: object, **options: object) -> object:
+        with contextlib.suppress(TypeError):  # The coroutine reports arguments that do not match the signature.
+            self._hook(*arguments, **options)
+        return self._method(*arguments, **options)
+
+    def __get__(self, instance: object, owner: type | None = None) -> object:
+        return self if instance is None else MethodType(self, instance)
+
+    def __getattr__(self, name: str) -> object:
+        return getattr(self._method, name)
+
+    __class__ = cast(Any, property(lambda self: type(self._method)))
+
+
+def call_before_coroutine(hook: Callable[..., None]) -> Callable[[_Method], _Method]:
+    """Passes the arguments of each call of a coroutine method to `hook`, also if the coroutine never starts."""
+    return cast(Callable[..., Any], functools.partial(_CoroutineMethod, hook))
 
 
 def check_function_result(result: object, transaction: "TransactionBase | None") -> None:

@@ -1,50 +1,11 @@
-"""Attaches the outcome of a cancelled or interrupted `run` to the exceptions that its callers receive."""
+"""Finds the runs that an exception ended, and reports their outcome."""
 
-from typing import NamedTuple
+import asyncio
+import traceback
+from collections.abc import Iterator
 
-from . import _native
-from ._common import CommitId
-from ._errors import ClosedError, Error, OutcomeDiscardedError, SequenceReusedError, UnknownOutcomeError
-
-_RECORDS_ATTRIBUTE = "_tillerkv_interruptions"
-
-
-class Interruption(NamedTuple):
-    """What became of a `run` that was cancelled or interrupted.
-
-    `is_committed` is None if its commit was pending. Then pass `commit_id` to `get_outcome`, and acknowledge it.
-    """
-
-    is_committed: bool | None
-    commit_id: CommitId | None
-
-
-NOT_COMMITTED = Interruption(False, None)
-
-
-def get_run_outcome(attempt: _native.Transaction, run_end: "_native.Operation[None]", has_failed: bool) -> Interruption:
-    """The run of `attempt` has been abandoned, so `run_end` needs no reply. `has_failed`: its function raised."""
-    try:
-        run_end.wait()
-    except (UnknownOutcomeError, OutcomeDiscardedError, SequenceReusedError) as error:
-        return Interruption(None, CommitId(error.client_id, error.sequence))
-    except ClosedError:
-        # This error does not prove that a submitted commit was rejected.
-        commit_id = attempt.get_commit_id()
-        return Interruption(None, CommitId(*commit_id)) if commit_id else NOT_COMMITTED
-    except Error:
-        return NOT_COMMITTED
-    return Interruption(not has_failed, None)
-
-
-def get_records(exception: BaseException) -> list[Interruption]:
-    """Returns the mutable list of the outcomes of the runs that `exception` ended."""
-    records: list[Interruption] = vars(exception).setdefault(_RECORDS_ATTRIBUTE, [])
-    return records
-
-
-def set_records(exception: BaseException, records: list[Interruption]) -> None:
-    vars(exception)[_RECORDS_ATTRIBUTE] = records
+from . import _cancellation
+from ._run_record import RECORDS_ATTRIBUTE, Interruption, RunRecord
 
 
 def get_interruption(exception: BaseException) -> Interruption | None:
@@ -52,9 +13,40 @@ def get_interruption(exception: BaseException) -> Interruption | None:
 
     `exception` is a CancelledError, a KeyboardInterrupt, or the TimeoutError of `asyncio.wait_for` or `timeout`. If it
     ended several runs with different outcomes, both fields are None: call this in the coroutine of each run instead.
+    A run that the cancellation has yet to reach ends in this call.
     """
-    for candidate in (exception, exception.__context__ if isinstance(exception, TimeoutError) else None):
-        records: set[Interruption] = set(getattr(candidate, _RECORDS_ATTRIBUTE, ()))
-        if records:
-            return records.pop() if len(records) == 1 else Interruption(None, None)
-    return None
+    outcomes = {record.end_run() for record in _find_records(exception)}
+    if len(outcomes) > 1:
+        return Interruption(None, None)
+    return outcomes.pop() if outcomes else None
+
+
+def _find_records(exception: BaseException) -> set[RunRecord]:
+    records: set[RunRecord] = set()
+    owners: list[object] = [exception]
+    visited_ids = set()
+    for owner in owners:
+        if id(owner) not in visited_ids:
+            visited_ids.add(id(owner))
+            records.update(getattr(owner, RECORDS_ATTRIBUTE, ()))
+            if isinstance(owner, RunRecord):
+                records.add(owner)
+            elif isinstance(owner, BaseException):
+                owners += _iterate_sources(owner)
+            else:
+                owners += _cancellation.iterate_children(owner)
+    return records
+
+
+def _iterate_sources(exception: BaseException) -> Iterator[object]:
+    """Yields the exceptions that `exception` replaces, and the futures, task groups and runs whose wait it ended."""
+    for frame, _ in traceback.walk_tb(exception.__traceback__):
+        yield _cancellation.get_frame_source(frame)
+        # A signal handler can raise inside the `except` clause that would record the interruption.
+        if frame.f_globals.get("__package__") == __package__:
+            yield from (value for value in frame.f_locals.values() if issubclass(type(value), RunRecord))
+    # `timeout`, `wait_for` and `asyncio.run` convert a cancellation, and a second one replaces it.
+    if isinstance(exception, (TimeoutError, KeyboardInterrupt, asyncio.CancelledError)):
+        if isinstance(exception.__context__, asyncio.CancelledError) and not hasattr(exception, RECORDS_ATTRIBUTE):
+            yield exception.__context__
+    yield from _cancellation.get_linked_sources(exception)

@@ -5,16 +5,19 @@ import collections
 import contextvars
 import gc
 import inspect
+import sys
 import weakref
-from collections.abc import Iterator
-from types import CoroutineType
+from collections.abc import Iterable, Iterator
+from types import CellType, CoroutineType
 from typing import Any, NamedTuple
 
-from . import _references
+from . import _cancellation, _references
 from ._common import PENDING_WORK_REASON, TransactionBase
 
 # A task starts after one iteration of the event loop, and each `gather` or `wait_for` around it adds up to two.
 _MAX_TASK_START_ITERATIONS = 4
+# A cancellation, or the finalization of asynchronous generators, takes up to three iterations per level of nesting.
+_MAX_CLEANUP_ITERATIONS = 256
 # The number of the event loop's newest timers whose contexts are traced, which only saves the check of all tasks.
 _TRACED_TIMER_COUNT = 256
 
@@ -54,36 +57,62 @@ class _Check(NamedTuple):
     stored_work: list[Any] | None
     # The references of `run` itself. This one makes them shared, so that its task does not count as their holder.
     roots: list[object]
+    # The task of a block whose variable is the only reference to the transaction.
+    owner_task: "asyncio.Task[Any] | None" = None
 
 
 _checks_by_loop: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, list[_Check]] = weakref.WeakKeyDictionary()
 
 
-async def check_function_work(reference: weakref.ref[Any], scope: WorkScope, roots: list[object]) -> None:
+async def check_function_work(
+    reference: weakref.ref[Any], scope: WorkScope, roots: list[object], reader_tasks: set[weakref.ref[Any]]
+) -> None:
     """Invalidates the transaction of a function that has just returned, if work holds it. `roots` may refer to it."""
     if transaction := reference():
         _check_ready_tasks(transaction, scope, is_variable=False)
     del transaction
     for _ in range(_MAX_TASK_START_ITERATIONS):
         await asyncio.sleep(0)
-    reference_count = _references.count_references(reference)
-    if transaction := reference():
-        trace = _references.trace_references(id(transaction), reference_count, _iterate_root_groups(transaction, roots))
-        if trace.reference_count < reference_count:
-            _schedule_check(_Check(transaction, scope, trace.work, roots))
-            del transaction  # This coroutine must not hold it either.
-            await asyncio.sleep(0)
+    if _trace_stored_work(reference, roots, reader_tasks) is None:
+        return
+    for _ in range(_MAX_CLEANUP_ITERATIONS):
+        owners = _list_ready_owners(scope)
+        if len(_select_active_tasks(owners)) == len(owners):
+            break
+        del owners  # A finished task must release its exception.
+        await asyncio.sleep(0)
+    stored_work = _trace_stored_work(reference, roots, reader_tasks)
+    if stored_work is not None and (transaction := reference()):
+        _schedule_check(_Check(transaction, scope, stored_work, roots))
+        del transaction  # This coroutine must not hold it either.
+        await asyncio.sleep(0)
 
 
-def check_block_work(transaction: TransactionBase, scope: WorkScope) -> None:
+def check_block_work(transaction: TransactionBase, scope: WorkScope, has_other_references: bool) -> None:
     """Invalidates `transaction` within one iteration of the event loop, if work that its block started holds it."""
     _check_ready_tasks(transaction, scope, is_variable=True)
     if scope.get_marker():
-        _schedule_check(_Check(transaction, scope, None, []))
+        _schedule_check(_Check(transaction, scope, None, [], None if has_other_references else asyncio.current_task()))
 
 
-def _iterate_root_groups(transaction: TransactionBase, roots: list[object]) -> Iterator[list[object]]:
+def _trace_stored_work(
+    reference: weakref.ref[Any], roots: list[object], reader_tasks: set[weakref.ref[Any]]
+) -> list[Any] | None:
+    """Returns None if no work can hold the transaction, because the trace finds all references to it."""
+    reference_count = _references.count_references(reference)
+    if (transaction := reference()) is None:
+        return None
+    root_groups = _iterate_root_groups(transaction, roots, reader_tasks)
+    trace = _references.trace_references(id(transaction), reference_count, root_groups)
+    return trace.work if trace.reference_count < reference_count else None
+
+
+def _iterate_root_groups(
+    transaction: TransactionBase, roots: list[object], reader_tasks: set[weakref.ref[Any]]
+) -> Iterator[list[object]]:
     yield [*roots, contextvars.copy_context()]
+    # `wait_for` leaves the frames of a failed task in a reference cycle.
+    yield [getattr(reference(), "_exception", None) for reference in reader_tasks]
     for timer in reversed(_get_timers()[-_TRACED_TIMER_COUNT:]):
         if any(value is transaction for value in timer._context.values()):
             yield [timer._context]
@@ -91,18 +120,50 @@ def _iterate_root_groups(transaction: TransactionBase, roots: list[object]) -> I
 
 def _check_ready_tasks(transaction: TransactionBase, scope: WorkScope, is_variable: bool) -> None:
     """Covers the work that can end before a scheduled check, for example with an exception."""
-    tasks = []
-    if marker := scope.get_marker():
-        for handle in getattr(asyncio.get_running_loop(), "_ready", collections.deque()).copy():
-            if handle._context.get(_current_marker) is marker:
-                tasks.append(getattr(handle._callback, "__self__", None))
-    transaction._check_holders([*_select_active_tasks(tasks), *_references.list_waiting_thread_timers()], is_variable)
+    owners = _list_ready_owners(scope)
+    transaction._check_holders([*_select_active_tasks(owners), *_references.list_waiting_thread_timers()], is_variable)
+
+
+def _list_ready_owners(scope: WorkScope) -> list[object]:
+    """Returns one element for each callback of `scope` that is ready: its task, if it is the step of one."""
+    if not (marker := scope.get_marker()):
+        return []
+    handles: Iterable[Any] = getattr(asyncio.get_running_loop(), "_ready", collections.deque()).copy()
+    callbacks = (handle._callback for handle in handles if handle._context.get(_current_marker) is marker)
+    return [getattr(callback, "__self__", None) for callback in callbacks]
 
 
 def _select_active_tasks(work: list[Any]) -> list["asyncio.Task[Any]"]:
-    """Omits the finalizers of asynchronous generators, and all tasks while a cancellation may be propagating."""
+    """Omits the finalizers of asynchronous generators, and the tasks that a cancellation has reached or will reach."""
     tasks = [task for task in work if isinstance(task, asyncio.Task) and type(task.get_coro()) is CoroutineType]
-    return [] if any(task.cancelling() for task in tasks) else tasks
+    return [task for task in tasks if not _is_being_cancelled(task)]
+
+
+def _is_being_cancelled(task: "asyncio.Task[Any]") -> bool:
+    """Ignores the tasks outside the scope of `task`, which may run a transaction while they handle a cancellation."""
+    for ancestor in _cancellation.find_ancestors(task):
+        if isinstance(ancestor, asyncio.Task):
+            if ancestor.cancelling() and _get_task_marker(ancestor) is _get_task_marker(task):
+                return True
+        elif isinstance(ancestor, asyncio.Future) and ancestor.cancelled():
+            return True
+    return False
+
+
+def _can_have_holders(check: _Check) -> bool:
+    if check.stored_work is None and not check.scope.get_marker():
+        return False
+    cells = []
+    coroutine: object = check.owner_task and check.owner_task.get_coro()
+    while isinstance(coroutine, CoroutineType):
+        cells += [value for value in gc.get_referents(coroutine) if _is_cell_of(value, check.transaction)]
+        coroutine = coroutine.cr_await
+    # Without a closure, the references to the cell are its frame, `cells`, and the argument of `getrefcount`.
+    return not cells or sys.getrefcount(cells[0]) > 3
+
+
+def _is_cell_of(value: object, transaction: TransactionBase) -> bool:
+    return type(value) is CellType and any(content is transaction for content in gc.get_referents(value))
 
 
 def _schedule_check(check: _Check) -> None:
@@ -116,7 +177,8 @@ def _schedule_check(check: _Check) -> None:
 def _run_scheduled_checks(loop: asyncio.AbstractEventLoop) -> None:
     checks = _checks_by_loop.pop(loop)
     try:
-        _run_checks(checks)
+        if required_checks := list(filter(_can_have_holders, checks)):
+            _run_checks(required_checks)
     except BaseException as error:
         for check in checks:
             check.transaction._transaction.invalidate(f"the check for pending work raised {error!a}")
@@ -135,7 +197,7 @@ def _run_checks(checks: list[_Check]) -> None:
                 timers_by_marker[marker].append(timer)
 
     other_work, attempts = list(timers), []
-    for transaction, scope, stored_work, _ in checks:
+    for transaction, scope, stored_work, *_ in checks:
         marker = scope.get_marker() or _ScopeMarker()
         if stored_work is None:
             block_work = [*_select_active_tasks(tasks_by_marker[marker]), *timers_by_marker[marker]]

@@ -14,7 +14,7 @@ import sys
 import threading
 import weakref
 from collections.abc import Iterable, Iterator
-from types import CoroutineType, FrameType, FunctionType, ModuleType
+from types import CodeType, CoroutineType, FrameType, FunctionType, ModuleType
 from typing import Any, NamedTuple, TypeVar
 
 from . import _native
@@ -24,6 +24,7 @@ _T = TypeVar("_T")
 # The limits of `trace_references`. In a longer container, it follows the newest elements.
 _MAX_REFERENCE_COUNT = 4096
 _MAX_CONTAINER_LENGTH = 256
+_CONTAINER_TYPES: tuple[Any, ...] = (list, tuple, dict, set, frozenset, collections.deque)
 _WORK_TYPES = (CoroutineType, asyncio.Future)
 _UNTRACED_TYPES = (asyncio.Handle, asyncio.AbstractEventLoop, threading.Timer)
 # Every task and timer inherits a context, and a frame object is only the record of a traceback.
@@ -76,14 +77,22 @@ def trace_references(target_id: int, expected_count: int, root_groups: Iterable[
 
 def _iterate_bounded_referents(value: Any) -> Iterator[object]:
     value_type = type(value)
+    if not issubclass(value_type, _CONTAINER_TYPES):
+        referents = [] if issubclass(value_type, _UNTRACED_TYPES) else gc.get_referents(value)
+        return reversed(referents[-_MAX_CONTAINER_LENGTH:])
+    # The methods of the built-in type run no code of a subclass.
+    base = next(base for base in _CONTAINER_TYPES if issubclass(value_type, base))
+    if value_type is not base and base.__len__(value) <= _MAX_CONTAINER_LENGTH:
+        return reversed(gc.get_referents(value))
     try:
-        if value_type in (list, tuple, collections.deque, dict):
-            referents: Iterable[object] = reversed(value.values() if value_type is dict else value)
-        elif value_type in (set, frozenset):
-            referents = value
+        if base is dict:
+            elements: Iterable[object] = reversed(dict.values(value))
+        elif base is tuple:
+            elements = reversed(base.__getitem__(value, slice(-_MAX_CONTAINER_LENGTH, None)))
         else:
-            referents = () if issubclass(value_type, _UNTRACED_TYPES) else reversed(gc.get_referents(value))
-        return iter(list(itertools.islice(referents, _MAX_CONTAINER_LENGTH)))
+            elements = getattr(base, "__reversed__", base.__iter__)(value)
+        attributes = [object.__getattribute__(value, "__dict__")] if value_type.__dictoffset__ else []
+        return iter([*attributes, *itertools.islice(elements, _MAX_CONTAINER_LENGTH)])
     except RuntimeError:  # Another thread has resized the container.
         return iter(gc.get_referents(value)[-_MAX_CONTAINER_LENGTH:])
 
@@ -118,6 +127,55 @@ def list_deferred_work(result: object, transaction: object) -> list[Any]:
     work = [value for value in work if id(value) in element_ids]
     if any(map(inspect.iscoroutine, work)):
         return work
-    has_code = any(isinstance(value, FunctionType) for value in gc.get_referents(*work))
-    roots = [*work, contextvars.copy_context()] if has_code else work
-    return work if trace_references(id(transaction), 1, [roots]).reference_count else []
+    return work if _can_reach_object(work, transaction) else []
+
+
+def _can_reach_object(roots: list[Any], target: object) -> bool:
+    """Follows a global variable, or an attribute of a module or class, only if reachable code has its name."""
+    names: set[str] = set()
+    namespaces: list[Any] = []
+    visited: dict[int, object] = {}
+    values, previous_count = roots, 0
+    while values:
+        referents: list[object] = []
+        for value in values:
+            if id(value) in visited or len(visited) >= _MAX_REFERENCE_COUNT:
+                continue
+            value_type = type(value)
+            if value_type is str:  # It may be an argument of `getattr`.
+                names.add(value)
+            if value_type is not contextvars.ContextVar and not gc.is_tracked(value):
+                continue
+            visited[id(value)] = value
+            if value_type is contextvars.ContextVar:
+                referents.append(value.get(None))
+            elif value_type is FunctionType:
+                code_names = list(_iterate_names(value.__code__))
+                names.update(code_names)
+                referents += (*map(value.__globals__.get, code_names), *(value.__closure__ or ()))
+                referents += (value.__defaults__, value.__kwdefaults__)
+            elif issubclass(value_type, ModuleType):
+                namespaces.append(object.__getattribute__(value, "__dict__"))
+            elif issubclass(value_type, type):
+                namespaces.append(vars(value))
+                names.update(name for name in list(vars(value)) if str(name).startswith("__"))
+                referents += value.__bases__
+            elif not issubclass(value_type, _WORK_TYPES):
+                referents += _iterate_bounded_referents(value)
+        for namespace in namespaces:
+            referents += map(namespace.get, sorted(names.intersection(namespace)))
+        if any(value is target for value in referents):
+            return True
+        if len(visited) + len(names) == previous_count:
+            break
+        values, previous_count = referents, len(visited) + len(names)
+    return False
+
+
+def _iterate_names(code: CodeType) -> Iterator[str]:
+    yield from code.co_names
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from _iterate_names(constant)
+        elif isinstance(constant, str):
+            yield constant

@@ -15,7 +15,8 @@ from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
 from . import _native
-from ._errors import Error
+from ._errors import ClosedError, Error
+from ._run_record import RunRecord
 
 _T = TypeVar("_T")
 _Task = Callable[[], None]
@@ -107,26 +108,50 @@ class _CallFuture(concurrent.futures.Future[_T]):
             attempt.abandon_run()
         return is_cancelled
 
+    def fail_after_fork(self) -> None:
+        """Discards the lock, waiters and callbacks, which belong to the threads of the parent process."""
+        vars(self).update(_condition=threading.Condition(), _waiters=[], _done_callbacks=[])
+        if not self.done():
+            self.set_exception(ClosedError("the call was pending at a fork, and continues only in the parent process"))
+
+
+_pending_futures: set[Any] = set()
+
+
+def _fail_inherited_futures() -> None:
+    while _pending_futures:
+        _pending_futures.pop().fail_after_fork()
+
+
+os.register_at_fork(after_in_child=_fail_inherited_futures)
+
 
 class SubmittedCall(Generic[_T]):
     """One `run`, which has started. Only `_run_attempt` runs outside the completion thread."""
 
-    def __init__(self, attempt: _native.Transaction, call_function: Callable[[_native.Transaction], _T]) -> None:
+    def __init__(
+        self, attempt: _native.Transaction, record: RunRecord, call_function: Callable[[_native.Transaction], _T]
+    ) -> None:
         self.future: _CallFuture[_T] = _CallFuture()
         self.future.queued_attempt = attempt
         self._attempt = attempt
         self._call_function = call_function
+        self._record = record
         self._scheduler = _get_scheduler()
         self._result: _T
         self._function_error: BaseException | None = None
 
     def start_call(self, run_end: "_native.Operation[None]") -> None:
-        self._await_step(self._attempt.wait_for_turn(), self._handle_turn)
-        # Reports a timeout while the function waits for a thread, or is still running.
-        self._await_step(run_end, lambda _: None)
-
-    def has_function_failed(self) -> bool:
-        return self._function_error is not None
+        try:
+            # First, because a signal handler that raises in a method of the future can leave its lock held.
+            self.future.add_done_callback(_pending_futures.discard)
+            _pending_futures.add(self.future)
+            self._await_step(self._attempt.wait_for_turn(), self._handle_turn)
+            # Reports a timeout while the function waits for a thread, or is still running.
+            self._await_step(run_end, lambda _: None)
+        except BaseException:
+            _pending_futures.discard(self.future)
+            raise
 
     def _await_step(self, step: "_native.Operation[Any]", handle_result: Callable[[Any], None]) -> None:
         def handle_completion() -> None:
@@ -166,7 +191,8 @@ class SubmittedCall(Generic[_T]):
             self._result, self._function_error = self._call_function(self._attempt), None
         except BaseException as error:
             self._function_error = error
-        self._await_step(self._attempt.finish_attempt(self._function_error is not None), self._handle_next_attempt)
+        self._record.has_failed = self._function_error is not None
+        self._await_step(self._attempt.finish_attempt(self._record.has_failed), self._handle_next_attempt)
 
     def _handle_next_attempt(self, attempt: _native.Transaction | None) -> None:
         if attempt is None:

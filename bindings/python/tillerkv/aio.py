@@ -14,12 +14,13 @@ from collections.abc import Awaitable, Callable, Generator, Iterable
 from types import CoroutineType
 from typing import Any, Self, TypeVar, overload
 
-from . import _cancellation, _common, _interruption, _native, _pending_work
+from . import _cancellation, _common, _native, _pending_work
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 
 __all__ = ["Database", "Session", "Snapshot", "Transaction", "Watch", "connect"]
 
 _T = TypeVar("_T")
+_CallerId = tuple[bytes | None, int | None]
 
 # Seconds. Most functions return sooner, and so save the operation that reports the end of their call.
 _RUN_END_DELAY = 0.01
@@ -200,7 +201,7 @@ class Snapshot(_Reader, _common.SnapshotBase):
 
 
 class Transaction(_Reader, _common.TransactionBase):
-    __slots__ = ("_call_order", "_is_run_attempt", "_pending_read_count", "_block_scopes")
+    __slots__ = ("_call_order", "_is_run_attempt", "_pending_read_count", "_block_scopes", "_reader_tasks", "_first_id")
 
     def __init__(
         self,
@@ -215,20 +216,38 @@ class Transaction(_Reader, _common.TransactionBase):
         # Unlike the C++ client's count, this includes the reads whose tasks have yet to receive the result.
         self._pending_read_count = 0
         self._block_scopes: tuple[_pending_work.WorkScope, ...] = ()
+        self._reader_tasks: set[weakref.ref[Any]] = set()
+        # `client_id` and `sequence` of the first call of `commit`, whose coroutine may never start.
+        self._first_id: _CallerId | None = None
 
+    def _record_commit_call(
+        self, client_id: bytes | None = None, sequence: int | None = None, timeout: float | None = None
+    ) -> None:
+        self._first_id = self._first_id or (client_id, sequence)
+
+    @_common.call_before_coroutine(_record_commit_call)
     @_common.invalidate_on_argument_error
     async def commit(
         self, client_id: bytes | None = None, sequence: int | None = None, timeout: float | None = None
     ) -> int:
+        skipped_id = None if self._was_commit_called or self._first_id == (client_id, sequence) else self._first_id
         self._was_commit_called = True
         self._has_ended |= not self._is_run_attempt
         self._check_reads()
         try:
             await self._call_order.defer_call()  # Lets a task that has just been created start its read.
         except asyncio.CancelledError:
-            self._start_commit(client_id, sequence, timeout)
+            self._start_commits(skipped_id, client_id, sequence, timeout)
             raise
-        return await _wait_for(self._start_commit(client_id, sequence, timeout))
+        return await _wait_for(self._start_commits(skipped_id, client_id, sequence, timeout))
+
+    def _start_commits(
+        self, skipped_id: _CallerId | None, client_id: bytes | None, sequence: int | None, timeout: float | None
+    ) -> "_native.Operation[int]":
+        """`skipped_id` is that of an earlier call whose coroutine has not started. This call repeats that commit."""
+        if skipped_id and skipped_id != (None, None):
+            self._start_commit(*skipped_id, timeout)
+        return self._start_commit(client_id, sequence, timeout)
 
     async def __aenter__(self) -> Self:
         self._block_scopes += (_pending_work.WorkScope(),)
@@ -240,8 +259,9 @@ class Transaction(_Reader, _common.TransactionBase):
         if exception_type is not None or self._was_commit_called:
             return
         # A closure shares the caller's variable, and so adds no reference.
-        if sys.getrefcount(self) > _BLOCK_REFERENCE_COUNT or sys._getframe(1).f_code.co_cellvars:
-            _pending_work.check_block_work(self, scope)
+        has_other_references = sys.getrefcount(self) > _BLOCK_REFERENCE_COUNT
+        if has_other_references or sys._getframe(1).f_code.co_cellvars:
+            _pending_work.check_block_work(self, scope, has_other_references)
         await self.commit()
 
     def _check_reads(self) -> None:
@@ -249,6 +269,9 @@ class Transaction(_Reader, _common.TransactionBase):
             self._transaction.invalidate("a read was in progress at the commit; await every read")
 
     async def _await_read(self, start_read: Callable[[_native.Reader], "_native.Operation[_T]"]) -> _T:
+        if self._is_run_attempt and (task := asyncio.current_task()):
+            self._reader_tasks.add(weakref.ref(task))
+            del task  # The traceback of a failed read would otherwise form a reference cycle.
         self._pending_read_count += 1
         try:
             return await _wait_for(start_read(self._start_call()))
@@ -283,11 +306,12 @@ class _TransactionSource(_common.SourceBase):
     async def run(self, fn: Callable[[Transaction], Awaitable[_T] | _T], timeout: float = DEFAULT_TIMEOUT) -> _T:
         """`fn` is an `async def` function, or an ordinary one if it only writes."""
         attempt = call = None
-        has_failed = False
+        record = _cancellation.TaskRunRecord()
         try:
             if self._call_order.deferred_call_count:
                 await self._call_order.defer_call()
-            attempt = self._source.begin_run(timeout)
+            attempt = record.attempt = self._source.begin_run(timeout)
+            record.register_run()
             if self._is_cached:
                 call = _CachedCall(attempt)
                 await _wait_for(attempt.wait_for_turn())
@@ -295,12 +319,12 @@ class _TransactionSource(_common.SourceBase):
                 try:
                     result: _T = await self._call_function(fn, attempt, call)
                 except Exception:
-                    has_failed = True
+                    record.has_failed = True
                     next_attempt = await _wait_for(attempt.finish_attempt(True), keeps_order=self._is_cached)
                     if next_attempt is None:
                         raise
                 else:
-                    has_failed = False
+                    record.has_failed = False
                     next_attempt = await _wait_for(attempt.finish_attempt(False), keeps_order=self._is_cached)
                     if next_attempt is None:
                         return result
@@ -309,13 +333,10 @@ class _TransactionSource(_common.SourceBase):
             if attempt is not None:
                 attempt.abandon_run()
             if not isinstance(error, (Exception, GeneratorExit)):
-                outcome = _interruption.NOT_COMMITTED
-                if attempt is not None:
-                    run_end = call.get_run_end() if call else attempt.wait_for_run_end()
-                    outcome = _interruption.get_run_outcome(attempt, run_end, has_failed)
-                _interruption.set_records(error, [outcome])
-                _cancellation.notify_cancelled_parents(outcome)
+                record.record_interruption(error)
             raise
+        finally:
+            record.unregister_run()
 
     async def _call_function(
         self, fn: Callable[[Transaction], Awaitable[_T] | _T], attempt: _native.Transaction, call: _CachedCall | None
@@ -328,18 +349,20 @@ class _TransactionSource(_common.SourceBase):
                 frame = returned.cr_frame if isinstance(returned, CoroutineType) else None
                 # A list, because the result may be the transaction, whose references are counted.
                 results: list[_T] = [await returned if inspect.isawaitable(returned) else returned]
+            del returned
+            # The frame outlives the function only if another object refers to it, such as the traceback of an
+            # exception. Its release starts the finalizers of its asynchronous generators, which belong to `scope`.
+            if sys.getrefcount(frame) <= 2:
+                frame = None
         finally:
             scope.close_scope()
         transaction._has_ended = True
         transaction._check_reads()
-        reference = weakref.ref(transaction)
-        del transaction, returned
-        # The frame outlives the function only if another object refers to it, such as the traceback of an exception.
-        if sys.getrefcount(frame) <= 2:
-            frame = None
+        reference, reader_tasks = weakref.ref(transaction), transaction._reader_tasks
+        del transaction
         _common.check_function_result(results[0], reference())
         if reference() is not None:
-            await _pending_work.check_function_work(reference, scope, [fn, results, frame])
+            await _pending_work.check_function_work(reference, scope, [fn, results, frame], reader_tasks)
         return results[0]
 
 
