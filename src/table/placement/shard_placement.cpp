@@ -199,6 +199,9 @@ class MovePlanner {
         (is_rebuild ? kShardReplicaCount - 1 : 1)) {
       return false;
     }
+    // A snapshot can open at a past version after a copy has ended. One replica therefore stays until another move has
+    // ended, whose target has the full history; the last copy then includes the snapshots opened before.
+    if (!is_rebuild && next_.shards(index).outgoing_size() >= kShardReplicaCount - 1) return false;
     const int limit = view_.options.max_copies_per_server * kShardReplicaCount;
     return usage_[index].is_known && std::ranges::all_of(next_.shards(index).replicas(), [&](const std::string& name) {
              return view_.is_down(name) || servers_.at(name).shared_copy_count < limit;

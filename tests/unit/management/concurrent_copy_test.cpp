@@ -27,6 +27,20 @@ TEST_F(ConcurrentCopyTest, DrainsCopyOneShardInTurn) {
   EXPECT_EQ(count_started_copies(), 2);
 }
 
+// Until then, only the old replicas can serve a snapshot that opens at a version before the copies.
+TEST_F(ConcurrentCopyTest, LastReplicaMovesAfterFirstTargetHasFullHistory) {
+  ModelCluster model(6);
+  for (auto& [name, server] : model.servers) server.has_full_history = false;
+  for (const char* name : {"t0", "t1", "t2"}) ASSERT_TRUE(model.drain_server(name));
+  model.run_until_stable();
+  ASSERT_EQ(model.topology.shards(0).outgoing_size(), 2);
+  const std::string first_target = model.topology.shards(0).incoming(0);
+  model.servers[first_target].has_full_history = true;
+  model.run_until_stable();
+  EXPECT_THAT(model.topology.shards(0).replicas(), testing::Contains(first_target));
+  EXPECT_EQ(model.topology.shards(0).outgoing_size(), 2);
+}
+
 TEST_F(ConcurrentCopyTest, RebuildsCopyOneShardConcurrently) {
   for (const char* name : {"t0", "t1"}) cluster.servers[name].outage_duration = 60s;
   EXPECT_EQ(count_started_copies(), 2);
