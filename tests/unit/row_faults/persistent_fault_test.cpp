@@ -168,6 +168,15 @@ TEST_F(PersistentFaultTest, ReturnsRowsBeforeDamage) {
   EXPECT_TRUE(reply.ranges(0).has_resume_key() && reply.ranges(0).resume_key().empty());
 }
 
+// A scan first attempts to load its range into the cache, in ascending order.
+TEST_F(PersistentFaultTest, ReverseScanReturnsRowsAboveDamagedStartOfRange) {
+  const ScopedFileFaults faults(options_.directory, create_unreadable_sector());
+  reopen_store();
+  proto::ReadReply reply;
+  ASSERT_TRUE(scan_large_rows(1, reply, {"large/150", "large0"}, /*is_reverse=*/true));
+  EXPECT_EQ(ByteReader(reply.ranges(0).rows()).read_string(), "large/199");
+}
+
 // The history shares the table by a hard link.
 TEST_F(PersistentFaultTest, ReportsDamageOfCachedRowsThatOldReadFinds) {
   std::string mutations;

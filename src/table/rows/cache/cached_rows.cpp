@@ -48,7 +48,7 @@ class CachedRows::Cursor final : public LayerCursor {
         position_ = {.is_at_end = false, .is_suspended = true, .key = key_, .skipped_count = position_.skipped_count};
         break;
       }
-      if (!database_cursor_) RETURN_IF_ERROR(find_segment());
+      if (!database_cursor_) find_segment();
       if (database_cursor_) return adopt_position(database_cursor_->seek_key(key_));
       const SegmentContent content = segment_.decode_content(rows_);
       remaining_ = scan_.is_reverse ? content.clip_range(scan_.begin, key_) : content.clip_range(key_, scan_.end);
@@ -59,18 +59,13 @@ class CachedRows::Cursor final : public LayerCursor {
   }
 
   // Sets segment_ to the one at key_, or else creates database_cursor_.
-  Result<void> find_segment() {
+  void find_segment() {
     const bool is_short_scan = ++segment_count_ <= kMaxUsedSegmentsPerScan;
     segment_ = cached_rows_.cache_.find_segment({key_, scan_.is_reverse, is_short_scan});
-    if (!segment_ && is_short_scan) {
-      auto loaded = cached_rows_.load_range(view_, scan_.begin, scan_.end);
-      RETURN_IF_ERROR(loaded);
-      segment_ = std::move(*loaded);
-    }
+    if (!segment_ && is_short_scan) segment_ = cached_rows_.load_range(view_, scan_.begin, scan_.end);
     if (!segment_ || segment_.get_version() > scan_.version) {
       database_cursor_ = view_.flushed->newest_rows->create_cursor(scan_);
     }
-    return {};
   }
 
   // If the segment has no more rows, sets key_ to the bound at which the scan continues, and returns false.
@@ -115,21 +110,22 @@ void CachedRows::fill_row(const ReadView& view, const HashedKey& key, const RowV
                       last_flush);
 }
 
-Result<RowSegment> CachedRows::load_range(const ReadView& view, std::string_view begin, std::string_view end) {
+RowSegment CachedRows::load_range(const ReadView& view, std::string_view begin, std::string_view end) {
   // Concurrent updates of the count may be lost, which is harmless.
   std::atomic<int>& failure_count =
       failure_counts_[std::min(get_common_prefix_size(begin, end), failure_counts_.size() - 1)];
   const int old_count = failure_count.load(std::memory_order_relaxed);
   if (old_count > kMaxFailureCount) {
     failure_count.store(old_count - 1, std::memory_order_relaxed);
-    return RowSegment();
+    return {};
   }
   RowLoader loader(*view.flushed, begin, end);
-  RETURN_IF_ERROR(loader.load_rows(kMaxLoadedBytes));
+  // The error may be in rows that the scan does not reach. Otherwise its own cursor reports it.
+  const bool is_loaded = loader.load_rows(kMaxLoadedBytes).has_value();
   const SegmentContent& content = loader.get_content();
-  if (content.end != end || std::ranges::any_of(content.rows, &SegmentRow::is_too_large)) {
+  if (!is_loaded || content.end != end || std::ranges::any_of(content.rows, &SegmentRow::is_too_large)) {
     failure_count.store(old_count + (old_count == kMaxFailureCount ? kRetryInterval : 1), std::memory_order_relaxed);
-    return RowSegment();
+    return {};
   }
   if (old_count > 0) failure_count.store(old_count - 1, std::memory_order_relaxed);
   cache_.fill_segment(content, view.find_last_valid_flush(

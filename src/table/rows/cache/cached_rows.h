@@ -34,8 +34,8 @@ class CachedRows {
  private:
   class Cursor;
 
-  // Returns null if the rows are too large, or if those of similar ranges were.
-  Result<RowSegment> load_range(const ReadView& view, std::string_view begin, std::string_view end);
+  // Returns null if the rows are too large or unreadable, or if those of similar ranges were.
+  RowSegment load_range(const ReadView& view, std::string_view begin, std::string_view end);
 
   RowCache cache_;
   // By the size of the common prefix of the bounds: recent loads that failed, less those that succeeded.
