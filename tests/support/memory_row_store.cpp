@@ -66,6 +66,8 @@ class MemoryRowStore final : public RowStore {
     return {};
   }
 
+  bool can_reopen_files() const override { return durable_state_.can_reopen_files; }
+
   void release_erased_rows() override {
     const std::lock_guard lock(mutex_);
     if (std::exchange(durable_state_.has_erased_rows, false)) durable_state_.other_state.reset();

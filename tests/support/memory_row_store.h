@@ -21,6 +21,7 @@ struct MemoryRowState {
   Version horizon = 0;
   bool has_erased_rows = false;
   bool is_disk_nearly_full = false;
+  bool can_reopen_files = true;
   bool should_restore = false;
   // The erased rows if has_erased_rows; otherwise a suspended rebuild, or null.
   std::shared_ptr<const MemoryRowState> other_state;

@@ -92,6 +92,7 @@ class RocksRowStore final : public RowStore {
     durable_metadata_ = active_metadata_ = state->metadata;
     active_buffer_ = std::make_shared<WriteBuffer>(mapping_pool_, write_buffer_bytes_);
     view_ = std::make_shared<ReadView>(ReadView{{active_buffer_}, std::make_shared<FlushedState>(std::move(*state))});
+    detect_damaged_tables();
     measure_disk();
     background_thread_ = std::thread([this] { run_background_thread(); });
     return {};
@@ -201,6 +202,10 @@ class RocksRowStore final : public RowStore {
             .pins = get_pin_usage()};
   }
 
+  bool can_reopen_files() const override {
+    return database_.read_stored_metadata(directory_.get_database_path()).has_value();
+  }
+
   void release_erased_rows() override { are_erased_rows_released_ = true; }
 
   std::string get_erased_metadata() const override {
@@ -246,6 +251,17 @@ class RocksRowStore final : public RowStore {
       RETURN_IF_ERROR(scan_tables({range.begin(), range.end(), range.is_reverse(), kNewestVersion}, range.limit()));
     }
     return {};
+  }
+
+  // Other replicas would otherwise rely on this one until a read reaches the table that did not open.
+  void detect_damaged_tables() {
+    for (const std::string& key : database_.list_damage_probe_keys()) {
+      proto::ReadRequest request;
+      append_string(*request.mutable_keys(), key);
+      if (const Result<void> result = probe_tables(request); !result && result.error().code == ErrorCode::corruption) {
+        return damage_detector_.record_read_damage(request, result.error());
+      }
+    }
   }
 
   // After `corruption`, `reply` is valid, and ends before the damage.
@@ -464,7 +480,7 @@ class RocksRowStore final : public RowStore {
   void load_erased_metadata() {
     const Instant now = std::chrono::steady_clock::now();
     if (now < erased_load_time_ || !directory_.has_erased_database()) return;
-    const Result<std::string> metadata = database_.read_erased_metadata();
+    const Result<std::string> metadata = database_.read_stored_metadata(directory_.get_erased_path());
     erased_load_time_ = metadata ? Instant::max() : now + kErasedLoadInterval;
     const std::lock_guard lock(mutex_);
     erased_metadata_ = metadata.value_or("");

@@ -89,6 +89,9 @@ class RowStore {
   virtual std::string find_split_key(const KeyRange& range) = 0;
   virtual RowStoreStatistics get_statistics() = 0;
 
+  // Whether the files could be opened again, as a return to them after an erasure requires. An open store can serve
+  // rows in spite of damage that prevents this.
+  virtual bool can_reopen_files() const = 0;
   // Allows the content that an earlier open erased to be deleted. Does not block.
   virtual void release_erased_rows() = 0;
   // The durable metadata of that content; empty if it is absent, released or cannot be opened. Does not block.

@@ -147,7 +147,7 @@ void LogApplier::advance_repair() {
   repair_timer_->start(kRepairPollInterval);
   if (!repair_sources_) repair_sources_ = std::make_unique<RepairSources>(loop_, directory_, state_.is_claiming_repair);
   repair_sources_->connect_servers();
-  if (damage_ && repair_sources_->request_erasure(/*is_serving=*/follower_ != nullptr)) {
+  if (damage_ && repair_sources_->request_erasure(follower_ ? store_.get() : nullptr)) {
     should_erase_ = true;
     if (follower_) stop_store();
     close_store();

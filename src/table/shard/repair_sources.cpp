@@ -4,6 +4,7 @@ namespace tillerkv {
 namespace {
 
 constexpr Duration kIdleTimeout = 2s;
+constexpr Duration kReopenCheckInterval = 1s;
 
 // The reports are sorted, and may be of a topology with other boundaries.
 bool is_range_durable(const proto::ShardStatus& status, std::string_view begin, std::string_view end) {
@@ -107,14 +108,25 @@ bool RepairSources::has_all_statuses() const {
          std::ranges::all_of(monitors_, [](const auto& entry) { return entry.second.get_status() != nullptr; });
 }
 
+bool RepairSources::can_reopen_store(const RowStore& store) {
+  if (loop_.get_time() >= next_reopen_check_time_) {
+    can_reopen_ = store.can_reopen_files();
+    next_reopen_check_time_ = loop_.get_time() + kReopenCheckInterval;
+  }
+  return can_reopen_;
+}
+
 // A server erases only by statuses that it requested after its claim, so of two claimants at least one sees the other.
 // The one with the higher name then withdraws.
-bool RepairSources::request_erasure(bool is_serving) {
+bool RepairSources::request_erasure(const RowStore* serving_store) {
+  const bool is_serving = serving_store != nullptr;
   read_log_topologies();
   const bool is_next = check_shards([&](const ReplicaCounts& counts) {
     // A replay does not wait for the copies of other replicas, which may need the damaged rows.
     const int earlier_count = counts.earlier_claim_count + (counts.is_in_log ? 0 : counts.earlier_repair_count);
-    return (counts.is_in_log || counts.intact_count > 0) && (!is_serving || earlier_count == 0);
+    if (!counts.is_in_log && counts.intact_count == 0) return false;
+    return !is_serving ||
+           (earlier_count == 0 && (counts.is_in_log || counts.allows_deletion() || can_reopen_store(*serving_store)));
   });
   if (!is_next) {
     if (has_all_statuses()) is_claiming_repair_ = false;
@@ -134,10 +146,6 @@ bool RepairSources::lacks_intact_replica() const {
          !check_shards([](const ReplicaCounts& counts) { return counts.intact_count > 0; });
 }
 
-bool RepairSources::can_delete_erased_rows() const {
-  return check_shards([](const ReplicaCounts& counts) {
-    return counts.intact_count > 0 && counts.durable_count >= std::min(2, counts.other_count);
-  });
-}
+bool RepairSources::can_delete_erased_rows() const { return check_shards(&ReplicaCounts::allows_deletion); }
 
 }  // namespace tillerkv

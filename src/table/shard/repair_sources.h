@@ -6,6 +6,7 @@
 
 #include "table/client/log_follower.h"
 #include "table/placement/server_monitor.h"
+#include "table/rows/row_store.h"
 #include "table/shard/available_ranges.h"
 
 namespace tillerkv {
@@ -22,9 +23,10 @@ class RepairSources {
   void connect_servers();
 
   // Returns true once the store may be erased: each shard has an intact replica, or all its writes are in the log. A
-  // store that `is_serving` also waits until no other replica is being repaired: the intact one may have undetected
-  // damage, and this one then holds those rows. Call it periodically, after connect_servers.
-  bool request_erasure(bool is_serving);
+  // non-null `serving_store` also waits until no other replica is being repaired: the intact one may have undetected
+  // damage, and this one then holds those rows. If `serving_store` cannot be reopened, its erasure is final, and needs
+  // the replicas that can_delete_erased_rows does. Call it periodically, after connect_servers.
+  bool request_erasure(const RowStore* serving_store);
   // True if the statuses show that some shard has no intact replica.
   bool lacks_intact_replica() const;
   // True if each shard has an intact replica, and a second durable one unless it has only two replicas.
@@ -32,6 +34,8 @@ class RepairSources {
 
  private:
   struct ReplicaCounts {
+    bool allows_deletion() const { return intact_count > 0 && durable_count >= std::min(2, other_count); }
+
     int other_count = 0;
     int durable_count = 0;
     int intact_count = 0;
@@ -41,6 +45,7 @@ class RepairSources {
     bool is_in_log = false;       // A replay of the log restores the shard on this server.
   };
 
+  bool can_reopen_store(const RowStore& store);
   void read_log_topologies();
   bool has_all_statuses() const;
   ReplicaCounts count_replicas(const proto::Topology& topology, int shard_index) const;
@@ -58,6 +63,9 @@ class RepairSources {
   // The ranges that every topology through logged_index_ assigns to this server. A replay copies all others.
   AvailableRanges logged_ranges_ = AvailableRanges::create_whole();
   std::uint64_t logged_index_ = 0;
+  // The cached result of RowStore::can_reopen_files.
+  bool can_reopen_ = false;
+  Instant next_reopen_check_time_;
 };
 
 }  // namespace tillerkv

@@ -107,6 +107,23 @@ TEST(RepairTest, RebuildWithoutSourceReturnsToErasedRowsAndResumesLater) {
   }
 }
 
+// The only other replica may have undetected damage.
+TEST(RepairTest, StoreThatCannotBeReopenedServesUntilTwoOtherReplicasHoldItsRows) {
+  RepairCluster cluster;
+  cluster.trim_log();
+  cluster.stop_server('b');
+  cluster.get_server('a').disk.can_reopen_files = false;
+  cluster.damage_store('a');
+  EXPECT_EQ(cluster.count_concurrent_repairs("a", 8s), 0);
+  EXPECT_EQ(decode_error(cluster.get_server('a').status.error()).code, ErrorCode::corruption);
+
+  cluster.start_server('b');
+  cluster.run_commits(15s);
+  EXPECT_TRUE(cluster.is_durable('a'));
+  EXPECT_FALSE(cluster.get_server('a').status.has_error());
+  EXPECT_EQ(cluster.scan_server('a', "k", "l"), kRowCount);
+}
+
 TEST(RepairTest, ErasedRowsBehindTheLogAreKeptAndNotServed) {
   RepairCluster cluster;
   ASSERT_NO_FATAL_FAILURE(cluster.interrupt_rebuild());

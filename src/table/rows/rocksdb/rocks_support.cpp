@@ -197,6 +197,23 @@ Result<std::unique_ptr<rocksdb::DB>> open_database(const rocksdb::Options& optio
   return std::unique_ptr<rocksdb::DB>(database);
 }
 
+Result<std::unique_ptr<rocksdb::DB>> open_damaged_database(rocksdb::Options options,
+                                                           const std::filesystem::path& directory, bool is_read_only) {
+  options.create_if_missing = options.paranoid_checks = false;
+  auto database = open_database(options, directory, /*is_read_only=*/true);
+  RETURN_IF_ERROR(database);
+  // A manifest that lists a missing table may have lost the record of a merge, whose output a writable open deletes.
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  (*database)->GetLiveFilesMetaData(&tables);
+  for (const rocksdb::LiveFileMetaData& table : tables) {
+    std::uint64_t bytes = 0;
+    RETURN_IF_ERROR(convert_status(options.env->GetFileSize(directory / table.relative_filename, &bytes)));
+  }
+  if (is_read_only) return database;
+  database->reset();
+  return open_database(options, directory, /*is_read_only=*/false);
+}
+
 void encode_row(const RowVersion& row, std::string& output) {
   output.clear();
   append_varint(output, row.version);

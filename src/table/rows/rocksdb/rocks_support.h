@@ -23,6 +23,9 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
 // Opens the database in `directory`. A read-only database modifies no file.
 Result<std::unique_ptr<rocksdb::DB>> open_database(const rocksdb::Options& options,
                                                    const std::filesystem::path& directory, bool is_read_only);
+// Like open_database, but a table whose footer or metadata blocks are unreadable fails only the reads of its key range.
+Result<std::unique_ptr<rocksdb::DB>> open_damaged_database(rocksdb::Options options,
+                                                           const std::filesystem::path& directory, bool is_read_only);
 
 // For a reader of one rows file, whose deltas lack their bases: it skips them.
 rocksdb::Options make_history_options(rocksdb::Options rows_options);

@@ -23,6 +23,7 @@ constexpr std::uint64_t kMinFormatVersion = 2;
 constexpr std::string_view kIngestedName = "ingested.tmp";
 // The block cache gets this fraction of cache_bytes, and the row cache the rest.
 constexpr std::size_t kBlockCacheDivisor = 4;
+constexpr std::size_t kMetadataCacheBytes = std::size_t{1} << 20;
 constexpr Duration kOldReadTimeout = 100ms;
 // The search for a split key takes at most this many steps, and reads a row in each one after the first few.
 constexpr int kMaxSplitStepCount = 256;
@@ -103,10 +104,9 @@ RowDatabase::RowDatabase(const RocksRowStoreOptions& options)
   rows_options_.rate_limiter = write_pacer_.get_limiter();
 }
 
-Result<std::string> RowDatabase::read_erased_metadata() const {
-  rocksdb::Options options = rows_options_;
-  options.create_if_missing = false;
-  const auto database = open_database(options, directory_.get_erased_path(), /*is_read_only=*/true);
+Result<std::string> RowDatabase::read_stored_metadata(const fs::path& path) const {
+  const auto database =
+      open_damaged_database(make_rows_options(kMetadataCacheBytes, write_buffer_bytes_), path, /*is_read_only=*/true);
   RETURN_IF_ERROR(database);
   FlushedState state;
   std::uint64_t deleted_bytes = 0;
@@ -123,8 +123,9 @@ Result<std::string> RowDatabase::read_erased_metadata() const {
 
 Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
   Result<FlushedState> state;
+  bool has_damaged_tables = false;
   const auto open_files = [&]() -> Result<void> {
-    state = open_state(is_read_only);
+    state = open_state(is_read_only, has_damaged_tables);
     RETURN_IF_ERROR(state);
     return {};
   };
@@ -133,13 +134,23 @@ Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
   if (result.error().code != ErrorCode::corruption) return std::unexpected(result.error());
   database_.reset();
   RETURN_IF_ERROR(check_table_formats(directory_.get_database_path()));
-  if (!recover_manifest(rows_options_, directory_)) return std::unexpected(result.error());
+  has_damaged_tables = !recover_manifest(rows_options_, directory_);
   RETURN_IF_ERROR(damage_detector_.repeat_read(open_files));
-  LOG_WARNING("recovered the manifest of the row store after: {}", result.error().message);
+  LOG_WARNING("recovered the {} of the row store after: {}", has_damaged_tables ? "readable tables" : "manifest",
+              result.error().message);
   return state;
 }
 
-Result<FlushedState> RowDatabase::open_state(bool is_read_only) {
+std::vector<std::string> RowDatabase::list_damage_probe_keys() const {
+  if (database_->GetDBOptions().paranoid_checks) return {};
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  database_->GetLiveFilesMetaData(&tables);
+  std::vector<std::string> keys(tables.size());
+  std::ranges::transform(tables, keys.begin(), &rocksdb::LiveFileMetaData::smallestkey);
+  return keys;
+}
+
+Result<FlushedState> RowDatabase::open_state(bool is_read_only, bool has_damaged_tables) {
   RETURN_IF_ERROR(directory_.create_directories());
   const fs::path path = directory_.get_database_path();
   const Result<bool> has_tables = directory_.has_table_files();
@@ -153,7 +164,8 @@ Result<FlushedState> RowDatabase::open_state(bool is_read_only) {
   options.create_if_missing = !is_read_only && !*has_tables;
   compactor_.reset();
   database_.reset();
-  auto database = open_database(options, path, is_read_only);
+  auto database = has_damaged_tables ? open_damaged_database(options, path, is_read_only)
+                                     : open_database(options, path, is_read_only);
   RETURN_IF_ERROR(database);
   database_ = std::move(*database);
   is_read_only_ = is_read_only;

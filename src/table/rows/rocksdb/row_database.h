@@ -21,11 +21,15 @@ class RowDatabase {
   RowsDirectory& get_directory() { return directory_; }
   DamageDetector& get_damage_detector() { return damage_detector_; }
   WritePacer& get_write_pacer() { return write_pacer_; }
-  Result<std::string> read_erased_metadata() const;
+  // Returns the durable metadata of the database in `path`, or an error if the store's owner could not open it. Uses
+  // no open file or cached block, and changes no file.
+  Result<std::string> read_stored_metadata(const std::filesystem::path& path) const;
 
   // Must succeed once, before any of the following methods is called.
   // With `is_read_only` it needs no free space, and flush_buffer and advance_compaction must not be called.
   Result<FlushedState> recover_state(bool is_read_only);
+  // Returns the first key of each table if recover_state could not open some table, and otherwise nothing.
+  std::vector<std::string> list_damage_probe_keys() const;
 
   // Makes `buffer` and `metadata` durable atomically, and updates the cache. `state` is the newest.
   // After out_of_space, the call can be repeated with the same buffer if is_writable.
@@ -58,7 +62,7 @@ class RowDatabase {
  private:
   class Listener;
 
-  Result<FlushedState> open_state(bool is_read_only);
+  Result<FlushedState> open_state(bool is_read_only, bool has_damaged_tables);
   // Extends `key` to the longest prefix of the first row that starts with it, such that the keys with that prefix still
   // contain the middle of `range`. Returns false if no row starts with `key`.
   bool extend_split_key(const KeyRange& range, std::uint64_t half_size, std::string& key) const;
