@@ -7,5 +7,6 @@
   with `strtoull` in base 0. Its source shows two more cases: `--yes=` counted as given, and `-1` wrapped around.
 - **Fix:** `parse_arguments` passes `--name=` on as an empty value. It refuses a flag with an empty value, an option followed by
   another option or `--`, and `++`. Every integer option is decimal and unsigned.
+  A second tester deleted rows with a misspelled option after `--end`, so a separate key that starts with `-` is refused too.
 - **Test:** `tests/cli/test_arguments.py`.
 - **Cost:** A value that is also an option of the same subcommand needs `=`.

@@ -23,7 +23,7 @@ def run_command(shared_cluster, db):
     [
         (["--prefix=", "--json"], len(KEYS)),
         (["--prefix=--json"], 1),
-        (["--prefix", "--js="], 0),
+        (["--prefix=--js="], 0),
         (["--prefix", "++"], 1),
         (["--", "+", "++"], 1),
         (["--limit", "010"], 10),
@@ -42,6 +42,8 @@ def test_scan_takes_arguments_as_typed(run_command, arguments, expected_count):
         ["clear", r"\x01", "--end", "--json"],
         ["clear", r"\x01", "--end", "--timeout=5"],
         ["clear", "--end", "--", r"\x01"],
+        ["clear", r"\x01", "--end", "-h"],
+        ["clear", r"\x01", "--end", "--jsno"],
         ["clear", "+", "++"],
         ["scan", "+", "++"],
         ["scan", "--reverse="],

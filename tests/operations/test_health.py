@@ -152,7 +152,7 @@ def test_cluster_that_grows_from_one_server_tolerates_its_loss(start_cluster):
     with run_extra_table(cluster, "second", 0), run_extra_table(cluster, "third", 1):
         wait_until(lambda: len(cluster.get_status()["tables"]) == 3, "both new servers")
         assert run_command(cluster, "wait", "--timeout", 60).returncode == 0
-        assert cluster.wait_until_healthy()["tolerated_failures"] == {
+        assert cluster.wait_for_leader()["tolerated_failures"] == {
             "nodes": 2,
             "log_replicas": 1,
             "shard_replicas": 2,
@@ -168,7 +168,7 @@ def test_single_log_replica_chosen_among_three_servers_is_kept(start_cluster):
     with run_extra_table(cluster, "fourth", 0):
         wait_until(lambda: len(cluster.get_status()["tables"]) == 4, "the new server")
         assert run_command(cluster, "wait", "--timeout", 60).returncode == 0
-        assert cluster.wait_until_healthy()["tolerated_failures"] == {
+        assert cluster.wait_for_leader()["tolerated_failures"] == {
             "nodes": 2,
             "log_replicas": 0,
             "shard_replicas": 2,

@@ -18,7 +18,7 @@ def connect_socket(address):
 
 
 @contextlib.contextmanager
-def record_connections(address):
+def record_connections(address, should_drop_reply=lambda: False):
     """Yields the address of a proxy for `address`, and the bytes that each of its clients has sent."""
     requests = []
 
@@ -28,6 +28,8 @@ def record_connections(address):
             while data := (source := select.select([client, server], [], [])[0][0]).recv(65536):
                 if source is client:
                     requests[-1] += data
+                elif should_drop_reply():
+                    return
                 (server if source is client else client).sendall(data)
 
     def accept_connections():
@@ -62,6 +64,25 @@ def test_delayed_copy_of_drain_is_refused_after_its_cancellation(start_cluster):
         return b"admin_sequence" in received
 
     wait_until(is_copy_refused, "the refusal of the copy")
+
+
+def test_retry_of_drain_does_not_undo_its_cancellation(start_cluster):
+    cluster = start_cluster("--tables", 4)
+    leader_address = cluster.wait_until_healthy()["leader"]["address"]
+    write_row(cluster)
+    cancellations = []
+
+    def cancel_started_drain():
+        if cancellations or b"table-0" not in requests[-1]:
+            return False
+        if get_table_status(cluster, cluster.tables[0])["state"] == "draining":
+            cancellations.append(run_command(cluster, "drain", "table-0", "--cancel").returncode)
+        return True
+
+    with record_connections(leader_address, cancel_started_drain) as (address, requests):
+        result = run_command(cluster, "drain", "table-0", "--no-wait", "--addresses", address, "--timeout", 60)
+    assert cancellations == [0] and result.returncode == 3 and "superseded" in result.stderr
+    assert get_table_status(cluster, cluster.tables[0])["state"] != "draining"
 
 
 def test_former_log_member_is_not_exported_as_member(start_cluster):

@@ -10,21 +10,30 @@ namespace {
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kAttemptTimeout = 2s;
 
-// Returns the index of a committed record at which the request has taken effect.
+// Returns the index of a committed record at which the request has taken effect. `unresolved_sequence` is the last
+// admin_sequence under which it may have done so without a reply, or 0. Fails with `aborted` if another request has
+// followed that one, because a repetition could undo it.
 Result<std::uint64_t> send_request(const std::string& address, const proto::AdminRequest& admin,
-                                   const std::string& server_name) {
+                                   const std::string& server_name, std::uint64_t& unresolved_sequence) {
   proto::Message message;
   message.mutable_node_status_request();
   const auto status = run_query("", {address, Service::admin, message, proto::Message::kNodeStatus}, kAttemptTimeout);
   RETURN_IF_ERROR(status);
   const proto::Server* server = find_server(status->message.node_status().topology(), server_name);
+  const std::uint64_t sequence = server ? server->admin_sequence() + 1 : 1;
+  if (unresolved_sequence != 0 && sequence > unresolved_sequence + 1) {
+    return make_error(ErrorCode::aborted, "a later request for {} has superseded this one", server_name);
+  }
   proto::CommitRequest& request = *message.mutable_commit_request();
   request.set_id(1);
   request.set_kind(proto::CommitRequest::ADMIN);
   request.set_timeout_ms(to_milliseconds(kAttemptTimeout));
   *request.mutable_admin() = admin;
-  request.mutable_admin()->set_admin_sequence(server ? server->admin_sequence() + 1 : 1);
+  request.mutable_admin()->set_admin_sequence(sequence);
   const auto reply = run_query("", {address, Service::admin, message, proto::Message::kCommitReply}, kAttemptTimeout);
+  if (!reply || decode_error(reply->message.commit_reply().error()).code != ErrorCode::conflict) {
+    unresolved_sequence = std::max(unresolved_sequence, server ? sequence : 0);
+  }
   RETURN_IF_ERROR(reply);
   const proto::CommitReply& result = reply->message.commit_reply();
   if (result.has_error()) return std::unexpected(decode_error(result.error()));
@@ -34,9 +43,10 @@ Result<std::uint64_t> send_request(const std::string& address, const proto::Admi
 Result<std::uint64_t> submit_request(const ChangeArguments& arguments, const proto::AdminRequest& admin,
                                      const std::string& server_name) {
   const Instant deadline = std::chrono::steady_clock::now() + arguments.timeout;
+  std::uint64_t unresolved_sequence = 0;
   for (std::size_t attempt = 0;; ++attempt) {
     const std::string& address = arguments.node_addresses[attempt % arguments.node_addresses.size()];
-    Result<std::uint64_t> index = send_request(address, admin, server_name);
+    Result<std::uint64_t> index = send_request(address, admin, server_name, unresolved_sequence);
     if (index) return index;
     const ErrorCode code = index.error().code;
     const bool is_transient = code == ErrorCode::no_leader || code == ErrorCode::overloaded ||

@@ -47,7 +47,8 @@ void parse_arguments(CLI::App& app, std::span<char*> arguments) {
       word = words.emplace(word + 1);
     } else if (!word->contains('=') && option->get_items_expected_min() > 0 && word + 1 != words.end()) {
       const std::string& name = *word++;
-      if (*word == "--" || find_option(*command, *word) != nullptr) {
+      const bool is_ambiguous_key = option->get_type_name() == "BYTES" && word->starts_with('-');
+      if (is_ambiguous_key || *word == "--" || find_option(*command, *word) != nullptr) {
         throw CLI::ValidationError(name, "the value is missing; for the value " + *word + ", join both with =");
       }
     }
