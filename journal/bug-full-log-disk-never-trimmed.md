@@ -25,6 +25,3 @@ left 43 segments. While a write fails, a replica now trims those records too.
 ## Cost
 
 A winner that replays from a replica with recent errors may get a shorter conflict history.
-
-Open (`FullLogDiskTest.CommitsResumeAfterLossOfLeader`, expected to fail with three full disks):
-if the leader is lost while most log disks are full, no node can be elected to trim them.

@@ -10,6 +10,7 @@
 #include "table/client/reads/read_router.h"
 #include "table/client/subscription_router.h"
 #include "table/client/watch_router.h"
+#include "table/placement/full_log_trimmer.h"
 #include "table/placement/table_manager.h"
 
 namespace tillerkv {
@@ -215,10 +216,23 @@ class QuorumStore : public Store {
 
   void update_view() {
     LeaseView view = compute_lease_view(directory_);
+    update_trimmer(view);
     if (view == view_) return;
     view_ = std::move(view);
     if (!view_.is_vacant) election_obstacle_.clear();
     listener_.handle_view_change();
+  }
+
+  void update_trimmer(const LeaseView& view) {
+    const auto has_disk_error = [](const auto& entry) {
+      return entry.second.has_notice && entry.second.notice.has_disk_error();
+    };
+    if (manager_ || !view.is_reachable || view.has_writable_quorum ||
+        std::ranges::none_of(directory_.get_replicas(), has_disk_error)) {
+      trimmer_.reset();
+    } else if (!trimmer_) {
+      trimmer_.emplace(loop_, directory_, options_.management);
+    }
   }
 
   void update_probe() {
@@ -337,6 +351,7 @@ class QuorumStore : public Store {
   std::unique_ptr<Election> election_;
   std::unique_ptr<LogWriter> writer_;
   std::unique_ptr<TableManager> manager_;
+  std::optional<FullLogTrimmer> trimmer_;
   std::unique_ptr<LogFollower> follower_;
   std::uint64_t next_index_ = 0;  // Of the record that follower_ delivers next; 0 before its first base.
   std::optional<TailFetcher> tail_;

@@ -33,6 +33,7 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
       state_(std::move(log.state)),
       index_(std::move(log.index)),
       commit_index_(recover_commit_index(index_, state_.commit_point())),
+      durable_commit_index_(commit_index_),
       is_verified_(log.is_verified),
       has_saved_fork_(!state_.fork_reason().empty()),
       disk_(host, loop, std::move(log.storage), std::move(log.marker), identity.incarnation, log.is_verified, state_),
@@ -99,6 +100,12 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
     case proto::Message::kTunnelRequest:
       if (lease_.is_vacant()) return make_error(ErrorCode::no_leader, "the lease is vacant at {}", identity_.name);
       tunnels_.open_tunnel(id, state_.holder().address());
+      return {};
+    case proto::Message::kTrimRequest:
+      if (disk_.get_error() && !has_fork() &&
+          channel.get_peer().instance_id() == identity_.context->get_instance_id()) {
+        trim_index_ = std::max(trim_index_, std::min(message.trim_request().index(), commit_index_));
+      }
       return {};
     case proto::Message::kTrustRequest:
       handle_trust(id);
@@ -409,10 +416,11 @@ void LogReplica::handle_fetch(ChannelId id, const proto::FetchRequest& request) 
 }
 
 void LogReplica::trim_log() {
+  durable_commit_index_ = std::max(durable_commit_index_, std::min(commit_index_, alignment_.durable_index));
   // The records in memory stay, so that a node that takes over without having been a standby finds a tail to replay.
   // A failing disk needs their space: it is full, or each failed append retires a whole segment.
   const std::uint64_t max_index =
-      std::max(index_.get_first_cached_index() - 1, disk_.get_error() ? alignment_.durable_index : 0);
+      std::max(index_.get_first_cached_index() - 1, disk_.get_error() ? durable_commit_index_ : 0);
   const std::uint64_t index = std::min({trim_index_, commit_index_, max_index});
   if (index <= index_.get_base().index) return;
   count_probe("log_trimmed");
@@ -561,6 +569,7 @@ TopologyPtr LogReplica::describe_notice(proto::LogNotice& notice) const {
   notice.set_holder_address(state_.holder().address());
   notice.set_is_vacant(lease_.is_vacant());
   notice.set_can_vote(is_verified_ && !is_trusted() && disk_.can_write() && !has_fork());
+  notice.set_has_disk_error(disk_.get_error().has_value());
   notice.set_failed_epoch_count(failed_epoch_count_);
   for (const std::string& address : lease_.get_standbys()) notice.add_standbys(address);
   encode_point(index_.get_header(commit_index_).get_point(), *notice.mutable_commit_point());

@@ -85,6 +85,7 @@ class LogReplica {
   proto::LogState state_;
   LogIndex index_;
   std::uint64_t commit_index_;
+  std::uint64_t durable_commit_index_;  // The records through it are committed and on this disk, in every epoch.
   Instant save_time_;
   std::uint64_t trim_index_ = 0;
   std::uint32_t failed_epoch_count_ = 0;

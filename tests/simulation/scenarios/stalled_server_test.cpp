@@ -1,6 +1,4 @@
 // Servers that answer requests but make no progress.
-#include <gtest/gtest-spi.h>
-
 #include "common/test_hooks.h"
 #include "protocol/topology.h"
 #include "tests/simulation/scenarios/scenario.h"
@@ -196,17 +194,30 @@ TEST_P(FullLogDiskTest, IsTrimmedWhenAbsentServerHasReturned) {
   EXPECT_EQ(probe_counts["log_recovery_found_damage"], 0);
 }
 
-// A known bug with a full quorum: only a leader trims, and an election needs a quorum that can write.
 TEST_P(FullLogDiskTest, CommitsResumeAfterLossOfLeader) {
   restart_leader();
   get_cluster().start_process(get_table(3));
   run_for(5s);
-  const Result<Version> version = wait_for(set_value(connect_client(get_leader()), "row", "value"));
-  if (GetParam() == 1) {
-    EXPECT_TRUE(is_success(version));
-  } else {
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_success(version)), "no_leader");
-  }
+  EXPECT_TRUE(is_success(wait_for(set_value(connect_client(get_leader()), "row", "value"))));
+}
+
+// A restarted replica reports no disk error before its first append, and therefore grants an epoch.
+TEST_P(FullLogDiskTest, CommitsResumeAfterRestartOfAllProcesses) {
+  for (Machine& node : get_cluster().get_nodes()) get_cluster().kill_process(node);
+  for (const int index : {0, 1, 2}) get_cluster().kill_process(get_table(index));
+  for (const int index : {0, 1, 2}) get_cluster().start_process(get_table(index));
+  for (Machine& node : get_cluster().get_nodes()) get_cluster().start_process(node);
+  run_for(20s);
+  get_cluster().start_process(get_table(3));
+  run_for(5s);
+  EXPECT_TRUE(is_success(wait_for(set_value(connect_client(get_leader()), "row", "value"))));
+}
+
+TEST_P(FullLogDiskTest, LogIsKeptForAbsentServerAfterLossOfLeader) {
+  const std::uint64_t base_index = get_monitor().get_log_status(get_table(0)).base_index();
+  restart_leader();
+  run_for(5s);
+  EXPECT_EQ(get_monitor().get_log_status(get_table(0)).base_index(), base_index);
 }
 
 // The parameter is true for a disk that hangs, and false for one that returns errors.
