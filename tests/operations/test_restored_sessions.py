@@ -49,3 +49,22 @@ def test_commits_of_lost_clusters_are_not_committed(start_cluster, tmp_path):
             assert not set(commit_ids) & set(lost_ids)
             assert_not_committed(db, lost_ids)
             lost_ids += commit_ids
+
+
+def test_acknowledgement_of_other_restore_keeps_session_usable(start_cluster, tmp_path):
+    require_success(start_cluster(), "backup", tmp_path / "backup")
+    clusters = [start_cluster(), start_cluster()]
+    commit_ids = []
+    for cluster in clusters:
+        require_success(cluster, "restore", tmp_path / "backup")
+        with tillerkv.connect(cluster.addresses) as db:
+            commit_ids.append(commit_in_new_sessions(db)[-1])
+
+    # The sequence floors are random. The cluster with the lower one receives the other's sequence.
+    own_id, foreign_id = sorted(commit_ids)
+    with tillerkv.connect(clusters[commit_ids.index(own_id)].addresses) as db:
+        session = db.open_session(own_id[0])
+        assert not db.get_outcome(*foreign_id).is_committed
+        db.acknowledge_outcomes(*foreign_id)
+        session.run(lambda transaction: transaction.set(b"key", b"value"))
+        assert db.snapshot().get(b"key") == b"value"
