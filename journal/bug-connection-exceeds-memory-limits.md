@@ -11,9 +11,7 @@ that no singular field occurs twice, since an overwritten string keeps its capac
 `admin` is refused in other kinds. One connection can take half of the node's validations, waiting reads and reads in flight.
 Validations no longer delay the start of other clients' transactions.
 
-Many connections together can still exhaust a node: each may buffer a frame of 40 MiB. Closing connections at a common limit was
-considered and not built, because honest clients that all send large commits would keep closing each other. A fix needs connections
-that can pause their input. `tests/operations/test_connection_memory.py` shows this, and is marked as expected to fail.
+For many connections together, see `bug-incomplete-frames-exhaust-memory.md`.
 
 **Tests.** `ClientFrameTest`, `ClientLimitsTest` and `RequestPermissionsTest.AdminFieldIsBoundedAndOnlyInAdminRequest`.
 

@@ -12,6 +12,7 @@
 #include "runtime/connector.h"
 #include "runtime/descriptor.h"
 #include "runtime/event_loop.h"
+#include "runtime/frame_budget.h"
 
 namespace tillerkv {
 
@@ -50,6 +51,7 @@ class EpollLoop final : public EventLoop {
   std::span<char> get_read_buffer() { return *read_buffer_; }
   // Shared likewise, and large enough for the plaintext of a full read buffer.
   std::span<char> get_plaintext_buffer() { return *plaintext_buffer_; }
+  FrameBudget& get_frame_budget() { return frame_budget_; }
 
  private:
   class LoopTimer;
@@ -73,6 +75,7 @@ class EpollLoop final : public EventLoop {
   std::mt19937_64 random_generator_;
   std::unique_ptr<ReadBuffer> read_buffer_ = std::make_unique_for_overwrite<ReadBuffer>();
   std::unique_ptr<PlaintextBuffer> plaintext_buffer_ = std::make_unique_for_overwrite<PlaintextBuffer>();
+  FrameBudget frame_budget_;
   std::array<epoll_event, 256> event_storage_{};
   std::span<epoll_event> ready_events_;
   std::vector<SocketConnection*> flush_queue_;

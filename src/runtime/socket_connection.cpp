@@ -125,16 +125,14 @@ void SocketConnection::deliver_frames(std::string_view input) {
     FrameLength length = 0;
     std::memcpy(&length, input.data(), sizeof(length));
     if (length > max_frame_bytes_) {
-      const Error error =
-          format_error(ErrorCode::too_large, "frame of {} bytes exceeds the limit of {}", length, max_frame_bytes_);
-      handler_->handle_invalid_frame(error);
-      write_output();
-      return close_with_error(error);
+      return reject_frame(
+          format_error(ErrorCode::too_large, "frame of {} bytes exceeds the limit of {}", length, max_frame_bytes_));
     }
     if (input.size() - sizeof(length) < length) {
       missing_frame_bytes_ = sizeof(length) + length - input.size();
       break;
     }
+    release_frame_budget();
     handler_->handle_frame(input.substr(sizeof(length), length));
     if (*self == nullptr) return;
     input.remove_prefix(sizeof(length) + length);
@@ -143,12 +141,38 @@ void SocketConnection::deliver_frames(std::string_view input) {
     assembled = input;
   } else if (input.size() < assembled.size()) {
     erase_prefix(assembled, assembled.size() - input.size());
+    // The capacity that delivered frames have filled is resident memory, which FrameBudget does not count.
+    if (is_peer_client() && assembled.capacity() > FrameBudget::kExemptBytes) assembled.shrink_to_fit();
   }
   // Growth in small steps would copy a large frame again. A peer must send a part of what it announces first.
   if (missing_frame_bytes_ < kMaxReservationFactor * assembled.size()) {
     assembled.reserve(assembled.size() + missing_frame_bytes_);
   }
   partial_frame_ = std::move(assembled);
+  if (is_peer_client()) enforce_frame_budget();
+}
+
+void SocketConnection::enforce_frame_budget() {
+  const std::size_t total_bytes = partial_frame_.size() + missing_frame_bytes_;
+  if (partial_frame_.size() <= FrameBudget::kExemptBytes) return;
+  FrameBudget& budget = loop_.get_frame_budget();
+  if (!budget_entry_) budget_entry_ = budget.add_frame(*this, total_bytes);
+  budget.set_buffered_bytes(*budget_entry_, partial_frame_.size());
+  while (SocketConnection* connection = budget.find_connection_to_evict()) {
+    connection->reject_frame(format_error(ErrorCode::overloaded, "the incomplete frames of all clients exceed {} bytes",
+                                          FrameBudget::kMaxBufferedBytes));
+  }
+}
+
+void SocketConnection::release_frame_budget() {
+  if (budget_entry_) loop_.get_frame_budget().remove_frame(*budget_entry_);
+  budget_entry_.reset();
+}
+
+void SocketConnection::reject_frame(const Error& error) {
+  handler_->handle_invalid_frame(error);
+  write_output();
+  close_with_error(error);
 }
 
 void SocketConnection::schedule_flush() {
@@ -188,6 +212,7 @@ void SocketConnection::abort_output() {
 
 void SocketConnection::close_socket() {
   admission_.reset();
+  release_frame_budget();
   is_output_closed_ = true;
   if (std::exchange(is_flush_scheduled_, false)) loop_.cancel_flush(*this);
   if (!socket_.is_open()) return;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "runtime/connector.h"
@@ -9,6 +10,7 @@
 namespace tillerkv {
 
 // Frames on a TCP socket, with or without TLS: a little-endian 32-bit length, then the payload.
+// A frame limit below kMaxFrameBytes marks a client, whose incomplete frame counts against the loop's FrameBudget.
 class SocketConnection final : public Connection {
  public:
   explicit SocketConnection(EpollLoop& loop) : loop_(loop) {}
@@ -31,9 +33,14 @@ class SocketConnection final : public Connection {
   void flush_output();
 
  private:
+  bool is_peer_client() const { return max_frame_bytes_ < kMaxFrameBytes; }
   void handle_connect_result(Result<Stream> stream);
   void read_input();
   void deliver_frames(std::string_view input);
+  // May close, and thereby destroy, any connection of the loop, including this one.
+  void enforce_frame_budget();
+  void release_frame_budget();
+  void reject_frame(const Error& error);
   void schedule_flush();
   void write_output();
   void abort_output();
@@ -50,6 +57,7 @@ class SocketConnection final : public Connection {
   std::shared_ptr<void> admission_;
   Role peer_role_ = Role::read_only;
   std::size_t max_frame_bytes_ = kMaxFrameBytes;
+  std::optional<FrameBudget::Handle> budget_entry_;
   std::string partial_frame_;
   std::size_t missing_frame_bytes_ = 0;  // Of partial_frame_; 0 while its length is unknown.
   std::string plaintext_output_;         // With TLS: the frames that the next write encrypts into output_.
