@@ -18,6 +18,8 @@ constexpr std::size_t kMaxHeldCount = 65'536;
 constexpr std::size_t kMaxHeldBytes = std::size_t{256} << 20;
 // Of one connection. Further probes wait for credits, like other validations.
 constexpr std::size_t kMaxProbeCount = 256;
+// Of one connection's validations, in flight or waiting for credits. Other clients' validations wait behind only these.
+constexpr std::size_t kMaxActiveValidationBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxLookupCount = 1024;
 // A demand below this part of the credits is not reported.
 constexpr std::size_t kDemandReportDivisor = 4;
@@ -49,10 +51,21 @@ CommitForwarder::CommitForwarder(EventLoop& loop, Store& store, CommitPoint& kno
       batch_timer_(loop.create_timer([this] { send_requests(); })),
       tick_timer_(loop.create_timer([this] { handle_tick(); })) {}
 
-CommitForwarder::Usage CommitForwarder::get_usage(RequestClass request_class, ChannelId id) const {
+const CommitForwarder::Usage& CommitForwarder::get_usage(RequestClass request_class, ChannelId id) const {
+  static const Usage kEmptyUsage;
   const auto& usages = get_queue(request_class).usages;
   const auto entry = usages.find(id);
-  return entry == usages.end() ? Usage() : entry->second;
+  return entry == usages.end() ? kEmptyUsage : entry->second;
+}
+
+void CommitForwarder::release_deferred_validations(Usage& usage) {
+  while (!usage.deferred_ids.empty() && usage.bytes - usage.deferred_bytes < kMaxActiveValidationBytes) {
+    const std::uint64_t id = usage.deferred_ids.extract(usage.deferred_ids.begin()).value();
+    Entry& entry = *find_entry(id);
+    usage.deferred_bytes -= entry.bytes;
+    entry.credit_deadline = loop_.get_time() + kMaxCommitHold;
+    get_queue(RequestClass::validation).unsent_ids.push_back(id);
+  }
 }
 
 CommitForwarder::RequestClass CommitForwarder::classify_request(ChannelId id,
@@ -74,14 +87,15 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
   const bool is_write = request.kind() != proto::CommitRequest::VALIDATE && request_class == RequestClass::commit;
   const bool has_reads = !request.reads().empty() && request_class == RequestClass::commit;
   const Instant now = loop_.get_time();
-  auto entry = std::make_unique<Entry>(&channels, id, original_id, std::move(message), bytes, now,
-                                       now + std::min(timeout, kMaxCommitHold), has_reads, request_class);
+  auto entry =
+      std::make_unique<Entry>(&channels, id, original_id, std::move(message), bytes, now,
+                              now + std::min(timeout, kMaxCommitHold), now + kMaxCommitHold, has_reads, request_class);
   ++submitted_count_;
   if (write_error_ && is_write && !(accepts_deletions_ && is_deletion(entry->message.commit_request()))) {
     return answer_without_leader(*entry, *write_error_);
   }
   Queue& queue = get_queue(request_class);
-  const Usage usage = get_usage(request_class, id);
+  const Usage& usage = get_usage(request_class, id);
   if (queue.held_count >= kMaxHeldCount || queue.held_bytes >= kMaxHeldBytes || usage.count >= kMaxHeldCount / 2 ||
       usage.bytes >= kMaxHeldBytes / 2) {
     // A sender that returned before the queue has moved would only be refused again.
@@ -91,12 +105,22 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
                                        queue.held_bytes),
                           std::min(queue_delay, (entry->deadline - now) / kAdmissionTimeoutDivisor));
   }
-  queue.unsent_ids.push_back(first_id_ + entries_.size());
-  entry->message.mutable_commit_request()->set_id(queue.unsent_ids.back());
+  const std::uint64_t entry_id = first_id_ + entries_.size();
+  if (request_class == RequestClass::validation && usage.bytes >= kMaxActiveValidationBytes) {
+    queue.usages[id].deferred_ids.insert(entry_id);
+    queue.usages[id].deferred_bytes += bytes;
+  } else {
+    queue.unsent_ids.push_back(entry_id);
+  }
+  entry->message.mutable_commit_request()->set_id(entry_id);
   entries_.push_back(std::move(entry));
   ++queue.held_count;
   queue.held_bytes += bytes;
-  if (request_class != RequestClass::commit) queue.usages[id] = {usage.count + 1, usage.bytes + bytes};
+  if (request_class != RequestClass::commit) {
+    Usage& updated_usage = queue.usages[id];
+    ++updated_usage.count;
+    updated_usage.bytes += bytes;
+  }
   held_with_reads_count_ += has_reads;
   commits_since_start_ += has_reads;
   schedule_send();
@@ -194,14 +218,15 @@ void CommitForwarder::send_demand() {
 }
 
 void CommitForwarder::set_route(Sender sender) {
-  for (Queue& queue : queues_) queue.unsent_ids.clear();
   for (std::uint64_t id = first_id_; id < first_id_ + entries_.size(); id = std::max(id + 1, first_id_)) {
+    if (const Entry* entry = find_entry(id); entry && entry->is_abandoned) take_entry(id);
+  }
+  for (Queue& queue : queues_) queue.unsent_ids.clear();
+  for (std::uint64_t id = first_id_; id < first_id_ + entries_.size(); ++id) {
     Entry* entry = find_entry(id);
     if (!entry) continue;
     entry->is_in_flight = false;
-    if (entry->is_abandoned) {
-      take_entry(id);
-    } else {
+    if (!get_usage(entry->request_class, entry->channel_id).deferred_ids.contains(id)) {
       get_queue(entry->request_class).unsent_ids.push_back(id);
     }
   }
@@ -228,6 +253,8 @@ std::unique_ptr<CommitForwarder::Entry> CommitForwarder::take_entry(std::uint64_
   queue.held_bytes -= entry->bytes;
   if (const auto usage = queue.usages.find(entry->channel_id); usage != queue.usages.end()) {
     usage->second.bytes -= entry->bytes;
+    if (usage->second.deferred_ids.erase(id) > 0) usage->second.deferred_bytes -= entry->bytes;
+    release_deferred_validations(usage->second);
     if (--usage->second.count == 0) queue.usages.erase(usage);
   }
   held_with_reads_count_ -= entry->has_reads;
@@ -282,12 +309,12 @@ void CommitForwarder::expire_request(std::uint64_t id, Entry& entry) {
       refuse_request(entry, format_error(ErrorCode::overloaded, "the leader did not decide before the deadline"));
     }
   }
-  if (!entry.is_in_flight || entry.deadline >= entry.arrival_time + kMaxCommitHold) {
+  if (!entry.is_in_flight || entry.deadline >= entry.credit_deadline) {
     take_entry(id);
     return;
   }
   entry.is_abandoned = true;
-  entry.deadline = entry.arrival_time + kMaxCommitHold;
+  entry.deadline = entry.credit_deadline;
 }
 
 void CommitForwarder::answer_without_leader(const Entry& entry, const Error& error) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "node/backlog_model.h"
 #include "node/outcome_lookup.h"
@@ -46,7 +47,8 @@ class CommitForwarder {
   void describe_forwarder(proto::NodeStatus& status) const;
 
  private:
-  // Requests keep their order within a class, and wait for no request of another class.
+  // Requests keep their order within a class (validations only within a connection), and wait for no request of another
+  // class.
   enum class RequestClass {
     control,     // Probes and membership changes. They need no credit, and are sent at once.
     validation,  // Outside a session.
@@ -55,6 +57,9 @@ class CommitForwarder {
   struct Usage {
     std::size_t count = 0;
     std::size_t bytes = 0;
+    // The validations among them that wait for this connection's earlier ones, and are not yet in Queue::unsent_ids.
+    std::set<std::uint64_t> deferred_ids;
+    std::size_t deferred_bytes = 0;
   };
   struct Queue {
     std::deque<std::uint64_t> unsent_ids;  // May include those of answered requests.
@@ -71,6 +76,7 @@ class CommitForwarder {
     std::size_t bytes;
     Instant arrival_time;
     Instant deadline;
+    Instant credit_deadline;  // Until then, the request keeps its credit if it expires in flight.
     bool has_reads;
     RequestClass request_class;
     bool is_in_flight = false;  // On the present route.
@@ -82,7 +88,8 @@ class CommitForwarder {
   };
 
   RequestClass classify_request(ChannelId id, const proto::CommitRequest& request) const;
-  Usage get_usage(RequestClass request_class, ChannelId id) const;
+  const Usage& get_usage(RequestClass request_class, ChannelId id) const;
+  void release_deferred_validations(Usage& usage);
   auto& get_queue(this auto& self, RequestClass request_class) {
     return self.queues_[std::to_underlying(request_class)];
   }

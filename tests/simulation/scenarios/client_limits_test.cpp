@@ -40,6 +40,7 @@ class ClientLimitsTest : public Scenario {
                                     .handle_message =
                                         [this](proto::Message& reply) {
                                           ++reply_counts[reply.body_case()];
+                                          commit_error_count += reply.commit_reply().has_error();
                                           return Result<void>();
                                         },
                                     .handle_close = [this](const Error& error) { close_error = error; }});
@@ -51,12 +52,26 @@ class ClientLimitsTest : public Scenario {
     return get_time() - start_time;
   }
 
+  // Sends validations of 4 kB each to the follower, whose link to the leader passes 2,500 of them a second.
+  void send_validations(const Database& database, int count, Duration timeout = 10s) {
+    get_network().set_bandwidth(get_follower().address, get_leader().address, 1e7);
+    proto::Message message;
+    proto::CommitRequest& request = *message.mutable_commit_request();
+    request.set_kind(proto::CommitRequest::VALIDATE);
+    request.set_timeout_ms(to_milliseconds(timeout));
+    request.set_snapshot_version(require_value(wait_for(set_value(database, "row", "value"))));
+    append_string(*request.mutable_reads(), std::string(4000, 'k'));
+    append_string(*request.mutable_reads(), "");
+    send_copies(message, count);
+  }
+
   std::uint64_t get_follower_counter(const std::string& name) {
     return get_node_status(get_follower()).counters().at(name);
   }
 
   ClusterOptions options = get_default_options();
   std::map<proto::Message::BodyCase, int> reply_counts;
+  int commit_error_count = 0;
   Error close_error;
 
  private:
@@ -105,6 +120,38 @@ TEST_F(ClientLimitsTest, ProbesBeyondLimitNeedCreditsAndLeaveSpaceForOtherClient
   EXPECT_LT(get_follower_counter("commit_sends_total"), 1000);
   EXPECT_LT(get_follower_counter("held_commits"), 34'000);
   get_cluster().kill_process(get_follower());
+}
+
+TEST_F(ClientLimitsTest, ValidationBacklogDelaysNoOtherClient) {
+  start_cluster(options, /*has_workload=*/false);
+  const Database database = connect_client(get_follower());
+  send_validations(database, 5000);
+  run_for(20ms);
+  const Duration start_time = get_time();
+  require_value(wait_for(database.snapshot()));
+  EXPECT_LT(get_time() - start_time, 200ms);
+  wait_until([&] { return reply_counts[proto::Message::kCommitReply] == 5000; });
+  EXPECT_EQ(commit_error_count, 0);
+}
+
+TEST_F(ClientLimitsTest, ValidationBacklogSucceedsAfterElection) {
+  start_cluster(options, /*has_workload=*/false);
+  const Database database = connect_client(get_follower());
+  send_validations(database, 2000);
+  run_for(200ms);
+  get_cluster().kill_process(get_leader());
+  wait_until([&] { return reply_counts[proto::Message::kCommitReply] == 2000; });
+  EXPECT_EQ(commit_error_count, 0);
+}
+
+TEST_F(ClientLimitsTest, ExpiredValidationBacklogIsAnsweredOnceAndNotSent) {
+  start_cluster(options, /*has_workload=*/false);
+  const Database database = connect_client(get_follower());
+  send_validations(database, 5000, 200ms);
+  run_for(1s);
+  EXPECT_EQ(reply_counts[proto::Message::kCommitReply], 5000);
+  EXPECT_LT(get_follower_counter("commit_sends_total"), 1500);
+  EXPECT_EQ(get_follower_counter("held_commits"), 0);
 }
 
 TEST_F(ClientLimitsTest, ReadsOfFutureVersionDelayNoOtherClient) {
