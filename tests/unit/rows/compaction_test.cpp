@@ -1,10 +1,13 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <csignal>
 #include <cstdio>
 #include <fstream>
+#include <thread>
 
 #include "row_store_fixture.h"
+#include "table/rows/compaction/compactor.h"
 #include "table/rows/compaction/merge_planner.h"
 
 namespace tillerkv {
@@ -109,6 +112,25 @@ class SmallDiskTest : public CompactionTest {
     }));
   }
 
+  // Opens a store with all rows in one file of level 0, which is larger than the remaining free space.
+  void open_store_with_large_file() {
+    const std::string tmpfs_directory = std::exchange(options_.directory, directory_ + "/source");
+    options_.write_buffer_bytes = std::size_t{64} << 20;
+    reopen_store();
+    write_rows(/*stride=*/1, 'a');
+    store_.reset();
+    std::filesystem::remove_all(tmpfs_directory);
+    std::filesystem::create_directory(tmpfs_directory);
+    std::filesystem::copy(options_.directory + "/newest", tmpfs_directory + "/newest");
+    options_.directory = tmpfs_directory;
+    reopen_store();
+  }
+
+  void clear_first_rows(int row_count) {
+    write_version(++version_, pack_mutations({{MutationType::clear_range, "", make_row_key(row_count)}}));
+    flush_and_expire_history();
+  }
+
   static constexpr int kPartCount = 20;
   std::unique_ptr<FILE, int (*)(FILE*)> holder_{nullptr, pclose};
   pid_t holder_pid_ = 0;
@@ -158,6 +180,59 @@ TEST_F(SmallDiskTest, DeletionFreesDiskThatAnotherFileHasFilled) {
   ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(options_.directory + "/reserve/1"); }));
   for (std::ofstream filler(options_.directory + "/../filler"); filler;) filler << std::string(kValueBytes, 'f');
   expect_deletion_frees_space(kRowsBytes / 16);
+}
+
+TEST_F(SmallDiskTest, ClearOfAllRowsFreesFileLargerThanFreeSpace) {
+  open_store_with_large_file();
+  expect_deletion_frees_space(kRowsBytes);
+}
+
+TEST_F(SmallDiskTest, ClearOfMostRowsFreesFileLargerThanFreeSpace) {
+  open_store_with_large_file();
+  clear_first_rows(kRowCount * 3 / 4);
+  EXPECT_TRUE(wait_until([&] { return store_->get_statistics().free_disk_bytes > kRowsBytes; }));
+  reopen_store();
+  const Rows rows = scan_range(*store_, {"", "z"}, version_).rows;
+  ASSERT_EQ(rows.size(), kRowCount / 4);
+  EXPECT_EQ(rows.begin()->first, make_row_key(kRowCount * 3 / 4));
+  EXPECT_EQ(std::ranges::count(rows, std::string(kValueBytes, 'a'), &Rows::value_type::second), kRowCount / 4);
+}
+
+// Like the listener of RowDatabase, keeps the database writable after a failed merge.
+struct BackgroundErrorSuppressor final : rocksdb::EventListener {
+  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
+    *status = rocksdb::Status::OK();
+  }
+};
+
+TEST_F(SmallDiskTest, MergeRetriesEndIfDeletedBytesAreOverestimated) {
+  open_store_with_large_file();
+  store_.reset();
+  {
+    rocksdb::Options options = make_rows_options(options_.cache_bytes, options_.write_buffer_bytes);
+    options.listeners.push_back(std::make_shared<BackgroundErrorSuppressor>());
+    const auto database = open_database(options, options_.directory + "/newest", /*is_read_only=*/false);
+    require_success(database);
+    Compactor compactor(**database, options_.write_buffer_bytes, /*deleted_bytes=*/kRowsBytes * 3 / 2);
+    int failure_count = 0;
+    ASSERT_TRUE(wait_until([&] {
+      const Result<void> result =
+          compactor.advance_merges({.free_bytes = kRowsBytes * 3 / 4, .wait_for_old_reads = [] { return true; }});
+      EXPECT_TRUE(result || result.error().code == ErrorCode::out_of_space) << result.error().message;
+      return result ? !compactor.has_running_step() : ++failure_count > 2;
+    }));
+    EXPECT_EQ(failure_count, 2);
+  }
+  reopen_store();
+  EXPECT_EQ(scan_range(*store_, {"", "z"}, version_).rows.size(), kRowCount);
+}
+
+// Known issue: no merge starts if the remaining rows of its input exceed the free space.
+TEST_F(SmallDiskTest, ExpectedFailureClearOfFewRowsShrinksFileLargerThanFreeSpace) {
+  open_store_with_large_file();
+  clear_first_rows(kRowCount / 4);
+  std::this_thread::sleep_for(std::chrono::seconds(3));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(estimate_total_size(), kRowsBytes * 7 / 8), "estimate_total_size");
 }
 
 TEST_F(SmallDiskTest, AsksToRevokePinWhileFlushesStillSucceed) {

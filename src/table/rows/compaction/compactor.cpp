@@ -15,8 +15,12 @@ constexpr std::size_t kFullSpeedRunCount = 14;
 // Flushes wait for merges while the spare space is below this fraction of the database, or below the size of the runs
 // above the last level. They could otherwise take the space that merges need in order to free more.
 constexpr std::uint64_t kMinSpareSpaceDivisor = 8;
+// Limits the output of a single-step merge, in write buffers, because flushes may wait for it.
+constexpr std::uint64_t kMaxSingleStepBufferCount = 8;
 // A full merge after this time reclaims what no estimate detects, such as large values replaced by small ones.
 constexpr std::chrono::seconds kMaxUnmergedAge = std::chrono::days(7);
+
+std::uint64_t add_space_margin(std::uint64_t output_bytes) { return output_bytes * 5 / 4; }
 
 bool is_ready(const std::future<rocksdb::Status>& status) {
   return status.valid() && status.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
@@ -56,6 +60,7 @@ Result<void> Compactor::advance_merges(const Conditions& conditions) {
       job = jobs_.erase(job);
     }
   }
+  if (schedule_single_step_merge(levels, limits, conditions)) return {};
   while (jobs_.size() < kMaxJobCount) {
     std::vector<Merge> merges;
     merges.reserve(jobs_.size());
@@ -117,8 +122,15 @@ Result<void> Compactor::collect_steps() {
     if (!is_ready(job.step_status)) continue;
     const rocksdb::Status status = job.step_status.get();
     job.step_bytes = 0;
+    const bool is_single_step = std::exchange(job.live_bytes, std::nullopt).has_value();
     // delete_cleared_files took an input before the step began. The step is planned again.
     if (status.IsAborted() || (status.IsInvalidArgument() && status.ToString().contains("does not exist"))) continue;
+    if (is_single_step && !status.ok()) {
+      // deleted_bytes_ may be too high. Halving it bounds the retries, and leaves an ordinary full merge due.
+      if (convert_status(status).error().code == ErrorCode::out_of_space) deleted_bytes_ /= 2;
+      jobs_.clear();
+      return convert_status(status);
+    }
     RETURN_IF_ERROR(convert_status(status));
     job.merge.level0_file_count = 0;
   }
@@ -136,15 +148,41 @@ bool Compactor::is_full_merge_due(const Levels& levels, const MergeLimits& limit
   });
 }
 
+// A step discards deleted rows only if their tombstones are in its input, so a smaller step can need more space.
+bool Compactor::schedule_single_step_merge(const Levels& levels, MergeLimits limits, const Conditions& conditions) {
+  const std::uint64_t bytes = sum_level_bytes(levels);
+  const std::uint64_t live_bytes = bytes - std::min(bytes, deleted_bytes_);
+  if (live_bytes >= bytes / 2 || add_space_margin(bytes) <= conditions.free_bytes ||
+      add_space_margin(live_bytes) >= conditions.free_bytes ||
+      live_bytes > kMaxSingleStepBufferCount * write_buffer_bytes_) {
+    return false;
+  }
+  if (has_running_step()) return true;
+  // The output would include the rows that an older snapshot can read.
+  if (!conditions.wait_for_old_reads()) return false;
+  Job job{.merge = {.level0_file_count = levels[0].files.size(),
+                    .first_level = 1,
+                    .output_level = levels.back().level,
+                    .is_full = true},
+          .deleted_bytes = deleted_bytes_,
+          .live_bytes = live_bytes};
+  limits.step_bytes = bytes;
+  if (!start_step(job, levels, limits, conditions) || !job.step_status.valid()) return false;
+  jobs_.clear();
+  jobs_.push_back(std::move(job));
+  return true;
+}
+
 bool Compactor::start_step(Job& job, const Levels& levels, const MergeLimits& limits, const Conditions& conditions) {
   std::optional<MergeStep> step = plan_step(levels, job.merge, limits);
   if (!step) return false;
+  const std::uint64_t output_bytes = job.live_bytes.value_or(step->input_bytes);
   // Replaced files may take half of the spare space. Beyond that, only level 0 is merged until checkpoints expire.
   std::uint64_t required_bytes =
-      step->input_bytes * 5 / 4 + (job.merge.level0_file_count > 0 ? 0 : conditions.replaced_bytes);
+      add_space_margin(output_bytes) + (job.merge.level0_file_count > 0 ? 0 : conditions.replaced_bytes);
   for (const Job& other : jobs_) required_bytes += other.step_bytes;
   if (required_bytes > conditions.free_bytes) return true;
-  job.step_bytes = step->input_bytes;
+  job.step_bytes = output_bytes;
   job.step_status =
       std::async(std::launch::async, run_merge_step, std::ref(database_), std::move(*step), levels, limits.file_bytes);
   return true;

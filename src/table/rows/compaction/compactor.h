@@ -51,12 +51,17 @@ class Compactor {
     // The running step, if there is one.
     std::future<rocksdb::Status> step_status;
     std::uint64_t step_bytes = 0;
+    // The estimated output size. Set only if one step takes all files.
+    std::optional<std::uint64_t> live_bytes;
   };
 
   Levels list_levels() const;
   Result<void> delete_cleared_files(const Conditions& conditions);
   Result<void> collect_steps();
   bool is_full_merge_due(const Levels& levels, const MergeLimits& limits) const;
+  // Replaces all jobs with one step over all files, if most rows are deleted and the disk is nearly full. Returns true
+  // if that step has started or waits for running steps.
+  bool schedule_single_step_merge(const Levels& levels, MergeLimits limits, const Conditions& conditions);
   // Returns false if the merge of `job` is complete.
   bool start_step(Job& job, const Levels& levels, const MergeLimits& limits, const Conditions& conditions);
 
