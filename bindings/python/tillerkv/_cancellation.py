@@ -3,6 +3,8 @@
 `wait_for`, `gather` and `TaskGroup` cancel their children, and raise a CancelledError that has no link to those of the
 children, possibly before these have ended. So a run registers with its ancestors when it starts. asyncio exposes a
 future's parents only through its done callbacks, so this module reads private attributes.
+
+A run belongs only to a cancellation that was requested while it was running, and to none once it has returned.
 """
 
 import asyncio
@@ -11,7 +13,7 @@ import functools
 import gc
 import itertools
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Container, Iterable, Iterator
 from types import CoroutineType, FrameType, FunctionType
 from typing import Any
 
@@ -19,6 +21,10 @@ from ._run_record import RECORDS_ATTRIBUTE, RunRecord, get_records
 
 # The exceptions and futures that an exception, a cancel message or a `TaskGroup` stands for.
 _SOURCES_ATTRIBUTE = "_tillerkv_sources"
+# The record set of the cancelled `gather` that raised an exception.
+_GATHER_RECORDS_ATTRIBUTE = "_tillerkv_gather_records"
+# Bounds the cost of a run whose caller is awaited by many tasks.
+_MAX_ANCESTOR_COUNT = 64
 _SOURCE_VARIABLES = {
     asyncio.wait_for.__code__: "fut",
     asyncio.TaskGroup.__aexit__.__code__: "self",
@@ -27,17 +33,31 @@ _SOURCE_VARIABLES = {
 
 
 class TaskRunRecord(RunRecord):
-    """Is among the records of its task's ancestors while it runs, and afterwards of those whose cancellation it met."""
+    """Is among the records of its task's ancestors while it runs, and then of those whose cancellation ended it."""
 
     def __init__(self) -> None:
         self._task = asyncio.current_task()
         self._ancestors: set[Any] = set()
+        self._initial_cancel_counts: dict[weakref.ref[Any], int] | None = None
+
+    def get_excluded_ancestors(self) -> set[Any]:
+        """Returns the ancestors that were cancelled before the start of the run, and not since."""
+        return {
+            ancestor
+            for reference, cancel_count in (self._initial_cancel_counts or {}).items()
+            if (ancestor := reference()) is not None and _get_cancel_count(ancestor) <= cancel_count
+        }
 
     def register_run(self) -> None:
         """A repetition adds the ancestors that have started to wait since."""
         if self._task is None:
             return
-        for ancestor in find_ancestors(self._task):
+        ancestors = find_ancestors(self._task, _MAX_ANCESTOR_COUNT)
+        if self._initial_cancel_counts is None:
+            self._initial_cancel_counts = _count_delivered_cancellations(ancestors)
+        if self._initial_cancel_counts:
+            ancestors = find_ancestors(self._task, _MAX_ANCESTOR_COUNT, self.get_excluded_ancestors())
+        for ancestor in ancestors:
             self._ancestors.add(ancestor)
             get_records(ancestor).add(self)
             if isinstance(ancestor, asyncio.Task):
@@ -47,7 +67,7 @@ class TaskRunRecord(RunRecord):
                 if not isinstance(ancestor.set_exception, functools.partial):
                     ancestor.set_exception = functools.partial(_set_gather_exception, weakref.ref(ancestor))
                 if ancestor._cancel_requested and ancestor._exception is not None:
-                    get_records(ancestor._exception).add(self)
+                    vars(ancestor._exception)[_GATHER_RECORDS_ATTRIBUTE] = get_records(ancestor)
 
     def record_interruption(self, exception: BaseException) -> None:
         super().record_interruption(exception)
@@ -56,8 +76,9 @@ class TaskRunRecord(RunRecord):
             _install_done_callback(self._task)
 
     def unregister_run(self) -> None:
+        is_interrupted = self.attempt is None
         for ancestor in self._ancestors:
-            if not _is_ending(ancestor):
+            if not (is_interrupted and _is_ending(ancestor)):
                 get_records(ancestor).discard(self)
         self._task = None
         self._ancestors.clear()
@@ -72,9 +93,17 @@ class _CancelMessage(str):
     """asyncio passes the message of a task to each CancelledError that it creates for that task."""
 
 
+class _AnyCallback:
+    """Makes `remove_done_callback` remove all callbacks in one pass."""
+
+    def __eq__(self, other: object) -> bool:
+        return True
+
+
 def get_linked_sources(exception: BaseException) -> Iterable[object]:
     message = exception.args[0] if exception.args and isinstance(exception.args[0], _CancelMessage) else None
-    return [*getattr(exception, _SOURCES_ATTRIBUTE, ()), *getattr(message, _SOURCES_ATTRIBUTE, ())]
+    records = getattr(exception, _GATHER_RECORDS_ATTRIBUTE, ())
+    return [*records, *getattr(exception, _SOURCES_ATTRIBUTE, ()), *getattr(message, _SOURCES_ATTRIBUTE, ())]
 
 
 def get_frame_source(frame: FrameType) -> object:
@@ -106,21 +135,44 @@ def iterate_children(parent: Any) -> Iterator[object]:
                 yield value
 
 
-def find_ancestors(task: "asyncio.Task[Any]") -> set[Any]:
-    """Returns `task`, and each future or `TaskGroup` whose cancellation would reach it."""
-    ancestors: set[Any] = set()
+def find_ancestors(
+    task: "asyncio.Task[Any]", max_count: int | None = None, excluded_ancestors: Container[Any] = ()
+) -> Collection[Any]:
+    """Returns `task`, and each future or `TaskGroup` whose cancellation would reach it, in breadth-first order."""
+    ancestors: dict[Any, None] = {}
     candidates: list[Any] = [task]
     for candidate in candidates:
-        if candidate not in ancestors:
-            ancestors.add(candidate)
-            candidates += _iterate_parents(candidate)
+        if candidate not in ancestors and candidate not in excluded_ancestors and len(ancestors) != max_count:
+            ancestors[candidate] = None
+            candidates += _iterate_parents(candidate, max_count)
     return ancestors
 
 
-def _iterate_parents(child: Any) -> Iterator[object]:
+def _count_delivered_cancellations(ancestors: Collection[Any]) -> dict[weakref.ref[Any], int]:
+    """Returns the cancel count of each of `ancestors` whose cancellation no longer propagates to the current task."""
+    if not any(map(_get_cancel_count, ancestors)):
+        return {}
+    return {
+        weakref.ref(ancestor): _get_cancel_count(ancestor)
+        for ancestor in itertools.takewhile(lambda ancestor: not _has_pending_cancellation(ancestor), ancestors)
+        # After `uncancel`, only the parent shows that a task was cancelled.
+        if _get_cancel_count(ancestor) or any(map(_is_ending, _iterate_parents(ancestor, _MAX_ANCESTOR_COUNT)))
+    }
+
+
+def _get_cancel_count(ancestor: object) -> int:
+    return ancestor.cancelling() if isinstance(ancestor, asyncio.Task) else int(_is_ending(ancestor))
+
+
+def _has_pending_cancellation(ancestor: object) -> bool:
+    waiter = getattr(ancestor, "_fut_waiter", None)
+    return bool(getattr(ancestor, "_must_cancel", False) or (waiter is not None and waiter.cancelled()))
+
+
+def _iterate_parents(child: Any, max_count: int | None) -> Iterator[object]:
     if isinstance(child, asyncio.TaskGroup):
         yield getattr(child, "_parent_task")
-    for callback, _ in getattr(child, "_callbacks", None) or ():
+    for callback, _ in (getattr(child, "_callbacks", None) or [])[:max_count]:
         if isinstance(owner := getattr(callback, "__self__", None), (asyncio.Task, asyncio.TaskGroup)):
             yield owner
         elif isinstance(callback, functools.partial) and _is_task_helper(callback.func):
@@ -153,7 +205,7 @@ def _set_gather_exception(reference: weakref.ref[Any], exception: BaseException)
             child_exception, exception = exception, asyncio.CancelledError(*exception.args)
             exception.__cause__ = child_exception
             setattr(exception, _SOURCES_ATTRIBUTE, [child_exception, *future._children])
-        get_records(exception).update(get_records(future))
+        vars(exception)[_GATHER_RECORDS_ATTRIBUTE] = get_records(future)
     _install_done_callback(future)
     asyncio.Future.set_exception(future, exception)
     if not future._cancel_requested:
@@ -167,10 +219,8 @@ def _install_done_callback(future: Any) -> None:
     callbacks = future._callbacks or ()
     if future.done() or (callbacks and callbacks[0][0] is _link_exception):
         return
-    callbacks = [(_link_exception, contextvars.Context()), *callbacks]
-    for callback, _ in callbacks:
-        future.remove_done_callback(callback)
-    for callback, context in callbacks:
+    future.remove_done_callback(_AnyCallback())
+    for callback, context in [(_link_exception, contextvars.Context()), *callbacks]:
         future.add_done_callback(callback, context=context)
 
 
