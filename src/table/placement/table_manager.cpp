@@ -23,6 +23,8 @@ constexpr std::uint64_t kSamplesPerLagWindow = 64;
 constexpr Duration kThrottleUpdateDelay = 2ms;
 // A working server uses this fraction of the retained log, which leaves the rest for its flush and for a restart.
 constexpr std::uint64_t kFlushesPerRetainedLog = 4;
+// A longer outage is recorded only after this multiple of the time that the previous topology took to commit.
+constexpr int kOutageRecordDelayFactor = 20;
 
 struct Plan {
   std::uint64_t topology_index = 0;  // The plan is valid only while this topology is the newest.
@@ -126,7 +128,10 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
     }
     sample_progress();
     request_flushes();
-    if (!log_.can_change_topology()) return trim_flushed_records();
+    if (!log_.can_change_topology()) {
+      delay_outage_records();
+      return trim_flushed_records();
+    }
     if (is_planning_) return;
     is_planning_ = true;
     // The view is immutable, and is released on planning_loop_ too.
@@ -146,6 +151,14 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
       tracker.sample_log(is_log_assigned(*topology_, name), log_.find_durable_index(name), commit_index,
                          loop_.get_time());
     }
+  }
+
+  // Each topology takes three syncs on the log disks, during which commits wait.
+  void delay_outage_records() {
+    const Instant now = loop_.get_time();
+    outage_record_time_ =
+        std::min(std::max(outage_record_time_, now) + kOutageRecordDelayFactor * options_.planning_interval,
+                 now + options_.dead_server_timeout / 2);
   }
 
   // The commit of the newest topology may wait for the space that only a trim frees on the log disks. Without a
@@ -224,6 +237,11 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
       ServerView& server = view.servers[name] = monitor.create_view();
       server.is_log_current = log_.is_replica_current(name);
       outage_trackers_.at(name).describe_outages(options_, server);
+      if (loop_.get_time() < outage_record_time_ && !server.is_log_dead && !view.is_dead(name)) {
+        const proto::Server& recorded = *find_server(*topology_, name);
+        server.recorded_outage_ms = std::min(server.recorded_outage_ms, recorded.outage_ms());
+        server.recorded_log_outage_ms = std::min(server.recorded_log_outage_ms, recorded.log_outage_ms());
+      }
       if (!server.is_healthy) continue;
       const std::int64_t applied_offset = history_.estimate_offset(monitor.get_status()->applied_point().index());
       server.is_healthy = std::cmp_less_equal(get_committed_offset() - applied_offset, options_.max_apply_lag_bytes);
@@ -291,6 +309,7 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
   std::map<std::string, OutageTracker> outage_trackers_;  // Of topology_, by server name.
   std::map<std::string, ServerMonitor> monitors_;         // Of topology_, by server name.
   std::vector<Instant> shard_creation_times_;             // Of topology_, by shard index.
+  Instant outage_record_time_;  // Until then, no recorded outage grows, except that of a dead server.
   bool is_planning_ = false;
   std::uint64_t trim_index_ = 0;
   bool was_full_ = false;

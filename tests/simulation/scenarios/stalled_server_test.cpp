@@ -1,4 +1,6 @@
 // Servers that answer requests but make no progress.
+#include <set>
+
 #include "common/test_hooks.h"
 #include "protocol/topology.h"
 #include "tests/simulation/scenarios/scenario.h"
@@ -97,6 +99,22 @@ TEST_F(StalledServerTest, SeparateOutagesDoNotAccumulate) {
   EXPECT_TRUE(is_log_member(get_table(0)));
 }
 
+// Each topology record takes three syncs, during which commits wait.
+TEST_F(StalledServerTest, OutageRecordsDoNotSaturateSlowLogDisks) {
+  ClusterOptions options = create_options(3, 1);
+  options.node.store.management.dead_server_timeout = 60s;
+  start_cluster(options, /*has_workload=*/false);
+  expect_commit();
+  for (const int index : {1, 2}) get_table(index).disk.get_faults().sync_latency = {.minimum = 3s, .maximum = 3s};
+  get_cluster().kill_process(get_table(0));
+  std::set<std::uint64_t> topology_indexes;
+  for (int count = 0; count < 55; ++count, run_for(1s)) topology_indexes.insert(get_monitor().get_topology().index());
+  EXPECT_LE(topology_indexes.size(), 3);
+  EXPECT_GE(find_server(get_monitor().get_topology(), get_table(0).name)->outage_ms(), 30'000);
+  for (const int index : {1, 2}) get_table(index).disk.get_faults() = {};
+  run_for(3s);
+}
+
 TEST_F(StalledServerTest, OnlyPauseWithinLeaseDurationCountsAsWrongSuspicion) {
   start_cluster();
   for (const auto& [pause, expected_count] : {std::pair(100ms, 1), std::pair(1000ms, 0)}) {
@@ -146,6 +164,26 @@ TEST_F(StalledServerTest, IntermittentWriteErrorsDoNotAccumulateSegments) {
   EXPECT_LT(std::ranges::count_if(get_table(0).disk.copy_image(),
                                   [](const auto& file) { return file.first.contains("segment-"); }),
             10);
+}
+
+TEST_F(StalledServerTest, CommitsResumeAfterRestartOfFullLogMember) {
+  start_cluster(create_options(3), /*has_workload=*/false);
+  get_cluster().kill_process(get_table(2));
+  write_values(200, 10'000);
+  for (const int index : {0, 1}) {
+    get_table(index).row_faults.has_own_disk = true;
+    get_table(index).disk.get_faults().is_full = true;
+  }
+  const Database database = connect_client(get_leader());
+  for (int count = 0; count < 300 && wait_for(set_value(database, "filler", std::string(10'000, 'x')));) ++count;
+  ASSERT_TRUE(get_monitor().get_log_status(get_table(0)).has_disk_error());
+  get_cluster().kill_process(get_table(0));
+  run_for(2s);
+  get_cluster().start_process(get_table(0));
+  run_for(10s);
+  get_cluster().start_process(get_table(2));
+  run_for(5s);
+  expect_commit();
 }
 
 // The parameter is the number of full disks. They stay full, so only the reuse of trimmed segments ends the errors.

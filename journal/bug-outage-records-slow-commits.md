@@ -1,0 +1,12 @@
+# The records of an outage slowed commits on slow log disks
+
+A model acting as tester found it on real processes (model-labelled). With syncs of 3 s and one log member down, commits came every
+9 s, against 3 s at 7d41fee.
+
+- **Cause.** Since [the topology holds an outage's duration](bug-elections-restart-outage.md), the leader appended one every 4 s.
+  Each takes three syncs.
+- **Fix.** A longer duration is recorded only after 20 times the commit time of the previous topology, and at most half of
+  `--dead-server-timeout`. The end of an outage and a server's death are recorded at once.
+- **Test.** `StalledServerTest.OutageRecordsDoNotSaturateSlowLogDisks`. On real processes, 8 of 12 commits then took 3 s, and the
+  others 6 or 9 s.
+- **Cost.** On such disks, a leader change can lose up to half of the timeout from the count.
