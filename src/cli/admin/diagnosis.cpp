@@ -2,10 +2,12 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
 #include <set>
 
 #include "cli/support/text.h"
 #include "protocol/conversions.h"
+#include "protocol/join_refusal.h"
 #include "protocol/restore_state.h"
 #include "protocol/topology.h"
 
@@ -140,7 +142,9 @@ void add_table_problems(const ClusterState& state, const TableState& table, cons
                                    fmt::join(table.duplicate_addresses, " and ")));
   }
   if (state.topology.index() != 0 && !find_server(state.topology, output.server)) {
-    output.add_problem(ProblemKind::joining, "has not joined the cluster yet; a leader adds it");
+    output.add_problem(ProblemKind::joining,
+                       "has not joined the cluster yet; a leader adds it only if its --tables name a running table "
+                       "server of this cluster");
   }
   add_shard_problems(state, table, output);
 }
@@ -212,6 +216,10 @@ std::string find_fork_reason(const ClusterState& state) {
 bool is_leader_reached(const ClusterState& state) {
   return std::ranges::any_of(state.nodes,
                              [](const auto& entry) { return entry.second && !entry.second->leader_address().empty(); });
+}
+
+bool is_refusing_introduction(const Result<proto::NodeStatus>& node) {
+  return node && node->election_obstacle().starts_with(kJoinRefusalPrefix);
 }
 
 void add_leader_problems(const ClusterState& state, std::vector<Problem>& problems) {
@@ -309,7 +317,8 @@ std::vector<Problem> find_problems(const ClusterState& state) {
   } else if (state.topology.index() != 0) {
     // The remedies for a missing quorum could destroy one of two histories.
     if (fork_reason.empty()) add_replication_problems(state, problems);
-  } else if (!state.cluster_id.empty()) {
+  } else if (!state.cluster_id.empty() &&
+             std::ranges::none_of(state.nodes | std::views::values, is_refusing_introduction)) {
     problems.push_back({ProblemKind::no_log_quorum, "",
                         "no table server that replied holds a log. For a new cluster, run `tillerkv init`"});
   }
@@ -322,7 +331,9 @@ std::vector<Problem> find_problems(const ClusterState& state) {
     if (!node) {
       output.add_query_failure(node.error());
     } else if (has_leader && node->leader_address().empty()) {
-      output.add_problem(ProblemKind::failing, "does not reach the leader");
+      const bool is_refusing = is_refusing_introduction(node);
+      output.add_problem(ProblemKind::failing,
+                         "does not reach the leader" + (is_refusing ? ": " + node->election_obstacle() : ""));
     }
   }
   return problems;

@@ -2,8 +2,10 @@
 
 #include <set>
 
+#include "common/logging.h"
 #include "common/test_hooks.h"
 #include "protocol/fork_detection.h"
+#include "protocol/join_refusal.h"
 
 namespace tillerkv {
 namespace {
@@ -34,6 +36,7 @@ LogDirectory::LogDirectory(EventLoop& loop, Identity identity, bool is_node,
 void LogDirectory::handle_tick() {
   tick_timer_->start(kTickInterval);
   join_instance(/*accepts_minority=*/true);
+  update_join_obstacle();
   send_history_report();
   // The configured servers may all have been replaced. Any server that has connected to this one knows the new ones.
   const bool has_source = topology_ && std::ranges::any_of(selected_replicas_, [](const auto& entry) {
@@ -147,21 +150,37 @@ bool LogDirectory::may_belong_to_other_cluster(const Replica& replica) const {
 
 // Any cluster with the same cluster ID that knows the address of this process introduces its log members. The seeds say
 // which cluster the operator means.
-bool LogDirectory::can_join_cluster(const Replica& source) const {
+Result<void> LogDirectory::check_introduction(const Replica& source) const {
   const proto::Topology& topology = *source.unjoined_topology;
   const std::uint64_t instance_id = get_announced_instance_id(source);
-  bool has_other_seed = false;
+  std::string cause;
   for (const std::string& address : seed_addresses_) {
+    if (!is_table_address(topology, address)) {
+      cause = fmt::format("that cluster has no record of the address {} in --tables", address);
+    }
     const auto seed = replicas_.find(address);
     if (seed == replicas_.end() || seed->second.name.empty()) continue;
     const std::uint64_t seed_instance_id = seed->second.link->get_peer().instance_id();
-    if (&seed->second == &source || seed_instance_id == instance_id) return true;
+    if (&seed->second == &source || seed_instance_id == instance_id) return {};
     // A node waits for a seed without an instance. Table servers, such as erased ones, must not wait for each other.
-    has_other_seed |= is_node_ || seed_instance_id > kProvisionalInstanceId;
+    if (is_node_ || seed_instance_id > kProvisionalInstanceId) {
+      cause = fmt::format("{} in --tables belongs to {} cluster", address, seed_instance_id == 0 ? "no" : "another");
+    }
   }
-  const auto is_known = [&](const std::string& address) { return is_table_address(topology, address); };
-  return !has_other_seed && std::ranges::all_of(seed_addresses_, is_known) &&
-         (is_node_ || find_server(topology, identity_.name));
+  if (!is_node_ && !find_server(topology, identity_.name)) cause = "no server in --tables answers for that cluster";
+  if (cause.empty()) return {};
+  return make_error(ErrorCode::unavailable, "{0} {1}: {2}; to join it, restart with {1} in --tables",
+                    kJoinRefusalPrefix, source.link->get_address(), cause);
+}
+
+void LogDirectory::update_join_obstacle() {
+  std::string obstacle;
+  for (const auto& [address, replica] : replicas_) {
+    if (topology_ || !replica.unjoined_topology) continue;
+    if (const Result<void> result = check_introduction(replica); !result) obstacle = result.error().message;
+  }
+  if (!obstacle.empty() && obstacle != join_obstacle_) LOG_WARNING("{}", obstacle);
+  join_obstacle_ = std::move(obstacle);
 }
 
 // One seed may be left over from an earlier cluster with the same cluster ID, so the first notice does not decide.
@@ -171,7 +190,7 @@ void LogDirectory::join_instance(bool accepts_minority) {
   std::map<std::uint64_t, int> replica_counts;
   std::pair<int, std::uint64_t> best_minority;
   for (const auto& [address, replica] : replicas_) {
-    if (!replica.unjoined_topology || !can_join_cluster(replica)) continue;
+    if (!replica.unjoined_topology || !check_introduction(replica)) continue;
     const std::uint64_t instance_id = get_announced_instance_id(replica);
     const int count = ++replica_counts[instance_id];
     if (count >= get_quorum_size(*replica.unjoined_topology) || !replica.notice.is_vacant())
@@ -193,7 +212,7 @@ void LogDirectory::adopt_notice(Replica& replica) {
   ClusterContext& context = *identity_.context;
   if (replica.unjoined_topology) {
     const std::uint64_t instance_id = get_announced_instance_id(replica);
-    const bool can_bind = !context.is_instance_pending(instance_id) || can_join_cluster(replica);
+    const bool can_bind = !context.is_instance_pending(instance_id) || check_introduction(replica).has_value();
     replica.has_notice = can_bind && context.bind_instance(instance_id);
   } else {
     replica.has_notice = !may_belong_to_other_cluster(replica);

@@ -45,6 +45,8 @@ class LogDirectory {
 
   // The newest topology that is known to be committed; null before the first notice that has one.
   const TopologyPtr& get_topology() const { return topology_; }
+  // Why this process refuses the cluster that has introduced itself, and the remedy. Empty if it refuses none.
+  const std::string& get_join_obstacle() const { return join_obstacle_; }
   const CommitPoint& get_commit_point() const { return commit_point_; }
   // The newest committed point that any process has reported, which the reachable log replicas may lack.
   const CommitPoint& get_known_point() const { return known_point_; }
@@ -90,7 +92,8 @@ class LogDirectory {
   void adopt_notice(Replica& replica);
   bool may_belong_to_other_cluster(const Replica& replica) const;
   // Requires an unjoined_topology.
-  bool can_join_cluster(const Replica& source) const;
+  Result<void> check_introduction(const Replica& source) const;
+  void update_join_obstacle();
   void join_instance(bool accepts_minority);
   void select_replicas();
   // Returns a higher rank for a process that the topology identifies more exactly.
@@ -116,6 +119,7 @@ class LogDirectory {
   CommitPoint known_point_;
   std::vector<std::string> seed_addresses_;
   std::set<std::string> reached_seed_addresses_;
+  std::string join_obstacle_;
   bool was_lease_held_ = true;  // At the last update_seed_links.
   NodeIntroducer introducer_;
   std::unique_ptr<Timer> tick_timer_;

@@ -178,6 +178,7 @@ class QuorumStore : public Store {
     if (!topology) {
       status.set_election_obstacle("no reachable table server holds a log; `tillerkv init` creates a cluster");
       describe_identity(status);
+      if (!directory_.get_join_obstacle().empty()) status.set_election_obstacle(directory_.get_join_obstacle());
       for (const proto::Server& server : directory_.get_present_servers()) *status.add_servers() = server;
       return;
     }

@@ -112,6 +112,50 @@ TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterCapturesNodeWhoseSilentSeedsW
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "first"), "first");
 }
 
+// Expected failure. See journal/bug-former-seeds-block-joining.md.
+TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterCapturesEmptyServerWithNameAndSeedsOfMember) {
+  const proto::Topology topology = configure_cluster({0});
+  start_tables({0});
+  run_for(5s);
+  const Result<proto::Message> reply = wait_for(initialize_table(get_table(0).name, topology));
+  const bool is_initialized = reply && reply->log_status().is_granted();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_initialized), "is_initialized");
+}
+
+// Tables 3 to 5 have replaced all seeds.
+class ReplacedSeedsTest : public IdentityTest {
+ protected:
+  void SetUp() override {
+    start_idle_cluster(3, 4);
+    skip_final_checks();
+    start_tables({3, 4, 5});
+    run_for(3s);
+    for (const int index : {0, 1, 2}) drain_table(index);
+  }
+
+  proto::NodeStatus restart_node() {
+    get_cluster().kill_process(get_node());
+    get_cluster().start_process(get_node());
+    run_for(8s);
+    return get_node_status(get_node());
+  }
+};
+
+TEST_F(ReplacedSeedsTest, KnownIssueEmptyServerAtFormerSeedAddressKeepsNodeOut) {
+  get_cluster().replace_disk(get_table(0), {});
+  start_tables({0});
+  run_for(3s);
+  const std::string leader_address = restart_node().leader_address();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(leader_address, ""), "leader_address");
+}
+
+TEST_F(ReplacedSeedsTest, NodeWithUnrecordedSeedReportsCauseAndRemedy) {
+  get_node().table_addresses = {get_table(6).address};
+  EXPECT_THAT(restart_node().election_obstacle(),
+              testing::HasSubstr(fmt::format("no record of the address {} in --tables; to join it, restart with",
+                                             get_table(6).address)));
+}
+
 TEST_F(ClusterJoiningTest, ProcessesJoinThroughSeedWithoutLogThatJoinsLater) {
   configure_cluster({5});
   get_node().table_addresses = get_table(5).table_addresses = {get_table(4).address};
