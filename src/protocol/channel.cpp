@@ -19,6 +19,8 @@ constexpr std::size_t kMaxClientFrameBytes = 4 * kMaxTransactionBytes + kMaxHell
 constexpr std::size_t kMaxClientQueuedBytes = std::size_t{64} << 20;
 // Keepalives, pings and their replies stay far below it.
 constexpr std::uint64_t kMinTransferBytes = 1024;
+// Servers with different values follow different rules for quorums and log records.
+constexpr std::uint32_t kServerProtocolVersion = 1;
 
 }  // namespace
 
@@ -53,6 +55,7 @@ Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const 
   hello.set_name(identity.name);
   hello.set_address(identity.address);
   hello.set_incarnation(identity.incarnation);
+  if (!is_client_) hello.set_server_protocol_version(kServerProtocolVersion);
   hello.set_idle_timeout_ms(to_milliseconds(idle_timeout));
   hello.set_instance_id(sent_instance_id_);
   hello.set_needs_acknowledgements(callbacks_->handlers.handle_acknowledgement != nullptr);
@@ -148,6 +151,12 @@ Result<void> Channel::handle_hello(proto::Message& message) {
   peer_role_ = connection_->get_peer_role();
   if (peer_role_ < required_role_) {
     return make_error(ErrorCode::permission_denied, "the certificate's role does not permit this connection");
+  }
+  const bool is_between_servers = !is_client_ && !hello.address().empty() && hello.incarnation() != 0;
+  if (is_between_servers && hello.server_protocol_version() != kServerProtocolVersion) {
+    return make_error(ErrorCode::protocol_error,
+                      "server protocol versions {} and {} differ; stop all servers, and start them with one release",
+                      hello.server_protocol_version(), kServerProtocolVersion);
   }
   RETURN_IF_ERROR(accept_instance(hello.instance_id()));
   // The point is evidence only within one cluster instance, so the client must present it again.

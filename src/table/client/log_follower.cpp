@@ -223,7 +223,6 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     request.set_window_bytes(update_window());
     request.set_omits_user_values(options_.omits_user_values);
     request.set_has_filter(options_.filter.has_value());
-    request.set_clips_cleared_ranges(request.has_filter());
     for (const KeyRange& range : options_.filter.value_or(std::vector<KeyRange>())) {
       proto::KeyRange& added = *request.add_filter();
       added.set_begin(range.begin);

@@ -32,9 +32,6 @@ Result<void> LogPublisher::add_follower(ChannelId id, const proto::FollowRequest
                     .omits_user_values = request.omits_user_values()};
   follower.window_bytes = limit_window(request.window_bytes());
   if (request.has_filter()) {
-    if (!request.clips_cleared_ranges()) {
-      return make_error(ErrorCode::protocol_error, "has_filter requires clips_cleared_ranges; upgrade the follower");
-    }
     std::vector<KeyRange>& filter = follower.filter.emplace();
     for (const proto::KeyRange& range : request.filter()) {
       if (range.begin() > range.end() || (!filter.empty() && filter.back().end > range.begin())) {
