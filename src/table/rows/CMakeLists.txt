@@ -5,7 +5,8 @@ endforeach()
 tillerkv_add_library(rows tillerkv_protocol ${rocksdb_libraries})
 
 # See rocksdb/rocks_defects.cpp and compaction/step_runner.cpp. The symbols are BlockFetcher::ReadBlockContents,
-# NewErrorInternalIterator<Slice>, DataBlockHashIndex::Initialize and Compaction::KeyNotExistsBeyondOutputLevel.
+# NewErrorInternalIterator<Slice>, DataBlockHashIndex::Initialize, TableCache::NewIterator and
+# Compaction::KeyNotExistsBeyondOutputLevel.
 function(wrap_rocksdb_symbol macro symbol)
   set_property(SOURCE rocksdb/rocks_defects.cpp compaction/step_runner.cpp
                APPEND PROPERTY COMPILE_DEFINITIONS "${macro}=\"${symbol}\"")
@@ -16,5 +17,7 @@ wrap_rocksdb_symbol(ROCKSDB_READ_BLOCK _ZN7rocksdb12BlockFetcher17ReadBlockConte
 wrap_rocksdb_symbol(ROCKSDB_ERROR_ITERATOR
                     _ZN7rocksdb24NewErrorInternalIteratorINS_5SliceEEEPNS_20InternalIteratorBaseIT_EERKNS_6StatusEPNS_5ArenaE)
 wrap_rocksdb_symbol(ROCKSDB_HASH_INDEX _ZN7rocksdb18DataBlockHashIndex10InitializeEPKctPt)
+wrap_rocksdb_symbol(ROCKSDB_TABLE_ITERATOR
+                    _ZN7rocksdb10TableCache11NewIteratorERKNS_11ReadOptionsERKNS_11FileOptionsERKNS_21InternalKeyComparatorERKNS_12FileMetaDataEPNS_18RangeDelAggregatorERKSt10shared_ptrIKNS_14SliceTransformEEPPNS_11TableReaderEPNS_13HistogramImplENS_17TableReaderCallerEPNS_5ArenaEbimPKNS_11InternalKeyESV_bPPNS_25TruncatedRangeDelIteratorE)
 wrap_rocksdb_symbol(ROCKSDB_KEY_ABSENT_BELOW
                     _ZNK7rocksdb10Compaction29KeyNotExistsBeyondOutputLevelERKNS_5SliceEPSt6vectorImSaImEE)

@@ -403,13 +403,20 @@ rocksdb::Status check_manifest_complete(const rocksdb::Options& options, const f
                                                  directory.string(), sequence, expected_sequence));
 }
 
-// The linker routes three functions of RocksDB through the following ones.
+// The linker routes four functions of RocksDB through the following ones.
 // CMakeLists.txt defines the symbol names. If RocksDB loses one, linking fails, or for the last one a unit test.
 // NOLINTBEGIN(misc-use-internal-linkage)
 rocksdb::IOStatus read_block(void* fetcher) asm("__real_" ROCKSDB_READ_BLOCK);
 rocksdb::IOStatus intercept_read_block(void* fetcher) asm("__wrap_" ROCKSDB_READ_BLOCK);
 void* create_error_iterator(const rocksdb::Status& status, void* arena) asm("__real_" ROCKSDB_ERROR_ITERATOR);
 void* intercept_error_iterator(const rocksdb::Status& status, void* arena) asm("__wrap_" ROCKSDB_ERROR_ITERATOR);
+using TableIteratorFactory = void*(void* cache, void* read_options, void* file_options, void* comparator, void* file,
+                                   void* aggregator, void* prefix_extractor, void* reader, void* histogram, char caller,
+                                   void* arena, bool skips_filters, int level, std::size_t max_pinned_bytes,
+                                   void* smallest_key, void* largest_key, bool allows_unprepared_value,
+                                   void** tombstone_iterator);
+TableIteratorFactory create_table_iterator asm("__real_" ROCKSDB_TABLE_ITERATOR);
+TableIteratorFactory intercept_table_iterator asm("__wrap_" ROCKSDB_TABLE_ITERATOR);
 void reject_hash_index(void* index, const char* data, std::uint16_t size,
                        std::uint16_t* map_offset) asm("__wrap_" ROCKSDB_HASH_INDEX);
 // NOLINTEND(misc-use-internal-linkage)
@@ -423,6 +430,19 @@ rocksdb::IOStatus intercept_read_block(void* fetcher) {
 void* intercept_error_iterator(const rocksdb::Status& status, void* arena) {
   record_read_status(status);
   return create_error_iterator(status, arena);
+}
+
+// If the table does not open, RocksDB leaves `tombstone_iterator` unchanged. For level 0 it then holds that of the
+// preceding table, which would be used and freed twice.
+void* intercept_table_iterator(void* cache, void* read_options, void* file_options, void* comparator, void* file,
+                               void* aggregator, void* prefix_extractor, void* reader, void* histogram, char caller,
+                               void* arena, bool skips_filters, int level, std::size_t max_pinned_bytes,
+                               void* smallest_key, void* largest_key, bool allows_unprepared_value,
+                               void** tombstone_iterator) {
+  if (tombstone_iterator != nullptr) *tombstone_iterator = nullptr;
+  return create_table_iterator(cache, read_options, file_options, comparator, file, aggregator, prefix_extractor,
+                               reader, histogram, caller, arena, skips_filters, level, max_pinned_bytes, smallest_key,
+                               largest_key, allows_unprepared_value, tombstone_iterator);
 }
 
 // No row file has a hash index. RocksDB parses a properties block before it verifies the checksum, and aborts if damage

@@ -1,0 +1,36 @@
+"""One replica with a damaged footer in an older table of level 0 starts, and is rebuilt."""
+
+import signal
+import time
+from pathlib import Path
+
+
+def restart_with_level0_tables(cluster):
+    """Returns the table server's exit code after each of three starts; None if it still runs after 2 s."""
+    table = cluster.tables[0]
+    database_path = Path(table.data_dir, "rows/newest")
+
+    def write_until_flushed():
+        old_paths = set(database_path.glob("*.sst"))
+        while not (new_paths := set(database_path.glob("*.sst")) - old_paths):
+            cluster.write_row(100_000)
+        return new_paths.pop()
+
+    cluster.database.run(lambda transaction: [transaction.set(b"mail/%d" % index, b"") for index in range(100)])
+    path = write_until_flushed()
+    # More than 64 flushed rows, so the next table has a range tombstone.
+    cluster.database.run(lambda transaction: transaction.clear_range(b"mail/", b"mail0"))
+    write_until_flushed()
+    table.stop_process(signal.SIGTERM)
+    path.write_bytes(path.read_bytes()[:-1] + b"\0")
+    exit_codes = []
+    for _ in range(3):
+        table.start_if_stopped()
+        time.sleep(2)
+        exit_codes.append(table.child.poll())
+    return exit_codes
+
+
+def test_replica_with_damaged_level0_footer_is_rebuilt(cluster):
+    assert restart_with_level0_tables(cluster) == [None] * 3
+    cluster.check_recovery()
