@@ -219,3 +219,19 @@ test("run does not visit the absent indexes of a sparse result", async () => {
   assert.equal(await db.run(() => sparse), sparse);
   assert.ok(lookupCount <= 1, `${lookupCount} lookups`);
 });
+
+test("an uncached run ends at its timeout while its function waits", async () => {
+  const session = await db.openSession("uncached_timeout");
+  for (const source of [db, session]) {
+    let resumeFunction;
+    const writeAndWait = async (tx) => {
+      tx.set("expired", "");
+      await new Promise((resolve) => (resumeFunction = resolve));
+      await tx.get("expired");
+    };
+    await assert.rejects(source.run(writeAndWait, { timeoutMs: 10 }), tillerkv.RequestTimeoutError);
+    resumeFunction();
+    assert.equal(await db.run((tx) => tx.get("expired")), undefined);
+  }
+  await session.close();
+});

@@ -1,4 +1,6 @@
 import asyncio
+import contextlib
+import socket
 
 import pytest
 
@@ -69,14 +71,38 @@ def test_watch_outlives_a_cancelled_wait_and_wakes_every_task(run_with_database)
     assert first_version == second_version > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a cached session cancels its function")
-def test_uncached_run_ends_at_its_timeout_while_its_function_waits(run_with_database):
-    async def wait_for_run(db):
-        task = asyncio.create_task(db.run(lambda tx: asyncio.sleep(3600), timeout=0.01))
-        await asyncio.wait([task], timeout=0.5)
-        return task.done()
+@pytest.mark.parametrize("has_session", [False, True])
+def test_uncached_run_ends_at_its_timeout_while_its_function_waits(run_with_database, db, client_id, has_session):
+    async def write_and_wait(tx):
+        tx.set(b"key", b"")
+        await asyncio.Event().wait()
 
-    assert run_with_database(wait_for_run)
+    async def wait_for_run(database):
+        source = await database.open_session(client_id) if has_session else database
+        with pytest.raises(tillerkv.RequestTimeoutError) as raised:
+            async with asyncio.timeout(60):
+                await source.run(write_and_wait, timeout=0.01)
+        assert raised.value.is_retryable
+        assert asyncio.current_task().cancelling() == 0
+
+    run_with_database(wait_for_run)
+    assert db.snapshot().get(b"key") is None
+
+
+@pytest.mark.parametrize("is_error_caught", [False, True])
+def test_uncached_run_reports_the_error_of_a_read_that_ends_at_its_timeout(is_error_caught):
+    async def read_key(tx):
+        with contextlib.suppress(tillerkv.Error) if is_error_caught else contextlib.nullcontext():
+            await tx.get(b"key")
+        await asyncio.Event().wait()
+
+    async def run_without_server(port):
+        async with tillerkv.aio.connect(f"127.0.0.1:{port}") as database, asyncio.timeout(60):
+            await database.run(read_key, timeout=0.1)
+
+    with socket.socket() as unused_socket, pytest.raises(tillerkv.UnavailableError):
+        unused_socket.bind(("127.0.0.1", 0))
+        asyncio.run(run_without_server(unused_socket.getsockname()[1]))
 
 
 def test_function_that_outlasts_the_timeout_of_an_uncached_run_writes_nothing(run_with_database, db):

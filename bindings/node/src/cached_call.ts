@@ -13,7 +13,7 @@ function subscribeToRunEnds(): void {
   runningCalls.clear();
 }
 
-/** A `run` of a cached session, which may end while its function is running, as at its timeout. */
+/** A `run`, which may end while its function is running, as at its timeout. */
 export class CachedCall {
   private runEnd: Promise<void> | undefined;
   private rejectFunction: ((error: unknown) => void) | undefined;

@@ -33,13 +33,14 @@ async function callFunction<T>(fn: TransactionFunction<T>, tx: Transaction): Pro
   return value;
 }
 
-async function runAttempts<T>(fn: TransactionFunction<T>, attempt: Handle, call?: CachedCall): Promise<T> {
+async function runAttempts<T>(fn: TransactionFunction<T>, attempt: Handle): Promise<T> {
+  const call = new CachedCall(attempt);
   for (;;) {
     const watches: Watch[] = [];
     let result: { value: T } | { error: unknown };
     try {
       const value = callFunction(fn, new Transaction(attempt, (watch) => watches.push(watch)));
-      result = { value: await (call?.raceWithEnd(value) ?? value) };
+      result = { value: await call.raceWithEnd(value) };
     } catch (error) {
       result = { error };
     }
@@ -127,7 +128,7 @@ export class Session extends TransactionSource {
     });
     try {
       await native.waitForTurn(attempt);
-      return await runAttempts(fn, attempt, new CachedCall(attempt));
+      return await runAttempts(fn, attempt);
     } finally {
       stopListening?.();
     }

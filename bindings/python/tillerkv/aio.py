@@ -5,7 +5,7 @@ Cancellation stops the wait. A commit that has been submitted continues, and is 
 """
 
 import asyncio
-import contextlib
+import contextvars
 import inspect
 import itertools
 import sys
@@ -26,7 +26,6 @@ _CallerId = tuple[bytes | None, int | None]
 _RUN_END_DELAY = 0.01
 # The references to a transaction in `__aexit__`: the caller's variable, `self`, and the argument of `getrefcount`.
 _BLOCK_REFERENCE_COUNT = 3
-_NO_CANCELLATION = contextlib.nullcontext()
 
 
 class _Waiters:
@@ -46,7 +45,7 @@ class _Waiters:
         self.running_calls.add(call)
         if not self._has_timer:
             self._has_timer = True
-            loop.call_later(_RUN_END_DELAY, self._subscribe_to_run_ends)
+            loop.call_later(_RUN_END_DELAY, self._subscribe_to_run_ends, context=contextvars.Context())
 
     def _subscribe_to_run_ends(self) -> None:
         self._has_timer = False
@@ -98,7 +97,7 @@ async def _wait_for(operation: "_native.Operation[_T]", keeps_order: bool = Fals
 
 
 class _CachedCall:
-    """A `run` of a cached session. If it ends inside a `with` block, as at its timeout, the block is cancelled."""
+    """A `run`. If it ends inside a `with` block, as at its timeout, the block is cancelled."""
 
     __slots__ = ("_attempt", "_run_end", "_task", "_waiters", "_has_cancelled_task", "_cancel_count")
 
@@ -305,15 +304,15 @@ class _TransactionSource(_common.SourceBase):
 
     async def run(self, fn: Callable[[Transaction], Awaitable[_T] | _T], timeout: float = DEFAULT_TIMEOUT) -> _T:
         """`fn` is an `async def` function, or an ordinary one if it only writes."""
-        attempt = call = None
+        attempt = None
         record = _cancellation.TaskRunRecord()
         try:
             if self._call_order.deferred_call_count:
                 await self._call_order.defer_call()
             attempt = record.attempt = self._source.begin_run(timeout)
             record.register_run()
+            call = _CachedCall(attempt)
             if self._is_cached:
-                call = _CachedCall(attempt)
                 await _wait_for(attempt.wait_for_turn())
             while True:
                 try:
@@ -339,12 +338,12 @@ class _TransactionSource(_common.SourceBase):
             record.unregister_run()
 
     async def _call_function(
-        self, fn: Callable[[Transaction], Awaitable[_T] | _T], attempt: _native.Transaction, call: _CachedCall | None
+        self, fn: Callable[[Transaction], Awaitable[_T] | _T], attempt: _native.Transaction, call: _CachedCall
     ) -> _T:
         transaction = Transaction(self._database, attempt, self._call_order, is_run_attempt=True)
         scope = _pending_work.WorkScope()
         try:
-            with call or _NO_CANCELLATION:
+            with call:
                 returned = fn(transaction)
                 frame = returned.cr_frame if isinstance(returned, CoroutineType) else None
                 # A list, because the result may be the transaction, whose references are counted.

@@ -6,6 +6,9 @@
 namespace tillerkv::client {
 namespace {
 
+// A read in progress fails a few milliseconds after the run's deadline, with an error that names the cause.
+constexpr Duration kMaxReadExpiryDelay = std::chrono::milliseconds(100);
+
 Error make_timeout_error() {
   return classify_unapplied_error(format_error(ErrorCode::timeout, "the timeout expired before the function returned"));
 }
@@ -43,7 +46,13 @@ void RunStep::wait_for_run_end(const TransactionState& attempt, Promise<void> pr
   call.end_timeout = core.get_delays().schedule_task(attempt.run_->deadline, [&core, expired = attempt.run_call_] {
     // A step ends at the deadline by itself, with a more exact error.
     if (expired->step_promise) return;
-    interrupt_run(*expired, core.is_closed() ? make_closed_error() : make_timeout_error());
+    if (core.is_closed()) return interrupt_run(*expired, make_closed_error());
+    const std::shared_ptr<TransactionState> running = expired->attempt.lock();
+    if (!running) return interrupt_run(*expired, make_timeout_error());
+    running->wait_for_reads(core.get_loop().get_time() + kMaxReadExpiryDelay, [running, expired] {
+      if (expired->step_promise) return;
+      interrupt_run(*expired, running->read_error_ ? *running->read_error_ : make_timeout_error());
+    });
   });
 }
 
