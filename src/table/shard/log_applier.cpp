@@ -41,7 +41,7 @@ LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Ide
       copier_(loop, directory_, options,
               {.handle_range_copied = [this] { needs_prompt_flush_ = true; },
                .handle_write_error = [this](const Error& error) { record_error(error); },
-               .should_pause = [this] { return state_.statistics.get_value().is_flush_behind; }}),
+               .get_store_statistics = [this] { return state_.statistics.get_value(); }}),
       timeline_(options.version_retention),
       open_timer_(loop.create_timer([this] { this->open_store(); })),
       maintenance_timer_(loop.create_timer([this] { run_maintenance(); })),

@@ -61,6 +61,7 @@ void RangeCopier::restart_copying(ShardWriter* writer) {
     // As after a restart, the new copy does not wait for the cost of rows that were discarded.
     next_request_time_ = {};
     last_chunk_cost_ = {};
+    resume_written_bytes_ = 0;
   }
   timer_->start(Duration::zero());
 }
@@ -130,7 +131,7 @@ void RangeCopier::advance_transfers() {
     if (!range) break;
     transfers_.push_back({.chunk = {.range = std::move(*range)}});
   }
-  if (handlers_.should_pause()) return timer_->start(kRetryDelay);
+  if (should_pause_requests()) return timer_->start(kRetryDelay);
   for (Transfer& transfer : transfers_) {
     if (transfer.chunk.version != 0 || transfer.release_time) continue;
     if (now < next_request_time_) return timer_->start(std::min(next_request_time_ - now, kRetryDelay));
@@ -140,6 +141,14 @@ void RangeCopier::advance_transfers() {
     request_chunk(transfer);
   }
   timer_->start(kRetryDelay);
+}
+
+// While flushes are behind, copies write only as many bytes as the log, so neither can starve the other. On a full disk
+// the last buffer is left to the log.
+bool RangeCopier::should_pause_requests() const {
+  const RowStoreStatistics statistics = handlers_.get_store_statistics();
+  return statistics.is_flush_behind &&
+         (statistics.is_out_of_space || writer_->get_written_bytes() < resume_written_bytes_);
 }
 
 void RangeCopier::request_chunk(Transfer& transfer) {
@@ -244,8 +253,12 @@ void RangeCopier::finish_chunk(std::vector<Transfer>::iterator transfer) {
   }
   timer_->start(Duration::zero());
   count_probe(chunk.later_records.empty() ? "chunk_installed" : "chunk_installed_with_replay");
+  const std::uint64_t old_written_bytes = writer_->get_written_bytes();
   if (const Result<void> result = writer_->install_chunk(chunk); !result)
     return handlers_.handle_write_error(result.error());
+  if (!handlers_.get_store_statistics().is_flush_behind) resume_written_bytes_ = 0;
+  const std::uint64_t chunk_bytes = writer_->get_written_bytes() - old_written_bytes;
+  resume_written_bytes_ = std::max(resume_written_bytes_, old_written_bytes) + 2 * chunk_bytes;
   if (is_last_chunk) handlers_.handle_range_copied();
 }
 

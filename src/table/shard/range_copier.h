@@ -23,8 +23,7 @@ class RangeCopier {
     // A missing range, which ends at or before the end of its shard, is now available.
     std::function<void()> handle_range_copied;
     std::function<void(const Error&)> handle_write_error;
-    // While it returns true, no chunk is requested, so that the store's last buffer is left to the log.
-    std::function<bool()> should_pause;
+    std::function<RowStoreStatistics()> get_store_statistics;
   };
 
   RangeCopier(EventLoop& loop, const LogDirectory& directory, const ShardOptions& options, Handlers handlers);
@@ -60,6 +59,7 @@ class RangeCopier {
   };
 
   void advance_transfers();
+  bool should_pause_requests() const;
   std::optional<KeyRange> find_next_range();
   void request_chunk(Transfer& transfer);
   void send_read(Transfer& transfer, const KeyRange& range, Version version, Duration timeout);
@@ -82,6 +82,9 @@ class RangeCopier {
   std::uint64_t last_read_id_ = 0;
   Instant next_request_time_;
   Duration last_chunk_cost_{};  // The time that the rate limits allot to the last chunk.
+  // The value of ShardWriter::get_written_bytes at which the log has written as many bytes as the chunks that were
+  // installed while flushes were behind.
+  std::uint64_t resume_written_bytes_ = 0;
   std::unique_ptr<Timer> timer_;
 };
 

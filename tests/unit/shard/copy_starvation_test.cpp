@@ -1,5 +1,4 @@
 // The progress of a copy whose target cannot flush faster than the log arrives.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/shard/shard_cluster.h"
@@ -7,15 +6,16 @@
 namespace tillerkv {
 namespace {
 
-// Reports `is_flush_behind`, which must outlive it, in its statistics. Forwards all other calls to `store`.
+// Reports is_flush_behind and is_out_of_space of `backlog`, which must outlive it. Forwards all other calls to `store`.
 class FlushBacklogRowStore final : public RowStore {
  public:
-  FlushBacklogRowStore(std::unique_ptr<RowStore> store, const bool& is_flush_behind)
-      : store_(std::move(store)), is_flush_behind_(is_flush_behind) {}
+  FlushBacklogRowStore(std::unique_ptr<RowStore> store, const RowStoreStatistics& backlog)
+      : store_(std::move(store)), backlog_(backlog) {}
 
   RowStoreStatistics get_statistics() override {
     RowStoreStatistics statistics = store_->get_statistics();
-    statistics.is_flush_behind = is_flush_behind_;
+    statistics.is_flush_behind = backlog_.is_flush_behind;
+    statistics.is_out_of_space = backlog_.is_out_of_space;
     return statistics;
   }
 
@@ -40,7 +40,7 @@ class FlushBacklogRowStore final : public RowStore {
 
  private:
   const std::unique_ptr<RowStore> store_;
-  const bool& is_flush_behind_;
+  const RowStoreStatistics& backlog_;
 };
 
 // Server "d" has a FlushBacklogRowStore.
@@ -52,7 +52,7 @@ class CopyStarvationTest : public testing::Test {
     const auto open_store = [this, &server](bool should_erase) -> Result<std::unique_ptr<RowStore>> {
       auto store = make_memory_row_store_factory(server.disk)(should_erase);
       RETURN_IF_ERROR(store);
-      return std::make_unique<FlushBacklogRowStore>(std::move(*store), is_flush_behind);
+      return std::make_unique<FlushBacklogRowStore>(std::move(*store), backlog);
     };
     const Identity identity{.name = "d", .address = ShardCluster::get_address('d')};
     server.host = std::make_unique<SimulatedHost>(cluster.network, identity.address);
@@ -61,16 +61,15 @@ class CopyStarvationTest : public testing::Test {
                                        get_test_options(), open_store, [](const TopologyPtr&, const CommitPoint&) {});
   }
 
-  bool is_flush_behind = false;
+  RowStoreStatistics backlog;
   ShardCluster cluster{{{"", "abc"}}};
 };
 
-// Expected to fail; see journal/bug-history-growth-stalls-copies.md.
 TEST_F(CopyStarvationTest, CopyCompletesWhileFlushesStayBehind) {
   constexpr int kRowCount = 10;
   ASSERT_TRUE(cluster.wait_until_durable('d'));
   cluster.commit_rows(kRowCount, "value");
-  is_flush_behind = true;
+  backlog.is_flush_behind = true;
   cluster.run_commits(1s);
 
   cluster.change_shards({{"", "abc", "d"}});
@@ -79,13 +78,44 @@ TEST_F(CopyStarvationTest, CopyCompletesWhileFlushesStayBehind) {
   cluster.run_commits(2s);
   // The store accepts and flushes the log's writes meanwhile.
   ASSERT_GE(cluster.get_server('d').status.flushed_index(), log_index);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.is_durable('d')), "is_durable");
-
-  // Control: only is_flush_behind blocks the copy.
-  is_flush_behind = false;
-  cluster.run_commits(2s);
   ASSERT_TRUE(cluster.is_durable('d'));
   EXPECT_EQ(cluster.scan_server('d'), kRowCount);
+}
+
+TEST_F(CopyStarvationTest, CopyWritesAsManyBytesAsLogWhileFlushesAreBehind) {
+  constexpr std::uint64_t kMebibyte = 1 << 20;
+  const std::string value(kMebibyte / 16, 'v');
+  for (int index = 0; index < 16 * 16; ++index) {
+    cluster.commit_mutations({{MutationType::set, fmt::format("k{:03}", index), value}});
+  }
+  backlog.is_flush_behind = true;
+  cluster.run_commits(1s);
+  cluster.change_shards({{"", "abc", "d"}});
+  cluster.run_commits(2s);
+  const proto::ShardStatus& status = cluster.get_server('d').status;
+  EXPECT_LT(status.copied_bytes(), 2 * kMebibyte);
+
+  for (int count = 0; count < 4 * 16; ++count) {
+    cluster.commit_rows(1, value);
+    cluster.run_commits(200ms);
+  }
+  EXPECT_GT(status.copied_bytes(), 3 * kMebibyte);
+  EXPECT_LT(status.copied_bytes(), 6 * kMebibyte);
+
+  backlog.is_flush_behind = false;
+  EXPECT_TRUE(cluster.wait_until_durable('d'));
+}
+
+TEST_F(CopyStarvationTest, CopyLeavesLastBufferToLogOnFullDisk) {
+  cluster.commit_rows(10, "value");
+  backlog = {.is_flush_behind = true, .is_out_of_space = true};
+  cluster.run_commits(1s);
+  cluster.change_shards({{"", "abc", "d"}});
+  cluster.run_commits(2s);
+  EXPECT_EQ(cluster.get_server('d').status.copied_bytes(), 0);
+
+  backlog = {};
+  EXPECT_TRUE(cluster.wait_until_durable('d'));
 }
 
 }  // namespace
