@@ -11,5 +11,3 @@
 - **Tests:** `SnapshotCopyTest.ClosedSnapshotsDoNotDisplaceOpenOne`, `HoldsSnapshotOfPausedClient`, `HoldsSnapshotWhoseVersionAnotherClientReleases`,
   `PinsOfExitedClientDoNotDisplaceOpenSnapshot`; `ConnectionTest.CloseReleasesPins`.
 - **Cost:** Two new fields in `PinRequest`. The pins of a killed client count as renewed for 4 s, and are copied until they expire.
-- **Open:** A source that has restarted knows no pin of a client that has been silent since:
-  `ExpectedFailureHoldsSnapshotOfPausedClientAfterRestartOfSources`.

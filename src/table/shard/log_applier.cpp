@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "table/shard/chunk_history.h"
 #include "table/shard/watch_notifier.h"
 
 namespace tillerkv {
@@ -41,7 +42,11 @@ LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Ide
       copier_(loop, directory_, options,
               {.handle_range_copied = [this] { needs_prompt_flush_ = true; },
                .handle_write_error = [this](const Error& error) { record_error(error); },
-               .get_store_statistics = [this] { return state_.statistics.get_value(); }}),
+               .get_store_statistics = [this] { return state_.statistics.get_value(); },
+               .list_pinned_versions =
+                   [this] {
+                     return state_.pins.list_copied_versions(state_.horizon, kMaxCopiedSnapshotCount, loop_.get_time());
+                   }}),
       timeline_(options.version_retention),
       open_timer_(loop.create_timer([this] { this->open_store(); })),
       maintenance_timer_(loop.create_timer([this] { run_maintenance(); })),

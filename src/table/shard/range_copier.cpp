@@ -143,8 +143,8 @@ void RangeCopier::advance_transfers() {
   timer_->start(kRetryDelay);
 }
 
-// While flushes are behind, copies write only as many bytes as the log, so neither can starve the other. On a full disk
-// the last buffer is left to the log.
+// While flushes are behind, copies write at most as many bytes as the log, so neither can starve the other. On a full
+// disk the last buffer is left to the log.
 bool RangeCopier::should_pause_requests() const {
   const RowStoreStatistics statistics = handlers_.get_store_statistics();
   return statistics.is_flush_behind &&
@@ -201,7 +201,10 @@ Result<void> RangeCopier::add_newest_rows(Transfer& transfer, const proto::ReadR
   Version min_version = writer_->get_min_copy_version(transfer.chunk.range);
   starts_.record_start(std::max(reply.known_point().version(), directory_.get_commit_point().version));
   const Version end_version = std::min(transfer.chunk.version, starts_.get_start(transfer.chunk.range) + 1);
-  for (const Version version : reply.open_snapshot_versions()) {
+  // Pins are not stored, so either server may have lost those of a silent client in a restart.
+  std::set<Version> versions(reply.open_snapshot_versions().begin(), reply.open_snapshot_versions().end());
+  for (const Version version : handlers_.list_pinned_versions()) versions.insert(version);
+  for (const Version version : versions) {
     if (version < min_version || version >= end_version || transfer.omitted_versions.contains(version)) continue;
     transfer.snapshot_versions.push_back(version);
     min_version = version + 1;

@@ -24,6 +24,8 @@ class RangeCopier {
     std::function<void()> handle_range_copied;
     std::function<void(const Error&)> handle_write_error;
     std::function<RowStoreStatistics()> get_store_statistics;
+    // Returns PinSet::list_copied_versions of this server.
+    std::function<std::vector<Version>()> list_pinned_versions;
   };
 
   RangeCopier(EventLoop& loop, const LogDirectory& directory, const ShardOptions& options, Handlers handlers);

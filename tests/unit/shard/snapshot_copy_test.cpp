@@ -67,6 +67,21 @@ class SnapshotCopyTest : public testing::Test {
     ASSERT_EQ(cluster.scan_server('d', "", "x"), kRowCount);
   }
 
+  // Returns the version of a snapshot whose client is paused while `server_names` restart and the copy starts.
+  Version copy_after_restarts(std::string_view server_names) {
+    const Version version = open_long_snapshot();
+    run_snapshots(2s);
+    cluster.run_commits(2s);
+    for (const char name : server_names) {
+      cluster.stop_server(name);
+      cluster.start_server(name);
+    }
+    start_copy();
+    cluster.run_commits(3s);
+    finish_copy();
+    return version;
+  }
+
   // The cluster compares each reply with its model.
   bool is_snapshot_copied(Version version) {
     for (std::string begin;;) {
@@ -208,18 +223,17 @@ TEST_F(SnapshotCopyTest, HoldsSnapshotOfPausedClient) {
   EXPECT_TRUE(is_snapshot_copied(version));
 }
 
-// The sources keep the version, but do not know that it is pinned.
-TEST_F(SnapshotCopyTest, ExpectedFailureHoldsSnapshotOfPausedClientAfterRestartOfSources) {
-  const Version version = open_long_snapshot();
-  run_snapshots(2s);
-  cluster.run_commits(2s);
-  for (const char name : {'a', 'b', 'c'}) {
-    cluster.stop_server(name);
-    cluster.start_server(name);
-  }
-  start_copy();
-  cluster.run_commits(3s);
-  finish_copy();
+TEST_F(SnapshotCopyTest, HoldsSnapshotOfPausedClientAfterRestartOfSources) {
+  EXPECT_TRUE(is_snapshot_copied(copy_after_restarts("abc")));
+}
+
+TEST_F(SnapshotCopyTest, HoldsSnapshotOfPausedClientAfterRestartOfTarget) {
+  EXPECT_TRUE(is_snapshot_copied(copy_after_restarts("d")));
+}
+
+// The servers keep the version, but none knows that it is pinned.
+TEST_F(SnapshotCopyTest, ExpectedFailureHoldsSnapshotOfPausedClientAfterRestartOfSourcesAndTarget) {
+  const Version version = copy_after_restarts("abcd");
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_snapshot_copied(version)), "is_snapshot_copied");
 }
 
