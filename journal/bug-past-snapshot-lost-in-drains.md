@@ -8,10 +8,14 @@
 **Cause.** All three copies preceded the pin, so only the outgoing replicas held its version. A finished copy cannot take older rows, and a
 move must not wait for a snapshot.
 
-**Fix.** No move starts while two replicas of the shard are outgoing; rebuilds are exempt. The third copy thus starts when a target has the
-history of the retention period. A snapshot that opened earlier is in that copy, and a later one is served by that target.
+**Fix.** A move starts only if a working replica that is not outgoing reports the history of the retention period. A snapshot that opened
+earlier is in the new copy, and a later one is served by that replica. Rebuilds are exempt, and so is the only working replica.
 
-**Test.** `ConcurrentCopyTest.LastReplicaMovesAfterFirstTargetHasFullHistory`.
+A first fix only counted the outgoing replicas. A second model acting as tester defeated it by stopping one of the three servers: a rebuild ends
+without that history.
+
+**Tests.** `LastReplicaMovesAfterFirstTargetHasFullHistory`, `LastReplicaMovesAfterRebuiltReplicaHasFullHistory` and
+`StoppedReplicaDoesNotCountAsHolderOfHistory` of `ConcurrentCopyTest`.
 
 **Cost.** Draining all replicas of a shard takes two retention periods instead of one, with or without snapshots. Such a snapshot can be
-left on one replica.
+left on one replica, and is lost with it.

@@ -199,13 +199,25 @@ class MovePlanner {
         (is_rebuild ? kShardReplicaCount - 1 : 1)) {
       return false;
     }
-    // A snapshot can open at a past version after a copy has ended. One replica therefore stays until another move has
-    // ended, whose target has the full history; the last copy then includes the snapshots opened before.
-    if (!is_rebuild && next_.shards(index).outgoing_size() >= kShardReplicaCount - 1) return false;
     const int limit = view_.options.max_copies_per_server * kShardReplicaCount;
     return usage_[index].is_known && std::ranges::all_of(next_.shards(index).replicas(), [&](const std::string& name) {
              return view_.is_down(name) || servers_.at(name).shared_copy_count < limit;
            });
+  }
+
+  // A snapshot can open at a past version after a copy has ended. The last replica with the full history therefore
+  // stays until another one has it; its own copy then includes the snapshots opened before. Redundancy comes first if
+  // no other replica works.
+  bool can_move_replica(int index, const std::string& source) const {
+    const proto::Shard& shard = next_.shards(index);
+    bool has_other_replica = false;
+    for (const std::string& name : shard.replicas()) {
+      if (name == source || view_.is_down(name)) continue;
+      const proto::ShardReport* report = view_.find_report(name, index);
+      if (report && report->has_full_history() && !contains_name(shard.outgoing(), name)) return true;
+      has_other_replica = true;
+    }
+    return !has_other_replica;
   }
 
   bool can_receive_copy(const Server& server) const {
@@ -234,7 +246,8 @@ class MovePlanner {
   }
 
   void start_repair(int index, const std::string& source) {
-    if (!can_serve_copy(index, /*is_rebuild=*/source.empty() || view_.is_down(source))) return;
+    const bool is_rebuild = source.empty() || view_.is_down(source);
+    if (!can_serve_copy(index, is_rebuild) || (!is_rebuild && !can_move_replica(index, source))) return;
     if (drain_copy_count_ >= view_.options.max_copies_for_drain && is_routine_drain(index)) return;
     const auto get_rank = [](const Server& server) {
       return std::pair(!server.has_spare_disk, server.weight.get_sum());
@@ -273,6 +286,7 @@ class MovePlanner {
           compute_dot_product(weight, target.second.weight - mean) > 0)
         continue;
       if (contains_name(next_.shards(index).outgoing(), source.first) || is_assigned(index, target.first)) continue;
+      if (!can_move_replica(index, source.first)) continue;
       if (can_serve_copy(index) && has_disk_space(target, index)) best = {score, index, &target.first, is_for_size};
     }
   }

@@ -41,6 +41,38 @@ TEST_F(ConcurrentCopyTest, LastReplicaMovesAfterFirstTargetHasFullHistory) {
   EXPECT_EQ(model.topology.shards(0).outgoing_size(), 2);
 }
 
+TEST_F(ConcurrentCopyTest, LastReplicaMovesAfterRebuiltReplicaHasFullHistory) {
+  for (const char* stopped_name : {"t0", "t1", "t2"}) {
+    SCOPED_TRACE(stopped_name);
+    ModelCluster model(6);
+    for (const char* name : {"t3", "t4", "t5"}) {
+      model.servers[name].has_full_history = false;
+      model.servers[name].is_recently_rebuilt = true;
+    }
+    for (const char* name : {"t0", "t1", "t2"}) ASSERT_TRUE(model.drain_server(name));
+    model.servers[stopped_name].outage_duration = 60s;
+    model.run_until_stable();
+    ASSERT_THAT(model.topology.shards(0).replicas(), testing::Not(testing::Contains(stopped_name)));
+    EXPECT_EQ(model.topology.shards(0).outgoing_size(), 1);
+    for (auto& [name, server] : model.servers) server.is_recently_rebuilt = false;
+    model.run_until_stable();
+    EXPECT_EQ(model.topology.shards(0).outgoing_size(), 2);
+  }
+}
+
+TEST_F(ConcurrentCopyTest, StoppedReplicaDoesNotCountAsHolderOfHistory) {
+  for (auto& [name, server] : cluster.servers) server.has_durable_copies = true;
+  for (const char* name : {"t0", "t1"}) ASSERT_TRUE(cluster.drain_server(name));
+  cluster.servers["t2"].outage_duration = 30s;
+  EXPECT_EQ(count_started_copies(), 1);
+}
+
+TEST_F(ConcurrentCopyTest, DrainCopiesOnlyWorkingReplica) {
+  ASSERT_TRUE(cluster.drain_server("t0"));
+  for (const char* name : {"t1", "t2"}) cluster.servers[name].outage_duration = 30s;
+  EXPECT_EQ(count_started_copies(), 1);
+}
+
 TEST_F(ConcurrentCopyTest, RebuildsCopyOneShardConcurrently) {
   for (const char* name : {"t0", "t1"}) cluster.servers[name].outage_duration = 60s;
   EXPECT_EQ(count_started_copies(), 2);

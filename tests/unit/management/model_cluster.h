@@ -27,8 +27,9 @@ class ModelCluster {
     // The progress of all its incoming shards.
     bool has_durable_copies = true;
     bool has_full_history = true;
-    double size_factor = 1;     // Of its reports: rows that no compaction has removed yet.
-    bool is_disk_full = false;  // It stays connected during its outage.
+    bool is_recently_rebuilt = false;  // It lacks the full history as a replica.
+    double size_factor = 1;            // Of its reports: rows that no compaction has removed yet.
+    bool is_disk_full = false;         // It stays connected during its outage.
   };
 
   explicit ModelCluster(int server_count, int log_member_count = 3) {
@@ -168,7 +169,7 @@ class ModelCluster {
       report.set_begin(topology.shards(index).begin());
       report.set_end(std::string(get_shard_end(topology, index)));
       report.set_is_durable(is_replica || server.has_durable_copies);
-      report.set_has_full_history(is_replica || server.has_full_history);
+      report.set_has_full_history(is_replica ? !server.is_recently_rebuilt : server.has_full_history);
       report.set_readable_from(report.is_durable() ? 1 : 0);
       report.set_is_measured(true);
       const auto [size_bytes, size_split_key] = measure_shard(index, key_bytes);
