@@ -8,5 +8,4 @@
   without the rows as refusing; it used to wait 4 s for each such snapshot and shard.
 - **Tests:** `ReadRouterTest.WaitsForPausedReplicasWhenVersionIsBelowOneHorizon`, `TimesOutWithoutOtherReplicasWhenVersionIsBelowOneHorizon`,
   `CopyDoesNotWaitForHistoryOfReplicaWithoutTheRows`.
-- **Cost:** With two of three replicas down, a read of an expired version times out. Requiring all three would do that with one down, so the error
-  remains possible if two have lost their history and the third is silent.
+- **Cost:** With two of three replicas down, a read of an expired version times out. See also bug-two-horizons-end-snapshot.md.

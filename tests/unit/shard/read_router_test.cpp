@@ -73,6 +73,16 @@ class ReadRouterTest : public testing::Test {
     return version;
   }
 
+  // Returns a version that is below the horizons of "a" and "b", and pauses "c", which holds it.
+  Version discard_history_of_two_replicas() {
+    const Version version = cluster.commit_rows(1, "old");
+    cluster.run_commits(100ms);
+    cluster.network.set_partitioned("c:1", ScriptedLog::kAddress, true);
+    cluster.run_commits(5s);
+    cluster.get_server('c').host->set_paused(true);
+    return version;
+  }
+
   int slow_read_count = 0;
   // The only node has rank 0, so it prefers "a".
   ShardCluster cluster{{{"", "abc"}}};
@@ -173,6 +183,25 @@ TEST_F(ReadRouterTest, WaitsForPausedReplicasWhenVersionIsBelowOneHorizon) {
   for (const char name : {'b', 'c'}) cluster.get_server(name).host->set_paused(true);
   cluster.scheduler.schedule_task(8s, [&] { cluster.get_server('c').host->set_paused(false); });
   EXPECT_FALSE(cluster.read_routed(request).has_error());
+}
+
+TEST_F(ReadRouterTest, WaitsForPausedReplicaWhenOpenSnapshotIsBelowTwoHorizons) {
+  proto::ReadRequest request = request_keys({"k000"}, discard_history_of_two_replicas());
+  request.set_timeout_ms(20'000);
+  cluster.node.loop.post([&] { cluster.node.router.pin_version(request.version()); });
+  cluster.scheduler.run_for(3s);
+  cluster.scheduler.schedule_task(8s, [&] { cluster.get_server('c').host->set_paused(false); });
+  const proto::ReadReply reply = cluster.read_routed(request);
+  EXPECT_FALSE(reply.has_error()) << reply.error().message();
+}
+
+TEST_F(ReadRouterTest, ReturnsTransactionTooOldBelowTwoHorizonsWithNewOrReleasedPin) {
+  const proto::ReadRequest request = request_keys({"k000"}, discard_history_of_two_replicas());
+  cluster.node.loop.post([&] { cluster.node.router.pin_version(request.version(), /*holder_id=*/1); });
+  EXPECT_EQ(get_error_code(cluster.read_routed(request)), ErrorCode::transaction_too_old);
+  cluster.scheduler.run_for(3s);
+  cluster.node.loop.post([&] { cluster.node.router.release_pin(request.version(), /*holder_id=*/1); });
+  EXPECT_EQ(get_error_code(cluster.read_routed(request)), ErrorCode::transaction_too_old);
 }
 
 TEST_F(ReadRouterTest, TimesOutWithoutOtherReplicasWhenVersionIsBelowOneHorizon) {

@@ -284,7 +284,9 @@ class ReadRouter::Implementation {
       if (pool_.contains_all_replicas(read->group_index, read->without_version)) return fail_read(*read, error);
       // A replica may have lost its history, missed a pin or copied the rows later. That says nothing about the others,
       // however long they stay silent. Only the horizons of a majority show that the version has expired.
-      if (2 * read->past_version.size() <= pool_.get_replica_count(read->group_index)) {
+      // They do not for an open snapshot, unless its pin is so new that the version may have expired before it.
+      if (2 * read->past_version.size() <= pool_.get_replica_count(read->group_index) ||
+          pins_.is_pinned_since(read->message.read_request().version(), read->start_time - kPinRenewalInterval)) {
         return replace_attempt(*read, source, now);
       }
     }
