@@ -91,6 +91,8 @@ class RocksRowStore final : public RowStore {
     is_preloading_cache_ = state->generation != 0 && !is_out_of_space_;
     durable_metadata_ = active_metadata_ = state->metadata;
     active_buffer_ = std::make_shared<WriteBuffer>(mapping_pool_, write_buffer_bytes_);
+    empty_buffer_bytes_ = active_buffer_->get_charged_bytes();
+    covered_buffer_bytes_ = directory_.get_reserve_bytes() / kUnflushedReserveFactor;
     view_ = std::make_shared<ReadView>(ReadView{{active_buffer_}, std::make_shared<FlushedState>(std::move(*state))});
     detect_damaged_tables();
     measure_disk();
@@ -499,20 +501,35 @@ class RocksRowStore final : public RowStore {
   void measure_disk() {
     disk_bytes_ = directory_.measure_used_bytes();
     const std::uint64_t space_bytes = std::max(directory_.measure_free_bytes(), disk_bytes_ / kReserveDivisor);
-    buffer_limit_bytes_ =
-        std::min(write_buffer_bytes_, std::max(space_bytes / kBufferSpaceDivisor, kMinEarlyFlushBytes));
+    buffer_limit_bytes_ = std::min(
+        write_buffer_bytes_, empty_buffer_bytes_ + std::max(space_bytes / kBufferSpaceDivisor, kMinEarlyFlushBytes));
   }
 
-  // Resumes flushing when the disk accepts writes.
+  // While flushes wait for space, only a merge that discards deleted rows may take it: the history keeps the inputs.
+  Result<void> advance_compaction() {
+    const bool is_flush_waiting = is_out_of_space_ || durable_count_ < reserved_flush_count_;
+    const bool can_start_steps = !is_flush_waiting || database_.get_compactor().has_reclaimable_rows();
+    return database_.advance_compaction(history_usage_, retired_states_, can_start_steps);
+  }
+
+  // Discards deleted rows, and resumes flushing when the disk accepts writes.
   Result<void> run_full_disk_step() {
+    if (database_.is_writable()) {
+      RETURN_IF_ERROR(advance_compaction());
+      // The step would compete for the reserve, and with the test write.
+      if (database_.get_compactor().has_running_step()) return {};
+    }
     if (const std::uint64_t reserve_bytes = directory_.get_reserve_bytes();
         reserve_bytes > 0 && estimate_unflushed_deletions() >=
                                  std::min(reserve_bytes, disk_bytes_ / kReserveDivisor) / kMinDeletionDivisor) {
       LOG_INFO("releasing the reserve of {} bytes to flush deletions", reserve_bytes);
       directory_.resize_reserve(0);
       is_reserve_in_use_ = true;
+      const std::lock_guard lock(mutex_);
+      reserved_flush_count_ = sealed_count_ + (active_bytes_ > 0 ? 1 : 0);
+    } else if (std::chrono::steady_clock::now() < flush_retry_time_ || !directory_.probe_disk()) {
+      return {};
     }
-    if (std::chrono::steady_clock::now() < flush_retry_time_ || !directory_.probe_disk()) return {};
     if (!database_.is_writable()) return make_error(ErrorCode::unavailable, "the disk was full and has space again");
     const std::lock_guard lock(mutex_);
     if (!has_failed_) result_ = {};
@@ -530,12 +547,14 @@ class RocksRowStore final : public RowStore {
   }
 
   void maintain_reserve() {
+    if (durable_count_ < reserved_flush_count_) return;
     if (get_view()->buffers.size() == 1 && !database_.get_compactor().has_running_step()) is_reserve_in_use_ = false;
-    if (is_reserve_in_use_) return;
+    if (is_reserve_in_use_ || database_.get_compactor().needs_free_space()) return;
     const std::uint64_t max_bytes = (kMaxSealedBufferCount + 1) * write_buffer_bytes_ + kFullDiskExtraBytes;
-    // It does not shrink with each flush, only with the buffers' limit.
-    covered_buffer_bytes_ =
-        std::max(sum_unflushed_bytes(), std::min<std::uint64_t>(covered_buffer_bytes_, buffer_limit_bytes_));
+    // It does not shrink with each flush, only with the buffers' limit. Until the first flush it covers the
+    // buffers that a restart has lost, because the owner writes them again.
+    if (durable_count_ > 0) covered_buffer_bytes_ = std::min<std::uint64_t>(covered_buffer_bytes_, buffer_limit_bytes_);
+    covered_buffer_bytes_ = std::max(covered_buffer_bytes_, sum_unflushed_bytes());
     directory_.resize_reserve(
         std::min(max_bytes, std::max(disk_bytes_ / kReserveDivisor, kUnflushedReserveFactor * covered_buffer_bytes_)));
   }
@@ -543,13 +562,16 @@ class RocksRowStore final : public RowStore {
   std::uint64_t sum_unflushed_bytes() const {
     const std::lock_guard lock(mutex_);
     std::uint64_t bytes = active_bytes_;
-    for (const SealedBuffer& sealed : sealed_buffers_) bytes += sealed.buffer->get_charged_bytes();
+    for (const SealedBuffer& sealed : sealed_buffers_)
+      bytes += sealed.buffer->get_charged_bytes() - empty_buffer_bytes_;
     return bytes;
   }
 
   Result<void> run_background_step() {
     preload_cache();
-    RETURN_IF_ERROR(database_.advance_compaction(history_usage_, retired_states_));
+    maintain_reserve();
+    RETURN_IF_ERROR(advance_compaction());
+    // A step that has just ended may have borrowed from the reserve.
     maintain_reserve();
     const auto sealed = wait_for_sealed_buffer();
     if (!sealed) return {};
@@ -641,7 +663,9 @@ class RocksRowStore final : public RowStore {
   Version measured_min_version_ = 0;        // Likewise.
   Instant erased_load_time_;                // Likewise.
   std::uint64_t covered_buffer_bytes_ = 0;  // Likewise.
+  std::uint64_t reserved_flush_count_ = 0;  // Likewise. The durable_count_ for which the reserve was released.
   bool is_rebuild_suspended_ = false;       // Constant once the store is open.
+  std::size_t empty_buffer_bytes_ = 0;      // Likewise. The charged bytes that take no disk space.
   EmptyRanges empty_ranges_;
   std::atomic<bool> is_closing_ = false;
   std::atomic<bool> has_failed_ = false;

@@ -1,12 +1,13 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
+#include <rocksdb/merge_operator.h>
 
 #include <csignal>
 #include <cstdio>
 #include <fstream>
 #include <thread>
 
-#include "row_store_fixture.h"
+#include "row_database_fixture.h"
 #include "table/rows/compaction/compactor.h"
 #include "table/rows/compaction/merge_planner.h"
 
@@ -131,6 +132,25 @@ class SmallDiskTest : public CompactionTest {
     flush_and_expire_history();
   }
 
+  // Takes all free space but `free_bytes`.
+  void fill_disk(std::uint64_t free_bytes) const {
+    const std::string path = options_.directory + "/../filler";
+    for (std::ofstream filler(path, std::ios::app); filler;) filler << std::string(kValueBytes, 'f');
+    std::filesystem::resize_file(path, std::filesystem::file_size(path) - free_bytes);
+  }
+
+  // Closes the store, and flushes a clear_range of the first `row_count` rows without starting a merge.
+  void flush_clear_offline(int row_count) {
+    store_.reset();
+    RowDatabase database(options_);
+    const Result<FlushedState> state = database.recover_state(/*is_read_only=*/false);
+    require_success(state);
+    MappingPool pool(0);
+    WriteBuffer buffer(pool, kValueBytes);
+    buffer.clear_range("", make_row_key(row_count), ++version_);
+    require_success(database.flush_buffer(*state, buffer, "", version_));
+  }
+
   static constexpr int kPartCount = 20;
   std::unique_ptr<FILE, int (*)(FILE*)> holder_{nullptr, pclose};
   pid_t holder_pid_ = 0;
@@ -196,6 +216,132 @@ TEST_F(SmallDiskTest, ClearOfMostRowsFreesFileLargerThanFreeSpace) {
   ASSERT_EQ(rows.size(), kRowCount / 4);
   EXPECT_EQ(rows.begin()->first, make_row_key(kRowCount * 3 / 4));
   EXPECT_EQ(std::ranges::count(rows, std::string(kValueBytes, 'a'), &Rows::value_type::second), kRowCount / 4);
+}
+
+TEST_F(SmallDiskTest, MergeOfFlushedDeletionBorrowsReserve) {
+  open_store_with_large_file();
+  flush_clear_offline(kRowCount * 87 / 100);
+  RowsDirectory(options_.directory).resize_reserve(std::uint64_t{3} << 20);
+  fill_disk(/*free_bytes=*/256 << 10);
+  reopen_store();
+  require_success(store_->raise_horizon(version_));
+  ASSERT_TRUE(wait_until([&] { return store_->get_statistics().free_disk_bytes > kRowsBytes / 2; }));
+  EXPECT_EQ(scan_range(*store_, {"", "z"}, version_).rows.size(), kRowCount * 13 / 100);
+}
+
+TEST_F(SmallDiskTest, MergesFlushedDeletionWhileLaterFlushFails) {
+  open_store_with_large_file();
+  flush_clear_offline(kRowCount * 87 / 100);
+  fill_disk(/*free_bytes=*/256 << 10);
+  reopen_store();
+  require_success(store_->raise_horizon(version_));
+  write_version(++version_, pack_mutations({{MutationType::set, "key", std::string(std::size_t{1} << 20, 'v')}}));
+  ASSERT_FALSE(store_->flush_writes());
+  // The merge fits, and the test write that precedes the next flush does not.
+  fill_disk(/*free_bytes=*/3 << 20);
+  EXPECT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); }));
+}
+
+TEST_F(SmallDiskTest, LentReserveIsRestoredFromAnyFreeSpace) {
+  constexpr std::uint64_t kReserveBytes = std::uint64_t{4} << 20;
+  store_.reset();
+  RowsDirectory directory(options_.directory);
+  directory.resize_reserve(kReserveBytes);
+  fill_disk(/*free_bytes=*/0);
+  directory.lend_reserve(kReserveBytes / 4 + 1);
+  EXPECT_EQ(directory.get_reserve_bytes(), kReserveBytes / 2);
+  directory.resize_reserve(2 * kReserveBytes);
+  EXPECT_EQ(directory.get_reserve_bytes(), kReserveBytes);
+}
+
+TEST_F(SmallDiskTest, ReserveThatDoesNotFitTakesHalfOfFreeSpace) {
+  store_.reset();
+  RowsDirectory directory(options_.directory);
+  directory.resize_reserve(0);
+  fill_disk(/*free_bytes=*/9 << 20);
+  for (int count = 0; count < 2; ++count) {
+    directory.resize_reserve(kRowsBytes);
+    EXPECT_EQ(directory.get_reserve_bytes(), 4 << 20);
+  }
+}
+
+TEST_F(SmallDiskTest, FlushesDeletionWithReserveSmallerThanTestWrite) {
+  write_rows(/*stride=*/32, 'a');
+  write_version(++version_, pack_mutations({{MutationType::set, "key", std::string(std::size_t{1} << 20, 'v')}}));
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(options_.directory + "/reserve/1"); }));
+  fill_disk(/*free_bytes=*/0);
+  expect_deletion_frees_space(/*min_free_bytes=*/0);
+}
+
+TEST_F(SmallDiskTest, RestartKeepsReserveForUnflushedWrites) {
+  write_version(++version_, pack_mutations({{MutationType::set, "key", std::string(std::size_t{2} << 20, 'v')}}));
+  const auto has_reserve = [&] { return std::filesystem::exists(options_.directory + "/reserve/3"); };
+  ASSERT_TRUE(wait_until(has_reserve));
+  store_.reset();
+  fill_disk(/*free_bytes=*/256 << 10);
+  reopen_store();
+  write_version(version_, pack_mutations({{MutationType::set, "key", std::string(std::size_t{1} << 19, 'v')}}));
+  EXPECT_FALSE(store_->flush_writes());
+  EXPECT_TRUE(has_reserve());
+}
+
+// The hash table of an empty buffer of this size exceeds the bytes at which this disk requires a flush.
+TEST_F(SmallDiskTest, SmallWritesShareOneFlush) {
+  options_.write_buffer_bytes = std::size_t{512} << 20;
+  reopen_store();
+  while (version_ < 5) write_version(++version_, pack_mutations({{MutationType::set, "key", "value"}}));
+  EXPECT_EQ(store_->get_durable_metadata(), "");
+}
+
+TEST_F(RowDatabaseTest, FreesClearedRowsThatMergeKeptForOpenRead) {
+  options_.write_buffer_bytes = std::size_t{1} << 20;
+  open_row_database();
+  for (int index = 0; index < 400; ++index) set_row(make_row_key(index), std::string(kValueBytes, 'v'));
+  flush_buffer();
+  const std::vector<std::string> keys = {make_row_key(0), make_row_key(399)};
+  {
+    const OpenRead read = newest_;
+    clear_range({"", make_row_key(390)});
+    flush_buffer();
+    run_due_merges();
+    check_read(read, keys);
+  }
+  require_success(retired_states_.release_states());
+  run_due_merges();
+  EXPECT_LT(database_->estimate_size("", "z"), 20 * kValueBytes);
+  check_read(newest_, keys);
+}
+
+// Calls `handle_merge` inside the first lookup of a merge operand.
+struct InterceptingMergeOperator final : rocksdb::MergeOperator {
+  const char* Name() const override { return "InterceptingMergeOperator"; }
+  bool FullMergeV2(const MergeOperationInput& /*input*/, MergeOperationOutput* /*output*/) const override {
+    if (handle_merge) std::exchange(handle_merge, nullptr)();
+    return true;
+  }
+
+  mutable std::function<void()> handle_merge;
+};
+
+TEST_F(CompactionTest, DeletesInputsOfMergeThatEndsDuringLookup) {
+  rocksdb::Options options = make_rows_options(options_.cache_bytes, options_.write_buffer_bytes);
+  const auto merge_operator = std::make_shared<InterceptingMergeOperator>();
+  options.merge_operator = merge_operator;
+  const auto database = open_database(options, options_.directory, /*is_read_only=*/false).value();
+  ASSERT_TRUE(database->Merge({}, "key", "operand").ok() && database->Flush({}).ok());
+  std::vector<rocksdb::LiveFileMetaData> inputs;
+  database->GetLiveFilesMetaData(&inputs);
+  Compactor compactor(*database, options_.write_buffer_bytes, /*deleted_bytes=*/kRowsBytes);
+  const auto finish_merges = [&] {
+    require_success(compactor.advance_merges({.free_bytes = kRowsBytes}));
+    return !compactor.has_running_step();
+  };
+  merge_operator->handle_merge = [&] { EXPECT_TRUE(std::async(std::launch::async, wait_until, finish_merges).get()); };
+  std::string value;
+  ASSERT_TRUE(database->Get({}, "key", &value).ok());
+  ASSERT_EQ(compactor.get_deleted_bytes(), 0);
+  ASSERT_TRUE(finish_merges());
+  EXPECT_FALSE(std::filesystem::exists(options_.directory + inputs.at(0).name));
 }
 
 // Like the listener of RowDatabase, keeps the database writable after a failed merge.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "table/rows/compaction/step_runner.h"
+#include "table/rows/rocksdb/rocks_defects.h"
 
 namespace tillerkv {
 namespace {
@@ -15,6 +16,8 @@ constexpr std::size_t kFullSpeedRunCount = 14;
 // Flushes wait for merges while the spare space is below this fraction of the database, or below the size of the runs
 // above the last level. They could otherwise take the space that merges need in order to free more.
 constexpr std::uint64_t kMinSpareSpaceDivisor = 8;
+// No full merge starts for deleted rows that take less than this fraction of the database.
+constexpr std::uint64_t kMinDeletionDivisor = 32;
 // Limits the output of a single-step merge, in write buffers, because flushes may wait for it.
 constexpr std::uint64_t kMaxSingleStepBufferCount = 8;
 // A full merge after this time reclaims what no estimate detects, such as large values replaced by small ones.
@@ -45,6 +48,10 @@ void Compactor::record_deletions(std::uint64_t bytes, std::vector<KeyRange> clea
 Result<void> Compactor::advance_merges(const Conditions& conditions) {
   RETURN_IF_ERROR(collect_steps());
   RETURN_IF_ERROR(delete_cleared_files(conditions));
+  if (!has_running_step()) {
+    is_space_exclusive_ = false;
+    RETURN_IF_ERROR(convert_status(delete_obsolete_files(database_)));
+  }
   const Levels levels = list_levels();
   const MergeLimits limits =
       compute_merge_limits(levels, write_buffer_bytes_, conditions.free_bytes + conditions.replaced_bytes);
@@ -52,6 +59,16 @@ Result<void> Compactor::advance_merges(const Conditions& conditions) {
   const std::uint64_t min_spare_bytes = std::max(bytes - levels.back().size, bytes / kMinSpareSpaceDivisor);
   is_backlog_large_ = count_runs(levels) >= kMaxRunCount || limits.spare_bytes < min_spare_bytes;
   needs_full_speed_ = count_runs(levels) >= kFullSpeedRunCount || limits.spare_bytes < 2 * min_spare_bytes;
+  available_bytes_ = conditions.free_bytes;
+  start_steps(levels, limits, conditions);
+  if (has_running_step() || !has_reclaimable_rows()) return {};
+  available_bytes_ += conditions.reserve_bytes;
+  start_steps(levels, limits, conditions);
+  if (!has_running_step()) schedule_single_step_merge(levels, limits, conditions);
+  return {};
+}
+
+void Compactor::start_steps(const Levels& levels, const MergeLimits& limits, const Conditions& conditions) {
   for (auto job = jobs_.begin(); job != jobs_.end();) {
     if (job->step_status.valid() || start_step(*job, levels, limits, conditions)) {
       ++job;
@@ -60,7 +77,7 @@ Result<void> Compactor::advance_merges(const Conditions& conditions) {
       job = jobs_.erase(job);
     }
   }
-  if (schedule_single_step_merge(levels, limits, conditions)) return {};
+  if (deleted_bytes_ > sum_level_bytes(levels) / 2 && schedule_single_step_merge(levels, limits, conditions)) return;
   while (jobs_.size() < kMaxJobCount) {
     std::vector<Merge> merges;
     merges.reserve(jobs_.size());
@@ -73,7 +90,6 @@ Result<void> Compactor::advance_merges(const Conditions& conditions) {
     if (!job.step_status.valid()) break;
     jobs_.push_back(std::move(job));
   }
-  return {};
 }
 
 bool Compactor::has_running_step() const {
@@ -82,7 +98,19 @@ bool Compactor::has_running_step() const {
 
 bool Compactor::has_finished_step() const { return std::ranges::any_of(jobs_, is_ready, &Job::step_status); }
 
-bool Compactor::is_behind() const { return is_backlog_large_ && has_running_step(); }
+bool Compactor::has_reclaimable_rows() const {
+  return deleted_bytes_ > 0 && deleted_bytes_ > sum_level_bytes(list_levels()) / kMinDeletionDivisor;
+}
+
+bool Compactor::is_behind() const { return (is_backlog_large_ || is_space_exclusive_) && has_running_step(); }
+
+bool Compactor::has_snapshot_below(rocksdb::SequenceNumber sequence) const {
+  std::uint64_t snapshot_count = 0;
+  std::uint64_t oldest_sequence = 0;
+  database_.GetIntProperty(rocksdb::DB::Properties::kNumSnapshots, &snapshot_count);
+  database_.GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence, &oldest_sequence);
+  return snapshot_count > 0 && oldest_sequence < sequence;
+}
 
 Levels Compactor::list_levels() const {
   rocksdb::ColumnFamilyMetaData metadata;
@@ -139,7 +167,7 @@ Result<void> Compactor::collect_steps() {
 
 bool Compactor::is_full_merge_due(const Levels& levels, const MergeLimits& limits) const {
   const std::uint64_t bytes = sum_level_bytes(levels);
-  if (deleted_bytes_ > std::clamp(limits.spare_bytes / 4, bytes / 32, bytes / 4)) return true;
+  if (deleted_bytes_ > std::clamp(limits.spare_bytes / 4, bytes / kMinDeletionDivisor, bytes / 4)) return true;
   const std::time_t min_time = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() - kMaxUnmergedAge);
   return std::ranges::any_of(std::span(levels).first(levels.size() - 1), [&](const rocksdb::LevelMetaData& level) {
     return std::ranges::any_of(level.files, [&](const rocksdb::SstFileMetaData& file) {
@@ -152,14 +180,13 @@ bool Compactor::is_full_merge_due(const Levels& levels, const MergeLimits& limit
 bool Compactor::schedule_single_step_merge(const Levels& levels, MergeLimits limits, const Conditions& conditions) {
   const std::uint64_t bytes = sum_level_bytes(levels);
   const std::uint64_t live_bytes = bytes - std::min(bytes, deleted_bytes_);
-  if (live_bytes >= bytes / 2 || add_space_margin(bytes) <= conditions.free_bytes ||
-      add_space_margin(live_bytes) >= conditions.free_bytes ||
+  if (add_space_margin(bytes) <= available_bytes_ || add_space_margin(live_bytes) >= available_bytes_ ||
       live_bytes > kMaxSingleStepBufferCount * write_buffer_bytes_) {
     return false;
   }
   if (has_running_step()) return true;
   // The output would include the rows that an older snapshot can read.
-  if (!conditions.wait_for_old_reads()) return false;
+  if (has_snapshot_below(database_.GetLatestSequenceNumber())) return false;
   Job job{.merge = {.level0_file_count = levels[0].files.size(),
                     .first_level = 1,
                     .output_level = levels.back().level,
@@ -168,6 +195,7 @@ bool Compactor::schedule_single_step_merge(const Levels& levels, MergeLimits lim
           .live_bytes = live_bytes};
   limits.step_bytes = bytes;
   if (!start_step(job, levels, limits, conditions) || !job.step_status.valid()) return false;
+  is_space_exclusive_ = true;
   jobs_.clear();
   jobs_.push_back(std::move(job));
   return true;
@@ -175,13 +203,27 @@ bool Compactor::schedule_single_step_merge(const Levels& levels, MergeLimits lim
 
 bool Compactor::start_step(Job& job, const Levels& levels, const MergeLimits& limits, const Conditions& conditions) {
   std::optional<MergeStep> step = plan_step(levels, job.merge, limits);
+  // The steps have kept the deleted rows that a read at an older snapshot could need.
+  if (const auto& files = levels.back().files;
+      !step && !files.empty() && job.deleted_bytes > sum_level_bytes(levels) / kMinDeletionDivisor) {
+    using File = rocksdb::SstFileMetaData;
+    if (!job.max_file_number)
+      job.max_file_number = std::ranges::max_element(files, {}, &File::file_number)->file_number;
+    step = plan_rewrite_step(levels, *job.max_file_number, limits);
+    if (step && has_snapshot_below(std::ranges::max_element(files, {}, &File::largest_seqno)->largest_seqno))
+      return true;
+  }
   if (!step) return false;
   const std::uint64_t output_bytes = job.live_bytes.value_or(step->input_bytes);
   // Replaced files may take half of the spare space. Beyond that, only level 0 is merged until checkpoints expire.
   std::uint64_t required_bytes =
       add_space_margin(output_bytes) + (job.merge.level0_file_count > 0 ? 0 : conditions.replaced_bytes);
   for (const Job& other : jobs_) required_bytes += other.step_bytes;
-  if (required_bytes > conditions.free_bytes) return true;
+  if (required_bytes > available_bytes_ || needs_free_space()) return true;
+  if (required_bytes > conditions.free_bytes) {
+    conditions.borrow_reserve(required_bytes - conditions.free_bytes);
+    is_space_exclusive_ = true;
+  }
   job.step_bytes = output_bytes;
   job.step_status =
       std::async(std::launch::async, run_merge_step, std::ref(database_), std::move(*step), levels, limits.file_bytes);

@@ -18,6 +18,10 @@ class Compactor {
     std::uint64_t replaced_bytes = 0;
     // Waits briefly for the reads that began before the last ingestion. Returns whether they have ended.
     std::function<bool()> wait_for_old_reads;
+    // Further space for a merge that discards deleted rows, if no step fits in free_bytes.
+    std::uint64_t reserve_bytes = 0;
+    // Frees as much of the reserve as the given number of bytes.
+    std::function<void(std::uint64_t)> borrow_reserve;
   };
 
   // Sets the options that a database needs for a Compactor.
@@ -38,6 +42,10 @@ class Compactor {
   std::uint64_t get_deleted_bytes() const { return deleted_bytes_; }
   bool has_running_step() const;
   bool has_finished_step() const;
+  // True while a running step needs the free space, so that nothing else should take it.
+  bool needs_free_space() const { return is_space_exclusive_ && has_running_step(); }
+  // Whether the deleted rows justify a full merge on a nearly full disk.
+  bool has_reclaimable_rows() const;
   // True while an ingestion should wait for a running step: there are too many sorted runs, or too little free space.
   bool is_behind() const;
   // True well before is_behind.
@@ -53,13 +61,18 @@ class Compactor {
     std::uint64_t step_bytes = 0;
     // The estimated output size. Set only if one step takes all files.
     std::optional<std::uint64_t> live_bytes;
+    // The highest file number of the last level when a full merge had joined all runs.
+    std::optional<std::uint64_t> max_file_number;
   };
 
   Levels list_levels() const;
   Result<void> delete_cleared_files(const Conditions& conditions);
   Result<void> collect_steps();
   bool is_full_merge_due(const Levels& levels, const MergeLimits& limits) const;
-  // Replaces all jobs with one step over all files, if most rows are deleted and the disk is nearly full. Returns true
+  bool has_snapshot_below(rocksdb::SequenceNumber sequence) const;
+  // Continues the jobs and adds those that are due, within available_bytes_.
+  void start_steps(const Levels& levels, const MergeLimits& limits, const Conditions& conditions);
+  // Replaces all jobs with one step over all files, if only the remaining rows fit in available_bytes_. Returns true
   // if that step has started or waits for running steps.
   bool schedule_single_step_merge(const Levels& levels, MergeLimits limits, const Conditions& conditions);
   // Returns false if the merge of `job` is complete.
@@ -69,6 +82,9 @@ class Compactor {
   const std::uint64_t write_buffer_bytes_;
   std::uint64_t deleted_bytes_;
   std::vector<KeyRange> cleared_ranges_;
+  // The disk space that steps may take during the current call of advance_merges.
+  std::uint64_t available_bytes_ = 0;
+  bool is_space_exclusive_ = false;
   bool is_backlog_large_ = false;
   bool needs_full_speed_ = false;
   std::vector<Job> jobs_;

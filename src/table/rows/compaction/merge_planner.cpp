@@ -163,11 +163,9 @@ MergeStep select_files(const Levels& levels, const Merge& merge, std::string_vie
   return step;
 }
 
-std::optional<MergeStep> plan_key_range_step(const Levels& levels, const Merge& merge, const MergeLimits& limits) {
-  std::vector<std::string_view> first_keys;
-  for (int level = merge.first_level; level < merge.output_level; ++level) {
-    for (const File& file : levels[level].files) first_keys.emplace_back(file.smallestkey);
-  }
+// Takes the files that begin at `first_keys`, in key order, as far as they fit in the step.
+std::optional<MergeStep> select_first_files(const Levels& levels, const Merge& merge, const MergeLimits& limits,
+                                            std::vector<std::string_view> first_keys) {
   if (first_keys.empty()) return std::nullopt;
   std::ranges::sort(first_keys);
   const auto select_through = [&](std::string_view key) { return select_files(levels, merge, first_keys[0], key); };
@@ -175,6 +173,14 @@ std::optional<MergeStep> plan_key_range_step(const Levels& levels, const Merge& 
     return select_through(key).input_bytes <= limits.step_bytes;
   });
   return select_through(end[-1]);
+}
+
+std::optional<MergeStep> plan_key_range_step(const Levels& levels, const Merge& merge, const MergeLimits& limits) {
+  std::vector<std::string_view> first_keys;
+  for (int level = merge.first_level; level < merge.output_level; ++level) {
+    for (const File& file : levels[level].files) first_keys.emplace_back(file.smallestkey);
+  }
+  return select_first_files(levels, merge, limits, std::move(first_keys));
 }
 
 // Includes the other levels of `merge` if they fit in the step.
@@ -253,6 +259,17 @@ std::optional<MergeStep> plan_step(const Levels& levels, const Merge& merge, con
                                                               : plan_key_range_step(levels, merge, limits);
   if (step) step->boundary_keys = list_boundary_keys(levels, step->output_level, limits);
   return step;
+}
+
+std::optional<MergeStep> plan_rewrite_step(const Levels& levels, std::uint64_t max_file_number,
+                                           const MergeLimits& limits) {
+  std::vector<std::string_view> first_keys;
+  for (const File& file : levels.back().files) {
+    // In the last level, RocksDB zeroes the sequence number of each entry that all snapshots include.
+    if (file.largest_seqno != 0 && file.file_number <= max_file_number) first_keys.emplace_back(file.smallestkey);
+  }
+  const Merge merge{.first_level = levels.back().level, .output_level = levels.back().level};
+  return select_first_files(levels, merge, limits, std::move(first_keys));
 }
 
 }  // namespace tillerkv

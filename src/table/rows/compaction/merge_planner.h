@@ -51,4 +51,9 @@ std::optional<Merge> pick_merge(const Levels& levels, std::span<const Merge> act
 // Returns nullopt if `merge` is complete. The first step takes all its files of level 0.
 std::optional<MergeStep> plan_step(const Levels& levels, const Merge& merge, const MergeLimits& limits);
 
+// Plans a rewrite of those files of the last level, numbered up to `max_file_number`, in which a merge kept entries for
+// a snapshot. Returns nullopt if there is none.
+std::optional<MergeStep> plan_rewrite_step(const Levels& levels, std::uint64_t max_file_number,
+                                           const MergeLimits& limits);
+
 }  // namespace tillerkv

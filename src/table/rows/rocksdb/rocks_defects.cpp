@@ -370,6 +370,11 @@ rocksdb::Status create_checkpoint(rocksdb::DB& database, const fs::path& path) {
   return std::unique_ptr<rocksdb::Checkpoint>(checkpoint)->CreateCheckpoint(path);
 }
 
+rocksdb::Status delete_obsolete_files(rocksdb::DB& database) {
+  const rocksdb::Status status = database.DisableFileDeletions();
+  return status.ok() ? database.EnableFileDeletions(/*force=*/false) : status;
+}
+
 std::set<std::string, std::less<>> list_split_keys(rocksdb::DB& database) {
   rocksdb::ColumnFamilyMetaData metadata;
   database.GetColumnFamilyMetaData(&metadata);

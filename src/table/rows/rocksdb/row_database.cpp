@@ -261,14 +261,17 @@ HistoryUsage RowDatabase::measure_history(const FlushedState& state, Version ret
                                    {directory_.measure_free_bytes(), write_buffer_bytes_});
 }
 
-Result<void> RowDatabase::advance_compaction(const HistoryUsage& usage, const RetiredStates& retired_states) {
+Result<void> RowDatabase::advance_compaction(const HistoryUsage& usage, const RetiredStates& retired_states,
+                                             bool can_start_steps) {
   while (true) {
-    const bool is_paused = damage_detector_.are_merges_paused();
+    const bool is_paused = !can_start_steps || damage_detector_.are_merges_paused();
     // No step starts without free space.
     const Result<void> result = compactor_->advance_merges(
         {.free_bytes = is_paused ? 0 : directory_.measure_free_bytes(),
          .replaced_bytes = usage.expiring_bytes,
-         .wait_for_old_reads = [&] { return retired_states.wait_for_reads(kOldReadTimeout); }});
+         .wait_for_old_reads = [&] { return retired_states.wait_for_reads(kOldReadTimeout); },
+         .reserve_bytes = is_paused ? 0 : directory_.get_reserve_bytes(),
+         .borrow_reserve = [&](std::uint64_t bytes) { directory_.lend_reserve(bytes); }});
     write_pacer_.set_merges_behind(compactor_->needs_full_speed());
     if (result && !is_paused && !compactor_->has_running_step()) damage_detector_.handle_merges_finished();
     if (result || !is_writable()) return result;

@@ -38,7 +38,8 @@ class RowDatabase {
   // Must be called between any two flushes, and after a compaction step ends. Returns the error of a
   // compaction, unless the database can continue without it.
   // `retired_states` holds all states but the newest.
-  Result<void> advance_compaction(const HistoryUsage& usage, const RetiredStates& retired_states);
+  Result<void> advance_compaction(const HistoryUsage& usage, const RetiredStates& retired_states,
+                                  bool can_start_steps = true);
   HistoryUsage measure_history(const FlushedState& state, Version retention_version) const;
   // False if only a new RowDatabase can flush.
   bool is_writable() const;

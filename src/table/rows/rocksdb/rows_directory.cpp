@@ -185,15 +185,26 @@ std::uint64_t& RowsDirectory::get_reserve_file_count() {
 std::uint64_t RowsDirectory::get_reserve_bytes() { return get_reserve_file_count() * kReserveFileBytes; }
 
 void RowsDirectory::resize_reserve(std::uint64_t bytes) {
-  const std::uint64_t target_count = bytes / kReserveFileBytes;
+  std::uint64_t target_count = bytes / kReserveFileBytes;
   std::uint64_t& file_count = get_reserve_file_count();
   std::error_code error;
   for (; file_count > target_count; --file_count) {
     if (fs::remove(get_reserve_file_path(file_count - 1), error); error) return;
   }
-  if (file_count == target_count || measure_free_bytes() < 2 * (target_count - file_count) * kReserveFileBytes) return;
+  if (file_count >= std::min(target_count, owed_file_count_)) owed_file_count_ = 0;
+  if (file_count == target_count) return;
+  if (const std::uint64_t free_count = measure_free_bytes() / kReserveFileBytes;
+      free_count < 2 * (target_count - file_count)) {
+    target_count = std::min(target_count, std::max(owed_file_count_, (file_count + free_count) / 2));
+  }
   fs::create_directory(get_reserve_path(), error);
   while (file_count < target_count && allocate_file(get_reserve_file_path(file_count), kReserveFileBytes)) ++file_count;
+}
+
+void RowsDirectory::lend_reserve(std::uint64_t bytes) {
+  const std::uint64_t file_count = std::max(owed_file_count_, get_reserve_file_count());
+  resize_reserve(get_reserve_bytes() - std::min(get_reserve_bytes(), bytes));
+  owed_file_count_ = file_count;
 }
 
 }  // namespace tillerkv

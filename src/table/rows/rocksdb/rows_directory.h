@@ -39,9 +39,11 @@ class RowsDirectory {
   // Creates, syncs, reads and deletes a few files. Unlike the free bytes, this shows quotas and exhausted inodes.
   Result<void> probe_disk() const;
 
-  // The reserve is disk space that only a flush of deletions may use. It grows only into half of the free space.
-  // Errors are ignored, and the next call continues.
+  // The reserve is disk space that only flushes and merges of deletions may use. It grows only into half of the free
+  // space. Errors are ignored, and the next call continues.
   void resize_reserve(std::uint64_t bytes);
+  // Frees at least `bytes` of the reserve. resize_reserve takes them back from any free space.
+  void lend_reserve(std::uint64_t bytes);
   std::uint64_t get_reserve_bytes();
 
  private:
@@ -55,6 +57,8 @@ class RowsDirectory {
 
   const std::filesystem::path path_;
   std::optional<std::uint64_t> reserve_file_count_;
+  // The reserve's file count before lend_reserve; 0 once it is restored.
+  std::uint64_t owed_file_count_ = 0;
 };
 
 }  // namespace tillerkv
