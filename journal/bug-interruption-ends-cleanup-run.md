@@ -6,5 +6,6 @@ Found by a model acting as tester (model-labelled).
 - **Cause.** It abandoned every run below the cancelled `gather`, whenever that run had started.
 - **Fix.** A run belongs only to a cancellation that was requested while it was running.
 - **Test.** `test_cleanup_run_is_not_abandoned` in `tests/python/test_interruption_cleanup.py`.
-- **Open.** An earlier run in a `TaskGroup` below the `gather` is still abandoned if the group's body delays the cancellation
-  to await it. `test_run_that_a_cancelled_group_body_awaits_is_not_abandoned` is expected to fail.
+- **Variant.** It also abandoned an earlier run that the body of a `TaskGroup` awaited in `finally`. If a handler in the body can
+  suspend or suppress the cancellation, the run now continues, and is reported as unknown until it ends:
+  `test_run_that_a_cancelled_group_body_awaits_is_not_abandoned`.

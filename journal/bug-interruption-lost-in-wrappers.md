@@ -12,5 +12,5 @@ Found by a model acting as tester (model-labelled).
 - **Test.** `tests/python/test_interruption.py`, from `test_pending_commit_can_be_resolved_through_nested_wrappers` on.
 - **Cost.** With 200 runs in one `gather`, the event loop's CPU time per run rose from 57 to 78 µs (two runs each, on an
   oversubscribed machine).
-- **Open.** A run that is linked to a `gather` or `TaskGroup` neither at its start nor at its cancellation is omitted. One
-  case of `test_run_that_started_before_it_was_awaited_is_reported` is expected to fail.
+
+bug-interruption-omits-run.md describes what has since replaced the registration.

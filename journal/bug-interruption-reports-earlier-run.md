@@ -4,6 +4,5 @@ Found by a model acting as tester (model-labelled).
 
 - **Symptom.** A refund timed out inside `except CancelledError`, and `get_interruption` reported the payment's commit.
 - **Cause.** It followed `__context__` to a cancellation that the application had handled.
-- **Fix.** It no longer follows the `__context__` of a `CancelledError`, or of a `TimeoutError` of `timeout` or `wait_for`.
+- **Fix.** It follows `__context__` only if the exception has left that handler.
 - **Test.** `test_timeout_in_a_handler_does_not_report_the_earlier_run` in `tests/python/test_interruption_cleanup.py`.
-- **Cost.** A second cancellation that interrupts a `finally` clause does not report the runs of the first.

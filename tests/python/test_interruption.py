@@ -314,15 +314,12 @@ def test_signal_while_a_blocking_run_raises_unknown_outcome_keeps_the_commit(db,
     assert db.get_outcome(*tillerkv.get_interruption(raised.value).commit_id).is_committed == read_count(db)
 
 
-LACKS_GATHER_LINK = pytest.mark.xfail(strict=True, reason="the gather ends before any code of the client has seen it")
-
-
 @pytest.mark.parametrize(
     "wrapper_names, cancel_count",
     [
         *(([name], 1) for name in ["task", "wait_for", "gather", "gather_wait_for", "task_group"]),
         (["task", "task_group_body", "nested_wait_for"], 2),
-        pytest.param(["wait_for", "task_group", "gather"], 1, marks=LACKS_GATHER_LINK),
+        (["wait_for", "task_group", "gather"], 1),
     ],
 )
 def test_run_that_started_before_it_was_awaited_is_reported(run_with_source, wrapper_names, cancel_count):

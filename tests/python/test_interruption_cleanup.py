@@ -173,12 +173,12 @@ def test_registration_is_bounded_for_a_task_with_many_waiters(run_with_database)
     run_with_database(share_task)
 
 
-@pytest.mark.xfail(strict=True, reason="get_interruption assumes that the group will cancel the run")
-def test_run_that_a_cancelled_group_body_awaits_is_not_abandoned(run_with_database):
+def test_run_that_a_cancelled_group_body_awaits_is_not_abandoned(run_with_database, db):
     async def cancel_worker(database):
         async def wait_after_deadline(tx):
             deadline.reschedule(0)
             await can_return.wait()
+            add_one(tx)
 
         async def run_worker():
             async with asyncio.TaskGroup() as group:
@@ -190,15 +190,16 @@ def test_run_that_a_cancelled_group_body_awaits_is_not_abandoned(run_with_databa
 
         deadline, can_return = asyncio.timeout(None), asyncio.Event()
         worker = asyncio.create_task(run_worker())
-        interruption = tillerkv.get_interruption(await catch_timeout(deadline, worker, "gather"))
+        exception = await catch_timeout(deadline, worker, "gather")
+        assert tillerkv.get_interruption(exception) == (None, None)
         can_return.set()
         await asyncio.gather(worker, return_exceptions=True)
-        return interruption
+        return tillerkv.get_interruption(exception)
 
-    assert run_with_database(cancel_worker) is None
+    assert run_with_database(cancel_worker) == (True, None)
+    assert read_count(db) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a run registers with only its 64 nearest ancestors")
 def test_run_is_reported_through_a_gather_beyond_the_ancestor_limit(run_with_database):
     async def cancel_nested_run(database):
         deadline = asyncio.timeout(None)

@@ -1,10 +1,8 @@
-"""Links an asyncio `run` to the tasks, `gather` futures and task groups that wait for it.
+"""Links the exception of an asyncio cancellation to its runs.
 
-`wait_for`, `gather` and `TaskGroup` cancel their children, and raise a CancelledError that has no link to those of the
-children, possibly before these have ended. So a run registers with its ancestors when it starts. asyncio exposes a
-future's parents only through its done callbacks, so this module reads private attributes.
-
-A run belongs only to a cancellation that was requested while it was running, and to none once it has returned.
+`gather`, `wait_for` and `TaskGroup` cancel their children, and raise an exception that has no link to those of the
+children, possibly before these have ended. `install_hooks` wraps the private function with which each of them cancels.
+Its exception then stands for the runs that were below it at that moment.
 """
 
 import asyncio
@@ -12,85 +10,271 @@ import contextvars
 import functools
 import gc
 import itertools
+import sys
 import weakref
-from collections.abc import Collection, Container, Iterable, Iterator
-from types import CoroutineType, FrameType, FunctionType
+from collections.abc import Callable, Iterable, Iterator
+from types import FrameType, TracebackType
 from typing import Any
 
-from ._run_record import RECORDS_ATTRIBUTE, RunRecord, get_records
+from . import _bytecode, _task_graph
+from ._run_record import RECORDS_ATTRIBUTE, UNKNOWN, RunRecord, get_records
 
-# The exceptions and futures that an exception, a cancel message or a `TaskGroup` stands for.
-_SOURCES_ATTRIBUTE = "_tillerkv_sources"
-# The record set of the cancelled `gather` that raised an exception.
-_GATHER_RECORDS_ATTRIBUTE = "_tillerkv_gather_records"
-# Bounds the cost of a run whose caller is awaited by many tasks.
-_MAX_ANCESTOR_COUNT = 64
-_SOURCE_VARIABLES = {
-    asyncio.wait_for.__code__: "fut",
-    asyncio.TaskGroup.__aexit__.__code__: "self",
-    asyncio.Timeout.__aexit__.__code__: "exc_val",
-}
+# A run or forwarder, and whether the cancellation is certain to reach it.
+_Link = tuple["RunRecord | _Forwarder", bool]
+
+_LINKS_ATTRIBUTE = "_tillerkv_links"
+_FORWARDER_ATTRIBUTE = "_tillerkv_forwarder"
+_GROUPS_ATTRIBUTE = "_tillerkv_task_groups"
+_CALLBACK_ATTRIBUTE = "_tillerkv_has_done_callback"
+# The latest interruption of a run that started in the handler of an exception.
+_NESTED_ATTRIBUTE = "_tillerkv_nested_interruption"
+_REPORTED_ATTRIBUTE = "_tillerkv_is_reported"
+_INTERRUPTION_TYPES = (asyncio.CancelledError, TimeoutError, KeyboardInterrupt)
+_WAIT_FOR_CODE = asyncio.wait_for.__code__
+_GROUP_EXIT_CODE = asyncio.TaskGroup.__aexit__.__code__
+_TIMEOUT_EXIT_CODE = asyncio.Timeout.__aexit__.__code__
 
 
 class TaskRunRecord(RunRecord):
-    """Is among the records of its task's ancestors while it runs, and then of those whose cancellation ended it."""
+    """Is among the records of its task while it runs."""
 
-    def __init__(self) -> None:
-        self._task = asyncio.current_task()
-        self._ancestors: set[Any] = set()
-        self._initial_cancel_counts: dict[weakref.ref[Any], int] | None = None
-
-    def get_excluded_ancestors(self) -> set[Any]:
-        """Returns the ancestors that were cancelled before the start of the run, and not since."""
-        return {
-            ancestor
-            for reference, cancel_count in (self._initial_cancel_counts or {}).items()
-            if (ancestor := reference()) is not None and _get_cancel_count(ancestor) <= cancel_count
-        }
+    _handled_exception: BaseException | None = None
 
     def register_run(self) -> None:
-        """A repetition adds the ancestors that have started to wait since."""
-        if self._task is None:
-            return
-        ancestors = find_ancestors(self._task, _MAX_ANCESTOR_COUNT)
-        if self._initial_cancel_counts is None:
-            self._initial_cancel_counts = _count_delivered_cancellations(ancestors)
-        if self._initial_cancel_counts:
-            ancestors = find_ancestors(self._task, _MAX_ANCESTOR_COUNT, self.get_excluded_ancestors())
-        for ancestor in ancestors:
-            self._ancestors.add(ancestor)
-            get_records(ancestor).add(self)
-            if isinstance(ancestor, asyncio.Task):
-                if ancestor is not self._task:
-                    _install_done_callback(ancestor)
-            elif _is_gather(ancestor):
-                if not isinstance(ancestor.set_exception, functools.partial):
-                    ancestor.set_exception = functools.partial(_set_gather_exception, weakref.ref(ancestor))
-                if ancestor._cancel_requested and ancestor._exception is not None:
-                    vars(ancestor._exception)[_GATHER_RECORDS_ATTRIBUTE] = get_records(ancestor)
+        self._handled_exception = sys.exception()
+        if task := asyncio.current_task():
+            self._task_records = get_records(task)
+            self.is_running = True
+            self._task_records.add(self)
 
     def record_interruption(self, exception: BaseException) -> None:
         super().record_interruption(exception)
-        self.register_run()
-        if self._task is not None:
-            _install_done_callback(self._task)
+        _install_done_callbacks([asyncio.current_task()])
+        # If another cancellation replaces `exception`, the outer handlers will overwrite its `__context__`.
+        handled = self._handled_exception
+        while handled is not None and exception not in vars(handled).get(_NESTED_ATTRIBUTE, ()):
+            vars(handled)[_NESTED_ATTRIBUTE] = _TransientList([exception])
+            handled = handled.__context__
 
     def unregister_run(self) -> None:
-        is_interrupted = self.attempt is None
-        for ancestor in self._ancestors:
-            if not (is_interrupted and _is_ending(ancestor)):
-                get_records(ancestor).discard(self)
-        self._task = None
-        self._ancestors.clear()
+        self._handled_exception = None
+        if self.is_running:
+            self.is_running = False
+            self._task_records.discard(self)
+            del self._task_records
 
-    def refresh_ancestors(self) -> None:
-        while self._ancestors:
-            get_records(self._ancestors.pop()).discard(self)
-        self.register_run()
+
+class _AmbiguousRecord(RunRecord):
+    """Stands for the runs of an exception that another one may or may not have replaced."""
+
+    _outcome = UNKNOWN
+
+
+class _Forwarder:
+    """A `wait_for` or `TaskGroup`, which passes a cancellation on to its children only when its task resumes."""
+
+    def __init__(self, owner: object) -> None:
+        self._owner = weakref.ref(owner)  # The future of `wait_for`, or the group.
+        self.links: set[_Link] = set()
+        self.has_forwarded = False
+
+    def list_children(self) -> list[object]:
+        owner: Any = self._owner()
+        return [*owner._tasks, *(owner._errors or ())] if issubclass(type(owner), asyncio.TaskGroup) else [owner]
+
+    def record_cancellation(self, waiting_task: object) -> None:
+        self.links |= _record_cancellation(waiting_task, self.list_children())
+        self.has_forwarded = True
+
+
+class _TransientList(list[Any]):
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        return list, ()  # An exception stays picklable.
 
 
 class _CancelMessage(str):
     """asyncio passes the message of a task to each CancelledError that it creates for that task."""
+
+
+def iterate_runs(links: Iterable[_Link]) -> Iterator[tuple[RunRecord, bool]]:
+    """Replaces each forwarder in `links` by the runs that it has cancelled, or would cancel now."""
+    pending_links, visited_links = list(links), set()
+    for link in pending_links:
+        if link not in visited_links:
+            visited_links.add(link)
+            target, is_certain = link
+            if isinstance(target, RunRecord):
+                yield target, is_certain
+            else:
+                pending_links += target.links
+                if not target.has_forwarded:
+                    pending_links += _iterate_links(target.list_children(), is_certain)
+
+
+def find_exception_links(exception: BaseException, *, is_caught: bool = False) -> set[_Link]:
+    """Returns the links of `exception`, and of the exceptions that it has replaced by leaving their handlers.
+
+    Without `is_caught`, the exception counts as having left every frame of its traceback.
+    """
+    links: set[_Link] = set()
+    entries: dict[FrameType, TracebackType] = {}
+    sources, visited_ids = [exception], set()
+    for source in sources:
+        if id(source) in visited_ids:
+            continue
+        visited_ids.add(id(source))
+        # Another exception is the result of a run that has returned, unless a signal handler raised it.
+        is_interruption = isinstance(source, _INTERRUPTION_TYPES) or (is_caught and source is exception)
+        if is_interruption:
+            links.update((record, True) for record in getattr(source, RECORDS_ATTRIBUTE, ()))
+            links.update(_get_links(source), *map(_get_message_links, source.args))
+        entry = source.__traceback__
+        while entry is not None:
+            frame = entry.tb_frame
+            entries.setdefault(frame, entry)
+            if is_interruption:
+                links.update(_iterate_traceback_links(frame))
+            # Each handler that an exception is thrown into overwrites its `__context__`.
+            if frame.f_code is _TIMEOUT_EXIT_CODE and (cancellation := frame.f_locals.get("exc_val")) is not None:
+                sources.append(cancellation)
+            entry = entry.tb_next
+        if is_caught and not isinstance(exception, _INTERRUPTION_TYPES):
+            break
+        for context, entry, context_entry in _iterate_contexts(source, entries):
+            is_caught_in_frame = is_caught and entry is exception.__traceback__
+            has_replaced = not is_caught_in_frame or _bytecode.has_left_handler(entry, context_entry)
+            if has_replaced or any(context is known_source for known_source in sources):
+                sources.append(context)
+            elif has_replaced is None and any(iterate_runs(find_exception_links(context))):
+                links.add((_AmbiguousRecord(), True))
+    return links
+
+
+def _iterate_contexts(
+    exception: BaseException, entries: dict[FrameType, TracebackType]
+) -> Iterator[tuple[BaseException, TracebackType, TracebackType]]:
+    """Yields each exception in whose handler `exception` was raised, the entry for that frame, and its own entry."""
+    if (context := exception.__context__) is None:
+        return
+    for candidate in (context, *vars(context).get(_NESTED_ATTRIBUTE, ())):
+        own_entry = candidate.__traceback__
+        if own_entry and (entry := entries.get(own_entry.tb_frame)) and not _is_reported(candidate):
+            if candidate is context or _bytecode.was_raised_in_handler(entry, own_entry):
+                yield candidate, entry, own_entry
+
+
+def mark_reported(exception: BaseException) -> None:
+    """An exception that later leaves the handler of `exception` omits its runs. A cancellation must still propagate."""
+    if isinstance(exception, (TimeoutError, KeyboardInterrupt)):
+        vars(exception)[_REPORTED_ATTRIBUTE] = True
+
+
+def _is_reported(exception: BaseException) -> bool:
+    return _REPORTED_ATTRIBUTE in vars(exception)
+
+
+def _iterate_traceback_links(frame: FrameType) -> Iterator[_Link]:
+    if forwarder := _get_frame_forwarder(frame):
+        yield forwarder, False
+    # A signal handler can raise inside the `except` clause that would record the interruption.
+    elif frame.f_globals.get("__package__") == __package__:
+        yield from ((value, True) for value in frame.f_locals.values() if issubclass(type(value), RunRecord))
+
+
+def _record_cancellation(parent: object, children: Iterable[object]) -> set[_Link]:
+    """Returns the links for the exception of the future `parent`, which is about to cancel `children`."""
+    links = set(_iterate_links(children, is_certain=True))
+    # These runs count even if they return before a forwarder has cancelled them.
+    if runs := set(iterate_runs(links)):
+        _install_done_callbacks([parent])
+    return links.union(runs)
+
+
+def _iterate_links(children: Iterable[object], is_certain: bool) -> Iterator[_Link]:
+    """Yields the runs and forwarders that `cancel` of `children` reaches, and those of the exceptions under way."""
+    nodes: list[Any] = list(children)
+    visited_ids = set()
+    for node in nodes:
+        if id(node) in visited_ids:
+            continue
+        visited_ids.add(id(node))
+        if isinstance(node, BaseException):
+            yield from () if _is_reported(node) else find_exception_links(node)
+        elif not _can_have_runs(node):
+            continue
+        elif node.done():
+            yield from (*_get_links(node), *_get_message_links(node._cancel_message))
+            nodes += _list_exceptions(node)
+        elif _task_graph.is_gather(node):
+            yield from _get_links(node)
+            nodes += node._children
+        else:
+            yield from ((record, is_certain) for record in getattr(node, RECORDS_ATTRIBUTE, ()))
+            nodes.append(node._fut_waiter)
+            for frame, referents in _task_graph.iterate_frames(node):
+                nodes += (value for value in referents[-1:] if issubclass(type(value), BaseException))
+                if forwarder := _get_frame_forwarder(frame):
+                    yield forwarder, is_certain
+            # The body of a group receives the cancellation first, and may delay or suppress it.
+            for group in getattr(node, _GROUPS_ATTRIBUTE, ()):
+                if not group._exiting:
+                    yield _get_forwarder(group), is_certain and not _task_graph.can_intercept_cancellation(node)
+            if node is asyncio.current_task(node.get_loop()):  # It may start a run before its next suspension.
+                yield _get_forwarder(node), False
+
+
+def _can_have_runs(future: object) -> bool:
+    return isinstance(future, asyncio.Task) or _task_graph.is_gather(future)
+
+
+def _list_exceptions(future: Any) -> list[BaseException]:
+    """Returns the exception of the done `future` without consuming it, if it is an interruption."""
+    values = gc.get_referents(future) if future.cancelled() else [future._exception]
+    return [value for value in values if issubclass(type(value), _INTERRUPTION_TYPES)]
+
+
+def _get_frame_forwarder(frame: FrameType) -> _Forwarder | None:
+    if frame.f_code is _GROUP_EXIT_CODE and (group := frame.f_locals.get("self")) is not None:
+        return _get_forwarder(group)
+    if frame.f_code is _WAIT_FOR_CODE:
+        variables = frame.f_locals
+        if variables.get("timeout") is not None and _can_have_runs(variables["fut"]):
+            return _get_forwarder(variables["fut"])
+    return None
+
+
+def _get_forwarder(owner: object) -> _Forwarder:
+    forwarder: _Forwarder | None = getattr(owner, _FORWARDER_ATTRIBUTE, None)
+    if forwarder is None:
+        setattr(owner, _FORWARDER_ATTRIBUTE, forwarder := _Forwarder(owner))
+    return forwarder
+
+
+def _get_links(owner: object) -> Iterable[_Link]:
+    return getattr(owner, _LINKS_ATTRIBUTE, ())
+
+
+def _get_message_links(message: object) -> Iterable[_Link]:
+    return _get_links(message) if type(message) is _CancelMessage else ()
+
+
+def _add_links(owner: object, links: Iterable[_Link]) -> None:
+    # An exception may be a frozen dataclass.
+    object.__setattr__(owner, _LINKS_ATTRIBUTE, _TransientList({*_get_links(owner), *links}))
+
+
+def _install_done_callbacks(futures: list[Any]) -> None:
+    """Makes `_link_exception` the first done callback of `futures` and their ancestors: others consume exceptions."""
+    for future in futures:
+        if not _can_have_runs(future):
+            futures += _task_graph.iterate_parents(future)
+        elif not future.done() and not hasattr(future, _CALLBACK_ATTRIBUTE):
+            setattr(future, _CALLBACK_ATTRIBUTE, True)
+            futures += _task_graph.iterate_parents(future)
+            callbacks = [(_link_exception, contextvars.Context()), *(future._callbacks or ())]
+            future.remove_done_callback(_AnyCallback())
+            for callback, context in callbacks:
+                future.add_done_callback(callback, context=context)
 
 
 class _AnyCallback:
@@ -100,154 +284,83 @@ class _AnyCallback:
         return True
 
 
-def get_linked_sources(exception: BaseException) -> Iterable[object]:
-    message = exception.args[0] if exception.args and isinstance(exception.args[0], _CancelMessage) else None
-    records = getattr(exception, _GATHER_RECORDS_ATTRIBUTE, ())
-    return [*records, *getattr(exception, _SOURCES_ATTRIBUTE, ()), *getattr(message, _SOURCES_ATTRIBUTE, ())]
-
-
-def get_frame_source(frame: FrameType) -> object:
-    """Returns the future of `wait_for`, the group of `TaskGroup`, or the exception that `timeout` converts."""
-    name = _SOURCE_VARIABLES.get(frame.f_code)
-    return name and frame.f_locals.get(name)
-
-
-def iterate_children(parent: Any) -> Iterator[object]:
-    """Yields the futures and task groups that a cancellation of `parent` reaches, and the exceptions in it."""
-    if isinstance(parent, asyncio.TaskGroup):
-        yield from (*getattr(parent, "_tasks"), *getattr(parent, _SOURCES_ATTRIBUTE, ()))
-    elif _is_gather(parent):
-        yield from parent._children if parent._cancel_requested or not parent.done() else ()
-    elif isinstance(parent, asyncio.Task):
-        yield getattr(parent, "_fut_waiter")
-        yield from getattr(getattr(parent, "_cancel_message"), _SOURCES_ATTRIBUTE, ())
-        if isinstance(exception := getattr(parent, "_exception"), TimeoutError):
-            yield exception
-        referents = gc.get_referents(parent) if parent.cancelled() else []
-        coroutine: object = parent.get_coro()
-        while isinstance(coroutine, CoroutineType) and coroutine.cr_frame:
-            yield get_frame_source(coroutine.cr_frame)
-            referents += gc.get_referents(coroutine)
-            coroutine = coroutine.cr_await
-        for value in referents:
-            is_own_group = type(value) is asyncio.TaskGroup and getattr(value, "_parent_task") is parent
-            if is_own_group or type(value) is asyncio.CancelledError:
-                yield value
-
-
-def find_ancestors(
-    task: "asyncio.Task[Any]", max_count: int | None = None, excluded_ancestors: Container[Any] = ()
-) -> Collection[Any]:
-    """Returns `task`, and each future or `TaskGroup` whose cancellation would reach it, in breadth-first order."""
-    ancestors: dict[Any, None] = {}
-    candidates: list[Any] = [task]
-    for candidate in candidates:
-        if candidate not in ancestors and candidate not in excluded_ancestors and len(ancestors) != max_count:
-            ancestors[candidate] = None
-            candidates += _iterate_parents(candidate, max_count)
-    return ancestors
-
-
-def _count_delivered_cancellations(ancestors: Collection[Any]) -> dict[weakref.ref[Any], int]:
-    """Returns the cancel count of each of `ancestors` whose cancellation no longer propagates to the current task."""
-    if not any(map(_get_cancel_count, ancestors)):
-        return {}
-    return {
-        weakref.ref(ancestor): _get_cancel_count(ancestor)
-        for ancestor in itertools.takewhile(lambda ancestor: not _has_pending_cancellation(ancestor), ancestors)
-        # After `uncancel`, only the parent shows that a task was cancelled.
-        if _get_cancel_count(ancestor) or any(map(_is_ending, _iterate_parents(ancestor, _MAX_ANCESTOR_COUNT)))
-    }
-
-
-def _get_cancel_count(ancestor: object) -> int:
-    return ancestor.cancelling() if isinstance(ancestor, asyncio.Task) else int(_is_ending(ancestor))
-
-
-def _has_pending_cancellation(ancestor: object) -> bool:
-    waiter = getattr(ancestor, "_fut_waiter", None)
-    return bool(getattr(ancestor, "_must_cancel", False) or (waiter is not None and waiter.cancelled()))
-
-
-def _iterate_parents(child: Any, max_count: int | None) -> Iterator[object]:
-    if isinstance(child, asyncio.TaskGroup):
-        yield getattr(child, "_parent_task")
-    for callback, _ in (getattr(child, "_callbacks", None) or [])[:max_count]:
-        if isinstance(owner := getattr(callback, "__self__", None), (asyncio.Task, asyncio.TaskGroup)):
-            yield owner
-        elif isinstance(callback, functools.partial) and _is_task_helper(callback.func):
-            yield from filter(asyncio.isfuture, callback.args[:1])
-        elif _is_task_helper(callback) and "outer" in (names := callback.__code__.co_freevars):
-            if _is_gather(outer := callback.__closure__[names.index("outer")].cell_contents):  # Excludes `shield`.
-                yield outer
-
-
-def _is_task_helper(function: object) -> bool:
-    return isinstance(function, FunctionType) and function.__module__ == "asyncio.tasks"
-
-
-def _is_gather(future: object) -> bool:
-    return hasattr(future, "_cancel_requested")
-
-
-def _is_ending(ancestor: object) -> bool:
-    if isinstance(ancestor, asyncio.Task):
-        return ancestor.done()  # A cancelled task may continue, as after its own `asyncio.timeout`.
-    return bool(getattr(ancestor, "_cancel_requested", False) or getattr(ancestor, "_aborting", False))
-
-
-def _set_gather_exception(reference: weakref.ref[Any], exception: BaseException) -> None:
-    """Replaces `set_exception` of the future of a `gather`, which passes on the exception of only one child."""
-    future: Any = reference()
-    if future._cancel_requested:
-        if isinstance(exception, asyncio.CancelledError):
-            # The child's exception keeps the records of the child.
-            child_exception, exception = exception, asyncio.CancelledError(*exception.args)
-            exception.__cause__ = child_exception
-            setattr(exception, _SOURCES_ATTRIBUTE, [child_exception, *future._children])
-        vars(exception)[_GATHER_RECORDS_ATTRIBUTE] = get_records(future)
-    _install_done_callback(future)
-    asyncio.Future.set_exception(future, exception)
-    if not future._cancel_requested:
-        # The other children continue, and the parents of `future` no longer wait for them.
-        for record in list(getattr(future, RECORDS_ATTRIBUTE)):
-            record.refresh_ancestors()
-
-
-def _install_done_callback(future: Any) -> None:
-    """Makes `_link_exception` the first done callback, because the others consume the exception of `future`."""
-    callbacks = future._callbacks or ()
-    if future.done() or (callbacks and callbacks[0][0] is _link_exception):
-        return
-    future.remove_done_callback(_AnyCallback())
-    for callback, context in [(_link_exception, contextvars.Context()), *callbacks]:
-        future.add_done_callback(callback, context=context)
-
-
 def _link_exception(future: Any) -> None:
-    """Links the CancelledError or TimeoutError of `future` to the exceptions with which asyncio will replace it."""
-    exceptions: list[BaseException]
-    if future.cancelled():
-        exceptions = [value for value in gc.get_referents(future) if isinstance(value, asyncio.CancelledError)]
-        _set_cancel_message(future, exceptions)
-    elif isinstance(future._exception, TimeoutError):
-        exceptions = [future._exception]
-    else:
+    """Links the exception of `future` to the CancelledErrors with which asyncio will replace it."""
+    links = set(_iterate_links([future], is_certain=False))
+    if not any(iterate_runs(links)):
         return
+    for exception in _list_exceptions(future):
+        _add_links(exception, links)
+    if not (forwarder := _get_forwarder(future)).has_forwarded:
+        forwarder.links |= links
     # The other done callbacks are next in the queue. Another thread may append to it, which would fail an iterator.
     handles = getattr(future.get_loop(), "_ready", ())
+    parents: list[Any] = []
     for index in itertools.takewhile(lambda index: _has_argument(handles[index], future), range(len(handles))):
-        parent: Any = getattr(handles[index]._callback, "__self__", None)
-        if isinstance(parent, asyncio.TaskGroup) and _is_ending(parent):
-            vars(parent).setdefault(_SOURCES_ATTRIBUTE, []).extend(exceptions)
-        elif getattr(parent, "_must_cancel", False) and parent._cancel_message is None:
-            _set_cancel_message(parent, exceptions)
+        parents += _task_graph.iterate_callback_owners(handles[index]._callback)
+    for task in (future, *parents):
+        creates_error = future.cancelled() if task is future else getattr(task, "_must_cancel", False)
+        if creates_error and (task._cancel_message is None or type(task._cancel_message) in (str, _CancelMessage)):
+            message = _CancelMessage(task._cancel_message or "")
+            _add_links(message, links)
+            task._cancel_message = message
+    _install_done_callbacks(parents)
 
 
 def _has_argument(handle: Any, future: object) -> bool:
     return any(argument is future for argument in handle._args or ())
 
 
-def _set_cancel_message(task: Any, exceptions: list[BaseException]) -> None:
-    task._cancel_message = _CancelMessage()
-    setattr(task._cancel_message, _SOURCES_ATTRIBUTE, exceptions)
+def install_hooks() -> None:
+    """Each hook only takes notes, and then calls the function of asyncio that it wraps."""
+    gather_type = getattr(asyncio.tasks, "_GatheringFuture")
+    _wrap_function(gather_type, "cancel", _cancel_gather)
+    _wrap_function(gather_type, "set_exception", _set_gather_exception)
+    _wrap_function(asyncio.tasks, "_cancel_and_wait", _cancel_awaited_future)
+    _wrap_function(asyncio.TaskGroup, "create_task", _create_group_task)
+    _wrap_function(asyncio.TaskGroup, "_abort", _cancel_group)
+
+
+def _wrap_function(owner: object, name: str, hook: Callable[..., object]) -> None:
+    function = getattr(owner, name)
+
+    @functools.wraps(function)
+    def call_hook(*arguments: object, **options: object) -> object:
+        return hook(function, *arguments, **options)
+
+    setattr(owner, name, call_hook)
+
+
+def _cancel_gather(cancel: Callable[..., bool], future: Any, msg: object = None) -> bool:
+    if not future.done():
+        _add_links(future, _record_cancellation(future, future._children))
+    return cancel(future, msg)
+
+
+def _set_gather_exception(set_exception: Callable[..., None], future: Any, exception: BaseException) -> None:
+    if future._cancel_requested and (links := _get_links(future)):
+        if type(exception) is asyncio.CancelledError:
+            # The exception of one child must not report the runs of the others.
+            child_exception, exception = exception, asyncio.CancelledError(*exception.args)
+            exception.__cause__ = child_exception
+        _add_links(exception, links)
+    set_exception(future, exception)
+
+
+def _cancel_awaited_future(cancel_and_wait: Callable[..., object], fut: object, loop: Any) -> object:
+    if _can_have_runs(fut):
+        _get_forwarder(fut).record_cancellation(asyncio.current_task(loop))
+    return cancel_and_wait(fut, loop)
+
+
+def _create_group_task(create_task: Callable[..., object], group: Any, *arguments: object, **options: object) -> object:
+    if (parent := group._parent_task) is not None:
+        if not hasattr(parent, _GROUPS_ATTRIBUTE):
+            setattr(parent, _GROUPS_ATTRIBUTE, weakref.WeakSet())
+        getattr(parent, _GROUPS_ATTRIBUTE).add(group)
+    return create_task(group, *arguments, **options)
+
+
+def _cancel_group(abort: Callable[..., None], group: Any) -> None:
+    _get_forwarder(group).record_cancellation(group._parent_task)
+    abort(group)

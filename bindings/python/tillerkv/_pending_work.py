@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator
 from types import CellType, CoroutineType
 from typing import Any, NamedTuple
 
-from . import _cancellation, _references
+from . import _references, _task_graph
 from ._common import PENDING_WORK_REASON, TransactionBase
 
 # A task starts after one iteration of the event loop, and each `gather` or `wait_for` around it adds up to two.
@@ -141,7 +141,7 @@ def _select_active_tasks(work: list[Any]) -> list["asyncio.Task[Any]"]:
 
 def _is_being_cancelled(task: "asyncio.Task[Any]") -> bool:
     """Ignores the tasks outside the scope of `task`, which may run a transaction while they handle a cancellation."""
-    for ancestor in _cancellation.find_ancestors(task):
+    for ancestor in _task_graph.find_ancestors(task):
         if isinstance(ancestor, asyncio.Task):
             if ancestor.cancelling() and _get_task_marker(ancestor) is _get_task_marker(task):
                 return True

@@ -19,6 +19,7 @@ class Interruption(NamedTuple):
     commit_id: CommitId | None
 
 
+UNKNOWN = Interruption(None, None)
 _NOT_COMMITTED = Interruption(False, None)
 
 
@@ -27,6 +28,8 @@ class RunRecord:
     attempt: _native.Transaction | None = None
     # The last call of the function raised, so the commit only validates its reads.
     has_failed = False
+    # True while a task executes the run.
+    is_running = False
     _outcome = _NOT_COMMITTED
 
     def end_run(self) -> Interruption:
@@ -49,7 +52,7 @@ class RunRecord:
 
 
 def get_records(owner: object) -> set[RunRecord]:
-    """Returns the mutable set of the runs that an exception ended, or that a future or `TaskGroup` waits for."""
+    """Returns the mutable set of the runs that an exception ended, or that a task is executing."""
     records: set[RunRecord] | None = getattr(owner, RECORDS_ATTRIBUTE, None)
     if records is None:
         records = set()

@@ -27,6 +27,8 @@ _RUN_END_DELAY = 0.01
 # The references to a transaction in `__aexit__`: the caller's variable, `self`, and the argument of `getrefcount`.
 _BLOCK_REFERENCE_COUNT = 3
 
+_cancellation.install_hooks()
+
 
 class _Waiters:
     """Wakes the tasks of one event loop when their operations end."""

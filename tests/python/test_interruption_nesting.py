@@ -1,0 +1,215 @@
+"""`get_interruption` omits no run, whatever wraps it and however often it is cancelled."""
+
+import asyncio
+import contextlib
+import itertools
+import pickle
+
+import pytest
+import test_interruption_cleanup
+from test_interruption import TIMEOUT, WRAPPERS, await_call
+from test_interruption_cleanup import WRAPPER_NAMES, expire_deadline
+
+import tillerkv
+
+run_with_database = test_interruption_cleanup.run_with_database
+
+
+async def run_iterations(count):
+    for _ in range(count):
+        await asyncio.sleep(0)
+
+
+async def cancel_current_task(tx=None):
+    asyncio.current_task().cancel()
+    await asyncio.Event().wait()
+
+
+async def await_with_cleanup(call):
+    try:
+        await call
+    finally:
+        await run_iterations(3)
+
+
+async def await_in_generator(call):
+    async def generate_result():
+        yield await asyncio.wait_for(call, TIMEOUT)
+
+    await anext(generate_result(), None)
+
+
+async def await_in_exit_stack(call):
+    async with contextlib.AsyncExitStack() as stack:
+        (await stack.enter_async_context(asyncio.TaskGroup())).create_task(call)
+        await asyncio.Event().wait()
+
+
+NESTED_WRAPPERS = {
+    **{name: WRAPPERS[name] for name in ["task", "wait_for", "gather", "gather_exceptions", "task_group"]},
+    "cleanup": await_with_cleanup,
+    "generator": await_in_generator,
+    "group_body": await_in_exit_stack,
+}
+
+
+@pytest.mark.parametrize("starts_first", [False, True])
+@pytest.mark.parametrize("second_cancel_delay", [None, 1, 2, 3, 5])
+def test_run_is_reported_through_every_nesting(run_with_database, starts_first, second_cancel_delay):
+    async def wrap_call(call, name):
+        await NESTED_WRAPPERS[name](await_call(call))
+
+    async def cancel_run(database, names):
+        call = database.run(lambda tx: asyncio.Event().wait(), TIMEOUT)
+        if starts_first:
+            call = asyncio.create_task(call)
+            await run_iterations(1)
+        for name in names:
+            call = wrap_call(call, name)
+        task = asyncio.create_task(call)
+        await run_iterations(10)
+        task.cancel()
+        if second_cancel_delay:
+            await run_iterations(second_cancel_delay)
+            task.cancel()
+        (exception,) = await asyncio.gather(task, return_exceptions=True)
+        expected_results = [(False, None), (None, None)] if "group_body" in names else [(False, None)]
+        assert tillerkv.get_interruption(exception) in expected_results, names
+        await run_iterations(30)
+        assert tillerkv.get_interruption(exception) == (False, None), names
+
+    async def cancel_runs(database):
+        for names in itertools.product(NESTED_WRAPPERS, repeat=3):
+            await cancel_run(database, names)
+
+    run_with_database(cancel_runs)
+
+
+@pytest.mark.parametrize("wrapper_name", WRAPPER_NAMES)
+def test_every_waiter_of_a_shared_run_reports_it(run_with_database, wrapper_name):
+    async def cancel_waiters(database):
+        task = asyncio.create_task(asyncio.wait_for(database.run(lambda tx: asyncio.Future(), TIMEOUT), TIMEOUT))
+        waiters = [asyncio.create_task(await_call(await_call(task), wrapper_name)) for _ in range(200)]
+        await run_iterations(10)
+        for waiter in waiters:
+            waiter.cancel()
+        return set(map(tillerkv.get_interruption, await asyncio.gather(*waiters, return_exceptions=True)))
+
+    assert run_with_database(cancel_waiters) == {(False, None)}
+
+
+async def cancel_run_and_cleanup(database):
+    try:
+        await database.run(cancel_current_task, TIMEOUT)
+    finally:
+        with contextlib.suppress(OSError):
+            await cancel_current_task()
+
+
+@pytest.mark.parametrize("wrapper_name", ["direct", "task", "wait_for", "gather"])
+@pytest.mark.parametrize("is_in_handler", [False, True])
+def test_cancellation_of_a_cleanup_reports_the_run_of_the_first_one(run_with_database, wrapper_name, is_in_handler):
+    async def await_in_handler(call, wrapper_name):
+        try:
+            raise LookupError
+        except LookupError:
+            await await_call(call, wrapper_name)
+
+    async def catch_cancellation(database):
+        with pytest.raises(asyncio.CancelledError) as raised:
+            await (await_in_handler if is_in_handler else await_call)(cancel_run_and_cleanup(database), wrapper_name)
+        return tillerkv.get_interruption(raised.value)
+
+    assert run_with_database(catch_cancellation) == (False, None)
+
+
+def test_second_cancellation_in_one_frame_reports_the_run_only_outside_its_handler(run_with_database):
+    async def catch_cancellations(database):
+        try:
+            try:
+                await database.run(cancel_current_task, TIMEOUT)
+            finally:
+                try:
+                    await cancel_current_task()
+                except asyncio.CancelledError as error:
+                    inner_error = error
+                    assert tillerkv.get_interruption(error) is None
+                await cancel_current_task()
+        except asyncio.CancelledError as error:
+            # The frame no longer shows which handler caught `inner_error`.
+            return tillerkv.get_interruption(error), tillerkv.get_interruption(inner_error)
+
+    assert run_with_database(catch_cancellations) == ((False, None), (None, None))
+
+
+@pytest.mark.parametrize("is_reported", [False, True])
+def test_cancellation_that_replaces_a_timeout_reports_its_run_once(run_with_database, is_reported):
+    async def cancel_handler(database):
+        with pytest.raises(asyncio.CancelledError) as raised:
+            try:
+                async with asyncio.timeout(None) as deadline:
+                    await database.run(lambda tx: expire_deadline(deadline), TIMEOUT)
+            except TimeoutError as error:
+                if is_reported:
+                    assert tillerkv.get_interruption(error) == (False, None)
+                await cancel_current_task()
+        return tillerkv.get_interruption(raised.value)
+
+    assert run_with_database(cancel_handler) == (None if is_reported else (False, None))
+
+
+@pytest.mark.parametrize("wrapper_name", WRAPPER_NAMES)
+def test_run_that_starts_while_its_task_has_a_pending_cancellation_is_reported(run_with_database, wrapper_name):
+    async def cancel_parent(database):
+        async def cancel_and_run():
+            parent.cancel()
+            await database.run(lambda tx: asyncio.Event().wait(), TIMEOUT)
+
+        parent = asyncio.create_task(await_call(cancel_and_run(), wrapper_name))
+        return tillerkv.get_interruption(*await asyncio.gather(parent, return_exceptions=True))
+
+    assert run_with_database(cancel_parent) == (False, None)
+
+
+@pytest.mark.parametrize("wrapper_name", WRAPPERS)
+def test_cancellation_without_a_run_keeps_its_message_and_can_be_pickled(wrapper_name):
+    async def cancel_sleep():
+        task = asyncio.create_task(await_call(asyncio.sleep(TIMEOUT), wrapper_name))
+        await run_iterations(10)
+        task.cancel("shutdown")
+        with pytest.raises(asyncio.CancelledError) as raised:
+            await task
+        return raised.value
+
+    exception = asyncio.run(cancel_sleep())
+    assert tillerkv.get_interruption(exception) is None
+    assert pickle.loads(pickle.dumps(exception)).args == ("shutdown",)
+
+
+def test_cancellation_in_a_handler_omits_the_run_of_a_suppressed_one(run_with_database):
+    async def cancel_later(database):
+        try:
+            raise LookupError
+        except LookupError:
+            with contextlib.suppress(asyncio.CancelledError):
+                await database.run(cancel_current_task, TIMEOUT)
+            await cancel_current_task()
+
+    async def catch_cancellation(database):
+        return tillerkv.get_interruption(*await asyncio.gather(cancel_later(database), return_exceptions=True))
+
+    assert run_with_database(catch_cancellation) is None
+
+
+def test_timeout_that_is_raised_again_keeps_its_outcome(run_with_database):
+    async def raise_later(database):
+        try:
+            async with asyncio.timeout(None) as deadline:
+                await database.run(lambda tx: expire_deadline(deadline), TIMEOUT)
+        except TimeoutError as error:
+            stored_error = error
+        with pytest.raises(TimeoutError):
+            raise stored_error
+        return tillerkv.get_interruption(stored_error)
+
+    assert run_with_database(raise_later) == (False, None)
