@@ -87,7 +87,8 @@ struct Event {
   Time completion = 0;
   // The version at which `operations` read; 0 if there was no read.
   std::uint64_t snapshot_version = 0;
-  // The commit version, or a read-only transaction's position in the serial order.
+  // The commit version, or a read-only transaction's position in the serial order. For a rejected transaction: the
+  // winning version that its conflict named, or 0.
   std::uint64_t version = 0;
   // Events with the same client_id and sequence concern one commit. A transaction with sequence 0 has no other copy.
   // For open_session, `sequence` is the session's last_committed_sequence.

@@ -25,6 +25,13 @@ std::int64_t decode_counter(std::string_view value) {
   return static_cast<std::int64_t>(counter);
 }
 
+std::string resolve_key(const Operation& operation, std::uint64_t version) {
+  if (operation.kind != OperationKind::set_versionstamped_key) return operation.key;
+  std::string versionstamp = encode_counter(static_cast<std::int64_t>(version));
+  std::ranges::reverse(versionstamp);
+  return std::string(operation.key).replace(operation.offset, versionstamp.size(), versionstamp);
+}
+
 std::string encode_counter(std::int64_t value) {
   std::string bytes;
   for (int shift = 0; shift < 64; shift += 8) bytes += static_cast<char>(static_cast<std::uint64_t>(value) >> shift);
@@ -52,10 +59,7 @@ void ModelStore::apply_write(const Operation& write, std::uint64_t version, Undo
   if (write.kind == OperationKind::set_versionstamped_key) {
     // A transaction's own reads do not see the row.
     if (undo_log) return;
-    std::string versionstamp = encode_counter(static_cast<std::int64_t>(version));
-    std::ranges::reverse(versionstamp);
-    const std::string key = std::string(write.key).replace(write.offset, versionstamp.size(), versionstamp);
-    cells_[key] = {.value = write.value.value_or(""), .write_version = version};
+    cells_[resolve_key(write, version)] = {.value = write.value.value_or(""), .write_version = version};
     return;
   }
   const auto [row, is_new] = cells_.try_emplace(write.key);

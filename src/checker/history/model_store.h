@@ -13,6 +13,8 @@ namespace tillerkv::checker {
 
 // Interprets `value` as a little-endian int64, padded or truncated to 8 bytes.
 std::int64_t decode_counter(std::string_view value);
+// Returns the key of `operation` in the commit at `version`, with its versionstamp.
+std::string resolve_key(const Operation& operation, std::uint64_t version);
 std::string encode_counter(std::int64_t value);
 
 // The first key at which a recorded read differs from the model.

@@ -121,6 +121,9 @@ Outcome Recorder::record_commit(Event event, const Source& source, const Recorde
   if (!result) note_error(event, result.error());
   if (result) event.version = *result;
   if (outcome == Outcome::reused) event.version = result.error().version;
+  // With a known sequence, the conflict may be that of another copy, which had other reads.
+  if (!result && result.error().code == ErrorCode::conflict && event.sequence == 0)
+    event.version = result.error().version;
   // The checker needs an identity only to relate this event to others.
   if (event.sequence == 0 && (outcome == Outcome::unknown || source.session)) {
     if (std::optional<CommitId> id = transaction.get_transaction().get_commit_id()) {

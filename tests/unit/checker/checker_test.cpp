@@ -142,6 +142,20 @@ TEST_F(CheckerTest, DetectsWrongReadOfRejectedTransaction) {
   expect_only_violation(Promise::serializability, "later version 10");
 }
 
+TEST_F(CheckerTest, DetectsConflictWithoutOverwrittenRead) {
+  add_commit(0, 10, {make_set("a", "1"), make_set("c", "1")});
+  add_commit(0, 11, {make_set("b", "1")});
+  add_commit(0, 12, {make_set("d", "1")});
+  Event& rejected = add_event({.outcome = Outcome::rejected, .snapshot_version = 10, .version = 11},
+                              {make_scan({{"a", "1"}, {"c", "1"}}, 2), make_set("d", "2")});
+  expect_no_violation();
+  // Within the snapshot, beyond the scanned rows, and no commit.
+  for (const std::uint64_t version : {10, 12, 13}) {
+    rejected.version = version;
+    expect_only_violation(Promise::serializability, "needless conflict");
+  }
+}
+
 TEST_F(CheckerTest, DetectsLostUpdate) {
   add_commit(5, 10, {make_get("a", std::nullopt), make_set("a", "1")});
   add_commit(5, 11, {make_get("a", std::nullopt), make_set("a", "2")});
