@@ -22,6 +22,7 @@ struct Action {
   std::uint32_t state_write_count = 0;
   std::optional<std::uint32_t> archive_index;
   std::uint64_t value_seed = 0;
+  std::uint64_t checksum_change = 0;  // An output of the latest attempt.
 };
 
 Action draw_state_update(ActorId actor, Random& random);

@@ -36,33 +36,41 @@ Result<void> write_state(const Transaction& transaction, const Action& action, c
   return {};
 }
 
-Result<void> write_items_and_gold(const Transaction& transaction, const Action& action, const ReadResult& rows) {
+Result<void> write_items_and_gold(const Transaction& transaction, Action& action, const ReadResult& rows) {
+  const auto replace_value = [&](std::string_view key, std::string_view old_value, std::string_view value) {
+    action.checksum_change += hash_row(key, value) - hash_row(key, old_value);
+    return transaction.set(key, value);
+  };
+  action.checksum_change = 0;
   std::int64_t gold = decode_integer(*rows.values[0]);
   if (action.type == ActionType::use_item && !rows.ranges[0].empty()) {
     Random random(action.value_seed);
     std::string value;
     random.append_bytes(value, kItemBytes);
-    return transaction.set(rows.ranges[0][random.draw_integer(0, rows.ranges[0].size() - 1)].key, value);
+    const KeyValue& item = rows.ranges[0][random.draw_integer(0, rows.ranges[0].size() - 1)];
+    return replace_value(item.key, item.value, value);
   }
   if (action.type == ActionType::trade && gold > 0 && !rows.ranges[0].empty()) {
     const KeyValue& item = rows.ranges[0].front();
     const std::int64_t price = std::min<std::int64_t>(action.price, gold);
     gold -= price;
+    const std::string key = make_item_range(action.actor).begin + item.key.substr(item.key.size() - kIdDigitCount);
+    action.checksum_change += hash_row(key, item.value) - hash_row(item.key, item.value);
     RETURN_IF_ERROR(transaction.clear(item.key));
-    RETURN_IF_ERROR(transaction.set(
-        make_item_range(action.actor).begin + item.key.substr(item.key.size() - kIdDigitCount), item.value));
-    RETURN_IF_ERROR(
-        transaction.set(make_wallet_key(action.seller), encode_integer(decode_integer(*rows.values[1]) + price)));
+    RETURN_IF_ERROR(transaction.set(key, item.value));
+    RETURN_IF_ERROR(replace_value(make_wallet_key(action.seller), *rows.values[1],
+                                  encode_integer(decode_integer(*rows.values[1]) + price)));
   } else if (action.type == ActionType::guild_deposit && gold > 0) {
     --gold;
-    RETURN_IF_ERROR(transaction.set(make_bank_key(action.actor), encode_integer(decode_integer(*rows.values[1]) + 1)));
+    RETURN_IF_ERROR(replace_value(make_bank_key(action.actor), *rows.values[1],
+                                  encode_integer(decode_integer(*rows.values[1]) + 1)));
   }
-  return transaction.set(make_wallet_key(action.actor), encode_integer(gold));
+  return replace_value(make_wallet_key(action.actor), *rows.values[0], encode_integer(gold));
 }
 
 }  // namespace
 
-Future<void> execute_action(Transaction transaction, const Action& action) {
+Future<void> execute_action(Transaction transaction, Action& action) {
   const Result<ReadResult> rows = co_await transaction.read(build_read_set(action));
   if (!rows) co_return std::unexpected(rows.error());
   for (std::size_t index = action.state_read_count; index < rows->values.size(); ++index) {

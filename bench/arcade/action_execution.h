@@ -7,6 +7,6 @@ namespace tillerkv::bench {
 
 // Performs the reads and writes of one attempt, without the commit. `action` must outlive the call's completion.
 // Fails with ErrorCode::corruption if a loaded row is missing.
-Future<void> execute_action(Transaction transaction, const Action& action);
+Future<void> execute_action(Transaction transaction, Action& action);
 
 }  // namespace tillerkv::bench

@@ -82,12 +82,14 @@ class Benchmark {
     const Result<RecordedRuns> runs = read_recorded_runs(clients_.front());
     if (!runs) return std::unexpected(runs.error());
     initial_counter_sum_ = runs->increment_count;
+    expected_checksum_ = runs->checksum;
     if (runs->unfinished_count == 0) return {};
     fmt::print(stderr, "an earlier run did not finish: scanning for the initial sum of the state counters\n");
     Totals totals(data_set_);
     RETURN_IF_ERROR(scan_data(clients_, data_set_, totals));
     initial_counter_sum_ = totals.get_counter_sum();
-    return reset_recorded_runs(clients_.front(), initial_counter_sum_);
+    expected_checksum_ = totals.get_checksum();
+    return reset_recorded_runs(clients_.front(), totals);
   }
 
   Result<void> verify_finished_runs() {
@@ -98,6 +100,7 @@ class Benchmark {
       failures_.push_back(fmt::format("{} runs have not finished, so the expected sum of state counters is incomplete",
                                       runs->unfinished_count));
     }
+    expected_checksum_ = runs->checksum;
     return verify_data(runs->increment_count);
   }
 
@@ -107,7 +110,7 @@ class Benchmark {
     Totals totals(data_set_);
     RETURN_IF_ERROR(scan_data(clients_, data_set_, totals));
     report_["counter_sum"] = totals.get_counter_sum();
-    for (std::string& violation : totals.find_violations(expected_counter_sum))
+    for (std::string& violation : totals.find_violations(expected_counter_sum, expected_checksum_))
       failures_.push_back(std::move(violation));
     is_verified_ = failures_.empty();
     return {};
@@ -119,16 +122,18 @@ class Benchmark {
     RETURN_IF_ERROR(record_run_start(clients_.front(), run_id));
     const Result<TrafficResult> traffic = run_traffic(options_, seed, clients_);
     if (!traffic) {
-      std::ignore =
-          record_run_end(clients_.front(), run_id, 0);  // No action ran. The first error is the one to report.
+      // No action ran. The first error is the one to report.
+      std::ignore = record_run_end(clients_.front(), run_id, 0, 0);
       return std::unexpected(traffic.error());
     }
     const Observations& observed = traffic->observations;
     report_ = build_report(options_, *traffic);
     report_["seed"] = seed;
     if (!observed.first_failure.empty()) failures_.push_back(observed.first_failure);
+    if (expected_checksum_) *expected_checksum_ += observed.checksum_change;
     if (is_verifying()) record_failure(verify_data(initial_counter_sum_ + observed.increment_count));
-    if (failures_.empty()) record_failure(record_run_end(clients_.front(), run_id, observed.increment_count));
+    if (failures_.empty())
+      record_failure(record_run_end(clients_.front(), run_id, observed.increment_count, observed.checksum_change));
     if (!options_.fault_times_path.empty()) record_failure(report_faults(*traffic));
     if (!options_.timeline_path.empty()) {
       std::ofstream output(options_.timeline_path);
@@ -151,6 +156,7 @@ class Benchmark {
   const DataSet data_set_;
   std::vector<Database> clients_;
   std::int64_t initial_counter_sum_ = 0;
+  std::optional<std::uint64_t> expected_checksum_;
   Json report_;
   std::optional<bool> is_verified_;
   std::vector<std::string> failures_;

@@ -37,13 +37,19 @@ Future<void> write_archive_rows(Transaction transaction, DataSet data_set, std::
 
 Result<void> write_actors(const Transaction& transaction, ActorId begin, ActorId end) {
   Random random(begin);
+  std::uint64_t checksum = 0;
+  const auto set_row = [&](std::string_view key, std::string_view value) {
+    checksum += hash_row(key, value);
+    return transaction.set(key, value);
+  };
   for (ActorId actor = begin; actor < end; ++actor) {
     for (std::uint32_t item_id = actor * kItemsPerActor; item_id < (actor + 1) * kItemsPerActor; ++item_id) {
-      RETURN_IF_ERROR(transaction.set(make_item_key(actor, item_id), draw_value(random, kItemBytes)));
+      RETURN_IF_ERROR(set_row(make_item_key(actor, item_id), draw_value(random, kItemBytes)));
     }
-    RETURN_IF_ERROR(transaction.set(make_wallet_key(actor), encode_integer(kInitialGold)));
+    RETURN_IF_ERROR(set_row(make_wallet_key(actor), encode_integer(kInitialGold)));
   }
-  RETURN_IF_ERROR(transaction.set(make_bank_key(begin), encode_integer(0)));
+  RETURN_IF_ERROR(set_row(make_bank_key(begin), encode_integer(0)));
+  RETURN_IF_ERROR(transaction.add(kChecksumKey, static_cast<std::int64_t>(checksum)));
   return transaction.set(make_key(kLoadMarkerBegin, begin / kActorsPerGuild), "");
 }
 
@@ -108,6 +114,7 @@ Result<void> check_data_set(const Database& client, const DataSet& data_set, boo
                         "the cluster holds the key {}, which the benchmark did not write: use an empty cluster",
                         quote_key(rows->front().key));
     }
+    RETURN_IF_ERROR(transaction.set(kChecksumMarkerKey, ""));
     return transaction.set(kDataSetKey, expected);
   });
 }

@@ -10,6 +10,10 @@ namespace tillerkv::bench {
 // One marker row for each loaded guild, written in the same transaction as the wallets and items of its actors.
 inline constexpr std::string_view kLoadMarkerBegin = "arcade/loaded/";
 inline constexpr std::string_view kLoadMarkerEnd = "arcade/loaded0";
+// The loader and each finished run add their change of the checksum to the first row. A data set without the second
+// was created before 0.2.0, so its checksum is incomplete.
+inline constexpr std::string_view kChecksumKey = "arcade/checksum";
+inline constexpr std::string_view kChecksumMarkerKey = "arcade/has_checksum";
 
 inline std::uint32_t get_guild_count(const DataSet& data_set) {
   return (data_set.actor_count + kActorsPerGuild - 1) / kActorsPerGuild;

@@ -23,6 +23,14 @@ ReadSet build_read_set(std::uint32_t actor_count, Random& random) {
   return reads.add_range(kLoadMarkerBegin, kLoadMarkerEnd);
 }
 
+Future<Version> run_long_transaction(Database client, ReadSet reads, std::uint32_t index, Instant commit_time) {
+  const Transaction transaction = client.begin({.allow_stale = true});
+  if (const auto rows = co_await transaction.read(std::move(reads)); !rows) co_return std::unexpected(rows.error());
+  (void)co_await sleep_until(client, commit_time);
+  std::ignore = transaction.add(make_key("arcade/long/", index), 1);  // The commit repeats its error.
+  co_return co_await transaction.commit();
+}
+
 }  // namespace
 
 Future<void> run_long_transactions(Database client, const BenchOptions& options, std::uint32_t index,
@@ -33,11 +41,14 @@ Future<void> run_long_transactions(Database client, const BenchOptions& options,
        offset <= last_offset; offset += kLongTransactionDuration) {
     (void)co_await sleep_until(client, start_time + offset);
     ++counts.started_count;
-    const Transaction transaction = client.begin({.allow_stale = true});
-    if (!co_await transaction.read(build_read_set(options.actor_count, random))) continue;
-    (void)co_await sleep_until(client, start_time + offset + kLongTransactionDuration);
-    if (!transaction.add(make_key("arcade/long/", index), 1)) continue;
-    if (co_await transaction.commit()) ++counts.committed_count;
+    const Result<Version> result = co_await run_long_transaction(client, build_read_set(options.actor_count, random),
+                                                                 index, start_time + offset + kLongTransactionDuration);
+    if (result) {
+      ++counts.committed_count;
+    } else if (const Error& error = result.error();
+               error.code == ErrorCode::conflict || (!error.is_retryable && error.code != ErrorCode::unknown_outcome)) {
+      co_return std::unexpected(error);
+    }
   }
   co_return {};
 }

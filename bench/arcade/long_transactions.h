@@ -15,7 +15,7 @@ struct LongTransactionCounts {
 };
 
 // Runs long transactions one after another, as number `index` of options.long_transaction_count such sequences. They
-// read only keys that no action writes, so each one should commit.
+// read only keys that no action writes, so each one should commit. Fails at an error that no fault explains.
 Future<void> run_long_transactions(Database client, const BenchOptions& options, std::uint32_t index,
                                    Instant start_time, LongTransactionCounts& counts);
 

@@ -20,6 +20,7 @@ struct Observations {
           &Observations::snapshot_error_count}) {
       this->*counter += other.*counter;
     }
+    checksum_change += other.checksum_change;
     end_time = std::max(end_time, other.end_time);
     longest_reopening = std::max(longest_reopening, other.longest_reopening);
     if (first_failure.empty()) first_failure = std::move(other.first_failure);
@@ -36,6 +37,7 @@ struct Observations {
 
   std::int64_t commit_count = 0;
   std::int64_t increment_count = 0;
+  std::uint64_t checksum_change = 0;
   std::int64_t attempt_count = 0;
   std::int64_t abort_count = 0;
   std::int64_t resend_count = 0;

@@ -1,6 +1,8 @@
 // The keys and values of the arcade workload.
 #pragma once
 
+#include <xxhash.h>
+
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -79,6 +81,11 @@ inline std::string encode_integer(std::int64_t number) {
 // Returns the integer in the first 8 bytes, or 0 if `value` is shorter.
 inline std::int64_t decode_integer(std::string_view value) {
   return static_cast<std::int64_t>(ByteReader(value).read_fixed64());
+}
+
+// The checksum of a data set is the sum of this over its items, wallets and banks, modulo 2^64.
+inline std::uint64_t hash_row(std::string_view key, std::string_view value) {
+  return XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size()));
 }
 
 }  // namespace tillerkv::bench

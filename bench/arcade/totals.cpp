@@ -9,6 +9,7 @@ void Totals::add_row(std::string_view key, std::string_view value) {
   const std::string_view suffix = key.substr(std::min(key.size(), std::string_view("actor/").size() + kIdDigitCount));
   const std::int64_t number = decode_integer(value);
   std::uint32_t item_id = 0;
+  if (!suffix.starts_with("/state/")) checksum_ += hash_row(key, value);
   if (suffix.starts_with("/state/") && number > 0) {
     counter_sum_ += number;
   } else if ((suffix == "/wallet" || suffix == "/bank") && value.size() == sizeof(number) && number >= 0) {
@@ -23,7 +24,8 @@ void Totals::add_row(std::string_view key, std::string_view value) {
   }
 }
 
-std::vector<std::string> Totals::find_violations(std::int64_t expected_counter_sum) const {
+std::vector<std::string> Totals::find_violations(std::int64_t expected_counter_sum,
+                                                 std::optional<std::uint64_t> expected_checksum) const {
   std::vector<std::string> violations;
   const auto expect_equal = [&](std::string_view name, std::int64_t actual, std::int64_t expected) {
     if (actual != expected) violations.push_back(fmt::format("{} is {}, expected {}", name, actual, expected));
@@ -34,6 +36,9 @@ std::vector<std::string> Totals::find_violations(std::int64_t expected_counter_s
   expect_equal("the number of wallets", wallet_count_, actor_count_);
   expect_equal("the sum of gold", gold_sum_, actor_count_ * kInitialGold);
   expect_equal("the sum of state counters", counter_sum_, expected_counter_sum);
+  if (expected_checksum && checksum_ != *expected_checksum) {
+    violations.emplace_back("the checksum of items, wallets and banks differs from that of the acknowledged commits");
+  }
   return violations;
 }
 

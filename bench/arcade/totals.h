@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,8 +18,10 @@ class Totals {
   // Thread-safe. `key` is an item, state, wallet or bank key.
   void add_row(std::string_view key, std::string_view value);
   std::int64_t get_counter_sum() const { return counter_sum_; }
+  std::uint64_t get_checksum() const { return checksum_; }
   // Returns one message for each invariant that does not hold.
-  std::vector<std::string> find_violations(std::int64_t expected_counter_sum) const;
+  std::vector<std::string> find_violations(std::int64_t expected_counter_sum,
+                                           std::optional<std::uint64_t> expected_checksum) const;
 
  private:
   std::int64_t actor_count_;
@@ -28,6 +31,7 @@ class Totals {
   std::atomic<std::int64_t> wallet_count_ = 0;
   std::atomic<std::int64_t> gold_sum_ = 0;
   std::atomic<std::int64_t> counter_sum_ = 0;
+  std::atomic<std::uint64_t> checksum_ = 0;
 };
 
 }  // namespace tillerkv::bench

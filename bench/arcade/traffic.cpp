@@ -135,7 +135,10 @@ Result<TrafficResult> run_traffic(const BenchOptions& options, std::uint64_t see
   }
   result.client_cpu_time = client_meter.sample_cpu_time();
   result.added_bytes_at_end = read_resident_bytes() - initial_bytes;
-  for (Future<void>& run : long_runs) std::ignore = run.wait();
+  for (Future<void>& run : long_runs) {
+    if (const auto ended = run.wait(); !ended)
+      result.observations.first_failure = "long transaction: " + ended.error().message;
+  }
   result.long_transaction_count = long_counts.started_count;
   result.long_transaction_commit_count = long_counts.committed_count;
   for (Future<Observations>& run : runs) result.observations.merge(run.wait().value());

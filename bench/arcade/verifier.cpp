@@ -54,15 +54,24 @@ Result<void> scan_data(std::span<const Database> clients, const DataSet& data_se
 Result<RecordedRuns> read_recorded_runs(const Database& client) {
   const Result<Snapshot> snapshot = client.snapshot().wait();
   if (!snapshot) return std::unexpected(snapshot.error());
-  const auto rows = snapshot->read(ReadSet().add_key(kIncrementCountKey).add_range(kRunBegin, kRunEnd)).wait();
+  const auto rows = snapshot
+                        ->read(ReadSet()
+                                   .add_key(kIncrementCountKey)
+                                   .add_key(kChecksumKey)
+                                   .add_key(kChecksumMarkerKey)
+                                   .add_range(kRunBegin, kRunEnd))
+                        .wait();
   if (!rows) return std::unexpected(rows.error());
-  return RecordedRuns{decode_integer(rows->values[0].value_or("")), rows->ranges[0].size()};
+  RecordedRuns runs{decode_integer(rows->values[0].value_or("")), rows->ranges[0].size(), std::nullopt};
+  if (rows->values[2]) runs.checksum = decode_integer(rows->values[1].value_or(""));
+  return runs;
 }
 
-Result<void> reset_recorded_runs(const Database& client, std::int64_t counter_sum) {
+Result<void> reset_recorded_runs(const Database& client, const Totals& totals) {
   return client.run([&](Transaction& transaction) -> Result<void> {
     RETURN_IF_ERROR(transaction.clear_range(kRunBegin, kRunEnd));
-    return transaction.set(kIncrementCountKey, encode_integer(counter_sum));
+    RETURN_IF_ERROR(transaction.set(kChecksumKey, encode_integer(static_cast<std::int64_t>(totals.get_checksum()))));
+    return transaction.set(kIncrementCountKey, encode_integer(totals.get_counter_sum()));
   });
 }
 
@@ -70,9 +79,11 @@ Result<void> record_run_start(const Database& client, std::uint64_t run_id) {
   return client.run([&](Transaction& transaction) { return transaction.set(make_run_key(run_id), ""); });
 }
 
-Result<void> record_run_end(const Database& client, std::uint64_t run_id, std::int64_t increment_count) {
+Result<void> record_run_end(const Database& client, std::uint64_t run_id, std::int64_t increment_count,
+                            std::uint64_t checksum_change) {
   return client.run([&](Transaction& transaction) -> Result<void> {
     RETURN_IF_ERROR(transaction.clear(make_run_key(run_id)));
+    RETURN_IF_ERROR(transaction.add(kChecksumKey, static_cast<std::int64_t>(checksum_change)));
     return transaction.add(kIncrementCountKey, increment_count);
   });
 }

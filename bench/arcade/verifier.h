@@ -1,4 +1,4 @@
-// Verification, and the rows that carry the expected sum of the state counters from one run to the next.
+// Verification, and the rows that carry the expected counter sum and checksum from one run to the next.
 #pragma once
 
 #include <span>
@@ -16,12 +16,15 @@ struct RecordedRuns {
   std::int64_t increment_count = 0;
   // Runs that are in progress, were interrupted or failed. Their increments are not in `increment_count`.
   std::size_t unfinished_count = 0;
+  // After the finished runs. Absent if it is incomplete.
+  std::optional<std::uint64_t> checksum;
 };
 
 Result<RecordedRuns> read_recorded_runs(const Database& client);
-// Forgets the unfinished runs, and replaces the recorded increments with the sum that a scan found.
-Result<void> reset_recorded_runs(const Database& client, std::int64_t counter_sum);
+// Forgets the unfinished runs, and replaces the recorded sums with those that a scan found.
+Result<void> reset_recorded_runs(const Database& client, const Totals& totals);
 Result<void> record_run_start(const Database& client, std::uint64_t run_id);
-Result<void> record_run_end(const Database& client, std::uint64_t run_id, std::int64_t increment_count);
+Result<void> record_run_end(const Database& client, std::uint64_t run_id, std::int64_t increment_count,
+                            std::uint64_t checksum_change);
 
 }  // namespace tillerkv::bench

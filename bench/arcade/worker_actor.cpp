@@ -173,6 +173,7 @@ void Worker::record_action(const Action& action, Instant arrival, const Result<b
   } else if (*is_committed) {
     observations_.commits.add_commit(get_home_node(action.actor), now - start_time_);
     observations_.increment_count += action.state_write_count;
+    observations_.checksum_change += action.checksum_change;
     commit_count_.fetch_add(1, std::memory_order_relaxed);
   } else {
     ++observations_.abandoned_count;

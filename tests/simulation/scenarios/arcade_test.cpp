@@ -47,7 +47,8 @@ class ArcadeTest : public Scenario {
         totals.add_row(row.key, row.value);
       }
     }
-    EXPECT_THAT(totals.find_violations(observed.increment_count), testing::IsEmpty());
+    const std::uint64_t checksum = get_counter(verifier, bench::kChecksumKey) + observed.checksum_change;
+    EXPECT_THAT(totals.find_violations(observed.increment_count, checksum), testing::IsEmpty());
     return observed;
   }
 

@@ -64,7 +64,7 @@ class TotalsTest : public testing::Test {
   std::vector<std::string> find_violations() const {
     Totals totals({.actor_count = 2});
     for (const auto& [key, value] : rows) totals.add_row(key, value);
-    return totals.find_violations(5);
+    return totals.find_violations(5, std::nullopt);
   }
 
   std::map<std::string, std::string> rows;
