@@ -66,6 +66,18 @@ TEST_F(LargeReadTest, WaitOnTheNodeWhileTheClientReceivesSlowly) {
   expect_large_values(std::move(reads));
 }
 
+TEST_F(LargeReadTest, LeaveTheQueueAsFastAsTheClientReceives) {
+  get_network().set_bandwidth(node_->address, std::string(kClientAddress), 50e6);
+  // Otherwise a hedge could answer for a read that stays in the queue.
+  for (const Machine& node : get_cluster().get_nodes())
+    get_network().set_partitioned(std::string(kClientAddress), node.address, &node != node_);
+  const auto delayed_count = probe_counts["client_read_delayed"];
+  const Duration start_time = get_time();
+  expect_large_values(start_large_reads());
+  EXPECT_LT(to_milliseconds(get_time() - start_time), 5000);  // The link needs 4,194 ms.
+  EXPECT_GT(probe_counts["client_read_delayed"], delayed_count);
+}
+
 TEST_F(LargeReadTest, WaitOnTheTableServerWhileTheNodeReceivesSlowly) {
   for (const Machine& table : get_cluster().get_tables())
     get_network().set_bandwidth(table.address, node_->address, 40e6);

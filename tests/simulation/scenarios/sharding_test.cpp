@@ -70,10 +70,17 @@ class ShardingTest : public Scenario, public testing::WithParamInterface<CrashTa
     for (const Duration deadline = get_time() + 120s; !condition();) {
       wait_until([&] { return crash_target_ || condition(); }, deadline - get_time());
       if (Machine* crash_target = std::exchange(crash_target_, nullptr)) {
-        can_lose_power(*crash_target) ? get_cluster().cut_power(*crash_target)
-                                      : get_cluster().kill_process(*crash_target);
+        const bool needs_trust = !can_lose_power(*crash_target);
+        !needs_trust || trusts_rebooted_members ? get_cluster().cut_power(*crash_target)
+                                                : get_cluster().kill_process(*crash_target);
         run_for(20ms);
         get_cluster().start_process(*crash_target);
+        if (needs_trust && trusts_rebooted_members) {
+          run_for(200ms);
+          proto::Message request;
+          request.mutable_trust_request();
+          require_value(wait_for(send_request(*crash_target, request)));
+        }
       }
     }
   }
@@ -92,6 +99,8 @@ class ShardingTest : public Scenario, public testing::WithParamInterface<CrashTa
     EXPECT_FALSE(crashed_steps_.empty());
     Scenario::TearDown();
   }
+
+  bool trusts_rebooted_members = false;
 
  private:
   std::set<std::uint64_t> crashed_steps_;
@@ -120,6 +129,12 @@ TEST_P(ShardingTest, DrainedServerLosesEveryRole) {
 }
 
 TEST_P(ShardingTest, ReplicasOfDestroyedLogMemberAreRebuilt) { expect_rebuild_after_destruction(get_table(0)); }
+
+// The other members lose their unsynced writes, after which the operator must trust them.
+TEST_P(ShardingTest, ReplicasOfDestroyedLogMemberAreRebuiltThroughPowerLosses) {
+  trusts_rebooted_members = true;
+  expect_rebuild_after_destruction(get_table(0));
+}
 
 // Every crash target loses power.
 TEST_P(ShardingTest, ReplicasOfDestroyedShardServerAreRebuilt) {

@@ -6,7 +6,20 @@
 namespace tillerkv {
 namespace {
 
-using ConnectionTest = ClientFixture;
+class ConnectionTest : public ClientFixture {
+ protected:
+  // Returns the reads that the second node received before the client moved to it, which ends all hedging.
+  std::size_t count_hedges_until_move() {
+    std::size_t hedge_count = 0;
+    const auto has_moved = [&] {
+      if (database.get_statistics().connection_count > 1) return true;
+      hedge_count = second.reads.size();
+      return false;
+    };
+    EXPECT_TRUE(scheduler.run_until(has_moved, 200ms));
+    return hedge_count;
+  }
+};
 
 TEST_F(ConnectionTest, MovesCommitToDiscoveredNodeAndReturnsToFirstAddress) {
   first.peers = {"first:1", "second:1"};
@@ -110,6 +123,7 @@ TEST_F(ConnectionTest, LimitsUnansweredHedges) {
   std::generate_n(std::back_inserter(values), 2000, [&] { return snapshot.get("key"); });
   scheduler.run_for(60ms);
   EXPECT_EQ(second.reads.size(), 1024);
+  EXPECT_EQ(count_hedges_until_move(), 1024);
   for (auto& value : values) EXPECT_TRUE(wait_for(std::move(value)));
 }
 
@@ -122,6 +136,7 @@ TEST_F(ConnectionTest, DoesNotHedgeTimelyReadsOrFirstReadOfTransaction) {
   const auto value = database.begin({.allow_stale = true}).get("key");
   scheduler.run_for(60ms);
   EXPECT_THAT(second.reads, testing::IsEmpty());
+  EXPECT_EQ(count_hedges_until_move(), 0);
 }
 
 TEST_F(ConnectionTest, RarelyHedgesOverLongRoundTrip) {
