@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import pathlib
+import shutil
 import signal
 import socket
 import subprocess
@@ -56,6 +57,15 @@ class LocalCluster:
 
     def get_table_addresses(self):
         return [process["address"] for process in self.processes if process["role"] == "table"]
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    """Deletes the directory of a test that passed. The clusters of all tests would otherwise keep about 19 GB."""
+    failure_count = request.session.testsfailed
+    yield tmp_path
+    if request.session.testsfailed == failure_count:
+        shutil.rmtree(tmp_path, ignore_errors=True)
 
 
 def run_cluster(data_directory, *options):
