@@ -15,6 +15,7 @@
 #include "common/bytes.h"
 #include "common/logging.h"
 #include "runtime/descriptor.h"
+#include "table/rows/rocksdb/descriptor_pool.h"
 
 namespace tillerkv {
 namespace {
@@ -329,7 +330,9 @@ class ForwardingLogger final : public rocksdb::Logger {
 rocksdb::Env* get_rocks_environment() {
   // Never destroyed, because RocksDB's background threads outlive static objects.
   static rocksdb::Env* const environment =
-      rocksdb::NewCompositeEnv(std::make_shared<GuardedFileSystem>(rocksdb::FileSystem::Default())).release();
+      rocksdb::NewCompositeEnv(
+          std::make_shared<GuardedFileSystem>(create_descriptor_pool(rocksdb::FileSystem::Default())))
+          .release();
   return environment;
 }
 
