@@ -95,7 +95,7 @@ class RocksRowStore final : public RowStore {
     covered_buffer_bytes_ = directory_.get_reserve_bytes() / kUnflushedReserveFactor;
     view_ = std::make_shared<ReadView>(ReadView{{active_buffer_}, std::make_shared<FlushedState>(std::move(*state))});
     detect_damaged_tables();
-    measure_disk();
+    measure_disk(database_.measure_history(*view_->flushed, horizon_));
     background_thread_ = std::thread([this] { run_background_thread(); });
     return {};
   }
@@ -494,12 +494,14 @@ class RocksRowStore final : public RowStore {
     if (are_erased_rows_released_) RETURN_IF_ERROR(directory_.delete_erased_database());
     load_erased_metadata();
     damage_detector_.recheck_read_damage([&](const proto::ReadRequest& request) { return probe_tables(request); });
-    measure_disk();
+    measure_disk(history_usage_);
     return {};
   }
 
-  void measure_disk() {
-    disk_bytes_ = directory_.measure_used_bytes();
+  void measure_disk(const HistoryUsage& usage) {
+    std::uint64_t erased_bytes = 0;
+    for (const FileSize& file : list_file_sizes(directory_.get_erased_path())) erased_bytes += file.bytes;
+    disk_bytes_ = usage.total_bytes + erased_bytes;
     const std::uint64_t space_bytes = std::max(directory_.measure_free_bytes(), disk_bytes_ / kReserveDivisor);
     buffer_limit_bytes_ = std::min(
         write_buffer_bytes_, empty_buffer_bytes_ + std::max(space_bytes / kBufferSpaceDivisor, kMinEarlyFlushBytes));

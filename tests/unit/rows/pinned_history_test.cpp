@@ -71,6 +71,7 @@ TEST_F(PinnedHistoryTest, SeparatesPinnedFromExpiringBytes) {
   for (int count = 0; count < 5; ++count) add_checkpoint_and_flushes(10);
   const HistoryUsage usage = measure_usage(/*retention_version=*/350, {.free_bytes = 10'000});
   EXPECT_EQ(usage.expiring_bytes, 2000);
+  EXPECT_EQ(usage.total_bytes, 14'000);
   EXPECT_EQ(usage.pins.bytes, 6000);
   EXPECT_EQ(usage.pins.max_bytes, 8000);
   EXPECT_EQ(usage.pins.min_version, 0);

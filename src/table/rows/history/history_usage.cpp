@@ -37,14 +37,14 @@ HistoryUsage measure_history(const RowHistory& history, Version flushed_version,
   FileCounter counter;
   const std::uint64_t database_bytes = counter.add_files(list_file_sizes(database_directory));
 
-  HistoryUsage usage;
+  HistoryUsage usage{.total_bytes = database_bytes};
   FileCounter lasting_counter = counter;
   for (std::size_t index = 0; index < files.size(); ++index) {
     if (index < retained_index || !files[index]->is_checkpoint()) lasting_counter.add_files(files[index]->get_sizes());
   }
   for (const auto& file : std::span(files).subspan(retained_index)) {
     usage.expiring_bytes += lasting_counter.add_files(file->get_sizes());
-    counter.add_files(file->get_sizes());
+    usage.total_bytes += counter.add_files(file->get_sizes());
   }
 
   // The bytes that pins retain if the history starts at each index.
@@ -53,6 +53,7 @@ HistoryUsage measure_history(const RowHistory& history, Version flushed_version,
     pinned_bytes[index] = pinned_bytes[index + 1] + counter.add_files(files[index]->get_sizes());
   }
   usage.pins.bytes = pinned_bytes.front();
+  usage.total_bytes += usage.pins.bytes;
   usage.pins.max_bytes =
       compute_max_pinned_bytes(limits.free_bytes + usage.pins.bytes, database_bytes, limits.write_buffer_bytes);
   std::size_t first_index = 0;

@@ -9,6 +9,8 @@ struct HistoryUsage {
   // Files that merges have replaced, and that will be deleted within about two retention periods.
   std::uint64_t expiring_bytes = 0;
   PinUsage pins;
+  // The database and the whole history together.
+  std::uint64_t total_bytes = 0;
 };
 
 struct HistoryLimits {

@@ -1,7 +1,6 @@
 #include "table/rows/rocksdb/rows_directory.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 
 #include <mutex>
 #include <set>
@@ -129,26 +128,6 @@ Result<void> RowsDirectory::delete_database(const fs::path& path) const {
   RETURN_IF_ERROR(sync_directory(path_));
   fs::remove_all(deleted_path, error);
   return convert_file_error(error, deleted_path);
-}
-
-std::uint64_t RowsDirectory::measure_used_bytes() const {
-  // Each hard link accounts for an equal share of its file. Entries may vanish during the walk.
-  std::uint64_t used_bytes = 0;
-  std::vector<fs::path> directories = {get_database_path(), get_history_path(), get_erased_path()};
-  while (!directories.empty()) {
-    std::error_code error;
-    fs::directory_iterator entry(directories.back(), error);
-    for (directories.pop_back(); !error && entry != fs::directory_iterator(); entry.increment(error)) {
-      struct stat file{};
-      if (lstat(entry->path().c_str(), &file) != 0 || file.st_nlink == 0) continue;
-      if (S_ISDIR(file.st_mode)) {
-        directories.push_back(entry->path());
-      } else {
-        used_bytes += file.st_size / file.st_nlink;
-      }
-    }
-  }
-  return used_bytes;
 }
 
 std::uint64_t RowsDirectory::measure_free_bytes() const {

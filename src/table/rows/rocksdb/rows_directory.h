@@ -32,8 +32,6 @@ class RowsDirectory {
   // erasure resumes it. Returns whether one is suspended. Requires: the database is closed.
   Result<bool> select_database() const;
 
-  // Excludes the reserve.
-  std::uint64_t measure_used_bytes() const;
   // Returns 0 after an error.
   std::uint64_t measure_free_bytes() const;
   // Creates, syncs, reads and deletes a few files. Unlike the free bytes, this shows quotas and exhausted inodes.
