@@ -223,6 +223,8 @@ void TransactionState::handle_commit_response(IdSource source, Response& respons
                              is_session_sequence(request.sequence());
   is_decided_ =
       result || is_decided_rejection(result.error().code) || is_identity_error(result.error().code) || is_unassigned;
+  // Another call has told the caller to resolve this identity, so the writes must never be sent under a new one.
+  is_outcome_unknown_ |= is_reported_unknown_ && !run_;
   // A caller-owned ID may have copies that this library did not send. Errors in the request itself are reported as
   // such unless a copy is known to be outstanding.
   is_outcome_unknown_ = !is_decided_ && (response.may_have_committed || is_outcome_unknown_ ||

@@ -249,6 +249,27 @@ TEST_F(CommitTest, RepeatedCommitEndsAtItsOwnTimeoutAndKeepsOutcome) {
   }
 }
 
+TEST_F(CommitTest, RepeatedCommitKeepsIdThatItReportedAsUnknownAfterRefusal) {
+  const auto check_transaction = [&](const Transaction& transaction) {
+    first.add_error(ErrorCode::no_leader, /*was_forwarded=*/false, 1000);
+    ASSERT_TRUE(transaction.set("key", "value"));
+    Future<Version> commit = transaction.commit({.timeout = 2s});
+    const Result<Version> unknown = wait_for(transaction.commit({.timeout = 100ms}));
+    ASSERT_THAT(unknown, HasError(ErrorCode::unknown_outcome, false));
+    EXPECT_FALSE(wait_for(std::move(commit)));
+    first.script.clear();
+    EXPECT_TRUE(wait_for(transaction.commit()));
+    EXPECT_EQ(first.commits.back().client_id(), unknown.error().client_id);
+    EXPECT_EQ(first.commits.back().sequence(), unknown.error().sequence);
+  };
+  check_transaction(database.begin());
+  for (const bool is_cached : {false, true}) {
+    const Session session = is_cached ? open_cached_session() : open_session();
+    check_transaction(session.begin());
+    ASSERT_TRUE(wait_for(session.close()));
+  }
+}
+
 TEST_F(CommitTest, RepeatedCommitThatIsUnsentEndsAtItsOwnTimeout) {
   const Session session = open_cached_session();
   const Transaction earlier = session.begin_run();
