@@ -76,6 +76,6 @@ The leader compares only the first 256 writes and reads of a commit with the res
 
 ## Limits
 
-A function that takes more than 400 ms, more than 256 waiting writers, more than four contended ranges, and
-`begin`/`commit` without `run` can still starve. A reserved scan delays every writer of its range for up to 500 ms, and
+A function that takes more than 1.8 s, more than 256 waiting writers, more than four contended ranges beyond its first 256 reads, and
+`begin`/`commit` without `run` can still starve. A reserved scan delays every writer of its range for up to 2 s, and
 again for each of up to three renewals.

@@ -7,8 +7,10 @@ constexpr std::uint32_t kMaxBackoffRejections = 5;
 constexpr Duration kBaseBackoff = 500us;
 constexpr std::uint32_t kMaxBackoffDoublings = 8;
 constexpr std::uint32_t kRejectionsBeforeReservation = 2;
-// The leader reserves a range for at most 500 ms, in which the rejection must arrive and the next attempt must end.
-constexpr Duration kMaxReservedAttemptDuration = 400ms;
+// The leader reserves a range for at most 2 s, in which the rejection must arrive and the next attempt must end.
+constexpr Duration kMaxReservedAttemptDuration = 1800ms;
+// The reservation for an attempt up to this duration exceeds it by at most kReservationMargin.
+constexpr Duration kMaxShortAttemptDuration = 400ms;
 constexpr Duration kReservationMargin = 100ms;
 
 }  // namespace
@@ -17,7 +19,7 @@ void release_reservation(ClientCore& core, std::uint64_t token) {
   proto::Message message;
   message.mutable_commit_request()->set_kind(proto::CommitRequest::VALIDATE);
   message.mutable_commit_request()->set_reservation_token(token);
-  core.get_dispatcher().submit_request(std::move(message), core.compute_deadline(kMaxReservedAttemptDuration),
+  core.get_dispatcher().submit_request(std::move(message), core.compute_deadline(kMaxShortAttemptDuration),
                                        [](Response&) {});
 }
 
@@ -27,6 +29,9 @@ void RunProgress::plan_reservation(EventLoop& loop) {
   if (reservation_token == 0) reservation_token = loop.draw_random();
   reservation_duration =
       attempt_duration <= kMaxReservedAttemptDuration ? 2 * attempt_duration + kReservationMargin : Duration::zero();
+  if (attempt_duration <= kMaxShortAttemptDuration) {
+    reservation_duration = std::min(reservation_duration, kMaxShortAttemptDuration + kReservationMargin);
+  }
 }
 
 void RunProgress::encode_reservation(proto::CommitRequest& request) const {

@@ -10,6 +10,8 @@ namespace {
 
 // Bounds the cost of a large request. If its later operations overlap a reservation, the owner conflicts once more.
 constexpr std::size_t kMaxExaminedCount = 256;
+// Unlike reserved keys, reserved ranges are searched linearly.
+constexpr std::size_t kMaxReservedScanCount = 20;
 
 // Returns the first kMaxExaminedCount entries of packed mutations or read ranges.
 std::string_view truncate_operations(std::string_view packed, bool has_types) {
@@ -150,7 +152,7 @@ bool Reservations::try_reserve_range(const RequestView& request, const proto::Ke
   ++grant_count_;
   Reservation& reservation = reservations_[token];
   reservation.expiry_time = now + std::min<Duration>(std::chrono::milliseconds(request.reservation_ms), kMaxDuration);
-  ++reservation.range_count;
+  if (++reservation.range_count == 2) reserve_reads(request);
   if (is_session_commit(request)) reservation.owner_session = request.client_id;
   if (range.end() == get_successor_key(range.begin())) {
     reserved_keys_.emplace(range.begin(), token);
@@ -158,6 +160,18 @@ bool Reservations::try_reserve_range(const RequestView& request, const proto::Ke
     reserved_ranges_.emplace_back(KeyRange{range.begin(), range.end()}, token);
   }
   return true;
+}
+
+void Reservations::reserve_reads(const RequestView& request) {
+  std::size_t scan_count = 0;
+  visit_read_ranges(truncate_operations(request.reads, /*has_types=*/false), [&](const ReadRange& read) {
+    if (read.end.empty()) {
+      reserved_keys_.emplace(read.begin, request.reservation_token);
+    } else if (++scan_count <= kMaxReservedScanCount) {
+      reserved_ranges_.emplace_back(KeyRange{std::string(read.begin), std::string(read.end)},
+                                    request.reservation_token);
+    }
+  });
 }
 
 void Reservations::end_reservation(Token token) {

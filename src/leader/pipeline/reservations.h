@@ -18,10 +18,11 @@ namespace tillerkv {
 // affect safety. They are lost with the lease. See journal/hot-keys.md.
 class Reservations {
  public:
-  static constexpr Duration kMaxDuration = 500ms;
+  static constexpr Duration kMaxDuration = 2s;
   static constexpr Duration kMaxHoldDuration = 2s;
   static constexpr std::size_t kMaxReservationCount = 64;
-  // Each further conflict of a reservation's owner adds a range and renews the reservation.
+  // Each further conflict of a reservation's owner adds a range and renews the reservation. The first of them
+  // also adds the owner's other reads, so that the number of its attempts does not grow with that of its busy keys.
   static constexpr std::size_t kMaxRangesPerReservation = 4;
   // Below the default credits of one of 40 nodes, so that held commits do not block unrelated ones.
   static constexpr std::size_t kMaxHeldCount = 256;
@@ -56,6 +57,7 @@ class Reservations {
   Token find_blocking_token(const RequestView& request) const;
   Token find_overlapping_token(const Mutation& mutation) const;
   bool try_reserve_range(const RequestView& request, const proto::KeyRange& range, Instant now);
+  void reserve_reads(const RequestView& request);
   bool has_capacity(const PendingRequest& pending) const;
   void hold_request(PendingRequest& pending, Token token);
   void end_reservation(Token token);

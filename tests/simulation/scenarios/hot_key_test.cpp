@@ -14,11 +14,25 @@ Future<bool> increment_counter(Transaction transaction, Database database, Durat
 }
 
 // Yields the number of commits.
-Future<int> repeat_increments(Database database, Duration delay, std::function<bool(int)> is_done) {
+Future<int> repeat_increments(Database database, Duration delay, std::function<bool(int)> is_done,
+                              Duration timeout = 5s) {
   int commit_count = 0;
   for (; !is_done(commit_count); ++commit_count) {
     const auto function = [&](Transaction& transaction) { return increment_counter(transaction, database, delay); };
+    if (const auto result = co_await database.run(function, timeout); !result)
+      co_return std::unexpected(result.error());
+  }
+  co_return commit_count;
+}
+
+// Overwrites `key` about every 10 ms until `is_stopped`. Yields the number of commits.
+Future<int> repeat_writes(Database database, std::string key, const bool& is_stopped) {
+  const auto function = [&](Transaction& transaction) -> Future<void> { co_return transaction.set(key, "busy"); };
+  int commit_count = 0;
+  while (!is_stopped) {
     if (const auto result = co_await database.run(function, 5s); !result) co_return std::unexpected(result.error());
+    ++commit_count;
+    co_await database.sleep_for(10ms);
   }
   co_return commit_count;
 }
@@ -38,6 +52,26 @@ class HotKeyTest : public Scenario {
     int commit_count = 0;
     for (Future<int>& client : fast_clients_) commit_count += require_value(wait_for(std::move(client)));
     return commit_count;
+  }
+
+  // Returns whether a function of 50 ms commits that reads `reads` and 20 busy rows, the first `scan_count` by a scan.
+  bool run_against_busy_rows(ReadSet reads, int scan_count) {
+    start_cluster(get_default_options(), /*has_workload=*/false);
+    const Database writer = connect_client(get_follower());
+    for (int index = 0; index < 20; ++index) {
+      const std::string key = fmt::format("player/{:02}", index);
+      fast_clients_.push_back(repeat_writes(writer, key, is_stopped_));
+      index < scan_count ? reads.add_range(key, key + "/") : reads.add_key(key);
+    }
+    const Database database = connect_client(get_follower());
+    const auto function = [&](Transaction& transaction) -> Future<void> {
+      co_await transaction.read(reads);
+      co_await database.sleep_for(50ms);
+      co_return transaction.set("reward", "1");
+    };
+    const bool is_committed = wait_for(database.run(function, 1s)).has_value();
+    stop_fast_clients();
+    return is_committed;
   }
 
   bool is_stopped_ = false;
@@ -65,12 +99,42 @@ TEST_F(HotKeyTest, AbandonedReservationExpires) {
   EXPECT_EQ(get_value(connect_client(get_follower()), "hot"), std::to_string(fast_count));
 }
 
-// Expected to fail: a function that takes over 400 ms reserves nothing.
+TEST_F(HotKeyTest, FunctionOfUpTo1800MillisecondsCommitsAgainstFastClients) {
+  start_fast_clients();
+  const Database database = connect_client(get_follower());
+  const auto is_done = [](int count) { return count == 1; };
+  EXPECT_TRUE(is_success(wait_for(repeat_increments(database, 600ms, is_done))));
+  EXPECT_TRUE(is_success(wait_for(repeat_increments(database, 1750ms, is_done, 10s))));
+  const int fast_count = stop_fast_clients();
+  EXPECT_EQ(get_value(database, "hot"), std::to_string(fast_count + 2));
+}
+
+TEST_F(HotKeyTest, ConcurrentSlowFunctionsCommitAndStarveNoFastClient) {
+  start_fast_clients();
+  std::vector<Future<int>> slow_clients;
+  for (const Duration delay : {500ms, 600ms, 700ms}) {
+    slow_clients.push_back(repeat_increments(
+        connect_client(get_follower()), delay, [](int count) { return count == 3; }, kDefaultTimeout));
+  }
+  for (Future<int>& client : slow_clients) EXPECT_TRUE(is_success(wait_for(std::move(client))));
+  EXPECT_GT(stop_fast_clients(), 9);
+}
+
+TEST_F(HotKeyTest, FunctionThatReadsManyBusyRowsCommits) { EXPECT_TRUE(run_against_busy_rows({}, 10)); }
+
+// Expected to fail: only the first 256 reads are reserved together.
+TEST_F(HotKeyTest, FunctionWithBusyRowsBeyondReservedReadsCommits) {
+  ReadSet reads;
+  for (int index = 0; index < 256; ++index) reads.add_key(fmt::format("idle/{:03}", index));
+  const bool is_committed = run_against_busy_rows(reads, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_committed), "is_committed");
+}
+
+// Expected to fail: a function that takes over 1.8 s reserves nothing.
 TEST_F(HotKeyTest, FunctionThatOutlastsReservationCommitsAgainstFastClients) {
   start_fast_clients();
-  const bool is_committed = wait_for(repeat_increments(connect_client(get_follower()), 600ms, [](int count) {
-                              return count == 1;
-                            })).has_value();
+  const auto is_done = [](int count) { return count == 1; };
+  const bool is_committed = wait_for(repeat_increments(connect_client(get_follower()), 2s, is_done, 10s)).has_value();
   stop_fast_clients();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_committed), "is_committed");
 }
