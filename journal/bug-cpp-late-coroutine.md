@@ -12,5 +12,6 @@ Found by a model acting as tester (model-labelled).
   transaction may itself have it as an argument. Up to the commit, such a correct program and the mistaken one make the same
   calls, so no check can tell them apart.
 - **Test.** `UnawaitedWorkTest.CoroutineThatWaitsForAnotherEventFailsRun`; `CallbackThatWaitsForAnotherEventFailsRun` is
-  expected to fail.
+  expected to fail. `then` could see that its callback holds the transaction, but so does the timer of
+  `CallbackMayHoldTransactionToAbandonRun`, a correct program that differs only in code that runs after the commit.
 - **Cost.** A background coroutine that has the transaction as an argument, but never uses it again, now fails the run too.

@@ -15,7 +15,7 @@ enum class ErrorCode : std::uint32_t {
   // Decided rejections: the transaction did not take effect and never will.
   conflict = 1,
   transaction_too_old = 2,
-  aborted = 3,  // get_outcome decided the sequence before the commit arrived.
+  aborted = 3,  // get_outcome decided the sequence before the commit arrived, or its session rules it out.
   future_version = 4,
 
   // Refusals of one copy of a request. They say nothing about earlier copies.
@@ -44,7 +44,7 @@ enum class ErrorCode : std::uint32_t {
 
   // For the errors of a transaction function. Never sent.
   application_error = 50,
-  // A watch was cancelled. Never sent.
+  // A watch was cancelled, or a `run` that has written nothing. Never sent.
   cancelled = 51,
 };
 

@@ -21,6 +21,10 @@ class Future;
 class Reader;
 class Transaction;
 
+namespace client {
+class TransactionState;
+}  // namespace client
+
 namespace detail {
 
 // True on the thread of any connected Database.
@@ -33,9 +37,25 @@ extern std::atomic<std::uint32_t> fork_count;
 Error make_fork_error();
 // Returns the handle that `run` passes to its function. Its address stays valid during the attempt's reads.
 std::shared_ptr<Transaction> share_attempt(Transaction attempt);
+
+// The attempt of `run` that a coroutine has as an argument.
+struct RetainedAttempt {
+  // Fails if the argument is a reference to a copy of the handle that has been destroyed, and the function of `run`
+  // cannot await the coroutine: it has returned, or `is_future_discarded`. The attempt then cannot commit either.
+  // Another transaction may by now have the address of that copy.
+  Result<void> check_argument(bool is_future_discarded) const;
+
+  std::shared_ptr<void> token;
+  client::TransactionState* copied_state = nullptr;  // Null unless the argument is such a copy. `token` owns it.
+  std::weak_ptr<void> copy_lifetime = {};
+};
+
 // For a coroutine with the argument `reader`. Until the result is destroyed, the handle from share_attempt stays valid,
-// and the attempt cannot commit if `can_write`. Returns null unless `reader` has such a handle.
-std::shared_ptr<void> retain_attempt(const Reader& reader, bool can_write);
+// and the attempt cannot commit if `can_write`. The token is null unless `reader` has such a handle.
+RetainedAttempt retain_attempt(const Reader& reader, bool can_write);
+
+// Marks the promise types of coroutines that return a Future.
+struct CoroutinePromise {};
 
 // The producer stores `result` and the consumer stores `callback`; whichever is second runs the callback.
 template <typename T>
@@ -121,12 +141,19 @@ class [[nodiscard]] Future {
   bool await_ready() const { return state_->stage.load(std::memory_order_acquire) == State::has_result; }
   Result<T> await_resume() { return std::move(*state_->result); }
 
-  bool await_suspend(std::coroutine_handle<> handle) {
-    state_->callback = [handle](Result<T>&) { handle.resume(); };
+  template <typename AwaitingPromise>
+  bool await_suspend(std::coroutine_handle<AwaitingPromise> handle) {
+    state_->callback = [handle](Result<T>&) {
+      if constexpr (std::is_base_of_v<detail::CoroutinePromise, AwaitingPromise>) {
+        handle.promise().resume_or_fail();
+      } else {
+        handle.resume();
+      }
+    };
     return state_->register_consumer(State::has_callback);
   }
 
-  class promise_type {  // NOLINT(readability-identifier-naming)
+  class promise_type : detail::CoroutinePromise {  // NOLINT(readability-identifier-naming)
    public:
     // Destroys the coroutine's variables before its consumer continues.
     struct FinalAwaiter : std::suspend_always {
@@ -149,17 +176,30 @@ class [[nodiscard]] Future {
     void return_value(Result<T> result) { state_->result.emplace(std::move(result)); }
     void unhandled_exception() { state_->result.emplace(std::unexpect, detail::describe_current_exception()); }
 
+    // Ends the suspended coroutine with an error if an argument fails check_argument, and otherwise resumes it.
+    void resume_or_fail() {
+      const auto handle = std::coroutine_handle<promise_type>::from_promise(*this);
+      const bool is_future_discarded = state_.use_count() == 1 && state_->stage == State::empty;
+      for (const detail::RetainedAttempt& attempt : attempts_) {
+        if (Result<void> valid = attempt.check_argument(is_future_discarded); !valid) {
+          state_->result.emplace(std::unexpect, std::move(valid.error()));
+          return FinalAwaiter().await_suspend(handle);
+        }
+      }
+      handle.resume();
+    }
+
    private:
     template <typename Argument>
     void retain_argument(const Argument& argument) {
       if constexpr (std::is_same_v<Argument, Transaction> || std::is_same_v<Argument, Reader>) {
-        std::shared_ptr<void> attempt = detail::retain_attempt(argument, std::is_same_v<Argument, Transaction>);
-        if (attempt) attempts_.push_back(std::move(attempt));
+        detail::RetainedAttempt attempt = detail::retain_attempt(argument, std::is_same_v<Argument, Transaction>);
+        if (attempt.token) attempts_.push_back(std::move(attempt));
       }
     }
 
     std::shared_ptr<State> state_ = std::make_shared<State>();
-    std::vector<std::shared_ptr<void>> attempts_;
+    std::vector<detail::RetainedAttempt> attempts_;
   };
 
  private:

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <stop_token>
@@ -20,6 +21,29 @@ namespace client {
 class ReadOperation;
 class TransactionState;
 }  // namespace client
+
+namespace detail {
+
+// A member that lets other code observe the destruction of its object. Each copy of that object has its own lifetime.
+class LifetimeMarker {
+ public:
+  LifetimeMarker() = default;
+  LifetimeMarker(const LifetimeMarker& /*other*/) noexcept {}
+  // NOLINTNEXTLINE(bugprone-unhandled-self-assignment): assigns nothing.
+  LifetimeMarker& operator=(const LifetimeMarker& /*other*/) noexcept { return *this; }
+
+  // Thread-safe. The result expires when this marker is destroyed.
+  std::weak_ptr<void> observe_lifetime() const {
+    std::call_once(once_flag_, [this] { token_ = std::make_shared<char>(); });
+    return token_;
+  }
+
+ private:
+  mutable std::once_flag once_flag_;
+  mutable std::shared_ptr<void> token_;
+};
+
+}  // namespace detail
 
 using Timeout = std::chrono::nanoseconds;
 inline constexpr Timeout kDefaultTimeout = std::chrono::seconds(30);
@@ -97,12 +121,14 @@ class Reader {
 
  private:
   friend std::shared_ptr<Transaction> detail::share_attempt(Transaction attempt);
-  friend std::shared_ptr<void> detail::retain_attempt(const Reader& reader, bool can_write);
+  friend detail::RetainedAttempt detail::retain_attempt(const Reader& reader, bool can_write);
 
   std::shared_ptr<client::TransactionState> state_;
+  detail::LifetimeMarker lifetime_;
 };
 
-// The state at one version, which stays readable while a handle exists.
+// The state at one version, which stays readable while a handle exists, within the limits on disk space in
+// docs/row-format.md. Beyond them, reads fail with ErrorCode::transaction_too_old.
 class Snapshot : public Reader {
  public:
   explicit Snapshot(std::shared_ptr<client::TransactionState> state) : Reader(std::move(state)) {}

@@ -66,10 +66,24 @@ std::shared_ptr<Transaction> detail::share_attempt(Transaction attempt) {
   return handle;
 }
 
-std::shared_ptr<void> detail::retain_attempt(const Reader& reader, bool can_write) {
+detail::RetainedAttempt detail::retain_attempt(const Reader& reader, bool can_write) {
   // The argument may have been moved from.
-  if (!reader.state_) return nullptr;
-  return can_write ? reader.state_->register_coroutine() : reader.state_->get_handle();
+  if (!reader.state_) return {};
+  if (!can_write) return {.token = reader.state_->get_handle()};
+  RetainedAttempt attempt{.token = reader.state_->register_coroutine()};
+  if (attempt.token && &reader != reader.state_->get_handle().get()) {
+    attempt.copied_state = reader.state_.get();
+    attempt.copy_lifetime = reader.lifetime_.observe_lifetime();
+  }
+  return attempt;
+}
+
+Result<void> detail::RetainedAttempt::check_argument(bool is_future_discarded) const {
+  if (copied_state == nullptr || !copy_lifetime.expired()) return {};
+  if (!copied_state->is_unawaited_coroutine(token, is_future_discarded)) return {};
+  return std::unexpected(copied_state->record_invalid_call(
+      format_error(ErrorCode::invalid_argument,
+                   "a coroutine has outlived the copy of the transaction that its argument refers to: co_await it")));
 }
 
 std::string get_prefix_end(std::string_view prefix) {

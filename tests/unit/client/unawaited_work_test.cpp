@@ -100,6 +100,93 @@ TEST_F(UnawaitedWorkTest, CoroutineMayAwaitWatchAfterRun) {
   EXPECT_EQ(first.commits.size(), 1);
 }
 
+// The second call of the function reuses the address of the first call's argument, as an allocator does with a frame.
+TEST_F(UnawaitedWorkTest, CoroutineWithReferenceToDestroyedCopyCannotWriteToAnotherRun) {
+  const Session session = open_cached_session();
+  for (const bool is_cached : {false, true}) {
+    for (const bool has_function_failed : {false, true}) {
+      std::optional<Transaction> copy;
+      std::optional<Future<void>> late_write;
+      const auto function = [&](const Transaction& transaction) -> Future<void> {
+        copy.emplace(transaction);
+        if (late_write) co_return co_await database.sleep_for(2s);
+        late_write = write_after<Transaction&>(database.sleep_for(1s), *copy);
+        copy.reset();
+        co_return has_function_failed ? std::unexpected(Error()) : Result<void>();
+      };
+      EXPECT_FALSE(wait_for(is_cached ? session.run(function) : database.run(function)));
+      EXPECT_TRUE(wait_for(database.run(function)));
+      EXPECT_THAT(wait_for(std::move(*late_write)), HasError(ErrorCode::invalid_argument, false));
+    }
+  }
+  EXPECT_THAT(first.commits, testing::Each(testing::Property(&proto::CommitRequest::mutations, "")));
+}
+
+TEST_F(UnawaitedWorkTest, NestedCoroutinesOfFunctionWithValueParameterCannotWriteToAnotherRun) {
+  std::optional<Future<void>> late_write;
+  const auto function = [&](Transaction transaction) -> Future<void> {
+    if (late_write) co_return co_await database.sleep_for(1s);
+    late_write = write_after<Transaction&>(write_after_read(transaction), transaction);
+    co_return transaction.clear("alice");
+  };
+  EXPECT_THAT(wait_for(database.run(function)), HasError(ErrorCode::invalid_argument, false));
+  EXPECT_TRUE(wait_for(database.run(function)));
+  EXPECT_THAT(wait_for(std::move(*late_write)), HasError(ErrorCode::invalid_argument, false));
+  EXPECT_THAT(first.commits, testing::IsEmpty());
+}
+
+TEST_F(UnawaitedWorkTest, DiscardedCoroutineWithReferenceToDestroyedCopyFailsRunningFunction) {
+  std::optional<Transaction> copy;
+  const auto function = [&](const Transaction& transaction) -> Future<void> {
+    std::ignore = write_after<Transaction&>(database.sleep_for(1s), copy.emplace(transaction));
+    copy.emplace(database.begin());
+    co_await database.sleep_for(2s);
+    co_return transaction.clear("alice");
+  };
+  EXPECT_THAT(wait_for(database.run(function)), HasError(ErrorCode::invalid_argument, false));
+  EXPECT_TRUE(wait_for(copy->commit()));
+  EXPECT_THAT(first.commits, testing::Each(testing::Property(&proto::CommitRequest::mutations, "")));
+}
+
+// Expected to fail: the library does not see a captured reference, and the call is one on the other transaction.
+TEST_F(UnawaitedWorkTest, CallbackWithReferenceToDestroyedCopyCannotWriteToAnotherTransaction) {
+  std::optional<Transaction> copy;
+  bool is_written = false;
+  EXPECT_FALSE(wait_for(database.run([&](Transaction& transaction) {
+    Transaction& reference = copy.emplace(transaction);
+    reference.get("bob").then([&](const auto&) { is_written = reference.set("bob", "late").has_value(); });
+    copy.emplace(database.begin());
+    return clear_alice(transaction);
+  })));
+  scheduler.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_written), "is_written");
+}
+
+TEST_F(UnawaitedWorkTest, CoroutinesThatNoLongerUseDestroyedCopyContinue) {
+  std::optional<Future<Version>> watch;
+  const auto watch_mail = [](const Transaction& transaction) -> Future<Version> {
+    co_return co_await transaction.watch("mail");
+  };
+  const auto read_alice = [](const Transaction& transaction) -> Future<std::optional<std::string>> {
+    co_return co_await transaction.get("alice");
+  };
+  EXPECT_TRUE(wait_for(database.run([&](const Transaction& transaction) {
+    watch = watch_mail(Transaction(transaction));
+    return read_alice(Transaction(transaction));
+  })));
+  database.close();
+  EXPECT_EQ(wait_for(std::move(*watch)).error().code, ErrorCode::closed);
+}
+
+// Until its commit, this correct program makes the same calls as the mistaken one in the next test.
+TEST_F(UnawaitedWorkTest, CallbackMayHoldTransactionToAbandonRun) {
+  EXPECT_TRUE(wait_for(database.run([&](Transaction& transaction) {
+    database.sleep_for(1s).then([transaction](const Result<void>&) { transaction.abandon_run(); });
+    return clear_alice(transaction);
+  })));
+  EXPECT_EQ(first.commits.size(), 1);
+}
+
 // Expected to fail: the library cannot tell this copy of the handle from one that is never used for a write.
 TEST_F(UnawaitedWorkTest, CallbackThatWaitsForAnotherEventFailsRun) {
   const bool is_committed = wait_for(database.run([&](Transaction& transaction) {
