@@ -1,6 +1,5 @@
 """The cluster that a backup was taken from receives the acknowledgement of a restored cluster's sequence."""
 
-import pytest
 import tillerkv
 from cluster_harness import start_fault_cluster
 
@@ -28,6 +27,5 @@ def commit_after_acknowledgement(cluster, is_foreign):
     return cluster.database.snapshot().get(b"key")
 
 
-@pytest.mark.xfail(reason="no sequence is foreign without a sequence floor", raises=tillerkv.OutcomeDiscardedError)
 def test_acknowledgement_of_restored_cluster_keeps_original_session_usable(cluster):
     assert commit_after_acknowledgement(cluster, is_foreign=True) == b"new"

@@ -287,11 +287,8 @@ bool Resolver::decide_sequence(const RequestView& request, LoadedOutcomes* loade
 void Resolver::acknowledge_outcomes(const RequestView& request, ClientRecord& record, proto::CommitReply& reply) {
   reply.set_generation(record.get_generation());
   if (request.generation == 0) {
-    // A sequence of another restore is not ordered with the sequences of this cluster's sessions.
-    if (request.sequence > session_sequence_floor_ && !record.is_assignable(request.sequence) &&
-        is_foreign_sequence(request.sequence, record)) {
-      return;
-    }
+    // A sequence that only another cluster can have assigned is not ordered with those of this cluster's sessions.
+    if (request.sequence > session_sequence_floor_ && !record.is_assignable(request.sequence)) return;
     record.discard_outcomes(request.client_id, 1, request.sequence, system_mutations_);
   } else if (request.generation <= record.get_generation()) {
     // A fenced session's sequences are disjoint from its successors', so it may still acknowledge them.

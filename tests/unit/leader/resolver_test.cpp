@@ -1,5 +1,6 @@
 #include "leader/pipeline/resolver.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace tillerkv {
@@ -177,6 +178,28 @@ TEST_F(ResolverTest, SuccessorCannotCommitUnderSequenceOfOlderSession) {
 TEST_F(ResolverTest, SequenceOfFutureSessionIsRefusedAndStaysUsable) {
   EXPECT_EQ(get_error_code(commit_write(0, kSessionSequenceBase + 1)), ErrorCode::invalid_argument);
   EXPECT_FALSE(commit_write(1, open_session(0)).has_error());
+}
+
+TEST_F(ResolverTest, AcknowledgementOfUnassignedSequenceDiscardsNothing) {
+  std::uint64_t sequence = open_session(0);
+  ASSERT_FALSE(commit_write(1, sequence).has_error());
+  for (const std::uint64_t distance : {2 * kSessionSequenceGap, std::uint64_t{1} << 52}) {
+    EXPECT_FALSE(decide_request(resolver, make_request(Request::ACKNOWLEDGE, "a", sequence + distance)).has_error());
+    EXPECT_FALSE(decide_request(resolver, make_request(Request::GET_OUTCOME, "a", sequence)).has_error());
+    EXPECT_FALSE(commit_write(1, ++sequence).has_error());
+  }
+}
+
+// Expected to fail: a restored cluster without a sequence floor has given two commits the same ID before its upgrade.
+TEST_F(ResolverTest, SequenceReusedBeforeUpgradeIsNotCommitted) {
+  Resolver lost_resolver(options, kBase);
+  const std::uint64_t lost_sequence =
+      decide_request(lost_resolver, make_request(Request::OPEN_SESSION, "a", 0)).first_sequence();
+  ASSERT_FALSE(commit_write(1, open_session(0)).has_error());
+  resolver.set_session_sequence_floor(kSessionSequenceBase + (std::uint64_t{1} << 52));
+  const bool is_committed =
+      !decide_request(resolver, make_request(Request::GET_OUTCOME, "a", lost_sequence)).has_error();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_committed), "is_committed");
 }
 
 TEST_F(ResolverTest, RepeatedConflictHasItsRangeAndVersion) {
