@@ -27,6 +27,8 @@ constexpr Duration kIdleIsolationDelay = 300ms;
 constexpr Duration kBusyIsolationDelay = 4s;
 // The delays double, because the nodes may all be cut off from each other.
 constexpr int kMaxIsolationDoublings = 4;
+// If the lease has returned after this many handovers, the other nodes are cut off as well.
+constexpr int kMaxUselessIsolationCount = 2;
 
 }  // namespace
 
@@ -83,8 +85,9 @@ bool LeaderFitness::is_cluster_overloaded(const Succession::Reports& reports, do
 }
 
 bool LeaderFitness::check_reach(const Reach& reach, Instant now) {
+  const std::size_t tunnel_count = isolation_count_ >= kMaxUselessIsolationCount ? reach.tunnel_count : 0;
   // Half of the nodes are enough only for a leader that serves, so that two halves do not take turns.
-  if (2 * reach.reached_count + reach.has_requests > reach.node_count) {
+  if (2 * (reach.reached_count + tunnel_count) + reach.has_requests > reach.node_count) {
     if (2 * reach.reached_count > reach.node_count) isolation_count_ = 0;
     isolation_start_.reset();
     return false;

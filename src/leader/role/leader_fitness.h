@@ -22,6 +22,7 @@ class LeaderFitness {
     std::size_t reached_count = 0;  // Nodes that the leader hears from, itself included.
     std::size_t node_count = 0;     // Nodes that the store hears from.
     bool has_requests = false;
+    std::size_t tunnel_count = 0;  // Connections of nodes through a log replica.
   };
 
   explicit LeaderFitness(const CommitHistory& history) : history_(history) {}

@@ -3,11 +3,14 @@
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "leader/pipeline/credit_allocator.h"
+#include "protocol/topology.h"
 
 namespace tillerkv {
 namespace {
 
 constexpr Duration kIdleTimeout = 1s;
+// A tunnel that works in only one direction closes sooner.
+constexpr Duration kMinTunnelAge = kIdleTimeout * 3 / 2;
 constexpr Duration kTickInterval = 100ms;
 constexpr std::uint64_t kDemandLifetimeTicks = 3;
 // A node that has sent no request for this long gets no share of the batches.
@@ -48,6 +51,7 @@ PeerService::PeerService(Host& host, EventLoop& loop, const Identity& identity, 
 
 void PeerService::handle_open(ChannelId id, const proto::Hello& hello) {
   peers_[id].address = hello.address();
+  peers_[id].open_time = loop_.get_time();
   update_announcement();
 }
 
@@ -276,6 +280,11 @@ void PeerService::check_load() {
 void PeerService::check_reach() {
   std::vector<std::string> silent_addresses = store_.get_node_addresses();
   LeaderFitness::Reach reach{.node_count = silent_addresses.size()};
+  // A tunnel carries no reports, and has the address of its log replica.
+  reach.tunnel_count = std::ranges::count_if(peers_, [&](const auto& entry) {
+    return !entry.second.report && loop_.get_time() - entry.second.open_time >= kMinTunnelAge &&
+           !contains_name(silent_addresses, entry.second.address);
+  });
   std::erase(silent_addresses, address_);
   for (const auto& [id, peer] : peers_) {
     if (peer.report && peer.report->is_leader_silent()) continue;

@@ -33,6 +33,7 @@ class PeerService {
  private:
   struct Peer {
     std::string address;
+    Instant open_time;
     std::optional<proto::PeerReport> report;
     std::uint64_t sent_index = 0;                  // Of the newest commit point that the peer was sent.
     std::optional<std::string> sent_announcement;  // Serialized, without its point.

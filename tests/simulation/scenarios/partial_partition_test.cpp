@@ -81,5 +81,28 @@ TEST_F(PartialPartitionTest, NodeThatReachesOnlyTableServersCommits) {
   EXPECT_FALSE(get_node_status(isolated_node).is_relayed());
 }
 
+TEST_F(PartialPartitionTest, HandoversEndWhileAllNodesAreCutOffFromEachOther) {
+  for (const Machine& first : get_cluster().get_nodes()) {
+    for (const Machine& second : get_cluster().get_nodes()) {
+      get_network().set_partitioned(first.address, second.address, true);
+    }
+  }
+  run_for(30s);
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+  run_for(70s);
+  for (const Machine& node : get_cluster().get_nodes()) {
+    EXPECT_FALSE(require_value(wait_for(request_confirmation(node))).commit_reply().has_error()) << node.name;
+  }
+  EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
+
+  // Without its tunnels, the leader serves no other node.
+  const Machine& leader = get_leader();
+  intercept_frames(FrameAction::hold, [&](const SimulatedFrame& frame) {
+    return frame.service == Service::peer && frame.source_address == leader.address &&
+           frame.target_address != leader.address;
+  });
+  wait_until([&] { return get_monitor().get_leader_epoch() > epoch; });
+}
+
 }  // namespace
 }  // namespace tillerkv::simulation
