@@ -8,13 +8,10 @@
 
 **Fix.** `FrameBudget` limits the buffered bytes of all incomplete client frames to 256 MiB, and closes a connection with
 `overloaded` beyond that. The oldest frames, up to an announced 128 MiB, are exempt, so that clients with large commits cannot keep
-closing each other. Of the others the oldest is closed, so that stalled frames cannot exclude new ones. Pausing input was rejected,
+closing each other. Of the others, [the longest stalled](bug-stalled-frames-evict-arriving-frame.md) is closed. Pausing input was rejected,
 because stalled frames would then block other clients' large commits. A connection also releases its input buffer after a frame.
 
 **Tests.** `tests/operations/test_connection_memory.py` and `FrameBudgetTest`.
 
 **Cost.** A closed client reconnects and sends its requests again. 64 clients each committed 9 MiB at once through one node at
 1 Gbit/s: 20 of their connections were replaced, and each commit was applied once, in 17.5 s against 16.5 s before (one run each).
-
-**Open.** Unread error replies still have only the limit of each connection:
-`test_unread_error_replies_of_many_connections_share_a_limit` is marked as expected to fail.

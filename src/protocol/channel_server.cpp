@@ -1,6 +1,7 @@
 #include "protocol/channel_server.h"
 
 #include "common/logging.h"
+#include "protocol/reply_budget.h"
 
 namespace tillerkv {
 
@@ -12,8 +13,10 @@ ChannelServer::ChannelServer(Host& host, EventLoop& loop, Service service, Ident
       idle_timeout_(idle_timeout),
       required_role_(required_role),
       handlers_(std::move(handlers)) {
-  host.add_acceptor(service, loop,
-                    [this](std::unique_ptr<Connection> connection) { accept_connection(std::move(connection)); });
+  const auto budget = service == Service::client ? std::make_shared<ReplyBudget>(loop) : nullptr;
+  host.add_acceptor(service, loop, [this, budget](std::unique_ptr<Connection> connection) {
+    accept_connection(budget ? budget->wrap_connection(std::move(connection)) : std::move(connection));
+  });
 }
 
 Channel* ChannelServer::find_channel(ChannelId id) const {

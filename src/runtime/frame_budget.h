@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <list>
 
 namespace tillerkv {
@@ -9,14 +10,15 @@ class SocketConnection;
 
 // Limits the total bytes of the incomplete frames of one loop's client connections.
 //
-// The oldest frames are never evicted, so that some complete however many clients send at once. Of the others the
-// oldest is evicted first, so that frames which never complete cannot exclude new ones.
+// The oldest frames are never evicted, so that some complete however many clients send at once. Of the others, the one
+// that has received nothing for longest is evicted first, so that stalled frames cannot displace one that is arriving.
 class FrameBudget {
  public:
   struct Frame {
     SocketConnection* connection;
     std::size_t total_bytes;
     std::size_t buffered_bytes = 0;
+    std::uint64_t update_index = 0;  // Of its last set_buffered_bytes.
   };
   using Handle = std::list<Frame>::iterator;
 
@@ -31,6 +33,7 @@ class FrameBudget {
   void set_buffered_bytes(Handle frame, std::size_t buffered_bytes) {
     buffered_bytes_ = buffered_bytes_ - frame->buffered_bytes + buffered_bytes;
     frame->buffered_bytes = buffered_bytes;
+    frame->update_index = ++update_count_;
   }
 
   void remove_frame(Handle frame) {
@@ -42,16 +45,19 @@ class FrameBudget {
   SocketConnection* find_connection_to_evict() const {
     if (buffered_bytes_ <= kMaxBufferedBytes) return nullptr;
     std::size_t cumulative_bytes = 0;
+    const Frame* selected = nullptr;
     for (const Frame& frame : frames_) {
       cumulative_bytes += frame.total_bytes;
-      if (cumulative_bytes > kMaxBufferedBytes / 2) return frame.connection;
+      if (cumulative_bytes <= kMaxBufferedBytes / 2) continue;
+      if (selected == nullptr || frame.update_index < selected->update_index) selected = &frame;
     }
-    return nullptr;
+    return selected != nullptr ? selected->connection : nullptr;
   }
 
  private:
   std::list<Frame> frames_;  // Oldest first.
   std::size_t buffered_bytes_ = 0;
+  std::uint64_t update_count_ = 0;
 };
 
 }  // namespace tillerkv

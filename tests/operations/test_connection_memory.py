@@ -55,7 +55,6 @@ def test_incomplete_frames_do_not_block_large_commit(start_cluster, frame_mebiby
         assert db.snapshot().get(b"row/7") == bytes(MEBIBYTE)
 
 
-@pytest.mark.xfail(reason="unread error replies have no limit across connections", raises=AssertionError)
 def test_unread_error_replies_of_many_connections_share_a_limit(start_cluster):
     node = start_cluster().nodes[0]
     empty_commit_request = struct.pack("<I", 2) + b"\x1a\x00"  # Its error reply has about 90 bytes.

@@ -33,5 +33,27 @@ TEST(FrameBudgetTest, EvictsOldestFrameBeyondProtectedHalf) {
   }
 }
 
+TEST(FrameBudgetTest, NewerStalledFramesDoNotEvictArrivingFrame) {
+  constexpr std::size_t kFrameBytes = FrameBudget::kMaxBufferedBytes / 8;
+  const std::unique_ptr<PosixHost> host = PosixHost::create({}).value();
+  auto& loop = dynamic_cast<EpollLoop&>(host->create_loop("test"));
+  std::deque<SocketConnection> connections;
+  FrameBudget budget;
+  std::map<SocketConnection*, FrameBudget::Handle> stalled_frames;
+  const auto add_stalled_frame = [&] {
+    SocketConnection& connection = connections.emplace_back(loop);
+    budget.set_buffered_bytes(stalled_frames[&connection] = budget.add_frame(connection, kFrameBytes), kFrameBytes - 1);
+  };
+  for (int count = 0; count < 7; ++count) add_stalled_frame();
+  const auto arriving_frame = budget.add_frame(connections.emplace_back(loop), kFrameBytes);
+  for (std::size_t count = 1; count <= 20; ++count) {
+    budget.set_buffered_bytes(arriving_frame, count << 20);
+    add_stalled_frame();
+    const auto evicted = stalled_frames.extract(budget.find_connection_to_evict());
+    ASSERT_FALSE(evicted.empty()) << count;
+    budget.remove_frame(evicted.mapped());
+  }
+}
+
 }  // namespace
 }  // namespace tillerkv
