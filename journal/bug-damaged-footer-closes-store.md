@@ -19,7 +19,4 @@ that the files could be opened again.
 
 **Cost.** While one other replica is down, a store that cannot be reopened stays damaged instead of being rebuilt.
 
-**Still open.** A store does not open if a table is missing, or if the damaged table hides the state record or the server's own rows, as one
-that has not been merged since its flush can. Without those, neither the log position nor the held ranges are known, so no row can be served
-safely. That would need a second copy of them, in a new format. Such a store is rebuilt, but a shard with this damage on all replicas is
-unreadable (`DamagedTableTest.ExpectedFailureOpensWithDamagedFooterOfTableWithStateRecord`).
+Missing tables, and those with the state record, are covered in [bug-recent-table-closes-store.md](bug-recent-table-closes-store.md).

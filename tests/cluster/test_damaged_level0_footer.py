@@ -23,6 +23,9 @@ def restart_with_level0_tables(cluster):
     write_until_flushed()
     table.stop_process(signal.SIGTERM)
     path.write_bytes(path.read_bytes()[:-1] + b"\0")
+    # The store would otherwise repair the footer.
+    for tail_path in database_path.glob("TAIL-*"):
+        tail_path.unlink()
     exit_codes = []
     for _ in range(3):
         table.start_if_stopped()

@@ -310,6 +310,8 @@ TEST_F(PersistentFaultTest, WritesTableFormatVersion5AndRefusesNewerOneWithoutDa
   flush_versions(1, 1);
   store_.reset();
   const fs::path path = *list_files("newest", ".sst").begin();
+  // The store would otherwise repair the footer.
+  remove_files("TAIL-");
   // The footer ends with the format version and an 8-byte magic number.
   const auto offset = static_cast<std::streamoff>(fs::file_size(path) - 12);
   ASSERT_EQ(std::fstream(path).seekg(offset).get(), 5);

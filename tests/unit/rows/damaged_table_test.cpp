@@ -1,7 +1,6 @@
 // A table that cannot be opened costs only the rows of its key range.
-#include <gtest/gtest-spi.h>
-
 #include <fstream>
+#include <map>
 
 #include "table/rows/rocksdb/rocks_support.h"
 #include "tests/unit/rows/row_store_fixture.h"
@@ -42,11 +41,11 @@ class DamagedTableTest : public RowStoreTest {
 
   static std::string format_key(int index) { return fmt::format("row/{:03}", index); }
 
-  Result<void> read_key(std::string_view key) {
+  Result<void> read_key(std::string_view key, Version version = 2) {
     proto::ReadRequest request;
     append_string(*request.mutable_keys(), key);
     proto::ReadReply reply;
-    return store_->read_rows(request, /*version=*/2, reply);
+    return store_->read_rows(request, version, reply);
   }
 
   const std::string value_ = std::string(1000, 'v');
@@ -57,9 +56,10 @@ class DamagedTableTest : public RowStoreTest {
 TEST_F(DamagedTableTest, OpensReportsDamageAndServesOtherTables) {
   const fs::path path = database_path_ / tables_[1].relative_filename;
   fs::copy_file(path, directory_ + "/table");
-  const std::vector<std::function<void()>> faults = {
-      [&] { overwrite_tail(path, 1); }, [&] { overwrite_tail(path, 4096); },
-      [&] { fs::resize_file(path, tables_[1].size - 1); }, [&] { fs::resize_file(path, 0); }};
+  const std::vector<std::function<void()>> faults = {[&] { overwrite_tail(path, 1); },
+                                                     [&] { overwrite_tail(path, 4096); },
+                                                     [&] { fs::resize_file(path, tables_[1].size - 1); },
+                                                     [&] { fs::resize_file(path, 0); }, [&] { fs::remove(path); }};
   for (const auto& damage_table : faults) {
     store_.reset();
     fs::copy_file(directory_ + "/table", path, fs::copy_options::overwrite_existing);
@@ -109,11 +109,123 @@ TEST_F(DamagedTableTest, KeepsUnlistedTableIfListedTableIsMissing) {
   EXPECT_TRUE(fs::exists(unlisted_path));
 }
 
-TEST_F(DamagedTableTest, ExpectedFailureOpensWithDamagedFooterOfTableWithStateRecord) {
+TEST_F(DamagedTableTest, OpensWithDamagedFooterOfTableWithStateRecord) {
+  // SetUp has merged the tables outside the store, as an earlier release would.
+  reopen_store();
+  store_.reset();
   overwrite_tail(database_path_ / tables_.back().relative_filename, 1);
-  const bool is_open = make_rocks_row_store_factory(options_)(/*should_erase=*/false).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
+  reopen_store();
+  EXPECT_EQ(scan_range(*store_, {"", "z"}, 1).rows.size(), kRowCount);
 }
+
+TEST_F(DamagedTableTest, KeepsHistoryBesideDamagedTable) {
+  overwrite_tail(database_path_ / tables_[1].relative_filename, 1);
+  reopen_store();
+  write_version(2, pack_mutations({{MutationType::set, format_key(0), "new"}}));
+  require_success(store_->flush_writes());
+  reopen_store();
+  EXPECT_EQ(read_value(*store_, format_key(0), 1), value_);
+}
+
+// Adds two tables of level 0. The parameter is the index of the damaged one.
+class DamagedLevel0Test : public DamagedTableTest, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    DamagedTableTest::SetUp();
+    reopen_store();
+    for (int index = 0; index < kRowCount; ++index) expected_rows_[format_key(index)] = value_;
+    for (const int table_index : {0, 1}) {
+      const Version version = 2 + table_index;
+      const auto set_row = [&](const std::string& key, std::size_t size) {
+        expected_rows_[key] = std::string(size, static_cast<char>('a' + table_index));
+        write_version(version, pack_mutations({{MutationType::set, key, expected_rows_[key]}}));
+      };
+      for (int index = table_index; index < 120; index += 4) set_row(format_key(index), 10'000);
+      set_row(fmt::format("\xff\xff/local/{}", table_index), kLocalRowBytes);
+      // Enough rows for a range tombstone, and too few for a merge.
+      if (table_index == GetParam()) {
+        write_version(version, pack_mutations({{MutationType::clear_range, format_key(130), "z"}}));
+        expected_rows_.erase(expected_rows_.find(format_key(130)), expected_rows_.lower_bound("z"));
+      }
+      require_success(store_->flush_writes());
+      for (const fs::directory_entry& entry : fs::directory_iterator(database_path_)) {
+        if (table_index == GetParam() && entry.path().extension() == ".sst") path_ = std::max(path_, entry.path());
+      }
+    }
+    store_.reset();
+    fs::remove_all(options_.directory + "/history");
+  }
+
+  // Adds a test failure for each point read that succeeds with a wrong result.
+  int count_unreadable_rows() {
+    EXPECT_EQ(store_->get_durable_metadata(), "3");
+    std::vector<std::string> keys = {"\xff\xff/local/0", "\xff\xff/local/1"};
+    for (const std::string& key : keys) EXPECT_TRUE(read_key(key, 3));
+    for (int index = 0; index < kRowCount; ++index) keys.push_back(format_key(index));
+    return static_cast<int>(std::ranges::count_if(keys, [&](const std::string& key) {
+      if (!read_key(key, 3)) return true;
+      const auto row = expected_rows_.find(key);
+      EXPECT_TRUE(read_value(*store_, key, 3) ==
+                  (row == expected_rows_.end() ? std::nullopt : std::optional(row->second)))
+          << key;
+      return false;
+    }));
+  }
+
+  static constexpr std::size_t kLocalRowBytes = 100'000;
+  std::map<std::string, std::string> expected_rows_;
+  fs::path path_;
+};
+
+TEST_P(DamagedLevel0Test, RepairsDamagedTail) {
+  const std::uintmax_t size = fs::file_size(path_);
+  const std::vector<std::function<void()>> faults = {
+      [&] { overwrite_tail(path_, 1); }, [&] { overwrite_tail(path_, 8192); },
+      [&] { fs::resize_file(path_, size - 8192); }, [&] { fs::resize_file(path_, size + 1); },
+      [&] { std::fstream(path_).seekp(static_cast<std::streamoff>(size - kLocalRowBytes)) << "damage"; }};
+  for (const auto& damage_table : faults) {
+    store_.reset();
+    damage_table();
+    reopen_store();
+    EXPECT_EQ(count_unreadable_rows(), 0);
+    EXPECT_TRUE(scan_range(*store_, {"", "z"}, 3).rows ==
+                Rows(expected_rows_.begin(), expected_rows_.lower_bound("z")));
+    EXPECT_FALSE(store_->get_damage());
+  }
+}
+
+TEST_P(DamagedLevel0Test, MissingTableCostsOnlyItsOwnRows) {
+  fs::rename(path_, directory_ + "/table");
+  for (int count = 0; count < 2; ++count) {
+    reopen_store();
+    EXPECT_TRUE(store_->get_damage());
+    // The table had 30 rows. Its filter has about 1% false positives.
+    EXPECT_NEAR(count_unreadable_rows(), 32, 3);
+  }
+  write_version(4, pack_mutations({{MutationType::add, format_key(GetParam()), encode_number(1)}}));
+  require_success(store_->flush_writes());
+  EXPECT_FALSE(read_key(format_key(GetParam()), 4));
+  store_.reset();
+  fs::rename(directory_ + "/table", path_);
+  reopen_store();
+  EXPECT_TRUE(read_key(format_key(GetParam()), 4));
+  EXPECT_FALSE(store_->get_damage());
+}
+
+TEST_P(DamagedLevel0Test, NeverUsesDamagedCopyOfTail) {
+  overwrite_tail(path_, 1);
+  const auto write_time = fs::last_write_time(path_);
+  for (const fs::directory_entry& entry : fs::directory_iterator(database_path_)) {
+    if (entry.path().filename().string().starts_with("TAIL-")) std::fstream(entry.path()).seekp(100) << "damage";
+  }
+  if (auto store = make_rocks_row_store_factory(options_)(/*should_erase=*/false)) {
+    store_ = std::move(*store);
+    EXPECT_FALSE(read_key(format_key(GetParam()), 3));
+  }
+  EXPECT_EQ(fs::last_write_time(path_), write_time);
+}
+
+INSTANTIATE_TEST_SUITE_P(Tables, DamagedLevel0Test, testing::Values(0, 1));
 
 }  // namespace
 }  // namespace tillerkv

@@ -55,6 +55,9 @@ Result<std::unique_ptr<RowLayer>> open_checkpoint(rocksdb::Options options, cons
   options.create_if_missing = false;
   options.max_open_files = 256;
   auto opened = open_database(options, path, /*is_read_only=*/true);
+  if (!opened && opened.error().code == ErrorCode::corruption) {
+    opened = open_damaged_database(options, path, /*is_read_only=*/true);
+  }
   RETURN_IF_ERROR(opened);
   // RocksDB takes a truncated manifest for an interrupted write, and opens an earlier state without an error.
   std::string record;

@@ -14,7 +14,13 @@ constexpr std::size_t kMaxMergeErrorCount = 16;
 
 std::optional<Error> DamageDetector::get_damage() const {
   const std::lock_guard lock(mutex_);
+  if (table_damage_) return table_damage_;
   return read_damage_ ? read_damage_ : merge_damage_;
+}
+
+void DamageDetector::record_table_damage(const Error& error) {
+  const std::lock_guard lock(mutex_);
+  table_damage_ = error;
 }
 
 Error DamageDetector::confirm_damage(const Error& error) const {

@@ -112,12 +112,7 @@ Result<std::string> RowDatabase::read_stored_metadata(const fs::path& path) cons
   std::uint64_t deleted_bytes = 0;
   RETURN_IF_ERROR(read_state_record(**database, state, deleted_bytes));
   // The owner cannot use the database without its own rows.
-  const RocksLayer rows([&](rocksdb::ReadOptions& read_options) { return (*database)->NewIterator(read_options); });
-  const auto cursor = rows.create_cursor({.begin = kKeySpaceEnd, .end = kRowKeyLimit});
-  RETURN_IF_ERROR(cursor->seek_key(kKeySpaceEnd));
-  while (!cursor->get_position().is_at_end && !cursor->get_position().is_suspended) {
-    RETURN_IF_ERROR(cursor->advance_key());
-  }
+  RETURN_IF_ERROR(read_local_rows([&](const auto& read_options) { return (*database)->NewIterator(read_options); }));
   return state.metadata;
 }
 
@@ -134,9 +129,18 @@ Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
   if (result.error().code != ErrorCode::corruption) return std::unexpected(result.error());
   database_.reset();
   RETURN_IF_ERROR(check_table_formats(directory_.get_database_path()));
-  has_damaged_tables = !recover_manifest(rows_options_, directory_);
-  RETURN_IF_ERROR(damage_detector_.repeat_read(open_files));
-  LOG_WARNING("recovered the {} of the row store after: {}", has_damaged_tables ? "readable tables" : "manifest",
+  // It changes nothing if a table is the cause.
+  std::ignore = recover_manifest(rows_options_, directory_);
+  if (const Result<void> restoration = restore_table_tails(rows_options_, directory_.get_database_path());
+      !restoration) {
+    LOG_WARNING("cannot restore the tables of the row store: {}", restoration.error().message);
+  }
+  if (const Result<void> retry = damage_detector_.repeat_read(open_files); !retry) {
+    if (retry.error().code != ErrorCode::corruption) return std::unexpected(retry.error());
+    has_damaged_tables = true;
+    RETURN_IF_ERROR(damage_detector_.repeat_read(open_files));
+  }
+  LOG_WARNING("recovered the {} of the row store after: {}", has_damaged_tables ? "readable tables" : "metadata",
               result.error().message);
   return state;
 }
@@ -175,12 +179,20 @@ Result<FlushedState> RowDatabase::open_state(bool is_read_only, bool has_damaged
   FlushedState state;
   std::uint64_t deleted_bytes = 0;
   RETURN_IF_ERROR(read_state_record(*database_, state, deleted_bytes));
+  if (!has_damaged_tables) {
+    RETURN_IF_ERROR(read_local_rows([&](const auto& read_options) { return database_->NewIterator(read_options); }));
+  }
+  if (const auto result = damage_detector_.repeat_read([&] { return verify_restored_tables(*database_); }); !result) {
+    if (result.error().code != ErrorCode::corruption) return std::unexpected(result.error());
+    damage_detector_.record_table_damage(result.error());
+  }
   auto history = RowHistory::recover_files(history_directory_, state.generation);
   RETURN_IF_ERROR(history);
   state.history = std::move(*history);
   take_snapshot(state);
   // The flushes keep this range complete until the cache is full.
   if (state.generation == 0) get_cache().fill_segment({"", kRowKeyLimit}, state.flush_count);
+  if (!is_read_only) tail_writer_.update_copies(*database_);
   compactor_.emplace(*database_, write_buffer_bytes_, deleted_bytes);
   return state;
 }
@@ -253,6 +265,7 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
   RETURN_IF_ERROR(convert_status(ingest_file(*database_, ingested_path)));
   compactor_->record_deletions(new_deleted_bytes, std::move(deletions.ranges));
   take_snapshot(state);
+  tail_writer_.update_copies(*database_);
   return {};
 }
 
@@ -272,6 +285,7 @@ Result<void> RowDatabase::advance_compaction(const HistoryUsage& usage, const Re
          .wait_for_old_reads = [&] { return retired_states.wait_for_reads(kOldReadTimeout); },
          .reserve_bytes = is_paused ? 0 : directory_.get_reserve_bytes(),
          .borrow_reserve = [&](std::uint64_t bytes) { directory_.lend_reserve(bytes); }});
+    if (is_writable()) tail_writer_.update_copies(*database_);
     write_pacer_.set_merges_behind(compactor_->needs_full_speed());
     if (result && !is_paused && !compactor_->has_running_step()) damage_detector_.handle_merges_finished();
     if (result || !is_writable()) return result;

@@ -8,6 +8,7 @@
 #include "table/rows/rocks_row_store.h"
 #include "table/rows/rocksdb/damage_detector.h"
 #include "table/rows/rocksdb/flush_files.h"
+#include "table/rows/rocksdb/table_tails.h"
 #include "table/rows/rocksdb/write_pacer.h"
 
 namespace tillerkv {
@@ -88,6 +89,7 @@ class RowDatabase {
   bool is_read_only_ = false;
   // The result of list_split_keys when the database was opened. No merge adds to it.
   std::set<std::string, std::less<>> split_keys_;
+  TailWriter tail_writer_;
   CachedRows cached_rows_;
   // The last flush that the cache includes. It may have failed.
   std::uint64_t cached_flush_count_ = 0;

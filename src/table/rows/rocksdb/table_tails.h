@@ -1,0 +1,31 @@
+// The store cannot open without the state record and the owner's rows, which are the last entries of their tables. So
+// each such table has a copy of its tail: those entries, its filter, index and other metadata. See docs/row-format.md.
+#pragma once
+
+#include <set>
+
+#include "table/rows/rocksdb/rocks_support.h"
+
+namespace tillerkv {
+
+// Not thread-safe.
+class TailWriter {
+ public:
+  // Copies the tails of the new tables of `database`, and deletes the copies for tables that it no longer has. A copy
+  // is redundant and has a checksum, so it needs no sync, and a failure is harmless. The next open repeats the attempt.
+  void update_copies(rocksdb::DB& database);
+
+ private:
+  std::optional<std::set<std::filesystem::path>> copy_paths_;
+};
+
+// Restores the tail of each table of the closed database in `directory` that needs it, and creates an empty file for
+// any other missing table. Blocks that are still missing fail their reads.
+Result<void> restore_table_tails(rocksdb::Options options, const std::filesystem::path& directory);
+// Reads each restored table of `database` that has not yet proved intact. Returns the first error.
+Result<void> verify_restored_tables(rocksdb::DB& database);
+
+// Reads the rows from kKeySpaceEnd on, and returns their size.
+Result<std::uint64_t> read_local_rows(RocksLayer::IteratorFactory create_iterator);
+
+}  // namespace tillerkv
