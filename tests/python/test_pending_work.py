@@ -318,10 +318,7 @@ def test_task_fails_a_block_only_if_it_shares_the_variable_of_the_transaction(db
     assert (db.snapshot().get(b"debit") is None) == has_mistake
 
 
-EXCEEDS_TRACE_LIMIT = pytest.mark.xfail(strict=True, reason="only a search of the heap finds this coroutine")
-
-
-@pytest.mark.parametrize("later_element_count", [0, pytest.param(1000, marks=EXCEEDS_TRACE_LIMIT)])
+@pytest.mark.parametrize("later_element_count", [0, 1000])
 def test_coroutine_that_is_stored_in_a_class_attribute_writes_nothing(
     db, shared_cluster, later_element_count, monkeypatch
 ):

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from types import CodeType, TracebackType
 
 _MAX_CACHE_SIZE = 256
+_VARIABLE_OPCODES = {*dis.haslocal, *dis.hasfree}
 # The next instruction does not follow these.
 _FINAL_OPERATIONS = {"RETURN_VALUE", "RERAISE", "RAISE_VARARGS"}
 _FINAL_OPERATIONS |= {"JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT"}
@@ -36,6 +37,29 @@ def count_intercepting_handlers(code: CodeType, offset: int) -> int:
     return sum(
         _is_handler(code, target) and _can_intercept(code, target) for target in _list_exception_targets(code, offset)
     )
+
+
+@functools.lru_cache(_MAX_CACHE_SIZE)
+def find_dead_variables(code: CodeType, offset: int) -> frozenset[str]:
+    """Returns the local variables that no path from the instruction at `offset` reads before it assigns them."""
+    return frozenset(name for name in (*code.co_varnames, *code.co_cellvars) if not _can_read(code, offset, name))
+
+
+def _can_read(code: CodeType, start_offset: int, name: str) -> bool:
+    offsets, visited_offsets = [start_offset], set()
+    for offset in offsets:
+        if offset in visited_offsets:
+            continue
+        visited_offsets.add(offset)
+        instruction = _get_instructions(code)[offset]
+        if instruction.opcode in _VARIABLE_OPCODES and instruction.argval == name:
+            if instruction.opname.startswith("LOAD"):
+                return True
+            continue
+        offsets += _iterate_successors(code, offset)
+        if instruction.opname in ("CALL", "RAISE_VARARGS", "RERAISE"):
+            offsets += _list_exception_targets(code, offset)[:1]
+    return False
 
 
 def _can_intercept(code: CodeType, handler: int) -> bool:

@@ -74,6 +74,14 @@ def get_prefix_end(prefix: bytes, /) -> bytes: ...
 
 # These follow the objects that only `owners` refer to; see OwnershipTraversal in references.cpp.
 def select_held_objects(
-    targets: list[_T], owners: list[object], follows_cells: bool, opaque_types: _Types, is_bounded: bool, /
+    targets: list[_T],
+    owners: list[object],
+    follows_cells: bool,
+    opaque_types: _Types,
+    ignored_references: list[object],
+    /,
 ) -> list[_T]: ...
 def list_held_iterators(owners: list[object], opaque_types: _Types, /) -> list[object]: ...
+
+# Searches one generation of the garbage collector.
+def list_instances(types: _Types, generation: int, /) -> list[object]: ...

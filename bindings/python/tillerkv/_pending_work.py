@@ -4,7 +4,7 @@ import asyncio
 import collections
 import contextvars
 import gc
-import inspect
+import itertools
 import sys
 import weakref
 from collections.abc import Iterable, Iterator
@@ -53,8 +53,8 @@ class WorkScope:
 class _Check(NamedTuple):
     transaction: TransactionBase
     scope: WorkScope
-    # The coroutines and futures that the function of `run` refers to. None for an `async with` block.
-    stored_work: list[Any] | None
+    # True for an `async with` block, and False for the function of `run`.
+    is_block: bool
     # The references of `run` itself. This one makes them shared, so that its task does not count as their holder.
     roots: list[object]
     # The task of a block whose variable is the only reference to the transaction.
@@ -73,7 +73,7 @@ async def check_function_work(
     del transaction
     for _ in range(_MAX_TASK_START_ITERATIONS):
         await asyncio.sleep(0)
-    if _trace_stored_work(reference, roots, reader_tasks) is None:
+    if not _has_unknown_references(reference, roots, reader_tasks):
         return
     for _ in range(_MAX_CLEANUP_ITERATIONS):
         owners = _list_ready_owners(scope)
@@ -81,9 +81,8 @@ async def check_function_work(
             break
         del owners  # A finished task must release its exception.
         await asyncio.sleep(0)
-    stored_work = _trace_stored_work(reference, roots, reader_tasks)
-    if stored_work is not None and (transaction := reference()):
-        _schedule_check(_Check(transaction, scope, stored_work, roots))
+    if _has_unknown_references(reference, roots, reader_tasks) and (transaction := reference()):
+        _schedule_check(_Check(transaction, scope, False, roots))
         del transaction  # This coroutine must not hold it either.
         await asyncio.sleep(0)
 
@@ -92,19 +91,18 @@ def check_block_work(transaction: TransactionBase, scope: WorkScope, has_other_r
     """Invalidates `transaction` within one iteration of the event loop, if work that its block started holds it."""
     _check_ready_tasks(transaction, scope, is_variable=True)
     if scope.get_marker():
-        _schedule_check(_Check(transaction, scope, None, [], None if has_other_references else asyncio.current_task()))
+        _schedule_check(_Check(transaction, scope, True, [], None if has_other_references else asyncio.current_task()))
 
 
-def _trace_stored_work(
+def _has_unknown_references(
     reference: weakref.ref[Any], roots: list[object], reader_tasks: set[weakref.ref[Any]]
-) -> list[Any] | None:
-    """Returns None if no work can hold the transaction, because the trace finds all references to it."""
+) -> bool:
+    """Returns False if no work can hold the transaction, because the trace finds all references to it."""
     reference_count = _references.count_references(reference)
     if (transaction := reference()) is None:
-        return None
+        return False
     root_groups = _iterate_root_groups(transaction, roots, reader_tasks)
-    trace = _references.trace_references(id(transaction), reference_count, root_groups)
-    return trace.work if trace.reference_count < reference_count else None
+    return _references.trace_references(id(transaction), reference_count, root_groups) < reference_count
 
 
 def _iterate_root_groups(
@@ -151,7 +149,7 @@ def _is_being_cancelled(task: "asyncio.Task[Any]") -> bool:
 
 
 def _can_have_holders(check: _Check) -> bool:
-    if check.stored_work is None and not check.scope.get_marker():
+    if check.is_block and not check.scope.get_marker():
         return False
     cells = []
     coroutine: object = check.owner_task and check.owner_task.get_coro()
@@ -186,38 +184,43 @@ def _run_scheduled_checks(loop: asyncio.AbstractEventLoop) -> None:
 
 
 def _run_checks(checks: list[_Check]) -> None:
+    attempts = [check.transaction for check in checks if not check.is_block]
+    all_work = _references.list_all_work() if attempts else []
     tasks, timers = asyncio.all_tasks(), _get_timers()
-    tasks_by_marker, timers_by_marker = collections.defaultdict(list), collections.defaultdict(list)
+    tasks_by_marker, callbacks_by_marker = collections.defaultdict(list), collections.defaultdict(list)
     if any(check.scope.get_marker() for check in checks):
         for task in tasks:
             if marker := _get_task_marker(task):
                 tasks_by_marker[marker].append(task)
-        for timer in timers:
-            if marker := timer._context.get(_current_marker):
-                timers_by_marker[marker].append(timer)
+        futures = (value for value in all_work if isinstance(value, asyncio.Future))
+        callbacks = (pair for future in futures for pair in _list_callbacks(future))
+        for callback, context in itertools.chain(((timer, timer._context) for timer in timers), callbacks):
+            if marker := context.get(_current_marker):
+                callbacks_by_marker[marker].append(callback)
 
-    other_work, attempts = list(timers), []
-    for transaction, scope, stored_work, *_ in checks:
+    for transaction, scope, is_block, *_ in checks:
         marker = scope.get_marker() or _ScopeMarker()
-        if stored_work is None:
-            block_work = [*_select_active_tasks(tasks_by_marker[marker]), *timers_by_marker[marker]]
-            transaction._check_holders(block_work, is_variable=True)
-            continue
-        new_work = [*tasks_by_marker[marker], *timers_by_marker[marker]]
-        for value in stored_work:
-            if isinstance(value, CoroutineType):
-                (other_work if inspect.getcoroutinestate(value) != inspect.CORO_CREATED else new_work).append(value)
-            else:
-                new_work += (call for call, context in value._callbacks or () if context.get(_current_marker) is marker)
-        transaction._check_holders(new_work, is_variable=False)
-        attempts.append(transaction)
+        new_tasks = _select_active_tasks(tasks_by_marker[marker]) if is_block else tasks_by_marker[marker]
+        transaction._check_holders([*new_tasks, *callbacks_by_marker[marker]], is_variable=is_block)
 
-    # An older task may own all the data of the application, so this traversal is bounded.
-    if held_attempts := _references.select_held_objects(attempts, [*other_work, *tasks], is_bounded=True):
-        # An idle worker still has its previous item in a variable.
-        other_work += (task for task in tasks if not _is_waiting_for_queue_item(task))
-        for transaction in _references.select_held_objects(held_attempts, other_work, is_bounded=True):
+    if attempts:
+        # This releases the futures, which would count as shared. `gc.freeze` can hide a task from the search.
+        all_work = list(filter(_is_pending, [*all_work, *(task.get_coro() for task in tasks)]))
+        for transaction in _references.select_usable_objects(attempts, all_work):
             transaction._transaction.invalidate(PENDING_WORK_REASON)
+
+
+def _list_callbacks(future: Any) -> list[tuple[object, contextvars.Context]]:
+    try:
+        return future._callbacks or []
+    except RuntimeError:  # The constructor of `future` has failed, or is running on another thread.
+        return []
+
+
+def _is_pending(work: Any) -> bool:
+    if type(work) is CoroutineType:
+        return not work.cr_running
+    return isinstance(work, asyncio.TimerHandle) and getattr(work, "_scheduled", False)
 
 
 def _get_task_marker(task: "asyncio.Task[Any]") -> _ScopeMarker | None:
@@ -231,12 +234,3 @@ def _get_task_marker(task: "asyncio.Task[Any]") -> _ScopeMarker | None:
 def _get_timers() -> list[Any]:
     """A cancelled timer may remain in the result, but has released its callback and arguments."""
     return getattr(asyncio.get_running_loop(), "_scheduled", [])
-
-
-def _is_waiting_for_queue_item(task: "asyncio.Task[Any]") -> bool:
-    coroutine: object = task.get_coro()
-    while isinstance(coroutine, CoroutineType):
-        if coroutine.cr_code is asyncio.Queue.get.__code__:
-            return True
-        coroutine = coroutine.cr_await
-    return False

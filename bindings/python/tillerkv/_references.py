@@ -1,12 +1,13 @@
-"""Determines which objects refer to a transaction, by following references from known roots.
+"""Determines which objects refer to a transaction.
 
-Nothing here enumerates the heap, or depends on the clock or on the generations of the garbage collector.
-journal/caller-mistakes.md compares the options.
+No result depends on the clock or on the generations of the garbage collector. journal/caller-mistakes.md compares the
+options.
 """
 
 import asyncio
 import collections
 import contextvars
+import functools
 import gc
 import inspect
 import itertools
@@ -14,42 +15,52 @@ import sys
 import threading
 import weakref
 from collections.abc import Iterable, Iterator
-from types import CodeType, CoroutineType, FrameType, FunctionType, ModuleType
-from typing import Any, NamedTuple, TypeVar
+from types import CellType, CodeType, CoroutineType, FrameType, FunctionType, ModuleType
+from typing import Any, TypeVar
 
-from . import _native
+from . import _bytecode, _native
 
 _T = TypeVar("_T")
 
-# The limits of `trace_references`. In a longer container, it follows the newest elements.
+# The limits of `trace_references`, which only saves the full search. It follows the newest elements of a container.
 _MAX_REFERENCE_COUNT = 4096
 _MAX_CONTAINER_LENGTH = 256
 _CONTAINER_TYPES: tuple[Any, ...] = (list, tuple, dict, set, frozenset, collections.deque)
 _WORK_TYPES = (CoroutineType, asyncio.Future)
 _UNTRACED_TYPES = (asyncio.Handle, asyncio.AbstractEventLoop, threading.Timer)
 # Every task and timer inherits a context, and a frame object is only the record of a traceback.
-_OPAQUE_TYPES = (contextvars.Context, asyncio.Future, FrameType)
+_INCIDENTAL_TYPES = (contextvars.Context, FrameType)
+_OPAQUE_TYPES = (*_INCIDENTAL_TYPES, asyncio.Future)
+_SEARCHED_TYPES = (*_WORK_TYPES, asyncio.TimerHandle)
+_OLDEST_GENERATION = 2
 
 
-class ReferenceTrace(NamedTuple):
-    # The references to the target that the roots hold, other than through a coroutine, future or timer.
-    reference_count: int
-    # The coroutines and futures that the roots refer to.
-    work: list[Any]
+def list_all_work() -> list[Any]:
+    """Returns every coroutine, future and timer of the process, some possibly twice."""
+    # A concurrent collection moves objects only to a generation that is searched later.
+    work = [value for index in range(_OLDEST_GENERATION) for value in _native.list_instances(_SEARCHED_TYPES, index)]
+    collection_counts = gc.get_count()[_OLDEST_GENERATION], *(stats["collections"] for stats in gc.get_stats()[1:])
+    return work + [value for reference in _list_oldest_work(collection_counts) if (value := reference()) is not None]
+
+
+@functools.lru_cache(1)
+def _list_oldest_work(collection_counts: tuple[int, ...]) -> list[weakref.ref[Any]]:
+    """The oldest generation gains objects only in a collection that changes `collection_counts`."""
+    return [weakref.ref(value) for value in _native.list_instances(_SEARCHED_TYPES, _OLDEST_GENERATION)]
 
 
 def count_references(reference: weakref.ref[Any]) -> int:
     return 0 if reference() is None else sys.getrefcount(reference()) - 1
 
 
-def trace_references(target_id: int, expected_count: int, root_groups: Iterable[Iterable[object]]) -> ReferenceTrace:
+def trace_references(target_id: int, expected_count: int, root_groups: Iterable[Iterable[object]]) -> int:
     """Follows each of `root_groups` in turn, and then the variables of the modules that they refer to.
 
-    Stops when it has found `expected_count` references to the object with `target_id`.
+    Returns the number of references to the object with `target_id`, other than through a coroutine, future or timer.
+    Stops at `expected_count`.
     """
     reference_count = 0
     remaining_count = _MAX_REFERENCE_COUNT
-    work: list[Any] = []
     global_groups: list[list[object]] = []
     # Keeps each object alive, so that its ID stays unique.
     visited: dict[int, object] = {}
@@ -62,8 +73,8 @@ def trace_references(target_id: int, expected_count: int, root_groups: Iterable[
             elif id(value) not in visited:
                 visited[id(value)] = value
                 if issubclass(type(value), _WORK_TYPES):
-                    work.append(value)
-                elif type(value) is FunctionType:
+                    continue
+                if type(value) is FunctionType:
                     global_groups.append([value.__globals__])
                     values += (*(value.__closure__ or ()), value.__defaults__)
                 elif issubclass(type(value), ModuleType):
@@ -71,8 +82,8 @@ def trace_references(target_id: int, expected_count: int, root_groups: Iterable[
                 elif len(values) < _MAX_REFERENCE_COUNT:
                     values += filter(gc.is_tracked, _iterate_bounded_referents(value))
             if reference_count >= expected_count or remaining_count == 0:
-                return ReferenceTrace(reference_count, work)
-    return ReferenceTrace(reference_count, work)
+                return reference_count
+    return reference_count
 
 
 def _iterate_bounded_referents(value: Any) -> Iterator[object]:
@@ -97,9 +108,7 @@ def _iterate_bounded_referents(value: Any) -> Iterator[object]:
         return iter(gc.get_referents(value)[-_MAX_CONTAINER_LENGTH:])
 
 
-def select_held_objects(
-    targets: list[_T], owners: list[Any], *, is_bounded: bool = False, is_variable: bool = False
-) -> list[_T]:
+def select_held_objects(targets: list[_T], owners: list[Any], *, is_variable: bool = False) -> list[_T]:
     """Returns the `targets` that `owners` refer to, directly or through objects that only they refer to.
 
     A shared object does not count, so an actor may keep its last transaction in an attribute. With `is_variable`, a
@@ -107,7 +116,52 @@ def select_held_objects(
     """
     if not targets or not owners:
         return []
-    return _native.select_held_objects(targets, owners, is_variable, _OPAQUE_TYPES, is_bounded)
+    return _native.select_held_objects(targets, owners, is_variable, _OPAQUE_TYPES, [])
+
+
+def select_usable_objects(targets: list[_T], work: list[Any]) -> list[_T]:
+    """Like `select_held_objects`, but follows futures, and ignores the previous item of a worker in `Queue.get`."""
+    if not (targets := _native.select_held_objects(targets, work, False, _INCIDENTAL_TYPES, [])):
+        return []
+    owners: list[Any] = []
+    ignored_references: list[object] = []
+    for owner in {id(owner): owner for owner in work}.values():
+        if _is_waiting_for_queue_item(owner):
+            owners.append(_list_live_referents(owner))
+            ignored_references += gc.get_referents(owner)
+        else:
+            owners.append(owner)
+    return _native.select_held_objects(targets, owners, False, _INCIDENTAL_TYPES, ignored_references)
+
+
+def _is_waiting_for_queue_item(coroutine: Any) -> bool:
+    while type(coroutine) is CoroutineType:
+        coroutine = coroutine.cr_await
+        if getattr(coroutine, "cr_code", None) is asyncio.Queue.get.__code__:
+            return True
+    return False
+
+
+def _list_live_referents(coroutine: Any) -> list[object]:
+    """Omits the coroutine that `coroutine` awaits, and the variables that it cannot read before it assigns them."""
+    if (frame := coroutine.cr_frame) is None:  # It has finished on another thread.
+        return []
+    code, variables = frame.f_code, frame.f_locals
+    dead_names = _bytecode.find_dead_variables(code, frame.f_lasti) & variables.keys()
+    dead_keys = [(id(variables[name]), name in code.co_cellvars) for name in dead_names]
+    dead_keys.append((id(coroutine.cr_await), False))
+    # The frame would keep this copy of its variables. A fourth reference is the application's result of `locals`.
+    if sys.getrefcount(variables) <= 3:
+        variables.clear()
+    referents = []
+    for value in gc.get_referents(coroutine):
+        is_cell = type(value) is CellType
+        key = id(next(iter(gc.get_referents(value)), None) if is_cell else value), is_cell
+        if key in dead_keys:
+            dead_keys.remove(key)
+        else:
+            referents.append(value)
+    return referents
 
 
 def list_waiting_thread_timers() -> list[threading.Timer]:
