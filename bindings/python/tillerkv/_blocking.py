@@ -212,8 +212,9 @@ class Session(_TransactionSource, _common.SessionBase):
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception_info: object) -> None:
-        self.close()
+    def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
+        with self._suppress_close_error(exception_type):
+            self.close()
 
 
 class Database(_TransactionSource, _common.DatabaseBase):

@@ -17,6 +17,7 @@ from types import FrameType, TracebackType
 from typing import Any
 
 from . import _bytecode, _task_graph
+from ._errors import UnknownOutcomeError
 from ._run_record import RECORDS_ATTRIBUTE, UNKNOWN, RunRecord, get_records
 
 # A run or forwarder, and whether the cancellation is certain to reach it.
@@ -29,7 +30,7 @@ _CALLBACK_ATTRIBUTE = "_tillerkv_has_done_callback"
 # The latest interruption of a run that started in the handler of an exception.
 _NESTED_ATTRIBUTE = "_tillerkv_nested_interruption"
 _REPORTED_ATTRIBUTE = "_tillerkv_is_reported"
-_INTERRUPTION_TYPES = (asyncio.CancelledError, TimeoutError, KeyboardInterrupt)
+_INTERRUPTION_TYPES = (asyncio.CancelledError, TimeoutError, KeyboardInterrupt, UnknownOutcomeError)
 _WAIT_FOR_CODE = asyncio.wait_for.__code__
 _GROUP_EXIT_CODE = asyncio.TaskGroup.__aexit__.__code__
 _TIMEOUT_EXIT_CODE = asyncio.Timeout.__aexit__.__code__

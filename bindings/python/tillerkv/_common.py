@@ -325,6 +325,11 @@ class SessionBase(SourceBase):
         self._is_cached = is_cached
         self._source = session
 
+    @staticmethod
+    def _suppress_close_error(block_exception_type: type[BaseException] | None) -> contextlib.suppress:
+        """An error of `close` must not replace the exception of a `with` block, which may identify a pending commit."""
+        return contextlib.suppress(Error) if block_exception_type else contextlib.suppress()
+
     @property
     def client_id(self) -> bytes:
         return self._source.get_client_id()

@@ -395,8 +395,9 @@ class Session(_TransactionSource, _common.SessionBase):
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *exception_info: object) -> None:
-        await self.close()
+    async def __aexit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
+        with self._suppress_close_error(exception_type):
+            await self.close()
 
 
 class Database(_TransactionSource, _common.DatabaseBase):

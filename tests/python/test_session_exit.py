@@ -1,0 +1,47 @@
+"""The end of a session's block hides no outcome that the block's exception reports."""
+
+import asyncio
+import contextlib
+
+import pytest
+from test_interruption import TIMEOUT, add_one, read_count, wait_for_submissions
+
+import tillerkv
+import tillerkv.aio
+
+
+@pytest.mark.parametrize("error_type", [None, LookupError, KeyboardInterrupt])
+def test_error_of_close_is_raised_only_if_the_block_succeeds(shared_cluster, client_id, error_type):
+    database = tillerkv.connect(shared_cluster.addresses)
+    with pytest.raises(error_type or tillerkv.ClosedError), database.open_session(client_id):
+        database.close()
+        if error_type:
+            raise error_type
+
+
+@pytest.mark.parametrize("cancelled_step", [None, "run", "close"])
+@pytest.mark.parametrize("cache_ranges", [[], [(b"a", b"z")]])
+def test_pending_commit_can_be_resolved_outside_the_block(db, shared_cluster, client_id, cache_ranges, cancelled_step):
+    async def run_in_block(session):
+        async with session:
+            with contextlib.ExitStack() as stack:
+                if cancelled_step == "close":
+                    stack.callback(asyncio.current_task().cancel)
+                await session.run(add_one, TIMEOUT)
+
+    async def close_database():
+        database = tillerkv.aio.connect(shared_cluster.addresses)
+        session = await database.open_session(client_id, cache_ranges=cache_ranges)
+        with shared_cluster.pause_servers(shared_cluster.node_addresses):
+            task = asyncio.create_task(run_in_block(session))
+            await wait_for_submissions(database, 1)
+            if cancelled_step == "run":
+                task.cancel()
+            await database.close()
+        with pytest.raises(asyncio.CancelledError if cancelled_step else tillerkv.UnknownOutcomeError) as raised:
+            await task
+        return raised.value
+
+    error = asyncio.run(close_database())
+    commit_id = tillerkv.get_interruption(error).commit_id if cancelled_step else (error.client_id, error.sequence)
+    assert db.get_outcome(*commit_id).is_committed == read_count(db)
