@@ -18,19 +18,39 @@ tests named `test_late_work_*` are expected to fail.
 
 ## Why the other cases have no fix
 
-At the commit, the library can commit, fail or wait. For each case below there is a correct program with the same observable
-state at that time; the two differ only in code that has yet to run. Failing would refuse the correct program. Waiting would
-block it, because its background work may wait for the commit or never end. After the commit, the debit is durable and others
-may have read it.
+The open cases are a task that reaches the transaction through `self.tx` or a context variable, a task at an explicit `commit()`, a
+running thread, and a Node.js function. Each has a program of this form, where only `get_transaction` and the kind of work differ:
 
-| Mistake | Correct program with the same state |
-| --- | --- |
-| A task later uses `self.tx`. | The function sets `self.tx`, and starts `self.notify_player()`, which never uses it. |
-| A task later gets the transaction from a context variable. | Any background task of that function: it inherits the variable. |
-| A task holds the transaction at an explicit `commit()`. | A task that waits for that commit, calls `commit()` again, or reads `commit_id`. |
-| A running thread holds the transaction. | A thread that has made its calls and signalled the function, and has yet to release its arguments, as in `ThreadPoolExecutor`. |
-| A Node.js function waits for a timer, and then uses the transaction. | A background function that waits for a timer. V8 exposes no variable of a suspended function, and closures of one scope share their variables, so even a heap snapshot shows both as holders. |
+```python
+async def call_action():
+    (await action)(get_transaction())
 
-`test_background_task_without_the_transaction_continues` runs the first two correct programs. The marker would detect the first
-two mistakes only by refusing every background task, which the manual allows. caller-mistakes.md has the measurements of promise
-hooks and forced collections in Node.js.
+def debit_account(tx):
+    tx.add(b"debit", -1)
+    asyncio.create_task(call_action())
+
+await db.run(debit_account)
+action.set_result(add_credit if input() else log_commit_id)
+```
+
+1. With `log_commit_id` the program is correct: the released manuals allow background work, and `commit_id` after the commit. So `run`
+   must succeed, and the debit must then be durable.
+2. The input is read after `run` has returned. Until then both executions have the same code and the same state, so no inspection,
+   analysis or delay can treat them differently.
+3. So with `add_credit` the debit is also durable before the credit is requested. The process may crash between the two, so applying the
+   credit in a second commit is not atomic either.
+
+A complete fix therefore has to refuse a correct program. `tests/python/test_background_work.py` and
+`test_unawaited_function_may_read_the_commit_id_after_the_commit` run the correct one for each case.
+
+## Attempts at a partial fix
+
+The proof leaves room for a rule that finds only some mistakes. The first four rows were prototyped, and measured once on a busy machine.
+
+| Rule | Mistakes found | Why it was rejected |
+| --- | --- | --- |
+| asyncio: fail if a task of the function can reach the transaction by any path | `self.tx` and the context variable | It refused 3 of the 6 programs of `test_background_task_without_the_transaction_continues`. |
+| asyncio: wait up to 3 s for such a task, and then fail | The same | The same three, whose tasks wait for the commit, stalled and failed. Committing after the wait would still delay each of them. |
+| Node.js 20: fail if promise hooks show a pending promise of the function | An argument and a closure | It refused 4 of 5 correct functions, among them a `Promise.race`, and a background function without the transaction. With `AsyncLocalStorage`, every `await` of the process took 615 to 836 ns instead of 79 to 95. |
+| Node.js 20: then look for a suspended holder in a heap snapshot | The same | It still flagged a function that reads `commitId`, and one whose sibling closure had used the transaction. It took 0.3 to 0.6 s on an empty heap, and 8 s with a million objects. |
+| asyncio: fail if the task's code names the attribute and a write | Not tried | An actor's background task does so for its own later `run`, which sets `self.tx` again. |
