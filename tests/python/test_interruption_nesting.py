@@ -213,3 +213,19 @@ def test_timeout_that_is_raised_again_keeps_its_outcome(run_with_database):
         return tillerkv.get_interruption(stored_error)
 
     assert run_with_database(raise_later) == (False, None)
+
+
+def test_run_continues_if_its_wait_for_is_cancelled_before_it_starts(run_with_database):
+    async def cancel_gather(database):
+        can_return = asyncio.Event()
+        task = asyncio.create_task(database.run(lambda tx: can_return.wait(), TIMEOUT))
+        await run_iterations(1)
+        future = asyncio.gather(asyncio.wait_for(task, TIMEOUT))
+        future.cancel()
+        with pytest.raises(asyncio.CancelledError) as raised:
+            await future
+        assert tillerkv.get_interruption(raised.value) is None
+        can_return.set()
+        return await task
+
+    assert run_with_database(cancel_gather)

@@ -239,7 +239,8 @@ def _get_frame_forwarder(frame: FrameType) -> _Forwarder | None:
         return _get_forwarder(group)
     if frame.f_code is _WAIT_FOR_CODE:
         variables = frame.f_locals
-        if variables.get("timeout") is not None and _can_have_runs(variables["fut"]):
+        has_started = "loop" in variables
+        if has_started and variables["timeout"] is not None and _can_have_runs(variables["fut"]):
             return _get_forwarder(variables["fut"])
     return None
 
