@@ -8,16 +8,16 @@ an unrelated thread.
 **Cause.** The list from `gc.get_objects` referred to tuples under construction, which CPython resizes only at reference
 count 1.
 
-**Fix.** Nothing enumerates the heap. `run` first accounts for the references to its transaction from the function, its
-frame, its result and its context. If some remain, one traversal in C++ starts from the tasks and timers of the event loop,
-and from the stored coroutines that the first step found. It creates no reference to other objects, and serves all the calls
-of one iteration of the loop. The verdict no longer depends on the clock or on the generations of the collector.
+**Fix.** No Python code enumerates the heap. `run` first accounts for the references to its transaction from the function, its
+frame, its result and its context. If some remain, one traversal in C++ starts from the coroutines and timers
+(bug-distant-work-undetected.md), and serves all the calls of one iteration of the loop. The verdict no longer depends on the clock
+or on the generations of the collector.
 
 **Test.** `tests/python/test_pending_work.py`: `test_transaction_that_its_caller_keeps_causes_no_heap_search`,
 `test_concurrent_runs_share_one_check_that_fails_only_the_mistakes`.
 
-**Cost.** A coroutine that is stored and never started is found only within 4,096 references of the function and its global
-variables. The table has the event loop's CPU time for each transaction, in µs, before and after the fix. Each figure is from
+**Cost.** The table has the event loop's CPU time for each transaction, in µs, before and after the first form of the fix, which
+started only from the loop's tasks and timers. Each figure is from
 one run of 128 transactions with one read and one write, 32 at a time, on an oversubscribed machine.
 
 | The function | No idle task | 1,000 idle tasks | 10,000 idle tasks |
