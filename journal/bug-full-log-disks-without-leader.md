@@ -21,4 +21,4 @@ node that does not lead asks the servers to flush, computes that index by the le
 ## Cost
 
 One new message, and `LogNotice.has_disk_error`. During such an outage, each node subscribes to the status of each table server.
-This trim passes no server, so it waits for the return of an absent one.
+For an absent server, see [bug-full-log-kept-for-dead-server.md](bug-full-log-kept-for-dead-server.md).

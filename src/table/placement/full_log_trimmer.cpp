@@ -25,9 +25,9 @@ void FullLogTrimmer::trim_log() {
       monitor.request_flush(status->flushed_index() + 1);
     }
   }
-  // Without a retention index, the trim passes no server, and is therefore safe under an uncommitted topology too.
   proto::Message message;
-  message.mutable_trim_request()->set_index(std::min(plan_trim_index(view, 0), directory_.get_commit_point().index));
+  message.mutable_trim_request()->set_index(
+      std::min(plan_full_log_trim_index(view), directory_.get_commit_point().index));
   for (const auto& [address, replica] : directory_.get_replicas()) {
     if (replica.has_notice && replica.notice.has_disk_error()) replica.link->send_message(message);
   }

@@ -9,8 +9,8 @@
 
 namespace tillerkv {
 
-// Trims the log without the lease, through the records that every server has flushed. A node runs it while disk errors
-// leave no writable quorum: an election then needs the space that only a trim frees.
+// Trims the log without the lease, through the records that every live server has flushed. A node runs it while disk
+// errors leave no writable quorum: an election then needs the space that only a trim frees.
 class FullLogTrimmer {
  public:
   // Requires: `directory` has a topology.

@@ -10,11 +10,12 @@ namespace {
 
 constexpr int kMinFlushedCopies = 2;
 
-std::uint64_t compute_safe_index(const ClusterView& view, int shard_index) {
+std::uint64_t compute_safe_index(const ClusterView& view, int shard_index, bool counts_outgoing = true) {
   const proto::Shard& shard = view.topology->shards(shard_index);
   std::vector<std::uint64_t> flushed_indexes;
   for (const std::string& name : shard.replicas()) {
-    const bool is_durable = view.has_durable_copy(name, shard_index);
+    const bool is_durable =
+        view.has_durable_copy(name, shard_index) && (counts_outgoing || !contains_name(shard.outgoing(), name));
     flushed_indexes.push_back(is_durable ? view.get_server(name).status->flushed_index() : 0);
   }
   std::ranges::sort(flushed_indexes, std::greater<>());
@@ -38,6 +39,25 @@ std::uint64_t plan_trim_index(const ClusterView& view, std::uint64_t retention_i
   const std::uint64_t trim_index = std::min(safe_index, std::max(lowest_flushed_index, retention_index));
   if (trim_index > lowest_flushed_index) count_probe("trim_past_lagging_server");
   return trim_index;
+}
+
+std::uint64_t plan_full_log_trim_index(const ClusterView& view) {
+  const auto is_absent = [&](const std::string& name) {
+    return view.is_dead(name) && !view.get_server(name).is_connected;
+  };
+  std::uint64_t retention_index = std::numeric_limits<std::uint64_t>::max();
+  for (int index = 0; index < view.topology->shards_size(); ++index) {
+    const proto::Shard& shard = view.topology->shards(index);
+    // The uncommitted topology may replace an outgoing replica with the absent server.
+    const bool counts_outgoing = std::ranges::none_of(shard.incoming(), is_absent);
+    retention_index = std::min(retention_index, compute_safe_index(view, index, counts_outgoing));
+    for (const auto* names : {&shard.replicas(), &shard.incoming()}) {
+      for (const std::string& name : *names) {
+        if (!is_absent(name)) retention_index = std::min(retention_index, view.get_server(name).flushed_index);
+      }
+    }
+  }
+  return plan_trim_index(view, retention_index);
 }
 
 }  // namespace tillerkv

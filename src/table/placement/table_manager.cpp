@@ -128,10 +128,8 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
     }
     sample_progress();
     request_flushes();
-    if (!log_.can_change_topology()) {
-      delay_outage_records();
-      return trim_flushed_records();
-    }
+    trim_flushed_records();
+    if (!log_.can_change_topology()) return delay_outage_records();
     if (is_planning_) return;
     is_planning_ = true;
     // The view is immutable, and is released on planning_loop_ too.
@@ -161,13 +159,13 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
                  now + options_.dead_server_timeout / 2);
   }
 
-  // The commit of the newest topology may wait for the space that only a trim frees on the log disks. Without a
-  // retention index, the trim passes no server, and is therefore safe under both topologies.
+  // Commits, also that of the newest topology, may wait for the space that only a trim frees on the log disks.
   void trim_flushed_records() {
-    if (!previous_topology_ || !log_.find_write_error()) return;
+    const TopologyPtr& committed_topology = log_.can_change_topology() ? topology_ : previous_topology_;
+    if (!committed_topology || !log_.find_write_error()) return;
     ClusterView view = create_view();
-    view.topology = previous_topology_;
-    trim_index_ = std::max(trim_index_, std::min(plan_trim_index(view, 0), log_.get_commit_point().index));
+    view.topology = committed_topology;
+    trim_index_ = std::max(trim_index_, std::min(plan_full_log_trim_index(view), log_.get_commit_point().index));
     log_.set_trim_index(trim_index_);
   }
 

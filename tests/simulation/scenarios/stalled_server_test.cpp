@@ -167,7 +167,10 @@ TEST_F(StalledServerTest, IntermittentWriteErrorsDoNotAccumulateSegments) {
 }
 
 TEST_F(StalledServerTest, CommitsResumeAfterRestartOfFullLogMember) {
-  start_cluster(create_options(3), /*has_workload=*/false);
+  ClusterOptions options = create_options(3);
+  // The log must be kept for table 2 until its return.
+  options.node.store.management.dead_server_timeout = 60s;
+  start_cluster(options, /*has_workload=*/false);
   get_cluster().kill_process(get_table(2));
   write_values(200, 10'000);
   for (const int index : {0, 1}) {
@@ -176,10 +179,12 @@ TEST_F(StalledServerTest, CommitsResumeAfterRestartOfFullLogMember) {
   }
   const Database database = connect_client(get_leader());
   for (int count = 0; count < 300 && wait_for(set_value(database, "filler", std::string(10'000, 'x')));) ++count;
-  ASSERT_TRUE(get_monitor().get_log_status(get_table(0)).has_disk_error());
-  get_cluster().kill_process(get_table(0));
+  // The first member that needs a new segment stops the commits.
+  Machine& full_table = get_table(get_monitor().get_log_status(get_table(0)).has_disk_error() ? 0 : 1);
+  ASSERT_TRUE(get_monitor().get_log_status(full_table).has_disk_error());
+  get_cluster().kill_process(full_table);
   run_for(2s);
-  get_cluster().start_process(get_table(0));
+  get_cluster().start_process(full_table);
   run_for(10s);
   get_cluster().start_process(get_table(2));
   run_for(5s);
@@ -256,6 +261,17 @@ TEST_P(FullLogDiskTest, LogIsKeptForAbsentServerAfterLossOfLeader) {
   restart_leader();
   run_for(5s);
   EXPECT_EQ(get_monitor().get_log_status(get_table(0)).base_index(), base_index);
+}
+
+TEST_P(FullLogDiskTest, CommitsResumeWithoutDeadServer) {
+  run_for(60s);
+  expect_commit();
+}
+
+TEST_P(FullLogDiskTest, CommitsResumeWithoutDeadServerAfterLossOfLeader) {
+  restart_leader();
+  run_for(70s);
+  EXPECT_TRUE(is_success(wait_for(set_value(connect_client(get_cluster().get_nodes().at(0)), "row", "value"))));
 }
 
 // The parameter is true for a disk that hangs, and false for one that returns errors.

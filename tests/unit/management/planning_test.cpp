@@ -44,6 +44,27 @@ TEST(LogTrimmingTest, CountsNeitherIncomingNorDisconnectedServersAsCopies) {
   EXPECT_EQ(plan_trim_index(cluster.create_view(), 500), 0);
 }
 
+TEST(LogTrimmingTest, FullLogIsKeptOnlyUntilAbsentServerIsDead) {
+  ModelCluster cluster(3);
+  cluster.servers["t1"].flushed_index = 80;
+  cluster.servers["t2"] = {.outage_duration = 10s, .flushed_index = 10};
+  EXPECT_EQ(plan_full_log_trim_index(cluster.create_view()), 10);
+  cluster.servers["t2"].outage_duration = 1h;
+  EXPECT_EQ(plan_full_log_trim_index(cluster.create_view()), 80);
+  cluster.servers["t1"].outage_duration = 1h;
+  EXPECT_EQ(plan_full_log_trim_index(cluster.create_view()), 0);
+}
+
+TEST(LogTrimmingTest, FullLogIsKeptForDeadServerThatMayBecomeSecondCopy) {
+  ModelCluster cluster(4);
+  cluster.topology.mutable_shards(0)->add_incoming("t3");
+  cluster.topology.mutable_shards(0)->add_outgoing("t0");
+  cluster.servers["t3"] = {.outage_duration = 1h, .flushed_index = 10};
+  EXPECT_EQ(plan_full_log_trim_index(cluster.create_view()), 100);
+  cluster.servers["t2"] = {.outage_duration = 1h, .flushed_index = 10};
+  EXPECT_EQ(plan_full_log_trim_index(cluster.create_view()), 10);
+}
+
 TEST(LogTrimmingTest, IgnoresReportsForAnotherTopology) {
   ModelCluster cluster(3);
   ClusterView view = cluster.create_view();
