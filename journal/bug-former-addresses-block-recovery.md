@@ -21,9 +21,12 @@ other seeds count.
 The topology keeps up to 1,000 former addresses. Those given up before the upgrade are unknown. If new log members reuse such
 addresses, old copies no longer wait for them.
 
-## What remains
+## No safe fix is possible for the rest
 
-Two dead servers that were replaced without `drain` still block the election until `trust`. A flag for dead servers in the
-topology would end that wait. But if those servers later returned and took over the log, copies from the time of their outage
-would serve without them, which the guarantees rule out. The copies cannot tell the two cases apart, so the wait stays.
-`KnownIssueTwoDeadServersWithoutDrainBlockRecovery` is the expected failure.
+Two dead servers d and e that were never drained still block the election until `trust`. Take two runs. In the first, the members a, b
+and c lose power at time T. In the second, their disks are copied at T, d and e return and replace a and b, the cluster commits, and only
+the copies start. Disks and input are equal, whatever the topology records about the outage of d and e. The guarantees forbid service in
+the second run, because the copies name the current members, so the first waits too. Only barring a server that was once dead from the log
+would exclude the second run, and the log could then not be repaired with it.
+
+`KnownIssueTwoDeadServersWithoutDrainBlockRecovery` is the first run, and `CopiesWaitForDeadServersThatHaveSinceTakenOverLog` the second.

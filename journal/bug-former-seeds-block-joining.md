@@ -1,28 +1,35 @@
 # Servers whose seeds were all replaced may not rejoin
 
-A model acting as tester found it on real processes (model-labelled). It is a regression of the rules against the capture by an
-earlier cluster, which stay, because that bug lost commits. **It is open.**
+A model acting as tester found it on real processes (model-labelled). It is a regression of the
+[rules against the capture by an earlier cluster](bug-earlier-cluster-captures-servers.md), which stay, because that bug lost commits.
+While no server in `--tables` answered for the cluster, these processes stayed out, and `status` advised `init`:
 
-## Symptom and cause
+1. a node that spells its seeds unlike the leaders;
+2. a node whose seeds were drained or moved before the upgrade, since earlier releases recorded no former addresses;
+3. a new table server, and every restarted node if that server runs at a seed's address.
 
-While no server in `--tables` answers for the cluster, these processes look like those of a later cluster, and stay out:
+## Fix
 
-- a node whose seeds were drained or moved before the upgrade, since earlier releases recorded no former addresses;
-- a node that spells its seeds unlike the leaders;
-- a new table server, and every restarted node if that server runs at a seed's address.
+Each process reports the seeds at which it has reached its cluster, the log replicas pass them on, and the leader records them. That
+fixes the first case. Unlike a comparison of resolved addresses, it also works after a former host name has been deleted.
 
-`status` advised `init`.
+A refusal is logged with its cause and remedy, `status` shows that of a node, and the upgrade steps say to update `--tables`.
 
-## Attempt
+## Test
 
-Each drained server excused one unknown seed, and a node waited only if half of its seeds had no cluster. That let two of the tester's
-cases pass, but by reading it allowed a capture in both, so it was dropped. Comparing resolved addresses is untried.
+`test_seed_spelling.py`, and `ReplacedSeedsTest`.
 
-A refusal is now logged with its cause and remedy, `status` shows that of a node, and the upgrade steps say to update `--tables`.
+## Cost
 
-## Tests
+One topology record for each new spelling.
 
-`ReplacedSeedsTest`, of which the rejoining is expected to fail.
+## The other two cases are open
 
-An empty table server with a member's name and only that cluster's addresses as seeds looks like a replaced disk, and joins it
-even if it was meant for a new cluster: `KnownIssueEarlierClusterCapturesEmptyServerWithNameAndSeedsOfMember`.
+Each has the same configuration, disks and input as a run in which joining is a capture:
+
+- In the second case, the cluster has no record of the seeds. So it is for the node of a later cluster whose table servers are down.
+- The third equals a new cluster on the former machines, of which one table server and a node have started before `init`.
+
+No rule can serve both runs, and the refusal loses no data. An attempt in which each drained server excused one unknown seed, and a node
+waited only if half of its seeds had no cluster, allowed both captures by reading, and was dropped.
+`KnownIssueEmptyServerAtFormerSeedAddressKeepsNodeOut` is the expected failure.

@@ -5,19 +5,22 @@ reuse versions.
 
 ## Cause
 
-They look like a cluster after a power loss. Two cases had evidence that went unused:
+They look like a cluster after a power loss. Three cases had evidence that went unused:
 
 - Each drained server excused one silent seed, even a seed that named a current member.
 - Copies from before the first election repeat its epoch, and left no recovery point, so that fork was never detected.
+- A running node or shard server reported only the commits in the log's periodic notices, not the later ones that it had acknowledged or
+  applied. A model found this case in the simulator.
 
 ## Fix
 
 A silent seed is excused only if the topology records its address. Every recovery election, including the first election, writes a
-recovery point with a random tag. See also [bug-undetected-forks.md](bug-undetected-forks.md).
+recovery point with a random tag. Nodes and shard servers report the newest commit that they have seen.
+See also [bug-undetected-forks.md](bug-undetected-forks.md).
 
 ## Test
 
-`DrainedServersExcuseNoUnknownSeed`, `ForkByCopyFromBeforeFirstElectionIsDetected`.
+`DrainedServersExcuseNoUnknownSeed`, `ForkByCopyFromBeforeFirstElectionIsDetected`, `SurvivingProcessTest`.
 
 ## Cost
 
@@ -28,5 +31,6 @@ A seed at which no server of the cluster has ever answered counts as an absent s
 Take two runs. In the first, all machines lose power at time T and restart. In the second, all disks are copied at T, the cluster
 commits further, and then only the copies and new nodes run. These processes have the same disks and receive the same messages in
 both runs, so they act alike. The first run must resume service, and the second therefore does too. Only state outside the disks
-could separate them, or an operator's confirmation after every power loss. `KnownIssueOldCopiesOfAllMembersServe` is the expected
+could separate them, or an operator's confirmation after every power loss. Inode numbers do not: a volume snapshot keeps them,
+and a move of the directory, which is supported, changes them. `KnownIssueOldCopiesOfAllMembersServe` is the expected
 failure.

@@ -27,12 +27,11 @@ That fault showed that the first version of the fix could leave a trusted disk w
 The log state has the new field `trusted_topology_index`. `trust` on an unbound disk must be repeated if a member with a newer
 topology starts afterwards; `status` says so.
 
-## What remains
+## No fix is possible for the rest
 
-`trust` can still fork the history while one member has two disks that run. If a copy of a is trusted and serves with b, the
-original and c have received no message and remain a quorum. No protocol prevents that, since `trust` means to proceed without c.
+A copy of a is trusted and serves with b, while a partition separates both from the original of a and from c. The copy and b have the
+same input as after a reboot of a and the death of c, where `trust` must restore the service. The original and c have the same input
+as after the death of b, where service must continue. Both sides therefore commit. `KnownIssueOriginalOfTrustedCopyKeepsQuorum` is the
+expected failure.
 
-The model found a second case, `model_known_issue_trust_beside_copy`: b votes for a recovery that admits a copy of a, is cut off
-before `epoch_start`, and is trusted beside the original. Awaiting every voter would prevent it, but would delay each recovery
-from a power loss until the slowest member has caught up, and a member with a full disk would block it. Both elections write a
-recovery point, by which the fork can be detected.
+For `trust` on another member, see [bug-trust-beside-original.md](bug-trust-beside-original.md).

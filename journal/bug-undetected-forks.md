@@ -13,20 +13,26 @@ records passed for uncommitted.
 ## Fix
 
 An election that needs a trusted replica is a recovery election. The recovery point is part of `epoch_start`, so no crash can
-separate them, and a grant phase ends as a recovery only if the pre-vote has skipped epochs. A replica saves an advanced commit
-point once a second.
+separate them, and a grant phase ends as a recovery only if the pre-vote has skipped epochs. Each append stores the commit point
+in the same write. If no append follows within 50 ms, the replica saves it with its state. A save once a second, the first version of
+this fix, left the last second of commits unprotected.
 
 ## Test
 
-`ForkByTrustedCopiesIsDetected`, `ForkByTrustedCopiesIsDetectedAfterTrim`, `ForkIsDetectedByMemberWithoutFlushedRows`.
+`ForkByTrustedCopiesIsDetected`, `ForkByTrustedCopiesIsDetectedAfterTrim`, `ForkIsDetectedByMember...` (four variants), and
+`RecoversCommitPointAtEveryOffsetAroundBlockBoundary`.
 
 ## Cost
 
-Up to two more syncs a second on each log replica, and fewer if a sync takes over 50 ms. The effect on latency was not measured.
+28 bytes in each frame, where earlier releases wrote zeros. After a pause in the commits, each log replica makes two more syncs, at most
+once in 100 ms and in the duration of 20 syncs. Steady commits cause none. A delay of 10 ms exceeded the latency limit of `LogRelayTest`.
+The effect on real disks was not measured.
 
-## What remains
+## No fix is possible for the rest
 
-A member proves a fork only by a commit that it has saved as such. If all commits that the copies lack fall into the last second
-before it crashed, its log equals that of a member with an uncommitted suffix, which must not stop the service. A client that saw
-such a commit still reports the fork.
-`KnownIssueMemberThatSavedNoLaterCommitProvesNoFork` is the expected failure.
+The copies may lack only the member's last commits: those that were in flight when it crashed, or that it had not yet saved as
+committed, which takes 50 to 100 ms on a fast disk. Take two runs. In the first, c stores record r alone and crashes, and a and b recover
+from a power loss with an older copy of c. In the second, r is committed, and older copies of all three recover. When c returns, every
+running process has the same state in both. The first run has one old disk, so service must continue, and the second therefore continues
+too. An acknowledgement that waits for a second sync would not help the member outside its quorum. A node or client that saw such a
+commit still reports the fork. `KnownIssueMemberThatSavedNoLaterCommitProvesNoFork` is the expected failure.

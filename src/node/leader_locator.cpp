@@ -164,9 +164,10 @@ void LeaderLocator::handle_tick() {
 }
 
 // A leader that died may have told only this node of its last commit. A read carries the point to the store, so that
-// other nodes can read that version even if no election succeeds.
+// other nodes can read that version even if no election succeeds. The report prevents one by old copies.
 void LeaderLocator::publish_known_point() {
   if (known_point_.index <= store_.get_commit_point().index) return;
+  store_.add_known_point(known_point_);
   proto::ReadRequest request;
   encode_point(known_point_, *request.mutable_known_point());
   request.set_timeout_ms(to_milliseconds(kTickInterval));

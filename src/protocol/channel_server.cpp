@@ -44,6 +44,11 @@ Result<void> ChannelServer::check_cluster(const Channel& channel, const proto::M
   if (service_ == Service::log || message.has_node_status_request() || message.has_shard_status_request()) return {};
   const ClusterContext& context = *identity_.context;
   if (context.has_fork()) return make_error(ErrorCode::wrong_cluster, "{}", context.get_fork_reason());
+  if (context.has_left_cluster()) {
+    return make_error(ErrorCode::wrong_cluster,
+                      "--tables of node {} now names another cluster; check that option, and restart that node",
+                      identity_.address);
+  }
   if (context.is_superseded()) {
     return make_error(ErrorCode::wrong_cluster,
                       "the log members of node {} now belong to another cluster; restart that node", identity_.address);

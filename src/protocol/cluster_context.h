@@ -27,6 +27,10 @@ class ClusterContext {
   bool is_superseded() const { return is_superseded_.load(std::memory_order_relaxed); }
   void set_superseded(bool is_superseded) { is_superseded_ = is_superseded; }
 
+  // Whether the seeds of this node have turned out to name another cluster, which ends the service of this process.
+  bool has_left_cluster() const { return has_left_cluster_.load(std::memory_order_relaxed); }
+  void leave_cluster() { has_left_cluster_ = true; }
+
   bool has_fork() const { return has_fork_.load(std::memory_order_acquire); }
   // Empty unless has_fork().
   std::string get_fork_reason() const;
@@ -48,6 +52,7 @@ class ClusterContext {
  private:
   std::atomic<std::uint64_t> instance_id_ = 0;
   std::atomic<bool> is_superseded_ = false;
+  std::atomic<bool> has_left_cluster_ = false;
   std::atomic<bool> has_fork_ = false;
   mutable std::mutex mutex_;
   std::string fork_reason_;

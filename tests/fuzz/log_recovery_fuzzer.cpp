@@ -30,7 +30,7 @@ std::vector<LogRecordPtr> write_log(FuzzedDataProvider& input, FileSystem& disk,
     append_entry(entries, index, std::string(input.ConsumeIntegralInRange(0, 20'000), 'v'));
     records.push_back(
         LogRecord::create({log.state.promised_epoch(), index, index}, entries, index == 1 ? &topology : nullptr));
-    CHECK(log.storage->append_records({&records.back(), 1}));
+    CHECK(log.storage->append_records({&records.back(), 1}, {}));
   }
   CHECK(log.marker.write_content({kIncarnation, log.storage->get_write_count()}));
   return records;

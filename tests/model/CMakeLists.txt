@@ -33,8 +33,6 @@ endfunction()
 
 add_disk_copies_test(disk_copies holds)
 add_disk_copies_test(disk_copies_three_candidates holds -DCANDIDATE_COUNT=3 -DMAX_RECORD_COUNT=0)
-foreach(rule NEWEST_ID AWAITED_VOTERS REVOCATION_FOR_VERIFIED_COPY TRUST_LIMIT)
+foreach(rule NEWEST_ID AWAITED_VOTERS REVOCATION_FOR_VERIFIED_COPY TRUST_LIMIT RECORDED_ADMISSION)
   add_disk_copies_test(WITHOUT_${rule} fails -DWITHOUT_${rule})
 endforeach()
-# An expected failure; see journal/bug-trust-outlives-replacement.md.
-add_disk_copies_test(known_issue_trust_beside_copy fails -DTRUST_BESIDE_COPY)

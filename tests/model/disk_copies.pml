@@ -51,6 +51,7 @@ Candidate candidates[CANDIDATE_COUNT];
 byte topologies[5 * CANDIDATE_COUNT]; /* In force at each record. */
 byte running_ids = 7, verified_ids = 7, trusted_ids;
 byte declared_ids; /* Those that the operator has ever trusted. */
+byte admitting_candidates; /* Those that have told 4, with their request for its vote, that they may admit 3. */
 bool was_original_unbound;
 byte record_count;
 short committed_log;
@@ -90,12 +91,21 @@ inline count_votes() {
   holders = CANDIDATE.verified_voters & COUNTED_IDS(topology);
   member = TRUSTED_IDS(topology) |
            CANDIDATE.voters & ~CANDIDATE.verified_voters & ~CANDIDATE.trusted_voters & WITH_DESCENDANTS(topology);
+  /* The verified voters that count beside a trusted one. */
+  record = holders;
+#ifndef WITHOUT_RECORDED_ADMISSION
+  for (bit_index : 0 .. c) {
+    record = ((CANDIDATE.voters & BIT(4)) && (admitting_candidates & BIT(bit_index)) &&
+              CANDIDATE.log < EPOCH_START(bit_index) -> record & ~IDS_OF_A : record)
+  }
+#endif
   if
   :: COUNT_NAMES(holders) >= 2 -> CANDIDATE.is_leading = true
-  :: COUNT_NAMES(holders) < 2 && COUNT_NAMES(holders | TRUSTED_IDS(topology)) >= 2 ->
+  :: COUNT_NAMES(holders) < 2 && COUNT_NAMES(record | TRUSTED_IDS(topology)) >= 2 ->
      CANDIDATE.admitted_voters = TRUSTED_IDS(topology)
-  :: COUNT_NAMES(holders | TRUSTED_IDS(topology)) < 2 && COUNT_NAMES(CANDIDATE.voters) == 3 &&
-     COUNT_NAMES(holders | member) >= 2 ->
+  :: COUNT_NAMES(holders) < 2 && COUNT_NAMES(record | TRUSTED_IDS(topology)) < 2 && COUNT_NAMES(CANDIDATE.voters) == 3 &&
+     COUNT_NAMES(holders | member) >= 2 &&
+     (!(member & BIT(3)) || !(CANDIDATE.voters & BIT(4)) || (admitting_candidates & BIT(c))) ->
      CANDIDATE.admitted_voters = member
   :: else
   fi;
@@ -188,6 +198,8 @@ end:
               :: IS_PREFIX(CANDIDATE.voters, running_ids) -> count_votes()
               :: else
               fi }
+  :: d_step { d == 4 && IS_PREFIX(BIT(3) | BIT(4), running_ids) && !CANDIDATE.is_leading && DISK.promised_epoch <= c ->
+              admitting_candidates = admitting_candidates | BIT(c) }
   :: d_step { ACCEPTS_LEADER -> append_record() }
   :: d_step { (running_ids & BIT(d)) && CAN_APPEND && !(CANDIDATE.topology & BIT(d)) ->
               CANDIDATE.topology = CANDIDATE.topology & ~IDS_OF_NAMES(BIT(d)) | (CAN_BIND -> BIT(d) : 0);
@@ -216,23 +228,15 @@ inline trust_disk(id) {
   verified_ids = verified_ids & ~BIT(id)
 }
 
-#ifdef TRUST_BESIDE_COPY
-#define CAN_TRUST_AFTER_REBOOT true
-#define CAN_COPY true
-#else
-#define CAN_TRUST_AFTER_REBOOT (!(running_ids & BIT(3)))
-#define CAN_COPY (declared_ids != BIT(4))
-#endif
-
 /* The operator trusts only a disk that holds everything that was acknowledged under its name. */
 proctype operate_disks() {
 end:
   do
-  :: d_step { !(running_ids & BIT(3)) && CAN_COPY -> start_descendant(0) }
+  :: d_step { !(running_ids & BIT(3)) -> start_descendant(0) }
   :: d_step { running_ids & BIT(1) -> start_descendant(1); running_ids = running_ids & ~BIT(1);
               disks[1].promised_epoch = 0; disks[1].log = 0 }
   :: d_step { !declared_ids && !was_original_unbound -> trust_disk(0) }
-  :: d_step { !declared_ids && (running_ids & BIT(4)) && CAN_TRUST_AFTER_REBOOT -> trust_disk(4) }
+  :: d_step { !declared_ids && (running_ids & BIT(4)) -> trust_disk(4) }
   od
 }
 

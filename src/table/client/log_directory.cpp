@@ -28,6 +28,7 @@ LogDirectory::LogDirectory(EventLoop& loop, Identity identity, bool is_node,
       handlers_(std::move(handlers)),
       seed_addresses_(seed_addresses),
       introducer_(loop, identity_),
+      seed_probe_(loop, identity_, std::bind_front(&LogDirectory::handle_seed_instance, this)),
       tick_timer_(loop.create_timer([this] { handle_tick(); })) {
   for (const std::string& address : seed_addresses) add_replica(address, /*is_only_seed=*/true);
   tick_timer_->start(kTickInterval);
@@ -47,6 +48,8 @@ void LogDirectory::handle_tick() {
     if (!topology_) connect_all_servers(proto::Topology::default_instance());
   }
   if (!topology_) return;
+  std::erase_if(reported_seed_addresses_,
+                [this](const std::string& address) { return is_table_address(*topology_, address); });
   // Table servers keep their links: a new server may know only one that holds no log, and finds the others through it.
   if (is_node_) {
     identity_.context->set_superseded(is_refused_by_log_quorum());
@@ -93,6 +96,7 @@ void LogDirectory::add_replica(const std::string& address, bool is_only_seed) {
   if (replica.link) return;
   Channel::Handlers handlers;
   handlers.handle_open = [this, &replica] {
+    if (identity_.context->has_left_cluster()) return;
     replica.name = replica.link->get_peer().name();
     proto::Message message;
     message.mutable_notice_request()->set_is_node(is_node_);
@@ -102,6 +106,7 @@ void LogDirectory::add_replica(const std::string& address, bool is_only_seed) {
     send_history_report();
   };
   handlers.handle_message = [this, &replica](proto::Message& message) -> Result<void> {
+    if (identity_.context->has_left_cluster()) return make_error(ErrorCode::closed, "the node has left the cluster");
     if (message.has_log_notice()) {
       handle_notice(replica, *message.mutable_log_notice());
       // A server without a log names the log members only in a handshake, and may not have known them in the last one.
@@ -117,7 +122,11 @@ void LogDirectory::add_replica(const std::string& address, bool is_only_seed) {
     if (find_replica(replica.name) != &replica) return {};
     return handlers_.handle_message(replica.name, message);
   };
-  handlers.handle_close = [this, &replica](const Error&) {
+  handlers.handle_close = [this, &replica, address](const Error& error) {
+    // A server with another cluster ID causes the same error.
+    if (error.code == ErrorCode::wrong_cluster && is_join_unconfirmed() && contains_name(seed_addresses_, address)) {
+      seed_probe_.probe_address(address);
+    }
     if (replica.name.empty()) return;
     replica.name.clear();
     replica.unjoined_topology.reset();
@@ -157,6 +166,8 @@ Result<void> LogDirectory::check_introduction(const Replica& source) const {
   for (const std::string& address : seed_addresses_) {
     if (!is_table_address(topology, address)) {
       cause = fmt::format("that cluster has no record of the address {} in --tables", address);
+    } else if (contains_name(topology.foreign_addresses(), address)) {
+      cause = fmt::format("another cluster has used the address {} in --tables", address);
     }
     const auto seed = replicas_.find(address);
     if (seed == replicas_.end() || seed->second.name.empty()) continue;
@@ -193,8 +204,10 @@ void LogDirectory::join_instance(bool accepts_minority) {
     if (!replica.unjoined_topology || !check_introduction(replica)) continue;
     const std::uint64_t instance_id = get_announced_instance_id(replica);
     const int count = ++replica_counts[instance_id];
-    if (count >= get_quorum_size(*replica.unjoined_topology) || !replica.notice.is_vacant())
+    if (count >= get_quorum_size(*replica.unjoined_topology) || !replica.notice.is_vacant()) {
+      if (context.get_instance_id() == 0) was_introduced_ = !has_seed_of_instance(instance_id);
       context.bind_instance(instance_id);
+    }
     if (contains_name(seed_addresses_, address)) best_minority = std::max(best_minority, {count, instance_id});
   }
   if (accepts_minority) context.bind_instance(best_minority.second);
@@ -206,6 +219,23 @@ void LogDirectory::join_instance(bool accepts_minority) {
   for (auto& [address, replica] : replicas_) {
     if (replica.unjoined_topology) adopt_notice(replica);
   }
+}
+
+bool LogDirectory::has_seed_of_instance(std::uint64_t instance_id) const {
+  return std::ranges::any_of(seed_addresses_, [&](const std::string& address) {
+    const auto seed = replicas_.find(address);
+    return seed != replicas_.end() && !seed->second.name.empty() &&
+           seed->second.link->get_peer().instance_id() == instance_id;
+  });
+}
+
+// The seeds now name another cluster, which this node would join after a restart, and which its clients may expect.
+void LogDirectory::handle_seed_instance(const std::string& address, bool is_foreign) {
+  if (!is_foreign || !is_join_unconfirmed()) return;
+  was_introduced_ = false;
+  LOG_ERROR("service has stopped: {} in --tables belongs to another cluster; check --tables, and restart this node",
+            address);
+  identity_.context->leave_cluster();
 }
 
 void LogDirectory::adopt_notice(Replica& replica) {
@@ -225,6 +255,7 @@ void LogDirectory::adopt_notice(Replica& replica) {
   if (replica.link->get_peer().instance_id() != 0 && contains_name(seed_addresses_, address)) {
     reached_seed_addresses_.insert(address);
   }
+  reported_seed_addresses_.insert(notice.history().seed_addresses().begin(), notice.history().seed_addresses().end());
   if (topology && topology_) {
     if (const std::string reason = compare_recovery_points(*topology, *topology_); !reason.empty()) record_fork(reason);
   }
@@ -276,6 +307,10 @@ void LogDirectory::send_history_report() const {
   proto::Message message;
   encode_point(known_point_, *message.mutable_history_report()->mutable_known_point());
   message.mutable_history_report()->set_fork_reason(identity_.context->get_fork_reason());
+  for (const std::string& address : reached_seed_addresses_) {
+    if (topology_ && !is_table_address(*topology_, address))
+      message.mutable_history_report()->add_seed_addresses(address);
+  }
   for (const auto& [address, replica] : replicas_) replica.link->send_message(message);
 }
 

@@ -10,6 +10,7 @@
 #include "protocol/conversions.h"
 #include "protocol/link.h"
 #include "protocol/topology.h"
+#include "table/client/instance_probe.h"
 #include "table/client/node_introducer.h"
 
 namespace tillerkv {
@@ -52,6 +53,8 @@ class LogDirectory {
   const CommitPoint& get_known_point() const { return known_point_; }
   // Reports a committed point from another source than a notice.
   void add_known_point(const CommitPoint& point);
+  // Compares the committed `point` with the known history, and extends that. The next report carries it.
+  void merge_point(const CommitPoint& point);
   // Returns the address at which table server `name` listens now, or an empty string.
   std::string find_address(std::string_view name) const;
   // The same, or else the address in `server`.
@@ -65,6 +68,8 @@ class LogDirectory {
   const std::vector<std::string>& get_seed_addresses() const { return seed_addresses_; }
   // Those at which a table server of this cluster instance has answered.
   const std::set<std::string>& get_reached_seed_addresses() const { return reached_seed_addresses_; }
+  // The same of all processes, until a committed topology has them.
+  const std::set<std::string>& get_reported_seed_addresses() const { return reported_seed_addresses_; }
   // The nodes that are connected to some log replica. Sorted. Empty until this process has joined a cluster.
   std::vector<std::string> get_node_addresses() const;
 
@@ -95,6 +100,10 @@ class LogDirectory {
   Result<void> check_introduction(const Replica& source) const;
   void update_join_obstacle();
   void join_instance(bool accepts_minority);
+  bool has_seed_of_instance(std::uint64_t instance_id) const;
+  // Whether this node has joined its cluster by an introduction, and no seed has answered for that cluster since.
+  bool is_join_unconfirmed() const { return is_node_ && was_introduced_ && reached_seed_addresses_.empty(); }
+  void handle_seed_instance(const std::string& address, bool is_foreign);
   void select_replicas();
   // Returns a higher rank for a process that the topology identifies more exactly.
   int rank_replica(const Replica& replica) const;
@@ -103,8 +112,6 @@ class LogDirectory {
   // Returns the present server with `name`, preferably with the bound disk, or null.
   const proto::Server* find_present_server(std::string_view name) const;
   bool has_bound_disk(const proto::Server& present_server) const;
-  // Compares `point` with the known history, and extends that.
-  void merge_point(const CommitPoint& point);
   void record_fork(const std::string& reason);
   void send_history_report() const;
 
@@ -119,9 +126,12 @@ class LogDirectory {
   CommitPoint known_point_;
   std::vector<std::string> seed_addresses_;
   std::set<std::string> reached_seed_addresses_;
+  std::set<std::string> reported_seed_addresses_;
   std::string join_obstacle_;
+  bool was_introduced_ = false;
   bool was_lease_held_ = true;  // At the last update_seed_links.
   NodeIntroducer introducer_;
+  InstanceProbe seed_probe_;
   std::unique_ptr<Timer> tick_timer_;
 };
 

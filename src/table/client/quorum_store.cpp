@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "table/client/lease/address_recorder.h"
 #include "table/client/lease/election.h"
 #include "table/client/lease/latency_probe.h"
 #include "table/client/lease/log_writer.h"
@@ -82,6 +83,7 @@ class QuorumStore : public Store {
 
   void release_lease(const std::string& successor) override {
     const std::uint64_t epoch = writer_ ? writer_->get_epoch_start().epoch : election_ ? election_->get_epoch() : 0;
+    address_recorder_.reset();
     manager_.reset();
     writer_.reset();
     election_.reset();
@@ -253,6 +255,7 @@ class QuorumStore : public Store {
 
   void handle_log_records(std::span<const LogRecordPtr> records) {
     next_index_ = records.back()->get_header().index + 1;
+    directory_.merge_point(records.back()->get_header().get_point());
     listener_.handle_log_records(records, /*is_committed=*/true);
   }
 
@@ -323,8 +326,10 @@ class QuorumStore : public Store {
   void handle_writer_progress() {
     if (!manager_) {
       manager_ = std::make_unique<TableManager>(loop_, planning_loop_, directory_, *writer_, options_.management);
+      address_recorder_.emplace(loop_, directory_, *writer_);
       if (follower_) follower_->add_commit_hint(writer_->get_commit_point());
     }
+    directory_.merge_point(writer_->get_commit_point());
     listener_.handle_commit(writer_->get_commit_point());
     if (writer_) listener_.handle_confirmation(writer_->get_confirmed_round());
   }
@@ -352,6 +357,7 @@ class QuorumStore : public Store {
   std::unique_ptr<Election> election_;
   std::unique_ptr<LogWriter> writer_;
   std::unique_ptr<TableManager> manager_;
+  std::optional<AddressRecorder> address_recorder_;
   std::optional<FullLogTrimmer> trimmer_;
   std::unique_ptr<LogFollower> follower_;
   std::uint64_t next_index_ = 0;  // Of the record that follower_ delivers next; 0 before its first base.

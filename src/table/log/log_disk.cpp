@@ -28,10 +28,10 @@ LogDisk::LogDisk(Host& host, EventLoop& loop, std::unique_ptr<LogStorage> storag
       write_timer_(writer_loop_.create_timer([this] { execute_operations(); })),
       prepare_timer_(background_loop_.create_timer([this] { prepare_segment(); })) {}
 
-void LogDisk::append_records(std::vector<LogRecordPtr> records) {
+void LogDisk::append_records(std::vector<LogRecordPtr> records, const CommitPoint& commit_point) {
   std::size_t bytes = 0;
   for (const LogRecordPtr& record : records) bytes += record->get_bytes().size();
-  submit_operation(std::move(records), bytes);
+  submit_operation(Append{std::move(records), commit_point}, bytes);
 }
 
 void LogDisk::save_state(const proto::LogState& state) { submit_operation(state, state.ByteSizeLong()); }
@@ -122,17 +122,20 @@ Result<std::size_t> LogDisk::execute_next_operations() {
     std::vector<LogRecordPtr> records;
     std::size_t count = 0;
     std::size_t bytes = 0;
+    CommitPoint commit_point;
     for (const Operation& operation : operations_) {
-      const auto* next = std::get_if<std::vector<LogRecordPtr>>(&operation);
-      if (!next || (count > 0 && next->front()->get_header().index != records.back()->get_header().index + 1)) break;
-      records.insert(records.end(), next->begin(), next->end());
+      const auto* next = std::get_if<Append>(&operation);
+      if (!next) break;
+      if (count > 0 && next->records.front()->get_header().index != records.back()->get_header().index + 1) break;
+      records.insert(records.end(), next->records.begin(), next->records.end());
+      commit_point.advance_to(next->commit_point);
       ++count;
-      for (const LogRecordPtr& record : *next) bytes += record->get_bytes().size();
+      for (const LogRecordPtr& record : next->records) bytes += record->get_bytes().size();
       if (bytes >= kMaxSyncBytes) break;
     }
     // Only a server that stores records needs spare segments.
     if (!std::exchange(has_appended_, true)) background_loop_.post([this] { prepare_segment(); });
-    RETURN_IF_ERROR(storage_->append_records(records));
+    RETURN_IF_ERROR(storage_->append_records(records, commit_point));
     return count;
   }
   return 1;

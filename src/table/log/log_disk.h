@@ -27,7 +27,7 @@ class LogDisk {
   LogDisk(Host& host, EventLoop& loop, std::unique_ptr<LogStorage> storage, RestartMarker marker,
           std::uint64_t incarnation, bool is_verified, proto::LogState saved_state);
 
-  void append_records(std::vector<LogRecordPtr> records);
+  void append_records(std::vector<LogRecordPtr> records, const CommitPoint& commit_point = {});
   void save_state(const proto::LogState& state);
   void enable_marker();
   // Calls `callback` when all earlier writes are durable and the marker covers them; at once if there are none.
@@ -53,7 +53,11 @@ class LogDisk {
   static constexpr Duration kMinStallDuration = 1s;
 
   struct EnableMarker {};
-  using Operation = std::variant<std::vector<LogRecordPtr>, proto::LogState, EnableMarker>;
+  struct Append {
+    std::vector<LogRecordPtr> records;
+    CommitPoint commit_point;
+  };
+  using Operation = std::variant<Append, proto::LogState, EnableMarker>;
 
   struct PendingOperation {
     Instant start_time;

@@ -106,6 +106,10 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, Identity& identity, co
   if (!recovery.state.empty()) RETURN_IF_ERROR(parse_state(recovery.state, identity, options.storage.directory, state));
   const bool is_damaged = !apply_saved_base(log.index, state) || recovery.is_damaged;
   if (is_damaged) count_probe("log_recovery_found_damage");
+  if (const CommitPoint& point = recovery.commit_point;
+      point.index > state.commit_point().index() && log.index.contains_position(point.epoch, point.index)) {
+    encode_point(point, *state.mutable_commit_point());
+  }
 
   const std::string marker_scope = options.boot_id + ":" + options.storage.directory;
   auto marker =

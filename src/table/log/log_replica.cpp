@@ -11,8 +11,9 @@ namespace {
 constexpr Duration kIdleTimeout = 3s;
 constexpr Duration kTickInterval = 100ms;
 constexpr Duration kObsoleteCheckDelay = 20ms;
-// A save of the commit point takes two syncs, during which appends wait.
-constexpr Duration kMinSaveInterval = 1s;
+// Each append stores the commit point. Without one, a save takes two syncs, during which appends wait.
+constexpr Duration kSaveDelay = 50ms;
+constexpr Duration kMinSaveInterval = 100ms;
 constexpr int kMinSyncsPerSaveInterval = 20;
 // One lease holder's window is far smaller; this bounds what successive holders queue on a stalled disk.
 constexpr std::size_t kMaxPendingBytes = std::size_t{128} << 20;
@@ -34,6 +35,7 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
       index_(std::move(log.index)),
       commit_index_(recover_commit_index(index_, state_.commit_point())),
       durable_commit_index_(commit_index_),
+      saved_commit_index_(commit_index_),
       is_verified_(log.is_verified),
       has_saved_fork_(!state_.fork_reason().empty()),
       disk_(host, loop, std::move(log.storage), std::move(log.marker), identity.incarnation, log.is_verified, state_),
@@ -50,6 +52,7 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
       broadcaster_(loop, channels_, *identity.context,
                    [this](proto::LogNotice& notice) { return describe_notice(notice); }),
       obsolete_check_timer_(loop.create_timer([this] { detect_obsolete_log(); })),
+      save_timer_(loop.create_timer([this] { save_commit_point(); })),
       reply_timer_(loop.create_timer(
           [this] { channels_.send_message(lease_.get_channel_id(), create_append_reply(state_.promised_epoch())); })) {
   tick_timer_->start(kTickInterval);
@@ -127,11 +130,11 @@ void LogReplica::handle_tick() {
   tick_timer_->start(kTickInterval);
   save_cluster_context();
   trim_log();
-  save_commit_point();
   update_lag();
   relay_sender_.close_unused_links();
   publisher_.schedule_publication();
   broadcaster_.send_periodic_notice();
+  reported_seed_addresses_.clear();
 }
 
 bool LogReplica::is_granted_to(std::uint64_t epoch, const proto::Holder& holder) const {
@@ -166,6 +169,7 @@ void LogReplica::handle_vote(ChannelId id, const proto::VoteRequest& request) {
 void LogReplica::handle_grant(ChannelId id, const proto::VoteRequest& request) {
   if (has_joined() && request.epoch() > state_.promised_epoch() &&
       request.observed_epoch() >= state_.promised_epoch()) {
+    record_admissions(request);
     promise_epoch(request.epoch(), request.holder());
   }
   if (!is_granted_to(request.epoch(), request.holder())) return send_status(id, request.request_id(), false, false);
@@ -173,6 +177,16 @@ void LogReplica::handle_grant(ChannelId id, const proto::VoteRequest& request) {
   disk_.wait_until_durable([this, id, request] {
     send_status(id, request.request_id(), is_granted_to(request.epoch(), request.holder()), true);
   });
+}
+
+void LogReplica::record_admissions(const proto::VoteRequest& request) {
+  auto& admissions = *state_.mutable_admissions();
+  for (const std::string& name : request.unverified_names()) {
+    const auto entry = std::ranges::find(admissions, name, &proto::Admission::name);
+    proto::Admission& admission = entry == admissions.end() ? *admissions.Add() : *entry;
+    admission.set_name(name);
+    admission.set_epoch(request.epoch());
+  }
 }
 
 void LogReplica::renew_grant(ChannelId id, const proto::VoteRequest& request) {
@@ -310,7 +324,10 @@ Result<bool> LogReplica::store_records(proto::AppendRequest& request) {
   }
   if (!records.empty()) {
     for (const LogRecordPtr& record : records) index_.put_record(record);
-    disk_.append_records(std::move(records));
+    const std::uint64_t announced_index = std::max(alignment_.commit_index, request.commit_index());
+    saved_commit_index_ = std::max(commit_index_, std::min(announced_index, last_index));
+    append_time_ = loop_.get_time();
+    disk_.append_records(std::move(records), index_.get_header(saved_commit_index_).get_point());
   }
   record_match(last_index);
   return true;
@@ -342,6 +359,7 @@ void LogReplica::advance_commit(std::uint64_t index) {
     save_state();
     broadcaster_.schedule_notice();
   }
+  if (!save_timer_->is_pending()) save_timer_->start(kSaveDelay);
   failed_epoch_count_ = 0;
   publisher_.schedule_publication();
 }
@@ -354,14 +372,23 @@ void LogReplica::save_state() {
   if (auto& ids = *state_.mutable_disk_ids(); server && server->disk_id() == *ids.rbegin()) {
     ids.erase(ids.begin(), ids.end() - 1);
   }
+  auto& admissions = *state_.mutable_admissions();
+  const auto is_decided = [this](const proto::Admission& entry) {
+    return entry.epoch() <= state_.commit_point().epoch();
+  };
+  admissions.erase(std::remove_if(admissions.begin(), admissions.end(), is_decided), admissions.end());
+  saved_commit_index_ = commit_index_;
   save_time_ = loop_.get_time();
   disk_.save_state(state_);
 }
 
 // After a restart, the records above the saved point pass for uncommitted, and the leader of a fork would replace them.
 void LogReplica::save_commit_point() {
+  if (commit_index_ <= saved_commit_index_) return;
   const Duration interval = std::max(kMinSaveInterval, kMinSyncsPerSaveInterval * disk_.get_recent_sync_duration());
-  if (commit_index_ > state_.commit_point().index() && loop_.get_time() - save_time_ >= interval) save_state();
+  const Duration delay = std::max(append_time_ + kSaveDelay, save_time_ + interval) - loop_.get_time();
+  if (delay > Duration::zero()) return save_timer_->start(std::min(delay, kSaveDelay));
+  save_state();
 }
 
 void LogReplica::handle_history_report(const proto::HistoryReport& report) {
@@ -369,6 +396,7 @@ void LogReplica::handle_history_report(const proto::HistoryReport& report) {
   const CommitPoint point = decode_point(report.known_point());
   detect_fork(point);
   reported_point_.advance_to(point);
+  reported_seed_addresses_.insert(report.seed_addresses().begin(), report.seed_addresses().end());
   save_cluster_context();
 }
 
@@ -531,6 +559,7 @@ void LogReplica::describe_replica(proto::LogStatus& status) const {
   status.set_is_verified(is_verified_);
   status.set_is_trusted(is_trusted());
   status.set_trusted_topology_index(state_.trusted_topology_index());
+  *status.mutable_admissions() = state_.admissions();
   status.set_suspicion_timeout_us(lease_.get_suspicion_timeout() / 1us);
   if (has_fork()) status.set_fork_reason(identity_.context->get_fork_reason());
   status.set_has_lost_state(state_.has_lost_state());
@@ -575,6 +604,7 @@ TopologyPtr LogReplica::describe_notice(proto::LogNotice& notice) const {
   encode_point(index_.get_header(commit_index_).get_point(), *notice.mutable_commit_point());
   encode_point(reported_point_, *notice.mutable_history()->mutable_known_point());
   if (has_fork()) notice.mutable_history()->set_fork_reason(identity_.context->get_fork_reason());
+  for (const std::string& address : reported_seed_addresses_) notice.mutable_history()->add_seed_addresses(address);
   notice.set_base_index(index_.get_base().index);
   notice.set_unreadable_index(publisher_.get_unreadable_index());
   notice.set_last_index(index_.get_last().index);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "protocol/channel_server.h"
 #include "table/log/append_relay.h"
@@ -42,6 +43,7 @@ class LogReplica {
 
   void handle_vote(ChannelId id, const proto::VoteRequest& request);
   void handle_grant(ChannelId id, const proto::VoteRequest& request);
+  void record_admissions(const proto::VoteRequest& request);
   void renew_grant(ChannelId id, const proto::VoteRequest& request);
   bool is_granted_to(std::uint64_t epoch, const proto::Holder& holder) const;
   void promise_epoch(std::uint64_t epoch, const proto::Holder& holder);
@@ -86,13 +88,16 @@ class LogReplica {
   LogIndex index_;
   std::uint64_t commit_index_;
   std::uint64_t durable_commit_index_;  // The records through it are committed and on this disk, in every epoch.
+  std::uint64_t saved_commit_index_;    // Passed to disk_ with the state or with records.
   Instant save_time_;
+  Instant append_time_;
   std::uint64_t trim_index_ = 0;
   std::uint32_t failed_epoch_count_ = 0;
   bool is_verified_;
   bool is_verifying_ = false;
   bool has_saved_fork_;
-  CommitPoint reported_point_;  // The newest in a HistoryReport.
+  CommitPoint reported_point_;                     // The newest in a HistoryReport.
+  std::set<std::string> reported_seed_addresses_;  // Since the last periodic notice.
   Alignment alignment_;
   TopologyPtr announced_topology_;
   CommitPoint announced_point_;  // Its epoch is 0 if only its index is known.
@@ -107,6 +112,7 @@ class LogReplica {
   LeaseState lease_;
   NoticeBroadcaster broadcaster_;
   std::unique_ptr<Timer> obsolete_check_timer_;
+  std::unique_ptr<Timer> save_timer_;
   std::unique_ptr<Timer> reply_timer_;
 };
 

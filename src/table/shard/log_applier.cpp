@@ -220,6 +220,7 @@ void LogApplier::handle_gap(const proto::LogBase& base) {
 }
 
 void LogApplier::handle_records(std::span<const LogRecordPtr> records) {
+  directory_.merge_point(records.back()->get_header().get_point());
   hold_horizon_once();
   while (!records.empty() && records.front()->get_header().index <= writer_->get_position().point.index) {
     records = records.subspan(1);

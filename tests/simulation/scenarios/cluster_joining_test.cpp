@@ -99,9 +99,52 @@ TEST_F(ClusterJoiningTest, NodeWithoutClusterForwardsNoCommitToEarlierCluster) {
   EXPECT_EQ(read_first_cluster(), "first");
 }
 
-// Expected failure. See journal/bug-earlier-cluster-captures-servers.md.
-TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterCapturesNodeWhoseSilentSeedsWereAllItsOwn) {
+TEST_F(ClusterJoiningTest, EarlierClusterCapturesNoNodeWhoseSilentSeedsWereAllItsOwn) {
   drain_table(0);
+  create_cluster({0});
+  write_item("second");
+  kill_tables({0});
+  get_cluster().kill_process(get_node());
+  get_cluster().start_process(get_node());
+  run_for(5s);
+  EXPECT_NE(read_item(), "first");
+  kill_nodes();
+  start_nodes();
+  run_for(5s);
+  EXPECT_NE(read_item(), "first");
+  start_tables({0});
+  EXPECT_EQ(read_item(), "second");
+  EXPECT_EQ(read_first_cluster(), "first");
+}
+
+TEST_F(ClusterJoiningTest, IntroducedNodeLeavesEarlierClusterWhenItsSeedJoinsAnother) {
+  drain_table(0);
+  const proto::Topology topology = configure_cluster({0});
+  kill_nodes();
+  get_cluster().start_process(get_node());
+  run_for(5s);
+  ASSERT_EQ(get_node_status(get_node()).leader_address(), get_node().address);
+  get_cluster().start_process(get_node(1));
+  start_tables({0});
+  run_for(50ms);
+  require_value(wait_for(initialize_table(get_table(0).name, topology)));
+  run_for(300ms);
+
+  proto::Message request;
+  request.mutable_read_request();
+  EXPECT_EQ(get_result_name(wait_for(send_request(get_node(), request))), "wrong_cluster");
+  EXPECT_NE(read_item(), "first");
+  EXPECT_EQ(get_node_status(get_node(1)).leader_address(), get_node(1).address);
+  get_cluster().kill_process(get_node());
+  get_cluster().start_process(get_node());
+  EXPECT_EQ(read_item(), "absent");
+}
+
+// Expected failure. See journal/bug-earlier-cluster-captures-servers.md.
+TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterCapturesNodeOfClusterThatItNeverReached) {
+  drain_table(0);
+  for (const int index : {1, 2}) get_network().set_partitioned(get_table(0).address, get_node(index).address, true);
+  for (const int index : {1, 2, 3}) get_network().set_partitioned(get_table(0).address, get_table(index).address, true);
   create_cluster({0});
   write_item("second");
   kill_tables({0});
@@ -147,6 +190,31 @@ TEST_F(ReplacedSeedsTest, KnownIssueEmptyServerAtFormerSeedAddressKeepsNodeOut) 
   run_for(3s);
   const std::string leader_address = restart_node().leader_address();
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(leader_address, ""), "leader_address");
+}
+
+TEST_F(ReplacedSeedsTest, NodeRejoinsOnceReusedSeedAddressHasReturnedToCluster) {
+  Machine& table = get_table(0);
+  const DiskCopy drained_disk = SimulatedCluster::copy_disk(table);
+  get_cluster().replace_disk(table, {});
+  start_tables({0});
+  run_for(1s);
+  proto::Server server;
+  server.set_name(table.name);
+  server.set_address(table.address);
+  proto::Message request;
+  proto::Topology& topology = *request.mutable_initialize_request()->mutable_topology();
+  topology = create_initial_topology({&server, 1}, 1);
+  topology.set_instance_id(kSecondInstanceId);
+  require_value(wait_for(send_request(table, request)));
+  run_for(3s);
+  kill_tables({0});
+  EXPECT_THAT(restart_node().election_obstacle(), testing::HasSubstr("another cluster has used the address"));
+
+  get_cluster().replace_disk(table, drained_disk);
+  start_tables({0});
+  run_for(3s);
+  kill_tables({0});
+  EXPECT_NE(restart_node().leader_address(), "");
 }
 
 TEST_F(ReplacedSeedsTest, NodeWithUnrecordedSeedReportsCauseAndRemedy) {

@@ -25,6 +25,10 @@ class RecoveryElectionTest : public IdentityTest {
     run_for(kill_delay);
     kill_nodes();
     kill_tables({0, 1, 2});
+    return start_copies(std::move(copies), copy_count);
+  }
+
+  std::vector<Machine*> start_copies(std::vector<Machine*> copies, int copy_count) {
     for (const int index : {0, 1, 2}) get_table(index).rows = copies[index]->rows;
     copies.resize(copy_count);
     for (Machine* copy : copies) {
@@ -37,6 +41,19 @@ class RecoveryElectionTest : public IdentityTest {
     for (Machine* copy : copies) get_cluster().start_process(*copy);
     start_nodes();
     return copies;
+  }
+
+  // The copies lack `commit_count` commits of their last epoch. The originals lose power `delay` after the last one.
+  void fork_after_commits(int commit_count, Duration delay) {
+    write_item("old");
+    run_for(150ms);
+    const std::vector<Machine*> copies{&copy_table(0), &copy_table(1), &copy_table(2)};
+    for (int count = 0; count < commit_count; ++count) write_item("confirmed");
+    run_for(delay);
+    cut_all_power();
+    start_copies(copies, 3);
+    write_item("forked");
+    get_cluster().kill_process(*copies.back());
   }
 
   void expect_fork_after_start(int index) {
@@ -150,16 +167,91 @@ TEST_F(RecoveryElectionTest, KnownIssueOldCopiesOfAllMembersServe) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "old"), "old");
 }
 
-// Expected failure. See journal/bug-undetected-forks.md.
-TEST_F(RecoveryElectionTest, KnownIssueMemberThatSavedNoLaterCommitProvesNoFork) {
+// The parameter selects the only process that keeps running: one of five nodes, or table 3, which has no log.
+class SurvivingProcessTest : public IdentityTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Processes, SurvivingProcessTest, testing::Range(0, 6));
+
+TEST_P(SurvivingProcessTest, PreventsElectionByCopiesThatLackOnlyLastCommit) {
+  ClusterOptions options = get_default_options();
+  options.node_count = 5;
+  options.table_count = 4;
+  start_cluster(options, /*has_workload=*/false);
+  skip_final_checks();
+  write_item("old");
+  run_for(2s);
+  std::vector<DiskCopy> copies;
+  for (const int index : {0, 1, 2}) copies.push_back(SimulatedCluster::copy_disk(get_table(index)));
+  const Machine& node = get_node(GetParam() % options.node_count);
+  const Machine& survivor = GetParam() < options.node_count ? node : get_table(3);
+  const Database database = connect_client(node, /*has_one_address=*/true);
+  require_value(wait_for(set_value(database, "item", "confirmed")));
+  database.close();
+  run_for(2ms);
+  std::vector<Machine*> machines = get_cluster().get_machines();
+  std::erase(machines, &survivor);
+  for (Machine* machine : machines) get_cluster().cut_power(*machine);
+  for (const int index : {0, 1, 2}) get_cluster().replace_disk(get_table(index), copies[index]);
+  // Until it gives up its epoch, a leader would send the missing record to the copies.
+  run_for(2s);
+  for (Machine* machine : machines) get_cluster().start_process(*machine);
+  run_for(10s);
+  EXPECT_EQ(read_item(), "no_leader");
+  EXPECT_THAT(get_node_status(get_node()).election_obstacle(), testing::HasSubstr("are old copies"));
+}
+
+TEST_F(RecoveryElectionTest, ForkIsDetectedByMemberThatCrashedAfterFirstCommitOfEpoch) {
   start_with_item(3, 0);
   Machine& third_copy = *start_old_copies(3, /*kill_delay=*/0s).back();
   write_item("forked");
   get_cluster().kill_process(third_copy);
+  expect_fork_after_start(2);
+}
+
+TEST_F(RecoveryElectionTest, ForkIsDetectedByMemberThatLostPowerDuringCommits) {
+  start_with_item(3, 0);
+  fork_after_commits(3, /*delay=*/0s);
+  expect_fork_after_start(2);
+}
+
+TEST_F(RecoveryElectionTest, ForkIsDetectedByMemberThatLostPowerSoonAfterOnlyCommit) {
+  start_with_item(3, 0);
+  fork_after_commits(1, /*delay=*/60ms);
+  expect_fork_after_start(2);
+}
+
+// Expected failure. See journal/bug-undetected-forks.md.
+TEST_F(RecoveryElectionTest, KnownIssueMemberThatSavedNoLaterCommitProvesNoFork) {
+  start_with_item(3, 0);
+  fork_after_commits(1, /*delay=*/0s);
   start_tables({2});
   run_for(3s);
   const std::string value = read_item();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "wrong_cluster"), "forked");
+}
+
+// The copies have the same input as the disks in KnownIssueTwoDeadServersWithoutDrainBlockRecovery.
+TEST_F(RecoveryElectionTest, CopiesWaitForDeadServersThatHaveSinceTakenOverLog) {
+  start_with_item(5, 0);
+  kill_tables({3, 4});
+  run_for(get_cluster().get_options().node.store.management.dead_server_timeout + 5s);
+  std::vector<DiskCopy> copies;
+  for (const int index : {0, 1, 2}) copies.push_back(SimulatedCluster::copy_disk(get_table(index)));
+  start_tables({3, 4});
+  run_for(3s);
+  for (const int index : {0, 1}) {
+    replace_log_member(get_table(index), get_table(index + 3));
+    run_for(500ms);
+  }
+  write_item("confirmed");
+  cut_all_power();
+  for (const int index : {0, 1, 2}) get_cluster().replace_disk(get_table(index), copies[index]);
+  start_tables({0, 1, 2});
+  start_nodes();
+  run_for(10s);
+  ASSERT_EQ(read_item(), "no_leader");
+  start_tables({3, 4});
+  EXPECT_EQ(read_item(), "confirmed");
 }
 
 // Expected failure. See journal/bug-former-addresses-block-recovery.md.

@@ -26,7 +26,7 @@ class LogStorageTest : public testing::Test {
     log_ = open_log(disk_, options_).value();
   }
 
-  Result<void> append_record(const LogRecordPtr& record) { return log_.storage->append_records({&record, 1}); }
+  Result<void> append_record(const LogRecordPtr& record) { return log_.storage->append_records({&record, 1}, {}); }
 
   void append_range(std::uint64_t first_index, std::uint64_t last_index) {
     for (std::uint64_t index = first_index; index <= last_index; ++index) {
@@ -61,6 +61,27 @@ TEST_F(LogStorageTest, NewDirectoryIsEmptyAndUndamaged) {
   EXPECT_EQ(log_.recovery.state, "");
   EXPECT_EQ(log_.storage->get_write_count(), 0);
   EXPECT_EQ(log_.storage->read_records(1, 1).error().code, ErrorCode::unavailable);
+}
+
+TEST_F(LogStorageTest, RecoversCommitPointAtEveryOffsetAroundBlockBoundary) {
+  for (std::uint64_t index = 1; index <= 200; ++index) {
+    const LogRecordPtr record = create_record(index, kBlockBytes - index);
+    ASSERT_TRUE(log_.storage->append_records({&record, 1}, {.version = 9, .epoch = 7, .index = index}));
+    reopen_log();
+    ASSERT_FALSE(log_.recovery.is_damaged);
+    ASSERT_EQ(log_.records.size(), index);
+    ASSERT_EQ(log_.recovery.commit_point.epoch, 7);
+    ASSERT_EQ(log_.recovery.commit_point.index, index);
+  }
+}
+
+// Earlier releases wrote only such frames.
+TEST_F(LogStorageTest, RecoversFrameWithoutCommitPointAtEveryOffsetAroundBlockBoundary) {
+  for (std::uint64_t index = 1; index <= 200; ++index)
+    ASSERT_TRUE(append_record(create_record(index, kBlockBytes - index)));
+  reopen_log();
+  EXPECT_EQ(log_.records.size(), 200);
+  EXPECT_EQ(log_.recovery.commit_point.index, 0);
 }
 
 TEST_F(LogStorageTest, StoresRecordAndStateThatExceedThePreallocation) {
@@ -310,7 +331,7 @@ TEST(LogStorageOnDiskTest, ReadsDuringRecyclingReturnTheRecordOrUnavailable) {
     });
     for (std::uint64_t index = 1; index <= kRecordCount; ++index) {
       const LogRecordPtr record = create_record(index);
-      EXPECT_TRUE(log.storage->append_records({&record, 1}));
+      EXPECT_TRUE(log.storage->append_records({&record, 1}, {}));
       EXPECT_TRUE(log.storage->trim_records(trim_index = index - 1));
     }
   }

@@ -109,7 +109,7 @@ class RandomFaultRun {
       apply_record(model, *records.back());
     }
     possible_logs_.push_back(model);
-    if (!storage_->append_records(records)) return;
+    if (!storage_->append_records(records, {})) return;
     ++append_count_;
     possible_logs_[0] = std::move(model);
     confirm_write();

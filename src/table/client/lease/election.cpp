@@ -32,6 +32,18 @@ std::string describe_member(const proto::LogStatus* status, bool is_admissible) 
   return status->has_lost_state() ? "has an empty, old or damaged disk" : "is unverified after a restart";
 }
 
+// A recovery commits without its unverified voters. Returns whether a voter has granted one that may have excluded the
+// bound disk of `name`, and whose result the log of `adopted` lacks.
+bool has_undecided_admission(const auto& statuses, const proto::LogStatus& adopted, const std::string& name) {
+  return std::ranges::any_of(statuses, [&](const auto& entry) {
+    // A server without a log keeps the admissions of a candidate that has lost.
+    if (!contains_name(adopted.topology().log_members(), entry.first)) return false;
+    return std::ranges::any_of(entry.second.admissions(), [&](const proto::Admission& admission) {
+      return admission.name() == name && admission.epoch() > get_log_position(adopted).first;
+    });
+  });
+}
+
 // Considers the members according to the log with the highest position.
 bool has_member_with_lost_state(const auto& statuses) {
   const auto highest =
@@ -123,6 +135,8 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
   std::vector<std::string> trusted_names;
   std::vector<std::string> admissible_names;
   std::vector<std::string> descriptions;
+  int undecided_count = 0;  // Among verified_count.
+  bool has_unannounced_admission = false;
   for (const std::string& name : topology.log_members()) {
     const auto entry = statuses.find(name);
     const proto::LogStatus* status = entry == statuses.end() ? nullptr : &entry->second;
@@ -143,7 +157,15 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
     }
     admissible_names.push_back(name);
     if (is_admissible && status->is_verified() && status->is_trusted()) trusted_names.push_back(name);
-    verified_count += status->is_verified() && !status->is_trusted();
+    if (status->is_verified() && !status->is_trusted()) {
+      ++verified_count;
+      if (has_undecided_admission(statuses, highest->second, name)) {
+        ++undecided_count;
+        descriptions.back() = fmt::format("{} may have been replaced by a copy of its disk, which has voted", name);
+      }
+    } else if (phase_ != Request::PRE_VOTE && !contains_name(unverified_names_, name)) {
+      has_unannounced_admission = true;
+    }
     intact_count += status->is_verified() || !status->has_lost_state();
   }
   result.voters.insert(*highest);
@@ -151,13 +173,14 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
   const int quorum_size = get_quorum_size(topology);
   if (verified_count >= quorum_size) return result;
   const bool can_recover = phase_ == Request::PRE_VOTE || is_recovery_expected_;
-  if (can_recover && verified_count + std::ssize(trusted_names) >= quorum_size) {
+  if (can_recover && verified_count - undecided_count + std::ssize(trusted_names) >= quorum_size) {
     result.admitted_names = std::move(trusted_names);
     return result;
   }
   // Any committed record is on a quorum, so with a reply from every member, one that holds it is among the intact ones.
   result.admitted_names = std::move(admissible_names);
-  if (can_recover && granted_count == topology.log_members_size() && intact_count >= quorum_size) {
+  if (can_recover && !has_unannounced_admission && granted_count == topology.log_members_size() &&
+      intact_count >= quorum_size) {
     RETURN_IF_ERROR(check_recovery(directory_, options_, highest->second, pre_votes_, loop_.get_time()));
     return result;
   }
@@ -201,6 +224,10 @@ void Election::handle_pre_vote(const std::string& name) {
     return;
   }
   is_recovery_expected_ = votes->is_recovery();
+  for (const std::string& admitted_name : votes->admitted_names) {
+    const proto::LogStatus& status = votes->voters.at(admitted_name);
+    if (!status.is_verified() || status.is_trusted()) unverified_names_.push_back(admitted_name);
+  }
   const bool needs_gap =
       is_recovery_expected_ && votes->voters.at(votes->adopted_name).last_index() > kGenesisPoint.index;
   start_grants(needs_gap ? kMinRecoveryEpochGap + loop_.draw_random() % (64 * kMinRecoveryEpochGap) : 0);
@@ -299,7 +326,10 @@ void Election::send_request(const std::string& name, Phase phase) {
   request.set_phase(phase);
   request.set_epoch(epoch_);
   request.set_lease_ms(to_milliseconds(lease_duration_));
-  if (phase == Request::GRANT) request.set_observed_epoch(pre_votes_.at(name).promised_epoch());
+  if (phase == Request::GRANT) {
+    request.set_observed_epoch(pre_votes_.at(name).promised_epoch());
+    request.mutable_unverified_names()->Assign(unverified_names_.begin(), unverified_names_.end());
+  }
   *request.mutable_holder() = holder_;
   directory_.send_message(name, message);
 }

@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "protocol/fork_detection.h"
+#include "table/placement/name_list.h"
 
 namespace tillerkv {
 namespace {
@@ -22,6 +23,7 @@ void bind_disk(const proto::Hello& peer, bool is_revoked, proto::Topology& topol
 void record_table_addresses(const LogDirectory& directory, proto::Topology& topology) {
   auto& addresses = *topology.mutable_table_addresses();
   const auto add_address = [&](const std::string& address) {
+    if (!is_table_address(topology, address)) LOG_INFO("recording the table address {}", address);
     if (!contains_name(addresses, address)) *addresses.Add() = address;
   };
   // Servers that were drained before the first address was recorded may still be among the seeds.
@@ -30,7 +32,11 @@ void record_table_addresses(const LogDirectory& directory, proto::Topology& topo
   }
   std::ranges::for_each(topology.servers(), add_address, &proto::Server::address);
   std::ranges::for_each(directory.get_reached_seed_addresses(), add_address);
-  addresses.DeleteSubrange(0, std::max(0, addresses.size() - topology.servers_size() - kMaxFormerAddressCount));
+  std::ranges::for_each(directory.get_reported_seed_addresses(), add_address);
+  while (addresses.size() > topology.servers_size() + kMaxFormerAddressCount) {
+    remove_name(*topology.mutable_foreign_addresses(), addresses[0]);
+    addresses.DeleteSubrange(0, 1);
+  }
 }
 
 proto::Topology create_recovery_topology(EventLoop& loop, const LogDirectory& directory, const ElectionResult& election,

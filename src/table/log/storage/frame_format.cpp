@@ -11,6 +11,7 @@ namespace {
 using RecordSize = std::uint32_t;
 
 static_assert(sizeof(BlockHeader) == 32);
+static_assert(sizeof(CommitPoint) == 24);
 
 std::uint64_t compute_checksum(std::string_view block, std::uint64_t block_index) {
   block.remove_prefix(sizeof(BlockHeader::checksum));
@@ -57,15 +58,15 @@ std::optional<BlockHeader> validate_frame(const BlockBuffer& segment, std::uint6
 
 }  // namespace
 
-std::size_t count_frame_blocks(std::span<const LogRecordPtr> records) {
-  std::size_t payload_bytes = 0;
+std::size_t count_frame_blocks(std::span<const LogRecordPtr> records, const CommitPoint& commit_point) {
+  std::size_t payload_bytes = commit_point.index == 0 ? 0 : sizeof(RecordSize) + sizeof(commit_point);
   for (const LogRecordPtr& record : records) payload_bytes += sizeof(RecordSize) + record->get_bytes().size();
   return RecordLocation{.size = payload_bytes}.get_end_block();
 }
 
-EncodedFrame encode_frame(std::span<const LogRecordPtr> records, std::uint64_t first_block, std::uint64_t generation,
-                          std::uint64_t write_count) {
-  const auto block_count = static_cast<std::uint32_t>(count_frame_blocks(records));
+EncodedFrame encode_frame(std::span<const LogRecordPtr> records, const CommitPoint& commit_point,
+                          std::uint64_t first_block, std::uint64_t generation, std::uint64_t write_count) {
+  const auto block_count = static_cast<std::uint32_t>(count_frame_blocks(records, commit_point));
   EncodedFrame frame{BlockBuffer(block_count)};
   std::ranges::fill(frame.blocks.get_span().last(kBlockBytes), '\0');
   frame.locations.reserve(records.size());
@@ -77,6 +78,11 @@ EncodedFrame encode_frame(std::span<const LogRecordPtr> records, std::uint64_t f
     write_payload(frame.blocks, offset, record->get_bytes().data(), size);
     frame.locations.push_back({first_block * kBlockPayloadBytes + offset, size});
     offset += size;
+  }
+  if (commit_point.index != 0) {
+    const RecordSize terminator = 0;
+    write_payload(frame.blocks, offset, &terminator, sizeof(terminator));
+    write_payload(frame.blocks, offset + sizeof(terminator), &commit_point, sizeof(commit_point));
   }
   for (std::uint32_t index = 0; index < block_count; ++index) {
     char* const block = &frame.blocks.get_span()[index * kBlockBytes];
@@ -106,8 +112,13 @@ std::optional<DecodedFrame> decode_frame(const BlockBuffer& segment, std::uint64
   for (std::uint64_t offset = first_block * kBlockPayloadBytes; offset + sizeof(RecordSize) <= end_offset;) {
     RecordSize size = 0;
     read_payload(segment, offset, &size, sizeof(size));
-    if (size == 0) break;
     offset += sizeof(size);
+    if (size == 0) {
+      if (offset + sizeof(CommitPoint) <= end_offset) {
+        read_payload(segment, offset, &frame.commit_point, sizeof(CommitPoint));
+      }
+      break;
+    }
     if (size > end_offset - offset) return std::nullopt;
     auto record = decode_record(segment, 0, {offset, size});
     if (!record) return std::nullopt;

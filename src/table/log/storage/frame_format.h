@@ -40,12 +40,13 @@ struct DecodedFrame {
   BlockHeader header;
   std::vector<LogRecordPtr> records;
   std::vector<RecordLocation> locations;
+  CommitPoint commit_point;  // Its index is 0 if the frame has none.
 };
 
-std::size_t count_frame_blocks(std::span<const LogRecordPtr> records);
-// Returns the frame that stores `records` from `first_block` of a segment.
-EncodedFrame encode_frame(std::span<const LogRecordPtr> records, std::uint64_t first_block, std::uint64_t generation,
-                          std::uint64_t write_count);
+std::size_t count_frame_blocks(std::span<const LogRecordPtr> records, const CommitPoint& commit_point);
+// Returns the frame that stores `records`, and `commit_point` unless its index is 0, from `first_block` of a segment.
+EncodedFrame encode_frame(std::span<const LogRecordPtr> records, const CommitPoint& commit_point,
+                          std::uint64_t first_block, std::uint64_t generation, std::uint64_t write_count);
 
 // Returns the header of `block`, which was read from `block_index`, if its checksum is valid.
 std::optional<BlockHeader> decode_block(std::string_view block, std::uint64_t block_index);

@@ -30,6 +30,7 @@ class LogStorage {
     // prefix was recovered, and `state` may be old or empty. The next open reports it again unless save_state has
     // succeeded since.
     bool is_damaged = false;
+    CommitPoint commit_point;  // The highest that was passed to append_records with a recovered record.
   };
 
   // Recovers the directory, or creates it, and makes what it found durable. Works on a full disk if the directory
@@ -42,8 +43,9 @@ class LogStorage {
   virtual ~LogStorage() = default;
 
   // Writes consecutive `records` with one sync. If the first index is not above the last stored one, they atomically
-  // replace the records from there on. If it leaves a gap, they replace all records.
-  virtual Result<void> append_records(std::span<const LogRecordPtr> records) = 0;
+  // replace the records from there on. If it leaves a gap, they replace all records. The same write stores
+  // `commit_point`.
+  virtual Result<void> append_records(std::span<const LogRecordPtr> records, const CommitPoint& commit_point) = 0;
   // Atomically replaces the state blob. Needs no free space unless the blob has grown past 1 MiB.
   virtual Result<void> save_state(std::string_view state) = 0;
   // Releases the segments that hold only records through `index`.

@@ -65,7 +65,8 @@ Result<LogStorage::Recovery> SegmentedLog::recover_directory(const RecordVisitor
   // The new generation invalidates the blocks of a torn frame, so that appends can overwrite them.
   RETURN_IF_ERROR(commit_manifest(manifest_));
   for (const std::uint64_t number : unused_files) RETURN_IF_ERROR(recover_spare(number));
-  return Recovery{.state = manifest_.state, .is_damaged = manifest_.is_damaged};
+  return Recovery{
+      .state = manifest_.state, .is_damaged = manifest_.is_damaged, .commit_point = recovered_commit_point_};
 }
 
 Result<bool> SegmentedLog::recover_segment(SegmentInfo info, bool is_last, const RecordVisitor& visit_record) {
@@ -79,6 +80,7 @@ Result<bool> SegmentedLog::recover_segment(SegmentInfo info, bool is_last, const
   const auto tail_generation = is_last && !info.is_faulty ? std::optional(manifest_.generation) : std::nullopt;
   const SegmentScan scan = scan_segment(*content, info, tail_generation, [&](DecodedFrame& frame) {
     manifest_.write_count = std::max(manifest_.write_count, frame.header.write_count);
+    recovered_commit_point_.advance_to(frame.commit_point);
     index_.add_records(
         {info.first_generation, file, frame.records.front()->get_header().index, std::move(frame.locations)});
     std::ranges::for_each(frame.records, std::cref(visit_record));

@@ -14,15 +14,16 @@ SegmentedLog::SegmentedLog(FileSystem& file_system, const LogStorageOptions& opt
       slots_(file_system, options.directory, options.is_direct),
       pool_(file_system, options) {}
 
-Result<void> SegmentedLog::append_records(std::span<const LogRecordPtr> records) {
+Result<void> SegmentedLog::append_records(std::span<const LogRecordPtr> records, const CommitPoint& commit_point) {
   if (records.empty()) return {};
   const std::uint64_t first_index = records.front()->get_header().index;
   CHECK_EQ(records.back()->get_header().index, first_index + records.size() - 1);
-  if (needs_new_segment(count_frame_blocks(records))) RETURN_IF_ERROR(start_segment());
+  if (needs_new_segment(count_frame_blocks(records, commit_point))) RETURN_IF_ERROR(start_segment());
   if (is_manifest_uncertain_) RETURN_IF_ERROR(commit_manifest(manifest_));
 
   SegmentInfo& segment = manifest_.segments.back();
-  EncodedFrame frame = encode_frame(records, segment.end_block, manifest_.generation, manifest_.write_count + 1);
+  EncodedFrame frame =
+      encode_frame(records, commit_point, segment.end_block, manifest_.generation, manifest_.write_count + 1);
   Result<void> result = files_.back()->write_at(segment.end_block * kBlockBytes, frame.blocks.get_bytes());
   if (result) result = files_.back()->sync_data();
   if (!result) {

@@ -22,7 +22,7 @@ class SegmentedLog final : public LogStorage {
   // Must succeed before any other call. Defined in recovery.cpp.
   Result<Recovery> recover_directory(const RecordVisitor& visit_record);
 
-  Result<void> append_records(std::span<const LogRecordPtr> records) override;
+  Result<void> append_records(std::span<const LogRecordPtr> records, const CommitPoint& commit_point) override;
   Result<void> save_state(std::string_view state) override;
   Result<void> trim_records(std::uint64_t index) override;
   std::uint64_t get_write_count() const override { return write_count_; }
@@ -50,6 +50,7 @@ class SegmentedLog final : public LogStorage {
 
   // The rest belongs to the writing thread. The last segment's entry is ahead of the stored manifest.
   Manifest manifest_;
+  CommitPoint recovered_commit_point_;
   std::deque<std::shared_ptr<File>> files_;  // Parallel to manifest_.segments.
   // After a failed manifest write, recovery may find either generation, so no frame can be written until one succeeds.
   bool is_manifest_uncertain_ = false;

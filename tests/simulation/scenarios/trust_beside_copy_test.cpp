@@ -1,0 +1,116 @@
+// `tillerkv trust` while table 0 runs on both its disk and a copy of it.
+#include <gtest/gtest-spi.h>
+
+#include "tests/simulation/scenarios/identity_fixture.h"
+
+namespace tillerkv::simulation {
+namespace {
+
+class TrustBesideCopyTest : public IdentityTest {
+ protected:
+  void SetUp() override {
+    start_idle_cluster(3, 0);
+    skip_final_checks();
+    write_item("old");
+    run_for(2s);
+    kill_nodes();
+    get_table(0).host->set_paused(true);
+    copy_ = &copy_table(0);
+    get_cluster().start_process(*copy_);
+  }
+
+  void resume_original() {
+    get_cluster().kill_process(*copy_);
+    run_for(4s);
+    get_table(0).host->set_paused(false);
+  }
+
+  Machine* copy_ = nullptr;
+};
+
+TEST_F(TrustBesideCopyTest, TrustedVoterOfRecoveryFormsNoQuorumWithOriginal) {
+  get_cluster().cut_power(get_table(1));
+  start_tables({1});
+  drop_records_to(get_table(1));
+  start_nodes();
+  write_item("confirmed");
+  kill_nodes();
+  kill_tables({2});
+  get_cluster().cut_power(get_table(1));
+  resume_original();
+  release_frames();
+  start_tables({1});
+  trust_table(get_table(1));
+  start_nodes();
+
+  ASSERT_EQ(read_item(), "no_leader");
+  EXPECT_THAT(get_node_status(get_node()).election_obstacle(), testing::HasSubstr("table0 may have been replaced"));
+  start_tables({2});
+  EXPECT_EQ(read_item(), "confirmed");
+}
+
+// Expected failure. See journal/bug-trust-outlives-replacement.md.
+TEST_F(TrustBesideCopyTest, KnownIssueOriginalOfTrustedCopyKeepsQuorum) {
+  kill_tables({2});
+  trust_table(*copy_);
+  start_nodes();
+  write_item("confirmed");
+  kill_nodes();
+  kill_tables({1});
+  resume_original();
+  start_tables({2});
+  start_nodes();
+  const std::string value = read_item();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "old"), "old");
+}
+
+TEST_F(IdentityTest, TrustedVoterOfInterruptedRecoveryFormsQuorumWithVerifiedVoter) {
+  start_idle_cluster(3, 0);
+  skip_final_checks();
+  write_item("confirmed");
+  kill_nodes();
+  for (const int index : {1, 2}) get_cluster().cut_power(get_table(index));
+  start_tables({1, 2});
+  intercept_frames(FrameAction::drop, has_records);
+  start_nodes();
+  wait_until([&] { return get_monitor().get_log_status(get_table(1)).promised_epoch() > 1000; });
+  kill_nodes();
+  kill_tables({2});
+  release_frames();
+  trust_table(get_table(1));
+  start_nodes();
+  EXPECT_EQ(read_item(), "confirmed");
+}
+
+TEST_F(IdentityTest, VoteOfSpareForLosingRecoveryDoesNotBlockTrust) {
+  start_idle_cluster(4, 0);
+  skip_final_checks();
+  write_item("confirmed");
+  proto::Message message;
+  proto::VoteRequest& request = *message.mutable_vote_request();
+  request.set_phase(proto::VoteRequest::GRANT);
+  request.set_epoch(50'000);
+  request.set_observed_epoch(request.epoch());
+  request.add_unverified_names(get_table(0).name);
+  ASSERT_EQ(require_value(wait_for(send_request(get_table(3), message))).log_status().admissions().at(0).epoch(),
+            50'000);
+  kill_nodes();
+  kill_tables({2});
+  get_cluster().cut_power(get_table(1));
+  start_tables({1});
+  trust_table(get_table(1));
+  start_nodes();
+  // The spare answers each pre-vote before the trusted member does.
+  for (int count = 0; count < 200; ++count) {
+    intercept_frames(FrameAction::hold, [this](const SimulatedFrame& frame) {
+      return frame.target_address == get_table(1).address && frame.get_type() == proto::Message::kVoteRequest;
+    });
+    run_for(20ms);
+    release_frames();
+    run_for(200us);
+  }
+  EXPECT_NE(get_node_status(get_node()).leader_address(), "");
+}
+
+}  // namespace
+}  // namespace tillerkv::simulation
