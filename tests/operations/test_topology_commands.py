@@ -5,6 +5,7 @@ import select
 import signal
 import socket
 import threading
+import time
 
 from local_cluster import wait_until
 from monitoring_support import get_metrics, wait_for_readiness
@@ -83,6 +84,13 @@ def test_retry_of_drain_does_not_undo_its_cancellation(start_cluster):
         result = run_command(cluster, "drain", "table-0", "--no-wait", "--addresses", address, "--timeout", 60)
     assert cancellations == [0] and result.returncode == 3 and "superseded" in result.stderr
     assert get_table_status(cluster, cluster.tables[0])["state"] != "draining"
+
+
+def test_replace_log_returns_through_slow_link(start_cluster):
+    cluster = start_cluster("--tables", 4)
+    leader_address = cluster.wait_until_healthy()["leader"]["address"]
+    with record_connections(leader_address, lambda: time.sleep(0.3)) as (address, _):
+        assert run_command(cluster, "replace-log", "table-0", "table-3", "--addresses", address).returncode == 0
 
 
 def test_former_log_member_is_not_exported_as_member(start_cluster):

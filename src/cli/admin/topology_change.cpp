@@ -71,7 +71,7 @@ Result<bool> change_topology(const ChangeArguments& arguments, const proto::Admi
   if (!request_index) return std::unexpected(request_index.error());
   if (arguments.skips_waiting) return false;
   for (std::string last_progress;; std::this_thread::sleep_for(kPollInterval)) {
-    const ClusterState state = collect_cluster_state(arguments.node_addresses, {}, kPollInterval);
+    const ClusterState state = collect_cluster_state(arguments.node_addresses, {}, kAttemptTimeout);
     // Only a node's topology is known to be committed.
     const bool is_current = std::ranges::any_of(state.nodes, [&](const auto& entry) {
       const auto& node = entry.second;
