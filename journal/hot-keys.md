@@ -72,7 +72,7 @@ Python threads, 8 s, a timeout of 5 s, one run each at a load average of 35 to 8
 | 320 | Leader's rule | 196 | 0 to 21 | 177 |
 | 320 | Both | 248 | 6 to 7 | 0 |
 
-The leader compares only the first 256 writes and reads of a commit with the reservations, which bounds the cost of a large one.
+The leader compares only the first 256 reads of a commit, and a limited number of its writes, with the reservations, which bounds the cost of a large one.
 
 ## Limits
 

@@ -8,16 +8,19 @@
 namespace tillerkv {
 namespace {
 
-// Bounds the cost of a large request. If its later operations overlap a reservation, the owner conflicts once more.
+// Bounds the cost of a large request. If its later operations overlap a reservation, the owner conflicts again.
 constexpr std::size_t kMaxExaminedCount = 256;
+// More of its mutations are examined, within this many lookups of a key and comparisons with a range.
+constexpr std::size_t kMaxComparisonCount = std::size_t{1} << 18;
 // Unlike reserved keys, reserved ranges are searched linearly.
 constexpr std::size_t kMaxReservedScanCount = 20;
 
-// Returns the first kMaxExaminedCount entries of packed mutations or read ranges.
-std::string_view truncate_operations(std::string_view packed, bool has_types) {
-  if (packed.size() <= 2 * kMaxExaminedCount) return packed;
+// Returns the first `max_count` entries of packed mutations or read ranges.
+std::string_view truncate_operations(std::string_view packed, bool has_types,
+                                     std::size_t max_count = kMaxExaminedCount) {
+  if (packed.size() <= 2 * max_count) return packed;
   ByteReader reader(packed);
-  for (std::size_t count = 0; count < kMaxExaminedCount && !reader.is_at_end(); ++count) {
+  for (std::size_t count = 0; count < max_count && !reader.is_at_end(); ++count) {
     if (has_types) reader.read_varint();
     reader.read_string();
     reader.read_string();
@@ -110,11 +113,12 @@ Reservations::Token Reservations::find_blocking_token(const RequestView& request
       (is_session_commit(request) && std::ranges::any_of(reservations_, is_own))) {
     return token;
   }
-  const std::string_view mutations = truncate_operations(request.mutations, /*has_types=*/true);
-  visit_mutations(mutations, [&](const Mutation& mutation) {
+  const std::size_t max_count = std::max(kMaxExaminedCount, kMaxComparisonCount / (1 + reserved_ranges_.size()));
+  visit_mutations(truncate_operations(request.mutations, /*has_types=*/true, max_count), [&](const Mutation& mutation) {
     if (token == 0) token = find_overlapping_token(mutation);
   });
   if (token != 0 || reserved_ranges_.empty()) return token;
+  const std::string_view mutations = truncate_operations(request.mutations, /*has_types=*/true);
   // A scan with a limit ends at another row in each attempt. A commit that scans through a reserved range, and writes
   // to what it has scanned, competes for the row that the owner will find next.
   visit_read_ranges(truncate_operations(request.reads, /*has_types=*/false), [&](const ReadRange& read) {

@@ -58,6 +58,18 @@ TEST_F(ReservationsTest, HoldsOnlyOverlappingWritesOfNonOwners) {
   EXPECT_FALSE(try_hold_commit(hot_write_, 2));
 }
 
+TEST_F(ReservationsTest, HoldsLargeCommitWhoseLastWriteOverlaps) {
+  ASSERT_TRUE(report_conflict(1, hot_range_) && report_conflict(2, {"m", "p"}));
+  for (const std::string_view last_key : {"hot", "n", "z"}) {
+    proto::CommitRequest request;
+    for (int count = 0; count < 50'000; ++count)
+      append_mutation(*request.mutable_mutations(), {MutationType::set, "a", ""});
+    append_mutation(*request.mutable_mutations(), {MutationType::set, last_key, ""});
+    PendingRequest pending = RequestPacker().pack_request(request);
+    EXPECT_EQ(reservations_.try_hold_request(pending, now_), last_key != "z") << last_key;
+  }
+}
+
 TEST_F(ReservationsTest, ReleasesRequestsWithoutTokenFirstThenInArrivalOrder) {
   ASSERT_TRUE(report_conflict(1, hot_range_));
   ASSERT_TRUE(try_hold_commit(hot_write_, 9, 1) && try_hold_commit(hot_write_, 0, 2) &&
