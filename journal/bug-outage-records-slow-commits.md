@@ -10,3 +10,8 @@ A model acting as tester found it on real processes (model-labelled). With syncs
 - **Test.** `StalledServerTest.OutageRecordsDoNotSaturateSlowLogDisks`. On real processes, 8 of 12 commits then took 3 s, and the
   others 6 or 9 s.
 - **Cost.** On such disks, a leader change can lose up to half of the timeout from the count.
+
+**Open.** In the simulator, 6 of 40 such commits take 6 or 9 s. A log replica saves its state after each topology, and once in 20 syncs,
+so that old copies and forks are detected; records wait for that. Skipping the save after topologies that change only an outage left 4
+of 40 slow, and made the saved commit point older, so it was not kept. A fix needs state writes that are concurrent with appends.
+`SlowSyncTest.EachCommitTakesOneSyncWhileLogMemberIsDown` is expected to fail.
