@@ -16,4 +16,4 @@ overlap only if their floors are closer than the sequences that one client ID us
 
 **Test.** `tests/operations/test_restored_sessions.py`.
 
-**Cost.** A new field in the topology. A cluster that an earlier release restored has no floor.
+**Cost.** A new field in the topology. A cluster that an earlier release restored [derives its floor](bug-earlier-restore-reuses-sequences.md).

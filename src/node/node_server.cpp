@@ -59,6 +59,11 @@ class NodeServer::Implementation : private Store::Listener {
     known_point_.advance_to(decode_point(status.known_point()));
     encode_point(known_point_, *status.mutable_known_point());
     for (const std::string& address : store_->get_node_addresses()) status.add_node_addresses(address);
+    // The LeaseHost has described its own store, which serves no client's reads.
+    proto::NodeStatus store_status;
+    store_->describe_store(store_status);
+    std::uint64_t& unreachable_ms = (*status.mutable_counters())["shard_unreachable_ms"];
+    unreachable_ms = std::max(unreachable_ms, (*store_status.mutable_counters())["shard_unreachable_ms"]);
     locator_.describe_route(status);
     forwarder_.describe_forwarder(status);
     clients_.describe_service(status);

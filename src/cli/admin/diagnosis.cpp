@@ -15,6 +15,7 @@ namespace tillerkv::cli {
 namespace {
 
 constexpr std::uint64_t kStalledSyncMs = 1000;
+constexpr std::uint64_t kUnreachableShardMs = 1000;
 
 // Returns whether `status` holds every key of the shard. Its reports may divide the keys differently.
 bool holds_shard(const proto::ShardStatus& status, const proto::Topology& topology, int shard_index) {
@@ -222,6 +223,11 @@ bool is_refusing_introduction(const Result<proto::NodeStatus>& node) {
   return node && node->election_obstacle().starts_with(kJoinRefusalPrefix);
 }
 
+bool has_unreachable_shard(const proto::NodeStatus& node) {
+  const auto counter = node.counters().find("shard_unreachable_ms");
+  return counter != node.counters().end() && counter->second >= kUnreachableShardMs;
+}
+
 void add_leader_problems(const ClusterState& state, std::vector<Problem>& problems) {
   if (const std::optional<std::string> leader = find_leader(state)) {
     const std::string& reason = state.nodes.at(*leader)->throttle_reason();
@@ -325,6 +331,7 @@ std::vector<Problem> find_problems(const ClusterState& state) {
   for (const auto& [name, table] : state.tables) {
     if (!refusal || !is_refusal(table.log.error())) add_table_problems(state, table, {"table", name, problems});
   }
+  const bool are_shards_readable = std::ranges::count(problems, ProblemKind::unreadable_shard, &Problem::kind) == 0;
   const bool has_leader = find_leader(state) || is_leader_reached(state);
   for (const auto& [address, node] : state.nodes) {
     const ServerProblems output{"node", address, problems};
@@ -334,6 +341,8 @@ std::vector<Problem> find_problems(const ClusterState& state) {
       const bool is_refusing = is_refusing_introduction(node);
       output.add_problem(ProblemKind::failing,
                          "does not reach the leader" + (is_refusing ? ": " + node->election_obstacle() : ""));
+    } else if (are_shards_readable && has_unreachable_shard(*node)) {
+      output.add_problem(ProblemKind::failing, "has no connection to any replica of some shard");
     }
   }
   return problems;

@@ -1,7 +1,10 @@
 #include "table/client/quorum_store.h"
 
+#include <xxhash.h>
+
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/sequences.h"
 #include "table/client/lease/address_recorder.h"
 #include "table/client/lease/election.h"
 #include "table/client/lease/latency_probe.h"
@@ -16,6 +19,15 @@
 
 namespace tillerkv {
 namespace {
+
+// The restore of an earlier release stored no floor. This one is in the range from which a first restore draws it, is
+// the same for all leaders, and differs between cluster instances.
+std::uint64_t derive_session_sequence_floor(const proto::Topology& topology) {
+  constexpr std::uint64_t kMinSkippedCount = std::uint64_t{1} << 52;
+  const std::uint64_t instance_id = topology.instance_id();
+  const std::uint64_t hash = XXH3_64bits_withSeed(&instance_id, sizeof(instance_id), topology.restore().backup_id());
+  return kSessionSequenceBase + kMinSkippedCount + hash % (15 * kMinSkippedCount);
+}
 
 LeaseView compute_lease_view(const LogDirectory& directory) {
   LeaseView view;
@@ -128,7 +140,11 @@ class QuorumStore : public Store {
 
   const proto::RestoreState& get_restore_state() const override {
     const TopologyPtr& topology = writer_ ? writer_->get_topology() : directory_.get_topology();
-    return topology ? topology->restore() : proto::RestoreState::default_instance();
+    const proto::RestoreState& state = topology ? topology->restore() : proto::RestoreState::default_instance();
+    if (!state.is_complete() || state.session_sequence_floor() != 0) return state;
+    upgraded_restore_state_ = state;
+    upgraded_restore_state_.set_session_sequence_floor(derive_session_sequence_floor(*topology));
+    return upgraded_restore_state_;
   }
 
   void follow_log(std::uint64_t next_index, std::size_t tail_bytes) override {
@@ -170,6 +186,8 @@ class QuorumStore : public Store {
   void describe_store(proto::NodeStatus& status) const override {
     status.set_election_obstacle(election_obstacle_);
     (*status.mutable_counters())["wrong_suspicions_total"] = wrong_suspicion_count_;
+    (*status.mutable_counters())["shard_unreachable_ms"] =
+        router_ ? to_milliseconds(router_->get_unreachable_duration()) : 0;
     if (manager_) {
       const std::string& reason = manager_->get_throttle_reason();
       status.set_throttle_reason(reason.empty() ? writer_->get_pacer().get_reason() : reason);
@@ -349,6 +367,7 @@ class QuorumStore : public Store {
   proto::Holder holder_;
   LogDirectory directory_;
   std::optional<ReadRouter> router_;
+  mutable proto::RestoreState upgraded_restore_state_;
   WatchRouter watches_{loop_, directory_};
   LeaseView view_;
   std::string election_obstacle_;

@@ -1,4 +1,5 @@
 #include "protocol/operations.h"
+#include "protocol/sequences.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace tillerkv::simulation {
@@ -94,6 +95,35 @@ TEST_F(PartialRestoreTest, NodeThatMissedBeginOfRestoreRefusesReadsUntilItsEnd) 
   execute_step(Restore::FINISH);
   start_read();
   EXPECT_EQ(wait_for_read_result(), "success");
+}
+
+// Like an earlier release, execute_step sends no session_sequence_floor.
+TEST_F(PartialRestoreTest, RestoreWithoutSequenceFloorReusesNoSessionSequence) {
+  execute_step(Restore::BEGIN);
+  execute_step(Restore::FINISH);
+  const Database database = simulation.connect_client(*follower);
+  const auto wait_for_result = [&](auto future) {
+    EXPECT_TRUE(simulation.get_scheduler().run_until([&] { return future.await_ready(); }));
+    return future.await_resume();
+  };
+  const auto describe_outcome = [&](std::uint64_t sequence) -> std::string_view {
+    const Result<Outcome> outcome = wait_for_result(database.get_outcome("actor", sequence));
+    return !outcome ? get_result_name(outcome) : outcome->is_committed ? "committed" : "not committed";
+  };
+  // The first sequences of two sessions that were opened after the backup.
+  for (const std::uint64_t lost_sequence : {kSessionSequenceBase + 1, compute_session_end(kSessionSequenceBase) + 1}) {
+    EXPECT_EQ(describe_outcome(lost_sequence), "not committed");
+    const Session session = require_value(wait_for_result(database.open_session("actor")));
+    const Transaction transaction = session.begin();
+    require_value(transaction.set("login", "1"));
+    require_value(wait_for_result(transaction.commit()));
+    EXPECT_EQ(describe_outcome(lost_sequence), "not committed");
+    EXPECT_EQ(describe_outcome(transaction.get_commit_id()->sequence), "committed");
+    Machine& old_leader = *simulation.get_monitor().get_leader();
+    simulation.get_cluster().kill_process(old_leader);
+    simulation.get_cluster().start_process(old_leader);
+    simulation.get_scheduler().run_for(2s);
+  }
 }
 
 }  // namespace

@@ -39,6 +39,17 @@ TEST(DiagnosisTest, ReportsNoProblemForHealthyCluster) {
   EXPECT_EQ(get_failure_tolerance(state).shard_replica_count, 2);
 }
 
+TEST(DiagnosisTest, ReportsNodeThatDoesNotReachReadableShard) {
+  ClusterState state = make_healthy_state();
+  auto& counters = *state.nodes["node:1"]->mutable_counters();
+  counters["shard_unreachable_ms"] = 999;
+  EXPECT_THAT(list_problems(state), testing::IsEmpty());
+  counters["shard_unreachable_ms"] = 1000;
+  EXPECT_THAT(list_problems(state), testing::ElementsAre(HasSubstr("node node:1 has no connection to any replica")));
+  for (auto& [name, table] : state.tables) table.are_rows_behind = true;
+  EXPECT_THAT(list_problems(state), testing::Not(Contains(HasSubstr("node node:1"))));
+}
+
 TEST(DiagnosisTest, DoesNotCountStalledLogReplica) {
   ClusterState state = make_healthy_state();
   state.tables["b"].log->set_sync_pending_ms(5000);

@@ -101,6 +101,8 @@ class ReadRouter::Implementation {
     if (pins_.has_full_request()) send_due_pins();
   }
 
+  Duration get_unreachable_duration() const { return unreachable_duration_; }
+
  private:
   using Endpoints = absl::InlinedVector<ShardEndpoint*, 4>;
 
@@ -388,6 +390,8 @@ class ReadRouter::Implementation {
     hedge_budget_.add_tick();
     if (!pool_.refresh_routes()) return;
     if (tick_count_++ % kTicksPerAddressRefresh == 0) pool_.refresh_addresses();
+    unreachable_duration_ =
+        pool_.reaches_all_shards() ? Duration::zero() : unreachable_duration_ + kMaintenanceInterval;
     pool_.send_probes(newest_point_, loop_.get_time());
     send_due_pins();
   }
@@ -413,6 +417,7 @@ class ReadRouter::Implementation {
   std::uint64_t tick_count_ = 0;
   CommitPoint newest_point_;  // From table servers only: a request's point may come from a client.
   HedgeBudget hedge_budget_;
+  Duration unreachable_duration_{};
   PinRelay pins_;
   std::unique_ptr<Timer> check_timer_;
   std::unique_ptr<Timer> rejection_timer_;
@@ -431,6 +436,8 @@ void ReadRouter::read_rows(proto::ReadRequest request, Callback callback) {
 void ReadRouter::pin_version(Version version, std::uint64_t holder_id) {
   implementation_->pin_version(version, holder_id);
 }
+
+Duration ReadRouter::get_unreachable_duration() const { return implementation_->get_unreachable_duration(); }
 
 void ReadRouter::release_pin(Version version, std::uint64_t holder_id) {
   implementation_->release_pin(version, holder_id);

@@ -28,6 +28,8 @@ class ReadRouter {
   void pin_version(Version version, std::uint64_t holder_id = 0);
   // See proto::PinRequest::Release. A table server that is not connected keeps the holder until the pin expires.
   void release_pin(Version version, std::uint64_t holder_id = 0);
+  // For how long some shard has had no connected replica; 0 if each has one.
+  Duration get_unreachable_duration() const;
 
  private:
   class Implementation;
