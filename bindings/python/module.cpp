@@ -261,7 +261,10 @@ void define_database(py::module_& module) {
                                     .timeout = parse_timeout(timeout)};
              if (!pipeline_depth.is_none())
                options.pipeline_depth = parse_integer<std::size_t>(pipeline_depth, "pipeline_depth");
-             return wrap_future(database.open_session(parse_bytes(client_id, "client_id"), std::move(options)));
+             return std::make_unique<Watch>(timeout, [&](const WatchOptions& watch_options) {
+               return database.open_session(parse_bytes(client_id, "client_id"), std::move(options),
+                                            watch_options.stop_token);
+             });
            })
       .def("get_statistics",
            [](const Database& database) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -135,6 +136,8 @@ class Database : public TransactionSource<Database> {
   // Fences the older sessions of `client_id`. After unknown_outcome it may have done so, or may still do so.
   // Also loads options.cache_ranges.
   Future<Session> open_session(std::string_view client_id, SessionOptions options) const;
+  // For language bindings: `stop_token` ends the requests as the timeout does, so that they fence no later session.
+  Future<Session> open_session(std::string_view client_id, SessionOptions options, std::stop_token stop_token) const;
   Future<Session> open_session(std::string_view client_id, Timeout timeout = kDefaultTimeout) const {
     return open_session(client_id, SessionOptions{.timeout = timeout});
   }

@@ -90,6 +90,7 @@ struct SessionOpening {
   std::shared_ptr<client::SessionPipeline> pipeline;  // Only for a cached session.
   Instant deadline;
   Promise<Session> promise;
+  std::stop_token stop_token;
   bool may_have_fenced = false;  // A delayed copy of an earlier request may still take effect.
 };
 
@@ -103,10 +104,26 @@ void create_session(SessionOpening opening, const std::string& client_id, const 
       state, opening.deadline, [state, promise = std::move(opening.promise)] { promise.set_result(Session(state)); });
 }
 
+// A stop callback, which may run on any thread.
+struct RequestCanceller {
+  void operator()() const {
+    core->post_task([core = core, id = request_id] { core->get_dispatcher().cancel_request(*id); });
+  }
+
+  std::shared_ptr<ClientCore> core;
+  std::shared_ptr<std::uint64_t> request_id;
+};
+
 void request_session(SessionOpening opening, proto::Message message) {
   client::RequestDispatcher& dispatcher = opening.core->get_dispatcher();
   const Instant deadline = opening.deadline;
-  dispatcher.submit_request(std::move(message), deadline, [opening = std::move(opening)](Response& response) mutable {
+  const auto request_id = std::make_shared<std::uint64_t>();
+  auto stop_callback = std::make_unique<std::stop_callback<RequestCanceller>>(
+      opening.stop_token, RequestCanceller{opening.core, request_id});
+  auto callback = [opening = std::move(opening), stop_callback = std::move(stop_callback)](Response& response) mutable {
+    if (response.error && opening.stop_token.stop_requested()) {
+      response.error = format_error(ErrorCode::cancelled, "open_session was cancelled");
+    }
     response.may_have_committed |= opening.may_have_fenced;
     opening.may_have_fenced = response.may_have_committed;
     if (response.error && response.error->code != ErrorCode::conflict) {
@@ -118,7 +135,8 @@ void request_session(SessionOpening opening, proto::Message message) {
       return create_session(std::move(opening), response.request.commit_request().client_id(), reply);
     response.request.mutable_commit_request()->set_generation(reply.generation());
     request_session(std::move(opening), std::move(response.request));
-  });
+  };
+  *request_id = dispatcher.submit_request(std::move(message), deadline, std::move(callback));
 }
 
 }  // namespace
@@ -205,6 +223,11 @@ Future<void> Database::acknowledge_outcomes(std::string_view client_id, std::uin
 }
 
 Future<Session> Database::open_session(std::string_view client_id, SessionOptions options) const {
+  return open_session(client_id, std::move(options), std::stop_token());
+}
+
+Future<Session> Database::open_session(std::string_view client_id, SessionOptions options,
+                                       std::stop_token stop_token) const {
   if (Result<void> valid = validate_session_arguments(client_id, options); !valid) {
     return make_failed_future<Session>(std::move(valid.error()));
   }
@@ -212,14 +235,15 @@ Future<Session> Database::open_session(std::string_view client_id, SessionOption
   const Instant deadline = core->compute_deadline(options.timeout);
   return core->start_operation<Session, Ordering::ordered>(
       [core, message = make_leader_request(proto::CommitRequest::OPEN_SESSION, client_id), options = std::move(options),
-       deadline](Promise<Session> promise) mutable {
+       deadline, stop_token = std::move(stop_token)](Promise<Session> promise) mutable {
         message.mutable_commit_request()->set_session_token(core->get_loop().draw_random() | 1);
         message.mutable_commit_request()->set_snapshot_version(core->get_dispatcher().get_known_version());
         auto pipeline = options.cache_ranges.empty()
                             ? nullptr
                             : std::make_shared<client::SessionPipeline>(*core, std::move(options.cache_ranges),
                                                                         options.pipeline_depth);
-        request_session({core, std::move(pipeline), deadline, std::move(promise)}, std::move(message));
+        request_session({core, std::move(pipeline), deadline, std::move(promise), std::move(stop_token)},
+                        std::move(message));
       });
 }
 

@@ -227,3 +227,28 @@ assert all(future.result() for future in futures)
 """
     )
     assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_fork_inside_submit_does_not_block_the_close_of_the_child(db, shared_cluster, client_id):
+    result = run_script(
+        f"""
+import contextlib, os, signal, sys, tillerkv
+session = tillerkv.connect("{shared_cluster.addresses}").open_session({client_id!r})
+statuses = []
+def fork_at_line(frame, event, argument):
+    if frame.f_code.co_name not in ("submit", "start_call"):
+        return None
+    if os.fork() == 0:
+        signal.alarm(60)
+        with contextlib.suppress(tillerkv.ClosedError):
+            session.close(timeout=1000)
+        os._exit(0)
+    statuses.append(os.wait()[1])
+    assert statuses[-1] == 0
+    return fork_at_line
+sys.settrace(fork_at_line)
+session.submit(lambda tx: None, timeout=1000).result()
+assert len(statuses) > 10
+"""
+    )
+    assert (result.returncode, result.stderr) == (0, "")

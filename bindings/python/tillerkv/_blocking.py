@@ -1,6 +1,7 @@
 """The blocking interface. Every call releases the GIL while it waits."""
 
 import concurrent.futures
+import os
 import threading
 import time
 import weakref
@@ -159,12 +160,13 @@ class Session(_TransactionSource, _common.SessionBase):
     previous one's commit has been submitted, and sees its writes. As a context manager, the session closes at the end.
     """
 
-    __slots__ = ("_futures",)
+    __slots__ = ("_futures", "_process_id")
 
     def __init__(self, database: _native.Database, session: _native.Session, is_cached: bool) -> None:
         super().__init__(database, session, is_cached)
         # Those of `submit` that are not done.
         self._futures: set[concurrent.futures.Future[Any]] = set()
+        self._process_id = os.getpid()
 
     def submit(
         self, fn: Callable[[Transaction], _T], timeout: float = DEFAULT_TIMEOUT
@@ -205,7 +207,7 @@ class Session(_TransactionSource, _common.SessionBase):
         deadline = time.monotonic() + timeout
         # Without a cache, the C++ client would refuse the commits of the calls that are still running.
         closing = self._source.close(timeout) if self._is_cached or not timeout > 0 else None
-        if self._futures and not _submission.is_completion_thread():
+        if self._futures and self._process_id == os.getpid() and not _submission.is_completion_thread():
             concurrent.futures.wait(self._futures.copy(), min(timeout, threading.TIMEOUT_MAX))
         (closing or self._source.close(max(deadline - time.monotonic(), _MIN_TIMEOUT))).wait()
 
@@ -250,7 +252,11 @@ class Database(_TransactionSource, _common.DatabaseBase):
         A session with `cache_ranges` has up to `pipeline_depth` commits pending; the default is 16.
         """
         ranges = _common.normalize_cache_ranges(cache_ranges)
-        session = self._database.open_session(client_id, timeout, ranges, pipeline_depth).wait()
+        opening = self._database.open_session(client_id, timeout, ranges, pipeline_depth)
+        try:
+            session = opening.operation.wait()
+        finally:
+            opening.cancel()
         return Session(self._database, session, is_cached=bool(ranges))
 
     def close(self) -> None:

@@ -428,7 +428,11 @@ class Database(_TransactionSource, _common.DatabaseBase):
         pipeline_depth: int | None = None,
     ) -> Session:
         ranges = _common.normalize_cache_ranges(cache_ranges)
-        session = await _wait_for(self._database.open_session(client_id, timeout, ranges, pipeline_depth))
+        opening = self._database.open_session(client_id, timeout, ranges, pipeline_depth)
+        try:
+            session = await _wait_for(opening.operation)
+        finally:
+            opening.cancel()
         return Session(self._database, session, is_cached=bool(ranges))
 
     async def close(self) -> None:
