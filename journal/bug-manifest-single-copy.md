@@ -8,8 +8,8 @@ the store reported `corruption` at every open. If that happened to the last copy
 **Cause.** The manifest was a single copy, and RocksDB accepts a short last record but not a torn one. The tables cannot replace it: only the manifest
 has the sequence numbers of ingested files, and tells a merge's inputs from its outputs. Reading both would count deltas twice.
 
-**Fix.** Each manifest has a mirror. After a confirmed failure to open, `recover_manifest` tries each manifest and mirror, newest first and also without its
-last records, in a directory of hard links. It installs the first that reaches the sequence number in `SEQUENCE` and whose tables all exist. The applied log position
+**Fix.** Each manifest has a mirror. After a confirmed failure to open, `recover_manifest` tries each manifest and mirror, without its last records if
+they are invalid, in a directory of hard links. It installs the newest, if that reaches the sequence number in `SEQUENCE` and its tables all exist. The applied log position
 is stored with the rows, so a recovered store never serves an earlier state as the current one.
 
 **Tests.** `PersistentFaultTest`: `RecoversEveryFlushWithoutManifestOrCurrentFile` and `DiscardsTornAppendToManifestAndMirror`. `KeepsTablesWhenEndOfManifestIsLost` and

@@ -50,7 +50,8 @@ LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Ide
       timeline_(options.version_retention),
       open_timer_(loop.create_timer([this] { this->open_store(); })),
       maintenance_timer_(loop.create_timer([this] { run_maintenance(); })),
-      repair_timer_(loop.create_timer([this] { advance_repair(); })) {
+      repair_timer_(loop.create_timer([this] { advance_repair(); })),
+      gap_timer_(loop.create_timer([this] { check_gap_sources(); })) {
   open_timer_->start(Duration::zero());
 }
 
@@ -110,6 +111,7 @@ void LogApplier::handle_store_error(std::uint64_t store_generation, const Error&
 
 void LogApplier::stop_store() {
   follower_.reset();
+  gap_sources_.reset();
   copier_.restart_copying(nullptr);
   maintenance_timer_->cancel();
   const bool was_stable = loop_.get_time() - open_time_ >= kStableDuration;
@@ -208,19 +210,39 @@ void LogApplier::handle_gap(const proto::LogBase& base) {
   const std::uint64_t applied_index = writer_->get_position().point.index;
   if (base.point().index() <= applied_index) return;
   count_probe("shard_log_gap");
-  LOG_WARNING("the log no longer holds index {}; continuing after index {} and copying the rows from other replicas",
-              applied_index + 1, base.point().index());
+  LOG_WARNING(
+      "the log no longer holds index {}; continuing after index {} and copying the rows from other replicas "
+      "once they are available",
+      applied_index + 1, base.point().index());
+  if (applied_index == 0 || writer_->get_layout().available.get_ranges().empty()) return skip_gap(base);
+  gap_base_ = base;
+  copier_.restart_copying(nullptr);
+  if (!gap_sources_) gap_sources_ = std::make_unique<RepairSources>(loop_, directory_, state_.is_claiming_repair);
+  gap_timer_->start(Duration::zero());
+}
+
+// The rows are outdated, but may be all that remains of their shard.
+void LogApplier::check_gap_sources() {
+  if (!gap_sources_) return;
+  gap_sources_->connect_servers();
+  if (!gap_sources_->can_copy_ranges(writer_->get_layout().available)) return gap_timer_->start(kRepairPollInterval);
+  skip_gap(gap_base_);
+}
+
+void LogApplier::skip_gap(const proto::LogBase& base) {
+  const bool has_ignored_records = std::exchange(gap_sources_, nullptr) != nullptr;
   const std::vector<KeyRange> filter = writer_->get_assigned();
   if (const Result<void> result = writer_->skip_to_base(base); !result) return record_error(result.error());
   watches_.publish_restart(writer_->get_position().point);
   needs_prompt_flush_ = true;
   copier_.restart_copying(nullptr);
-  if (writer_->get_assigned() != filter) return follow_log();
+  if (has_ignored_records || writer_->get_assigned() != filter) return follow_log();
   copier_.restart_copying(writer_.get());
 }
 
 void LogApplier::handle_records(std::span<const LogRecordPtr> records) {
   directory_.merge_point(records.back()->get_header().get_point());
+  if (gap_sources_) return;
   hold_horizon_once();
   while (!records.empty() && records.front()->get_header().index <= writer_->get_position().point.index) {
     records = records.subspan(1);

@@ -42,6 +42,8 @@ class LogApplier {
   void follow_log();
   void hold_horizon_once();
   void handle_gap(const proto::LogBase& base);
+  void check_gap_sources();
+  void skip_gap(const proto::LogBase& base);
   void handle_records(std::span<const LogRecordPtr> records);
   void run_maintenance();
   void advance_horizon(const ShardPosition& durable_position);
@@ -76,6 +78,9 @@ class LogApplier {
   std::optional<Error> damage_;
   // Non-null while the store waits to be erased, needs the space of its erased rows, or is_rebuild_stalled.
   std::unique_ptr<RepairSources> repair_sources_;
+  // Non-null while the rows before gap_base_ wait for replicas that can replace them. No record is applied meanwhile.
+  std::unique_ptr<RepairSources> gap_sources_;
+  proto::LogBase gap_base_;
   bool should_erase_ = false;
   Duration reopen_delay_{};
   Instant open_time_;
@@ -102,6 +107,7 @@ class LogApplier {
   std::unique_ptr<Timer> open_timer_;
   std::unique_ptr<Timer> maintenance_timer_;
   std::unique_ptr<Timer> repair_timer_;
+  std::unique_ptr<Timer> gap_timer_;
 };
 
 }  // namespace tillerkv

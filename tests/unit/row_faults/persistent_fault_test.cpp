@@ -261,6 +261,61 @@ TEST_F(PersistentFaultTest, DiscardsTornAppendToManifestAndMirror) {
   }
 }
 
+// An earlier release did not sync the sequence file.
+TEST_F(PersistentFaultTest, ReadErrorsNeverDiscardFlushAboveSequenceFile) {
+  const fs::path sequence_path = options_.directory + "/newest/SEQUENCE";
+  for (const Version version : {1, 2}) {
+    if (version == 2) fs::copy_file(sequence_path, directory_ + "/SEQUENCE");
+    write_version(version, pack_mutations({{MutationType::set, make_key(version), "value"}}));
+    require_success(store_->flush_writes());
+  }
+  store_.reset();
+  fs::rename(directory_ + "/SEQUENCE", sequence_path);
+  const std::string table_name = list_files("newest", ".sst").rbegin()->filename();
+  fs::copy(options_.directory, directory_ + "/image", fs::copy_options::recursive);
+  for (const std::string_view name : {table_name.c_str(), "/MANIFEST-", "/M", ""}) {
+    for (int error_count = 1; error_count <= 12; ++error_count) {
+      store_.reset();
+      fs::remove_all(options_.directory);
+      fs::copy(directory_ + "/image", options_.directory, fs::copy_options::recursive);
+      {
+        const ScopedFileFaults faults(options_.directory, [&, count = 0](const FileCall& call) mutable {
+          return call.function.ends_with("read") && call.path.contains(name) && ++count <= error_count ? EIO : 0;
+        });
+        std::ignore = open_store();
+      }
+      reopen_store();
+      ASSERT_EQ(get_durable_version(), 2) << "name=" << name << " error_count=" << error_count;
+      ASSERT_EQ(read_value(*store_, make_key(2), 2), "value");
+    }
+  }
+}
+
+TEST_F(PersistentFaultTest, ReportsNothingDurableBeforeSequenceFileIsSynced) {
+  flush_versions(1, 1);
+  {
+    const ScopedFileFaults faults(options_.directory, [](const FileCall& call) {
+      return call.function.ends_with("sync") && call.path.ends_with("/SEQUENCE") ? EIO : 0;
+    });
+    require_success(apply_version(2));
+    EXPECT_EQ(get_code(store_->flush_writes()), ErrorCode::io_error);
+    EXPECT_EQ(get_durable_version(), 1);
+    EXPECT_FALSE(open_store());
+  }
+  reopen_store();
+  EXPECT_TRUE(check_version(2));
+}
+
+TEST_F(PersistentFaultTest, OpensFromIntactMirrorWithoutSequenceFile) {
+  flush_versions(1, 2);
+  store_.reset();
+  remove_files("SEQUENCE");
+  std::fstream(find_current_manifest()).seekp(-6, std::ios::end) << "damage";
+  ASSERT_TRUE(open_store());
+  EXPECT_EQ(get_durable_version(), 2);
+  EXPECT_TRUE(check_version(2));
+}
+
 TEST_F(PersistentFaultTest, KeepsTablesWhenEndOfManifestIsLost) {
   flush_versions(1, 1);
   const fs::path path = find_current_manifest();

@@ -212,6 +212,15 @@ TEST_P(DamagedLevel0Test, MissingTableCostsOnlyItsOwnRows) {
   EXPECT_FALSE(store_->get_damage());
 }
 
+TEST_P(DamagedLevel0Test, ClearsDamageOfRestoredTableThatIsReadableAgain) {
+  fs::rename(path_, directory_ + "/table");
+  reopen_store();
+  ASSERT_TRUE(store_->get_damage());
+  std::fstream(path_) << std::ifstream(directory_ + "/table").rdbuf();
+  ASSERT_TRUE(wait_until([&] { return !store_->get_damage(); }));
+  EXPECT_EQ(count_unreadable_rows(), 0);
+}
+
 TEST_P(DamagedLevel0Test, NeverUsesDamagedCopyOfTail) {
   overwrite_tail(path_, 1);
   const auto write_time = fs::last_write_time(path_);

@@ -107,6 +107,28 @@ TEST(RepairTest, RebuildWithoutSourceReturnsToErasedRowsAndResumesLater) {
   }
 }
 
+TEST(RepairTest, KeepsRowsBeforeLogGapUntilAnotherReplicaHoldsShard) {
+  RepairCluster cluster;
+  const Version version = cluster.log.get_point().version;
+  ASSERT_TRUE(cluster.scheduler.run_until(
+      [&] { return cluster.get_server('a').status.flushed_index() == cluster.log.get_point().index; }));
+  cluster.stop_server('a');
+  cluster.commit_rows(kRowCount + 1, "newer value");
+  ASSERT_TRUE(cluster.scheduler.run_until(
+      [&] { return cluster.get_server('b').status.flushed_index() == cluster.log.get_point().index; }));
+  for (const char name : {'b', 'c'}) cluster.stop_server(name);
+  cluster.log.trim_through(cluster.log.get_point().index);
+  const auto stored_rows = cluster.get_server('a').disk.rows;
+  cluster.start_server('a');
+  cluster.run_commits(15s);
+  EXPECT_TRUE(cluster.get_server('a').disk.rows == stored_rows);
+  EXPECT_EQ(cluster.get_server('a').status.applied_point().version(), version);
+
+  cluster.start_server('b');
+  cluster.run_commits(15s);
+  EXPECT_EQ(cluster.scan_server('a', "k", "l"), kRowCount + 1);
+}
+
 // The only other replica may have undetected damage.
 TEST(RepairTest, StoreThatCannotBeReopenedServesUntilTwoOtherReplicasHoldItsRows) {
   RepairCluster cluster;

@@ -21,6 +21,15 @@ std::optional<Error> DamageDetector::get_damage() const {
 void DamageDetector::record_table_damage(const Error& error) {
   const std::lock_guard lock(mutex_);
   table_damage_ = error;
+  table_recheck_time_ = Clock::now() + kRecheckInterval;
+}
+
+void DamageDetector::recheck_table_damage(absl::FunctionRef<Result<void>()> verify_tables) {
+  if (const std::lock_guard lock(mutex_); !table_damage_ || Clock::now() < table_recheck_time_) return;
+  const bool is_intact = verify_tables().has_value();
+  const std::lock_guard lock(mutex_);
+  if (is_intact) table_damage_.reset();
+  table_recheck_time_ = Clock::now() + kRecheckInterval;
 }
 
 Error DamageDetector::confirm_damage(const Error& error) const {

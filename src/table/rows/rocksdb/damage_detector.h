@@ -26,8 +26,10 @@ class DamageDetector {
   // Calls `read_rows` with the recorded request, if that is due.
   void recheck_read_damage(absl::FunctionRef<Result<void>(const proto::ReadRequest&)> read_rows);
 
-  // Records that a restored table lacks blocks. Only the next open checks that again.
+  // Records that a restored table lacks blocks.
   void record_table_damage(const Error& error);
+  // Calls `verify_tables`, if that is due.
+  void recheck_table_damage(absl::FunctionRef<Result<void>()> verify_tables);
 
   // Returns `error` unless the database can continue without the failed merge step. The step is then repeated.
   Result<void> handle_merge_error(const Error& error);
@@ -47,6 +49,7 @@ class DamageDetector {
   proto::ReadRequest failed_request_;
   Clock::time_point read_recheck_time_;
   std::optional<Error> table_damage_;
+  Clock::time_point table_recheck_time_;
   std::optional<Error> merge_damage_;
   // Each names a file and an offset.
   std::set<std::string> merge_error_messages_;

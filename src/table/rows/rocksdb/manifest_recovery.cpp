@@ -1,6 +1,7 @@
 #include "table/rows/rocksdb/manifest_recovery.h"
 
 #include <charconv>
+#include <ranges>
 #include <set>
 
 #include "common/logging.h"
@@ -15,11 +16,13 @@ namespace fs = std::filesystem;
 // One sync covers at most a record of the flush thread and one of each merge.
 constexpr std::size_t kMaxUnsyncedRecordCount = 5;
 
-// Ordered by age, oldest first.
-struct ManifestCopy {
-  auto operator<=>(const ManifestCopy&) const = default;
+// The records that RocksDB accepts of a manifest or mirror. A greater one holds more changes.
+struct ValidPrefix {
+  auto operator<=>(const ValidPrefix&) const = default;
 
-  std::uint64_t number = 0;
+  std::uint64_t sequence = 0;
+  bool has_all_tables = false;
+  bool is_whole_file = false;
   std::string content;
 };
 
@@ -40,11 +43,10 @@ std::vector<std::size_t> list_record_ends(std::string_view manifest) {
   return ends;
 }
 
-// Links the tables of `database_path` into `trial_path`, and returns its readable manifests and mirrors,
-// each also without its last records: a power loss can tear an append, which RocksDB then reports as damage.
-Result<std::set<ManifestCopy, std::greater<>>> prepare_trial(const fs::path& database_path,
-                                                             const fs::path& trial_path) {
-  std::set<ManifestCopy, std::greater<>> copies;
+// Links the tables of `database_path` into `trial_path`, and returns the numbers of its manifests and mirrors.
+Result<std::set<std::uint64_t, std::greater<>>> prepare_trial(const fs::path& database_path,
+                                                              const fs::path& trial_path) {
+  std::set<std::uint64_t, std::greater<>> numbers;
   std::error_code error;
   fs::remove_all(trial_path, error);
   if (!error) fs::create_directory(trial_path, error);
@@ -55,42 +57,98 @@ Result<std::set<ManifestCopy, std::greater<>>> prepare_trial(const fs::path& dat
       fs::create_hard_link(entry->path(), trial_path / name, error);
       RETURN_IF_ERROR(convert_file_error(error, entry->path()));
     } else if (name.starts_with(kManifestPrefix) || name.starts_with(kMirrorPrefix)) {
-      ManifestCopy copy;
-      std::from_chars(name.data() + name.find('-') + 1, name.data() + name.size(), copy.number);
-      if (!rocksdb::ReadFileToString(rocksdb::Env::Default(), entry->path(), &copy.content).ok()) continue;
-      const std::vector<std::size_t> ends = list_record_ends(copy.content);
-      for (const std::size_t end : std::span(ends).last(std::min(ends.size(), kMaxUnsyncedRecordCount + 1))) {
-        copies.insert({copy.number, copy.content.substr(0, end)});
-      }
-      copies.insert(std::move(copy));
+      std::uint64_t number = 0;
+      std::from_chars(name.data() + name.find('-') + 1, name.data() + name.size(), number);
+      numbers.insert(number);
     }
   }
   RETURN_IF_ERROR(convert_file_error(error, database_path));
-  return copies;
+  return numbers;
+}
+
+std::string format_name(std::string_view prefix, std::uint64_t number) {
+  return fmt::format("{}{:06}", prefix, number);
+}
+
+Result<void> write_manifest(const fs::path& directory, const std::string& name, std::string_view content) {
+  rocksdb::Env* const environment = rocksdb::Env::Default();
+  RETURN_IF_ERROR(
+      convert_status(rocksdb::WriteStringToFile(environment, content, directory / name, /*should_sync=*/true)));
+  return convert_status(
+      rocksdb::WriteStringToFile(environment, name + "\n", directory / "CURRENT", /*should_sync=*/true));
+}
+
+// A power loss can tear an append, which RocksDB then reports as damage. Only that report removes a record: neither a
+// failed system call nor the state of a table does.
+Result<ValidPrefix> find_valid_prefix(rocksdb::Options options, const fs::path& trial_path, const std::string& name,
+                                      std::string content) {
+  // The open then ignores all errors of tables.
+  options.create_if_missing = options.paranoid_checks = false;
+  std::vector<std::size_t> ends = list_record_ends(content);
+  std::erase_if(ends, [&](std::size_t end) { return end >= content.size(); });
+  ends.push_back(content.size());
+  for (const std::size_t end :
+       std::views::reverse(std::span(ends).last(std::min(ends.size(), kMaxUnsyncedRecordCount + 1)))) {
+    content.resize(end);
+    RETURN_IF_ERROR(write_manifest(trial_path, name, content));
+    const auto database = open_database(options, trial_path, /*is_read_only=*/true);
+    if (!database && database.error().code == ErrorCode::corruption && !database.error().message.contains("IO error")) {
+      continue;
+    }
+    RETURN_IF_ERROR(database);
+    std::vector<rocksdb::LiveFileMetaData> tables;
+    (*database)->GetLiveFilesMetaData(&tables);
+    std::error_code error;
+    const bool has_all_tables = std::ranges::all_of(
+        tables, [&](const auto& table) { return fs::exists(trial_path / table.relative_filename, error); });
+    RETURN_IF_ERROR(convert_file_error(error, trial_path));
+    return ValidPrefix{(*database)->GetLatestSequenceNumber(), has_all_tables, end == ends.back(), content};
+  }
+  return ValidPrefix{};
 }
 
 Result<void> install_complete_copy(const rocksdb::Options& options, const fs::path& database_path,
                                    const fs::path& trial_path) {
-  const std::uint64_t sequence = read_sequence_file(database_path);
-  if (sequence == 0) return make_error(ErrorCode::corruption, "{} has no valid sequence file", database_path.string());
-  const auto copies = prepare_trial(database_path, trial_path);
-  RETURN_IF_ERROR(copies);
-  for (const auto& [number, manifest] : *copies) {
-    const std::string manifest_name = fmt::format("{}{:06}", kManifestPrefix, number);
-    const std::vector<std::pair<std::string, std::string>> files = {{manifest_name, manifest},
-                                                                    {"CURRENT", manifest_name + "\n"}};
-    for (const auto& [name, content] : files) {
-      RETURN_IF_ERROR(convert_status(
-          rocksdb::WriteStringToFile(rocksdb::Env::Default(), content, trial_path / name, /*should_sync=*/true)));
+  rocksdb::Env* const environment = rocksdb::Env::Default();
+  const Result<std::uint64_t> sequence = read_sequence_file(database_path);
+  RETURN_IF_ERROR(sequence);
+  const auto numbers = prepare_trial(database_path, trial_path);
+  RETURN_IF_ERROR(numbers);
+  ValidPrefix newest;
+  std::string newest_name;
+  for (const std::uint64_t number : *numbers) {
+    const std::string name = format_name(kManifestPrefix, number);
+    rocksdb::Status read_error;
+    bool has_intact_copy = false;
+    for (const std::string_view name_prefix : {kManifestPrefix, kMirrorPrefix}) {
+      std::string content;
+      const auto status =
+          rocksdb::ReadFileToString(environment, database_path / format_name(name_prefix, number), &content);
+      if (!status.ok() && !status.IsPathNotFound()) read_error = status;
+      if (!status.ok()) continue;
+      Result<ValidPrefix> prefix = find_valid_prefix(options, trial_path, name, std::move(content));
+      RETURN_IF_ERROR(prefix);
+      has_intact_copy |= prefix->is_whole_file;
+      if (*prefix <= newest) continue;
+      newest = std::move(*prefix);
+      newest_name = name;
     }
-    if (!check_manifest_complete(options, trial_path, sequence).ok()) continue;
-    for (const auto& [name, content] : files) {
-      RETURN_IF_ERROR(convert_status(rocksdb::Env::Default()->RenameFile(trial_path / name, database_path / name)));
-      RETURN_IF_ERROR(sync_directory(database_path));
-    }
-    return {};
+    // A change is durable only when both copies hold it, so an intact one replaces an unreadable one.
+    if (!has_intact_copy || *sequence == 0) RETURN_IF_ERROR(convert_status(read_error));
   }
-  return make_error(ErrorCode::corruption, "{} has no complete manifest", database_path.string());
+  bool is_complete = newest.has_all_tables && newest.sequence >= *sequence;
+  if (*sequence == 0) {
+    std::string current_name;
+    RETURN_IF_ERROR(convert_status(rocksdb::ReadFileToString(environment, database_path / "CURRENT", &current_name)));
+    is_complete &= newest.is_whole_file && current_name == newest_name + "\n";
+  }
+  if (!is_complete) return make_error(ErrorCode::corruption, "{} has no complete manifest", database_path.string());
+  RETURN_IF_ERROR(write_manifest(trial_path, newest_name, newest.content));
+  for (const char* const name : {newest_name.c_str(), "CURRENT"}) {
+    RETURN_IF_ERROR(convert_status(environment->RenameFile(trial_path / name, database_path / name)));
+    RETURN_IF_ERROR(sync_directory(database_path));
+  }
+  return {};
 }
 
 }  // namespace

@@ -6,8 +6,8 @@
 
 namespace tillerkv {
 
-// Replaces the manifest and CURRENT of the closed database in `directory` with the newest manifest, mirror or prefix of
-// one that holds every durable flush, and whose tables all exist. Changes no file of the database if there is none.
+// Replaces the manifest and CURRENT of the closed database in `directory` with the valid records of the newest manifest
+// or mirror. Changes no file of the database unless they hold every durable flush, and their tables all exist.
 Result<void> recover_manifest(const rocksdb::Options& options, const RowsDirectory& directory);
 
 }  // namespace tillerkv

@@ -16,6 +16,7 @@
 #include "common/logging.h"
 #include "runtime/descriptor.h"
 #include "table/rows/rocksdb/descriptor_pool.h"
+#include "table/rows/rocksdb/rocks_errors.h"
 
 namespace tillerkv {
 namespace {
@@ -273,14 +274,6 @@ std::string encode_sequence_file(std::uint64_t sequence) {
   return bytes;
 }
 
-// The file is only a lower bound of the synced manifest, so it needs no sync, and a failure is harmless.
-void write_sequence_file(const rocksdb::DB& database) {
-  const fs::path path = fs::path(database.GetName()) / kSequenceFileName;
-  const std::string bytes = encode_sequence_file(database.GetLatestSequenceNumber());
-  const Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
-  if (file.is_open()) std::ignore = ::pwrite(file.get_number(), bytes.data(), bytes.size(), 0);
-}
-
 // Lists the files of a checkpoint without the write-ahead logs, which are empty. Before RocksDB lists those, it waits
 // until no thread searches for obsolete files, and a search that finds none omits the signal that ends the wait.
 class CheckpointSource final : public rocksdb::StackableDB {
@@ -362,7 +355,6 @@ rocksdb::Status ingest_file(rocksdb::DB& database, const fs::path& path) {
   is_ingesting = true;
   rocksdb::Status status = database.IngestExternalFile({path}, options);
   is_ingesting = false;
-  if (status.ok()) write_sequence_file(database);
   return status;
 }
 
@@ -391,9 +383,23 @@ std::set<std::string, std::less<>> list_split_keys(rocksdb::DB& database) {
   return keys;
 }
 
-std::uint64_t read_sequence_file(const fs::path& directory) {
+// Overwrites one sector, which needs no free space.
+Result<void> write_sequence_file(const rocksdb::DB& database) {
+  const fs::path path = fs::path(database.GetName()) / kSequenceFileName;
+  const std::string bytes = encode_sequence_file(database.GetLatestSequenceNumber());
+  const Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+  const ssize_t size = file.is_open() ? ::pwrite(file.get_number(), bytes.data(), bytes.size(), 0) : -1;
+  if (size < 0 || ::ftruncate(file.get_number(), std::ssize(bytes)) != 0 || ::fdatasync(file.get_number()) != 0) {
+    return convert_file_error({errno, std::system_category()}, path);
+  }
+  return size == std::ssize(bytes) ? Result<void>()
+                                   : make_error(ErrorCode::io_error, "short write to {}", path.string());
+}
+
+Result<std::uint64_t> read_sequence_file(const fs::path& directory) {
   std::string bytes;
-  if (!rocksdb::ReadFileToString(rocksdb::Env::Default(), directory / kSequenceFileName, &bytes).ok()) return 0;
+  const auto status = rocksdb::ReadFileToString(rocksdb::Env::Default(), directory / kSequenceFileName, &bytes);
+  if (!status.IsPathNotFound()) RETURN_IF_ERROR(convert_status(status));
   ByteReader reader(bytes);
   reader.read_fixed64();  // The format version.
   const std::uint64_t sequence = reader.read_fixed64();

@@ -7,6 +7,8 @@
 #include <memory>
 #include <set>
 
+#include "common/result.h"
+
 namespace tillerkv {
 
 // The tables are unreadable without the manifest, which holds their order. So each manifest of a writable database has
@@ -47,8 +49,11 @@ rocksdb::Status delete_obsolete_files(rocksdb::DB& database);
 // tombstone, and so returns a delta without its base. Iterators and merges read both files.
 std::set<std::string, std::less<>> list_split_keys(rocksdb::DB& database);
 
-// Returns a sequence number that ingest_file has made durable in `directory`, or 0 if that record is absent or damaged.
-std::uint64_t read_sequence_file(const std::filesystem::path& directory);
+// Records and syncs the sequence number of `database`. No state may be reported as durable before this has succeeded.
+// Requires: the manifest is synced.
+Result<void> write_sequence_file(const rocksdb::DB& database);
+// Returns that number, or 0 if the record is absent or damaged.
+Result<std::uint64_t> read_sequence_file(const std::filesystem::path& directory);
 // RocksDB takes a truncated or damaged end of the manifest for an interrupted write: it opens an earlier state, and
 // deletes the later tables. Returns Corruption if the closed database in `directory` ends before `expected_sequence`.
 // Changes no file.

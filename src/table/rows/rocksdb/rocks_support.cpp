@@ -190,7 +190,9 @@ rocksdb::Options make_history_options(rocksdb::Options rows_options) {
 
 Result<std::unique_ptr<rocksdb::DB>> open_database(const rocksdb::Options& options,
                                                    const std::filesystem::path& directory, bool is_read_only) {
-  RETURN_IF_ERROR(convert_status(check_manifest_complete(options, directory, read_sequence_file(directory))));
+  const Result<std::uint64_t> sequence = read_sequence_file(directory);
+  RETURN_IF_ERROR(sequence);
+  RETURN_IF_ERROR(convert_status(check_manifest_complete(options, directory, *sequence)));
   rocksdb::DB* database = nullptr;
   RETURN_IF_ERROR(convert_status(is_read_only ? rocksdb::DB::OpenForReadOnly(options, directory, &database)
                                               : rocksdb::DB::Open(options, directory, &database)));

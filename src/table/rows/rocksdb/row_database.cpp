@@ -179,6 +179,12 @@ Result<FlushedState> RowDatabase::open_state(bool is_read_only, bool has_damaged
   FlushedState state;
   std::uint64_t deleted_bytes = 0;
   RETURN_IF_ERROR(read_state_record(*database_, state, deleted_bytes));
+  // A full disk must not prevent reads.
+  if (const Result<void> result = write_sequence_file(*database_);
+      result || !is_read_only || result.error().code != ErrorCode::out_of_space) {
+    RETURN_IF_ERROR(result);
+    RETURN_IF_ERROR(sync_directory(path));
+  }
   if (!has_damaged_tables) {
     RETURN_IF_ERROR(read_local_rows([&](const auto& read_options) { return database_->NewIterator(read_options); }));
   }
@@ -263,6 +269,10 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
   }
   // The commit point of the flush.
   RETURN_IF_ERROR(convert_status(ingest_file(*database_, ingested_path)));
+  // Never out_of_space, after which the buffer would be ingested again.
+  if (const Result<void> result = write_sequence_file(*database_); !result) {
+    return make_error(ErrorCode::io_error, "{}", result.error().message);
+  }
   compactor_->record_deletions(new_deleted_bytes, std::move(deletions.ranges));
   take_snapshot(state);
   tail_writer_.update_copies(*database_);
@@ -276,6 +286,7 @@ HistoryUsage RowDatabase::measure_history(const FlushedState& state, Version ret
 
 Result<void> RowDatabase::advance_compaction(const HistoryUsage& usage, const RetiredStates& retired_states,
                                              bool can_start_steps) {
+  damage_detector_.recheck_table_damage([&] { return verify_restored_tables(*database_); });
   while (true) {
     const bool is_paused = !can_start_steps || damage_detector_.are_merges_paused();
     // No step starts without free space.
