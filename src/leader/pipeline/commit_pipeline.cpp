@@ -233,6 +233,7 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
 // A request first joins the earlier ones of its client ID, wherever they wait, so that a session's commits keep their
 // order.
 bool CommitPipeline::try_hold_request(PendingRequest& pending) {
+  reservations_.set_next_version(commit_point_.version + 1);
   if (!reservations_.is_empty() && reservations_.try_hold_successor(pending)) return true;
   if (!read_checks_.holds_client(pending.request.client_id)) {
     if (loader_.try_hold_request(pending)) return true;

@@ -90,4 +90,20 @@ PendingReply make_pending_reply(const RequestView& request, proto::CommitReply& 
   return pending;
 }
 
+std::string stamp_keys(std::string_view mutations, Version version) {
+  std::string stamped;
+  stamped.reserve(mutations.size());
+  std::string key;
+  visit_mutations(mutations, [&](const Mutation& mutation) {
+    if (mutation.type != MutationType::set_versionstamped_key) return append_mutation(stamped, mutation);
+    std::uint32_t offset = 0;
+    key = mutation.key.substr(0, mutation.key.size() - sizeof(offset));
+    mutation.key.copy(reinterpret_cast<char*>(&offset), sizeof(offset), key.size());
+    const Version big_endian_version = std::byteswap(version);
+    std::memcpy(key.data() + offset, &big_endian_version, sizeof(version));
+    append_mutation(stamped, {MutationType::set, key, mutation.operand});
+  });
+  return stamped;
+}
+
 }  // namespace tillerkv

@@ -53,6 +53,8 @@ struct RequestView {
 };
 
 RequestView view_request(const proto::CommitRequest& request);
+// Returns the packed `mutations`, with each versionstamped key replaced by a plain write for `version`.
+std::string stamp_keys(std::string_view mutations, Version version);
 
 struct PendingRequest {
   using ReadChecks = std::vector<std::shared_ptr<conflict::ReadCheck>>;

@@ -113,12 +113,14 @@ Reservations::Token Reservations::find_blocking_token(const RequestView& request
       (is_session_commit(request) && std::ranges::any_of(reservations_, is_own))) {
     return token;
   }
+  const std::string stamped = request.has_versionstamp ? stamp_keys(request.mutations, next_version_) : std::string();
+  const std::string_view writes = request.has_versionstamp ? std::string_view(stamped) : request.mutations;
   const std::size_t max_count = std::max(kMaxExaminedCount, kMaxComparisonCount / (1 + reserved_ranges_.size()));
-  visit_mutations(truncate_operations(request.mutations, /*has_types=*/true, max_count), [&](const Mutation& mutation) {
+  visit_mutations(truncate_operations(writes, /*has_types=*/true, max_count), [&](const Mutation& mutation) {
     if (token == 0) token = find_overlapping_token(mutation);
   });
   if (token != 0 || reserved_ranges_.empty()) return token;
-  const std::string_view mutations = truncate_operations(request.mutations, /*has_types=*/true);
+  const std::string_view mutations = truncate_operations(writes, /*has_types=*/true);
   // A scan with a limit ends at another row in each attempt. A commit that scans through a reserved range, and writes
   // to what it has scanned, competes for the row that the owner will find next.
   visit_read_ranges(truncate_operations(request.reads, /*has_types=*/false), [&](const ReadRange& read) {

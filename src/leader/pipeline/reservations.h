@@ -32,6 +32,8 @@ class Reservations {
   explicit Reservations(std::deque<PendingRequest>& queue) : queue_(queue) {}
 
   bool is_empty() const { return reservations_.empty(); }
+  // Versionstamped keys are compared as if they were committed at `version`.
+  void set_next_version(Version version) { next_version_ = version; }
   // Each takes `pending` and returns true if it must wait: for an earlier commit of its session, or for a reservation.
   // Call the first before anything else can delay the request.
   bool try_hold_successor(PendingRequest& pending);
@@ -69,6 +71,7 @@ class Reservations {
   std::vector<std::pair<KeyRange, Token>> reserved_ranges_;
   // The reservation that holds a session's commits, by client ID.
   std::map<std::string, Token, std::less<>> held_sessions_;
+  Version next_version_ = 0;
   std::size_t held_count_ = 0;
   std::size_t held_bytes_ = 0;
   std::uint64_t grant_count_ = 0;

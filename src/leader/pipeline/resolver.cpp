@@ -16,22 +16,6 @@ bool is_system_entry(std::string_view mutations) {
   return reader.read_string().starts_with(kSystemRowPrefix);
 }
 
-std::string stamp_keys(std::string_view mutations, Version version) {
-  std::string stamped;
-  stamped.reserve(mutations.size());
-  std::string key;
-  visit_mutations(mutations, [&](const Mutation& mutation) {
-    if (mutation.type != MutationType::set_versionstamped_key) return append_mutation(stamped, mutation);
-    std::uint32_t offset = 0;
-    key = mutation.key.substr(0, mutation.key.size() - sizeof(offset));
-    mutation.key.copy(reinterpret_cast<char*>(&offset), sizeof(offset), key.size());
-    const Version big_endian_version = std::byteswap(version);
-    std::memcpy(key.data() + offset, &big_endian_version, sizeof(version));
-    append_mutation(stamped, {MutationType::set, key, mutation.operand});
-  });
-  return stamped;
-}
-
 template <typename... Args>
 void set_error(proto::CommitReply& reply, ErrorCode code, fmt::format_string<Args...> format, Args&&... args) {
   encode_error(format_error(code, format, std::forward<Args>(args)...), *reply.mutable_error());

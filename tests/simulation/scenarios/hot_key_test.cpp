@@ -122,6 +122,28 @@ TEST_F(HotKeyTest, ConcurrentSlowFunctionsCommitAndStarveNoFastClient) {
 
 TEST_F(HotKeyTest, FunctionThatReadsManyBusyRowsCommits) { EXPECT_TRUE(run_against_busy_rows({}, 10)); }
 
+TEST_F(HotKeyTest, ScanFromCursorCommitsAgainstAppends) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  const Database sender = connect_client(get_follower());
+  const auto append_mail = [](Transaction& transaction) -> Future<void> {
+    co_return transaction.append_row("mail/", "");
+  };
+  const auto repeat_appends = [&]() -> Future<int> {
+    while (!is_stopped_) require_value(co_await sender.run(append_mail));
+    co_return 0;
+  };
+  fast_clients_.push_back(repeat_appends());
+  const Database database = connect_client(get_follower());
+  const std::string cursor = "mail/" + std::string(sizeof(Version) - 1, '\0') + '\1';
+  const auto read_mail = [&](Transaction& transaction) -> Future<void> {
+    co_await transaction.get_range(cursor, "mail0");
+    co_await database.sleep_for(50ms);
+    co_return transaction.set("cursor", cursor);
+  };
+  EXPECT_TRUE(is_success(wait_for(database.run(read_mail, 1s))));
+  stop_fast_clients();
+}
+
 // Expected to fail: only the first 256 reads are reserved together.
 TEST_F(HotKeyTest, FunctionWithBusyRowsBeyondReservedReadsCommits) {
   ReadSet reads;
