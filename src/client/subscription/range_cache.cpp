@@ -23,6 +23,9 @@ constexpr Duration kSlowLoadDuration = 250ms;
 // Each slow load occupies the link. From this many on, the next one waits, twice as long each time.
 constexpr int kMaxSlowLoadCount = 3;
 constexpr Duration kSlowLoadRetryDelay = 8s;
+// Only another load shows whether an evicted range has shrunk. The delay doubles with each eviction.
+constexpr Duration kMinEvictionDelay = 8s;
+constexpr Duration kMaxEvictionDelay = 512s;
 // The state of a range, its bounds' allocations, and its entries in the tables.
 constexpr std::size_t kRangeOverheadBytes = sizeof(RangeState) + 192;
 // Loads leave this fraction of the limit free, so that the ranges in use can grow.
@@ -240,6 +243,13 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
     set_state(range, State::uncached);
     end_attempt(range);
     evicted_ids_.emplace(range.evicted_bytes, range.attempt_id);
+    range.eviction_delay = std::clamp(2 * range.eviction_delay, kMinEvictionDelay, kMaxEvictionDelay);
+    const std::pair entry(range.evicted_bytes, range.attempt_id);
+    core_.get_delays().schedule_task(core_.get_loop().get_time() + range.eviction_delay, [this, entry] {
+      if (core_.is_closed() || evicted_ids_.erase(entry) == 0) return;
+      subscriber_.enqueue_range(*ranges_.find_range(entry.second));
+      schedule_step();
+    });
     return false;
   }
 

@@ -81,6 +81,7 @@ struct RangeState final : CachedRange {
   std::string buffered_writes;
   std::size_t charged_bytes = 0;
   std::size_t evicted_bytes = 0;       // What it had reached at its last eviction.
+  Duration eviction_delay{};           // From its last eviction to its next load.
   Instant subscription_time;           // When `subscriptions` were sent.
   Instant load_time = Instant::max();  // Of the first read of this attempt.
   State state = State::loading;

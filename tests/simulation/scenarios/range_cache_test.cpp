@@ -468,6 +468,20 @@ TEST_F(RangeCacheTest, EvictsRangeThatDoesNotFitAndReadmitsItWhenMemoryIsFree) {
   EXPECT_EQ(update_count_, 0);
 }
 
+TEST_F(RangeCacheTest, RetriesEvictedRangeWithBackoffUntilItHasShrunk) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  start_cache(get_follower(), /*limit_bytes=*/100'000);
+  fill_actors(0, 1, 30'000);
+  const CachedRange& range = add_range(get_actor_range(0));
+  run_for(50s);
+  EXPECT_EQ(range.get_state(), State::uncached);
+  EXPECT_LE(probe_counts["cached_range_evicted"], 3);
+  fill_actors(0, 1, 10);
+  run_for(10s);
+  ASSERT_EQ(range.get_state(), State::usable);
+  expect_current_ranges();
+}
+
 TEST_F(RangeCacheTest, LoadsLargeRangeInPagesAndReloadsAfterMoreWritesThanAMessageHolds) {
   start_cluster(get_default_options(), /*has_workload=*/false);
   start_cache(get_follower());
