@@ -1,0 +1,23 @@
+# Snapshot reads wait after all replicas of a shard restart (open)
+
+- **Finder:** A model, in fault tests: reads stalled for up to 6.5 s after a total power loss.
+- **Cause:** A replica restarts at its last flush, which is up to 30 s or 1 GiB of writes old. Later versions exist only in the log until it has replayed them.
+- **Test:** `RestartReadTest.ExpectedFailureReadsCommittedVersionWhileAllReplicasReplayLog`, which injects a slow replay.
+
+Three nodes and three table servers on one busy machine (load average above 100) ran `bench` at 20,000 actions/s for 24 s, and were killed with SIGKILL.
+The page cache stayed warm. Each row is one run, and gives the time from the restart to a read at the last committed version.
+
+| Restarted | Unflushed records on one server | Seconds |
+| --- | --- | --- |
+| The table servers | 8,681 | 1.4 |
+| All servers | 3,723 | 2.1 |
+| All servers, after 33 s without writes | 0 | 0.7 |
+
+That fits the replay as a cause, but does not reproduce the 6.5 s. No fix was built:
+
+| Option | Why not |
+| --- | --- |
+| Serve the flushed version | It is a wrong answer for a read at a later version |
+| Read the keys from the log | The log has no index of keys, so each read would scan what the replay scans once |
+| Flush every 5 s | Only shortens the wait. Under a light load, pins would reach their limit of 8,192 flushes after 11 hours instead of 68 |
+| Flush the rows before acknowledging a commit | Puts a table file on the path of every commit |
