@@ -223,6 +223,13 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
   // A rename of CURRENT that reports an error may have taken effect.
   IOStatus RenameFile(const std::string& source_path, const std::string& target_path, const IOOptions& options,
                       IODebugContext* context) override {
+    // RocksDB syncs a checkpoint's links only after this rename, but recovery takes the final name as proof of them.
+    if (source_path.ends_with(".checkpoint.tmp")) {
+      std::unique_ptr<rocksdb::FSDirectory> directory;
+      IOStatus status = target()->NewDirectory(source_path, options, &directory, context);
+      if (status.ok()) status = directory->Fsync(options, context);
+      if (!status.ok()) return status;
+    }
     return get_open_databases().record_status(fs::path(target_path).parent_path(),
                                               target()->RenameFile(source_path, target_path, options, context));
   }
