@@ -46,6 +46,7 @@ class SimulatedFileSystem::SimulatedFile : public File {
     check_alignment(offset, buffer.data(), buffer.size());
     RETURN_IF_ERROR(disk_.begin_operation(path_, /*is_modifying=*/false));
     if (!is_volatile(path_) && consume_error(disk_.faults_.read_error_count)) return make_io_error("read");
+    if (disk_.faults_.should_fail_read && disk_.faults_.should_fail_read()) return make_io_error("read");
     if (const auto& sector = disk_.faults_.unreadable_sector;
         sector && sector->first == path_ && sector->second >= offset && sector->second < offset + buffer.size()) {
       return make_io_error("read");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -37,6 +38,8 @@ struct DiskFaults {
   int read_error_count = 0;
   // Every read that covers this path and offset fails with io_error.
   std::optional<std::pair<std::string, std::uint64_t>> unreadable_sector;
+  // Optional. Called for each read, which fails if it returns true.
+  std::function<bool()> should_fail_read;
   // The power fails during the modifying operation after this many: every call then fails until lose_power.
   std::optional<int> operations_until_power_cut;
   DelayDistribution access_latency{.minimum = 5us, .maximum = 100us};

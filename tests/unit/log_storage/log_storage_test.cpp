@@ -1,8 +1,10 @@
+#include <gtest/gtest-spi.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <atomic>
 #include <filesystem>
+#include <random>
 #include <thread>
 
 #include "runtime/posix_file_system.h"
@@ -185,6 +187,44 @@ TEST_F(LogStorageTest, NeverTakesTransientReadErrorsForDamage) {
     EXPECT_FALSE(log_.recovery.is_damaged);
     EXPECT_EQ(log_.records.size(), 6);
   }
+}
+
+TEST_F(LogStorageTest, NeverTakesIntermittentReadErrorsForDamage) {
+  append_range(1, 6);
+  std::mt19937 generator(1);
+  unsigned read_count = 0;
+  std::vector<std::function<bool()>> patterns;
+  for (const unsigned percentage : {5, 10, 20, 25, 50, 80}) {
+    patterns.emplace_back([&, percentage] { return generator() % 100 < percentage; });
+  }
+  for (const unsigned period : {2, 3, 5, 7}) {
+    patterns.emplace_back([&, period] { return ++read_count % period == 0; });
+    patterns.emplace_back([&, period] { return ++read_count % period != 0; });
+  }
+  for (std::size_t index = 0; index < patterns.size(); ++index) {
+    log_ = {};
+    for (int attempt = 0; attempt < 100; ++attempt) {
+      // The first reads are those of the manifests.
+      disk_.get_faults().should_fail_read = [&, spared_count = attempt % 4]() mutable {
+        return --spared_count < 0 && patterns[index]();
+      };
+      std::ignore = open_log(disk_, options_);
+    }
+    disk_.get_faults().should_fail_read = nullptr;
+    reopen_log();
+    ASSERT_FALSE(log_.recovery.is_damaged) << "index=" << index;
+    ASSERT_EQ(log_.records.size(), 6);
+  }
+}
+
+// Expected failure. See journal/bug-intermittent-reads-truncate-log.md.
+TEST_F(LogStorageTest, KnownIssueSectorThatIsUnreadableThroughoutOneStartTruncatesLog) {
+  append_range(1, 6);
+  disk_.get_faults().unreadable_sector = {get_segment_path(1), kBlockBytes};
+  reopen_log();
+  disk_.get_faults().unreadable_sector.reset();
+  reopen_log();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(log_.records.size(), 6), "log_.records.size()");
 }
 
 TEST_F(LogStorageTest, ReportsMissingAndTruncatedSegments) {

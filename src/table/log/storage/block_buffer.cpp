@@ -10,6 +10,8 @@ constexpr std::size_t kMaxReadBlocks = count_blocks(1 << 20);
 // With more failed blocks than this, the disk has failed, and not some of its sectors.
 constexpr std::size_t kMaxUnreadableBlocks = 64;
 constexpr int kRetryCount = 3;
+// Independent errors of any rate pass one round with a probability of at most 1/4.
+constexpr int kConfirmationRoundCount = 20;
 
 }  // namespace
 
@@ -41,10 +43,17 @@ Result<BlockBuffer> BlockBuffer::read_blocks(File& file, std::uint64_t first_blo
   }
   if (failed_blocks.empty()) return buffer;
 
-  // The errors are those of sectors only if the file is still readable elsewhere.
+  // The errors are those of sectors only if the first failed block, at which the valid content ends, keeps failing
+  // between successful reads of another block. Their number varies, so that periodic errors do not pass either.
   std::size_t readable_block = 0;
   while (std::ranges::binary_search(failed_blocks, readable_block)) ++readable_block;
-  if (readable_block >= buffer.block_count_ || !read_part(readable_block, 1)) return std::unexpected(last_error);
+  if (readable_block >= buffer.block_count_) return std::unexpected(last_error);
+  for (int round = 0; round < kConfirmationRoundCount; ++round) {
+    if (read_part(failed_blocks.front(), 1)) return std::unexpected(last_error);
+    for (int count = 0; count <= round; ++count) {
+      if (!read_part(readable_block, 1)) return std::unexpected(last_error);
+    }
+  }
   LOG_ERROR("{} blocks are unreadable, the first at offset {}: {}", failed_blocks.size(),
             (first_block + failed_blocks.front()) * kBlockBytes, last_error.message);
   for (const std::size_t block : failed_blocks) {
