@@ -13,3 +13,4 @@
   `ExpectedFailureHoldsSnapshotThatOpensDuringCopy`. Recording the version of each chunk would not close this gap, because the chunks between the
   opening and the arrival of the pin hold neither. That needs chunks at a lagging version, each with a replay of the log since then, which was not
   built.
+  Rebuilding in turn would leave the snapshot on two replicas, but one slow target would then keep the newest rows on a single one.
