@@ -15,5 +15,9 @@ If that step runs out of space, the estimate of the deleted bytes is halved, whi
 
 **Cost.** Flushes may wait for that step. Its estimated output is at most 8 write buffers, but its input is the whole store. Not measured on a large store.
 
-**Limits.** A smaller deletion, or one whose remaining rows do not fit, still needs space for ordinary steps (`ExpectedFailureClearOfFewRowsShrinksFileLargerThanFreeSpace`).
-In 2 of 12 runs after the fix, the space was not yet free after 45 s without writes; the following writes succeeded, and the cleared rows were then gone. The cause of that delay is unknown.
+A deletion of at most half of the store uses that step, and the reserve, as a last resort (`ClearOfLessThanHalfOfRowsFreesFileLargerThanFreeSpace`).
+Occupied space also had [other causes](bug-cleared-space-stays-occupied.md).
+
+**Still open.** The space stays occupied if neither the remaining rows nor the input of each ordinary step fit in 4/5 of the free space and the reserve
+(`ExpectedFailureClearOfFewRowsShrinksFileLargerThanFreeSpace`). Limiting files to 1/256 of the disk was tried and did not suffice: the step with a range tombstone takes
+every file that it covers, and requires space for that input.

@@ -218,6 +218,13 @@ TEST_F(SmallDiskTest, ClearOfMostRowsFreesFileLargerThanFreeSpace) {
   EXPECT_EQ(std::ranges::count(rows, std::string(kValueBytes, 'a'), &Rows::value_type::second), kRowCount / 4);
 }
 
+TEST_F(SmallDiskTest, ClearOfLessThanHalfOfRowsFreesFileLargerThanFreeSpace) {
+  open_store_with_large_file();
+  clear_first_rows(kRowCount * 45 / 100);
+  ASSERT_TRUE(wait_until([&] { return store_->get_statistics().disk_bytes < kRowsBytes * 60 / 100; }));
+  EXPECT_EQ(scan_range(*store_, {"", "z"}, version_).rows.size(), kRowCount * 55 / 100);
+}
+
 TEST_F(SmallDiskTest, MergeOfFlushedDeletionBorrowsReserve) {
   open_store_with_large_file();
   flush_clear_offline(kRowCount * 87 / 100);
