@@ -12,6 +12,7 @@ Repeats under CPU starvation did not reproduce that failure, so it is not known 
 | A reserve that did not fit in half of the free space did not grow at all | It grows as far as it fits | `ReserveThatDoesNotFitTakesHalfOfFreeSpace` |
 | Other merges took the space of the reserve, before it grew or after its release | It grows first, and they wait until the deletion is flushed | Only repeats of the CI test |
 | A released reserve below the 4 MiB of the test write did not resume the flushes | The release resumes them | `FlushesDeletionWithReserveSmallerThanTestWrite` |
+| On a small disk, the smallest step of a merge of overwrites could exceed the free space, which flushes then took (3 of about 290 starved runs of `OverwritesAllRowsAndFreesClearedRange`) | Files are at most 1/128 of the disk, and any merge borrows from the reserve while there is no history | `FileSizeIsSmallFractionOfDisk`, `MergeOfOverwritesBorrowsReserveOnlyWithoutHistory` |
 | A restart shrank the reserve, although the log refills the buffers | It keeps its size until the first flush | `RestartKeepsReserveForUnflushedWrites` |
 | The hash table of an empty buffer counted towards the size of an early flush, so on a small disk each write was flushed singly | It does not count | `SmallWritesShareOneFlush` |
 

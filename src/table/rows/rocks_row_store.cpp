@@ -511,7 +511,8 @@ class RocksRowStore final : public RowStore {
   Result<void> advance_compaction() {
     const bool is_flush_waiting = is_out_of_space_ || durable_count_ < reserved_flush_count_;
     const bool can_start_steps = !is_flush_waiting || database_.get_compactor().has_reclaimable_rows();
-    return database_.advance_compaction(history_usage_, retired_states_, can_start_steps);
+    const bool has_history = get_view()->flushed->history.get_oldest_version().has_value();
+    return database_.advance_compaction(history_usage_, retired_states_, can_start_steps, has_history);
   }
 
   // Discards deleted rows, and resumes flushing when the disk accepts writes.

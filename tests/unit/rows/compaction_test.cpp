@@ -351,6 +351,23 @@ TEST_F(CompactionTest, DeletesInputsOfMergeThatEndsDuringLookup) {
   EXPECT_FALSE(std::filesystem::exists(options_.directory + inputs.at(0).name));
 }
 
+TEST_F(CompactionTest, MergeOfOverwritesBorrowsReserveOnlyWithoutHistory) {
+  const auto database = open_database(make_rows_options(options_.cache_bytes, options_.write_buffer_bytes),
+                                      options_.directory, /*is_read_only=*/false)
+                            .value();
+  for (const char* value : {"old", "new"})
+    ASSERT_TRUE(database->Put({}, "key", value).ok() && database->Flush({}).ok());
+  Compactor compactor(*database, options_.write_buffer_bytes, /*deleted_bytes=*/0);
+  for (const bool has_history : {true, false}) {
+    std::uint64_t borrowed_bytes = 0;
+    require_success(compactor.advance_merges({.reserve_bytes = kRowsBytes,
+                                              .borrow_reserve = [&](std::uint64_t bytes) { borrowed_bytes += bytes; },
+                                              .has_history = has_history}));
+    EXPECT_EQ(compactor.has_running_step(), !has_history);
+    EXPECT_EQ(borrowed_bytes > 0, !has_history);
+  }
+}
+
 // Like the listener of RowDatabase, keeps the database writable after a failed merge.
 struct BackgroundErrorSuppressor final : rocksdb::EventListener {
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
@@ -447,6 +464,11 @@ TEST_F(MergePlannerTest, DividesFullMergeIntoBoundedSteps) {
   const MergeStep step = plan_step(levels_, merge, limits).value_or(MergeStep{});
   EXPECT_THAT(step.input_files, testing::ElementsAre("30/0", "30/1", "30/2", "31/0", "31/1", "31/2"));
   EXPECT_LE(step.input_bytes, limits.spare_bytes / 4);
+}
+
+TEST_F(MergePlannerTest, FileSizeIsSmallFractionOfDisk) {
+  EXPECT_EQ(compute_merge_limits(levels_, /*write_buffer_bytes=*/512 << 20, /*spare_bytes=*/128 << 20).file_bytes,
+            1 << 20);
 }
 
 TEST_F(MergePlannerTest, MergesOverwritesWithoutOldestRun) {

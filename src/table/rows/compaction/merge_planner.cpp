@@ -23,6 +23,8 @@ constexpr std::uint64_t kMaxStepsPerDatabase = 64;
 // A cleared range frees only whole files without a merge.
 constexpr std::uint64_t kTargetFileBytes = std::uint64_t{128} << 20;
 constexpr std::uint64_t kMaxFilesPerRun = 256;
+// A step takes whole files, and must still fit when the disk has filled.
+constexpr std::uint64_t kMinFilesPerDisk = 128;
 
 struct Run {
   int level;
@@ -233,7 +235,8 @@ std::uint64_t sum_level_bytes(const Levels& levels) {
 MergeLimits compute_merge_limits(const Levels& levels, std::uint64_t write_buffer_bytes, std::uint64_t spare_bytes) {
   const std::uint64_t bytes = sum_level_bytes(levels);
   const std::uint64_t step_bytes = std::max(kWriteBuffersPerStep * write_buffer_bytes, bytes / kMaxStepsPerDatabase);
-  return {.file_bytes = std::max(std::min(write_buffer_bytes / 2, kTargetFileBytes), bytes / kMaxFilesPerRun),
+  const std::uint64_t max_file_bytes = std::min(kTargetFileBytes, (bytes + spare_bytes) / kMinFilesPerDisk);
+  return {.file_bytes = std::max(std::min(write_buffer_bytes / 2, max_file_bytes), bytes / kMaxFilesPerRun),
           .step_bytes = std::min(step_bytes, spare_bytes / 4),
           .spare_bytes = spare_bytes};
 }
