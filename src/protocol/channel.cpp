@@ -19,8 +19,6 @@ constexpr std::size_t kMaxClientFrameBytes = 4 * kMaxTransactionBytes + kMaxHell
 constexpr std::size_t kMaxClientQueuedBytes = std::size_t{64} << 20;
 // Keepalives, pings and their replies stay far below it.
 constexpr std::uint64_t kMinTransferBytes = 1024;
-// Servers with different values follow different rules for quorums and log records.
-constexpr std::uint32_t kServerProtocolVersion = 1;
 
 }  // namespace
 

@@ -90,9 +90,14 @@ class StateCollector {
     if (name.empty()) name = server.name();
   }
 
+  void record_peer(const proto::Hello& peer) {
+    state_.cluster_id = peer.cluster_id();
+    if (peer.server_protocol_version() != kServerProtocolVersion) state_.incompatible_addresses.insert(peer.address());
+  }
+
   void handle_node_reply(const QueryReply& reply) {
     const proto::NodeStatus& status = reply.message.node_status();
-    state_.cluster_id = reply.peer.cluster_id();
+    record_peer(reply.peer);
     state_.nodes.insert_or_assign(reply.peer.address(), status);
     queried_nodes_.insert(reply.peer.address());
     if (status.topology().index() > state_.topology.index()) state_.topology = status.topology();
@@ -105,7 +110,7 @@ class StateCollector {
 
   void handle_log_reply(NamedTable& table, const proto::Hello& peer) {
     const proto::LogStatus& status = *table.state.log;
-    state_.cluster_id = peer.cluster_id();
+    record_peer(peer);
     table.name = peer.name();
     table.peer = peer;
     for (const proto::Server& server : status.presence().servers()) query_server(server);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,8 @@ struct ClusterState {
   proto::Topology topology;
   std::uint64_t committed_index = 0;  // The highest that a table server reported in its first reply.
   bool has_all_nodes = true;          // Otherwise `nodes` holds only those that were asked for.
+  // The servers whose server_protocol_version differs from that of this program.
+  std::set<std::string> incompatible_addresses;
 };
 
 struct StateRequest {
