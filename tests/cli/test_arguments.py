@@ -44,6 +44,8 @@ def test_scan_takes_arguments_as_typed(run_command, arguments, expected_count):
         ["clear", "--end", "--", r"\x01"],
         ["clear", r"\x01", "--end", "-h"],
         ["clear", r"\x01", "--end", "--jsno"],
+        ["set", "token", "-h7Qk2"],
+        ["outcome", "-h7Qk2", "1"],
         ["clear", "+", "++"],
         ["scan", "+", "++"],
         ["scan", "--reverse="],
