@@ -62,8 +62,9 @@ class NodeServer::Implementation : private Store::Listener {
     // The LeaseHost has described its own store, which serves no client's reads.
     proto::NodeStatus store_status;
     store_->describe_store(store_status);
-    std::uint64_t& unreachable_ms = (*status.mutable_counters())["shard_unreachable_ms"];
-    unreachable_ms = std::max(unreachable_ms, (*store_status.mutable_counters())["shard_unreachable_ms"]);
+    std::uint64_t& unreachable_seconds = (*status.mutable_counters())["shard_unreachable_seconds"];
+    unreachable_seconds =
+        std::max(unreachable_seconds, (*store_status.mutable_counters())["shard_unreachable_seconds"]);
     locator_.describe_route(status);
     forwarder_.describe_forwarder(status);
     clients_.describe_service(status);

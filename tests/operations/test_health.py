@@ -18,7 +18,7 @@ MEBIBYTE = 1 << 20
 
 
 def run_command(cluster, *arguments):
-    return subprocess.run(cluster.build_command(*arguments), capture_output=True, text=True)
+    return subprocess.run(cluster.build_command(*arguments), capture_output=True, text=True, timeout=400)
 
 
 def get_table_status(cluster, table):

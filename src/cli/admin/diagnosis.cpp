@@ -15,7 +15,6 @@ namespace tillerkv::cli {
 namespace {
 
 constexpr std::uint64_t kStalledSyncMs = 1000;
-constexpr std::uint64_t kUnreachableShardMs = 1000;
 
 // Returns whether `status` holds every key of the shard. Its reports may divide the keys differently.
 bool holds_shard(const proto::ShardStatus& status, const proto::Topology& topology, int shard_index) {
@@ -224,8 +223,8 @@ bool is_refusing_introduction(const Result<proto::NodeStatus>& node) {
 }
 
 bool has_unreachable_shard(const proto::NodeStatus& node) {
-  const auto counter = node.counters().find("shard_unreachable_ms");
-  return counter != node.counters().end() && counter->second >= kUnreachableShardMs;
+  const auto counter = node.counters().find("shard_unreachable_seconds");
+  return counter != node.counters().end() && counter->second > 0;
 }
 
 void add_leader_problems(const ClusterState& state, std::vector<Problem>& problems) {

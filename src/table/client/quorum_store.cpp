@@ -186,8 +186,7 @@ class QuorumStore : public Store {
   void describe_store(proto::NodeStatus& status) const override {
     status.set_election_obstacle(election_obstacle_);
     (*status.mutable_counters())["wrong_suspicions_total"] = wrong_suspicion_count_;
-    (*status.mutable_counters())["shard_unreachable_ms"] =
-        router_ ? to_milliseconds(router_->get_unreachable_duration()) : 0;
+    (*status.mutable_counters())["shard_unreachable_seconds"] = router_ ? router_->get_unreachable_duration() / 1s : 0;
     if (manager_) {
       const std::string& reason = manager_->get_throttle_reason();
       status.set_throttle_reason(reason.empty() ? writer_->get_pacer().get_reason() : reason);

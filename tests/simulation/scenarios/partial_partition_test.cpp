@@ -106,19 +106,19 @@ TEST_F(PartialPartitionTest, HandoversEndWhileAllNodesAreCutOffFromEachOther) {
 
 TEST_F(PartialPartitionTest, NodeReportsShardThatItDoesNotReach) {
   const Machine& node = get_follower();
-  const auto get_unreachable_ms = [&](const Machine& target) {
-    return (*get_node_status(target).mutable_counters())["shard_unreachable_ms"];
+  const auto get_unreachable_seconds = [&](const Machine& target) {
+    return (*get_node_status(target).mutable_counters())["shard_unreachable_seconds"];
   };
   EXPECT_EQ(get_value(connect_client(node), "row"), std::nullopt);
   intercept_frames(FrameAction::hold, [&](const SimulatedFrame& frame) {
     return frame.service == Service::shard && frame.target_address == node.address;
   });
   run_for(15s);
-  EXPECT_GE(get_unreachable_ms(node), 3000);
-  EXPECT_EQ(get_unreachable_ms(get_leader()), 0);
+  EXPECT_GE(get_unreachable_seconds(node), 3);
+  EXPECT_EQ(get_unreachable_seconds(get_leader()), 0);
   release_frames();
   run_for(3s);
-  EXPECT_EQ(get_unreachable_ms(node), 0);
+  EXPECT_EQ(get_unreachable_seconds(node), 0);
 }
 
 }  // namespace

@@ -42,9 +42,9 @@ TEST(DiagnosisTest, ReportsNoProblemForHealthyCluster) {
 TEST(DiagnosisTest, ReportsNodeThatDoesNotReachReadableShard) {
   ClusterState state = make_healthy_state();
   auto& counters = *state.nodes["node:1"]->mutable_counters();
-  counters["shard_unreachable_ms"] = 999;
+  counters["shard_unreachable_seconds"] = 0;
   EXPECT_THAT(list_problems(state), testing::IsEmpty());
-  counters["shard_unreachable_ms"] = 1000;
+  counters["shard_unreachable_seconds"] = 1;
   EXPECT_THAT(list_problems(state), testing::ElementsAre(HasSubstr("node node:1 has no connection to any replica")));
   for (auto& [name, table] : state.tables) table.are_rows_behind = true;
   EXPECT_THAT(list_problems(state), testing::Not(Contains(HasSubstr("node node:1"))));
