@@ -4,7 +4,7 @@ A model review, by a model that had not written the code. The simulator replaces
 threads, so it cannot show that the code uses them correctly.
 
 Sources that were opened: RocksDB at tag v7.8.3, with the bug fixes in the `HISTORY.md` of all later releases; the installed
-Asio 1.22 headers; OpenSSL at tag 3.0.15 (Debian has 3.0.22). The rows marked *reasoned* rest on the reviewer's knowledge of
+Asio 1.22 headers; OpenSSL at tag 3.0.15 (Debian has 3.0.22). The rows marked *reasoned* rest on the model's knowledge of
 Linux, POSIX or the library, and no document was opened for them. No power loss was run for this review.
 
 ## Defects found

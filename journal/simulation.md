@@ -84,7 +84,7 @@ reached the current members since. The fault injector can still produce that; it
 
 ## Review of three test changes
 
-These verdicts are model-labelled, by a reviewer who did not write the changes.
+These verdicts are model-labelled, by a model that did not write the changes.
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 | --- | --- | --- |
