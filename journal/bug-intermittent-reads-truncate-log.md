@@ -20,8 +20,4 @@ error and truncates nothing. By calculation, independent errors of any rate pass
 
 A read that meets a bad sector makes 20 more failing and 210 more successful reads of one block.
 
-## What remains
-
-A block that fails in all 25 attempts while another is readable equals a bad sector, even if it recovers later. The log is truncated there,
-which loses commits if it happens on a quorum before any repair. A fix would keep the truncation in memory until a leader refills the log;
-it is untried. `KnownIssueSectorThatIsUnreadableThroughoutOneStartTruncatesLog` is the expected failure.
+For a block that fails in every attempt, see [bug-unreadable-block-truncates-log.md](bug-unreadable-block-truncates-log.md).

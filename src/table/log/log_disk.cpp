@@ -143,7 +143,7 @@ Result<std::size_t> LogDisk::execute_next_operations() {
 
 // Only the base changes: the other fields of a pending state may depend on pending records.
 Result<void> LogDisk::execute_trim() {
-  if (!trim_base_) return {};
+  if (!trim_base_ || saved_state_.is_truncation_provisional()) return {};
   proto::LogState state = saved_state_;
   *state.mutable_base() = *trim_base_;
   RETURN_IF_ERROR(write_state(std::move(state)));
@@ -153,6 +153,13 @@ Result<void> LogDisk::execute_trim() {
 }
 
 Result<void> LogDisk::write_state(proto::LogState state) {
+  if (state.is_truncation_provisional()) {
+    // These describe the records that the next start finds.
+    *state.mutable_base() = saved_state_.base();
+    *state.mutable_commit_point() = saved_state_.commit_point();
+  } else {
+    RETURN_IF_ERROR(storage_->commit_truncation());
+  }
   // A trim may have overtaken this state.
   if (state.base().point().index() < saved_state_.base().point().index()) *state.mutable_base() = saved_state_.base();
   RETURN_IF_ERROR(storage_->save_state(state.SerializeAsString()));

@@ -104,7 +104,8 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, Identity& identity, co
   log.storage = std::move(*storage);
   proto::LogState& state = log.state;
   if (!recovery.state.empty()) RETURN_IF_ERROR(parse_state(recovery.state, identity, options.storage.directory, state));
-  const bool is_damaged = !apply_saved_base(log.index, state) || recovery.is_damaged;
+  const bool is_provisional = recovery.is_truncation_provisional;
+  const bool is_damaged = !apply_saved_base(log.index, state) || (recovery.is_damaged && !is_provisional);
   if (is_damaged) count_probe("log_recovery_found_damage");
   if (const CommitPoint& point = recovery.commit_point;
       point.index > state.commit_point().index() && log.index.contains_position(point.epoch, point.index)) {
@@ -119,16 +120,25 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, Identity& identity, co
   const auto content = log.marker.read_content();
   RETURN_IF_ERROR(content);
   const bool has_marker = content->incarnation != 0;
-  const bool is_behind_marker = has_marker && (content->incarnation != state.incarnation() ||
-                                               content->write_count > log.storage->get_write_count());
+  const std::uint64_t expected_write_count = has_marker ? content->write_count : state.expected_write_count();
+  const bool is_behind_marker = (has_marker && content->incarnation != state.incarnation()) ||
+                                (!is_provisional && expected_write_count > log.storage->get_write_count());
+  state.set_is_truncation_provisional(is_provisional);
+  state.set_expected_write_count(is_provisional ? expected_write_count : 0);
+  if (is_provisional) {
+    LOG_ERROR(
+        "the log is unreadable after index {}; if no leader refills it, restart this server once the disk is "
+        "readable",
+        log.index.get_last().index);
+  }
   if (is_behind_marker) count_probe("log_recovery_found_old_disk");
   // `init` stores the first record before the state. A leader's records follow a promise.
   if (log.index.get_last().index == kGenesisPoint.index && state.promised_epoch() == 0) state.clear_has_lost_state();
   state.set_has_lost_state(state.has_lost_state() || recovery.state.empty() || is_damaged || is_behind_marker);
   // One path can lead to a copy and to its original, which may still run on this machine.
   const bool is_same_directory = state.directory_id() == options.directory_id;
-  log.is_verified =
-      has_marker && is_same_directory && (!state.has_lost_state() || !is_safeguard_enabled("verify_marker"));
+  log.is_verified = has_marker && is_same_directory && !is_provisional &&
+                    (!state.has_lost_state() || !is_safeguard_enabled("verify_marker"));
   if (!log.is_verified) state.clear_trusted_topology_index();
 
   restore_identity(log, identity);

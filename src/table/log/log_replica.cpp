@@ -290,7 +290,7 @@ Result<void> LogReplica::install_base(const proto::LogBase& base) {
   trim_log();
   index_.reset_to_base(base);
   commit_index_ = point.index;
-  disk_.append_records({create_base_record(base)});
+  append_to_disk({create_base_record(base)}, {});
   *state_.mutable_base() = base;
   save_state();
   publisher_.schedule_publication();
@@ -327,10 +327,19 @@ Result<bool> LogReplica::store_records(proto::AppendRequest& request) {
     const std::uint64_t announced_index = std::max(alignment_.commit_index, request.commit_index());
     saved_commit_index_ = std::max(commit_index_, std::min(announced_index, last_index));
     append_time_ = loop_.get_time();
-    disk_.append_records(std::move(records), index_.get_header(saved_commit_index_).get_point());
+    append_to_disk(std::move(records), index_.get_header(saved_commit_index_).get_point());
   }
   record_match(last_index);
   return true;
+}
+
+void LogReplica::append_to_disk(std::vector<LogRecordPtr> records, const CommitPoint& commit_point) {
+  // A restart before the verification undoes the appends after a provisional truncation, which leaves an old disk.
+  if (state_.is_truncation_provisional() && !state_.has_lost_state()) {
+    state_.set_has_lost_state(true);
+    disk_.save_state(state_);
+  }
+  disk_.append_records(std::move(records), commit_point);
 }
 
 void LogReplica::record_match(std::uint64_t index) {
@@ -508,8 +517,10 @@ void LogReplica::verify_if_caught_up() {
 
 void LogReplica::mark_verified() {
   if (is_verified_ || std::exchange(is_verifying_, true)) return;
-  if (state_.has_lost_state()) {
+  if (state_.has_lost_state() || state_.is_truncation_provisional()) {
     state_.set_has_lost_state(false);
+    state_.clear_is_truncation_provisional();
+    state_.clear_expected_write_count();
     save_state();
   }
   disk_.enable_marker();
@@ -562,7 +573,7 @@ void LogReplica::describe_replica(proto::LogStatus& status) const {
   *status.mutable_admissions() = state_.admissions();
   status.set_suspicion_timeout_us(lease_.get_suspicion_timeout() / 1us);
   if (has_fork()) status.set_fork_reason(identity_.context->get_fork_reason());
-  status.set_has_lost_state(state_.has_lost_state());
+  status.set_has_lost_state(state_.has_lost_state() || state_.is_truncation_provisional());
   status.set_commit_index(commit_index_);
   status.set_lag_ms(to_milliseconds(lag_.get_lag(loop_.get_time())));
   status.set_is_disk_stalled(disk_.is_stalled());

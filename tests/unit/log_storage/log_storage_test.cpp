@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -217,14 +216,88 @@ TEST_F(LogStorageTest, NeverTakesIntermittentReadErrorsForDamage) {
   }
 }
 
-// Expected failure. See journal/bug-intermittent-reads-truncate-log.md.
-TEST_F(LogStorageTest, KnownIssueSectorThatIsUnreadableThroughoutOneStartTruncatesLog) {
+TEST_F(LogStorageTest, SectorThatIsUnreadableThroughoutOneStartLosesNoRecord) {
+  append_range(1, 6);
+  RecordMap expected_records;
+  for (std::uint64_t index = 1; index <= 6; ++index) apply_record(expected_records, *create_record(index));
+  const auto image = disk_.copy_image();
+  for (int block = 0; block <= 6; ++block) {
+    SCOPED_TRACE(block);
+    log_ = {};
+    disk_.restore_image(image);
+    disk_.get_faults().unreadable_sector = {get_segment_path(1 + block / 4), block % 4 * kBlockBytes};
+    for (const char* state : {"first", "second"}) {
+      reopen_log();
+      ASSERT_EQ(log_.get_last_index(), block);
+      ASSERT_TRUE(append_record(create_record(block + 1, 100, /*epoch=*/9)));
+      ASSERT_TRUE(log_.storage->save_state(state));
+      ASSERT_TRUE(log_.storage->trim_records(block + 1));
+      ASSERT_TRUE(log_.storage->prepare_segment());
+    }
+    disk_.get_faults().unreadable_sector.reset();
+    reopen_log();
+    EXPECT_FALSE(log_.recovery.is_damaged);
+    EXPECT_TRUE(log_.records == expected_records);
+    EXPECT_EQ(log_.recovery.state, "second");
+    EXPECT_EQ(log_.storage->get_write_count(), 6);
+    append_range(7, 13);
+    reopen_log();
+    EXPECT_FALSE(log_.recovery.is_damaged);
+    EXPECT_EQ(log_.records.size(), 13);
+  }
+}
+
+TEST_F(LogStorageTest, CommitOfTruncationIsAtomicDespitePowerCuts) {
+  append_range(1, 6);
+  const auto image = disk_.copy_image();
+  for (const int block : {0, 1, 4}) {
+    bool is_committed = false;
+    for (int operation_count = 0; !is_committed; ++operation_count) {
+      ASSERT_LT(operation_count, 25);
+      log_ = {};
+      disk_.restore_image(image);
+      disk_.get_faults().unreadable_sector = {get_segment_path(1 + block / 4), block % 4 * kBlockBytes};
+      reopen_log();
+      ASSERT_TRUE(log_.recovery.is_truncation_provisional);
+      const LogRecordPtr record = create_record(block + 1, 100, /*epoch=*/9);
+      ASSERT_TRUE(append_record(record));
+      disk_.get_faults().operations_until_power_cut = operation_count;
+      is_committed = log_.storage->commit_truncation().has_value();
+      log_ = {};
+      disk_.lose_power();
+      disk_.get_faults().unreadable_sector.reset();
+      reopen_log();
+      const bool is_truncated = is_committed || log_.recovery.is_damaged;
+      ASSERT_EQ(log_.records.size(), is_truncated ? block + 1 : 6);
+      EXPECT_EQ(log_.records.at(block + 1) == record->get_bytes(), is_truncated);
+    }
+  }
+}
+
+TEST_F(LogStorageTest, RepeatsFailedCommitOfTruncationAndThenIgnoresBadSector) {
   append_range(1, 6);
   disk_.get_faults().unreadable_sector = {get_segment_path(1), kBlockBytes};
   reopen_log();
+  append_range(2, 8);
+  disk_.get_faults().sync_error_count = 1;
+  ASSERT_FALSE(log_.storage->commit_truncation());
+  ASSERT_TRUE(log_.storage->commit_truncation());
+  ASSERT_TRUE(log_.storage->save_state("verified"));
+  reopen_log();
+  EXPECT_FALSE(log_.recovery.is_damaged);
+  EXPECT_EQ(log_.records.size(), 8);
+  EXPECT_EQ(count_files("damaged-"), 1);
+}
+
+TEST_F(LogStorageTest, DoesNotOpenWhileOnlyManifestCopyIsUnreadable) {
+  append_range(1, 6);
+  edit_image([](auto& image) { image.erase("/log/manifest-1"); });
+  disk_.get_faults().unreadable_sector = {"/log/manifest-0", 0};
+  EXPECT_FALSE(open_log(disk_, options_));
   disk_.get_faults().unreadable_sector.reset();
   reopen_log();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(log_.records.size(), 6), "log_.records.size()");
+  EXPECT_FALSE(log_.recovery.is_damaged);
+  EXPECT_EQ(log_.records.size(), 6);
 }
 
 TEST_F(LogStorageTest, ReportsMissingAndTruncatedSegments) {

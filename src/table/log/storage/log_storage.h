@@ -30,6 +30,9 @@ class LogStorage {
     // prefix was recovered, and `state` may be old or empty. The next open reports it again unless save_state has
     // succeeded since.
     bool is_damaged = false;
+    // The prefix ends in a segment with an unreadable block, which may recover. Until commit_truncation, only the state
+    // is durable: the next open finds the earlier records and write count again, and no trim takes effect.
+    bool is_truncation_provisional = false;
     CommitPoint commit_point;  // The highest that was passed to append_records with a recovered record.
   };
 
@@ -48,6 +51,8 @@ class LogStorage {
   virtual Result<void> append_records(std::span<const LogRecordPtr> records, const CommitPoint& commit_point) = 0;
   // Atomically replaces the state blob. Needs no free space unless the blob has grown past 1 MiB.
   virtual Result<void> save_state(std::string_view state) = 0;
+  // Makes a provisional truncation and the appends after it durable. Does nothing if there is none.
+  virtual Result<void> commit_truncation() = 0;
   // Releases the segments that hold only records through `index`.
   virtual Result<void> trim_records(std::uint64_t index) = 0;
   // Counts successful appends and state saves. Recovery never finds a lower count unless the disk lost a write.

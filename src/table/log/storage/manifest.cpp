@@ -18,6 +18,9 @@ constexpr std::array<std::string_view, 2> kSlotNames = {"manifest-0", "manifest-
 constexpr std::string_view kTemporaryName = "manifest.tmp";
 // Holds a state blob of 1 MiB and several thousand segments.
 constexpr std::size_t kSlotBlocks = count_blocks((1024 + 64) << 10);
+// Earlier releases take any flag for damage, and so do not overlook the frames of a tail_generation.
+constexpr std::uint64_t kDamageFlag = 1;
+constexpr std::uint64_t kTailGenerationFlag = 2;
 
 BlockBuffer pad_bytes(std::string_view bytes, std::size_t min_block_count) {
   BlockBuffer buffer(std::max(min_block_count, count_blocks(bytes.size())));
@@ -28,8 +31,10 @@ BlockBuffer pad_bytes(std::string_view bytes, std::size_t min_block_count) {
 
 std::string encode_manifest(const Manifest& manifest) {
   std::string body;
-  for (const std::uint64_t field : {kFormatVersion, manifest.generation, manifest.write_count,
-                                    std::uint64_t{manifest.is_damaged}, manifest.segments.size()}) {
+  const std::uint64_t flags =
+      (manifest.is_damaged ? kDamageFlag : 0) | (manifest.tail_generation ? kTailGenerationFlag : 0);
+  for (const std::uint64_t field :
+       {kFormatVersion, manifest.generation, manifest.write_count, flags, manifest.segments.size()}) {
     append_varint(body, field);
   }
   for (const SegmentInfo& segment : manifest.segments) {
@@ -39,6 +44,7 @@ std::string encode_manifest(const Manifest& manifest) {
     }
   }
   append_string(body, manifest.state);
+  if (manifest.tail_generation) append_varint(body, *manifest.tail_generation);
   std::string bytes;
   append_fixed64(bytes, XXH3_64bits(body.data(), body.size()));
   append_string(bytes, body);
@@ -56,12 +62,15 @@ Result<std::optional<Manifest>> decode_manifest(std::string_view bytes, const st
     return make_error(ErrorCode::invalid_argument, "{} has log format version {}, expected 1 to {}", path,
                       format_version, kFormatVersion);
   }
-  Manifest manifest{reader.read_varint(), reader.read_varint(), reader.read_varint() != 0};
+  Manifest manifest{reader.read_varint(), reader.read_varint()};
+  const std::uint64_t flags = reader.read_varint();
+  manifest.is_damaged = (flags & kDamageFlag) != 0;
   for (std::uint64_t count = reader.read_varint(); count > 0 && reader.is_valid(); --count) {
     manifest.segments.push_back({reader.read_varint(), reader.read_varint(), reader.read_varint(), reader.read_varint(),
                                  reader.read_varint() != 0});
   }
   manifest.state = reader.read_string();
+  if ((flags & kTailGenerationFlag) != 0) manifest.tail_generation = reader.read_varint();
   if (!reader.is_valid()) return std::nullopt;
   return manifest;
 }
@@ -72,6 +81,7 @@ bool is_manifest_name(std::string_view file_name) { return std::ranges::count(kS
 
 Result<std::optional<Manifest>> ManifestSlots::read_manifest(const std::vector<std::string>& file_names) {
   std::array<std::optional<Manifest>, 2> copies;
+  bool has_unreadable_block = false;
   for (std::size_t index = 0; index < copies.size(); ++index) {
     if (std::ranges::count(file_names, kSlotNames[index]) == 0) continue;
     const std::string path = fmt::format("{}/{}", directory_, kSlotNames[index]);
@@ -79,6 +89,7 @@ Result<std::optional<Manifest>> ManifestSlots::read_manifest(const std::vector<s
     RETURN_IF_ERROR(file);
     auto content = BlockBuffer::read_file(**file);
     RETURN_IF_ERROR(content);
+    has_unreadable_block |= !content->get_unreadable_blocks().empty();
     auto copy = decode_manifest(content->get_bytes(), path);
     RETURN_IF_ERROR(copy);
     copies[index] = std::move(*copy);
@@ -92,6 +103,9 @@ Result<std::optional<Manifest>> ManifestSlots::read_manifest(const std::vector<s
     if (content->get_block_count() >= kSlotBlocks && (copies[index] || content->get_unreadable_blocks().empty())) {
       files_[index] = std::move(*file);
     }
+  }
+  if (!copies[0] && !copies[1] && has_unreadable_block) {
+    return make_error(ErrorCode::io_error, "no copy of the log manifest in {} is readable", directory_);
   }
   if (copies[0].has_value() != copies[1].has_value()) count_probe("log_manifest_slot_invalid");
   first_slot_ = copies[0] && (!copies[1] || copies[0]->generation > copies[1]->generation) ? 1 : 0;

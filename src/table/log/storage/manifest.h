@@ -30,6 +30,8 @@ struct Manifest {
   bool is_damaged = false;
   std::vector<SegmentInfo> segments;  // In the order of writing.
   std::string state;
+  // If set, the frames after the last segment's end_block have this generation instead of `generation`.
+  std::optional<std::uint64_t> tail_generation;
 };
 
 // A write updates one slot after the other and succeeds only when both are durable. A single invalid slot, whether

@@ -33,8 +33,9 @@ Result<LogStorage::Recovery> SegmentedLog::recover_directory(const RecordVisitor
   bool has_new_damage = !*stored && (!unused_files.empty() || std::ranges::any_of(*names, is_manifest_name) ||
                                      std::ranges::any_of(*names, is_quarantine_name));
   if (has_new_damage) LOG_ERROR("{} has no valid log manifest", options_.directory);
-  if (*stored) manifest_ = std::move(**stored);
+  if (*stored) manifest_ = **stored;
 
+  const std::uint64_t tail_generation = std::exchange(manifest_.tail_generation, {}).value_or(manifest_.generation);
   const std::vector<SegmentInfo> segments = std::exchange(manifest_.segments, {});
   std::set<std::uint64_t> discarded_files = *stored ? std::set<std::uint64_t>() : std::exchange(unused_files, {});
   for (const SegmentInfo& segment : segments) {
@@ -46,9 +47,14 @@ Result<LogStorage::Recovery> SegmentedLog::recover_directory(const RecordVisitor
       LOG_ERROR("log segment {} is missing", pool_.get_path(segment.file_number));
       has_new_damage = true;
     } else {
-      auto is_intact = recover_segment(segment, &segment == &segments.back(), visit_record);
-      RETURN_IF_ERROR(is_intact);
-      has_new_damage = !*is_intact;
+      const bool has_tail = &segment == &segments.back() && !segment.is_faulty;
+      auto condition = recover_segment(segment, has_tail ? std::optional(tail_generation) : std::nullopt, visit_record);
+      RETURN_IF_ERROR(condition);
+      has_new_damage = *condition != SegmentCondition::intact;
+      if (*condition == SegmentCondition::unreadable) {
+        retained_manifest_ = **stored;
+        retained_manifest_->tail_generation = tail_generation;
+      }
     }
   }
 
@@ -60,16 +66,36 @@ Result<LogStorage::Recovery> SegmentedLog::recover_directory(const RecordVisitor
     for (const std::uint64_t number : std::exchange(unused_files, {})) {
       RETURN_IF_ERROR(file_system_.remove_file(pool_.get_path(number)));
     }
-    RETURN_IF_ERROR(quarantine_files(discarded_files, *names));
+    if (!retained_manifest_) RETURN_IF_ERROR(quarantine_files(discarded_files, *names));
   }
   // The new generation invalidates the blocks of a torn frame, so that appends can overwrite them.
   RETURN_IF_ERROR(commit_manifest(manifest_));
   for (const std::uint64_t number : unused_files) RETURN_IF_ERROR(recover_spare(number));
-  return Recovery{
-      .state = manifest_.state, .is_damaged = manifest_.is_damaged, .commit_point = recovered_commit_point_};
+  return Recovery{.state = manifest_.state,
+                  .is_damaged = manifest_.is_damaged,
+                  .is_truncation_provisional = retained_manifest_.has_value(),
+                  .commit_point = recovered_commit_point_};
 }
 
-Result<bool> SegmentedLog::recover_segment(SegmentInfo info, bool is_last, const RecordVisitor& visit_record) {
+Result<void> SegmentedLog::commit_truncation() {
+  if (!retained_manifest_) return {};
+  auto names = file_system_.list_directory(options_.directory);
+  RETURN_IF_ERROR(names);
+  std::set<std::uint64_t> discarded_files;
+  for (const SegmentInfo& segment : retained_manifest_->segments) discarded_files.insert(segment.file_number);
+  for (const SegmentInfo& segment : manifest_.segments) discarded_files.erase(segment.file_number);
+  manifest_.is_damaged = true;
+  std::optional<Manifest> retained_manifest = std::exchange(retained_manifest_, {});
+  if (Result<void> result = commit_manifest(manifest_); !result) {
+    retained_manifest_ = std::move(retained_manifest);
+    return result;
+  }
+  return quarantine_files(discarded_files, *names);
+}
+
+Result<SegmentedLog::SegmentCondition> SegmentedLog::recover_segment(SegmentInfo info,
+                                                                     std::optional<std::uint64_t> tail_generation,
+                                                                     const RecordVisitor& visit_record) {
   const std::string path = pool_.get_path(info.file_number);
   auto opened_file = file_system_.open_file(path, options_.is_direct);
   RETURN_IF_ERROR(opened_file);
@@ -77,7 +103,6 @@ Result<bool> SegmentedLog::recover_segment(SegmentInfo info, bool is_last, const
   auto content = BlockBuffer::read_file(*file);
   RETURN_IF_ERROR(content);
 
-  const auto tail_generation = is_last && !info.is_faulty ? std::optional(manifest_.generation) : std::nullopt;
   const SegmentScan scan = scan_segment(*content, info, tail_generation, [&](DecodedFrame& frame) {
     manifest_.write_count = std::max(manifest_.write_count, frame.header.write_count);
     recovered_commit_point_.advance_to(frame.commit_point);
@@ -100,7 +125,8 @@ Result<bool> SegmentedLog::recover_segment(SegmentInfo info, bool is_last, const
   info.allocated_blocks = std::clamp<std::uint64_t>(info.allocated_blocks, info.end_block, content->get_block_count());
   manifest_.segments.push_back(info);
   files_.push_back(file);
-  return !scan.is_damaged;
+  if (!scan.is_damaged) return SegmentCondition::intact;
+  return content->get_unreadable_blocks().empty() ? SegmentCondition::damaged : SegmentCondition::unreadable;
 }
 
 // Keeps the newest discarded segments for inspection, in preference to those from earlier damage.

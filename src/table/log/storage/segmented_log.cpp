@@ -48,9 +48,15 @@ bool SegmentedLog::needs_new_segment(std::uint64_t frame_blocks) const {
   return pool_.has_spare() || segment.end_block + frame_blocks > count_blocks(options_.segment_bytes);
 }
 
+bool SegmentedLog::is_retained(const SegmentInfo& segment) const {
+  return retained_manifest_ &&
+         std::ranges::count(retained_manifest_->segments, segment.file_number, &SegmentInfo::file_number) != 0;
+}
+
 Result<void> SegmentedLog::start_segment() {
   // A failure may be due to a full disk, or may repeat; neither must accumulate files.
-  if (!manifest_.segments.empty() && manifest_.segments.back().end_block == 0) {
+  if (!manifest_.segments.empty() && manifest_.segments.back().end_block == 0 &&
+      !is_retained(manifest_.segments.back())) {
     Manifest manifest = manifest_;
     const SegmentInfo empty_segment = manifest.segments.back();
     manifest.segments.pop_back();
@@ -71,7 +77,11 @@ Result<void> SegmentedLog::start_segment() {
 
 Result<void> SegmentedLog::commit_manifest(Manifest manifest) {
   manifest.generation = ++manifest_.generation;
-  Result<void> result = slots_.write_manifest(manifest);
+  if (retained_manifest_) {
+    retained_manifest_->generation = manifest.generation;
+    retained_manifest_->state = manifest.state;
+  }
+  Result<void> result = slots_.write_manifest(retained_manifest_ ? *retained_manifest_ : manifest);
   is_manifest_uncertain_ = !result;
   if (!result) {
     count_probe("log_manifest_write_failed");
@@ -90,7 +100,7 @@ Result<void> SegmentedLog::save_state(std::string_view state) {
 }
 
 Result<void> SegmentedLog::trim_records(std::uint64_t index) {
-  if (manifest_.segments.empty()) return {};
+  if (manifest_.segments.empty() || retained_manifest_) return {};
   const SegmentInfo& last = manifest_.segments.back();
   const std::uint64_t retained_generation = index_.find_segment_after(index).value_or(
       last.is_faulty ? std::numeric_limits<std::uint64_t>::max() : last.first_generation);

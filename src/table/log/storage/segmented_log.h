@@ -24,17 +24,22 @@ class SegmentedLog final : public LogStorage {
 
   Result<void> append_records(std::span<const LogRecordPtr> records, const CommitPoint& commit_point) override;
   Result<void> save_state(std::string_view state) override;
+  Result<void> commit_truncation() override;
   Result<void> trim_records(std::uint64_t index) override;
   std::uint64_t get_write_count() const override { return write_count_; }
   Result<std::vector<LogRecordPtr>> read_records(std::uint64_t first_index, std::size_t max_bytes) override;
   Result<void> prepare_segment() override;
 
  private:
-  // Adds the valid frames of one segment to the log. Returns false if the segment is damaged.
-  Result<bool> recover_segment(SegmentInfo info, bool is_last, const RecordVisitor& visit_record);
+  enum class SegmentCondition { intact, damaged, unreadable };
+
+  // Adds the valid frames of one segment to the log. `tail_generation` is as for scan_segment.
+  Result<SegmentCondition> recover_segment(SegmentInfo info, std::optional<std::uint64_t> tail_generation,
+                                           const RecordVisitor& visit_record);
   Result<void> quarantine_files(const std::set<std::uint64_t>& file_numbers, const std::vector<std::string>& names);
   Result<void> recover_spare(std::uint64_t file_number);
 
+  bool is_retained(const SegmentInfo& segment) const;
   bool needs_new_segment(std::uint64_t frame_blocks) const;
   Result<void> start_segment();
   // Makes `manifest` durable under a new generation, and then current.
@@ -50,6 +55,8 @@ class SegmentedLog final : public LogStorage {
 
   // The rest belongs to the writing thread. The last segment's entry is ahead of the stored manifest.
   Manifest manifest_;
+  // While the truncation is provisional, this is stored instead of manifest_, with the latter's generation and state.
+  std::optional<Manifest> retained_manifest_;
   CommitPoint recovered_commit_point_;
   std::deque<std::shared_ptr<File>> files_;  // Parallel to manifest_.segments.
   // After a failed manifest write, recovery may find either generation, so no frame can be written until one succeeds.

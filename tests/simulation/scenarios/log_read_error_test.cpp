@@ -1,0 +1,103 @@
+#include "common/test_hooks.h"
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace tillerkv::simulation {
+namespace {
+
+constexpr int kRowCount = 12;
+
+// The rows are not flushed before the final checks, so a restarted shard replica reads every record from a log disk.
+class LogReadErrorTest : public Scenario {
+ protected:
+  void SetUp() override {
+    ClusterOptions options = get_default_options();
+    options.table.log.cache_bytes = 1;
+    options.table.log.storage.segment_bytes = 8 * kBlockBytes;
+    options.table.shard.flush_interval = 50s;
+    start_cluster(options, /*has_workload=*/false);
+    const Database database = connect_client(get_follower());
+    for (int index = 0; index < kRowCount; ++index) {
+      require_value(wait_for(set_value(database, format_key(index), "value")));
+      run_for(10ms);
+    }
+  }
+
+  static std::string format_key(int index) { return fmt::format("row-{:04}", index); }
+
+  // Returns the path and the offset of a row's key in the log.
+  static std::pair<std::string, std::uint64_t> locate_row(const Machine& table, int index) {
+    for (const auto& [path, content] : table.disk.copy_image()) {
+      const std::size_t offset = content.find(format_key(index));
+      if (path.contains("/segment-") && offset != std::string::npos) return {path, offset};
+    }
+    throw std::runtime_error(fmt::format("the log of {} lacks row {}", table.name, index));
+  }
+
+  void make_row_unreadable(int table_index, int row_index) {
+    get_table(table_index).disk.get_faults().unreadable_sector = locate_row(get_table(table_index), row_index);
+  }
+
+  void clear_read_errors() {
+    for (Machine& table : get_cluster().get_tables()) table.disk.get_faults().unreadable_sector.reset();
+  }
+
+  void restart_tables(std::initializer_list<int> indexes) {
+    for (const int index : indexes) get_cluster().kill_process(get_table(index));
+    run_for(2s);
+    for (const int index : indexes) get_cluster().start_process(get_table(index));
+    run_for(3s);
+  }
+
+  // No leader then refills or verifies a log.
+  void kill_nodes() {
+    for (Machine& node : get_cluster().get_nodes()) get_cluster().kill_process(node);
+  }
+
+  proto::LogStatus get_log_status(int index) { return get_monitor().get_log_status(get_table(index)); }
+
+  void expect_all_rows() {
+    expect_commit();
+    const Database database = connect_client(get_leader());
+    for (int index = 0; index < kRowCount; ++index) EXPECT_EQ(get_value(database, format_key(index)), "value");
+  }
+};
+
+TEST_F(LogReadErrorTest, BlocksThatAreUnreadableThroughoutStartsOfAllMembersLoseNoCommit) {
+  for (const int index : {0, 1, 2}) make_row_unreadable(index, 1 + 5 * index);
+  for (int count = 0; count < 2; ++count) {
+    restart_tables({0, 1, 2});
+    for (const int index : {0, 1, 2}) EXPECT_TRUE(get_log_status(index).has_lost_state());
+  }
+  clear_read_errors();
+  restart_tables({0, 1, 2});
+  expect_all_rows();
+}
+
+TEST_F(LogReadErrorTest, MemberWithBadSectorIsRefilledDurably) {
+  make_row_unreadable(0, 2);
+  restart_tables({0});
+  ASSERT_TRUE(get_log_status(0).is_verified());
+  expect_commit();
+  run_for(100ms);
+  const std::uint64_t last_index = get_log_status(0).last_index();
+  kill_nodes();
+  restart_tables({0});
+  EXPECT_TRUE(get_log_status(0).is_verified());
+  EXPECT_EQ(get_log_status(0).last_index(), last_index);
+}
+
+TEST_F(LogReadErrorTest, UnreadableBlockDoesNotHideLossOfLastFrame) {
+  get_cluster().kill_process(get_table(0));
+  const auto [path, offset] = locate_row(get_table(0), kRowCount - 1);
+  get_table(0).disk.flip_bit(path, 8 * offset);
+  make_row_unreadable(0, 2);
+  kill_nodes();
+  restart_tables({0});
+  clear_read_errors();
+  restart_tables({0});
+  EXPECT_TRUE(get_log_status(0).has_lost_state());
+  EXPECT_EQ(probe_counts["log_recovery_found_old_disk"], 1);
+}
+
+}  // namespace
+}  // namespace tillerkv::simulation
