@@ -175,7 +175,11 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   // Returns 0 for a replica that cannot serve, and otherwise a higher score for a better one.
   int score_source(const Replica& replica, bool allows_gap) const {
     if (!replica.has_notice || replica.notice.last_index() == 0) return 0;
-    if (has_trimmed(replica)) return allows_gap && replica.notice.base_index() >= next_index_ ? kGapScore : 0;
+    if (has_trimmed(replica)) {
+      if (replica.notice.base_index() >= next_index_) return allows_gap ? kGapScore : 0;
+      // The records before its unreadable one may be intact, and the only copies.
+      return 1;
+    }
     // A removed replica never learns that the rest of its log is committed.
     const bool is_member = directory_.is_log_member(replica);
     const std::uint64_t end_index = is_member && options_.awaits_uncommitted_records

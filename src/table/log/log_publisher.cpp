@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kChunkBytes = std::size_t{1} << 20;
 constexpr std::uint64_t kFollowerWindowBytes = std::uint64_t{8} << 20;
+constexpr Duration kRecheckInterval = 5s;
 
 std::uint64_t limit_window(std::uint64_t requested_bytes) {
   return requested_bytes == 0 ? kFollowerWindowBytes : std::min(requested_bytes, kFollowerWindowBytes);
@@ -24,7 +25,8 @@ LogPublisher::LogPublisher(EventLoop& loop, const ChannelServer& channels, const
       commit_index_(commit_index),
       publish_timer_(loop.create_timer([this] {
         for (auto& [id, follower] : followers_) publish_records(id, follower);
-      })) {}
+      })),
+      recheck_timer_(loop.create_timer([this] { recheck_unreadable_record(); })) {}
 
 Result<void> LogPublisher::add_follower(ChannelId id, const proto::FollowRequest& request) {
   Follower follower{.next_index = request.next_index(),
@@ -101,6 +103,15 @@ void LogPublisher::send_records(ChannelId id, std::span<const LogRecordPtr> reco
   if (follower.next_index <= commit_index_) schedule_publication();
 }
 
+void LogPublisher::recheck_unreadable_record() {
+  disk_.read_records(unreadable_index_, 0, [this, index = unreadable_index_](const auto& records) {
+    const bool is_unreadable = !records && records.error().code != ErrorCode::unavailable;
+    if (is_unreadable || index != unreadable_index_) return recheck_timer_->start(kRecheckInterval);
+    if (records) LOG_INFO("log record {} is readable again", index);
+    unreadable_index_ = 0;
+  });
+}
+
 void LogPublisher::load_records(std::uint64_t first_index, std::uint64_t last_index, RecordsCallback callback) {
   if (first_index <= index_.get_base().index || first_index >= index_.get_first_cached_index()) {
     std::vector<LogRecordPtr> records;
@@ -120,7 +131,9 @@ void LogPublisher::load_records(std::uint64_t first_index, std::uint64_t last_in
                          if (records.error().code == ErrorCode::corruption && first_index > unreadable_index_) {
                            LOG_ERROR("log record {} is unreadable; other replicas serve it: {}", first_index,
                                      records.error().message);
-                           unreadable_index_ = first_index;
+                           if (std::exchange(unreadable_index_, first_index) == 0) {
+                             recheck_timer_->start(kRecheckInterval);
+                           }
                          }
                          return callback({});
                        }

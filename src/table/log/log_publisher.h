@@ -28,7 +28,7 @@ class LogPublisher {
   // Passes consecutive records of the present log from `first_index`, at once if they are in memory.
   // Passes none if they are absent or unreadable.
   void load_records(std::uint64_t first_index, std::uint64_t last_index, RecordsCallback callback);
-  // The highest index that could not be read from the disk; 0 if there is none.
+  // The highest index that could not be read from the disk; 0 if there is none, or once that record is readable again.
   std::uint64_t get_unreadable_index() const { return unreadable_index_; }
 
  private:
@@ -45,6 +45,7 @@ class LogPublisher {
 
   void publish_records(ChannelId id, Follower& follower);
   void send_records(ChannelId id, std::span<const LogRecordPtr> records);
+  void recheck_unreadable_record();
 
   const ChannelServer& channels_;
   const LogIndex& index_;
@@ -52,6 +53,7 @@ class LogPublisher {
   const std::uint64_t& commit_index_;
   std::map<ChannelId, Follower> followers_;
   std::unique_ptr<Timer> publish_timer_;
+  std::unique_ptr<Timer> recheck_timer_;
   std::uint64_t unreadable_index_ = 0;
 };
 

@@ -53,6 +53,14 @@ class LogReadErrorTest : public Scenario {
     for (Machine& node : get_cluster().get_nodes()) get_cluster().kill_process(node);
   }
 
+  // A failed write makes each row store reopen, and read the whole log again.
+  void start_log_replays() {
+    for (Machine& table : get_cluster().get_tables()) table.row_faults.io_error_count = 1;
+    expect_commit();
+    run_for(6s);
+    ASSERT_GE(probe_counts["log_read_corruption"], 3);
+  }
+
   proto::LogStatus get_log_status(int index) { return get_monitor().get_log_status(get_table(index)); }
 
   void expect_all_rows() {
@@ -97,6 +105,41 @@ TEST_F(LogReadErrorTest, UnreadableBlockDoesNotHideLossOfLastFrame) {
   restart_tables({0});
   EXPECT_TRUE(get_log_status(0).has_lost_state());
   EXPECT_EQ(probe_counts["log_recovery_found_old_disk"], 1);
+}
+
+TEST_F(LogReadErrorTest, FollowersResumeAndNoticesOmitUnreadableIndexAfterReadErrorsEnd) {
+  std::uint64_t unreadable_index = 0;
+  intercept_frames(FrameAction::hold, [&](const SimulatedFrame& frame) {
+    if (frame.get_type() == proto::Message::kLogNotice) {
+      unreadable_index = std::max(unreadable_index, frame.decode_message().log_notice().unreadable_index());
+    }
+    return false;
+  });
+  for (const int index : {0, 1, 2}) make_row_unreadable(index, 5);
+  start_log_replays();
+  EXPECT_GT(unreadable_index, 0);
+  clear_read_errors();
+  run_for(6s);
+  unreadable_index = 0;
+  run_for(1s);
+  EXPECT_EQ(unreadable_index, 0);
+  release_frames();
+  expect_all_rows();
+}
+
+TEST_F(LogReadErrorTest, FollowersReadRecordsThatAreEachIntactOnTwoMembers) {
+  for (const int index : {0, 1, 2}) make_row_unreadable(index, 6 + index);
+  // Every member announces its unreadable record before a follower can change its source.
+  intercept_frames(FrameAction::hold, [](const SimulatedFrame& frame) {
+    return frame.get_type() == proto::Message::kFollowRequest && frame.source_address != frame.target_address;
+  });
+  start_log_replays();
+  release_frames();
+  run_for(10s);
+  for (const Machine& table : get_cluster().get_tables()) {
+    EXPECT_EQ(get_monitor().get_shard_status(table).applied_point().index(), get_monitor().get_commit_index());
+  }
+  expect_all_rows();
 }
 
 }  // namespace

@@ -59,7 +59,7 @@ class LogStorage {
   virtual std::uint64_t get_write_count() const = 0;
 
   // Returns consecutive records from `first_index`: at least one, then more up to about `max_bytes`.
-  // Returns `corruption` for a checksum failure, and `unavailable` if first_index is not stored.
+  // Returns `corruption` if the record at first_index is invalid, and `unavailable` if it is not stored.
   virtual Result<std::vector<LogRecordPtr>> read_records(std::uint64_t first_index, std::size_t max_bytes) = 0;
   // Removes surplus segments and ensures that a spare one exists, so that append_records need not extend a file.
   // Cheap if there is nothing to do. Call it after appends and after trim_records.

@@ -145,6 +145,8 @@ Result<std::vector<LogRecordPtr>> SegmentedLog::read_records(std::uint64_t first
     auto record = decode_record(*blocks, first_block, location);
     if (!record || (*record)->get_header().index != index) {
       count_probe("log_read_corruption");
+      // No other replica may be able to serve the preceding records.
+      if (!records.empty()) break;
       return make_error(ErrorCode::corruption, "log record {} in {} is invalid: {}", index, options_.directory,
                         record ? "another record is stored at its offset" : record.error().message);
     }
