@@ -32,4 +32,5 @@ Each has the same configuration, disks and input as a run in which joining is a 
 
 No rule can serve both runs, and the refusal loses no data. An attempt in which each drained server excused one unknown seed, and a node
 waited only if half of its seeds had no cluster, allowed both captures by reading, and was dropped.
-`KnownIssueEmptyServerAtFormerSeedAddressKeepsNodeOut` is the expected failure.
+The expected failures are `KnownIssueSeedThatLeftBeforeUpgradeKeepsNodeOut`, which simulates the state after the upgrade, and
+`KnownIssueEmptyServerAtFormerSeedAddressKeepsNodeOut`.

@@ -192,6 +192,15 @@ TEST_F(ReplacedSeedsTest, KnownIssueEmptyServerAtFormerSeedAddressKeepsNodeOut) 
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(leader_address, ""), "leader_address");
 }
 
+// Expected failure. See journal/bug-former-seeds-block-joining.md. Releases before 0.2.0 recorded no former addresses,
+// so the address of table 6, which the topology lacks, represents a seed that left before the upgrade.
+TEST_F(ReplacedSeedsTest, KnownIssueSeedThatLeftBeforeUpgradeKeepsNodeOut) {
+  ASSERT_NE(restart_node().leader_address(), "");
+  get_node().table_addresses.front() = get_table(6).address;
+  const std::string leader_address = restart_node().leader_address();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(leader_address, ""), "leader_address");
+}
+
 TEST_F(ReplacedSeedsTest, NodeRejoinsOnceReusedSeedAddressHasReturnedToCluster) {
   Machine& table = get_table(0);
   const DiskCopy drained_disk = SimulatedCluster::copy_disk(table);
