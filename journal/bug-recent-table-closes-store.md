@@ -19,4 +19,4 @@ to be current. Opening the state before that flush would need log records that m
 **Cost.** A flush or merge also writes the filter and index of one table, and 8 KiB, a second time, without a sync. Not measured. The row format stays 3.
 
 **Limits.** A table of an earlier release gets its copy at the first start. A power loss can lose a recent copy, which the next start writes again.
-A store with a missing table does not open if a newer table is not in the manifest, as after a crash during a merge: that table may hold the rows.
+See also [a missing table beside an unlisted one](bug-unlisted-table-closes-store.md) and [the loss of a tail and its copy](bug-lost-tail-and-copy.md).

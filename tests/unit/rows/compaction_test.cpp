@@ -292,6 +292,23 @@ TEST_F(SmallDiskTest, RestartKeepsReserveForUnflushedWrites) {
   EXPECT_TRUE(has_reserve());
 }
 
+TEST_F(SmallDiskTest, RepairOfMetadataBorrowsReserve) {
+  write_version(++version_, pack_mutations({{MutationType::set, "key", "value"}}));
+  require_success(store_->flush_writes());
+  for (const std::string_view name : {"MANIFEST-", "CURRENT", ".sst"}) {
+    store_.reset();
+    for (const auto& entry : std::filesystem::directory_iterator(options_.directory + "/newest")) {
+      if (entry.path().filename().string().contains(name)) std::filesystem::resize_file(entry.path(), 0);
+    }
+    std::filesystem::remove(options_.directory + "/../filler");
+    RowsDirectory(options_.directory).resize_reserve(std::uint64_t{3} << 20);
+    fill_disk(/*free_bytes=*/0);
+    auto store = make_rocks_row_store_factory(options_)(/*should_erase=*/false);
+    ASSERT_TRUE(store) << name << ": " << store.error().message;
+    EXPECT_EQ(read_value(**store, "key", version_), "value") << name;
+  }
+}
+
 // The hash table of an empty buffer of this size exceeds the bytes at which this disk requires a flush.
 TEST_F(SmallDiskTest, SmallWritesShareOneFlush) {
   options_.write_buffer_bytes = std::size_t{512} << 20;

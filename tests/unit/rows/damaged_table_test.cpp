@@ -1,4 +1,6 @@
 // A table that cannot be opened costs only the rows of its key range.
+#include <gtest/gtest-spi.h>
+
 #include <fstream>
 #include <map>
 
@@ -46,6 +48,18 @@ class DamagedTableTest : public RowStoreTest {
     append_string(*request.mutable_keys(), key);
     proto::ReadReply reply;
     return store_->read_rows(request, version, reply);
+  }
+
+  std::vector<fs::path> list_files(std::string_view prefix) const {
+    std::vector<fs::path> paths;
+    for (const fs::directory_entry& entry : fs::directory_iterator(database_path_)) {
+      if (entry.path().filename().string().starts_with(prefix)) paths.push_back(entry.path());
+    }
+    return paths;
+  }
+
+  void remove_files(std::string_view prefix) const {
+    for (const fs::path& path : list_files(prefix)) fs::remove(path);
   }
 
   const std::string value_ = std::string(1000, 'v');
@@ -101,12 +115,51 @@ TEST_F(DamagedTableTest, CannotReopenFilesWithUnreadableStateRecord) {
   EXPECT_EQ(read_value(*store_, format_key(0), 1), value_);
 }
 
+// After each fault the manifest may lack the record of a merge or a flush.
 TEST_F(DamagedTableTest, KeepsUnlistedTableIfListedTableIsMissing) {
+  reopen_store();
+  store_.reset();
   const fs::path unlisted_path = database_path_ / "000999.sst";
   fs::rename(database_path_ / tables_[1].relative_filename, unlisted_path);
-  const auto store = make_rocks_row_store_factory(options_)(/*should_erase=*/false);
-  EXPECT_TRUE(!store && store.error().code == ErrorCode::corruption);
-  EXPECT_TRUE(fs::exists(unlisted_path));
+  fs::copy(database_path_, directory_ + "/image");
+  const std::vector<std::function<void()>> faults = {[&] { remove_files("SEQUENCE"); },
+                                                     [&] { remove_files("MIRROR-"); },
+                                                     [&] {
+                                                       for (const fs::path& path : list_files("MIRROR-"))
+                                                         std::ofstream(path, std::ios::app) << "damaged record";
+                                                     }};
+  for (const auto& damage_metadata : faults) {
+    fs::remove_all(database_path_);
+    fs::copy(directory_ + "/image", database_path_);
+    damage_metadata();
+    const auto store = make_rocks_row_store_factory(options_)(/*should_erase=*/false);
+    EXPECT_TRUE(!store && store.error().code == ErrorCode::corruption);
+    EXPECT_TRUE(fs::exists(unlisted_path));
+  }
+}
+
+// A crash during a merge leaves an unlisted table.
+TEST_F(DamagedTableTest, OpensWithMissingTableBesideUnlistedTable) {
+  reopen_store();
+  store_.reset();
+  fs::rename(database_path_ / tables_[1].relative_filename, database_path_ / "000999.sst");
+  for (int count = 0; count < 2; ++count) {
+    store_.reset();
+    auto store = make_rocks_row_store_factory(options_)(/*should_erase=*/false);
+    ASSERT_TRUE(store) << store.error().message;
+    store_ = std::move(*store);
+    EXPECT_TRUE(store_->get_damage());
+    for (int index = 0; index < kRowCount; ++index) {
+      const std::string key = format_key(index);
+      if (key < tables_[1].smallestkey || key > tables_[1].largestkey) {
+        ASSERT_EQ(read_value(*store_, key, 1), value_);
+      } else {
+        ASSERT_FALSE(read_key(key)) << key;
+      }
+    }
+  }
+  store_.reset();
+  EXPECT_EQ(fs::file_size(database_path_ / "UNLISTED-999"), tables_[1].size);
 }
 
 TEST_F(DamagedTableTest, OpensWithDamagedFooterOfTableWithStateRecord) {
@@ -116,6 +169,17 @@ TEST_F(DamagedTableTest, OpensWithDamagedFooterOfTableWithStateRecord) {
   overwrite_tail(database_path_ / tables_.back().relative_filename, 1);
   reopen_store();
   EXPECT_EQ(scan_range(*store_, {"", "z"}, 1).rows.size(), kRowCount);
+}
+
+// Known issue: no other file holds the state record, so the version of the remaining rows is unknown.
+TEST_F(DamagedTableTest, ExpectedFailureOpensWithoutTailAndItsCopy) {
+  reopen_store();
+  store_.reset();
+  overwrite_tail(database_path_ / tables_.back().relative_filename, std::min<std::size_t>(tables_.back().size, 4096));
+  remove_files("TAIL-");
+  const bool is_open = make_rocks_row_store_factory(options_)(/*should_erase=*/false).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
+  for (const auto& table : tables_) EXPECT_EQ(fs::file_size(database_path_ / table.relative_filename), table.size);
 }
 
 TEST_F(DamagedTableTest, KeepsHistoryBesideDamagedTable) {

@@ -130,9 +130,9 @@ Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
   database_.reset();
   RETURN_IF_ERROR(check_table_formats(directory_.get_database_path()));
   // It changes nothing if a table is the cause.
-  std::ignore = recover_manifest(rows_options_, directory_);
-  if (const Result<void> restoration = restore_table_tails(rows_options_, directory_.get_database_path());
-      !restoration) {
+  std::ignore = directory_.run_with_reserve([&] { return recover_manifest(rows_options_, directory_); });
+  const auto restore_tails = [&] { return restore_table_tails(rows_options_, directory_.get_database_path()); };
+  if (const Result<void> restoration = directory_.run_with_reserve(restore_tails); !restoration) {
     LOG_WARNING("cannot restore the tables of the row store: {}", restoration.error().message);
   }
   if (const Result<void> retry = damage_detector_.repeat_read(open_files); !retry) {

@@ -186,4 +186,16 @@ void RowsDirectory::lend_reserve(std::uint64_t bytes) {
   owed_file_count_ = file_count;
 }
 
+Result<void> RowsDirectory::run_with_reserve(absl::FunctionRef<Result<void>()> write_files) {
+  const std::uint64_t reserve_bytes = get_reserve_bytes();
+  Result<void> result = write_files();
+  for (std::uint64_t bytes = kReserveFileBytes;
+       !result && result.error().code == ErrorCode::out_of_space && bytes <= reserve_bytes; bytes *= 2) {
+    lend_reserve(bytes);
+    result = write_files();
+  }
+  resize_reserve(reserve_bytes);
+  return result;
+}
+
 }  // namespace tillerkv

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <filesystem>
 #include <optional>
 
@@ -37,11 +39,13 @@ class RowsDirectory {
   // Creates, syncs, reads and deletes a few files. Unlike the free bytes, this shows quotas and exhausted inodes.
   Result<void> probe_disk() const;
 
-  // The reserve is disk space that only flushes and merges of deletions may use. It grows only into half of the free
-  // space. Errors are ignored, and the next call continues.
+  // The reserve is disk space that only repairs, and flushes and merges of deletions, may use. It grows only into half
+  // of the free space. Errors are ignored, and the next call continues.
   void resize_reserve(std::uint64_t bytes);
   // Frees at least `bytes` of the reserve. resize_reserve takes them back from any free space.
   void lend_reserve(std::uint64_t bytes);
+  // Repeats `write_files` with more of the reserve while it returns out_of_space, then restores the reserve.
+  Result<void> run_with_reserve(absl::FunctionRef<Result<void>()> write_files);
   std::uint64_t get_reserve_bytes();
 
  private:

@@ -7,6 +7,7 @@
 
 #include "common/bytes.h"
 #include "common/logging.h"
+#include "table/rows/rocksdb/manifest_recovery.h"
 
 namespace tillerkv {
 namespace {
@@ -103,6 +104,24 @@ Result<void> restore_tail(const Table& table) {
   return convert_status(file->Fsync());
 }
 
+// A writable open deletes the unlisted tables with `numbers`. They are the output of an interrupted merge or flush,
+// unless the manifest has lost the record of a merge. A link keeps each, in case the mirror has lost that record too.
+Result<void> preserve_unlisted_tables(const fs::path& directory, const std::set<std::uint64_t>& numbers) {
+  const Result<bool> is_confirmed = is_manifest_confirmed(directory);
+  RETURN_IF_ERROR(is_confirmed);
+  if (!*is_confirmed) {
+    return make_error(ErrorCode::corruption, "unlisted table {} may hold the rows of a missing table",
+                      *numbers.begin());
+  }
+  for (const std::uint64_t number : numbers) {
+    const fs::path link_path = directory / fmt::format("UNLISTED-{}", number);
+    std::error_code error;
+    fs::create_hard_link(directory / fmt::format("{:06}.sst", number), link_path, error);
+    if (error != std::errc::file_exists) RETURN_IF_ERROR(convert_file_error(error, link_path));
+  }
+  return sync_directory(directory);
+}
+
 // A checkpoint needs a file for each table.
 Result<void> create_missing_tables(const fs::path& directory, const std::vector<Table>& tables) {
   std::set<std::uint64_t> unlisted_numbers;
@@ -118,12 +137,10 @@ Result<void> create_missing_tables(const fs::path& directory, const std::vector<
   for (const Table& table : tables) {
     if (unlisted_numbers.erase(table.file_number) == 0) missing_tables.push_back(&table);
   }
-  // See open_damaged_database.
-  for (const Table* table : missing_tables) {
-    if (unlisted_numbers.upper_bound(table->file_number) == unlisted_numbers.end()) continue;
-    return make_error(ErrorCode::corruption, "an unlisted table may hold the rows of the missing table {}",
-                      table->name);
-  }
+  if (missing_tables.empty()) return {};
+  const std::uint64_t min_missing_number = std::ranges::min(missing_tables, {}, &Table::file_number)->file_number;
+  unlisted_numbers.erase(unlisted_numbers.begin(), unlisted_numbers.upper_bound(min_missing_number));
+  if (!unlisted_numbers.empty()) RETURN_IF_ERROR(preserve_unlisted_tables(directory, unlisted_numbers));
   for (const Table* table : missing_tables) RETURN_IF_ERROR(create_file(get_table_path(*table)));
   return {};
 }
@@ -156,13 +173,15 @@ Result<void> restore_table_tails(rocksdb::Options options, const fs::path& direc
   RETURN_IF_ERROR(database);
   const std::vector<Table> tables = list_tables(**database);
   RETURN_IF_ERROR(create_missing_tables(directory, tables));
+  Result<void> space_result;
   for (const Table& table : tables) {
     if (!has_local_rows(table) || find_tail_offset(options, table)) continue;
     const Result<void> result = restore_tail(table);
     LOG_WARNING("restoring the tail of table {}: {}", table.relative_filename,
                 result ? "done" : result.error().message);
+    if (!result && result.error().code == ErrorCode::out_of_space) space_result = result;
   }
-  return {};
+  return space_result;
 }
 
 Result<void> verify_restored_tables(rocksdb::DB& database) {
