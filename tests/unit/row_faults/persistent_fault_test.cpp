@@ -348,6 +348,28 @@ TEST_F(PersistentFaultTest, OpensWithDamagedSequenceFile) {
   EXPECT_TRUE(check_version(2));
 }
 
+// A write of less than a page also fails, because the kernel first reads that page.
+TEST_F(PersistentFaultTest, ReplacesUnreadableSequenceFileOnlyIfManifestEqualsMirror) {
+  flush_versions(1, 1);
+  const fs::path path = find_current_manifest();
+  const std::uintmax_t earlier_size = fs::file_size(path);
+  flush_versions(2, 2);
+  store_.reset();
+  const ScopedFileFaults faults(options_.directory, [is_deleted = false](const FileCall& call) mutable {
+    if (!call.path.ends_with("/newest/SEQUENCE")) return 0;
+    is_deleted |= call.function == "remove";
+    return !is_deleted && (call.function.ends_with("read") || call.function.ends_with("write")) ? EIO : 0;
+  });
+  fs::copy_file(path, directory_ + "/MANIFEST");
+  fs::resize_file(path, earlier_size);
+  EXPECT_EQ(get_code(open_store()), ErrorCode::corruption);
+  fs::rename(directory_ + "/MANIFEST", path);
+  ASSERT_TRUE(open_store());
+  EXPECT_EQ(get_durable_version(), 2);
+  flush_versions(3, 3);
+  EXPECT_TRUE(check_version(3));
+}
+
 // Without the sequence file, no manifest is known to be complete.
 TEST_F(PersistentFaultTest, KeepsTablesWhenCurrentFileIsMissing) {
   flush_versions(1, 2);

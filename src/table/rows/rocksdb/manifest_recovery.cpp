@@ -162,20 +162,4 @@ Result<void> recover_manifest(const rocksdb::Options& options, const RowsDirecto
   return result;
 }
 
-Result<bool> is_manifest_confirmed(const fs::path& database_path) {
-  const Result<std::uint64_t> sequence = read_sequence_file(database_path);
-  RETURN_IF_ERROR(sequence);
-  const auto read_file = [&](const std::string& name, std::string& content) {
-    return convert_status(rocksdb::ReadFileToString(rocksdb::Env::Default(), database_path / name, &content));
-  };
-  std::string name;
-  RETURN_IF_ERROR(read_file("CURRENT", name));
-  name = name.substr(0, name.find('\n'));
-  std::string manifest;
-  RETURN_IF_ERROR(read_file(name, manifest));
-  std::string mirror;
-  RETURN_IF_ERROR(read_file(name.replace(0, kManifestPrefix.size(), kMirrorPrefix), mirror));
-  return *sequence != 0 && manifest == mirror;
-}
-
 }  // namespace tillerkv

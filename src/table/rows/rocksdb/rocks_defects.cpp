@@ -327,6 +327,18 @@ class ForwardingLogger final : public rocksdb::Logger {
 
 }  // namespace
 
+bool is_manifest_mirrored(const fs::path& directory) {
+  const auto read_file = [](const fs::path& path, std::string& content) {
+    return rocksdb::ReadFileToString(rocksdb::Env::Default(), path, &content).ok();
+  };
+  std::string name;
+  if (!read_file(directory / "CURRENT", name)) return false;
+  const fs::path path = directory / name.substr(0, name.find('\n'));
+  std::string manifest;
+  std::string mirror;
+  return read_file(path, manifest) && read_file(get_mirror_path(path), mirror) && manifest == mirror;
+}
+
 rocksdb::Env* get_rocks_environment() {
   // Never destroyed, because RocksDB's background threads outlive static objects.
   static rocksdb::Env* const environment =
@@ -406,11 +418,24 @@ Result<void> write_sequence_file(const rocksdb::DB& database) {
 Result<std::uint64_t> read_sequence_file(const fs::path& directory) {
   std::string bytes;
   const auto status = rocksdb::ReadFileToString(rocksdb::Env::Default(), directory / kSequenceFileName, &bytes);
-  if (!status.IsPathNotFound()) RETURN_IF_ERROR(convert_status(status));
+  if (const Result<void> result = convert_status(status); !result) {
+    if (status.IsPathNotFound() || (result.error().code == ErrorCode::corruption && is_manifest_mirrored(directory))) {
+      return 0;
+    }
+    return std::unexpected(result.error());
+  }
   ByteReader reader(bytes);
   reader.read_fixed64();  // The format version.
   const std::uint64_t sequence = reader.read_fixed64();
   return bytes == encode_sequence_file(sequence) ? sequence : 0;
+}
+
+Result<void> delete_damaged_sequence_file(const fs::path& directory) {
+  std::error_code error;
+  if (const auto sequence = read_sequence_file(directory); sequence && *sequence == 0) {
+    fs::remove(directory / kSequenceFileName, error);
+  }
+  return convert_file_error(error, directory / kSequenceFileName);
 }
 
 rocksdb::Status check_manifest_complete(const rocksdb::Options& options, const fs::path& directory,

@@ -15,6 +15,8 @@ namespace tillerkv {
 // a mirror, with the same number and content.
 inline constexpr std::string_view kManifestPrefix = "MANIFEST-";
 inline constexpr std::string_view kMirrorPrefix = "MIRROR-";
+// Whether the current manifest of the database in `directory` equals its mirror. False after an error.
+bool is_manifest_mirrored(const std::filesystem::path& directory);
 
 // Debian builds RocksDB with assertions, and one of them aborts the process when RocksDB uses a file again after a
 // failed write. So the files of this environment report the first failed write from every later Sync and Close, and
@@ -52,8 +54,11 @@ std::set<std::string, std::less<>> list_split_keys(rocksdb::DB& database);
 // Records and syncs the sequence number of `database`. No state may be reported as durable before this has succeeded.
 // Requires: the manifest is synced.
 Result<void> write_sequence_file(const rocksdb::DB& database);
-// Returns that number, or 0 if the record is absent or damaged.
+// Returns that number, or 0 if the record is absent or damaged. An unreadable sector counts as damage only if
+// is_manifest_mirrored, because the error may be transient.
 Result<std::uint64_t> read_sequence_file(const std::filesystem::path& directory);
+// Deletes the file if read_sequence_file returns 0. A partial overwrite of an unreadable sector would fail.
+Result<void> delete_damaged_sequence_file(const std::filesystem::path& directory);
 // RocksDB takes a truncated or damaged end of the manifest for an interrupted write: it opens an earlier state, and
 // deletes the later tables. Returns Corruption if the closed database in `directory` ends before `expected_sequence`.
 // Changes no file.

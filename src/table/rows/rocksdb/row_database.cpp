@@ -179,6 +179,7 @@ Result<FlushedState> RowDatabase::open_state(bool is_read_only, bool has_damaged
   FlushedState state;
   std::uint64_t deleted_bytes = 0;
   RETURN_IF_ERROR(read_state_record(*database_, state, deleted_bytes));
+  RETURN_IF_ERROR(delete_damaged_sequence_file(path));
   // A full disk must not prevent reads.
   if (const Result<void> result = write_sequence_file(*database_);
       result || !is_read_only || result.error().code != ErrorCode::out_of_space) {

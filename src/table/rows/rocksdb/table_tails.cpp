@@ -7,7 +7,7 @@
 
 #include "common/bytes.h"
 #include "common/logging.h"
-#include "table/rows/rocksdb/manifest_recovery.h"
+#include "table/rows/rocksdb/rocks_defects.h"
 
 namespace tillerkv {
 namespace {
@@ -107,9 +107,7 @@ Result<void> restore_tail(const Table& table) {
 // A writable open deletes the unlisted tables with `numbers`. They are the output of an interrupted merge or flush,
 // unless the manifest has lost the record of a merge. A link keeps each, in case the mirror has lost that record too.
 Result<void> preserve_unlisted_tables(const fs::path& directory, const std::set<std::uint64_t>& numbers) {
-  const Result<bool> is_confirmed = is_manifest_confirmed(directory);
-  RETURN_IF_ERROR(is_confirmed);
-  if (!*is_confirmed) {
+  if (read_sequence_file(directory).value_or(0) == 0 || !is_manifest_mirrored(directory)) {
     return make_error(ErrorCode::corruption, "unlisted table {} may hold the rows of a missing table",
                       *numbers.begin());
   }

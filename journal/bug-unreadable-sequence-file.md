@@ -1,0 +1,13 @@
+# An unreadable sector in `SEQUENCE` made all rows of a store unreadable
+
+**Found by** a model acting as tester (model-labelled), on real processes. It was a regression of [an earlier fix](bug-read-errors-discard-flush.md).
+
+**How it showed.** Each read of that file failed with `EIO` on the last replica. The store never opened, although all other files were intact.
+
+**Cause.** Every read error of the file failed the open, so that a transient one could not hide a truncated manifest.
+
+**Fix.** If the manifest equals its mirror, an unreadable file counts as a damaged one. Only after the database has opened is the file deleted and written again.
+
+**Test.** `PersistentFaultTest.ReplacesUnreadableSequenceFileOnlyIfManifestEqualsMirror`.
+
+**Limit.** The store stays closed if the mirror also differs or is absent, as before the first start of 0.2.0.
