@@ -225,6 +225,11 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
     shard_creation_times_ = std::move(times);
   }
 
+  // A closed row store reports index 0.
+  bool is_behind_trimmed_log(const proto::ShardStatus& status) const {
+    return status.applied_point().index() != 0 && status.applied_point().index() < directory_.get_highest_base_index();
+  }
+
   ClusterView create_view() const {
     ClusterView view{.options = options_,
                      .topology = topology_,
@@ -265,8 +270,9 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
 
   void handle_server_change(const ServerMonitor& monitor) {
     const proto::ShardStatus* status = monitor.get_status();
-    // A server that receives no records gains nothing from slower commits.
-    if (status && !monitor.is_suspected() && !outage_trackers_.at(monitor.get_name()).lacks_log_source()) {
+    // A server that receives no records, or whose next one is trimmed, gains nothing from slower commits.
+    if (status && !monitor.is_suspected() && !outage_trackers_.at(monitor.get_name()).lacks_log_source() &&
+        !is_behind_trimmed_log(*status)) {
       history_.add_sample(get_commit_sample());
       throttle_.record_progress(monitor.get_name(), status->applied_point().index(), get_committed_offset());
     } else {

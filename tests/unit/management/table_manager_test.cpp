@@ -52,6 +52,7 @@ class FakeShardServer {
       proto::Message message;
       proto::ShardStatus& status = *message.mutable_shard_status();
       status.mutable_applied_point()->set_index(applied_index);
+      if (has_log_source) status.mutable_announced_point()->set_index(log.commit_index);
       if (!flushes_only_on_request) flushed_index = applied_index;
       status.set_flushed_index(flushed_index);
       status.set_topology_index(log.topology->index());
@@ -67,6 +68,7 @@ class FakeShardServer {
   std::uint64_t applied_index = 10'000;
   std::uint64_t flushed_index = applied_index;
   bool flushes_only_on_request = false;
+  bool has_log_source = false;
   std::uint64_t records_per_step = 1000;
   std::optional<Error> error;
 
@@ -172,6 +174,33 @@ TEST_F(TableManagerTest, KeepsCommittingWhileSecondBestReplicaCatchesUp) {
   servers_[2].records_per_step = 12;
   run_steps(50);
   EXPECT_NEAR(run_steps(100), 600, 20);
+}
+
+TEST_F(TableManagerTest, ReplicaBehindTrimmedLogThrottlesNothing) {
+  servers_[2].has_log_source = true;
+  servers_[2].records_per_step = 0;
+  run_steps(500);
+  SimulatedHost log_host(network_, "log:1");
+  const ChannelServer log_server(log_host, log_host.create_loop("log"), Service::log, {"cluster", "log"}, 2s,
+                                 Role::server,
+                                 {.handle_message = [&](ChannelId, Channel& channel, proto::Message& request) {
+                                   proto::Message reply;
+                                   reply.mutable_log_notice()->set_base_index(log_.trim_index);
+                                   *reply.mutable_log_notice()->mutable_topology() = *log_.topology;
+                                   if (request.has_notice_request()) channel.send_message(reply);
+                                   return Result<void>();
+                                 }});
+  proto::Server log_member;
+  log_member.set_name("log");
+  log_member.set_address("log:1");
+  loop_.post([&] { directory_.connect_members(create_initial_topology(std::vector{log_member}, 1)); });
+  run_steps(100);
+  ASSERT_GT(directory_.get_highest_base_index(), servers_[2].applied_index);
+  for (const int index : {0, 1}) {
+    servers_[index].host.crash();
+    EXPECT_EQ(run_steps(500), 5000);
+    EXPECT_LE(log_.trim_index, servers_[0].flushed_index);
+  }
 }
 
 TEST_F(TableManagerTest, StopsTrimmingWithOneConnectedReplica) {
