@@ -8,3 +8,5 @@ Found by a model that read the code (model-labelled).
   opens those connections at its first read, and reports 0 until then.
 - **Tests.** `PartialPartitionTest.NodeReportsShardThatItDoesNotReach` and `DiagnosisTest.ReportsNodeThatDoesNotReachReadableShard`.
 - **Cost.** One more metric, and a pass over the replica groups every 20 ms.
+
+Only the connections for clients' reads count. A leader that cannot read the client rows has its own problem, and hands over.

@@ -62,9 +62,8 @@ class NodeServer::Implementation : private Store::Listener {
     // The LeaseHost has described its own store, which serves no client's reads.
     proto::NodeStatus store_status;
     store_->describe_store(store_status);
-    std::uint64_t& unreachable_seconds = (*status.mutable_counters())["shard_unreachable_seconds"];
-    unreachable_seconds =
-        std::max(unreachable_seconds, (*store_status.mutable_counters())["shard_unreachable_seconds"]);
+    (*status.mutable_counters())["shard_unreachable_seconds"] =
+        (*store_status.mutable_counters())["shard_unreachable_seconds"];
     locator_.describe_route(status);
     forwarder_.describe_forwarder(status);
     clients_.describe_service(status);
