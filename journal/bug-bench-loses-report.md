@@ -6,6 +6,5 @@
 - **Cause:** `bench` had its own copy of the output and error handling. With a closed standard descriptor, any command could write
   its output to a file that it had opened later.
 - **Fix:** `bench` uses `set_action`, and a missing wallet fails the run. Closed standard descriptors are reserved at the start.
-- **Test:** `test_unwritable_result_fails_the_command`. The missing wallet has no test. `bench` still cannot see a lost trade,
-  deposit or `use_item`, which keeps every total; `tillerkv chaos` can.
+- **Test:** `test_unwritable_result_fails_the_command`. Also `test_wallet_that_is_missing_in_snapshot_fails_run`.
 - **Cost:** An error before the run exits with 2, 3 or 4 instead of 1.

@@ -329,6 +329,8 @@ which only exposed the replica that had stopped four minutes earlier. The 22 fai
 
 ### Open findings
 
+At 7d41fee. The README lists the bugs that are still open.
+
 - **Copies are very slow under load**: about 1 MB/s for a server, against about 10 MB/s once the load had ended. The rebuild had finished none of its 23
   shards after 175 s. The probable cause is that each chunk is read again, in turn, at the 16 oldest pins, and that short snapshots always supply 16.
 - At 1420eef, a leader kill 5 s after the erasure was followed by five epochs in 4 s that did not serve. The cause is unknown. At 6ea8889 no outage exceeded 4.4 s.
@@ -402,6 +404,8 @@ These ran on real processes, most of them with TLS. One lost an item: an asyncio
 | Config files | 28 other spellings of each of the two files: each was read as intended, or refused with its cause. |
 
 ### What remains
+
+At 7d41fee. The README lists the bugs that are still open.
 
 - Work that first waits for something else, and uses the transaction after its commit, still leaves the first half committed,
   in Python and Node.js. So does a coroutine that is stored and never awaited.

@@ -44,7 +44,7 @@ manifest twice, and the first edit only reserves a file number.
 | | A range tombstone does not hide the rows of its own table. | `SkipNextDeleted` and `SkipPrevDeleted` compare sequence numbers with `<` |
 | Open | A writable open writes and syncs a new manifest, so what it finds is durable. | `DeleteUnreferencedSstFiles`, `LogAndApplyForRecovery` |
 | Table files | `SstFileWriter::Finish` syncs. `SstFileReader` ignores range tombstones and has no merging iterator. | `sst_file_writer.cc`, `sst_file_reader.cc` |
-| Checkpoints | Built under a temporary name and renamed. The parent is not synced; the flush does that before it ingests. The directory itself is synced only after the rename, which is safe on a file system that journals metadata in order. | `CreateCheckpoint` |
+| Checkpoints | Built under a temporary name and renamed. The parent is not synced; the flush does that before it ingests. RocksDB syncs the directory itself only after the rename, so the store [syncs it first](bug-checkpoint-renamed-before-sync.md). | `CreateCheckpoint` |
 | Asio | `release` removes the socket from Asio's epoll set, so a loop can take it. | `reactive_socket_service_base.ipp`, `epoll_reactor.ipp` |
 | OpenSSL | `SSL_want_read` is false after a fatal record error, and no bytes are read ahead. | `rec_layer_s3.c` |
 | | `EVP_MAC_init` with a key restarts SipHash. | `siphash_prov.c` |
