@@ -1,4 +1,4 @@
-# Reads at old snapshots saturate the read threads during copies (open)
+# Reads at old snapshots saturate the read threads during copies
 
 - **Finder:** A model, on real processes, with the load of bug-history-growth-stalls-copies.md and a row cache of 4 MiB, at a load average of 110 to 160
   on 32 cores.
@@ -9,5 +9,10 @@
 - **Cause, inferred:** A read at version V seeks in each flush since its checkpoint whose lowest version is at most V. A copy writes rows at the versions of
   open snapshots, so every flush during a copy becomes two more layers of their reads, whatever their keys. The copy itself needs up to 17 consecutive
   reads of each chunk, so it slows down too.
-- **Test:** `HistoryReadCostTest.ExpectedFailureScanSkipsFlushesOfUnrelatedCopy`.
-- **Not built:** An index of the key ranges that each flush holds at old versions. It changes the row format, and a mistake in it would give wrong rows.
+- **Fix:** Each flush records in memory the key ranges that it wrote below the highest version of the earlier flushes (`BackdatedRanges`). A read below that
+  version omits the flush unless it overlaps one. The ranges only ever cover too much; a read at or above a `clear_range` of the flush never omits it.
+- **Tests:** `HistoryReadCostTest.ReadsSkipFlushesOfUnrelatedCopy`, `ReadsOfBackdatedWritesMatchModel`.
+- **Result:** The same load passed without a violation, with 81,791 commits and 8,132 reads of open snapshots, at a load average of 170 to 230.
+- **Cost:** A flush during a copy visits its keys once more, and keeps at most 256 ranges for each of its two files. No format changes.
+- **Limit:** Files that a restart recovers have no ranges, so their reads cost as much as before. The read threads still took 73% of the CPU time in one
+  sample of that run: a read also merges up to 16 flushes after its checkpoint, and this load has a block cache of 1 MiB.

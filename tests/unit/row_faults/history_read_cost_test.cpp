@@ -1,5 +1,4 @@
-#include <gtest/gtest-spi.h>
-
+#include <random>
 #include <set>
 
 #include "tests/unit/row_faults/modelled_store.h"
@@ -11,7 +10,7 @@ using HistoryReadCostTest = ModelledStoreTest;
 
 // See journal/bug-history-reads-saturate-readers.md. As in a copy with an open snapshot, each flush holds a row at
 // version 1.
-TEST_F(HistoryReadCostTest, ExpectedFailureScanSkipsFlushesOfUnrelatedCopy) {
+TEST_F(HistoryReadCostTest, ReadsSkipFlushesOfUnrelatedCopy) {
   constexpr std::size_t kFlushCount = 40;
   reopen_store();
   write_version(1, pack_mutations({{MutationType::set, "a", "old"}}));
@@ -27,8 +26,57 @@ TEST_F(HistoryReadCostTest, ExpectedFailureScanSkipsFlushesOfUnrelatedCopy) {
       return 0;
     });
     ASSERT_EQ(scan_range(*store_, {"a", "b"}, 1).rows, (Rows{{"a", "old"}}));
+    ASSERT_EQ(read_value(*store_, "a", 1), "old");
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(read_paths.size(), kFlushCount / 2), "read_paths");
+  EXPECT_LE(read_paths.size(), 1);
+}
+
+// Each shard has its own version, which advances at its own rate, so most flushes hold writes below earlier flushes.
+TEST_F(HistoryReadCostTest, ReadsOfBackdatedWritesMatchModel) {
+  constexpr std::size_t kShardCount = 12;
+  constexpr std::size_t kRowsPerShard = 200;
+  reopen_store();
+  std::mt19937 random(1);
+  // The keys of the last shards differ only after 300 bytes.
+  const auto make_row_key = [](std::size_t shard, std::size_t row) {
+    return fmt::format("{}{:02}/{:03}", std::string(shard < 9 ? 0 : 300, 'p'), shard, row);
+  };
+  // By shard and version.
+  std::vector<std::vector<Model>> models(kShardCount, std::vector<Model>(1));
+  for (int step = 1; step <= 300; ++step) {
+    const std::size_t shard = std::min(random() % kShardCount, random() % (2 * kShardCount));
+    Model model = models[shard].back();
+    std::string mutations;
+    if (step % 47 == 0) {
+      const KeyRange range{make_row_key(shard, 20), make_row_key(shard, 150)};
+      append_mutation(mutations, {MutationType::clear_range, range.begin, range.end});
+      model.erase(model.lower_bound(range.begin), model.lower_bound(range.end));
+    }
+    for (std::size_t count = step % 2 == 0 ? 2 : 100; count > 0; --count) {
+      const std::string key = make_row_key(shard, random() % kRowsPerShard);
+      const MutationType type = std::array{MutationType::set, MutationType::add, MutationType::clear}[random() % 3];
+      const std::string operand = type == MutationType::clear ? "" : encode_number(step);
+      append_mutation(mutations, {type, key, operand});
+      model[key] = type == MutationType::add ? apply_add(model[key], operand) : operand;
+      if (type == MutationType::clear) model.erase(key);
+    }
+    write_version(models[shard].size(), mutations);
+    models[shard].push_back(std::move(model));
+    if (step % 20 == 0 || step % 20 == 2) require_success(store_->flush_writes());
+  }
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    for (Version version = 1; version < models[shard].size(); ++version) {
+      const Model& model = models[shard][version];
+      for (std::size_t row = random() % 10; row < kRowsPerShard; row += 10) {
+        const KeyRange range{make_row_key(shard, row), make_row_key(shard, row + 10)};
+        SCOPED_TRACE(fmt::format("shard {}, row {}, version {}", shard, row, version));
+        ASSERT_EQ(scan_range(*store_, range, version).rows,
+                  Rows(model.lower_bound(range.begin), model.lower_bound(range.end)));
+        ASSERT_EQ(read_value(*store_, range.begin, version),
+                  model.contains(range.begin) ? std::optional(model.at(range.begin)) : std::nullopt);
+      }
+    }
+  }
 }
 
 }  // namespace

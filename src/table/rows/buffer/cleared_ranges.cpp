@@ -1,5 +1,7 @@
 #include "table/rows/buffer/cleared_ranges.h"
 
+#include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "common/bytes.h"
@@ -60,6 +62,12 @@ std::vector<KeyRange> ClearedRanges::list_ranges() const {
   ranges.reserve(union_.size());
   for (const auto& [begin, end] : union_) ranges.push_back({begin, end});
   return ranges;
+}
+
+Version ClearedRanges::find_min_version() const {
+  Version version = std::numeric_limits<Version>::max();
+  for (const auto& [begin, fragment] : fragments_) version = std::min(version, fragment.version);
+  return version;
 }
 
 }  // namespace tillerkv

@@ -24,6 +24,8 @@ class ClearedRanges {
   std::optional<KeyRange> find_range(std::string_view key, Version version) const;
   // Returns the union of all ranges, in ascending order.
   std::vector<KeyRange> list_ranges() const;
+  // The lowest version at which find_range returns a fragment; without any, the highest possible version.
+  Version find_min_version() const;
 
  private:
   struct Fragment {

@@ -89,11 +89,13 @@ std::vector<FileSize> list_file_sizes(const fs::path& path) {
   return sizes;
 }
 
-HistoryFile::HistoryFile(const fs::path& directory, Type type, std::uint64_t generation, Version version)
+HistoryFile::HistoryFile(const fs::path& directory, Type type, std::uint64_t generation, Version version,
+                         BackdatedRanges backdated_ranges)
     : type(type),
       generation(generation),
       version(version),
-      path(directory / fmt::format("{}-{}.{}", generation, version, kExtensions[std::to_underlying(type)])) {}
+      path(directory / fmt::format("{}-{}.{}", generation, version, kExtensions[std::to_underlying(type)])),
+      backdated_ranges(std::move(backdated_ranges)) {}
 
 Result<const RowLayer*> HistoryFile::open_layer(const rocksdb::Options& rows_options) {
   const std::lock_guard lock(mutex_);
@@ -147,15 +149,16 @@ Result<void> RowHistory::delete_files(const Files& files) {
   return {};
 }
 
-Result<void> RowHistory::append_layers(const rocksdb::Options& rows_options, Version version, RowLayers& layers) const {
+Result<void> RowHistory::append_layers(const rocksdb::Options& rows_options, const Scan& scan,
+                                       RowLayers& layers) const {
   for (auto file = files_.rbegin(); file != files_.rend(); ++file) {
-    if ((*file)->version > version) continue;
+    if ((*file)->version > scan.version || !(*file)->backdated_ranges.may_affect_scan(scan)) continue;
     const auto layer = (*file)->open_layer(rows_options);
     RETURN_IF_ERROR(layer);
     layers.push_back(*layer);
     if ((*file)->type == Type::checkpoint) return {};
   }
-  return make_error(ErrorCode::transaction_too_old, "no checkpoint is at or below version {}", version);
+  return make_error(ErrorCode::transaction_too_old, "no checkpoint is at or below version {}", scan.version);
 }
 
 std::optional<Version> RowHistory::get_oldest_version() const {

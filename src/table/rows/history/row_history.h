@@ -4,6 +4,7 @@
 #include <mutex>
 #include <vector>
 
+#include "table/rows/history/backdated_ranges.h"
 #include "table/rows/rocksdb/rocks_support.h"
 #include "table/rows/row_store.h"
 
@@ -23,7 +24,8 @@ class HistoryFile {
   enum class Type { checkpoint, rows, versions };
 
   // `generation` counts flushes. `version` is the highest in a checkpoint, or the lowest in a flushed buffer.
-  HistoryFile(const std::filesystem::path& directory, Type type, std::uint64_t generation, Version version);
+  HistoryFile(const std::filesystem::path& directory, Type type, std::uint64_t generation, Version version,
+              BackdatedRanges backdated_ranges = {});
 
   Result<const RowLayer*> open_layer(const rocksdb::Options& rows_options);
   bool is_checkpoint() const { return type == Type::checkpoint; }
@@ -34,6 +36,8 @@ class HistoryFile {
   const std::uint64_t generation;
   const Version version;
   const std::filesystem::path path;
+  // Excludes no read for a checkpoint, or for a file that was recovered.
+  const BackdatedRanges backdated_ranges;
 
  private:
   std::mutex mutex_;
@@ -51,8 +55,8 @@ class RowHistory {
   static Result<RowHistory> recover_files(const std::filesystem::path& directory, std::uint64_t generation);
   static Result<void> delete_files(const Files& files);
 
-  // Appends the layers for a read at `version`, newest first. Requires: `version` is at least get_oldest_version().
-  Result<void> append_layers(const rocksdb::Options& rows_options, Version version, RowLayers& layers) const;
+  // Appends the layers for `scan`, newest first. Requires: its version is at least get_oldest_version().
+  Result<void> append_layers(const rocksdb::Options& rows_options, const Scan& scan, RowLayers& layers) const;
   // The version of the oldest checkpoint, or nullopt for an empty history.
   std::optional<Version> get_oldest_version() const;
   const Files& get_files() const { return files_; }

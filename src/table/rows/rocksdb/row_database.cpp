@@ -226,8 +226,11 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
   // It may be a link to a live table.
   const fs::path ingested_path = history_directory_ / kIngestedName;
   RETURN_IF_ERROR(remove_path(ingested_path));
+  const std::vector<const WriteBuffer::KeyNode*> nodes = buffer.list_keys();
+  const BackdatedRanges backdated_ranges(buffer, nodes, state.version);
   const auto make_file = [&](HistoryFile::Type type) {
-    return std::make_shared<HistoryFile>(history_directory_, type, state.generation + 1, buffer.get_min_version());
+    return std::make_shared<HistoryFile>(history_directory_, type, state.generation + 1, buffer.get_min_version(),
+                                         backdated_ranges);
   };
   const auto rows_file = make_file(HistoryFile::Type::rows);
   const auto versions_file = make_file(HistoryFile::Type::versions);
@@ -237,7 +240,6 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
     state.version = std::max(state.version, buffer.get_max_version());
     new_files.insert(new_files.end(), {versions_file, rows_file});
   }
-  const std::vector<const WriteBuffer::KeyNode*> nodes = buffer.list_keys();
 
   ++state.flush_count;
   const bool is_cached = std::exchange(cached_flush_count_, state.flush_count) == state.flush_count;
@@ -355,7 +357,9 @@ Result<void> RowDatabase::append_flushed_value(const ReadView& view, const Hashe
     return {};
   }
   RowLayers layers;
-  RETURN_IF_ERROR(state.history.append_layers(rows_options_, version, layers));
+  const std::string successor_key = get_successor_key(key.bytes);
+  const Scan scan{.begin = key.bytes, .end = successor_key, .version = version};
+  RETURN_IF_ERROR(state.history.append_layers(rows_options_, scan, layers));
   return append_layered_value(layers, key.bytes, version, value);
 }
 
@@ -366,7 +370,7 @@ Result<void> RowDatabase::scan_rows(const ReadView& view, const Scan& scan, std:
   for (const auto& buffer : view.buffers) layers.push_back(buffer.get());
   const CachedRows::Layer flushed_rows(cached_rows_, view);
   if (scan.version < state.version) {
-    RETURN_IF_ERROR(state.history.append_layers(rows_options_, scan.version, layers));
+    RETURN_IF_ERROR(state.history.append_layers(rows_options_, scan, layers));
   } else {
     layers.push_back(&flushed_rows);
   }
