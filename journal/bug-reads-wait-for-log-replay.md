@@ -13,7 +13,16 @@ The page cache stayed warm. Each row is one run, and gives the time from the res
 | All servers | 3,723 | 2.1 |
 | All servers, after 33 s without writes | 0 | 0.7 |
 
-That fits the replay as a cause, but does not reproduce the 6.5 s. No fix was built:
+That fits the replay as a cause, but does not reproduce the 6.5 s.
+
+An attempt flushed after 16 MiB of writes instead of 1 GiB, which adds no flush under a light load. Each cell is one run, at a load average of 98 to 134:
+
+| Restarted | Flush after 1 GiB | Flush after 16 MiB |
+| --- | --- | --- |
+| The table servers | 1.4 s, 7,027 unflushed records | 1.5 s, 1,243 |
+| All servers | 1.2 s, 5,203 | 0.8 s, 1,950 |
+
+It was not kept: the gain is below the difference between equal runs, and it multiplies the flushes under load. Other options were not built:
 
 | Option | Why not |
 | --- | --- |
