@@ -3,8 +3,10 @@
 - **Finder:** A model, by reading the code. It was reproduced only on the simulated runtime.
 - **Symptom:** A read of an open snapshot failed with the final `transaction_too_old` while the third replica was paused or disconnected.
 - **Cause:** The router took the horizons of a majority as proof of expiry. Damage, a revocation or a missed pin raises a horizon too.
-- **Fix:** If the node has known a pin of the version for a second when the read starts, every replica must refuse it. A newer pin does not count,
-  because `snapshot(version)` also pins a version that has long expired, and its first read should say so with one replica down.
-- **Tests:** `ReadRouterTest.WaitsForPausedReplicaWhenOpenSnapshotIsBelowTwoHorizons`, `ReturnsTransactionTooOldBelowTwoHorizonsWithNewOrReleasedPin`.
-- **Cost:** With one replica down, later reads of an expired or revoked snapshot time out.
-- **Limit:** A majority still decides in the first second after a client changes its node, and beyond 1,024 pins on one thread of a node.
+- **Fix:** If the node knows a pin that preceded the expiry of its version, every replica must refuse the read, unless one reports a revocation. Other pins do
+  not count, because `snapshot(version)` also pins a version that has long expired; see bug-expired-snapshot-times-out.md.
+- **Tests:** `ReadRouterTest.WaitsForPausedReplicaWhenOpenSnapshotIsBelowTwoHorizons`, `WaitsForPausedReplicaWhenPastSnapshotIsBelowTwoHorizons`,
+  `ReturnsTransactionTooOldBelowTwoHorizonsWithNewOrReleasedPin`.
+- **Cost:** If the third replica stays down, the read times out.
+- **Limit:** If the version was over 0.5 s old when its pin reached the node, as after a change of nodes, a majority may still decide until the first
+  successful read. It also decides beyond 1,024 pins on one thread of a node.

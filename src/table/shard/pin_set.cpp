@@ -40,6 +40,22 @@ void PinSet::add_pins(absl::Span<const Version> versions, Version horizon, Insta
   }
 }
 
+void PinSet::restore_silent_pins(const proto::PinRequest& request, Version horizon, Instant now, Duration duration,
+                                 std::string_view node_address) {
+  const std::lock_guard lock(mutex_);
+  for (const proto::PinRequest::SilentPin& pin : request.silent_pins()) {
+    const Instant renewal_time = now - std::chrono::milliseconds(pin.age_ms());
+    if (pin.version() < horizon || pin.version() <= last_revoked_version_ || renewal_time + duration <= now) continue;
+    // An existing pin may have been released through another node.
+    if (pins_.size() >= kMaxPinCount || pins_.contains(pin.version())) continue;
+    pins_[pin.version()] = {.creation_time = renewal_time,
+                            .renewal_time = renewal_time,
+                            .expiry_time = renewal_time + duration,
+                            .node_address = std::string(node_address),
+                            .holder_ids = {pin.holder_id()}};
+  }
+}
+
 void PinSet::release_pin(Version version, std::uint64_t holder_id) {
   const std::lock_guard lock(mutex_);
   if (const auto pin = pins_.find(version); pin != pins_.end()) pin->second.holder_ids.erase(holder_id);
@@ -89,6 +105,11 @@ std::size_t PinSet::revoke_pins(Version version, std::string reason, Instant now
   revocation_reason_ = std::move(reason);
   pins_.erase(pins_.begin(), end);
   return open_count;
+}
+
+bool PinSet::contains_pin(Version version) const {
+  const std::lock_guard lock(mutex_);
+  return pins_.contains(version);
 }
 
 std::optional<std::string> PinSet::find_revocation_reason(Version version) const {

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "client.pb.h"
 #include "common/time.h"
 #include "shard.pb.h"
 #include "tillerkv/error.h"
@@ -25,6 +26,9 @@ class PinSet {
   // Takes logarithmic time for each version, because every reader thread waits meanwhile.
   void add_pins(absl::Span<const Version> versions, Version horizon, Instant now, Duration duration,
                 std::string_view node_address, absl::Span<const std::uint64_t> holder_ids = {});
+  // Adds the pins of `request.silent_pins()` whose versions have none, as of their last renewal, while there is room.
+  void restore_silent_pins(const proto::PinRequest& request, Version horizon, Instant now, Duration duration,
+                           std::string_view node_address);
   // A pin without holders is closed. It still limits the horizon until its expiry.
   void release_pin(Version version, std::uint64_t holder_id);
   // Keeps all versions readable until `expiry_time`, for pins that are not known. Subject to revoke_pins.
@@ -35,6 +39,7 @@ class PinSet {
   // Removes the pins below `version` for good. Returns the number that belonged to open snapshots.
   std::size_t revoke_pins(Version version, std::string reason, Instant now);
 
+  bool contains_pin(Version version) const;
   // Returns the reason for the revocation of the pins at or above `version`, if there was one.
   std::optional<std::string> find_revocation_reason(Version version) const;
   std::uint64_t get_revoked_count() const;

@@ -60,6 +60,8 @@ Result<void> ShardReader::handle_message(ChannelId id, Channel& channel, proto::
   } else if (message.has_pin_request()) {
     state_.pins.add_pins(message.pin_request().versions(), state_.horizon, loop_.get_time(), pin_duration_,
                          channel.get_peer().address(), message.pin_request().holder_ids());
+    state_.pins.restore_silent_pins(message.pin_request(), state_.horizon, loop_.get_time(), pin_duration_,
+                                    channel.get_peer().address());
     for (const auto& release : message.pin_request().releases()) {
       state_.pins.release_pin(release.version(), release.holder_id());
     }
@@ -242,7 +244,11 @@ void ShardReader::send_error(Channel& channel, const proto::ReadRequest& request
   proto::ReadReply& reply = *message.mutable_read_reply();
   reply.set_id(request.id());
   encode_error(error, *reply.mutable_error());
-  reply.set_is_before_copy(error.code == ErrorCode::transaction_too_old && request.version() >= state_.horizon);
+  if (const Version version = request.version(); error.code == ErrorCode::transaction_too_old) {
+    reply.set_is_before_copy(version >= state_.horizon);
+    reply.set_is_expired(version < state_.retention_version && !state_.pins.contains_pin(version));
+    reply.set_is_revoked(version != 0 && state_.pins.find_revocation_reason(version).has_value());
+  }
   CommitPoint point = state_.applied_point.load_point();
   point.advance_to(state_.announced_point.load_point());
   encode_point(point, *reply.mutable_known_point());

@@ -83,6 +83,31 @@ class ReadRouterTest : public testing::Test {
     return version;
   }
 
+  void renew_pin(Version version, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 500ms) {
+      cluster.node.loop.post([=, this] { cluster.node.router.pin_version(version); });
+      cluster.run_commits(500ms);
+    }
+  }
+
+  // "a" and "b" miss the renewals of `version` until they have discarded it, and then "c" pauses for less than
+  // pin_duration.
+  void expect_read_from_paused_replica(Version version) {
+    for (const char* address : {"a:1", "b:1"}) cluster.network.set_partitioned("node:1", address, true);
+    renew_pin(version, 7s);
+    cluster.network.heal_partitions();
+    renew_pin(version, 3s);
+    proto::ReadRequest request = request_keys({"k000"}, version);
+    for (const char name : {'a', 'b'}) {
+      ASSERT_EQ(get_error_code(cluster.read_direct(name, request)), ErrorCode::transaction_too_old);
+    }
+    cluster.get_server('c').host->set_paused(true);
+    cluster.scheduler.schedule_task(3s, [this] { cluster.get_server('c').host->set_paused(false); });
+    request.set_timeout_ms(20'000);
+    const proto::ReadReply reply = cluster.read_routed(request);
+    EXPECT_FALSE(reply.has_error()) << reply.error().message();
+  }
+
   int slow_read_count = 0;
   // The only node has rank 0, so it prefers "a".
   ShardCluster cluster{{{"", "abc"}}};
@@ -186,13 +211,65 @@ TEST_F(ReadRouterTest, WaitsForPausedReplicasWhenVersionIsBelowOneHorizon) {
 }
 
 TEST_F(ReadRouterTest, WaitsForPausedReplicaWhenOpenSnapshotIsBelowTwoHorizons) {
-  proto::ReadRequest request = request_keys({"k000"}, discard_history_of_two_replicas());
-  request.set_timeout_ms(20'000);
-  cluster.node.loop.post([&] { cluster.node.router.pin_version(request.version()); });
-  cluster.scheduler.run_for(3s);
-  cluster.scheduler.schedule_task(8s, [&] { cluster.get_server('c').host->set_paused(false); });
-  const proto::ReadReply reply = cluster.read_routed(request);
-  EXPECT_FALSE(reply.has_error()) << reply.error().message();
+  cluster.run_commits(1s);
+  expect_read_from_paused_replica(cluster.commit_rows(1, "pinned"));
+}
+
+TEST_F(ReadRouterTest, WaitsForPausedReplicaWhenPastSnapshotIsBelowTwoHorizons) {
+  const Version version = cluster.commit_rows(1, "pinned");
+  cluster.run_commits(1500ms);
+  renew_pin(version, 500ms);
+  ASSERT_FALSE(cluster.read_routed(request_keys({"k000"}, version)).has_error());
+  expect_read_from_paused_replica(version);
+}
+
+TEST_F(ReadRouterTest, ReturnsTransactionTooOldForSnapshotOfExpiredVersionWithOneReplicaDown) {
+  const Version version = cluster.commit_rows(1, "expired");
+  cluster.run_commits(5s);
+  cluster.stop_server('c');
+  renew_pin(version, 3s);
+  EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, version))), ErrorCode::transaction_too_old);
+}
+
+TEST_F(ReadRouterTest, ReturnsRevocationReasonWithOneReplicaDown) {
+  cluster.run_commits(1s);
+  const Version version = cluster.commit_rows(1, "revoked");
+  renew_pin(version, 3s);
+  ASSERT_FALSE(cluster.read_routed(request_keys({"k000"}, version)).has_error());
+  cluster.stop_server('c');
+  for (const char name : {'a', 'b'}) {
+    cluster.get_server(name).pin_usage = {.bytes = 2000, .max_bytes = 1000, .min_version = version + 1};
+  }
+  renew_pin(version, 2s);
+  for (const bool should_restart : {false, true}) {
+    if (should_restart) {
+      cluster.stop_server('a');
+      cluster.start_server('a');
+      renew_pin(version, 5s);
+    }
+    const proto::ReadReply reply = cluster.read_routed(request_keys({"k000"}, version));
+    EXPECT_EQ(get_error_code(reply), ErrorCode::transaction_too_old);
+    EXPECT_THAT(reply.error().message(), testing::HasSubstr("the free disk space allows 1000"));
+  }
+}
+
+// After its restart, "d" holds its horizon below the version that it never copied.
+TEST(RestartReadTest, ReturnsTransactionTooOldForExpiredVersionAboveHeldHorizon) {
+  ShardOptions options = get_test_options();
+  options.pin_duration = 60s;
+  ShardCluster cluster({{"", "abc"}}, options);
+  cluster.run_commits(3s);
+  cluster.stop_server('d');
+  cluster.start_server('d');
+  const proto::ReadRequest request = request_keys({"k000"}, cluster.commit_rows(1, "expired"));
+  cluster.run_commits(5s);
+  cluster.change_shards({{"", "abc", "d"}});
+  ASSERT_TRUE(cluster.wait_until_durable('d'));
+  cluster.change_shards({{"", "bcd"}});
+  cluster.run_commits(200ms);
+  ASSERT_TRUE(cluster.read_direct('d', request).is_before_copy());
+  cluster.stop_server('b');
+  EXPECT_EQ(get_error_code(cluster.read_routed(request)), ErrorCode::transaction_too_old);
 }
 
 TEST_F(ReadRouterTest, ReturnsTransactionTooOldBelowTwoHorizonsWithNewOrReleasedPin) {

@@ -72,6 +72,11 @@ class SnapshotCopyTest : public testing::Test {
     const Version version = open_long_snapshot();
     run_snapshots(2s);
     cluster.run_commits(2s);
+    restart_and_copy(server_names);
+    return version;
+  }
+
+  void restart_and_copy(std::string_view server_names) {
     for (const char name : server_names) {
       cluster.stop_server(name);
       cluster.start_server(name);
@@ -79,7 +84,6 @@ class SnapshotCopyTest : public testing::Test {
     start_copy();
     cluster.run_commits(3s);
     finish_copy();
-    return version;
   }
 
   // The cluster compares each reply with its model.
@@ -231,10 +235,36 @@ TEST_F(SnapshotCopyTest, HoldsSnapshotOfPausedClientAfterRestartOfTarget) {
   EXPECT_TRUE(is_snapshot_copied(copy_after_restarts("d")));
 }
 
+// Only the node knows that the version is pinned.
+TEST_F(SnapshotCopyTest, HoldsSnapshotOfPausedClientAfterRestartOfSourcesAndTarget) {
+  EXPECT_TRUE(is_snapshot_copied(copy_after_restarts("abcd")));
+}
+
 // The servers keep the version, but none knows that it is pinned.
-TEST_F(SnapshotCopyTest, ExpectedFailureHoldsSnapshotOfPausedClientAfterRestartOfSourcesAndTarget) {
-  const Version version = copy_after_restarts("abcd");
+TEST_F(SnapshotCopyTest, ExpectedFailureHoldsSnapshotOfPausedClientAfterRestartsAndLossOfNode) {
+  TestNode node(cluster.network, "node2:1");
+  const Version version = cluster.commit_rows(1, "pinned");
+  node.loop.post([&] { node.router.pin_version(version); });
+  cluster.run_commits(4s);
+  node.host.crash(CrashMode::reset);
+  restart_and_copy("abcd");
+  EXPECT_FALSE(cluster.read_direct('a', request_keys({"k000"}, version)).has_error());
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_snapshot_copied(version)), "is_snapshot_copied");
+}
+
+TEST_F(SnapshotCopyTest, RepeatedPinOfSilentClientIsNotOpenAndExpires) {
+  const Version version = open_long_snapshot();
+  run_snapshots(2s);
+  cluster.run_commits(5s);
+  cluster.stop_server('a');
+  cluster.start_server('a');
+  cluster.run_commits(2s);
+  EXPECT_EQ(cluster.get_server('a').status.pins_size(), 0);
+  for (int second = 0; second < 60; ++second) {
+    cluster.commit_rows(1, "later");
+    cluster.scheduler.run_for(1s);
+  }
+  for (const char name : {'a', 'b'}) EXPECT_GT(cluster.get_server(name).status.horizon(), version) << name;
 }
 
 // A topology record does not advance the version, so both drops have the same interval in PastRanges.

@@ -120,7 +120,9 @@ class ReadRouter::Implementation {
     Endpoints awaited;                            // They have the request and have not replied.
     Endpoints tried;                              // Those, and the ones that refused it in this round.
     std::vector<ShardEndpoint*> without_version;  // They have replied that they do not hold the version.
-    std::vector<ShardEndpoint*> past_version;     // Those of them whose horizon has passed it.
+    std::vector<ShardEndpoint*> past_version;     // Those of them that no longer retain it.
+    bool is_below_horizon = false;                // Of any replica.
+    std::unique_ptr<Error> revocation;            // A refusal that names the limit at which the pins were revoked.
     Duration retry_delay = kCheckInterval;
     std::unique_ptr<Error> refusal;  // The most definite one so far.
     Instant refusal_time;
@@ -271,26 +273,26 @@ class ReadRouter::Implementation {
     pool_.record_reply_size(reply_bytes);
     Read* read = find_read(reply.id());
     if (!read) return hedge_budget_.charge_unused_reply(reply_bytes);
-    if (!reply.has_error()) return remove_read(*read)->callback(reply);
+    if (!reply.has_error()) {
+      pins_.record_successful_read(reply.version());
+      return remove_read(*read)->callback(reply);
+    }
     count_probe("read_refused");
     const Instant now = loop_.get_time();
-    const Error error = decode_error(reply.error());
+    Error error = decode_error(reply.error());
     // A replica that is itself copying the rows can get their history only from the others.
     if (error.code == ErrorCode::wrong_shard && read->message.read_request().has_copy_options()) {
       add_endpoint(read->without_version, source);
     }
     if (error.code == ErrorCode::transaction_too_old) {
       add_endpoint(read->without_version, source);
-      if (!reply.is_before_copy()) add_endpoint(read->past_version, source);
+      if (!reply.is_before_copy() || reply.is_expired()) add_endpoint(read->past_version, source);
+      read->is_below_horizon |= !reply.is_before_copy();
+      if (reply.is_revoked()) read->revocation = std::make_unique<Error>(error);
+      if (read->revocation) error = *read->revocation;
       if (!route_read(*read, now)) return;
       if (pool_.contains_all_replicas(read->group_index, read->without_version)) return fail_read(*read, error);
-      // A replica may have lost its history, missed a pin or copied the rows later. That says nothing about the others,
-      // however long they stay silent. Only the horizons of a majority show that the version has expired.
-      // They do not for an open snapshot, unless its pin is so new that the version may have expired before it.
-      if (2 * read->past_version.size() <= pool_.get_replica_count(read->group_index) ||
-          pins_.is_pinned_since(read->message.read_request().version(), read->start_time - kPinRenewalInterval)) {
-        return replace_attempt(*read, source, now);
-      }
+      if (!is_expired_or_revoked(*read)) return replace_attempt(*read, source, now);
     }
     if (error.code != ErrorCode::transaction_too_old && error.code != ErrorCode::future_version) {
       source.start_avoidance(now);
@@ -305,6 +307,14 @@ class ReadRouter::Implementation {
       read->refusal_time = now;
     }
     replace_attempt(*read, source, now);
+  }
+
+  // A replica may have lost its history, missed a pin or copied the rows later. That says nothing about the others,
+  // however long they stay silent, so expiry needs a majority. It must include a horizon, because replicas that have
+  // just restarted know no pins. A version with an effective pin cannot expire, but it can be revoked.
+  bool is_expired_or_revoked(const Read& read) const {
+    return read.is_below_horizon && 2 * read.past_version.size() > pool_.get_replica_count(read.group_index) &&
+           (read.revocation || !pins_.has_effective_pin(read.message.read_request().version()));
   }
 
   static void add_endpoint(std::vector<ShardEndpoint*>& endpoints, ShardEndpoint& source) {
@@ -388,6 +398,8 @@ class ReadRouter::Implementation {
   void run_maintenance() {
     maintenance_timer_->start(kMaintenanceInterval);
     hedge_budget_.add_tick();
+    pins_.record_commit_version(std::max(newest_point_.version, directory_.get_known_point().version),
+                                loop_.get_time());
     if (!pool_.refresh_routes()) return;
     if (tick_count_++ % kTicksPerAddressRefresh == 0) pool_.refresh_addresses();
     unreachable_duration_ =

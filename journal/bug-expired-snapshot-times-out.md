@@ -1,0 +1,15 @@
+# With one replica down, a read of an expired or revoked snapshot timed out
+
+- **Finder:** A model acting as tester found the second case below on real processes. The first was a recorded cost of the first fix of
+  bug-two-horizons-end-snapshot.md.
+- **Symptom:** The read failed with the retryable `timeout` instead of `transaction_too_old`.
+- **Cause:** The router waited for every replica if the version had any pin that was a second old, even a revoked one or one of an expired version.
+  It also waited if a restarted replica, which holds its horizon for 60 s, had copied the shard after that version.
+- **Fix:** A refusal says whether the pin was revoked, and whether the version is unpinned and older than the retention period. The latter counts toward
+  the majority, provided that some replica's horizon has passed the version. A pin overrides that majority only if no replica reports a revocation, and the
+  version was recent when the pin reached the node or has been read through it since.
+- **Tests:** `ReadRouterTest.ReturnsRevocationReasonWithOneReplicaDown`, `ReturnsTransactionTooOldForSnapshotOfExpiredVersionWithOneReplicaDown`;
+  `RestartReadTest.ReturnsTransactionTooOldForExpiredVersionAboveHeldHorizon`.
+- **Cost:** Two new fields of `ReadReply`.
+- **Limit, by reading:** The read still waits for the absent replica if both others have restarted since they revoked the pin, or if a restarted one
+  has accepted a pin of the expired version. Neither can be told from lost history.
