@@ -9,4 +9,4 @@
   `ReturnsTransactionTooOldBelowTwoHorizonsWithNewOrReleasedPin`.
 - **Cost:** If the third replica stays down, the read times out.
 - **Limit:** If the version was over 0.5 s old when its pin reached the node, as after a change of nodes, a majority may still decide until the first
-  successful read. It also decides beyond 1,024 pins on one thread of a node.
+  successful read. It also decides beyond 1,024 pins on one thread of a node. Tests: `ReadRouterTest.ExpectedFailureWaitsForPausedReplica...`.

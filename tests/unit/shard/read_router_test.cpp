@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "protocol/pins.h"
 #include "tests/unit/shard/shard_cluster.h"
 
 namespace tillerkv {
@@ -221,6 +222,23 @@ TEST_F(ReadRouterTest, WaitsForPausedReplicaWhenPastSnapshotIsBelowTwoHorizons) 
   renew_pin(version, 500ms);
   ASSERT_FALSE(cluster.read_routed(request_keys({"k000"}, version)).has_error());
   expect_read_from_paused_replica(version);
+}
+
+// The node cannot tell this pin from one of an expired version.
+TEST_F(ReadRouterTest, ExpectedFailureWaitsForPausedReplicaBeforeFirstReadOfPastSnapshot) {
+  const Version version = cluster.commit_rows(1, "pinned");
+  cluster.run_commits(1500ms);
+  EXPECT_NONFATAL_FAILURE(expect_read_from_paused_replica(version), "has_error");
+}
+
+TEST_F(ReadRouterTest, ExpectedFailureWaitsForPausedReplicaBeyondPinLimitOfNode) {
+  cluster.node.loop.post([&] {
+    for (std::uint64_t holder_id = 1; holder_id <= kMaxPinsPerNode; ++holder_id) {
+      cluster.node.router.pin_version(1, holder_id);
+    }
+  });
+  cluster.run_commits(1s);
+  EXPECT_NONFATAL_FAILURE(expect_read_from_paused_replica(cluster.commit_rows(1, "pinned")), "has_error");
 }
 
 TEST_F(ReadRouterTest, ReturnsTransactionTooOldForSnapshotOfExpiredVersionWithOneReplicaDown) {
