@@ -41,9 +41,8 @@ std::shared_ptr<Transaction> share_attempt(Transaction attempt);
 // The attempt of `run` that a coroutine has as an argument.
 struct RetainedAttempt {
   // Fails if the argument is a reference to a copy of the handle that has been destroyed, and the function of `run`
-  // cannot await the coroutine: it has returned, or `is_future_discarded`. The attempt then cannot commit either.
-  // Another transaction may by now have the address of that copy.
-  Result<void> check_argument(bool is_future_discarded) const;
+  // has returned. The attempt then cannot commit either. Another transaction may by now have the address of that copy.
+  Result<void> check_argument() const;
 
   std::shared_ptr<void> token;
   client::TransactionState* copied_state = nullptr;  // Null unless the argument is such a copy. `token` owns it.
@@ -179,9 +178,8 @@ class [[nodiscard]] Future {
     // Ends the suspended coroutine with an error if an argument fails check_argument, and otherwise resumes it.
     void resume_or_fail() {
       const auto handle = std::coroutine_handle<promise_type>::from_promise(*this);
-      const bool is_future_discarded = state_.use_count() == 1 && state_->stage == State::empty;
       for (const detail::RetainedAttempt& attempt : attempts_) {
-        if (Result<void> valid = attempt.check_argument(is_future_discarded); !valid) {
+        if (Result<void> valid = attempt.check_argument(); !valid) {
           state_->result.emplace(std::unexpect, std::move(valid.error()));
           return FinalAwaiter().await_suspend(handle);
         }

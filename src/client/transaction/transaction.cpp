@@ -78,12 +78,11 @@ detail::RetainedAttempt detail::retain_attempt(const Reader& reader, bool can_wr
   return attempt;
 }
 
-Result<void> detail::RetainedAttempt::check_argument(bool is_future_discarded) const {
+Result<void> detail::RetainedAttempt::check_argument() const {
   if (copied_state == nullptr || !copy_lifetime.expired()) return {};
-  if (!copied_state->is_unawaited_coroutine(token, is_future_discarded)) return {};
-  return std::unexpected(copied_state->record_invalid_call(
-      format_error(ErrorCode::invalid_argument,
-                   "a coroutine has outlived the copy of the transaction that its argument refers to: co_await it")));
+  if (!copied_state->refuse_unawaited_coroutine(token)) return {};
+  return make_error(ErrorCode::invalid_argument,
+                    "a coroutine has outlived the copy of the transaction that its argument refers to: co_await it");
 }
 
 std::string get_prefix_end(std::string_view prefix) {

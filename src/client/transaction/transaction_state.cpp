@@ -101,10 +101,12 @@ void TransactionState::unregister_coroutines() {
   if (const auto lock = lock_unsealed()) coroutine_token_.reset();
 }
 
-bool TransactionState::is_unawaited_coroutine(const std::shared_ptr<void>& token, bool is_future_discarded) const {
+bool TransactionState::refuse_unawaited_coroutine(const std::shared_ptr<void>& token) {
   if (core_->is_lost_by_fork()) return false;
   const std::lock_guard lock(mutex_);
-  return (is_sealed_ || is_future_discarded) && coroutine_token_.lock() == token;
+  if (!is_sealed_ || coroutine_token_.lock() != token) return false;
+  has_refused_call_ = true;
+  return true;
 }
 
 // The check waits for a later task, because a coroutine may have resumed the function as its last action.

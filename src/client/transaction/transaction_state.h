@@ -68,8 +68,8 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   std::shared_ptr<void> register_coroutine();
   // The unfinished coroutines no longer count, because they may await a watch, which outlives the transaction.
   void unregister_coroutines();
-  // True if `token` from register_coroutine still counts, and the function has returned or `is_future_discarded`.
-  bool is_unawaited_coroutine(const std::shared_ptr<void>& token, bool is_future_discarded) const;
+  // Returns true, and makes the commit fail, if the function has returned and `token` of register_coroutine counts.
+  bool refuse_unawaited_coroutine(const std::shared_ptr<void>& token);
   // Requires seal_transaction(). Makes the commit fail if a registered coroutine is unfinished.
   void check_coroutines();
   // Refuses further reads and writes. Returns false if they were refused already.

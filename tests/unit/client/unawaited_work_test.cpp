@@ -135,6 +135,45 @@ TEST_F(UnawaitedWorkTest, NestedCoroutinesOfFunctionWithValueParameterCannotWrit
   EXPECT_THAT(first.commits, testing::IsEmpty());
 }
 
+TEST_F(UnawaitedWorkTest, CoroutineThatIsStoppedJustAfterFunctionReturnsFailsRun) {
+  const Session session = open_cached_session();
+  for (const bool is_cached : {false, true}) {
+    const Promise<void> function_event;
+    const Promise<void> coroutine_event;
+    const auto function = [&](Transaction transaction) -> Future<void> {
+      std::ignore = write_after<Transaction&>(coroutine_event.get_future(), transaction);
+      co_await function_event.get_future();
+      co_return transaction.clear("alice");
+    };
+    Future<void> run = is_cached ? session.run(function) : database.run(function);
+    scheduler.run_for(1s);
+    database.sleep_for(1s).then([&](const Result<void>&) {
+      function_event.set_result({});
+      coroutine_event.set_result({});
+    });
+    EXPECT_THAT(wait_for(std::move(run)), HasError(ErrorCode::invalid_argument, false));
+  }
+  EXPECT_THAT(first.commits, testing::Each(testing::Property(&proto::CommitRequest::mutations, "")));
+}
+
+// Until its coroutine resumes, this correct program makes the same calls as the mistaken one in the next test.
+TEST_F(UnawaitedWorkTest, FunctionMayAwaitDiscardedCoroutineThatNoLongerUsesDestroyedCopy) {
+  const auto read_and_notify = [](const Transaction& transaction, Promise<void> promise) -> Future<void> {
+    co_await transaction.get("bob");
+    promise.set_result({});
+    co_return {};
+  };
+  const auto function = [&](const Transaction& transaction) -> Future<void> {
+    const Promise<void> promise;
+    std::ignore = read_and_notify(Transaction(transaction), promise);
+    co_await promise.get_future();
+    co_return transaction.clear("alice");
+  };
+  EXPECT_TRUE(wait_for(database.run(function)));
+  EXPECT_EQ(first.commits.size(), 1);
+}
+
+// Expected to fail: the coroutine must resume, because the function may be waiting for it.
 TEST_F(UnawaitedWorkTest, DiscardedCoroutineWithReferenceToDestroyedCopyFailsRunningFunction) {
   std::optional<Transaction> copy;
   const auto function = [&](const Transaction& transaction) -> Future<void> {
@@ -143,9 +182,8 @@ TEST_F(UnawaitedWorkTest, DiscardedCoroutineWithReferenceToDestroyedCopyFailsRun
     co_await database.sleep_for(2s);
     co_return transaction.clear("alice");
   };
-  EXPECT_THAT(wait_for(database.run(function)), HasError(ErrorCode::invalid_argument, false));
-  EXPECT_TRUE(wait_for(copy->commit()));
-  EXPECT_THAT(first.commits, testing::Each(testing::Property(&proto::CommitRequest::mutations, "")));
+  const bool is_committed = wait_for(database.run(function)).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_committed), "is_committed");
 }
 
 // Expected to fail: the library does not see a captured reference, and the call is one on the other transaction.
