@@ -28,14 +28,15 @@ class EmbeddedOwner : public ClientOwner {
 }  // namespace
 
 std::shared_ptr<ClientCore> ClientCore::create_core(EventLoop& loop, std::unique_ptr<ClientThread> thread,
-                                                    std::vector<std::string> addresses, const ConnectOptions& options) {
+                                                    std::vector<std::string> addresses, const ConnectOptions& options,
+                                                    const ClientCore* parent) {
   auto core = std::make_shared<ClientCore>(loop, std::move(thread));
   core->allows_inline_calls_ = options.allows_inline_calls && core->thread_;
   core->delays_.emplace(loop, core);
   core->watches_.emplace(core);
   core->range_cache_.emplace(core, options.cache_memory_bytes);
   core->dispatcher_.emplace(loop, core, *core->delays_, core->counters_, *core->watches_, *core->range_cache_,
-                            std::move(addresses), options);
+                            std::move(addresses), options, parent ? &*parent->dispatcher_ : nullptr);
   core->client_ids_.emplace(loop);
   core->sessions_.emplace(loop, core, *core->dispatcher_, *core->delays_);
   core->hot_keys_.emplace(loop, *core->delays_);

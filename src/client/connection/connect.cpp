@@ -42,10 +42,10 @@ class HostThread : public ClientThread {
 class HostedCore {
  public:
   // Throws std::system_error if the process cannot get a thread or a descriptor.
-  HostedCore(std::unique_ptr<PosixHost> host, const std::vector<std::string>& addresses,
-             const ConnectOptions& options) {
+  HostedCore(std::unique_ptr<PosixHost> host, const std::vector<std::string>& addresses, const ConnectOptions& options,
+             const ClientCore* parent) {
     EventLoop& loop = host->create_loop("tillerkv-client");
-    core_ = ClientCore::create_core(loop, std::make_unique<HostThread>(loop), addresses, options);
+    core_ = ClientCore::create_core(loop, std::make_unique<HostThread>(loop), addresses, options, parent);
     try {
       host->start();
     } catch (const std::system_error&) {
@@ -102,12 +102,12 @@ class HostedCore {
   bool has_shutdown_thread_ = false;  // Used only on the loop.
 };
 
-Result<std::unique_ptr<HostedCore>> start_core(const std::vector<std::string>& addresses,
-                                               const ConnectOptions& options) {
+Result<std::unique_ptr<HostedCore>> start_core(const std::vector<std::string>& addresses, const ConnectOptions& options,
+                                               const ClientCore* parent) {
   try {
     Result<std::unique_ptr<PosixHost>> host = PosixHost::create({.tls_directory = options.tls_directory});
     RETURN_IF_ERROR(host);
-    return std::make_unique<HostedCore>(std::move(*host), addresses, options);
+    return std::make_unique<HostedCore>(std::move(*host), addresses, options, parent);
   } catch (const std::system_error& error) {
     return make_error(ErrorCode::io_error, "cannot start the client's thread: {}", error.what());
   }
@@ -127,7 +127,7 @@ class ThreadedOwner : public ClientOwner {
     HostedCore* hosted = current_.load(std::memory_order_acquire);
     if (!hosted->get_core()->is_lost_by_fork() || is_closed_) return hosted->get_core();
     // No mutex, which another thread could hold at the next fork. If this fails, calls fail on the inherited core.
-    Result<std::unique_ptr<HostedCore>> replacement = start_core(addresses_, options_);
+    Result<std::unique_ptr<HostedCore>> replacement = start_core(addresses_, options_, hosted->get_core().get());
     if (replacement && current_.compare_exchange_strong(hosted, replacement->get())) hosted = replacement->release();
     return hosted->get_core();
   }
@@ -163,7 +163,7 @@ Result<Database> connect(std::string_view addresses, const ConnectOptions& given
   if (const auto path = std::filesystem::absolute(options.tls_directory, error); !error) options.tls_directory = path;
   Result<std::vector<std::string>> parsed_addresses = client::validate_connect_arguments(addresses, options);
   RETURN_IF_ERROR(parsed_addresses);
-  Result<std::unique_ptr<client::HostedCore>> core = client::start_core(*parsed_addresses, options);
+  Result<std::unique_ptr<client::HostedCore>> core = client::start_core(*parsed_addresses, options, nullptr);
   RETURN_IF_ERROR(core);
   return Database(std::make_shared<client::ThreadedOwner>(std::move(*core), std::move(*parsed_addresses), options));
 }

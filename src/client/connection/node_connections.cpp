@@ -45,22 +45,27 @@ Result<std::vector<std::string>> parse_addresses(std::string_view text) {
 
 NodeConnections::NodeConnections(EventLoop& loop, std::weak_ptr<void> owner, std::vector<std::string> addresses,
                                  const ConnectOptions& options, const proto::CommitPoint& known_point,
-                                 Handlers handlers)
+                                 const NodeConnections* parent, Handlers handlers)
     : loop_(loop),
       owner_(std::move(owner)),
       handlers_(std::move(handlers)),
-      identity_{.cluster_id = options.cluster_id},
       known_point_(known_point),
       idle_timeout_(options.idle_timeout),
       addresses_(std::move(addresses)),
       given_address_count_(addresses_.size()),
       reconnect_timer_(loop.create_timer([this] { open_candidate(); })),
       search_timer_(loop.create_timer([this] { widen_search(); })) {
+  cluster_id_.set_value(parent ? parent->cluster_id_.get_value() : options.cluster_id);
+  if (parent) {
+    identity_.context->bind_instance(parent->identity_.context->get_instance_id());
+    update_addresses(parent->listed_addresses_.get_value());
+  }
   open_candidate();
 }
 
 bool NodeConnections::is_active_address_listed() const {
-  return std::ranges::find(listed_addresses_, active_->address) != listed_addresses_.end();
+  const std::vector<std::string>& listed = listed_addresses_.get_value();
+  return std::ranges::find(listed, active_->address) != listed.end();
 }
 
 void NodeConnections::send_message(ConnectionId id, const proto::Message& message) {
@@ -191,6 +196,7 @@ ConnectionId NodeConnections::open_spare(const std::string& address, std::functi
           [this, id] {
             if (id == active_id_) handlers_.handle_answer(0);
           }};
+  identity_.cluster_id = cluster_id_.get_value();
   identity_.known_point = known_point_;
   entries_[id] = {.channel = std::make_unique<Channel>(loop_, loop_.connect(address, Service::client), identity_,
                                                        idle_timeout, Role::server, std::move(handlers)),
@@ -226,13 +232,13 @@ void NodeConnections::activate_connection(ConnectionId id) {
   active_ = &entries_.at(id);
   active_->is_spare = false;
   last_errors_.erase(active_->address);
-  if (identity_.cluster_id.empty()) identity_.cluster_id = active_->channel->get_peer().cluster_id();
+  if (cluster_id_.get_value().empty()) cluster_id_.set_value(active_->channel->get_peer().cluster_id());
   handlers_.handle_activation();
 }
 
 Result<void> NodeConnections::handle_message(ConnectionId id, proto::Message& message) {
   if (message.has_node_list()) {
-    update_addresses(message.node_list());
+    update_addresses({message.node_list().addresses().begin(), message.node_list().addresses().end()});
     return {};
   }
   // A message that the node sends by itself does not show that it receives.
@@ -266,15 +272,14 @@ void NodeConnections::handle_close(ConnectionId id, const Error& error) {
   }
 }
 
-void NodeConnections::update_addresses(const proto::NodeList& nodes) {
+void NodeConnections::update_addresses(const std::vector<std::string>& listed) {
   // A node that has never reached a table server lists none. An unchanged list keeps its order, so that a search tries
   // each address once.
-  std::vector<std::string> listed(nodes.addresses().begin(), nodes.addresses().end());
-  if (listed.empty() || listed == listed_addresses_) return;
-  listed_addresses_ = std::move(listed);
+  if (listed.empty() || listed == listed_addresses_.get_value()) return;
+  listed_addresses_.set_value(listed);
   addresses_.resize(given_address_count_);
   std::set<std::string> known_addresses(addresses_.begin(), addresses_.end());
-  for (const std::string& address : listed_addresses_) {
+  for (const std::string& address : listed) {
     if (addresses_.size() >= kMaxAddressCount) break;
     if (!parse_address(address) || !known_addresses.insert(address).second) continue;
     // A random order spreads the clients of a failed node over the others.

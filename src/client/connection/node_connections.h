@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "client/connection/fork_safe_value.h"
 #include "protocol/channel.h"
 #include "tillerkv/database.h"
 
@@ -35,8 +36,10 @@ class NodeConnections {
   };
 
   // `owner` owns this object, and is kept alive while a handler runs. Each handshake reports `known_point`.
+  // `parent` is null, or the object from before a fork, whose cluster and discovered addresses this one inherits.
   NodeConnections(EventLoop& loop, std::weak_ptr<void> owner, std::vector<std::string> addresses,
-                  const ConnectOptions& options, const proto::CommitPoint& known_point, Handlers handlers);
+                  const ConnectOptions& options, const proto::CommitPoint& known_point, const NodeConnections* parent,
+                  Handlers handlers);
 
   ConnectionId get_active_id() const { return active_id_; }
   // These five require an active connection.
@@ -92,7 +95,7 @@ class NodeConnections {
   void activate_connection(ConnectionId id);
   Result<void> handle_message(ConnectionId id, proto::Message& message);
   void handle_close(ConnectionId id, const Error& error);
-  void update_addresses(const proto::NodeList& nodes);
+  void update_addresses(const std::vector<std::string>& listed);
   void reset_timeouts_if_stable(const Entry& entry);
   bool is_refused_everywhere() const;
 
@@ -100,12 +103,13 @@ class NodeConnections {
   std::weak_ptr<void> owner_;
   Handlers handlers_;
   Identity identity_;
+  ForkSafeValue<std::string> cluster_id_;
   const proto::CommitPoint& known_point_;
   Duration idle_timeout_;
   // The given addresses, then the discovered ones in random order.
   std::vector<std::string> addresses_;
   std::size_t given_address_count_;
-  std::vector<std::string> listed_addresses_;  // The last NodeList.
+  ForkSafeValue<std::vector<std::string>> listed_addresses_;  // The last NodeList.
   std::map<std::string, Error> last_errors_;
 
   std::map<ConnectionId, Entry> entries_;

@@ -30,14 +30,16 @@ constexpr Duration kDelayScanIntervalPerRequest = 2us;
 
 RequestDispatcher::RequestDispatcher(EventLoop& loop, const std::weak_ptr<void>& owner, DelayQueue& delays,
                                      Counters& counters, WatchSet& watches, RangeCache& range_cache,
-                                     std::vector<std::string> addresses, const ConnectOptions& options)
+                                     std::vector<std::string> addresses, const ConnectOptions& options,
+                                     const RequestDispatcher* parent)
     : loop_(loop),
       owner_(owner),
       delays_(delays),
       counters_(counters),
       watches_(watches),
       range_cache_(range_cache),
-      connections_(loop, owner, std::move(addresses), options, known_point_,
+      known_point_(parent ? parent->inheritable_point_.get_value() : proto::CommitPoint()),
+      connections_(loop, owner, std::move(addresses), options, known_point_, parent ? &parent->connections_ : nullptr,
                    {.handle_activation = [this] { handle_activation(); },
                     .handle_sent_request = [this] { monitor_.handle_sent_request(); },
                     .handle_answer = [this](std::uint64_t ping_id) { monitor_.handle_answer(ping_id); },
@@ -51,7 +53,15 @@ RequestDispatcher::RequestDispatcher(EventLoop& loop, const std::weak_ptr<void>&
                 .handle_spare_open = [this] { send_hedges(); }}),
       expiry_timer_(loop.create_timer([this] { expire_requests(); })),
       send_timer_(loop.create_timer([this] { send_queued_requests(); })),
-      delay_timer_(loop.create_timer([this] { report_late_requests(); })) {}
+      delay_timer_(loop.create_timer([this] { report_late_requests(); })) {
+  inheritable_point_.set_value(known_point_);
+}
+
+void RequestDispatcher::advance_known_point(const proto::CommitPoint& point) {
+  if (point.index() <= known_point_.index()) return;
+  known_point_ = point;
+  inheritable_point_.set_value(point);
+}
 
 template <typename Predicate>
 std::vector<std::uint64_t> RequestDispatcher::select_requests(Predicate predicate) const {
@@ -162,11 +172,11 @@ void RequestDispatcher::send_hedge(const Request& request) {
 Result<void> RequestDispatcher::handle_reply(ConnectionId connection_id, proto::Message& message) {
   if (message.has_subscription_reply()) {
     const proto::SubscriptionReply& reply = message.subscription_reply();
-    if (reply.point().index() > known_point_.index()) known_point_ = reply.point();
+    advance_known_point(reply.point());
     return range_cache_.handle_reply(connection_id, reply);
   }
   if (message.has_watch_reply()) {
-    if (message.watch_reply().point().index() > known_point_.index()) known_point_ = message.watch_reply().point();
+    advance_known_point(message.watch_reply().point());
     watches_.handle_reply(connection_id, message.watch_reply());
     return {};
   }
@@ -175,7 +185,7 @@ Result<void> RequestDispatcher::handle_reply(ConnectionId connection_id, proto::
   const proto::ReadReply& read = message.read_reply();
   const proto::CommitReply& commit = message.commit_reply();
   const proto::CommitPoint& point = is_read ? read.known_point() : commit.known_point();
-  if (point.index() > known_point_.index()) known_point_ = point;
+  advance_known_point(point);
 
   const std::uint64_t id = is_read ? read.id() : commit.id();
   const bool has_error = is_read ? read.has_error() : commit.has_error();

@@ -33,9 +33,10 @@ class RequestDispatcher {
   using Callback = std::move_only_function<void(Response&)>;
 
   // `owner` owns this object and `delays`, and is kept alive while callbacks run.
+  // `parent` is null, or the dispatcher from before a fork, whose commit point this one inherits.
   RequestDispatcher(EventLoop& loop, const std::weak_ptr<void>& owner, DelayQueue& delays, Counters& counters,
                     WatchSet& watches, RangeCache& range_cache, std::vector<std::string> addresses,
-                    const ConnectOptions& options);
+                    const ConnectOptions& options, const RequestDispatcher* parent);
 
   // Sets the request's id, timeout_ms and known_point. Calls `callback` exactly once: before returning if the
   // dispatcher is closed or full. Returns the request's ID, or then 0.
@@ -65,6 +66,7 @@ class RequestDispatcher {
     std::unique_ptr<Error> last_refusal;
   };
 
+  void advance_known_point(const proto::CommitPoint& point);
   void enqueue_request(std::uint64_t id);
   void send_queued_requests();
   void send_request(std::uint64_t id, Request& request);
@@ -95,6 +97,7 @@ class RequestDispatcher {
   WatchSet& watches_;
   RangeCache& range_cache_;
   proto::CommitPoint known_point_;  // As received, with its tag.
+  ForkSafeValue<proto::CommitPoint> inheritable_point_;
   NodeConnections connections_;
   NodeSelector selector_;
   NodeMonitor monitor_;
