@@ -9,6 +9,7 @@ Found by a model acting as developer (model-labelled).
   every coroutine, future and timer of the process, and follows all that they own. It runs no bytecode while it refers to other
   objects, so no other thread sees those references. The list for the collector's oldest generation is kept until a collection changes
   that generation. A task in `Queue.get` is exempt only for the variables that its bytecode cannot read before assigning them.
+- **Limits.** bug-search-scales-with-data.md has since bounded the search.
 - **Test.** `tests/python/test_distant_work.py`, and `test_coroutine_that_is_stored_in_a_class_attribute_writes_nothing`.
 - **Cost.** The table has the event loop's CPU time for each `run`, in ms, before and after. Each figure is from one measurement of 128
   calls on a busy machine; they vary by up to a factor of 2. The distant object is in a list of 2,000.

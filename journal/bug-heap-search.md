@@ -10,8 +10,7 @@ count 1.
 
 **Fix.** No Python code enumerates the heap. `run` first accounts for the references to its transaction from the function, its
 frame, its result and its context. If some remain, one traversal in C++ starts from the coroutines and timers
-(bug-distant-work-undetected.md), and serves all the calls of one iteration of the loop. The verdict no longer depends on the clock
-or on the generations of the collector.
+(bug-distant-work-undetected.md), and serves all the calls of one iteration of the loop. The verdict no longer depends on the clock.
 
 **Test.** `tests/python/test_pending_work.py`: `test_transaction_that_its_caller_keeps_causes_no_heap_search`,
 `test_concurrent_runs_share_one_check_that_fails_only_the_mistakes`.

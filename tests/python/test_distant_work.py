@@ -1,19 +1,24 @@
 """The asyncio `run` finds pending work wherever it is stored, and in every generation of the garbage collector."""
 
 import asyncio
+import concurrent.futures
+import contextlib
 import ctypes
 import functools
 import gc
 import sys
+import threading
 import unittest.mock
 
 import pytest
-from test_pending_work import Account, add_done_callback, credit_later, run_function, run_with_database
+import test_pending_work
+from test_pending_work import MISTAKES, Account, add_done_callback, credit_later, run_function, run_with_database
 
 import tillerkv
-from tillerkv import _native
+from tillerkv import _bytecode, _native, _references
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+report_small_heap = test_pending_work.report_small_heap
 
 
 def nest_value(value, depth):
@@ -212,3 +217,147 @@ def test_oldest_generation_is_searched_only_after_it_has_changed(shared_cluster,
     for _ in range(5):
         run_function(shared_cluster, leave_cycle)
     assert [call.args[1] for call in list_instances.call_args_list].count(2) == 1
+
+
+async def raise_lookup_error():
+    await asyncio.sleep(0)
+    raise LookupError
+
+
+@pytest.mark.parametrize("is_in_helper", [False, True])
+@pytest.mark.parametrize("work_name", ["closure", "method", "timer", "stored_closure", "background"])
+def test_frame_of_a_handled_exception_hides_no_work(db, shared_cluster, list_instances, work_name, is_in_helper):
+    stored_work = []
+
+    async def transfer(tx):
+        def add_debit():
+            tx.add(b"debit", -1)
+
+        async def credit_closure():
+            await asyncio.sleep(3600)
+            add_credit(tx)
+
+        account = Account(tx)
+        with contextlib.suppress(LookupError):
+            await asyncio.wait_for(raise_lookup_error(), 3600)
+        add_debit()
+        if work_name == "timer":
+            asyncio.get_running_loop().call_later(3600, lambda: add_credit(tx))
+        elif work_name == "stored_closure":
+            stored_work.append(credit_closure())
+        elif work_name == "background":
+            asyncio.create_task(asyncio.sleep(3600))
+        else:
+            asyncio.create_task(credit_closure() if work_name == "closure" else account.credit_later())
+
+    async def call_helper(tx):
+        await transfer(tx)
+
+    has_mistake = work_name != "background"
+    with pytest.raises(tillerkv.InvalidArgumentError) if has_mistake else contextlib.nullcontext():
+        run_function(shared_cluster, call_helper if is_in_helper else transfer)
+    assert (db.snapshot().get(b"debit") is None) == has_mistake
+    stored_work.clear()
+
+
+def test_checks_of_two_threads_do_not_overlap(shared_cluster, monkeypatch):
+    def wait_for_other_check(*arguments):
+        with contextlib.suppress(threading.BrokenBarrierError):
+            barrier.wait(timeout=1)
+            overlaps.append(arguments)
+        return find_dead_variables(*arguments)
+
+    barrier, overlaps, find_dead_variables = threading.Barrier(2), [], _bytecode.find_dead_variables
+    monkeypatch.setattr(_bytecode, "find_dead_variables", wait_for_other_check)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        list(executor.map(lambda _: run_with_worker(shared_cluster, serve_with_aliases, Account), range(2)))
+    assert barrier.broken and not overlaps
+
+
+@pytest.mark.parametrize("shape", [(200_000, 1), (200, 1000)])
+def test_search_follows_a_bounded_number_of_references_of_a_coroutine(shape):
+    target = Account()
+    containers = [[[] for _ in range(shape[1])] for _ in range(shape[0])]
+    containers.insert(shape[0] // 2, [[target]])
+    coroutine = asyncio.sleep(0, containers)
+    del containers
+    assert _references.select_held_objects([target], [coroutine])
+    assert not _references.select_usable_objects([target], [coroutine], [])
+    coroutine.close()
+
+
+def test_large_variable_of_an_older_task_does_not_hide_the_transaction(shared_cluster):
+    async def serve_credit(queue):
+        players = [[] for _ in range(200_000)]
+        item = await queue.get()
+        await asyncio.sleep(3600)
+        return players, item
+
+    with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
+        run_with_worker(shared_cluster, serve_credit, CONTAINERS["deep"])
+
+
+@pytest.mark.parametrize("mistake_name", ["task", "wait_for", "timer", "stored_coroutine", "future_callback"])
+def test_large_heap_is_not_listed_to_find_nearby_work(shared_cluster, list_instances, monkeypatch, mistake_name):
+    def transfer(tx):
+        stored_work.append(MISTAKES[mistake_name](tx))
+        gc.collect(1)
+
+    stored_work = []
+    monkeypatch.setattr(sys, "getallocatedblocks", lambda: 1_000_000)
+    with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
+        run_function(shared_cluster, transfer)
+    stored_work.clear()
+    assert 2 not in [call.args[1] for call in list_instances.call_args_list]
+
+
+@pytest.mark.parametrize("worker", [serve_with_aliases, serve_with_cell, serve_through_helper])
+def test_idle_worker_in_a_large_heap_does_not_fail_the_run(shared_cluster, monkeypatch, worker):
+    async def await_worker(queue):
+        await worker(queue)
+
+    monkeypatch.setattr(_references, "list_all_work", list)
+    run_with_worker(shared_cluster, await_worker, Account)
+
+
+@pytest.mark.xfail(strict=True, reason="the search omits the oldest generation of a large heap")
+def test_distant_stored_coroutine_in_a_large_heap_fails_the_run(shared_cluster, monkeypatch):
+    def transfer(tx):
+        stored_work.append(nest_value(credit_later(tx), 5000))
+        gc.collect(1)
+
+    stored_work = []
+    monkeypatch.setattr(sys, "getallocatedblocks", lambda: 1_000_000)
+    with contextlib.ExitStack() as stack, pytest.raises(tillerkv.InvalidArgumentError):
+        stack.callback(stored_work.clear)
+        run_function(shared_cluster, transfer)
+
+
+@pytest.mark.xfail(strict=True, reason="a variable that only a handler of the worker's `await` reads counts as dead")
+def test_worker_that_uses_its_item_after_a_timeout_fails_the_run(shared_cluster):
+    async def apply_latest_item(queue):
+        try:
+            while True:
+                async with asyncio.timeout(3600):
+                    item = await queue.get()
+        except TimeoutError:
+            add_credit(item)
+
+    with pytest.raises(tillerkv.InvalidArgumentError):
+        run_with_worker(shared_cluster, apply_latest_item, Account)
+
+
+@pytest.mark.xfail(strict=True, reason="only a worker that awaits Queue.get through coroutines is exempt")
+def test_idle_worker_in_wait_for_does_not_fail_the_run(shared_cluster):
+    async def serve_with_timeout(queue):
+        while item := await asyncio.wait_for(queue.get(), 3600):
+            add_credit(item)
+            queue.task_done()
+
+    async def run_transfer(database):
+        queue = asyncio.Queue()
+        worker = asyncio.create_task(serve_with_timeout(queue))
+        await database.run(lambda tx: queue.put_nowait(tx) or queue.join())
+        worker.cancel()
+
+    run_with_database(shared_cluster, run_transfer)

@@ -5,6 +5,7 @@ import contextlib
 import contextvars
 import functools
 import gc
+import sys
 import tracemalloc
 import unittest.mock
 
@@ -17,6 +18,12 @@ pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 
 current_transaction = contextvars.ContextVar("current_transaction")
 actors = {}
+
+
+@pytest.fixture(autouse=True)
+def report_small_heap(monkeypatch):
+    """The objects of earlier tests must not decide whether the search includes the oldest generation."""
+    monkeypatch.setattr(sys, "getallocatedblocks", lambda: 100_000)
 
 
 def run_function(cluster, function, is_cached=False):

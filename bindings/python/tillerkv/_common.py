@@ -268,8 +268,8 @@ class TransactionBase(ReaderBase):
     def _get_reader(self) -> _native.Reader:
         return self._start_call()
 
-    def _check_holders(self, pending_work: list[Any], is_variable: bool) -> None:
-        if _references.select_held_objects([self], pending_work, is_variable=is_variable):
+    def _check_holders(self, pending_work: list[Any], is_variable: bool, frames: Iterable[object] = ()) -> None:
+        if _references.select_held_objects([self], pending_work, is_variable=is_variable, frames=frames):
             self._transaction.invalidate(PENDING_WORK_REASON)
 
     def _start_call(self) -> _native.Transaction:

@@ -79,6 +79,8 @@ def select_held_objects(
     follows_cells: bool,
     opaque_types: _Types,
     ignored_references: list[object],
+    finished_frames: list[object],
+    max_reference_count: int,
     /,
 ) -> list[_T]: ...
 def list_held_iterators(owners: list[object], opaque_types: _Types, /) -> list[object]: ...

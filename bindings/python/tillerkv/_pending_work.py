@@ -3,9 +3,12 @@
 import asyncio
 import collections
 import contextvars
+import functools
 import gc
 import itertools
+import os
 import sys
+import threading
 import weakref
 from collections.abc import Iterable, Iterator
 from types import CellType, CoroutineType
@@ -57,11 +60,16 @@ class _Check(NamedTuple):
     is_block: bool
     # The references of `run` itself. This one makes them shared, so that its task does not count as their holder.
     roots: list[object]
+    # The coroutines, futures and frames near `roots`, which the search of a large heap can miss.
+    nearby_work: list[Any]
     # The task of a block whose variable is the only reference to the transaction.
     owner_task: "asyncio.Task[Any] | None" = None
 
 
 _checks_by_loop: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, list[_Check]] = weakref.WeakKeyDictionary()
+# A check refers to the objects of all threads, which would distort the reference counts of a concurrent check.
+_check_lock = threading.RLock()
+os.register_at_fork(after_in_child=getattr(_check_lock, "_at_fork_reinit"))
 
 
 async def check_function_work(
@@ -69,11 +77,12 @@ async def check_function_work(
 ) -> None:
     """Invalidates the transaction of a function that has just returned, if work holds it. `roots` may refer to it."""
     if transaction := reference():
-        _check_ready_tasks(transaction, scope, is_variable=False)
+        _check_ready_tasks(transaction, scope, is_variable=False, frames=_references.select_frames(roots))
     del transaction
     for _ in range(_MAX_TASK_START_ITERATIONS):
         await asyncio.sleep(0)
-    if not _has_unknown_references(reference, roots, reader_tasks):
+    get_root_groups = functools.partial(_iterate_root_groups, reference, roots, reader_tasks)
+    if not _references.has_unknown_references(reference, get_root_groups, []):
         return
     for _ in range(_MAX_CLEANUP_ITERATIONS):
         owners = _list_ready_owners(scope)
@@ -81,45 +90,36 @@ async def check_function_work(
             break
         del owners  # A finished task must release its exception.
         await asyncio.sleep(0)
-    if _has_unknown_references(reference, roots, reader_tasks) and (transaction := reference()):
-        _schedule_check(_Check(transaction, scope, False, roots))
+    nearby_work: list[Any] = []
+    if _references.has_unknown_references(reference, get_root_groups, nearby_work) and (transaction := reference()):
+        _schedule_check(_Check(transaction, scope, False, roots, nearby_work))
         del transaction  # This coroutine must not hold it either.
         await asyncio.sleep(0)
 
 
 def check_block_work(transaction: TransactionBase, scope: WorkScope, has_other_references: bool) -> None:
     """Invalidates `transaction` within one iteration of the event loop, if work that its block started holds it."""
-    _check_ready_tasks(transaction, scope, is_variable=True)
+    _check_ready_tasks(transaction, scope, is_variable=True, frames=[])
     if scope.get_marker():
-        _schedule_check(_Check(transaction, scope, True, [], None if has_other_references else asyncio.current_task()))
-
-
-def _has_unknown_references(
-    reference: weakref.ref[Any], roots: list[object], reader_tasks: set[weakref.ref[Any]]
-) -> bool:
-    """Returns False if no work can hold the transaction, because the trace finds all references to it."""
-    reference_count = _references.count_references(reference)
-    if (transaction := reference()) is None:
-        return False
-    root_groups = _iterate_root_groups(transaction, roots, reader_tasks)
-    return _references.trace_references(id(transaction), reference_count, root_groups) < reference_count
+        owner_task = None if has_other_references else asyncio.current_task()
+        _schedule_check(_Check(transaction, scope, True, [], [], owner_task))
 
 
 def _iterate_root_groups(
-    transaction: TransactionBase, roots: list[object], reader_tasks: set[weakref.ref[Any]]
+    reference: weakref.ref[Any], roots: list[object], reader_tasks: set[weakref.ref[Any]]
 ) -> Iterator[list[object]]:
     yield [*roots, contextvars.copy_context()]
     # `wait_for` leaves the frames of a failed task in a reference cycle.
     yield [getattr(reference(), "_exception", None) for reference in reader_tasks]
     for timer in reversed(_get_timers()[-_TRACED_TIMER_COUNT:]):
-        if any(value is transaction for value in timer._context.values()):
+        if any(value is reference() for value in timer._context.values()):
             yield [timer._context]
 
 
-def _check_ready_tasks(transaction: TransactionBase, scope: WorkScope, is_variable: bool) -> None:
+def _check_ready_tasks(transaction: TransactionBase, scope: WorkScope, is_variable: bool, frames: list[object]) -> None:
     """Covers the work that can end before a scheduled check, for example with an exception."""
-    owners = _list_ready_owners(scope)
-    transaction._check_holders([*_select_active_tasks(owners), *_references.list_waiting_thread_timers()], is_variable)
+    tasks = _select_active_tasks(_list_ready_owners(scope))
+    transaction._check_holders([*tasks, *_references.list_waiting_thread_timers()], is_variable, frames)
 
 
 def _list_ready_owners(scope: WorkScope) -> list[object]:
@@ -176,7 +176,8 @@ def _run_scheduled_checks(loop: asyncio.AbstractEventLoop) -> None:
     checks = _checks_by_loop.pop(loop)
     try:
         if required_checks := list(filter(_can_have_holders, checks)):
-            _run_checks(required_checks)
+            with _check_lock:
+                _run_checks(required_checks)
     except BaseException as error:
         for check in checks:
             check.transaction._transaction.invalidate(f"the check for pending work raised {error!a}")
@@ -187,6 +188,12 @@ def _run_checks(checks: list[_Check]) -> None:
     attempts = [check.transaction for check in checks if not check.is_block]
     all_work = _references.list_all_work() if attempts else []
     tasks, timers = asyncio.all_tasks(), _get_timers()
+    # The search misses these after `gc.freeze`, and in a large heap.
+    all_work += (*tasks, *(task.get_coro() for task in tasks), *timers)
+    for check in checks:
+        all_work += check.nearby_work
+        check.nearby_work.clear()
+    frames = _references.select_frames(all_work)
     tasks_by_marker, callbacks_by_marker = collections.defaultdict(list), collections.defaultdict(list)
     if any(check.scope.get_marker() for check in checks):
         for task in tasks:
@@ -201,12 +208,11 @@ def _run_checks(checks: list[_Check]) -> None:
     for transaction, scope, is_block, *_ in checks:
         marker = scope.get_marker() or _ScopeMarker()
         new_tasks = _select_active_tasks(tasks_by_marker[marker]) if is_block else tasks_by_marker[marker]
-        transaction._check_holders([*new_tasks, *callbacks_by_marker[marker]], is_variable=is_block)
+        transaction._check_holders([*new_tasks, *callbacks_by_marker[marker]], is_variable=is_block, frames=frames)
 
     if attempts:
-        # This releases the futures, which would count as shared. `gc.freeze` can hide a task from the search.
-        all_work = list(filter(_is_pending, [*all_work, *(task.get_coro() for task in tasks)]))
-        for transaction in _references.select_usable_objects(attempts, all_work):
+        all_work = list(filter(_is_pending, all_work))  # This releases the futures, which would count as shared.
+        for transaction in _references.select_usable_objects(attempts, all_work, frames):
             transaction._transaction.invalidate(PENDING_WORK_REASON)
 
 

@@ -1,7 +1,6 @@
 """Determines which objects refer to a transaction.
 
-No result depends on the clock or on the generations of the garbage collector. journal/caller-mistakes.md compares the
-options.
+No result depends on the clock. journal/caller-mistakes.md compares the options.
 """
 
 import asyncio
@@ -14,7 +13,7 @@ import itertools
 import sys
 import threading
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from types import CellType, CodeType, CoroutineType, FrameType, FunctionType, ModuleType
 from typing import Any, TypeVar
 
@@ -22,23 +21,28 @@ from . import _bytecode, _native
 
 _T = TypeVar("_T")
 
-# The limits of `trace_references`, which only saves the full search. It follows the newest elements of a container.
+# The limits of `_trace_references`, which saves the full search. It follows the newest elements of a container.
 _MAX_REFERENCE_COUNT = 4096
 _MAX_CONTAINER_LENGTH = 256
 _CONTAINER_TYPES: tuple[Any, ...] = (list, tuple, dict, set, frozenset, collections.deque)
 _WORK_TYPES = (CoroutineType, asyncio.Future)
+_WORK_AND_FRAME_TYPES = (*_WORK_TYPES, FrameType)
 _UNTRACED_TYPES = (asyncio.Handle, asyncio.AbstractEventLoop, threading.Timer)
 # Every task and timer inherits a context, and a frame object is only the record of a traceback.
 _INCIDENTAL_TYPES = (contextvars.Context, FrameType)
 _OPAQUE_TYPES = (*_INCIDENTAL_TYPES, asyncio.Future)
 _SEARCHED_TYPES = (*_WORK_TYPES, asyncio.TimerHandle)
 _OLDEST_GENERATION = 2
+# These limits keep the duration of a search independent of the application's data. The second is for each coroutine.
+_MAX_HEAP_BLOCK_COUNT = 500_000
+_MAX_SEARCHED_REFERENCE_COUNT = 65_536
 
 
 def list_all_work() -> list[Any]:
-    """Returns every coroutine, future and timer of the process, some possibly twice."""
+    """Returns the coroutines, futures and timers of the process, some possibly twice, and recently finished frames."""
     # A concurrent collection moves objects only to a generation that is searched later.
-    work = [value for index in range(_OLDEST_GENERATION) for value in _native.list_instances(_SEARCHED_TYPES, index)]
+    types = (*_SEARCHED_TYPES, FrameType)
+    work = [value for index in range(_OLDEST_GENERATION) for value in _native.list_instances(types, index)]
     collection_counts = gc.get_count()[_OLDEST_GENERATION], *(stats["collections"] for stats in gc.get_stats()[1:])
     return work + [value for reference in _list_oldest_work(collection_counts) if (value := reference()) is not None]
 
@@ -46,6 +50,8 @@ def list_all_work() -> list[Any]:
 @functools.lru_cache(1)
 def _list_oldest_work(collection_counts: tuple[int, ...]) -> list[weakref.ref[Any]]:
     """The oldest generation gains objects only in a collection that changes `collection_counts`."""
+    if sys.getallocatedblocks() > _MAX_HEAP_BLOCK_COUNT:
+        return []
     return [weakref.ref(value) for value in _native.list_instances(_SEARCHED_TYPES, _OLDEST_GENERATION)]
 
 
@@ -53,11 +59,41 @@ def count_references(reference: weakref.ref[Any]) -> int:
     return 0 if reference() is None else sys.getrefcount(reference()) - 1
 
 
-def trace_references(target_id: int, expected_count: int, root_groups: Iterable[Iterable[object]]) -> int:
+def has_unknown_references(
+    reference: weakref.ref[Any], get_root_groups: Callable[[], Iterable[Iterable[object]]], nearby_work: list[Any]
+) -> bool:
+    """Returns False if no work can hold the referent, because a trace finds all references to it.
+
+    Adds the coroutines, futures and frames that the trace finds to `nearby_work`.
+    """
+    expected_count = count_references(reference)
+    if (target := reference()) is None:
+        return False
+    if _trace_references(id(target), expected_count, get_root_groups(), _WORK_TYPES, nearby_work) < expected_count:
+        return True
+    if not (frames := select_frames(nearby_work)):
+        return False
+    # A traceback keeps the variables of a finished frame. Work may share them, as a closure does with a cell.
+    opaque_types = (*_OPAQUE_TYPES, *_WORK_TYPES)
+    expected_count -= len(_native.select_held_objects([target], frames, False, opaque_types, [], [], sys.maxsize))
+    return _trace_references(id(target), expected_count, get_root_groups(), _WORK_AND_FRAME_TYPES, []) < expected_count
+
+
+def select_frames(values: Iterable[object]) -> list[object]:
+    return [value for value in values if type(value) is FrameType]
+
+
+def _trace_references(
+    target_id: int,
+    expected_count: int,
+    root_groups: Iterable[Iterable[object]],
+    untraced_types: tuple[type, ...],
+    nearby_work: list[Any],
+) -> int:
     """Follows each of `root_groups` in turn, and then the variables of the modules that they refer to.
 
-    Returns the number of references to the object with `target_id`, other than through a coroutine, future or timer.
-    Stops at `expected_count`.
+    Returns the number of references to the object with `target_id`, other than through `untraced_types`. Stops at
+    `expected_count`.
     """
     reference_count = 0
     remaining_count = _MAX_REFERENCE_COUNT
@@ -72,8 +108,10 @@ def trace_references(target_id: int, expected_count: int, root_groups: Iterable[
                 reference_count += 1
             elif id(value) not in visited:
                 visited[id(value)] = value
-                if issubclass(type(value), _WORK_TYPES):
-                    continue
+                if issubclass(type(value), _WORK_AND_FRAME_TYPES):
+                    nearby_work.append(value)
+                    if issubclass(type(value), untraced_types):
+                        continue
                 if type(value) is FunctionType:
                     global_groups.append([value.__globals__])
                     values += (*(value.__closure__ or ()), value.__defaults__)
@@ -108,38 +146,44 @@ def _iterate_bounded_referents(value: Any) -> Iterator[object]:
         return iter(gc.get_referents(value)[-_MAX_CONTAINER_LENGTH:])
 
 
-def select_held_objects(targets: list[_T], owners: list[Any], *, is_variable: bool = False) -> list[_T]:
+def select_held_objects(
+    targets: list[_T], owners: list[Any], *, is_variable: bool = False, frames: Iterable[object] = ()
+) -> list[_T]:
     """Returns the `targets` that `owners` refer to, directly or through objects that only they refer to.
 
     A shared object does not count, so an actor may keep its last transaction in an attribute. With `is_variable`, a
-    variable that a closure shares with other code counts.
+    variable that a closure shares with other code counts. The finished ones among `frames` make no object shared.
     """
     if not targets or not owners:
         return []
-    return _native.select_held_objects(targets, owners, is_variable, _OPAQUE_TYPES, [])
+    return _native.select_held_objects(targets, owners, is_variable, _OPAQUE_TYPES, [], list(frames), sys.maxsize)
 
 
-def select_usable_objects(targets: list[_T], work: list[Any]) -> list[_T]:
+def select_usable_objects(targets: list[_T], work: list[Any], frames: list[object]) -> list[_T]:
     """Like `select_held_objects`, but follows futures, and ignores the previous item of a worker in `Queue.get`."""
-    if not (targets := _native.select_held_objects(targets, work, False, _INCIDENTAL_TYPES, [])):
+    limit = _MAX_SEARCHED_REFERENCE_COUNT
+    if not (targets := _native.select_held_objects(targets, work, False, _INCIDENTAL_TYPES, [], frames, limit)):
         return []
     owners: list[Any] = []
     ignored_references: list[object] = []
-    for owner in {id(owner): owner for owner in work}.values():
+    for owner in {id(value): value for owner in work for value in _iterate_await_chain(owner)}.values():
         if _is_waiting_for_queue_item(owner):
             owners.append(_list_live_referents(owner))
             ignored_references += gc.get_referents(owner)
         else:
             owners.append(owner)
-    return _native.select_held_objects(targets, owners, False, _INCIDENTAL_TYPES, ignored_references)
+    return _native.select_held_objects(targets, owners, False, _INCIDENTAL_TYPES, ignored_references, frames, limit)
 
 
-def _is_waiting_for_queue_item(coroutine: Any) -> bool:
-    while type(coroutine) is CoroutineType:
-        coroutine = coroutine.cr_await
-        if getattr(coroutine, "cr_code", None) is asyncio.Queue.get.__code__:
-            return True
-    return False
+def _iterate_await_chain(work: Any) -> Iterator[Any]:
+    yield work
+    while type(work) is CoroutineType and type(work := work.cr_await) is CoroutineType:
+        yield work
+
+
+def _is_waiting_for_queue_item(work: Any) -> bool:
+    awaited_coroutines = itertools.islice(_iterate_await_chain(work), 1, None)
+    return any(coroutine.cr_code is asyncio.Queue.get.__code__ for coroutine in awaited_coroutines)
 
 
 def _list_live_referents(coroutine: Any) -> list[object]:
