@@ -11,6 +11,6 @@ Found by models acting as tester and developer (model-labelled).
   tracebacks and the code's exception table show. Where they do not, the outcome is unknown.
 - **Test.** `tests/python/test_interruption_nesting.py`: all 512 nestings of three of eight wrappers, with one or two
   cancellations.
-- **Cost.** Importing `tillerkv.aio` wraps five functions of Python 3.11's asyncio for the whole process. In one measurement on a busy
+- **Cost.** `tillerkv.aio.connect` wraps five functions of Python 3.11's asyncio for the whole process. In one measurement on a busy
   machine, an expired `wait_for` without a run took 45 instead of 37 µs of CPU time. The cost is quadratic in the depth of
   nesting: cancelling 200 nested `wait_for` calls took 67 instead of 2 ms.

@@ -2,8 +2,12 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import itertools
 import pickle
+import subprocess
+import sys
+import unittest.mock
 
 import pytest
 import test_interruption_cleanup
@@ -11,6 +15,7 @@ from test_interruption import TIMEOUT, WRAPPERS, await_call
 from test_interruption_cleanup import WRAPPER_NAMES, expire_deadline
 
 import tillerkv
+from tillerkv import _cancellation, _task_graph
 
 run_with_database = test_interruption_cleanup.run_with_database
 
@@ -181,6 +186,7 @@ def test_cancellation_without_a_run_keeps_its_message_and_can_be_pickled(wrapper
             await task
         return raised.value
 
+    _cancellation.install_hooks()
     exception = asyncio.run(cancel_sleep())
     assert tillerkv.get_interruption(exception) is None
     assert pickle.loads(pickle.dumps(exception)).args == ("shutdown",)
@@ -229,3 +235,164 @@ def test_run_continues_if_its_wait_for_is_cancelled_before_it_starts(run_with_da
         return await task
 
     assert run_with_database(cancel_gather)
+
+
+async def await_in_group_body(call):
+    async with asyncio.TaskGroup() as group:
+        group.create_task(call)
+        await asyncio.Event().wait()
+
+
+async def await_in_handler(call):
+    try:
+        raise LookupError
+    except LookupError:
+        await call
+
+
+@pytest.mark.parametrize("wrapper", [*NESTED_WRAPPERS.values(), await_in_group_body])
+@pytest.mark.parametrize("outer_wrappers", [[], [await_in_handler], [await_with_cleanup, await_in_handler]])
+def test_second_cancellation_through_a_handler_reports_the_run(run_with_database, wrapper, outer_wrappers):
+    async def await_run(database):
+        await wrapper(database.run(lambda tx: asyncio.Event().wait(), TIMEOUT))
+
+    async def cancel_twice(database):
+        for iteration_count in range(1, 9):
+            call = await_run(database)
+            for outer_wrapper in outer_wrappers:
+                call = outer_wrapper(call)
+            task = asyncio.create_task(call)
+            await run_iterations(10)
+            task.cancel()
+            await run_iterations(iteration_count)
+            task.cancel()
+            with pytest.raises(asyncio.CancelledError) as raised:
+                await task
+            assert tillerkv.get_interruption(raised.value) == (False, None), iteration_count
+
+    run_with_database(cancel_twice)
+
+
+@pytest.mark.parametrize("is_group_exiting", [False, True])
+@pytest.mark.parametrize("is_caller_cancelled", [False, True])
+def test_timeout_after_a_failed_group_does_not_cancel_the_caller(
+    run_with_database, is_group_exiting, is_caller_cancelled
+):
+    async def raise_error():
+        raise LookupError
+
+    async def wait_after_failure(tx):
+        with contextlib.suppress(ExceptionGroup):
+            async with asyncio.TaskGroup() as group:
+                group.create_task(raise_error())
+                if not is_group_exiting:
+                    await asyncio.Event().wait()
+        try:
+            tx._transaction.abandon_run()  # Ends the run as its timeout does.
+            await asyncio.Event().wait()
+        finally:
+            if is_caller_cancelled:
+                await cancel_current_task()
+
+    with pytest.raises(asyncio.CancelledError if is_caller_cancelled else tillerkv.Error):
+        run_with_database(lambda database: database.run(wait_after_failure, TIMEOUT))
+
+
+def test_import_does_not_change_asyncio():
+    script = f"""
+import asyncio, sys
+sys.path = {sys.path!r}
+owners = asyncio.tasks, asyncio.tasks._GatheringFuture, asyncio.TaskGroup
+expected = [dict(vars(owner)) for owner in owners]
+import tillerkv.aio
+assert [dict(vars(owner)) for owner in owners] == expected
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_deeply_nested_gathers_without_a_run_raise_the_exception_of_their_child(run_with_database):
+    async def wait_and_add_note():
+        try:
+            await asyncio.wait_for(asyncio.Event().wait(), TIMEOUT)
+        except asyncio.CancelledError as error:
+            error.add_note("child")
+            raise
+
+    async def cancel_gathers(database):
+        future = wait_and_add_note()
+        for _ in range(600):
+            future = asyncio.gather(future)
+        await run_iterations(3)
+        future.cancel()
+        with pytest.raises(asyncio.CancelledError) as raised:
+            await future
+        return vars(raised.value)
+
+    assert run_with_database(cancel_gathers) == {"__notes__": ["child"]}
+
+
+def test_unhashable_task_group_can_create_tasks(run_with_database):
+    @dataclasses.dataclass(init=False)
+    class UnhashableGroup(asyncio.TaskGroup):
+        pass
+
+    async def read_in_group(tx):
+        async with UnhashableGroup() as group:
+            read = group.create_task(tx.get(b"key"))
+            assert any(ancestor is group for ancestor in _task_graph.find_ancestors(read))
+
+    run_with_database(lambda database: database.run(read_in_group))
+
+
+@pytest.mark.xfail(strict=True, reason="once a Database exists, each wait_for visits all tasks that it cancels")
+def test_cancellation_without_a_run_takes_linear_time(run_with_database):
+    async def count_visits(database):
+        task = asyncio.create_task(asyncio.Event().wait())
+        for _ in range(100):
+            task = asyncio.create_task(asyncio.wait_for(task, 3600))
+        await run_iterations(3)
+        with unittest.mock.patch.object(_task_graph, "iterate_frames", wraps=_task_graph.iterate_frames) as mock:
+            task.cancel()
+            await asyncio.wait([task])
+        return mock.call_count
+
+    assert run_with_database(count_visits) <= 1000
+
+
+def test_cancellation_by_a_signal_handler_loses_no_other_completion():
+    class InterruptedFuture(asyncio.Future):
+        def set_result(self, result):
+            self.cancel()
+            super().set_result(result)
+
+    async def wake_futures():
+        waiters = tillerkv.aio._get_waiters(asyncio.get_running_loop())
+        waiters.futures.update({0: InterruptedFuture(), 1: asyncio.Future()})
+        with unittest.mock.patch.object(waiters, "queue", take_tokens=lambda: [0, 1]):
+            waiters.wake_tasks()
+        return waiters.futures[1].done()
+
+    assert asyncio.run(wake_futures())
+
+
+@pytest.mark.parametrize("wrapper_name", WRAPPER_NAMES)
+def test_cancellation_that_discards_the_timeout_in_a_result_reports_its_run(run_with_database, wrapper_name):
+    async def run_with_deadline(database, deadline):
+        async with deadline:
+            await await_call(database.run(lambda tx: asyncio.Event().wait(), TIMEOUT), wrapper_name)
+
+    async def raise_result(call):
+        raise (await asyncio.gather(call, return_exceptions=True))[0]
+
+    async def cancel_after_timeout(database):
+        for iteration_count in range(1, 12):
+            task = asyncio.create_task(raise_result(run_with_deadline(database, deadline := asyncio.timeout(None))))
+            await run_iterations(10)
+            deadline.reschedule(0)
+            await run_iterations(iteration_count)
+            task.cancel()
+            with pytest.raises((asyncio.CancelledError, TimeoutError)) as raised:
+                await task
+            assert tillerkv.get_interruption(raised.value) == (False, None), iteration_count
+
+    run_with_database(cancel_after_timeout)

@@ -27,7 +27,8 @@ _LINKS_ATTRIBUTE = "_tillerkv_links"
 _FORWARDER_ATTRIBUTE = "_tillerkv_forwarder"
 _GROUPS_ATTRIBUTE = "_tillerkv_task_groups"
 _CALLBACK_ATTRIBUTE = "_tillerkv_has_done_callback"
-# The latest interruption of a run that started in the handler of an exception.
+_LEAKED_COUNT_ATTRIBUTE = "_tillerkv_leaked_cancel_count"
+# The exceptions that a task was handling inside the handler of an exception.
 _NESTED_ATTRIBUTE = "_tillerkv_nested_interruption"
 _REPORTED_ATTRIBUTE = "_tillerkv_is_reported"
 _INTERRUPTION_TYPES = (asyncio.CancelledError, TimeoutError, KeyboardInterrupt, UnknownOutcomeError)
@@ -39,10 +40,7 @@ _TIMEOUT_EXIT_CODE = asyncio.Timeout.__aexit__.__code__
 class TaskRunRecord(RunRecord):
     """Is among the records of its task while it runs."""
 
-    _handled_exception: BaseException | None = None
-
     def register_run(self) -> None:
-        self._handled_exception = sys.exception()
         if task := asyncio.current_task():
             self._task_records = get_records(task)
             self.is_running = True
@@ -51,14 +49,9 @@ class TaskRunRecord(RunRecord):
     def record_interruption(self, exception: BaseException) -> None:
         super().record_interruption(exception)
         _install_done_callbacks([asyncio.current_task()])
-        # If another cancellation replaces `exception`, the outer handlers will overwrite its `__context__`.
-        handled = self._handled_exception
-        while handled is not None and exception not in vars(handled).get(_NESTED_ATTRIBUTE, ()):
-            vars(handled)[_NESTED_ATTRIBUTE] = _TransientList([exception])
-            handled = handled.__context__
+        _schedule_handler_inspection([asyncio.current_task()])
 
     def unregister_run(self) -> None:
-        self._handled_exception = None
         if self.is_running:
             self.is_running = False
             self._task_records.discard(self)
@@ -188,6 +181,7 @@ def _record_cancellation(parent: object, children: Iterable[object]) -> set[_Lin
     # These runs count even if they return before a forwarder has cancelled them.
     if runs := set(iterate_runs(links)):
         _install_done_callbacks([parent])
+        _schedule_handler_inspection([parent])
     return links.union(runs)
 
 
@@ -206,6 +200,8 @@ def _iterate_links(children: Iterable[object], is_certain: bool) -> Iterator[_Li
         elif node.done():
             yield from (*_get_links(node), *_get_message_links(node._cancel_message))
             nodes += _list_exceptions(node)
+            if _task_graph.is_gather(node) and node._result:  # A cancellation of its waiter discards this result.
+                nodes += node._children
         elif _task_graph.is_gather(node):
             yield from _get_links(node)
             nodes += node._children
@@ -217,7 +213,7 @@ def _iterate_links(children: Iterable[object], is_certain: bool) -> Iterator[_Li
                 if forwarder := _get_frame_forwarder(frame):
                     yield forwarder, is_certain
             # The body of a group receives the cancellation first, and may delay or suppress it.
-            for group in getattr(node, _GROUPS_ATTRIBUTE, ()):
+            for group in getattr(node, _GROUPS_ATTRIBUTE, {}).values():
                 if not group._exiting:
                     yield _get_forwarder(group), is_certain and not _task_graph.can_intercept_cancellation(node)
             if node is asyncio.current_task(node.get_loop()):  # It may start a run before its next suspension.
@@ -307,16 +303,43 @@ def _link_exception(future: Any) -> None:
             _add_links(message, links)
             task._cancel_message = message
     _install_done_callbacks(parents)
+    _schedule_handler_inspection(parents)
+
+
+def _schedule_handler_inspection(waiters: Iterable[Any]) -> None:
+    """Inspects each task in `waiters`, or that waits for one of them, right after its current or ready step."""
+    for waiter in waiters:
+        if isinstance(waiter, asyncio.Task):
+            callback = functools.partial(_record_handled_exceptions, waiter)
+        else:
+            callback = functools.partial(_schedule_handler_inspection, list(_task_graph.iterate_parents(waiter)))
+        if waiter is not None and not waiter._loop.is_closed():
+            waiter._loop.call_soon(callback, context=contextvars.Context())
+
+
+def _record_handled_exceptions(task: "asyncio.Task[Any]") -> None:
+    """If another cancellation is thrown into `task`, the outer handlers will overwrite its `__context__`."""
+    values = (value for _, referents in _task_graph.iterate_frames(task) for value in referents[-1:])
+    exceptions = [value for value in values if issubclass(type(value), BaseException)]
+    while len(exceptions) > 1:
+        outer_exception, *exceptions = exceptions
+        vars(outer_exception)[_NESTED_ATTRIBUTE] = _TransientList(exceptions)
 
 
 def _has_argument(handle: Any, future: object) -> bool:
     return any(argument is future for argument in handle._args or ())
 
 
+def count_cancellations(task: "asyncio.Task[Any]") -> int:
+    """Returns `task.cancelling()` without the requests that a `TaskGroup` has made and will never withdraw."""
+    return task.cancelling() - getattr(task, _LEAKED_COUNT_ATTRIBUTE, 0)
+
+
+@functools.cache
 def install_hooks() -> None:
-    """Each hook only takes notes, and then calls the function of asyncio that it wraps."""
+    """The hooks change no result or exception of a cancellation that reaches no run."""
     gather_type = getattr(asyncio.tasks, "_GatheringFuture")
-    _wrap_function(gather_type, "cancel", _cancel_gather)
+    gather_type.cancel = _cancel_gather
     _wrap_function(gather_type, "set_exception", _set_gather_exception)
     _wrap_function(asyncio.tasks, "_cancel_and_wait", _cancel_awaited_future)
     _wrap_function(asyncio.TaskGroup, "create_task", _create_group_task)
@@ -333,14 +356,19 @@ def _wrap_function(owner: object, name: str, hook: Callable[..., object]) -> Non
     setattr(owner, name, call_hook)
 
 
-def _cancel_gather(cancel: Callable[..., bool], future: Any, msg: object = None) -> bool:
+def _cancel_gather(future: Any, msg: object = None) -> bool:
+    """Replaces the method of asyncio, because a wrapper would multiply the recursion depth of nested gathers."""
+    is_requested = False
     if not future.done():
         _add_links(future, _record_cancellation(future, future._children))
-    return cancel(future, msg)
+        for child in future._children:
+            is_requested |= bool(child.cancel(msg=msg))
+        future._cancel_requested |= is_requested
+    return is_requested
 
 
 def _set_gather_exception(set_exception: Callable[..., None], future: Any, exception: BaseException) -> None:
-    if future._cancel_requested and (links := _get_links(future)):
+    if future._cancel_requested and any(iterate_runs(links := _get_links(future))):
         if type(exception) is asyncio.CancelledError:
             # The exception of one child must not report the runs of the others.
             child_exception, exception = exception, asyncio.CancelledError(*exception.args)
@@ -358,11 +386,18 @@ def _cancel_awaited_future(cancel_and_wait: Callable[..., object], fut: object, 
 def _create_group_task(create_task: Callable[..., object], group: Any, *arguments: object, **options: object) -> object:
     if (parent := group._parent_task) is not None:
         if not hasattr(parent, _GROUPS_ATTRIBUTE):
-            setattr(parent, _GROUPS_ATTRIBUTE, weakref.WeakSet())
-        getattr(parent, _GROUPS_ATTRIBUTE).add(group)
+            setattr(parent, _GROUPS_ATTRIBUTE, weakref.WeakValueDictionary())
+        getattr(parent, _GROUPS_ATTRIBUTE)[id(group)] = group  # A subclass may be unhashable.
     return create_task(group, *arguments, **options)
 
 
 def _cancel_group(abort: Callable[..., None], group: Any) -> None:
-    _get_forwarder(group).record_cancellation(group._parent_task)
+    parent, forwarder = group._parent_task, _get_forwarder(group)
+    # A child has failed during `__aexit__`. Python 3.11 then cancels `parent`, and omits `uncancel`.
+    if group._exiting and group._errors and not forwarder.has_forwarded:
+        setattr(parent, _LEAKED_COUNT_ATTRIBUTE, getattr(parent, _LEAKED_COUNT_ATTRIBUTE, 0) + 1)
+    # The traceback omits `__aexit__` if another cancellation resumes it for the last time.
+    if group._exiting and not group._errors and isinstance(exception := sys.exception(), asyncio.CancelledError):
+        _add_links(exception, [(forwarder, False)])
+    forwarder.record_cancellation(parent)
     abort(group)

@@ -44,13 +44,13 @@ def can_intercept_cancellation(task: Any) -> bool:
 
 def find_ancestors(task: "asyncio.Task[Any]") -> Collection[Any]:
     """Returns `task`, and each future or `TaskGroup` whose cancellation would reach it, in breadth-first order."""
-    ancestors: dict[Any, None] = {}
+    ancestors: dict[int, Any] = {}  # A subclass of `TaskGroup` may be unhashable.
     candidates: list[Any] = [task]
     for candidate in candidates:
-        if candidate not in ancestors:
-            ancestors[candidate] = None
+        if id(candidate) not in ancestors:
+            ancestors[id(candidate)] = candidate
             candidates += iterate_parents(candidate)
-    return ancestors
+    return ancestors.values()
 
 
 def iterate_parents(child: object) -> Iterator[object]:

@@ -27,8 +27,6 @@ _RUN_END_DELAY = 0.01
 # The references to a transaction in `__aexit__`: the caller's variable, `self`, and the argument of `getrefcount`.
 _BLOCK_REFERENCE_COUNT = 3
 
-_cancellation.install_hooks()
-
 
 class _Waiters:
     """Wakes the tasks of one event loop when their operations end."""
@@ -65,8 +63,11 @@ class _Waiters:
                 callback = self.callbacks.pop(token, None)
                 if callback is not None:
                     callback()
-            elif not future.done():
-                future.set_result(None)
+            else:
+                try:
+                    future.set_result(None)
+                except asyncio.InvalidStateError:  # A signal handler can cancel `future` even after a check of `done`.
+                    pass
 
 
 _waiters_by_loop: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _Waiters] = weakref.WeakKeyDictionary()
@@ -117,7 +118,7 @@ class _CachedCall:
     def __enter__(self) -> None:
         loop = asyncio.get_running_loop()
         self._task = asyncio.current_task(loop)
-        self._cancel_count = self._task.cancelling() if self._task else 0
+        self._cancel_count = _cancellation.count_cancellations(self._task) if self._task else 0
         self._waiters = _get_waiters(loop)
         self._waiters.add_running_call(loop, self)
 
@@ -126,7 +127,9 @@ class _CachedCall:
         task, self._task = self._task, None
         if task is not None and self._has_cancelled_task:
             self._has_cancelled_task = False
-            if task.uncancel() <= self._cancel_count and exception_type is asyncio.CancelledError:
+            task.uncancel()
+            is_caller_cancelled = _cancellation.count_cancellations(task) > self._cancel_count
+            if not is_caller_cancelled and exception_type is asyncio.CancelledError:
                 self.get_run_end().wait()  # Raises the call's error.
 
     def cancel_task(self) -> None:
@@ -405,6 +408,7 @@ class Database(_TransactionSource, _common.DatabaseBase):
 
     def __init__(self, database: _native.Database) -> None:
         super().__init__(database)
+        _cancellation.install_hooks()
         self._call_order = _CallOrder()
 
     async def snapshot(
