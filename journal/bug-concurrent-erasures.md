@@ -28,3 +28,4 @@ complete. Each exchange of the directories discards that replica's history.
 
 **Limit.** Once the log is trimmed past `damaged/`, which takes two other flushed replicas of every shard and 4 GiB or 1,048,576 records, those rows are out of date. They stay on
 disk until the rebuild ends, and are never served.
+`RepairTest.ExpectedFailureServesErasedRowsBehindTrimmedLog` shows this limit.

@@ -15,3 +15,4 @@ again requires the deletion alone to free all three disks.
 **Cost.** Smaller flushes while less than 8 buffers of space are free, in a store below 64 buffers. A small store reserves more space; the upper limit is unchanged.
 
 **Limit.** Commits that arrive between the failed flush and the leader's refusal must fit in the reserve too.
+`SmallDiskTest.ExpectedFailureFlushesDeletionAfterWritesThatExceedReserve` shows this limit.

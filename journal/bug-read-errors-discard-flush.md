@@ -14,5 +14,6 @@ without its last flush, deleted that table, found the log trimmed, and cleared a
 
 The damage of a restored table is now also checked again every 5 s, because read errors can cause it (`ClearsDamageOfRestoredTableThatIsReadableAgain`).
 
-**Cost.** One more sync for each flush; not measured. A server behind the log applies no record, for any shard, while one of its shards has no source.
+**Cost.** One more sync for each flush; not measured. A server behind the log applies no record, for any shard, while one of its shards has no source
+(`RepairTest.ExpectedFailureCopiesOtherShardsDuringWaitAtLogGap`).
 Its kept rows are outdated, and are never served as current. For an unreadable `SEQUENCE`, see [its entry](bug-unreadable-sequence-file.md).

@@ -13,3 +13,4 @@ precedes the damage.
 
 **Limit.** A scan needs every sorted run, so it cannot pass the key range of a damaged block, even where a Bloom filter lets a point read avoid that block. It still
 fails where those ranges overlap on all replicas.
+`RowStoreTest.ExpectedFailureScansRowBetweenOverlappingDamagedBlocks` shows this limit.

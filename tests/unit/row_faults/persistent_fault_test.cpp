@@ -1,4 +1,6 @@
 // Damage, newer formats and full disks.
+#include <gtest/gtest-spi.h>
+
 #include <fstream>
 #include <set>
 
@@ -338,6 +340,21 @@ TEST_F(PersistentFaultTest, KeepsTablesWhenEndOfManifestIsLost) {
   }
   reopen_store();
   EXPECT_TRUE(check_version(2));
+}
+
+// Known issue: no other file has the order of the tables.
+TEST_F(PersistentFaultTest, ExpectedFailureOpensWithTruncatedManifestAndMirror) {
+  flush_versions(1, 1);
+  const std::uintmax_t earlier_size = fs::file_size(find_current_manifest());
+  flush_versions(2, 2);
+  store_.reset();
+  for (const fs::path& path : list_files("newest", "")) {
+    if (path.string().contains("/MANIFEST-") || path.string().contains("/MIRROR-")) fs::resize_file(path, earlier_size);
+  }
+  const std::set<fs::path> table_paths = list_files("newest", ".sst");
+  const bool is_open = open_store().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
+  EXPECT_EQ(list_files("newest", ".sst"), table_paths);
 }
 
 TEST_F(PersistentFaultTest, OpensWithDamagedSequenceFile) {

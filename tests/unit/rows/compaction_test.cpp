@@ -422,6 +422,22 @@ TEST_F(SmallDiskTest, ExpectedFailureClearOfFewRowsShrinksFileLargerThanFreeSpac
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(estimate_total_size(), kRowsBytes * 7 / 8), "estimate_total_size");
 }
 
+// Known issue: the writes before a deletion are flushed first, and the reserve of a full disk cannot grow with them.
+TEST_F(SmallDiskTest, ExpectedFailureFlushesDeletionAfterWritesThatExceedReserve) {
+  const std::string value(std::size_t{1} << 20, 'v');
+  write_rows(/*stride=*/32, 'a');
+  write_version(++version_, pack_mutations({{MutationType::set, "key", value}}));
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(options_.directory + "/reserve/1"); }));
+  fill_disk(/*free_bytes=*/0);
+  for (int index = 0; index < 16; ++index) {
+    write_version(++version_, pack_mutations({{MutationType::set, make_row_key(index), value}}));
+  }
+  write_version(++version_, pack_mutations({{MutationType::clear_range, "", "z"}}));
+  std::this_thread::sleep_for(std::chrono::seconds(3));
+  const bool is_flushed = store_->flush_writes().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_flushed), "is_flushed");
+}
+
 TEST_F(SmallDiskTest, AsksToRevokePinWhileFlushesStillSucceed) {
   const std::string mutations = pack_mutations({{MutationType::set, "key", std::string(kValueBytes * 8, 'v')}});
   write_version(++version_, mutations);

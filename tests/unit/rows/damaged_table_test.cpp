@@ -191,6 +191,41 @@ TEST_F(DamagedTableTest, KeepsHistoryBesideDamagedTable) {
   EXPECT_EQ(read_value(*store_, format_key(0), 1), value_);
 }
 
+// Known issue: a scan needs the block of each table that covers its first key. Each iteration is one replica.
+TEST_F(RowStoreTest, ExpectedFailureScansRowBetweenOverlappingDamagedBlocks) {
+  bool has_point_read_succeeded = false;
+  bool has_scan_succeeded = false;
+  for (const char damaged_key : {'c', 'd'}) {
+    options_.directory = directory_ + "/" + damaged_key;
+    reopen_store();
+    Version version = 0;
+    for (const std::string_view table_keys : {"ac", "bd"}) {
+      for (const char key : table_keys) {
+        write_version(++version, pack_mutations({{MutationType::set, std::string(1, key), std::string(10'000, key)}}));
+      }
+      require_success(store_->flush_writes());
+    }
+    store_.reset();
+    for (const fs::directory_entry& entry : fs::directory_iterator(options_.directory + "/newest")) {
+      std::string content;
+      require_success(convert_status(rocksdb::ReadFileToString(rocksdb::Env::Default(), entry.path(), &content)));
+      const std::size_t offset = content.find(std::string(100, damaged_key));
+      if (offset != std::string::npos) std::fstream(entry.path()).seekp(static_cast<std::streamoff>(offset)) << "xx";
+    }
+    reopen_store();
+    proto::ReadReply reply;
+    proto::ReadRequest point_request;
+    append_string(*point_request.mutable_keys(), "c");
+    has_point_read_succeeded |= store_->read_rows(point_request, version, reply).has_value();
+    proto::ReadRequest scan_request;
+    scan_request.add_ranges()->set_begin("c");
+    scan_request.mutable_ranges(0)->set_end("d");
+    has_scan_succeeded |= store_->read_rows(scan_request, version, reply).has_value();
+  }
+  EXPECT_TRUE(has_point_read_succeeded);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_scan_succeeded), "has_scan_succeeded");
+}
+
 // Adds two tables of level 0. The parameter is the index of the damaged one.
 class DamagedLevel0Test : public DamagedTableTest, public testing::WithParamInterface<int> {
  protected:

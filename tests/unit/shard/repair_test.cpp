@@ -1,4 +1,5 @@
 // No replica gives up rows that exist nowhere else.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/shard/shard_cluster.h"
@@ -105,6 +106,37 @@ TEST(RepairTest, RebuildWithoutSourceReturnsToErasedRowsAndResumesLater) {
     EXPECT_TRUE(cluster.is_durable('a') && !cluster.is_erased('a'));
     EXPECT_EQ(cluster.scan_server('a', "k", "l"), kRowCount + 1);
   }
+}
+
+// Known issue: the trimmed records may have changed any of the erased rows.
+TEST(RepairTest, ExpectedFailureServesErasedRowsBehindTrimmedLog) {
+  RepairCluster cluster;
+  ASSERT_NO_FATAL_FAILURE(cluster.interrupt_rebuild());
+  cluster.run_commits(1s);
+  cluster.log.trim_through(cluster.log.get_point().index);
+  cluster.run_commits(20s);
+  EXPECT_TRUE(cluster.is_erased('a'));
+  const bool is_readable = !cluster.read_direct('a', request_keys({"k000"})).has_error();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+}
+
+// Known issue: one shard without a source delays the other shards of a server that is behind the trimmed log.
+TEST(RepairTest, ExpectedFailureCopiesOtherShardsDuringWaitAtLogGap) {
+  ShardCluster cluster({{"", "ab"}, {"m", "ac"}}, get_test_options(), /*seed=*/1);
+  cluster.commit_rows(kRowCount, "value");
+  ASSERT_TRUE(cluster.wait_until_durable('a'));
+  cluster.stop_server('a');
+  cluster.run_commits(3s);
+  cluster.log.trim_through(cluster.get_server('c').status.flushed_index());
+  cluster.stop_server('c');
+  cluster.start_server('a');
+  cluster.run_commits(15s);
+  ASSERT_FALSE(cluster.read_direct('b', request_keys({"k000"})).has_error());
+  const bool is_readable = !cluster.read_direct('a', request_keys({"k000"})).has_error();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+  cluster.start_server('c');
+  cluster.run_commits(15s);
+  EXPECT_EQ(cluster.scan_server('a', "k", "l"), kRowCount);
 }
 
 TEST(RepairTest, KeepsRowsBeforeLogGapUntilAnotherReplicaHoldsShard) {
