@@ -46,6 +46,17 @@ def write_until_refused(cluster, disks):
     return error.value
 
 
+def wait_for_out_of_space(cluster, table, disk):
+    """Keeps `disk` full. A server without unflushed rows writes only a few KiB, which its expired history frees."""
+
+    def has_problem():
+        fill_disk(disk)
+        name = get_option(table, "--name")
+        return any(name in text and "out_of_space" in text for text in cluster.get_status()["problems"])
+
+    wait_until(has_problem, f"out_of_space at {table.address}")
+
+
 def move_to_disks(cluster, disks, keeps_log=False):
     for table, disk in zip(cluster.tables, disks):
         table.stop_process()
@@ -65,8 +76,8 @@ def test_drains_end_refusal_of_commits_by_full_row_disks(small_disks, cluster):
     move_to_disks(cluster, small_disks, keeps_log=True)
     cluster.write_mebibytes(5)
     wait_until(lambda: isinstance(write_until_refused(cluster, small_disks), tillerkv.OutOfSpaceError), "out_of_space")
-    for table in old_tables:
-        cluster.wait_for_problem(get_option(table, "--name"), "out_of_space")
+    for table, disk in zip(old_tables, small_disks):
+        wait_for_out_of_space(cluster, table, disk)
     cluster.check_rows()
     wait_until(lambda: cluster.get_status()["tolerated_failures"]["shard_replicas"] >= 0, "a readable replica")
 
