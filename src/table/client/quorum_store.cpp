@@ -235,6 +235,7 @@ class QuorumStore : public Store {
   }
 
   void update_view() {
+    if (directory_.get_topology()) shard_ages_.set_topology(directory_.get_topology(), loop_.get_time());
     LeaseView view = compute_lease_view(directory_);
     update_trimmer(view);
     if (view == view_) return;
@@ -342,7 +343,8 @@ class QuorumStore : public Store {
   // Each listener call may release the lease.
   void handle_writer_progress() {
     if (!manager_) {
-      manager_ = std::make_unique<TableManager>(loop_, planning_loop_, directory_, *writer_, options_.management);
+      manager_ =
+          std::make_unique<TableManager>(loop_, planning_loop_, directory_, *writer_, options_.management, shard_ages_);
       address_recorder_.emplace(loop_, directory_, *writer_);
       if (follower_) follower_->add_commit_hint(writer_->get_commit_point());
     }
@@ -364,6 +366,7 @@ class QuorumStore : public Store {
   StoreOptions options_;
   Listener& listener_;
   proto::Holder holder_;
+  ShardAgeTracker shard_ages_;
   LogDirectory directory_;
   std::optional<ReadRouter> router_;
   mutable proto::RestoreState upgraded_restore_state_;

@@ -52,12 +52,13 @@ Plan create_plan(ClusterView view, std::uint64_t retention_index, std::uint64_t 
 class TableManager::Implementation : public std::enable_shared_from_this<Implementation> {
  public:
   Implementation(EventLoop& loop, EventLoop& planning_loop, const LogDirectory& directory, LogControl& log,
-                 const ManagementOptions& options)
+                 const ManagementOptions& options, ShardAgeTracker shard_ages)
       : loop_(loop),
         planning_loop_(planning_loop),
         directory_(directory),
         log_(log),
         options_(options),
+        shard_ages_(std::move(shard_ages)),
         history_(get_commit_sample(), options.max_apply_lag_bytes / kSamplesPerLagWindow + 1,
                  std::max(options.max_retained_log_bytes, 2 * options.max_apply_lag_bytes)),
         throttle_(history_, options.max_apply_lag_bytes),
@@ -207,22 +208,9 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
                             [this](const ServerMonitor& monitor) { handle_server_change(monitor); });
       outage_trackers_.try_emplace(server.name(), server);
     }
-    update_shard_creation_times(previous_topology_ ? *previous_topology_ : proto::Topology::default_instance());
+    shard_ages_.set_topology(topology_, loop_.get_time());
     throttle_.set_topology(*topology_);
     update_throttle();
-  }
-
-  void update_shard_creation_times(const proto::Topology& previous) {
-    std::vector<Instant> times(topology_->shards_size(), loop_.get_time());
-    for (int index = 0, old_index = 0; index < topology_->shards_size() && old_index < previous.shards_size();) {
-      const int order = topology_->shards(index).begin().compare(previous.shards(old_index).begin());
-      if (order == 0 && get_shard_end(*topology_, index) == get_shard_end(previous, old_index)) {
-        times[index] = shard_creation_times_[old_index];
-      }
-      index += order <= 0;
-      old_index += order >= 0;
-    }
-    shard_creation_times_ = std::move(times);
   }
 
   // A closed row store reports index 0.
@@ -249,8 +237,7 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
       const std::int64_t applied_offset = history_.estimate_offset(monitor.get_status()->applied_point().index());
       server.is_healthy = std::cmp_less_equal(get_committed_offset() - applied_offset, options_.max_apply_lag_bytes);
     }
-    const Instant now = loop_.get_time();
-    for (const Instant time : shard_creation_times_) view.shard_ages.push_back(now - time);
+    view.shard_ages = shard_ages_.compute_ages(loop_.get_time());
     return view;
   }
 
@@ -303,6 +290,7 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
   const LogDirectory& directory_;
   LogControl& log_;
   const ManagementOptions options_;
+  ShardAgeTracker shard_ages_;
   LogSizeHistory history_;
   CommitThrottle throttle_;
   std::unique_ptr<Timer> planning_timer_;
@@ -312,7 +300,6 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
   TopologyPtr previous_topology_;
   std::map<std::string, OutageTracker> outage_trackers_;  // Of topology_, by server name.
   std::map<std::string, ServerMonitor> monitors_;         // Of topology_, by server name.
-  std::vector<Instant> shard_creation_times_;             // Of topology_, by shard index.
   Instant outage_record_time_;  // Until then, no recorded outage grows, except that of a dead server.
   bool is_planning_ = false;
   std::uint64_t trim_index_ = 0;
@@ -327,8 +314,9 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
 };
 
 TableManager::TableManager(EventLoop& loop, EventLoop& planning_loop, const LogDirectory& directory, LogControl& log,
-                           const ManagementOptions& options)
-    : implementation_(std::make_shared<Implementation>(loop, planning_loop, directory, log, options)) {}
+                           const ManagementOptions& options, ShardAgeTracker shard_ages)
+    : implementation_(
+          std::make_shared<Implementation>(loop, planning_loop, directory, log, options, std::move(shard_ages))) {}
 
 TableManager::~TableManager() = default;
 

@@ -8,6 +8,7 @@
 #include "table/client/log_control.h"
 #include "table/client/log_directory.h"
 #include "table/placement/management_options.h"
+#include "table/placement/shard_age_tracker.h"
 
 namespace tillerkv {
 
@@ -17,7 +18,7 @@ class TableManager {
  public:
   // The planners, whose time grows with the shards and the servers, run on `planning_loop`.
   TableManager(EventLoop& loop, EventLoop& planning_loop, const LogDirectory& directory, LogControl& log,
-               const ManagementOptions& options);
+               const ManagementOptions& options, ShardAgeTracker shard_ages = {});
   ~TableManager();
 
   // Empty unless new batches must wait for the shard replicas. Cheap: the leader calls it for each batch.
