@@ -144,7 +144,10 @@ void NodeSelector::start_round(Check& check, bool has_active_failed) {
 
 std::size_t NodeSelector::get_spare_count(const Check& check) const {
   if (check.failure_count == 0 || check.failure_count >= kFastRoundCount) return 1;
-  return check.failure_count == kFastRoundCount - 1 && check.request.has_read_request() ? kWideSpareCount : kSpareCount;
+  // A node that fails right after a move shows that the partition affects more than one node.
+  const bool follows_move = check.start_time - activation_time_ < static_cast<int>(kFastRoundCount) * delay_threshold_;
+  const bool is_wide = check.failure_count == kFastRoundCount - 1 || follows_move;
+  return is_wide && check.request.has_read_request() ? kWideSpareCount : kSpareCount;
 }
 
 void NodeSelector::handle_round_timer(Check& check) {
@@ -281,7 +284,8 @@ void NodeSelector::start_return() {
 }
 
 void NodeSelector::finish_return(bool is_served) {
-  if (is_served) {
+  // A move would discard the running check, although the same partition may affect the first node.
+  if (is_served && !read_check_.is_running) {
     return connections_.activate_spare(std::exchange(return_probe_, {}).connection_id, /*closes_previous=*/false);
   }
   cancel_probe(return_probe_);
