@@ -3,6 +3,7 @@
 CI refused a set of features and speed work that followed 7d41fee, and it does not land. Only its final files were available, without
 the commit messages. A model read its changelog, its journal and the names of its tests for bugs that 7d41fee has too, so this list is
 model-labelled. It is ordered worst first, and holds no loss or wrong answer. A fixed bug has its own `bug-*.md`; the README lists the open ones.
+[reported-stalls.md](reported-stalls.md) has the verdicts on the order under overload and on the slow log member.
 
 | Bug | Evidence there |
 | --- | --- |

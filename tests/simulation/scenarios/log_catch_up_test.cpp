@@ -1,0 +1,64 @@
+// A log member that returns under load, and lacks records that the leader no longer has in memory.
+#include "common/test_hooks.h"
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace tillerkv::simulation {
+namespace {
+
+class LogCatchUpTest : public Scenario {
+ protected:
+  static constexpr int kLoadBytesPerSecond = 2'000'000;
+  static constexpr Duration kAbsenceDuration = 3s;
+
+  void SetUp() override {
+    ClusterOptions options = get_default_options();
+    options.table.log.storage.segment_bytes = 4 << 20;
+    options.node.store.retained_log_bytes = 1 << 20;
+    start_cluster(options, /*has_workload=*/false);
+    database_ = connect_client(get_follower());
+    get_cluster().kill_process(get_table(0));
+    run_load(kAbsenceDuration);
+    get_cluster().start_process(get_table(0));
+  }
+
+  // Commits incompressible values at kLoadBytesPerSecond, and returns the highest latency in milliseconds.
+  std::int64_t run_load(Duration duration) {
+    Duration max_latency{};
+    int pending_count = 0;
+    std::string value(kLoadBytesPerSecond / 100, '\0');
+    SimulatedRandom& random = get_network().get_scheduler().get_random();
+    for (const Duration end_time = get_time() + duration; get_time() < end_time; run_for(10ms)) {
+      std::ranges::generate(value, [&] { return static_cast<char>(random.draw_integer(0, 255)); });
+      ++pending_count;
+      set_value(*database_, "row", value).then([&, start_time = get_time()](const Result<Version>& result) {
+        EXPECT_TRUE(is_success(result));
+        max_latency = std::max(max_latency, get_time() - start_time);
+        --pending_count;
+      });
+    }
+    wait_until([&] { return pending_count == 0; }, 20s);
+    return to_milliseconds(max_latency);
+  }
+
+ private:
+  std::optional<Database> database_;
+};
+
+TEST_F(LogCatchUpTest, SecondFaultOneSecondAfterReturnStallsNoCommit) {
+  EXPECT_LT(run_load(1s), 100);
+  EXPECT_GT(probe_counts["log_refill_started"], 0);
+  get_cluster().kill_process(get_table(1));
+  EXPECT_LT(run_load(1s), 100);
+}
+
+TEST_F(LogCatchUpTest, SecondFaultStallsCommitsOnlyForTransferOfBacklog) {
+  for (const Machine& node : get_cluster().get_nodes()) {
+    get_network().set_bandwidth(node.address, get_table(0).address, 1.25 * kLoadBytesPerSecond);
+  }
+  EXPECT_LT(run_load(1s), 100);
+  get_cluster().kill_process(get_table(1));
+  EXPECT_LT(run_load(1s), to_milliseconds(kAbsenceDuration + 1s));
+}
+
+}  // namespace
+}  // namespace tillerkv::simulation
