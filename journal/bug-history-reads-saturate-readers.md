@@ -11,8 +11,9 @@
   reads of each chunk, so it slows down too.
 - **Fix:** Each flush records in memory the key ranges that it wrote below the highest version of the earlier flushes (`BackdatedRanges`). A read below that
   version omits the flush unless it overlaps one. The ranges only ever cover too much; a read at or above a `clear_range` of the flush never omits it.
-- **Tests:** `HistoryReadCostTest.ReadsSkipFlushesOfUnrelatedCopy`, `ReadsOfBackdatedWritesMatchModel`.
-- **Result:** The same load passed without a violation, with 81,791 commits and 8,132 reads of open snapshots, at a load average of 170 to 230.
+- **Tests:** `HistoryReadCostTest.ReadsSkipFlushesOfUnrelatedCopy`, `ReadsOfBackdatedWritesMatchModel`, `BackdatedClearRangeHidesRows`.
+- **Result:** The same load passed 3 of 3 runs without a violation, with 82,000 to 123,000 commits, at a load average of 74 to 231. Only 25, 13 and 13
+  faults fitted into its 240 s, so some recoveries are still slow. It was not run on an idle machine, where its rate is higher.
 - **Cost:** A flush during a copy visits its keys once more, and keeps at most 256 ranges for each of its two files. No format changes.
 - **Limit:** Files that a restart recovers have no ranges, so their reads cost as much as before. The read threads still took 73% of the CPU time in one
   sample of that run: a read also merges up to 16 flushes after its checkpoint, and this load has a block cache of 1 MiB.

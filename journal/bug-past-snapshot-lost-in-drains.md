@@ -18,4 +18,4 @@ without that history.
 `StoppedReplicaDoesNotCountAsHolderOfHistory` of `ConcurrentCopyTest`.
 
 **Cost.** Draining all replicas of a shard takes two retention periods instead of one, with or without snapshots. Such a snapshot can be
-left on one replica, and is lost with it.
+left on one replica, and is lost with it: `ExpectedFailureKeepsPastSnapshotOnTwoReplicas`.

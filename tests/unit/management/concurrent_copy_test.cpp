@@ -1,5 +1,6 @@
 // A snapshot that opens during a copy is missing from it, so concurrent copies of a shard leave it fewer replicas.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/unit/management/model_cluster.h"
 
@@ -39,6 +40,16 @@ TEST_F(ConcurrentCopyTest, LastReplicaMovesAfterFirstTargetHasFullHistory) {
   model.run_until_stable();
   EXPECT_THAT(model.topology.shards(0).replicas(), testing::Contains(first_target));
   EXPECT_EQ(model.topology.shards(0).outgoing_size(), 2);
+}
+
+// Both copies precede a snapshot that now opens at a past version, so only the replicas that stay will hold it.
+TEST_F(ConcurrentCopyTest, ExpectedFailureKeepsPastSnapshotOnTwoReplicas) {
+  ModelCluster model(6);
+  for (auto& [name, server] : model.servers) server.has_full_history = false;
+  for (const char* name : {"t0", "t1"}) ASSERT_TRUE(model.drain_server(name));
+  model.run_until_stable();
+  const proto::Shard& shard = model.topology.shards(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(shard.replicas_size() - shard.outgoing_size(), 2), "outgoing_size");
 }
 
 TEST_F(ConcurrentCopyTest, LastReplicaMovesAfterRebuiltReplicaHasFullHistory) {

@@ -31,6 +31,22 @@ TEST_F(HistoryReadCostTest, ReadsSkipFlushesOfUnrelatedCopy) {
   EXPECT_LE(read_paths.size(), 1);
 }
 
+// As after a log gap, a range is cleared below the highest flushed version.
+TEST_F(HistoryReadCostTest, BackdatedClearRangeHidesRows) {
+  reopen_store();
+  write_version(1, pack_mutations({{MutationType::set, "a", "old"}}));
+  write_version(9, pack_mutations({{MutationType::set, "z", "newest"}}));
+  require_success(store_->flush_writes());
+  write_version(5, pack_mutations({{MutationType::clear_range, "a", "b"}}));
+  require_success(store_->flush_writes());
+  // A flushed buffer serves reads until the next flush starts.
+  write_version(10, pack_mutations({{MutationType::set, "z", "later"}}));
+  require_success(store_->flush_writes());
+  EXPECT_EQ(scan_range(*store_, {"a", "b"}, 4).rows, (Rows{{"a", "old"}}));
+  EXPECT_EQ(scan_range(*store_, {"a", "b"}, 5).rows, Rows());
+  EXPECT_EQ(read_value(*store_, "a", 5), std::nullopt);
+}
+
 // Each shard has its own version, which advances at its own rate, so most flushes hold writes below earlier flushes.
 TEST_F(HistoryReadCostTest, ReadsOfBackdatedWritesMatchModel) {
   constexpr std::size_t kShardCount = 12;
