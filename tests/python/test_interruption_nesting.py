@@ -310,6 +310,36 @@ assert [dict(vars(owner)) for owner in owners] == expected
     subprocess.run([sys.executable, "-c", script], check=True)
 
 
+def test_group_that_precedes_the_first_connect_reports_its_run(shared_cluster):
+    script = f"""
+import asyncio, sys
+sys.path = {sys.path!r}
+import tillerkv.aio
+
+async def run_worker(timeout):
+    async def expire_timeout(tx):
+        timeout.reschedule(0)
+        await asyncio.Event().wait()
+    await tillerkv.aio.connect({shared_cluster.addresses!r}).run(expire_timeout)
+
+async def run_service(timeout):
+    async with asyncio.TaskGroup() as group:
+        group.create_task(run_worker(timeout))
+        await asyncio.Event().wait()
+
+async def main():
+    try:
+        async with asyncio.timeout(None) as timeout:
+            await asyncio.gather(run_service(timeout), asyncio.Event().wait())
+    except TimeoutError as error:
+        return tillerkv.get_interruption(error)
+
+interruption = asyncio.run(main())
+assert interruption == (False, None), interruption
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)
+
+
 def test_deeply_nested_gathers_without_a_run_raise_the_exception_of_their_child(run_with_database):
     async def wait_and_add_note():
         try:

@@ -344,6 +344,11 @@ def install_hooks() -> None:
     _wrap_function(asyncio.tasks, "_cancel_and_wait", _cancel_awaited_future)
     _wrap_function(asyncio.TaskGroup, "create_task", _create_group_task)
     _wrap_function(asyncio.TaskGroup, "_abort", _cancel_group)
+    # The groups that exist already, in all threads. Copying the set is atomic, unlike iterating over it.
+    for reference in getattr(asyncio.tasks, "_all_tasks").data.copy():
+        for callback, _ in getattr(reference(), "_callbacks", None) or ():
+            if isinstance(group := getattr(callback, "__self__", None), asyncio.TaskGroup):
+                _register_group(group)
 
 
 def _wrap_function(owner: object, name: str, hook: Callable[..., object]) -> None:
@@ -383,11 +388,15 @@ def _cancel_awaited_future(cancel_and_wait: Callable[..., object], fut: object, 
     return cancel_and_wait(fut, loop)
 
 
-def _create_group_task(create_task: Callable[..., object], group: Any, *arguments: object, **options: object) -> object:
+def _register_group(group: Any) -> None:
     if (parent := group._parent_task) is not None:
         if not hasattr(parent, _GROUPS_ATTRIBUTE):
             setattr(parent, _GROUPS_ATTRIBUTE, weakref.WeakValueDictionary())
         getattr(parent, _GROUPS_ATTRIBUTE)[id(group)] = group  # A subclass may be unhashable.
+
+
+def _create_group_task(create_task: Callable[..., object], group: Any, *arguments: object, **options: object) -> object:
+    _register_group(group)
     return create_task(group, *arguments, **options)
 
 
