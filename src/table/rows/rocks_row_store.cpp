@@ -471,10 +471,20 @@ class RocksRowStore final : public RowStore {
       Result<void> result = maintain_files();
       if (result) result = is_out_of_space_ ? run_full_disk_step() : run_background_step();
       if (!result) record_failure(result.error());
-      if (!is_out_of_space_) continue;
-      std::unique_lock lock(mutex_);
-      state_changed_.wait_for(lock, full_disk_poll_interval_, [&] { return is_closing_.load(); });
-      full_disk_poll_interval_ = std::min(2 * full_disk_poll_interval_, kPollInterval);
+      if (is_out_of_space_) wait_for_full_disk_poll();
+    }
+  }
+
+  // Returns early when a step ends.
+  void wait_for_full_disk_poll() {
+    const Compactor& compactor = database_.get_compactor();
+    const bool is_merging = database_.is_writable() && compactor.has_running_step();
+    const auto deadline = std::chrono::steady_clock::now() + full_disk_poll_interval_;
+    const Duration interval = is_merging ? kCompactionPollInterval : full_disk_poll_interval_;
+    full_disk_poll_interval_ = std::min(2 * full_disk_poll_interval_, kPollInterval);
+    std::unique_lock lock(mutex_);
+    while (!state_changed_.wait_for(lock, interval, [&] { return is_closing_.load(); })) {
+      if (compactor.has_finished_step() || std::chrono::steady_clock::now() >= deadline) break;
     }
   }
 
@@ -515,12 +525,19 @@ class RocksRowStore final : public RowStore {
     return database_.advance_compaction(history_usage_, retired_states_, can_start_steps, has_history);
   }
 
+  // Whether a running step would compete for the reserve, or with the test write.
+  bool is_free_space_committed() {
+    const Compactor& compactor = database_.get_compactor();
+    return compactor.needs_free_space() ||
+           (compactor.has_running_step() &&
+            directory_.measure_free_bytes() < compactor.sum_step_bytes() + RowsDirectory::kProbeBytes);
+  }
+
   // Discards deleted rows, and resumes flushing when the disk accepts writes.
   Result<void> run_full_disk_step() {
     if (database_.is_writable()) {
       RETURN_IF_ERROR(advance_compaction());
-      // The step would compete for the reserve, and with the test write.
-      if (database_.get_compactor().has_running_step()) return {};
+      if (is_free_space_committed()) return {};
     }
     if (const std::uint64_t reserve_bytes = directory_.get_reserve_bytes();
         reserve_bytes > 0 && estimate_unflushed_deletions() >=

@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <cstdio>
 #include <mutex>
+#include <thread>
 
 extern "C" long read_link(const char* path, char* target, std::size_t size) asm("readlink");
 extern "C" int get_directory_descriptor(void* directory) asm("dirfd");
@@ -33,13 +34,18 @@ std::string get_path(int descriptor) {
   return target.data();
 }
 
+int run_selector(const FileCall& call) {
+  const std::lock_guard lock(faults_mutex);
+  const Faults* const faults = active_faults;
+  return faults != nullptr && call.path.starts_with(faults->directory) ? faults->select_fault(call) : 0;
+}
+
 // Sets errno if the result is positive.
 int select_fault(FileCall call, auto file) {
   if (active_faults == nullptr) return 0;
   call.path = get_path(file);
-  const std::lock_guard lock(faults_mutex);
-  const Faults* const faults = active_faults;
-  const int fault = faults != nullptr && call.path.starts_with(faults->directory) ? faults->select_fault(call) : 0;
+  int fault = run_selector(call);
+  for (; fault == kBlockCall; fault = run_selector(call)) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   if (fault > 0) errno = fault;
   return fault;
 }

@@ -11,6 +11,8 @@ namespace tillerkv {
 
 // In place of an error number: the read succeeds, and one bit of its result is inverted.
 inline constexpr int kInvertBit = -1;
+// In place of an error number: the call blocks until the selector returns another value for it.
+inline constexpr int kBlockCall = -2;
 
 struct FileCall {
   std::string_view function;

@@ -449,6 +449,27 @@ TEST_F(PersistentFaultTest, QuotaAndExhaustedInodesKeepReadsWorkingUntilFlushesR
   for (Version old_version = 1; old_version <= version; ++old_version) EXPECT_TRUE(check_version(old_version));
 }
 
+TEST_F(PersistentFaultTest, FlushesResumeDuringMergeOfDeletion) {
+  write_large_rows(1, 100);
+  require_success(store_->flush_writes());
+  std::atomic<bool> is_full = false;
+  std::atomic<bool> is_merge_blocked = false;
+  const ScopedFileFaults faults(options_.directory, [&](const FileCall& call) {
+    if (call.function != "write") return 0;
+    if (!call.path.ends_with(".sst")) return is_full && call.path.contains("/history/") ? ENOSPC : 0;
+    is_merge_blocked = true;
+    return kBlockCall;
+  });
+  write_version(2, pack_mutations({{MutationType::clear_range, "large/", "large/140"}}));
+  require_success(store_->flush_writes());
+  ASSERT_TRUE(wait_until([&] { return is_merge_blocked.load(); }));
+  is_full = true;
+  write_version(3, pack_mutations({{MutationType::set, "new", "value"}}));
+  ASSERT_EQ(get_code(store_->flush_writes()), ErrorCode::out_of_space);
+  is_full = false;
+  EXPECT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); }));
+}
+
 TEST_F(PersistentFaultTest, FullDiskFlushesOnlyDeletionsIntoTheReserve) {
   write_large_rows(1, 100);
   require_success(store_->flush_writes());

@@ -98,6 +98,12 @@ bool Compactor::has_running_step() const {
 
 bool Compactor::has_finished_step() const { return std::ranges::any_of(jobs_, is_ready, &Job::step_status); }
 
+std::uint64_t Compactor::sum_step_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const Job& job : jobs_) bytes += job.step_bytes;
+  return bytes;
+}
+
 bool Compactor::has_reclaimable_rows() const {
   return deleted_bytes_ > 0 && deleted_bytes_ > sum_level_bytes(list_levels()) / kMinDeletionDivisor;
 }
@@ -216,9 +222,8 @@ bool Compactor::start_step(Job& job, const Levels& levels, const MergeLimits& li
   if (!step) return false;
   const std::uint64_t output_bytes = job.live_bytes.value_or(step->input_bytes);
   // Replaced files may take half of the spare space. Beyond that, only level 0 is merged until checkpoints expire.
-  std::uint64_t required_bytes =
-      add_space_margin(output_bytes) + (job.merge.level0_file_count > 0 ? 0 : conditions.replaced_bytes);
-  for (const Job& other : jobs_) required_bytes += other.step_bytes;
+  const std::uint64_t required_bytes = add_space_margin(output_bytes) + sum_step_bytes() +
+                                       (job.merge.level0_file_count > 0 ? 0 : conditions.replaced_bytes);
   if (required_bytes > available_bytes_ || needs_free_space()) return true;
   if (required_bytes > conditions.free_bytes) {
     conditions.borrow_reserve(required_bytes - conditions.free_bytes);

@@ -44,6 +44,8 @@ class Compactor {
   std::uint64_t get_deleted_bytes() const { return deleted_bytes_; }
   bool has_running_step() const;
   bool has_finished_step() const;
+  // The disk space that the running steps may take.
+  std::uint64_t sum_step_bytes() const;
   // True while a running step needs the free space, so that nothing else should take it.
   bool needs_free_space() const { return is_space_exclusive_ && has_running_step(); }
   // Whether the deleted rows justify a full merge on a nearly full disk.

@@ -17,7 +17,7 @@ namespace fs = std::filesystem;
 constexpr std::uint64_t kReserveFileBytes = std::uint64_t{1} << 20;
 // Together about what opening the database needs.
 constexpr int kProbeFileCount = 8;
-constexpr std::size_t kProbeFileBytes = std::size_t{512} << 10;
+constexpr std::size_t kProbeFileBytes = RowsDirectory::kProbeBytes / kProbeFileCount;
 
 Result<void> probe_files(const fs::path& directory) {
   rocksdb::Env* const environment = rocksdb::Env::Default();

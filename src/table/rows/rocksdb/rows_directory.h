@@ -12,6 +12,9 @@ namespace tillerkv {
 // The layout and the disk space of a row store's directory; see docs/row-format.md. Const methods are thread-safe.
 class RowsDirectory {
  public:
+  // The size of the files of probe_disk.
+  static constexpr std::size_t kProbeBytes = std::size_t{4} << 20;
+
   explicit RowsDirectory(std::filesystem::path path) : path_(std::move(path)) {}
 
   std::filesystem::path get_database_path() const { return path_ / "newest"; }
