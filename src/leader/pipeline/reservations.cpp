@@ -89,7 +89,7 @@ void Reservations::handle_decision(const PendingRequest& pending, proto::CommitR
              reply.has_conflict_range() && try_reserve_range(request, reply.conflict_range(), now)) {
     reply.set_is_reserved(true);
   } else {
-    end_reservation(request.reservation_token);
+    finish_reservation(request.reservation_token, now);
   }
 }
 
@@ -113,6 +113,7 @@ Reservations::Token Reservations::find_blocking_token(const RequestView& request
       (is_session_commit(request) && std::ranges::any_of(reservations_, is_own))) {
     return token;
   }
+  token = find_cooldown_token(request);
   const std::string stamped = request.has_versionstamp ? stamp_keys(request.mutations, next_version_) : std::string();
   const std::string_view writes = request.has_versionstamp ? std::string_view(stamped) : request.mutations;
   const std::size_t max_count = std::max(kMaxExaminedCount, kMaxComparisonCount / (1 + reserved_ranges_.size()));
@@ -146,6 +147,18 @@ Reservations::Token Reservations::find_overlapping_token(const Mutation& mutatio
   return 0;
 }
 
+Reservations::Token Reservations::find_cooldown_token(const RequestView& request) const {
+  if (std::chrono::milliseconds(request.reservation_ms) < kMinLongReservation) return 0;
+  const std::string_view mutations = truncate_operations(request.mutations, /*has_types=*/true);
+  for (const auto& [token, reservation] : reservations_) {
+    if (reservation.is_cooldown &&
+        writes_to_range(mutations, {reservation.first_range.begin, reservation.first_range.end})) {
+      return token;
+    }
+  }
+  return 0;
+}
+
 bool Reservations::try_reserve_range(const RequestView& request, const proto::KeyRange& range, Instant now) {
   const Token token = request.reservation_token;
   const auto entry = reservations_.find(token);
@@ -158,6 +171,10 @@ bool Reservations::try_reserve_range(const RequestView& request, const proto::Ke
   ++grant_count_;
   Reservation& reservation = reservations_[token];
   reservation.expiry_time = now + std::min<Duration>(std::chrono::milliseconds(request.reservation_ms), kMaxDuration);
+  if (reservation.range_count == 0) {
+    reservation.start_time = now;
+    reservation.first_range = {range.begin(), range.end()};
+  }
   if (++reservation.range_count == 2) reserve_reads(request);
   if (is_session_commit(request)) reservation.owner_session = request.client_id;
   if (range.end() == get_successor_key(range.begin())) {
@@ -178,6 +195,20 @@ void Reservations::reserve_reads(const RequestView& request) {
                                     request.reservation_token);
     }
   });
+}
+
+void Reservations::finish_reservation(Token token, Instant now) {
+  const auto entry = reservations_.find(token);
+  if (entry == reservations_.end()) return;
+  const Reservation& reservation = entry->second;
+  const Duration duration = now - reservation.start_time;
+  if (!reservation.is_cooldown && !reservation.held_requests.empty() && duration >= kMinSlowDuration) {
+    // Tokens are random, so no client uses the complement.
+    reservations_.try_emplace(~token, Reservation{.expiry_time = now + duration / kCooldownDivisor,
+                                                  .first_range = reservation.first_range,
+                                                  .is_cooldown = true});
+  }
+  end_reservation(token);
 }
 
 void Reservations::end_reservation(Token token) {

@@ -24,6 +24,12 @@ class Reservations {
   // Each further conflict of a reservation's owner adds a range and renews the reservation. The first of them
   // also adds the owner's other reads, so that the number of its attempts does not grow with that of its busy keys.
   static constexpr std::size_t kMaxRangesPerReservation = 4;
+  // A Database sends its contended calls one at a time, so only one of them would pass between two reservations. One
+  // that has lasted kMinSlowDuration is therefore followed by a cooldown, which holds the requests for a long
+  // reservation.
+  static constexpr Duration kMinSlowDuration = 100ms;
+  static constexpr Duration kMinLongReservation = 300ms;  // What a function of kMinSlowDuration requests.
+  static constexpr int kCooldownDivisor = 4;
   // Below the default credits of one of 40 nodes, so that held commits do not block unrelated ones.
   static constexpr std::size_t kMaxHeldCount = 256;
   static constexpr std::size_t kMaxHeldBytes = std::size_t{1} << 20;
@@ -48,7 +54,10 @@ class Reservations {
  private:
   using Token = std::uint64_t;
   struct Reservation {
+    Instant start_time;
     Instant expiry_time;
+    KeyRange first_range;
+    bool is_cooldown = false;  // It then has no owner, and is absent from the indexes of the reserved ranges.
     std::size_t range_count = 0;
     std::string owner_session;  // Its client ID; empty outside a session.
     std::vector<PendingRequest> held_requests;
@@ -58,11 +67,14 @@ class Reservations {
   // blocked, so no cycle forms.
   Token find_blocking_token(const RequestView& request) const;
   Token find_overlapping_token(const Mutation& mutation) const;
+  Token find_cooldown_token(const RequestView& request) const;
   bool try_reserve_range(const RequestView& request, const proto::KeyRange& range, Instant now);
   void reserve_reads(const RequestView& request);
   bool has_capacity(const PendingRequest& pending) const;
   void hold_request(PendingRequest& pending, Token token);
   void end_reservation(Token token);
+  // Ends the reservation, and starts its cooldown if it needs one.
+  void finish_reservation(Token token, Instant now);
 
   std::deque<PendingRequest>& queue_;
   std::map<Token, Reservation> reservations_;

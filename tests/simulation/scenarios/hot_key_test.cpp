@@ -25,6 +25,18 @@ Future<int> repeat_increments(Database database, Duration delay, std::function<b
   co_return commit_count;
 }
 
+// Starts one increment a second after the previous one has ended, until `is_stopped`. Yields the number of commits.
+Future<int> repeat_paced_increments(Database database, const bool& is_stopped) {
+  const auto function = [&](Transaction& transaction) { return increment_counter(transaction, database, 0ms); };
+  int commit_count = 0;
+  while (!is_stopped) {
+    if (const auto result = co_await database.run(function, 10s); !result) co_return std::unexpected(result.error());
+    ++commit_count;
+    co_await database.sleep_for(1s);
+  }
+  co_return commit_count;
+}
+
 // Overwrites `key` about every 10 ms until `is_stopped`. Yields the number of commits.
 Future<int> repeat_writes(Database database, std::string key, const bool& is_stopped) {
   const auto function = [&](Transaction& transaction) -> Future<void> { co_return transaction.set(key, "busy"); };
@@ -119,6 +131,29 @@ TEST_F(HotKeyTest, ConcurrentSlowFunctionsCommitAndStarveNoFastClient) {
   for (Future<int>& client : slow_clients) EXPECT_TRUE(is_success(wait_for(std::move(client))));
   EXPECT_GT(stop_fast_clients(), 9);
 }
+
+// The parameter is the duration of the slow function in milliseconds.
+class SlowFunctionTest : public HotKeyTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SlowFunctionTest, ConsecutiveReservationsStarveNoQueueOfFastCalls) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  const Database database = connect_client(get_follower());
+  for (int count = 0; count < 60; ++count) {
+    fast_clients_.push_back(repeat_paced_increments(database, is_stopped_));
+    run_for(16ms);
+  }
+  std::vector<Future<int>> slow_clients;
+  while (slow_clients.size() < 6) {
+    slow_clients.push_back(repeat_increments(
+        connect_client(get_follower()), GetParam() * 1ms, [this](int) { return is_stopped_; }, kDefaultTimeout));
+    run_for(GetParam() * 1ms / 6);
+  }
+  run_for(35s);
+  EXPECT_GT(stop_fast_clients(), 600);
+  for (Future<int>& client : slow_clients) EXPECT_TRUE(is_success(wait_for(std::move(client))));
+}
+
+INSTANTIATE_TEST_SUITE_P(Durations, SlowFunctionTest, testing::Values(350, 800, 1500));
 
 TEST_F(HotKeyTest, FunctionThatReadsManyBusyRowsCommits) { EXPECT_TRUE(run_against_busy_rows({}, 10)); }
 
