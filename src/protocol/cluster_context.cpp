@@ -30,6 +30,17 @@ void ClusterContext::advance_topology_index(std::uint64_t index) {
   topology_index_ = std::max(topology_index_, index);
 }
 
+std::string ClusterContext::get_foreign_seed_address() const {
+  const std::scoped_lock lock(mutex_);
+  return foreign_seed_address_;
+}
+
+void ClusterContext::leave_cluster(const std::string& foreign_seed_address) {
+  const std::scoped_lock lock(mutex_);
+  foreign_seed_address_ = foreign_seed_address;
+  has_left_cluster_ = true;
+}
+
 std::string ClusterContext::get_fork_reason() const {
   const std::lock_guard lock(mutex_);
   return fork_reason_;

@@ -29,7 +29,9 @@ class ClusterContext {
 
   // Whether the seeds of this node have turned out to name another cluster, which ends the service of this process.
   bool has_left_cluster() const { return has_left_cluster_.load(std::memory_order_relaxed); }
-  void leave_cluster() { has_left_cluster_ = true; }
+  // The seed that belongs to the other cluster. Empty unless has_left_cluster().
+  std::string get_foreign_seed_address() const;
+  void leave_cluster(const std::string& foreign_seed_address);
 
   bool has_fork() const { return has_fork_.load(std::memory_order_acquire); }
   // Empty unless has_fork().
@@ -56,6 +58,7 @@ class ClusterContext {
   std::atomic<bool> has_fork_ = false;
   mutable std::mutex mutex_;
   std::string fork_reason_;
+  std::string foreign_seed_address_;
   std::uint64_t topology_index_ = 0;
   std::vector<std::string> log_addresses_;
   std::vector<std::string> received_log_addresses_;

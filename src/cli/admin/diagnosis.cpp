@@ -289,7 +289,7 @@ bool counts_in_quorum(const ClusterState& state, const std::string& name) {
 
 FailureTolerance get_failure_tolerance(const ClusterState& state) {
   const auto node_count = std::ranges::count_if(state.nodes, [](const auto& entry) {
-    return entry.second || entry.second.error().code == ErrorCode::overloaded;
+    return entry.second ? !is_refusing_introduction(entry.second) : entry.second.error().code == ErrorCode::overloaded;
   });
   const auto log_replica_count =
       std::ranges::count_if(state.topology.log_members(), std::bind_front(counts_in_quorum, std::cref(state)));

@@ -235,7 +235,7 @@ void LogDirectory::handle_seed_instance(const std::string& address, bool is_fore
   was_introduced_ = false;
   LOG_ERROR("service has stopped: {} in --tables belongs to another cluster; check --tables, and restart this node",
             address);
-  identity_.context->leave_cluster();
+  identity_.context->leave_cluster(address);
 }
 
 void LogDirectory::adopt_notice(Replica& replica) {

@@ -4,6 +4,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/join_refusal.h"
 #include "protocol/sequences.h"
 #include "table/client/lease/address_recorder.h"
 #include "table/client/lease/election.h"
@@ -230,7 +231,14 @@ class QuorumStore : public Store {
       status.set_election_obstacle(fmt::format(
           "table server {} belongs to another cluster; if the cluster was created again, restart this node", address));
     }
-    status.set_fork_reason(directory_.get_identity().context->get_fork_reason());
+    const ClusterContext& context = *directory_.get_identity().context;
+    if (context.has_left_cluster()) {
+      status.set_election_obstacle(fmt::format(
+          "{} {} in --tables: this node had joined another cluster, and has stopped its service; restart it with "
+          "the table servers of the intended cluster in --tables",
+          kJoinRefusalPrefix, context.get_foreign_seed_address()));
+    }
+    status.set_fork_reason(context.get_fork_reason());
     if (!status.fork_reason().empty()) status.set_election_obstacle(status.fork_reason());
   }
 

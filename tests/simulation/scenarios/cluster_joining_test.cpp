@@ -1,6 +1,7 @@
 // A process joins one cluster, although others have the same cluster ID and know its address.
 #include <gtest/gtest-spi.h>
 
+#include "protocol/join_refusal.h"
 #include "tests/simulation/scenarios/identity_fixture.h"
 
 namespace tillerkv::simulation {
@@ -135,6 +136,10 @@ TEST_F(ClusterJoiningTest, IntroducedNodeLeavesEarlierClusterWhenItsSeedJoinsAno
   EXPECT_EQ(get_result_name(wait_for(send_request(get_node(), request))), "wrong_cluster");
   EXPECT_NE(read_item(), "first");
   EXPECT_EQ(get_node_status(get_node(1)).leader_address(), get_node(1).address);
+  const proto::NodeStatus status = get_node_status(get_node());
+  EXPECT_EQ(status.leader_address(), "");
+  EXPECT_THAT(status.election_obstacle(),
+              testing::StartsWith(fmt::format("{} {}", kJoinRefusalPrefix, get_table(0).address)));
   get_cluster().kill_process(get_node());
   get_cluster().start_process(get_node());
   EXPECT_EQ(read_item(), "absent");
