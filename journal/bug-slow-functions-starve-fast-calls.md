@@ -11,3 +11,6 @@ extended it to functions of over 400 ms.
 - **Cost.** By calculation, slow functions that compete for one key commit up to 20% less often, even without fast calls.
 
 No cooldown follows a reservation that expires or that a commit bypasses.
+
+**Open.** Among six functions of 1.5 s, one slow call reached its timeout of 30 s with 1 of 8 simulator seeds (the test with `TILLERKV_SEED=5`).
+By reading, a commit loses its position after waiting for 2 s. The rate without the cooldown was not measured.
