@@ -300,6 +300,18 @@ TEST_F(LogStorageTest, DoesNotOpenWhileOnlyManifestCopyIsUnreadable) {
   EXPECT_EQ(log_.records.size(), 6);
 }
 
+TEST_F(LogStorageTest, OpensWithUnreadableSegmentOfOneBlock) {
+  ASSERT_TRUE(append_record(create_record(1)));
+  append_range(2, 3);
+  ASSERT_EQ(disk_.copy_image().at(get_segment_path(1)).size(), kBlockBytes);
+  disk_.get_faults().unreadable_sector = {get_segment_path(1), 0};
+  reopen_log();
+  EXPECT_TRUE(log_.recovery.is_truncation_provisional);
+  disk_.get_faults().unreadable_sector.reset();
+  reopen_log();
+  EXPECT_EQ(log_.records.size(), 3);
+}
+
 TEST_F(LogStorageTest, ReportsMissingAndTruncatedSegments) {
   append_range(1, 11);
   const auto original = disk_.copy_image();

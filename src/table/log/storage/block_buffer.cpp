@@ -47,10 +47,12 @@ Result<BlockBuffer> BlockBuffer::read_blocks(File& file, std::uint64_t first_blo
   // between successful reads of another block. Their number varies, so that periodic errors do not pass either.
   std::size_t readable_block = 0;
   while (std::ranges::binary_search(failed_blocks, readable_block)) ++readable_block;
-  if (readable_block >= buffer.block_count_) return std::unexpected(last_error);
+  // A read of one block has no other, and may cover its whole file.
+  const bool has_one_block = buffer.block_count_ == 1;
+  if (readable_block >= buffer.block_count_ && !has_one_block) return std::unexpected(last_error);
   for (int round = 0; round < kConfirmationRoundCount; ++round) {
     if (read_part(failed_blocks.front(), 1)) return std::unexpected(last_error);
-    for (int count = 0; count <= round; ++count) {
+    for (int count = 0; count <= round && !has_one_block; ++count) {
       if (!read_part(readable_block, 1)) return std::unexpected(last_error);
     }
   }
