@@ -135,6 +135,11 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, Identity& identity, co
   // `init` stores the first record before the state. A leader's records follow a promise.
   if (log.index.get_last().index == kGenesisPoint.index && state.promised_epoch() == 0) state.clear_has_lost_state();
   state.set_has_lost_state(state.has_lost_state() || recovery.state.empty() || is_damaged || is_behind_marker);
+  state.set_format_version(kStateFormatVersion);
+  state.set_cluster_id(identity.cluster_id);
+  state.set_name(identity.name);
+  // The state must preserve what the marker proves before the marker is erased.
+  if (is_provisional) RETURN_IF_ERROR(log.storage->save_state(state.SerializeAsString()));
   // One path can lead to a copy and to its original, which may still run on this machine.
   const bool is_same_directory = state.directory_id() == options.directory_id;
   log.is_verified = has_marker && is_same_directory && !is_provisional &&
@@ -142,15 +147,12 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, Identity& identity, co
   if (!log.is_verified) state.clear_trusted_topology_index();
 
   restore_identity(log, identity);
-  state.set_format_version(kStateFormatVersion);
-  state.set_cluster_id(identity.cluster_id);
-  state.set_name(identity.name);
   state.set_directory_id(options.directory_id);
   state.set_promised_epoch(std::max(state.promised_epoch(), log.index.get_last().epoch));
   // A new incarnation makes every older copy of the directory differ from the marker. A marker that is about to
   // differ from a good disk is erased first, so that a crash here does not look like an old disk.
   state.set_incarnation(identity.incarnation);
-  if (log.is_verified) RETURN_IF_ERROR(log.marker.write_content({}));
+  if (log.is_verified || is_provisional) RETURN_IF_ERROR(log.marker.write_content({}));
   RETURN_IF_ERROR(log.storage->save_state(state.SerializeAsString()));
   RETURN_IF_ERROR(
       log.marker.write_content({log.is_verified ? identity.incarnation : 0, log.storage->get_write_count()}));

@@ -107,6 +107,23 @@ TEST_F(LogReadErrorTest, UnreadableBlockDoesNotHideLossOfLastFrame) {
   EXPECT_EQ(probe_counts["log_recovery_found_old_disk"], 1);
 }
 
+TEST_F(LogReadErrorTest, CrashDuringStartWithUnreadableBlockLeavesNoOldDisk) {
+  Machine& table = get_table(0);
+  table.disk.get_faults().sync_latency = {2ms, 2ms};
+  for (Duration delay = 1ms; delay < 44ms; delay += 2ms) {
+    get_cluster().kill_process(table);
+    make_row_unreadable(0, 2);
+    get_cluster().start_process(table);
+    run_for(delay);
+    get_cluster().kill_process(table);
+    clear_read_errors();
+    get_cluster().start_process(table);
+    run_for(1500ms);
+    ASSERT_EQ(probe_counts["log_recovery_found_old_disk"], 0) << "delay_ms=" << to_milliseconds(delay);
+    ASSERT_TRUE(get_log_status(0).is_verified());
+  }
+}
+
 TEST_F(LogReadErrorTest, FollowersResumeAndNoticesOmitUnreadableIndexAfterReadErrorsEnd) {
   std::uint64_t unreadable_index = 0;
   intercept_frames(FrameAction::hold, [&](const SimulatedFrame& frame) {
