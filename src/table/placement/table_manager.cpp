@@ -163,9 +163,12 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
   // Commits, also that of the newest topology, may wait for the space that only a trim frees on the log disks.
   void trim_flushed_records() {
     const TopologyPtr& committed_topology = log_.can_change_topology() ? topology_ : previous_topology_;
-    if (!committed_topology || !log_.find_write_error()) return;
+    if (!committed_topology || (!log_.find_write_error() && !is_trimming_past_dead_server_)) return;
     ClusterView view = create_view();
     view.topology = committed_topology;
+    // Otherwise the log would fill the disks again.
+    is_trimming_past_dead_server_ = std::ranges::any_of(
+        committed_topology->servers(), [&](const proto::Server& server) { return view.is_dead(server.name()); });
     trim_index_ = std::max(trim_index_, std::min(plan_full_log_trim_index(view), log_.get_commit_point().index));
     log_.set_trim_index(trim_index_);
   }
@@ -302,6 +305,7 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
   std::map<std::string, ServerMonitor> monitors_;         // Of topology_, by server name.
   Instant outage_record_time_;  // Until then, no recorded outage grows, except that of a dead server.
   bool is_planning_ = false;
+  bool is_trimming_past_dead_server_ = false;
   std::uint64_t trim_index_ = 0;
   bool was_full_ = false;
   // The commit version when full disks last refused commits.

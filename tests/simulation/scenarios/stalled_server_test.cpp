@@ -1,4 +1,6 @@
 // Servers that answer requests but make no progress.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "common/test_hooks.h"
@@ -272,6 +274,56 @@ TEST_P(FullLogDiskTest, CommitsResumeWithoutDeadServerAfterLossOfLeader) {
   restart_leader();
   run_for(70s);
   EXPECT_TRUE(is_success(wait_for(set_value(connect_client(get_cluster().get_nodes().at(0)), "row", "value"))));
+}
+
+// Table 2 is dead, its shards cannot move, and the log that is kept for it has filled the other two disks.
+class UnreplacedServerTest : public StalledServerTest {
+ protected:
+  void SetUp() override {
+    ClusterOptions options = create_options(3);
+    options.table.log.cache_bytes = options.node.store.replica_window_bytes = 50'000;
+    options.node.store.retained_log_bytes = 100'000;
+    start_cluster(options, /*has_workload=*/false);
+    get_cluster().kill_process(get_table(2));
+    write_values(80, 10'000);
+    run_for(2 * kDeadServerTimeout);
+    for (const int index : {0, 1}) {
+      get_table(index).row_faults.has_own_disk = true;
+      get_table(index).disk.get_faults().is_full = true;
+    }
+  }
+
+  // Writes more than the disks hold, and calls `handle_write` after each value. Returns the last result.
+  bool write_paced_values(const std::function<void()>& handle_write = [] {}) {
+    const Database database = connect_client(get_leader());
+    bool is_committed = false;
+    for (int count = 0; count < 200; ++count) {
+      const Transaction transaction = database.begin(1s);
+      require_value(transaction.set("filler", std::string(10'000, 'x')));
+      is_committed = wait_for(transaction.commit()).has_value();
+      run_for(100ms);
+      handle_write();
+    }
+    database.close();
+    return is_committed;
+  }
+};
+
+TEST_F(UnreplacedServerTest, LogDisksFillOnlyOnce) {
+  ASSERT_TRUE(write_paced_values());
+  ASSERT_GT(std::exchange(probe_counts["log_write_failed"], 0), 0);
+  EXPECT_TRUE(write_paced_values());
+  EXPECT_EQ(probe_counts["log_write_failed"], 0);
+}
+
+// Expected failure. See journal/bug-shared-disk-stays-full.md. The rows can flush once the log has deleted a file.
+TEST_F(UnreplacedServerTest, KnownIssueTrimmedLogLeavesNoSpaceForRowsOnSharedDisk) {
+  const auto count_files = [&](int index) { return get_table(index).disk.list_directory("/data/log").value().size(); };
+  const std::array full_counts{count_files(0), count_files(1)};
+  const bool is_committed = write_paced_values([&] {
+    for (const int index : {0, 1}) get_table(index).row_faults.is_disk_full = count_files(index) >= full_counts[index];
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_committed), "is_committed");
 }
 
 // The parameter is true for a disk that hangs, and false for one that returns errors.
