@@ -151,6 +151,18 @@ class SmallDiskTest : public CompactionTest {
     require_success(database.flush_buffer(*state, buffer, "", version_));
   }
 
+  // Flushes a row of `value_bytes` and a deletion whose merge does not fit, on a full disk with a reserve of 4 MiB.
+  void flush_deletion_into_reserve(std::size_t value_bytes) {
+    open_store_with_large_file();
+    store_.reset();
+    RowsDirectory(options_.directory).resize_reserve(std::uint64_t{4} << 20);
+    fill_disk(/*free_bytes=*/256 << 10);
+    reopen_store();
+    write_version(++version_, pack_mutations({{MutationType::set, "new", std::string(value_bytes, 'v')},
+                                              {MutationType::clear_range, "", make_row_key(kRowCount / 10)}}));
+    ASSERT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); }));
+  }
+
   static constexpr int kPartCount = 20;
   std::unique_ptr<FILE, int (*)(FILE*)> holder_{nullptr, pclose};
   pid_t holder_pid_ = 0;
@@ -433,6 +445,17 @@ TEST_F(SmallDiskTest, ExpectedFailureFlushesDeletionAfterWritesThatExceedReserve
     write_version(++version_, pack_mutations({{MutationType::set, make_row_key(index), value}}));
   }
   write_version(++version_, pack_mutations({{MutationType::clear_range, "", "z"}}));
+  std::this_thread::sleep_for(std::chrono::seconds(3));
+  const bool is_flushed = store_->flush_writes().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_flushed), "is_flushed");
+}
+
+// Known issue: writes resume although the rows before a deletion have taken the reserve.
+TEST_F(SmallDiskTest, ExpectedFailureFlushesDeletionAfterPartialDeletionUsedReserve) {
+  ASSERT_NO_FATAL_FAILURE(flush_deletion_into_reserve(/*value_bytes=*/3500 << 10));
+  write_version(++version_, pack_mutations({{MutationType::set, "next", std::string(std::size_t{2} << 20, 'v')}}));
+  write_version(++version_, pack_mutations({{MutationType::clear_range, "", "z"}}));
+  require_success(store_->raise_horizon(version_));
   std::this_thread::sleep_for(std::chrono::seconds(3));
   const bool is_flushed = store_->flush_writes().has_value();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_flushed), "is_flushed");
