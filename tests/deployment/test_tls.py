@@ -318,13 +318,15 @@ def test_client_that_does_not_read_gets_refusals_instead_of_unbounded_replies(cl
     frames = encode_frames(cluster.hello)
     frames += encode_frames(rf'read_request {{ version: {version} keys: "\001v" }}') * 60
     client = WireClient(cluster.node_port, CLIENT_SERVICE, cluster.tls / "read-only")
-    client.connection.sendall(frames)
 
     def count_read_errors():
-        nodes = json.loads(cluster.run_command("admin", "status", "--json").stdout)["nodes"]
+        nodes = json.loads(cluster.run_command("admin", "status", "--json", "--timeout", 10).stdout)["nodes"]
         return sum(node["counters"]["read_errors_total"] for node in nodes)
 
-    wait_until(lambda: count_read_errors() >= 10, "the refusal of reads", TIMEOUT_SECONDS)
+    # Earlier tests have caused read errors too, and more of them on a slow machine.
+    expected_count = count_read_errors() + 10
+    client.connection.sendall(frames)
+    wait_until(lambda: count_read_errors() >= expected_count, "the refusal of reads", TIMEOUT_SECONDS)
     assert any(b"reply bytes are unsent" in payload for payload in client.receive_frames())
 
 
