@@ -10,11 +10,11 @@ import os
 import sys
 import threading
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from types import CellType, CoroutineType
 from typing import Any, NamedTuple
 
-from . import _references, _task_graph
+from . import _ready_queue, _references, _task_graph
 from ._common import PENDING_WORK_REASON, TransactionBase
 
 # A task starts after one iteration of the event loop, and each `gather` or `wait_for` around it adds up to two.
@@ -126,9 +126,8 @@ def _list_ready_owners(scope: WorkScope) -> list[object]:
     """Returns one element for each callback of `scope` that is ready: its task, if it is the step of one."""
     if not (marker := scope.get_marker()):
         return []
-    handles: Iterable[Any] = getattr(asyncio.get_running_loop(), "_ready", collections.deque()).copy()
-    callbacks = (handle._callback for handle in handles if handle._context.get(_current_marker) is marker)
-    return [getattr(callback, "__self__", None) for callback in callbacks]
+    handles = _ready_queue.list_handles(_current_marker, marker)
+    return [getattr(handle._callback, "__self__", None) for handle in handles]
 
 
 def _select_active_tasks(work: list[Any]) -> list["asyncio.Task[Any]"]:
@@ -187,7 +186,8 @@ def _run_scheduled_checks(loop: asyncio.AbstractEventLoop) -> None:
 def _run_checks(checks: list[_Check]) -> None:
     attempts = [check.transaction for check in checks if not check.is_block]
     all_work = _references.list_all_work() if attempts else []
-    tasks, timers = asyncio.all_tasks(), _get_timers()
+    due_timers = _ready_queue.list_due_timers()
+    tasks, timers = asyncio.all_tasks(), [*_get_timers(), *due_timers]
     # The search misses these after `gc.freeze`, and in a large heap.
     all_work += (*tasks, *(task.get_coro() for task in tasks), *timers)
     for check in checks:
@@ -212,6 +212,7 @@ def _run_checks(checks: list[_Check]) -> None:
 
     if attempts:
         all_work = list(filter(_is_pending, all_work))  # This releases the futures, which would count as shared.
+        all_work += due_timers
         for transaction in _references.select_usable_objects(attempts, all_work, frames):
             transaction._transaction.invalidate(PENDING_WORK_REASON)
 
