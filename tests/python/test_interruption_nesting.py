@@ -298,6 +298,31 @@ def test_timeout_after_a_failed_group_does_not_cancel_the_caller(
         run_with_database(lambda database: database.run(wait_after_failure, TIMEOUT))
 
 
+def test_tasks_that_handle_one_exception_report_their_own_runs(run_with_database):
+    async def handle_failure(failure, call):
+        try:
+            await failure
+        except LookupError:
+            await await_with_cleanup(call)
+
+    async def cancel_twice(database):
+        failure = asyncio.Future()
+        failure.set_exception(LookupError())
+        calls = [database.run(lambda tx: asyncio.Event().wait(), TIMEOUT) for _ in range(3)]
+        tasks = [asyncio.create_task(handle_failure(failure, call)) for call in (*calls, asyncio.Event().wait())]
+        for iteration_count in (10, 2):
+            await run_iterations(iteration_count)
+            for task in tasks:
+                task.cancel()
+        results = []
+        for exception in await asyncio.gather(*tasks, return_exceptions=True):
+            results.append(tillerkv.get_interruption(exception))
+        assert results == [(False, None)] * 3 + [None]
+        assert type(pickle.loads(pickle.dumps(failure.exception()))) is LookupError
+
+    run_with_database(cancel_twice)
+
+
 def test_import_does_not_change_asyncio():
     script = f"""
 import asyncio, sys
@@ -310,7 +335,8 @@ assert [dict(vars(owner)) for owner in owners] == expected
     subprocess.run([sys.executable, "-c", script], check=True)
 
 
-def test_group_that_precedes_the_first_connect_reports_its_run(shared_cluster):
+@pytest.mark.parametrize("is_group_empty", [False, True])
+def test_group_that_precedes_the_first_connect_reports_its_run(shared_cluster, is_group_empty):
     script = f"""
 import asyncio, sys
 sys.path = {sys.path!r}
@@ -324,7 +350,10 @@ async def run_worker(timeout):
 
 async def run_service(timeout):
     async with asyncio.TaskGroup() as group:
-        group.create_task(run_worker(timeout))
+        create_task = group.create_task
+        if {is_group_empty}:
+            tillerkv.aio.connect({shared_cluster.addresses!r})
+        create_task(run_worker(timeout))
         await asyncio.Event().wait()
 
 async def main():

@@ -28,7 +28,7 @@ _FORWARDER_ATTRIBUTE = "_tillerkv_forwarder"
 _GROUPS_ATTRIBUTE = "_tillerkv_task_groups"
 _CALLBACK_ATTRIBUTE = "_tillerkv_has_done_callback"
 _LEAKED_COUNT_ATTRIBUTE = "_tillerkv_leaked_cancel_count"
-# The exceptions that a task was handling inside the handler of an exception.
+# For each frame that handles an exception, the exceptions that its task was handling inside that handler.
 _NESTED_ATTRIBUTE = "_tillerkv_nested_interruption"
 _REPORTED_ATTRIBUTE = "_tillerkv_is_reported"
 _INTERRUPTION_TYPES = (asyncio.CancelledError, TimeoutError, KeyboardInterrupt, UnknownOutcomeError)
@@ -84,6 +84,11 @@ class _Forwarder:
 class _TransientList(list[Any]):
     def __reduce__(self) -> tuple[type, tuple[()]]:
         return list, ()  # An exception stays picklable.
+
+
+class _TransientDict(dict[Any, Any]):
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        return dict, ()
 
 
 class _CancelMessage(str):
@@ -150,7 +155,9 @@ def _iterate_contexts(
     """Yields each exception in whose handler `exception` was raised, the entry for that frame, and its own entry."""
     if (context := exception.__context__) is None:
         return
-    for candidate in (context, *vars(context).get(_NESTED_ATTRIBUTE, ())):
+    exceptions_by_frame = vars(context).get(_NESTED_ATTRIBUTE)
+    nested_lists = [exceptions_by_frame.get(frame, ()) for frame in entries] if exceptions_by_frame else []
+    for candidate in itertools.chain([context], *nested_lists):
         own_entry = candidate.__traceback__
         if own_entry and (entry := entries.get(own_entry.tb_frame)) and not _is_reported(candidate):
             if candidate is context or _bytecode.was_raised_in_handler(entry, own_entry):
@@ -319,11 +326,13 @@ def _schedule_handler_inspection(waiters: Iterable[Any]) -> None:
 
 def _record_handled_exceptions(task: "asyncio.Task[Any]") -> None:
     """If another cancellation is thrown into `task`, the outer handlers will overwrite its `__context__`."""
-    values = (value for _, referents in _task_graph.iterate_frames(task) for value in referents[-1:])
-    exceptions = [value for value in values if issubclass(type(value), BaseException)]
-    while len(exceptions) > 1:
-        outer_exception, *exceptions = exceptions
-        vars(outer_exception)[_NESTED_ATTRIBUTE] = _TransientList(exceptions)
+    values = ((frame, value) for frame, referents in _task_graph.iterate_frames(task) for value in referents[-1:])
+    handlers = [(frame, value) for frame, value in values if issubclass(type(value), BaseException)]
+    while len(handlers) > 1:
+        (frame, outer_exception), *handlers = handlers
+        exceptions_by_frame = vars(outer_exception).get(_NESTED_ATTRIBUTE) or _TransientDict()
+        exceptions_by_frame[frame] = [exception for _, exception in handlers]
+        vars(outer_exception)[_NESTED_ATTRIBUTE] = exceptions_by_frame
 
 
 def _has_argument(handle: Any, future: object) -> bool:
@@ -344,6 +353,7 @@ def install_hooks() -> None:
     _wrap_function(asyncio.tasks, "_cancel_and_wait", _cancel_awaited_future)
     _wrap_function(asyncio.TaskGroup, "create_task", _create_group_task)
     _wrap_function(asyncio.TaskGroup, "_abort", _cancel_group)
+    setattr(asyncio.TaskGroup, "_on_task_done", _GroupCallbackHook(getattr(asyncio.TaskGroup, "_on_task_done")))
     # The groups that exist already, in all threads. Copying the set is atomic, unlike iterating over it.
     for reference in getattr(asyncio.tasks, "_all_tasks").data.copy():
         for callback, _ in getattr(reference(), "_callbacks", None) or ():
@@ -398,6 +408,18 @@ def _register_group(group: Any) -> None:
 def _create_group_task(create_task: Callable[..., object], group: Any, *arguments: object, **options: object) -> object:
     _register_group(group)
     return create_task(group, *arguments, **options)
+
+
+class _GroupCallbackHook:
+    """Registers a group whose `create_task` was bound before `install_hooks`, when it looks up the done callback."""
+
+    def __init__(self, callback: Any) -> None:
+        self._callback = callback
+
+    def __get__(self, group: object, group_type: type | None = None) -> object:
+        if group is not None:
+            _register_group(group)
+        return self._callback.__get__(group, group_type)
 
 
 def _cancel_group(abort: Callable[..., None], group: Any) -> None:
