@@ -46,19 +46,26 @@ void PinSet::restore_silent_pins(const proto::PinRequest& request, Version horiz
   for (const proto::PinRequest::SilentPin& pin : request.silent_pins()) {
     const Instant renewal_time = now - std::chrono::milliseconds(pin.age_ms());
     if (pin.version() < horizon || pin.version() <= last_revoked_version_ || renewal_time + duration <= now) continue;
-    // An existing pin may have been released through another node.
-    if (pins_.size() >= kMaxPinCount || pins_.contains(pin.version())) continue;
-    pins_[pin.version()] = {.creation_time = renewal_time,
-                            .renewal_time = renewal_time,
-                            .expiry_time = renewal_time + duration,
-                            .node_address = std::string(node_address),
-                            .holder_ids = {pin.holder_id()}};
+    if (pins_.size() >= kMaxPinCount && !pins_.contains(pin.version())) continue;
+    const auto [entry, is_new] = pins_.try_emplace(pin.version(), Pin{.creation_time = renewal_time});
+    Pin& stored_pin = entry->second;
+    if (stored_pin.released_holder_ids.contains(pin.holder_id())) continue;
+    if (stored_pin.holder_ids.size() >= kMaxHolderCount) continue;
+    if (!stored_pin.holder_ids.insert(pin.holder_id()).second) continue;
+    stored_pin.expiry_time = std::max(stored_pin.expiry_time, renewal_time + duration);
+    if (!is_new && renewal_time <= stored_pin.renewal_time) continue;
+    stored_pin.renewal_time = renewal_time;
+    stored_pin.node_address = node_address;
   }
 }
 
 void PinSet::release_pin(Version version, std::uint64_t holder_id) {
   const std::lock_guard lock(mutex_);
-  if (const auto pin = pins_.find(version); pin != pins_.end()) pin->second.holder_ids.erase(holder_id);
+  const auto pin = pins_.find(version);
+  if (pin == pins_.end()) return;
+  pin->second.holder_ids.erase(holder_id);
+  // Beyond this limit a released holder may be restored, which only adds its version to a copy.
+  if (pin->second.released_holder_ids.size() < kMaxHolderCount) pin->second.released_holder_ids.insert(holder_id);
 }
 
 void PinSet::hold_horizon(Instant expiry_time) {

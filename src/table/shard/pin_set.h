@@ -26,7 +26,7 @@ class PinSet {
   // Takes logarithmic time for each version, because every reader thread waits meanwhile.
   void add_pins(absl::Span<const Version> versions, Version horizon, Instant now, Duration duration,
                 std::string_view node_address, absl::Span<const std::uint64_t> holder_ids = {});
-  // Adds the pins of `request.silent_pins()` whose versions have none, as of their last renewal, while there is room.
+  // Adds the pins of `request.silent_pins()` that were not released, as of their last renewal, while there is room.
   void restore_silent_pins(const proto::PinRequest& request, Version horizon, Instant now, Duration duration,
                            std::string_view node_address);
   // A pin without holders is closed. It still limits the horizon until its expiry.
@@ -58,6 +58,8 @@ class PinSet {
     Instant expiry_time;
     std::string node_address;
     std::set<std::uint64_t> holder_ids;
+    // A node that missed the release still repeats these as silent.
+    std::set<std::uint64_t> released_holder_ids;
   };
 
   using Pins = std::map<Version, Pin>;
