@@ -14,3 +14,4 @@ No cooldown follows a reservation that expires or that a commit bypasses.
 
 **Open.** Among six functions of 1.5 s, one slow call reached its timeout of 30 s with 1 of 8 simulator seeds (the test with `TILLERKV_SEED=5`).
 By reading, a commit loses its position after waiting for 2 s. The rate without the cooldown was not measured.
+`ManySlowFunctionsAllCommit`, with ten such functions, is the expected failure.

@@ -155,6 +155,22 @@ TEST_P(SlowFunctionTest, ConsecutiveReservationsStarveNoQueueOfFastCalls) {
 
 INSTANTIATE_TEST_SUITE_P(Durations, SlowFunctionTest, testing::Values(350, 800, 1500));
 
+// Expected to fail: in arrival order, each call would commit within about 19 s of its 30 s.
+TEST_F(HotKeyTest, ManySlowFunctionsAllCommit) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  std::vector<Future<int>> slow_clients;
+  while (slow_clients.size() < 10) {
+    slow_clients.push_back(repeat_increments(
+        connect_client(get_follower()), 1500ms, [this](int) { return is_stopped_; }, kDefaultTimeout));
+    run_for(150ms);
+  }
+  run_for(120s);
+  is_stopped_ = true;
+  int failure_count = 0;
+  for (Future<int>& client : slow_clients) failure_count += !wait_for(std::move(client));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+}
+
 TEST_F(HotKeyTest, FunctionThatReadsManyBusyRowsCommits) { EXPECT_TRUE(run_against_busy_rows({}, 10)); }
 
 TEST_F(HotKeyTest, ScanFromCursorCommitsAgainstAppends) {
