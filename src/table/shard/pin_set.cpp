@@ -31,6 +31,7 @@ void PinSet::add_pins(absl::Span<const Version> versions, Version horizon, Insta
     pin->second.node_address = node_address;
     if (pin->second.holder_ids.size() < kMaxHolderCount)
       pin->second.holder_ids.insert(get_holder_id(holder_ids, index));
+    pin->second.restored_holder_ids.erase(get_holder_id(holder_ids, index));
     if (pins_.size() <= kMaxPinCount) continue;
     // A closed snapshot needs no entry of its own. An open one that is evicted gets an entry at a later renewal.
     auto evicted = find_closed_pin();
@@ -52,6 +53,7 @@ void PinSet::restore_silent_pins(const proto::PinRequest& request, Version horiz
     if (stored_pin.released_holder_ids.contains(pin.holder_id())) continue;
     if (stored_pin.holder_ids.size() >= kMaxHolderCount) continue;
     if (!stored_pin.holder_ids.insert(pin.holder_id()).second) continue;
+    stored_pin.restored_holder_ids.insert(pin.holder_id());
     stored_pin.expiry_time = std::max(stored_pin.expiry_time, renewal_time + duration);
     if (!is_new && renewal_time <= stored_pin.renewal_time) continue;
     stored_pin.renewal_time = renewal_time;
@@ -64,6 +66,7 @@ void PinSet::release_pin(Version version, std::uint64_t holder_id) {
   const auto pin = pins_.find(version);
   if (pin == pins_.end()) return;
   pin->second.holder_ids.erase(holder_id);
+  pin->second.restored_holder_ids.erase(holder_id);
   // Beyond this limit a released holder may be restored, which only adds its version to a copy.
   if (pin->second.released_holder_ids.size() < kMaxHolderCount) pin->second.released_holder_ids.insert(holder_id);
 }
@@ -147,9 +150,12 @@ std::vector<Version> PinSet::list_copied_versions(Version horizon, std::size_t m
   std::vector<Version> versions;
   std::size_t renewed_count = 0;
   std::size_t silent_count = 0;
+  std::size_t restored_count = 0;
   for (auto pin = pins_.lower_bound(horizon); pin != pins_.end() && renewed_count < max_count; ++pin) {
     if (pin->second.holder_ids.empty()) continue;
-    if (++(pin->second.is_open(now) ? renewed_count : silent_count) <= max_count) versions.push_back(pin->first);
+    const bool is_restored = pin->second.holder_ids == pin->second.restored_holder_ids;
+    std::size_t& pin_count = pin->second.is_open(now) ? renewed_count : is_restored ? restored_count : silent_count;
+    if (++pin_count <= max_count) versions.push_back(pin->first);
   }
   return versions;
 }

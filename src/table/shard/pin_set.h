@@ -47,6 +47,7 @@ class PinSet {
   std::vector<proto::PinReport> list_open_snapshots(Version horizon, std::size_t max_count, Instant now) const;
   // Returns the versions that a copy includes, ascending: the oldest `max_count` pins that a client is renewing, and as
   // many whose holders are silent. Those may be paused or may have exited, so they do not displace the former.
+  // Silent pins with only restored holders may have been released before a restart, so they have a third such quota.
   std::vector<Version> list_copied_versions(Version horizon, std::size_t max_count, Instant now) const;
 
  private:
@@ -58,6 +59,8 @@ class PinSet {
     Instant expiry_time;
     std::string node_address;
     std::set<std::uint64_t> holder_ids;
+    // The subset of `holder_ids` that this server knows only from restore_silent_pins.
+    std::set<std::uint64_t> restored_holder_ids;
     // A node that missed the release still repeats these as silent.
     std::set<std::uint64_t> released_holder_ids;
   };

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "table/shard/pin_set.h"
 
@@ -16,10 +17,10 @@ class SilentPinTest : public testing::Test {
  protected:
   void add_pin(std::uint64_t holder_id) { pins.add_pins({kVersion}, 0, now, 60s, "node:1", {holder_id}); }
 
-  void restore_pin(std::uint64_t holder_id, Duration age) {
+  void restore_pin(std::uint64_t holder_id, Duration age, Version version = kVersion) {
     proto::PinRequest request;
     proto::PinRequest::SilentPin& pin = *request.add_silent_pins();
-    pin.set_version(kVersion);
+    pin.set_version(version);
     pin.set_holder_id(holder_id);
     pin.set_age_ms(to_milliseconds(age));
     pins.restore_silent_pins(request, 0, now, 60s, "node:1");
@@ -58,6 +59,36 @@ TEST_F(SilentPinTest, IsNotRestoredAfterReleaseThroughAnotherNode) {
   pins.release_pin(kVersion, kSilentHolderId);
   restore_pin(kSilentHolderId, 20s);
   EXPECT_THAT(pins.list_copied_versions(0, 8, now), IsEmpty());
+}
+
+TEST_F(SilentPinTest, IsNotDisplacedFromCopyByRestoredPins) {
+  for (const Version version : {1, 2}) restore_pin(kOtherHolderId, 20s, version);
+  add_pin(kSilentHolderId);
+  restore_pin(kSilentHolderId, 1s);
+  EXPECT_THAT(pins.list_copied_versions(0, 1, now + 10s), ElementsAre(1, kVersion));
+}
+
+TEST_F(SilentPinTest, LeavesQuotaOfRestoredPinsAfterRenewal) {
+  restore_pin(kOtherHolderId, 20s, 1);
+  restore_pin(kSilentHolderId, 20s);
+  add_pin(kSilentHolderId);
+  EXPECT_THAT(pins.list_copied_versions(0, 1, now + 10s), ElementsAre(1, kVersion));
+}
+
+TEST_F(SilentPinTest, UsesQuotaOfRestoredPinsAfterOtherHolderReleasesItsVersion) {
+  add_pin(kOtherHolderId);
+  restore_pin(kSilentHolderId, 20s);
+  pins.release_pin(kVersion, kOtherHolderId);
+  pins.add_pins({kVersion + 1}, 0, now, 60s, "node:1", {kOtherHolderId});
+  EXPECT_THAT(pins.list_copied_versions(0, 1, now + 10s), ElementsAre(kVersion, kVersion + 1));
+}
+
+TEST_F(SilentPinTest, ExpectedFailureRestoredPinIsNotDisplacedByPinReleasedBeforeRestart) {
+  // Version 1 was released through another node before this server started.
+  restore_pin(kOtherHolderId, 40s, 1);
+  restore_pin(kSilentHolderId, 20s);
+  const std::vector<Version> copied_versions = pins.list_copied_versions(0, 1, now);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(copied_versions, testing::Contains(kVersion)), "copied_versions");
 }
 
 }  // namespace
