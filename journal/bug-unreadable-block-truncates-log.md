@@ -26,3 +26,12 @@ so the replica records lost state before the first refilled record. Without a re
 - The block is read again only at a restart. If a quorum was partly refilled, its records are kept, but an election needs `trust`.
 - `trust` makes the truncation durable.
 - A server with bad sectors in both manifest copies does not start until its log directory is replaced.
+
+## Open: a quick restart of a quorum
+
+A model acting as tester found that the partial refill is the usual result when two members restart with an unreadable block while the leader
+runs: 7 of 7 runs with 10 MiB of log (one run with 40 MiB passed). The leader starts both refills before it gives up its lease, so both
+record lost state. A restart with readable disks then elects no leader. No fix was tried.
+
+`LogReadErrorTest.KnownIssuePartialRefillOfQuorumBlocksElection` is the expected failure.
+`QuorumWithUnreadableBlocksRecoversIfNoLeaderWasRunning` is its control.

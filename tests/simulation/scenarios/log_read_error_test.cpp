@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "common/test_hooks.h"
 #include "tests/simulation/scenarios/scenario.h"
 
@@ -46,6 +48,18 @@ class LogReadErrorTest : public Scenario {
     run_for(2s);
     for (const int index : indexes) get_cluster().start_process(get_table(index));
     run_for(3s);
+  }
+
+  // The first restart is shorter than a lease, so a running leader starts to refill both members.
+  void restart_quorum_with_temporary_read_errors() {
+    for (const int index : {0, 1}) {
+      get_cluster().kill_process(get_table(index));
+      make_row_unreadable(index, 2);
+    }
+    for (const int index : {0, 1}) get_cluster().start_process(get_table(index));
+    run_for(5s);
+    clear_read_errors();
+    restart_tables({0, 1});
   }
 
   // No leader then refills or verifies a log.
@@ -122,6 +136,22 @@ TEST_F(LogReadErrorTest, CrashDuringStartWithUnreadableBlockLeavesNoOldDisk) {
     ASSERT_EQ(probe_counts["log_recovery_found_old_disk"], 0) << "delay_ms=" << to_milliseconds(delay);
     ASSERT_TRUE(get_log_status(0).is_verified());
   }
+}
+
+TEST_F(LogReadErrorTest, QuorumWithUnreadableBlocksRecoversIfNoLeaderWasRunning) {
+  kill_nodes();
+  restart_quorum_with_temporary_read_errors();
+  for (Machine& node : get_cluster().get_nodes()) get_cluster().start_process(node);
+  expect_all_rows();
+}
+
+TEST_F(LogReadErrorTest, KnownIssuePartialRefillOfQuorumBlocksElection) {
+  skip_final_checks();
+  restart_quorum_with_temporary_read_errors();
+  for (const int index : {0, 1}) ASSERT_TRUE(get_log_status(index).has_lost_state());
+  const Database database = connect_client(get_cluster().get_nodes().front());
+  const Result<Version> result = wait_for(set_value(database, "progress", ""));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_success(result)), "no_leader");
 }
 
 TEST_F(LogReadErrorTest, FollowersResumeAndNoticesOmitUnreadableIndexAfterReadErrorsEnd) {
