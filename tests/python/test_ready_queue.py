@@ -54,6 +54,52 @@ def test_timer_that_is_due_in_any_iteration_causes_no_partial_commit(db, run_wit
     run_with_database(check_timers)
 
 
+@pytest.mark.parametrize(
+    "is_block",
+    [False, pytest.param(True, marks=pytest.mark.xfail(reason="the check of a block omits callbacks of futures"))],
+)
+def test_future_callback_that_is_ready_in_any_iteration_causes_no_partial_commit(db, run_with_database, is_block):
+    async def check_callback(database, iteration_count):
+        loop = asyncio.get_running_loop()
+        loop.set_exception_handler(lambda *_: None)
+        future = loop.create_future()
+
+        def complete_future(remaining_count):
+            if remaining_count:
+                loop.call_soon(complete_future, remaining_count - 1, context=contextvars.Context())
+            else:
+                future.set_result(None)
+
+        async def transfer_gold(tx):
+            tx.add(b"debit", 1)
+            future.add_done_callback(lambda _: tx.add(b"credit", 1))
+            complete_future(iteration_count)
+
+        try:
+            await run_transaction(database, transfer_gold, is_block)
+        except tillerkv.InvalidArgumentError as error:
+            assert "held the transaction" in str(error)
+
+    async def check_callbacks(database):
+        for iteration_count in range(12):
+            await check_callback(database, iteration_count)
+            snapshot = db.snapshot()
+            assert snapshot.get(b"debit") == snapshot.get(b"credit"), iteration_count
+
+    run_with_database(check_callbacks)
+
+
+@pytest.mark.xfail(reason="the check of a block identifies its timers by their context")
+def test_timer_with_explicit_context_fails_its_block(run_with_database):
+    async def transfer_gold(database):
+        with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
+            async with database.begin() as tx:
+                tx.add(b"debit", 1)
+                asyncio.get_running_loop().call_later(600, tx.add, b"credit", 1, context=contextvars.Context())
+
+    run_with_database(transfer_gold)
+
+
 @pytest.mark.parametrize("is_block", [False, True])
 def test_concurrent_transactions_inspect_a_linear_number_of_handles(run_with_database, monkeypatch, is_block):
     transaction_count, access_count = 500, 0

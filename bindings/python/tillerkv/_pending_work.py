@@ -204,6 +204,9 @@ def _run_checks(checks: list[_Check]) -> None:
         for callback, context in itertools.chain(((timer, timer._context) for timer in timers), callbacks):
             if marker := context.get(_current_marker):
                 callbacks_by_marker[marker].append(callback)
+        for check in checks:
+            if not check.is_block and (marker := check.scope.get_marker()):
+                callbacks_by_marker[marker] += _list_ready_callbacks(marker)
 
     for transaction, scope, is_block, *_ in checks:
         marker = scope.get_marker() or _ScopeMarker()
@@ -222,6 +225,12 @@ def _list_callbacks(future: Any) -> list[tuple[object, contextvars.Context]]:
         return future._callbacks or []
     except RuntimeError:  # The constructor of `future` has failed, or is running on another thread.
         return []
+
+
+def _list_ready_callbacks(marker: _ScopeMarker) -> list[object]:
+    """Includes the callbacks that a completed future has moved to the ready queue. Omits due timers."""
+    handles = _ready_queue.list_handles(_current_marker, marker)
+    return [handle._callback for handle in handles if not isinstance(handle, asyncio.TimerHandle)]
 
 
 def _is_pending(work: Any) -> bool:
