@@ -59,7 +59,16 @@ bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
   const Token token = find_blocking_token(pending.request);
   if (token == 0) return false;
   if (pending.hold_deadline == Instant()) pending.hold_deadline = now + kMaxHoldDuration;
-  if (now >= pending.hold_deadline || !has_capacity(pending)) {
+  // A bypass of a cooldown would cost the request its position in the queue. The extension has a limit, because the
+  // cooldowns of different ranges can overlap indefinitely.
+  const Reservation& blocker = reservations_.at(token);
+  const bool is_extended = blocker.is_cooldown && pending.hold_extension < kMaxHoldDuration;
+  if (is_extended) {
+    const Duration remaining_duration = std::max(Duration::zero(), blocker.expiry_time - now);
+    pending.hold_extension += remaining_duration;
+    pending.hold_deadline += remaining_duration;
+  }
+  if ((!is_extended && now >= pending.hold_deadline) || !has_capacity(pending)) {
     pending.has_bypassed_reservation = true;
     return false;
   }

@@ -171,6 +171,19 @@ TEST_F(HotKeyTest, ManySlowFunctionsAllCommit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
+TEST_F(HotKeyTest, CooldownsStarveNoneOfTenSlowFunctions) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  std::vector<Future<int>> slow_clients;
+  while (slow_clients.size() < 10) {
+    slow_clients.push_back(
+        repeat_increments(connect_client(get_follower()), 300ms, [this](int) { return is_stopped_; }, 10s));
+    run_for(30ms);
+  }
+  run_for(60s);
+  is_stopped_ = true;
+  for (Future<int>& client : slow_clients) EXPECT_TRUE(is_success(wait_for(std::move(client))));
+}
+
 TEST_F(HotKeyTest, FunctionThatReadsManyBusyRowsCommits) { EXPECT_TRUE(run_against_busy_rows({}, 10)); }
 
 TEST_F(HotKeyTest, ScanFromCursorCommitsAgainstAppends) {
