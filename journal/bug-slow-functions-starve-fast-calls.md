@@ -12,6 +12,5 @@ extended it to functions of over 400 ms.
 
 No cooldown follows a reservation that expires or that a commit bypasses.
 
-**Open.** Among six functions of 1.5 s, one slow call reached its timeout of 30 s with 1 of 8 simulator seeds (the test with `TILLERKV_SEED=5`).
-By reading, a commit loses its position after waiting for 2 s. The rate without the cooldown was not measured.
-`ManySlowFunctionsAllCommit`, with ten such functions, is the expected failure.
+**Open.** A slow function's commit [loses its position](bug-cooldown-starves-slow-calls.md) after waiting for 8 s, and
+[functions just under 100 ms](bug-short-reservations-starve-fast-calls.md) still starve fast calls.

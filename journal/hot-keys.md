@@ -26,7 +26,8 @@ includes every write that was decided before the reservation. The next request w
 - Held commits without a token are released first, so a blind write does not queue behind further reservations of that
   key. The others follow in arrival order: the first one conflicts and reserves, which makes a FIFO queue.
 - An owner is never held, so there is no deadlock. If it conflicts on another range, it adds that one, up to four.
-- Held commits use their node's credits. At most 256 commits and 1 MiB are held, each for about 2 s at most. A commit
+- Held commits use their node's credits. At most 256 commits and 1 MiB are held, each for about 2 s at most
+  ([8 s for a slow function](bug-cooldown-starves-slow-calls.md)). A commit
   beyond that passes, and ends the reservation if it succeeds.
 - The owner skips its client's backoff and hot-key queue. The head of that queue may be held by its reservation.
 - Without a reservation, a commit costs the leader three tests of a field.

@@ -65,7 +65,6 @@ struct PendingRequest {
   std::shared_ptr<ReadChecks> read_checks;  // One for each group. Set by ReadCheckQueue.
   Instant arrival_time{};                   // Set only on the requests that are timed.
   Instant hold_deadline{};                  // Set when a reservation first holds the request.
-  Duration hold_extension{};                // What cooldowns have added to `hold_deadline`.
   bool has_bypassed_reservation = false;
   bool is_storage_shared = false;
 

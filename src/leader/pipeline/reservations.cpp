@@ -41,6 +41,10 @@ bool is_session_commit(const RequestView& request) {
   return request.generation != 0 && request.kind == proto::CommitRequest::COMMIT;
 }
 
+bool needs_long_reservation(const RequestView& request) {
+  return std::chrono::milliseconds(request.reservation_ms) >= Reservations::kMinLongReservation;
+}
+
 }  // namespace
 
 bool Reservations::try_hold_successor(PendingRequest& pending) {
@@ -58,17 +62,10 @@ bool Reservations::try_hold_successor(PendingRequest& pending) {
 bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
   const Token token = find_blocking_token(pending.request);
   if (token == 0) return false;
-  if (pending.hold_deadline == Instant()) pending.hold_deadline = now + kMaxHoldDuration;
-  // A bypass of a cooldown would cost the request its position in the queue. The extension has a limit, because the
-  // cooldowns of different ranges can overlap indefinitely.
-  const Reservation& blocker = reservations_.at(token);
-  const bool is_extended = blocker.is_cooldown && pending.hold_extension < kMaxHoldDuration;
-  if (is_extended) {
-    const Duration remaining_duration = std::max(Duration::zero(), blocker.expiry_time - now);
-    pending.hold_extension += remaining_duration;
-    pending.hold_deadline += remaining_duration;
+  if (pending.hold_deadline == Instant()) {
+    pending.hold_deadline = now + (needs_long_reservation(pending.request) ? kMaxSlowHoldDuration : kMaxHoldDuration);
   }
-  if ((!is_extended && now >= pending.hold_deadline) || !has_capacity(pending)) {
+  if (now >= pending.hold_deadline || !has_capacity(pending)) {
     pending.has_bypassed_reservation = true;
     return false;
   }
@@ -157,7 +154,7 @@ Reservations::Token Reservations::find_overlapping_token(const Mutation& mutatio
 }
 
 Reservations::Token Reservations::find_cooldown_token(const RequestView& request) const {
-  if (std::chrono::milliseconds(request.reservation_ms) < kMinLongReservation) return 0;
+  if (!needs_long_reservation(request)) return 0;
   const std::string_view mutations = truncate_operations(request.mutations, /*has_types=*/true);
   for (const auto& [token, reservation] : reservations_) {
     if (reservation.is_cooldown &&

@@ -20,6 +20,8 @@ class Reservations {
  public:
   static constexpr Duration kMaxDuration = 2s;
   static constexpr Duration kMaxHoldDuration = 2s;
+  // For a commit that requests a long reservation. Past its hold deadline, it loses its position in the queue.
+  static constexpr Duration kMaxSlowHoldDuration = 8s;
   static constexpr std::size_t kMaxReservationCount = 64;
   // Each further conflict of a reservation's owner adds a range and renews the reservation. The first of them
   // also adds the owner's other reads, so that the number of its attempts does not grow with that of its busy keys.

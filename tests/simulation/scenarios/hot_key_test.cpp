@@ -184,6 +184,41 @@ TEST_F(HotKeyTest, CooldownsStarveNoneOfTenSlowFunctions) {
   for (Future<int>& client : slow_clients) EXPECT_TRUE(is_success(wait_for(std::move(client))));
 }
 
+TEST_F(HotKeyTest, CooldownsStarveNoneOf24SlowFunctions) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  std::vector<Future<int>> slow_clients;
+  while (slow_clients.size() < 24) {
+    slow_clients.push_back(
+        repeat_increments(connect_client(get_follower()), 150ms, [this](int) { return is_stopped_; }, 10s));
+    run_for(6ms);
+  }
+  run_for(40s);
+  is_stopped_ = true;
+  for (Future<int>& client : slow_clients) EXPECT_TRUE(is_success(wait_for(std::move(client))));
+}
+
+// Expected to fail: no cooldown follows a reservation shorter than kMinSlowDuration.
+TEST_F(HotKeyTest, ShortReservationsStarveNoQueueOfFastCalls) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  const Database database = connect_client(get_follower());
+  while (fast_clients_.size() < 300) {
+    fast_clients_.push_back(repeat_paced_increments(database, is_stopped_));
+    run_for(3ms);
+  }
+  std::vector<Future<int>> slow_clients;
+  while (slow_clients.size() < 6) {
+    slow_clients.push_back(
+        repeat_increments(connect_client(get_follower()), 80ms, [this](int) { return is_stopped_; }, kDefaultTimeout));
+    run_for(13ms);
+  }
+  run_for(20s);
+  is_stopped_ = true;
+  int failure_count = 0;
+  for (Future<int>& client : fast_clients_) failure_count += !wait_for(std::move(client));
+  for (Future<int>& client : slow_clients) EXPECT_TRUE(is_success(wait_for(std::move(client))));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+}
+
 TEST_F(HotKeyTest, FunctionThatReadsManyBusyRowsCommits) { EXPECT_TRUE(run_against_busy_rows({}, 10)); }
 
 TEST_F(HotKeyTest, ScanFromCursorCommitsAgainstAppends) {

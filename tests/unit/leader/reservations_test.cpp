@@ -119,5 +119,18 @@ TEST_F(ReservationsTest, DoesNotHoldRequestAfterItsDeadline) {
   EXPECT_FALSE(reservations_.try_hold_request(queue_.front(), now_));
 }
 
+TEST_F(ReservationsTest, HoldsRequestForLongReservationUntilSlowHoldDeadline) {
+  ASSERT_TRUE(report_conflict(1, hot_range_) && try_hold_commit(hot_write_, 9));
+  report_commit(make_commit(hot_write_, 1));
+  now_ += Reservations::kMaxSlowHoldDuration - 1ms;
+  ASSERT_TRUE(report_conflict(2, hot_range_));
+  ASSERT_TRUE(reservations_.try_hold_request(queue_.front(), now_));
+  queue_.pop_front();
+  report_commit(make_commit(hot_write_, 2));
+  now_ += 1ms;
+  ASSERT_TRUE(report_conflict(3, hot_range_));
+  EXPECT_FALSE(reservations_.try_hold_request(queue_.front(), now_));
+}
+
 }  // namespace
 }  // namespace tillerkv
