@@ -129,7 +129,8 @@ def test_fork_stops_service_until_operator_keeps_one_history(cluster):
     current_members = restore_earlier_membership(cluster)
     write_item(cluster, b"forked")
     start_servers(current_members)
-    wait_until(lambda: all("has forked" in node.log_path.read_text() for node in cluster.nodes), "the fork report")
+    servers = [*cluster.nodes, *current_members]
+    wait_until(lambda: all("has forked" in server.log_path.read_text() for server in servers), "the fork report")
     with pytest.raises(tillerkv.WrongClusterError, match="has forked"):
         read_item(cluster)
 
