@@ -118,6 +118,8 @@ def test_deletion_frees_full_row_disks(small_disks, cluster):
     # Two servers repeat their flushes. The third may not have tried one yet, and does within 30 s.
     wait_until(are_disks_free, "free space on every disk without further commits", timeout=90)
     cluster.wait_until_healthy()
+    # `status` asks the table servers directly. The nodes learn of their space from the leader's next announcement.
+    wait_until(lambda: write_if_accepted(1), "the end of the refusal", timeout=5)
     cluster.write_mebibytes(20)
     cluster.check_rows()
 

@@ -260,6 +260,8 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
 
   void handle_server_change(const ServerMonitor& monitor) {
     const proto::ShardStatus* status = monitor.get_status();
+    // A deletion can end the refusal of commits before the next planning.
+    was_full_ = was_full_ || (monitor.is_disk_full() && find_write_error());
     // A server that receives no records, or whose next one is trimmed, gains nothing from slower commits.
     if (status && !monitor.is_suspected() && !outage_trackers_.at(monitor.get_name()).lacks_log_source() &&
         !is_behind_trimmed_log(*status)) {

@@ -41,6 +41,8 @@ constexpr std::size_t kMinCachePrefetchCount = 8;
 // A flushed buffer stays readable for this long, so that short transactions do not need the history.
 constexpr Duration kBufferRetention = 200ms;
 constexpr Duration kPollInterval = 1s;
+// A merge of overwrites borrows the reserve only this long after the last flush: a writer may soon need it.
+constexpr Duration kMinIdleDuration = 10s;
 constexpr Duration kErasedLoadInterval = 5s;
 constexpr Duration kMinFullDiskPollInterval = 10ms;
 constexpr Duration kCompactionPollInterval = 10ms;
@@ -112,6 +114,8 @@ class RocksRowStore final : public RowStore {
     const std::size_t new_bytes = std::max(old_bytes, active_buffer_->get_charged_bytes());
     database_.get_write_pacer().record_buffered_bytes(new_bytes - old_bytes, WritePacer::Clock::now());
     active_bytes_ = new_bytes;
+    // A burst could otherwise exceed the reserve before the background thread measures the disk again.
+    if (new_bytes / kMinEarlyFlushBytes != old_bytes / kMinEarlyFlushBytes) update_buffer_limit();
     active_metadata_ = metadata;
     has_unsealed_writes_ = true;
     return {};
@@ -134,6 +138,12 @@ class RocksRowStore final : public RowStore {
     const std::uint64_t sealed_count = sealed_count_;
     state_changed_.wait(lock, [&] { return durable_count_ >= sealed_count || !result_; });
     return result_;
+  }
+
+  std::optional<Error> get_space_error() const override {
+    if (!is_out_of_space_) return std::nullopt;
+    const std::lock_guard lock(mutex_);
+    return result_ || has_failed_ ? std::nullopt : std::optional(result_.error());
   }
 
   std::string get_durable_metadata() const override {
@@ -512,6 +522,10 @@ class RocksRowStore final : public RowStore {
     std::uint64_t erased_bytes = 0;
     for (const FileSize& file : list_file_sizes(directory_.get_erased_path())) erased_bytes += file.bytes;
     disk_bytes_ = usage.total_bytes + erased_bytes;
+    update_buffer_limit();
+  }
+
+  void update_buffer_limit() {
     const std::uint64_t space_bytes = std::max(directory_.measure_free_bytes(), disk_bytes_ / kReserveDivisor);
     buffer_limit_bytes_ = std::min(
         write_buffer_bytes_, empty_buffer_bytes_ + std::max(space_bytes / kBufferSpaceDivisor, kMinEarlyFlushBytes));
@@ -522,7 +536,8 @@ class RocksRowStore final : public RowStore {
     const bool is_flush_waiting = is_out_of_space_ || durable_count_ < reserved_flush_count_;
     const bool can_start_steps = !is_flush_waiting || database_.get_compactor().has_reclaimable_rows();
     const bool has_history = get_view()->flushed->history.get_oldest_version().has_value();
-    return database_.advance_compaction(history_usage_, retired_states_, can_start_steps, has_history);
+    const bool is_idle = active_bytes_ == 0 && std::chrono::steady_clock::now() >= flush_time_ + kMinIdleDuration;
+    return database_.advance_compaction(history_usage_, retired_states_, can_start_steps, has_history || !is_idle);
   }
 
   // Whether a running step would compete for the reserve, or with the test write.
@@ -601,6 +616,7 @@ class RocksRowStore final : public RowStore {
     auto state = database_.flush_buffer(*get_view()->flushed, *sealed->buffer, sealed->metadata, retention_version);
     if (!state) flush_retry_time_ = start_time + kFlushRetryFactor * (std::chrono::steady_clock::now() - start_time);
     RETURN_IF_ERROR(state);
+    flush_time_ = start_time;
     full_disk_poll_interval_ = kMinFullDiskPollInterval;
     {
       std::unique_lock lock(mutex_);
@@ -681,6 +697,7 @@ class RocksRowStore final : public RowStore {
   bool is_reserve_in_use_ = false;          // Until the flushes and merges that follow its release have ended.
   RetiredStates retired_states_;            // Likewise.
   Version measured_min_version_ = 0;        // Likewise.
+  Instant flush_time_;                      // Likewise.
   Instant erased_load_time_;                // Likewise.
   std::uint64_t covered_buffer_bytes_ = 0;  // Likewise.
   std::uint64_t reserved_flush_count_ = 0;  // Likewise. The durable_count_ for which the reserve was released.

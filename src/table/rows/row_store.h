@@ -66,6 +66,8 @@ class RowStore {
   // Makes all completed writes durable. Writes continue meanwhile. After out_of_space, reads still work, writes
   // succeed while they fit in memory, and the call can be repeated.
   virtual Result<void> flush_writes() = 0;
+  // The out_of_space error for which flushes are waiting. Does not block.
+  virtual std::optional<Error> get_space_error() const { return std::nullopt; }
   // The metadata of the newest write that is known to be durable; empty if there is none. Does not block.
   virtual std::string get_durable_metadata() const = 0;
 

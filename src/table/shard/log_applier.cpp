@@ -255,6 +255,8 @@ void LogApplier::handle_records(std::span<const LogRecordPtr> records) {
     records = records.subspan(batch.size());
     const std::vector<KeyRange> filter = has_change ? writer_->get_assigned() : std::vector<KeyRange>();
     if (const Result<void> result = writer_->apply_records(batch); !result) return record_error(result.error());
+    // Each commit before the leader learns of a full disk must fit in the reserve.
+    if (const auto error = has_reported_error_ ? std::nullopt : store_->get_space_error()) record_full_disk(*error);
     watches_.publish_records(batch);
     copier_.keep_records(batch);
     timeline_.add_version(writer_->get_position().point.version, writer_->get_position().history_time_ms);

@@ -214,6 +214,19 @@ TEST_F(SmallDiskTest, DeletionFreesDiskThatAnotherFileHasFilled) {
   expect_deletion_frees_space(kRowsBytes / 16);
 }
 
+TEST_F(SmallDiskTest, BurstDetectsDiskThatAnotherFileHasJustFilled) {
+  options_.write_buffer_bytes = std::size_t{64} << 20;
+  reopen_store();
+  // The background thread has measured the empty disk, and waits for a second.
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  for (std::ofstream filler(options_.directory + "/../filler"); filler;) filler << std::string(kValueBytes, 'f');
+  for (int index = 0; index < kRowCount / 8; ++index) {
+    write_version(++version_,
+                  pack_mutations({{MutationType::set, make_row_key(index), std::string(kValueBytes, 'v')}}));
+  }
+  EXPECT_TRUE(wait_until([&] { return store_->get_space_error().has_value(); }));
+}
+
 TEST_F(SmallDiskTest, ClearOfAllRowsFreesFileLargerThanFreeSpace) {
   open_store_with_large_file();
   expect_deletion_frees_space(kRowsBytes);
@@ -391,7 +404,7 @@ TEST_F(CompactionTest, MergeOfOverwritesBorrowsReserveOnlyWithoutHistory) {
     std::uint64_t borrowed_bytes = 0;
     require_success(compactor.advance_merges({.reserve_bytes = kRowsBytes,
                                               .borrow_reserve = [&](std::uint64_t bytes) { borrowed_bytes += bytes; },
-                                              .has_history = has_history}));
+                                              .protects_reserve = has_history}));
     EXPECT_EQ(compactor.has_running_step(), !has_history);
     EXPECT_EQ(borrowed_bytes > 0, !has_history);
   }

@@ -61,7 +61,7 @@ Result<void> Compactor::advance_merges(const Conditions& conditions) {
   needs_full_speed_ = count_runs(levels) >= kFullSpeedRunCount || limits.spare_bytes < 2 * min_spare_bytes;
   available_bytes_ = conditions.free_bytes;
   start_steps(levels, limits, conditions);
-  if (has_running_step() || (conditions.has_history && !has_reclaimable_rows())) return {};
+  if (has_running_step() || (conditions.protects_reserve && !has_reclaimable_rows())) return {};
   available_bytes_ += conditions.reserve_bytes;
   start_steps(levels, limits, conditions);
   if (!has_running_step() && has_reclaimable_rows()) schedule_single_step_merge(levels, limits, conditions);

@@ -22,8 +22,8 @@ class Compactor {
     std::uint64_t reserve_bytes = 0;
     // Frees as much of the reserve as the given number of bytes.
     std::function<void(std::uint64_t)> borrow_reserve;
-    // If false, the inputs of a step become free when it ends, so any merge may borrow from the reserve.
-    bool has_history = true;
+    // If false, any merge may borrow from the reserve: the store is idle, and no history keeps the inputs of a step.
+    bool protects_reserve = true;
   };
 
   // Sets the options that a database needs for a Compactor.

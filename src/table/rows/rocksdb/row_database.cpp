@@ -288,7 +288,7 @@ HistoryUsage RowDatabase::measure_history(const FlushedState& state, Version ret
 }
 
 Result<void> RowDatabase::advance_compaction(const HistoryUsage& usage, const RetiredStates& retired_states,
-                                             bool can_start_steps, bool has_history) {
+                                             bool can_start_steps, bool protects_reserve) {
   damage_detector_.recheck_table_damage([&] { return verify_restored_tables(*database_); });
   while (true) {
     const bool is_paused = !can_start_steps || damage_detector_.are_merges_paused();
@@ -299,7 +299,7 @@ Result<void> RowDatabase::advance_compaction(const HistoryUsage& usage, const Re
          .wait_for_old_reads = [&] { return retired_states.wait_for_reads(kOldReadTimeout); },
          .reserve_bytes = is_paused ? 0 : directory_.get_reserve_bytes(),
          .borrow_reserve = [&](std::uint64_t bytes) { directory_.lend_reserve(bytes); },
-         .has_history = has_history});
+         .protects_reserve = protects_reserve});
     if (is_writable()) tail_writer_.update_copies(*database_);
     write_pacer_.set_merges_behind(compactor_->needs_full_speed());
     if (result && !is_paused && !compactor_->has_running_step()) damage_detector_.handle_merges_finished();

@@ -40,7 +40,7 @@ class RowDatabase {
   // compaction, unless the database can continue without it.
   // `retired_states` holds all states but the newest.
   Result<void> advance_compaction(const HistoryUsage& usage, const RetiredStates& retired_states,
-                                  bool can_start_steps = true, bool has_history = true);
+                                  bool can_start_steps = true, bool protects_reserve = true);
   HistoryUsage measure_history(const FlushedState& state, Version retention_version) const;
   // False if only a new RowDatabase can flush.
   bool is_writable() const;
