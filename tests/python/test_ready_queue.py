@@ -100,6 +100,21 @@ def test_timer_with_explicit_context_fails_its_block(run_with_database):
     run_with_database(transfer_gold)
 
 
+@pytest.mark.xfail(reason="the check identifies the callbacks of futures by their context")
+def test_callback_with_explicit_context_fails_its_run(run_with_database):
+    async def run_transfer(database):
+        future = asyncio.Future()
+
+        async def transfer_gold(tx):
+            tx.add(b"debit", 1)
+            future.add_done_callback(lambda _: tx.add(b"credit", 1), context=contextvars.Context())
+
+        with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
+            await database.run(transfer_gold)
+
+    run_with_database(run_transfer)
+
+
 @pytest.mark.parametrize("is_block", [False, True])
 def test_concurrent_transactions_inspect_a_linear_number_of_handles(run_with_database, monkeypatch, is_block):
     transaction_count, access_count = 500, 0

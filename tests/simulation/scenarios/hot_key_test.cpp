@@ -219,6 +219,57 @@ TEST_F(HotKeyTest, ShortReservationsStarveNoQueueOfFastCalls) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
+// Expected to fail: a call that has timed out still gets a reservation, which expires without a cooldown.
+TEST_F(HotKeyTest, ExpiredSlowCallsStarveNoFastCall) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  const Database fast_database = connect_client(get_follower());
+  while (fast_clients_.size() < 60) {
+    fast_clients_.push_back(repeat_paced_increments(fast_database, is_stopped_));
+    run_for(16ms);
+  }
+  const auto repeat_slow_calls = [this](Database database) -> Future<int> {
+    while (!is_stopped_) (void)co_await repeat_increments(database, 800ms, [this](int) { return is_stopped_; });
+    co_return 0;
+  };
+  for (int count = 0; count < 6; ++count) {
+    fast_clients_.push_back(repeat_slow_calls(connect_client(get_follower())));
+    run_for(130ms);
+  }
+  run_for(40s);
+  is_stopped_ = true;
+  int failure_count = 0;
+  for (Future<int>& client : fast_clients_) failure_count += !wait_for(std::move(client));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+}
+
+// Expected to fail: a session's commit is held for as long as its slow predecessor.
+TEST_F(HotKeyTest, UnrelatedSessionCommitIsHeldOnlyBriefly) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  while (fast_clients_.size() < 8) {
+    fast_clients_.push_back(
+        repeat_increments(connect_client(get_follower()), 800ms, [this](int) { return is_stopped_; }, kDefaultTimeout));
+    run_for(130ms);
+  }
+  const Database database = connect_client(get_follower());
+  const Session session = require_value(wait_for(database.open_session("actor")));
+  const auto repeat_slow_calls = [&]() -> Future<int> {
+    const auto function = [&](Transaction& transaction) { return increment_counter(transaction, database, 150ms); };
+    while (!is_stopped_) (void)co_await session.run(function);
+    co_return 0;
+  };
+  for (int count = 0; count < 4; ++count) fast_clients_.push_back(repeat_slow_calls());
+  const auto add_to_other_key = [](Transaction& transaction) -> Future<void> { co_return transaction.add("other", 1); };
+  Duration max_latency{};
+  for (const Duration end_time = get_time() + 40s; get_time() < end_time; run_for(100ms)) {
+    const Duration start_time = get_time();
+    require_value(wait_for(session.run(add_to_other_key)));
+    max_latency = std::max(max_latency, get_time() - start_time);
+  }
+  is_stopped_ = true;
+  for (Future<int>& client : fast_clients_) std::ignore = wait_for(std::move(client));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(to_milliseconds(max_latency), 3000), "max_latency");
+}
+
 TEST_F(HotKeyTest, FunctionThatReadsManyBusyRowsCommits) { EXPECT_TRUE(run_against_busy_rows({}, 10)); }
 
 TEST_F(HotKeyTest, ScanFromCursorCommitsAgainstAppends) {
