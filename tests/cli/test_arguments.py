@@ -46,6 +46,7 @@ def test_scan_takes_arguments_as_typed(run_command, arguments, expected_count):
         ["clear", r"\x01", "--end", "--jsno"],
         ["set", "token", "-h7Qk2"],
         ["outcome", "-h7Qk2", "1"],
+        ["set", "token", "--help=7Qk2"],
         ["clear", "+", "++"],
         ["scan", "+", "++"],
         ["scan", "--reverse="],

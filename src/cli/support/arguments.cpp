@@ -31,13 +31,13 @@ const CLI::Option* find_option(const CLI::App& command, const std::string& argum
 
 // CLI11 gives an option without a value the next argument, even after "=" and even if that is another option. An empty
 // shell variable would then turn an option's name into a key or a path. It also drops the argument "++", and takes
-// any argument that starts with "-h" for a request for help, which exits with 0.
+// any argument that starts with "-h" or "--help=" for a request for help, which exits with 0.
 void parse_arguments(CLI::App& app, std::span<char*> arguments) {
   require_decimal_integers(app);
   std::vector<std::string> words(arguments.begin(), arguments.end());
   const CLI::App* command = &app;
   for (auto word = words.begin(); word != words.end() && *word != "--"; ++word) {
-    if (*word == "++" || (word->starts_with("-h") && *word != "-h")) {
+    if (*word == "++" || (word->starts_with("-h") && *word != "-h") || word->starts_with("--help=")) {
       throw CLI::ValidationError("put -- before the argument " + *word);
     }
     const CLI::Option* option = find_option(*command, *word);
