@@ -48,7 +48,7 @@ class FaultInjector:
     def __init__(self, cluster: LocalCluster, times_path: Path) -> None:
         self.cluster = cluster
         self.times_path = times_path
-        status = cluster.wait_until_healthy()
+        status = cluster.wait_until_healthy(needs_history=False)
         self.leader = cluster.find_nodes(status, "leader")[0]
         self.standbys = [node for address in status["standbys"] for node in cluster.nodes if node.address == address]
         self.table = random.choice(cluster.tables)

@@ -114,13 +114,16 @@ class LocalCluster:
         address = self.wait_for_leader()["leader"]["address"]
         return next(node for node in self.nodes if node.address == address)
 
-    def wait_until_healthy(self) -> Json:
-        """Returns the status once there is a leader with its standbys, and no problem but a standby's short history."""
+    def wait_until_healthy(self, needs_history: bool = True) -> Json:
+        """Returns the status once there is a leader with its standbys, and no problem.
+
+        Without `needs_history`, the first standby may lack the conflict history, which takes up to 30 s to collect.
+        """
 
         def find_healthy_status() -> Json | None:
             status = self.get_status()
             has_standbys = len(self.find_nodes(status, "standby")) == min(2, len(self.nodes) - 1)
-            problems = [problem for problem in status["problems"] if "conflict history" not in problem]
+            problems = [text for text in status["problems"] if needs_history or "conflict history" not in text]
             return status if status["leader"] and has_standbys and not problems else None
 
         return wait_until(find_healthy_status, "a healthy cluster")

@@ -52,7 +52,7 @@ def read_peak_memory_mib(server: Server) -> int:
 
 
 def find_leader(cluster: LocalCluster) -> Server:
-    return cluster.find_nodes(cluster.wait_until_healthy(), "leader")[0]
+    return cluster.find_nodes(cluster.wait_until_healthy(needs_history=False), "leader")[0]
 
 
 def find_lease_time(cluster: LocalCluster, earliest_time: float) -> float:

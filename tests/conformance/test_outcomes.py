@@ -1,6 +1,7 @@
 import pytest
 
 import tillerkv
+from local_cluster import wait_until
 
 
 def begin_increment(source, delta=1):
@@ -70,14 +71,18 @@ def test_new_session_fences_the_old_one(db, client_id):
 @pytest.mark.parametrize("has_session", [False, True])
 def test_unknown_outcome_survives_later_commits(db, shared_cluster, client_id, has_session):
     source = db.open_session(client_id) if has_session else db
-    tx = begin_increment(source)
-    with shared_cluster.pause_servers(shared_cluster.node_addresses):
-        with pytest.raises(tillerkv.Error) as raised:
+
+    def send_unanswered_commit():
+        source.run(lambda earlier: earlier.set(b"other", b""))
+        tx = begin_increment(source)
+        with shared_cluster.pause_servers(shared_cluster.node_addresses), pytest.raises(tillerkv.Error) as raised:
             tx.commit(timeout=0.5)
-    if raised.value.is_retryable:
-        pytest.skip("the client noticed the pause before it sent the commit")
-    assert isinstance(raised.value, tillerkv.UnknownOutcomeError)
-    assert (raised.value.client_id, raised.value.sequence) == tx.commit_id
+        # A retryable error means that the client noticed the pause first, and sent nothing.
+        return None if raised.value.is_retryable else (tx, raised.value)
+
+    tx, error = wait_until(send_unanswered_commit, "a commit to a paused node")
+    assert isinstance(error, tillerkv.UnknownOutcomeError)
+    assert (error.client_id, error.sequence) == tx.commit_id
     for _ in range(10):
         source.run(lambda later: later.set(b"other", b""))
     try:

@@ -186,7 +186,6 @@ def test_leader_at_connection_limit_is_no_problem(start_cluster):
 
 
 def test_standby_regains_conflict_history_after_failover(start_cluster):
-    """`wait_until_healthy` ignores this problem, and `wait` does not."""
     cluster = start_cluster("--node-arg=--conflict-retention=2")
     cluster.wait_until_healthy()
     write_row(cluster)
