@@ -12,8 +12,8 @@ Likewise, unreadable manifest copies counted as absent, which discarded every se
 ## Fix
 
 The truncation is [provisional](../docs/log-format.md#provisional-truncation) until the replica is verified. An earlier restart reads the
-original segments again, and checks them against the restart marker's write count, which the state preserves. It undoes a partial refill,
-so the replica records lost state before the first refilled record. Without a readable manifest copy, the start fails.
+original segments again, and checks them against the restart marker's write count, which the state preserves. It undoes a
+[partial refill](bug-partial-refill-blocks-election.md). Without a readable manifest copy, the start fails.
 
 ## Tests
 
@@ -23,15 +23,6 @@ so the replica records lost state before the first refilled record. Without a re
 
 - The manifest gains an optional tail generation, and the state two fields. The format versions are unchanged.
 - The refill needs space beside the retained segments. On a full disk, the member stays unverified until space is freed.
-- The block is read again only at a restart. If a quorum was partly refilled, its records are kept, but an election needs `trust`.
+- The block is read again only at a restart.
 - `trust` makes the truncation durable.
 - A server with bad sectors in both manifest copies does not start until its log directory is replaced.
-
-## Open: a quick restart of a quorum
-
-A model acting as tester found that the partial refill is the usual result when two members restart with an unreadable block while the leader
-runs: 7 of 7 runs with 10 MiB of log (one run with 40 MiB passed). The leader starts both refills before it gives up its lease, so both
-record lost state. A restart with readable disks then elects no leader. No fix was tried.
-
-`LogReadErrorTest.KnownIssuePartialRefillOfQuorumBlocksElection` is the expected failure.
-`QuorumWithUnreadableBlocksRecoversIfNoLeaderWasRunning` is its control.

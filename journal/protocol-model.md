@@ -24,6 +24,9 @@ A fault is one restart or reboot, with or without an old disk, or a power loss o
 lack state. The properties: one leader for each epoch; one committed log; and every quorum that could elect a leader now
 would give it all committed records. The last one finds Raft's figure 8 with three candidates instead of four.
 
+With `UNREADABLE_BLOCKS`, any number of replicas may instead start with a provisional truncation, whose appends the next restart undoes
+([bug-partial-refill-blocks-election.md](bug-partial-refill-blocks-election.md)).
+
 Left out: five replicas, membership changes, log trimming, unsynced writes, reads and liveness. The simulator has to cover
 those.
 

@@ -12,6 +12,7 @@ endfunction()
 add_model_test(two_candidates_two_faults holds 2 2 1)
 add_model_test(three_candidates_one_fault holds 3 1 0)
 add_model_test(three_candidates_three_batches holds 3 0 3)
+add_model_test(unreadable_blocks holds 2 3 0 -DUNREADABLE_BLOCKS)
 
 # Each size is within one of the sizes above, so the removed rule is the cause of the violation.
 foreach(rule FENCE SINGLE_GRANT RECHECK ADOPTION ALIGNMENT TRUNCATION_LIMIT VERIFIED_ACKNOWLEDGEMENTS MARKER_COMPARISON
@@ -20,6 +21,7 @@ foreach(rule FENCE SINGLE_GRANT RECHECK ADOPTION ALIGNMENT TRUNCATION_LIMIT VERI
 endforeach()
 add_model_test(WITHOUT_HOLDER_RECHECK fails 2 2 0 -DWITHOUT_HOLDER_RECHECK)
 add_model_test(WITHOUT_FIGURE_8_RULE fails 3 0 0 -DWITHOUT_FIGURE_8_RULE)
+add_model_test(WITHOUT_INTACT_QUORUM fails 2 2 0 -DUNREADABLE_BLOCKS -DWITHOUT_INTACT_QUORUM)
 
 add_test(NAME model_disk_replacement COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh disk_replacement holds)
 foreach(rule DISK_BINDING REVOCATION COMMITTED_REVOCATION)
@@ -36,3 +38,5 @@ add_disk_copies_test(disk_copies_three_candidates holds -DCANDIDATE_COUNT=3 -DMA
 foreach(rule NEWEST_ID AWAITED_VOTERS REVOCATION_FOR_VERIFIED_COPY TRUST_LIMIT RECORDED_ADMISSION)
   add_disk_copies_test(WITHOUT_${rule} fails -DWITHOUT_${rule})
 endforeach()
+add_disk_copies_test(disk_copies_unreadable_blocks holds -DUNREADABLE_BLOCKS)
+add_disk_copies_test(WITHOUT_RETAINED_ADMISSION fails -DUNREADABLE_BLOCKS -DWITHOUT_RETAINED_ADMISSION)

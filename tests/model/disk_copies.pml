@@ -6,7 +6,8 @@
  * epoch c + 1, and creates epoch_start (bit 5c) and up to four other records. A log is the set of its records, so the
  * log with the higher position is the higher number.
  *
- * Defining a WITHOUT_ macro removes one rule.
+ * With UNREADABLE_BLOCKS, 1 starts bound but with a provisional truncation: until it is verified, a reboot undoes its
+ * appends. Defining a WITHOUT_ macro removes one rule.
  */
 #ifndef CANDIDATE_COUNT
 #define CANDIDATE_COUNT 2
@@ -49,9 +50,14 @@ typedef Candidate {
 Disk disks[DISK_COUNT];
 Candidate candidates[CANDIDATE_COUNT];
 byte topologies[5 * CANDIDATE_COUNT]; /* In force at each record. */
-byte running_ids = 7, verified_ids = 7, trusted_ids;
+#ifdef UNREADABLE_BLOCKS
+#define PROVISIONAL_IDS BIT(1)
+#else
+#define PROVISIONAL_IDS 0
+#endif
+byte running_ids = 7, verified_ids = 7 - PROVISIONAL_IDS, trusted_ids;
 byte declared_ids; /* Those that the operator has ever trusted. */
-byte admitting_candidates; /* Those that have told 4, with their request for its vote, that they may admit 3. */
+byte admitting_candidates; /* Those that have told b, with their request for its vote, that they may admit 3. */
 bool was_original_unbound;
 byte record_count;
 short committed_log;
@@ -105,7 +111,7 @@ inline count_votes() {
      CANDIDATE.admitted_voters = TRUSTED_IDS(topology)
   :: COUNT_NAMES(holders) < 2 && COUNT_NAMES(record | TRUSTED_IDS(topology)) < 2 && COUNT_NAMES(CANDIDATE.voters) == 3 &&
      COUNT_NAMES(holders | member) >= 2 &&
-     (!(member & BIT(3)) || !(CANDIDATE.voters & BIT(4)) || (admitting_candidates & BIT(c))) ->
+     (!(member & BIT(3)) || !(CANDIDATE.voters & (BIT(4) | PROVISIONAL_IDS)) || (admitting_candidates & BIT(c))) ->
      CANDIDATE.admitted_voters = member
   :: else
   fi;
@@ -198,7 +204,8 @@ end:
               :: IS_PREFIX(CANDIDATE.voters, running_ids) -> count_votes()
               :: else
               fi }
-  :: d_step { d == 4 && IS_PREFIX(BIT(3) | BIT(4), running_ids) && !CANDIDATE.is_leading && DISK.promised_epoch <= c ->
+  :: d_step { (BIT(d) & (BIT(4) | PROVISIONAL_IDS)) && IS_PREFIX(BIT(3) | BIT(d), running_ids) &&
+              !CANDIDATE.is_leading && DISK.promised_epoch <= c ->
               admitting_candidates = admitting_candidates | BIT(c) }
   :: d_step { ACCEPTS_LEADER -> append_record() }
   :: d_step { (running_ids & BIT(d)) && CAN_APPEND && !(CANDIDATE.topology & BIT(d)) ->
@@ -221,6 +228,17 @@ inline start_descendant(source) {
   running_ids = running_ids | BIT(source + 3)
 }
 
+inline undo_refill() {
+  if
+  :: !(verified_ids & BIT(1)) ->
+#ifdef WITHOUT_RETAINED_ADMISSION
+     admitting_candidates = (disks[1].log & committed_log -> 0 : admitting_candidates);
+#endif
+     disks[1].log = 0
+  :: else
+  fi
+}
+
 inline trust_disk(id) {
   printf("the operator trusts disk %d\n", id);
   declared_ids = BIT(id);
@@ -233,7 +251,7 @@ proctype operate_disks() {
 end:
   do
   :: d_step { !(running_ids & BIT(3)) -> start_descendant(0) }
-  :: d_step { running_ids & BIT(1) -> start_descendant(1); running_ids = running_ids & ~BIT(1);
+  :: d_step { running_ids & BIT(1) -> undo_refill(); start_descendant(1); running_ids = running_ids & ~BIT(1);
               disks[1].promised_epoch = 0; disks[1].log = 0 }
   :: d_step { !declared_ids && !was_original_unbound -> trust_disk(0) }
   :: d_step { !declared_ids && (running_ids & BIT(4)) -> trust_disk(4) }

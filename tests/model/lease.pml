@@ -6,7 +6,7 @@
  * one batch and the bindings of new disk IDs, in any order. A log is the set of its records. Candidates are sorted by
  * epoch, so the log with the higher position is the higher number, and a prefix is a subset.
  *
- * Defining a WITHOUT_ macro removes one rule.
+ * UNREADABLE_BLOCKS adds starts with a provisional truncation. Defining a WITHOUT_ macro removes one rule.
  */
 #ifndef CANDIDATE_COUNT
 #define CANDIDATE_COUNT 3
@@ -40,6 +40,8 @@ typedef Replica {
   byte marker_epoch;
   short marker_log;
   short binding_log;  /* Ends with the record that binds the disk ID of this unverified start, if there is one. */
+  bool is_provisional;
+  short retained_log; /* What the next start reads while is_provisional is set. */
   bool has_lost_state /* Bounds the faults; the protocol does not read it. */
 }
 
@@ -50,6 +52,7 @@ typedef Candidate {
   bool has_batch;
   byte voters;
   byte verified_voters;
+  byte provisional_voters;
   byte running_voters;   /* Voters that are still the incarnation that voted, and name this holder. */
   byte pending_rechecks;
   short acknowledged[REPLICA_COUNT] /* Without the records that are committed already. */
@@ -74,10 +77,12 @@ hidden short records;
 #define PAIR_KEEPS_COMMITS(first, second) (!replicas[first].is_verified || !replicas[second].is_verified || \
                                            IS_PREFIX(committed_log, MAX(replicas[first].log, replicas[second].log)))
 
+#define DURABLE_LOG(index) (replicas[index].is_provisional -> replicas[index].retained_log : replicas[index].log)
+
 /* P1: any quorum that could elect the next leader would give it every committed record. */
 inline check_durability() {
   assert(PAIR_KEEPS_COMMITS(0, 1) && PAIR_KEEPS_COMMITS(0, 2) && PAIR_KEEPS_COMMITS(1, 2));
-  assert(IS_PREFIX(committed_log, MAX(replicas[0].log, MAX(replicas[1].log, replicas[2].log))))
+  assert(IS_PREFIX(committed_log, MAX(DURABLE_LOG(0), MAX(DURABLE_LOG(1), DURABLE_LOG(2)))))
 }
 
 /* P3: there is one committed log, so a deposed leader adds nothing after a newer epoch_start. */
@@ -108,8 +113,10 @@ inline check_unique_leader() {
 
 #ifdef WITHOUT_UNANIMITY
 #define IS_UNANIMOUS IS_QUORUM(CANDIDATE.voters)
-#else
+#elif defined(WITHOUT_INTACT_QUORUM)
 #define IS_UNANIMOUS (CANDIDATE.voters == ALL_REPLICAS)
+#else
+#define IS_UNANIMOUS (CANDIDATE.voters == ALL_REPLICAS && !IS_QUORUM(CANDIDATE.provisional_voters))
 #endif
 
 #ifdef WITHOUT_RECHECK
@@ -139,6 +146,7 @@ inline prune_candidates() {
        candidates[other].log = 0;
        candidates[other].voters = 0;
        candidates[other].verified_voters = 0;
+       candidates[other].provisional_voters = 0;
        candidates[other].running_voters = 0;
        candidates[other].pending_rechecks = 0
     :: else
@@ -153,6 +161,8 @@ inline update_marker() {
      REPLICA.has_marker = true;
      REPLICA.marker_epoch = REPLICA.promised_epoch;
      REPLICA.marker_log = REPLICA.log;
+     REPLICA.is_provisional = false;
+     REPLICA.retained_log = 0;
      REPLICA.has_lost_state = false
   :: else
   fi
@@ -165,6 +175,7 @@ inline grant_epoch() {
   CANDIDATE.voters = CANDIDATE.voters | BIT(r);
   CANDIDATE.running_voters = CANDIDATE.running_voters | BIT(r);
   CANDIDATE.verified_voters = CANDIDATE.verified_voters | (REPLICA.is_verified -> BIT(r) : 0);
+  CANDIDATE.provisional_voters = CANDIDATE.provisional_voters | (REPLICA.is_provisional -> BIT(r) : 0);
 #ifdef WITHOUT_ADOPTION
   CANDIDATE.log = REPLICA.log
 #else
@@ -177,6 +188,7 @@ inline start_recheck() {
   CANDIDATE.phase = rechecking;
   CANDIDATE.pending_rechecks = (IS_UNANIMOUS -> CANDIDATE.voters : CANDIDATE.verified_voters);
   CANDIDATE.voters = (IS_UNANIMOUS -> CANDIDATE.voters & ~CANDIDATE.verified_voters : 0);
+  CANDIDATE.provisional_voters = 0;
   CANDIDATE.verified_voters = 0
 }
 
@@ -309,7 +321,25 @@ inline bind_disk() {
                                REPLICA.log >= REPLICA.marker_log)
 #endif
 
+inline undo_refill() {
+  REPLICA.log = DURABLE_LOG(r);
+  REPLICA.is_provisional = false;
+  REPLICA.retained_log = 0
+}
+
+/* Keeps any prefix of the log of a replica that has just restarted without a marker. */
+inline truncate_provisionally() {
+  REPLICA.is_provisional = true;
+  REPLICA.retained_log = REPLICA.log;
+  REPLICA.log = 0;
+  do
+  :: REPLICA.log != REPLICA.retained_log -> REPLICA.log = REPLICA.log | LOWEST_BIT(REPLICA.retained_log & ~REPLICA.log)
+  :: break
+  od
+}
+
 inline restart_replica(is_reboot) {
+  undo_refill();
   if
   :: is_reboot -> REPLICA.has_marker = false; REPLICA.marker_epoch = 0; REPLICA.marker_log = 0
   :: else
@@ -328,6 +358,7 @@ inline restart_replica(is_reboot) {
 
 /* Chooses a lower or equal promise, and any prefix of the log of a leader that this promise allows. */
 inline restore_old_disk() {
+  undo_refill();
   do
   :: REPLICA.promised_epoch > 0 -> REPLICA.promised_epoch--
   :: break
@@ -344,9 +375,9 @@ inline restore_old_disk() {
   REPLICA.has_lost_state = true
 }
 
-/* One replica at a time may lack state: that is the tolerated set. */
-#define MAY_LOSE_STATE (!replicas[(r + 1) % REPLICA_COUNT].has_lost_state && \
-                        !replicas[(r + 2) % REPLICA_COUNT].has_lost_state)
+/* One replica at a time may lack state: that is the tolerated set. Otherwise, any number may have unreadable blocks. */
+#define IS_SET_ON_PEER(field) (replicas[(r + 1) % REPLICA_COUNT].field || replicas[(r + 2) % REPLICA_COUNT].field)
+#define MAY_LOSE_STATE (!IS_SET_ON_PEER(has_lost_state) && !IS_SET_ON_PEER(is_provisional))
 
 /* All exchanges between candidate c and replica r. */
 proctype exchange_messages(byte c; byte r) {
@@ -383,6 +414,9 @@ end:
               if
               :: d_step { restart_replica(true) }
               :: d_step { restart_replica(false) }
+#ifdef UNREADABLE_BLOCKS
+              :: !IS_SET_ON_PEER(has_lost_state) -> d_step { restart_replica(true) }; truncate_provisionally()
+#endif
               fi }
   od
 }

@@ -154,9 +154,8 @@ Result<void> LogDisk::execute_trim() {
 
 Result<void> LogDisk::write_state(proto::LogState state) {
   if (state.is_truncation_provisional()) {
-    // These describe the records that the next start finds.
+    // The saved base precedes the records that the next start finds.
     *state.mutable_base() = saved_state_.base();
-    *state.mutable_commit_point() = saved_state_.commit_point();
   } else {
     RETURN_IF_ERROR(storage_->commit_truncation());
   }

@@ -290,7 +290,7 @@ Result<void> LogReplica::install_base(const proto::LogBase& base) {
   trim_log();
   index_.reset_to_base(base);
   commit_index_ = point.index;
-  append_to_disk({create_base_record(base)}, {});
+  disk_.append_records({create_base_record(base)});
   *state_.mutable_base() = base;
   save_state();
   publisher_.schedule_publication();
@@ -327,19 +327,10 @@ Result<bool> LogReplica::store_records(proto::AppendRequest& request) {
     const std::uint64_t announced_index = std::max(alignment_.commit_index, request.commit_index());
     saved_commit_index_ = std::max(commit_index_, std::min(announced_index, last_index));
     append_time_ = loop_.get_time();
-    append_to_disk(std::move(records), index_.get_header(saved_commit_index_).get_point());
+    disk_.append_records(std::move(records), index_.get_header(saved_commit_index_).get_point());
   }
   record_match(last_index);
   return true;
-}
-
-void LogReplica::append_to_disk(std::vector<LogRecordPtr> records, const CommitPoint& commit_point) {
-  // A restart before the verification undoes the appends after a provisional truncation, which leaves an old disk.
-  if (state_.is_truncation_provisional() && !state_.has_lost_state()) {
-    state_.set_has_lost_state(true);
-    disk_.save_state(state_);
-  }
-  disk_.append_records(std::move(records), commit_point);
 }
 
 void LogReplica::record_match(std::uint64_t index) {
@@ -374,7 +365,10 @@ void LogReplica::advance_commit(std::uint64_t index) {
 }
 
 void LogReplica::save_state() {
-  encode_point(index_.get_header(commit_index_).get_point(), *state_.mutable_commit_point());
+  // A restart undoes the appends after a provisional truncation, so their commit must not erase an admission.
+  if (!state_.is_truncation_provisional()) {
+    encode_point(index_.get_header(commit_index_).get_point(), *state_.mutable_commit_point());
+  }
   // No later topology binds an earlier ID of this disk, unless that ID then belongs to the original of this copy.
   const TopologyPtr topology = index_.find_topology(commit_index_);
   const proto::Server* server = topology ? find_server(*topology, identity_.name) : nullptr;

@@ -53,7 +53,6 @@ class LogReplica {
   void advance_alignment();
   Result<void> install_base(const proto::LogBase& base);
   Result<bool> store_records(proto::AppendRequest& request);
-  void append_to_disk(std::vector<LogRecordPtr> records, const CommitPoint& commit_point);
   void record_match(std::uint64_t index);
   void handle_commit_hint(const proto::CommitPoint& hint);
   void advance_commit(std::uint64_t index);

@@ -145,13 +145,21 @@ TEST_F(LogReadErrorTest, QuorumWithUnreadableBlocksRecoversIfNoLeaderWasRunning)
   expect_all_rows();
 }
 
-TEST_F(LogReadErrorTest, KnownIssuePartialRefillOfQuorumBlocksElection) {
-  skip_final_checks();
+TEST_F(LogReadErrorTest, QuorumWithUnreadableBlocksRecoversAfterPartialRefill) {
   restart_quorum_with_temporary_read_errors();
-  for (const int index : {0, 1}) ASSERT_TRUE(get_log_status(index).has_lost_state());
-  const Database database = connect_client(get_cluster().get_nodes().front());
-  const Result<Version> result = wait_for(set_value(database, "progress", ""));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_success(result)), "no_leader");
+  expect_all_rows();
+}
+
+TEST_F(LogReadErrorTest, UndoneRefillKeepsCommitThatThirdMemberLacks) {
+  get_cluster().kill_process(get_table(2));
+  const Database database = connect_client(get_leader());
+  require_value(wait_for(set_value(database, "last", "confirmed")));
+  database.close();
+  restart_quorum_with_temporary_read_errors();
+  for (Machine* machine : get_cluster().get_machines()) get_cluster().cut_power(*machine);
+  for (Machine* machine : get_cluster().get_machines()) get_cluster().start_process(*machine);
+  expect_all_rows();
+  EXPECT_EQ(get_value(connect_client(get_leader()), "last"), "confirmed");
 }
 
 TEST_F(LogReadErrorTest, FollowersResumeAndNoticesOmitUnreadableIndexAfterReadErrorsEnd) {

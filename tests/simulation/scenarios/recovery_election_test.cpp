@@ -230,6 +230,29 @@ TEST_F(RecoveryElectionTest, KnownIssueMemberThatSavedNoLaterCommitProvesNoFork)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "wrong_cluster"), "forked");
 }
 
+// The disks hold the same records as in KnownIssueMemberThatSavedNoLaterCommitProvesNoFork, but only one is old.
+TEST_F(RecoveryElectionTest, UncommittedRecordOfReturningOriginalStopsNoService) {
+  start_with_item(3, 0);
+  Machine& copy = copy_table(2);
+  for (const int index : {0, 1}) drop_records_to(get_table(index));
+  const Database database = connect_client(get_node());
+  const Future<Version> commit = set_value(database, "item", "uncommitted");
+  run_for(50ms);
+  const proto::LogStatus status = get_monitor().get_log_status(get_table(2));
+  ASSERT_GT(status.last_index(), status.commit_index());
+  database.close();
+  cut_all_power();
+  release_frames();
+  start_tables({0, 1});
+  get_cluster().start_process(copy);
+  start_nodes();
+  write_item("confirmed");
+  get_cluster().kill_process(copy);
+  start_tables({2});
+  run_for(3s);
+  EXPECT_EQ(read_item(), "confirmed");
+}
+
 // The copies have the same input as the disks in KnownIssueTwoDeadServersWithoutDrainBlockRecovery.
 TEST_F(RecoveryElectionTest, CopiesWaitForDeadServersThatHaveSinceTakenOverLog) {
   start_with_item(5, 0);

@@ -25,6 +25,24 @@ class TrustBesideCopyTest : public IdentityTest {
     get_table(0).host->set_paused(false);
   }
 
+  // The copy and table 2 have committed "confirmed" after a recovery in which table 1 voted.
+  void expect_no_quorum_of_trusted_voter_and_original() {
+    kill_nodes();
+    kill_tables({2});
+    get_cluster().cut_power(get_table(1));
+    get_table(1).disk.get_faults().unreadable_sector.reset();
+    resume_original();
+    release_frames();
+    start_tables({1});
+    trust_table(get_table(1));
+    start_nodes();
+
+    ASSERT_EQ(read_item(), "no_leader");
+    EXPECT_THAT(get_node_status(get_node()).election_obstacle(), testing::HasSubstr("table0 may have been replaced"));
+    start_tables({2});
+    EXPECT_EQ(read_item(), "confirmed");
+  }
+
   Machine* copy_ = nullptr;
 };
 
@@ -34,19 +52,29 @@ TEST_F(TrustBesideCopyTest, TrustedVoterOfRecoveryFormsNoQuorumWithOriginal) {
   drop_records_to(get_table(1));
   start_nodes();
   write_item("confirmed");
-  kill_nodes();
-  kill_tables({2});
-  get_cluster().cut_power(get_table(1));
-  resume_original();
-  release_frames();
-  start_tables({1});
-  trust_table(get_table(1));
-  start_nodes();
+  expect_no_quorum_of_trusted_voter_and_original();
+}
 
-  ASSERT_EQ(read_item(), "no_leader");
-  EXPECT_THAT(get_node_status(get_node()).election_obstacle(), testing::HasSubstr("table0 may have been replaced"));
-  start_tables({2});
-  EXPECT_EQ(read_item(), "confirmed");
+TEST_F(TrustBesideCopyTest, TrustedVoterWithUndoneRefillFormsNoQuorumWithOriginal) {
+  Machine& voter = get_table(1);
+  kill_tables({1});
+  for (const auto& [path, content] : voter.disk.copy_image()) {
+    if (path.contains("/segment-") && content.contains("item")) {
+      voter.disk.get_faults().unreadable_sector = {path, content.find("item")};
+    }
+  }
+  start_tables({1});
+  intercept_frames(FrameAction::drop, [&voter](const SimulatedFrame& frame) {
+    return frame.target_address == voter.address && frame.get_type() == proto::Message::kAppendRequest &&
+           frame.decode_message().append_request().verify_index() != 0;
+  });
+  start_nodes();
+  write_item("confirmed");
+  run_for(200ms);
+  const proto::LogStatus status = get_monitor().get_log_status(voter);
+  ASSERT_TRUE(status.has_lost_state());
+  ASSERT_EQ(status.commit_index(), get_monitor().get_commit_index());
+  expect_no_quorum_of_trusted_voter_and_original();
 }
 
 // Expected failure. See journal/bug-trust-outlives-replacement.md.
