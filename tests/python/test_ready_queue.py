@@ -54,10 +54,7 @@ def test_timer_that_is_due_in_any_iteration_causes_no_partial_commit(db, run_wit
     run_with_database(check_timers)
 
 
-@pytest.mark.parametrize(
-    "is_block",
-    [False, pytest.param(True, marks=pytest.mark.xfail(reason="the check of a block omits callbacks of futures"))],
-)
+@pytest.mark.parametrize("is_block", [False, True])
 def test_future_callback_that_is_ready_in_any_iteration_causes_no_partial_commit(db, run_with_database, is_block):
     async def check_callback(database, iteration_count):
         loop = asyncio.get_running_loop()
@@ -89,7 +86,6 @@ def test_future_callback_that_is_ready_in_any_iteration_causes_no_partial_commit
     run_with_database(check_callbacks)
 
 
-@pytest.mark.xfail(reason="the check of a block identifies its timers by their context")
 def test_timer_with_explicit_context_fails_its_block(run_with_database):
     async def transfer_gold(database):
         with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
@@ -100,7 +96,6 @@ def test_timer_with_explicit_context_fails_its_block(run_with_database):
     run_with_database(transfer_gold)
 
 
-@pytest.mark.xfail(reason="the check identifies the callbacks of futures by their context")
 def test_callback_with_explicit_context_fails_its_run(run_with_database):
     async def run_transfer(database):
         future = asyncio.Future()

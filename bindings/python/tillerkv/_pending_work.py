@@ -7,11 +7,10 @@ import functools
 import gc
 import itertools
 import os
-import sys
 import threading
 import weakref
-from collections.abc import Iterator
-from types import CellType, CoroutineType
+from collections.abc import Iterable, Iterator
+from types import CoroutineType
 from typing import Any, NamedTuple
 
 from . import _ready_queue, _references, _task_graph
@@ -53,17 +52,26 @@ class WorkScope:
         return self._marker()
 
 
+class Block(NamedTuple):
+    """An `async with` block that has ended."""
+
+    task: "asyncio.Task[Any] | None"
+    reader_tasks: set[weakref.ref[Any]]
+    # Work from before the block may hold the transaction, so only a context identifies the work of the block.
+    was_shared_at_entry: bool
+    # False if the variable of the block is the only reference to the transaction.
+    has_other_references: bool
+
+
 class _Check(NamedTuple):
     transaction: TransactionBase
     scope: WorkScope
-    # True for an `async with` block, and False for the function of `run`.
-    is_block: bool
+    # None for the function of `run`.
+    block: Block | None
     # The references of `run` itself. This one makes them shared, so that its task does not count as their holder.
     roots: list[object]
     # The coroutines, futures and frames near `roots`, which the search of a large heap can miss.
     nearby_work: list[Any]
-    # The task of a block whose variable is the only reference to the transaction.
-    owner_task: "asyncio.Task[Any] | None" = None
 
 
 _checks_by_loop: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, list[_Check]] = weakref.WeakKeyDictionary()
@@ -92,17 +100,19 @@ async def check_function_work(
         await asyncio.sleep(0)
     nearby_work: list[Any] = []
     if _references.has_unknown_references(reference, get_root_groups, nearby_work) and (transaction := reference()):
-        _schedule_check(_Check(transaction, scope, False, roots, nearby_work))
+        _schedule_check(_Check(transaction, scope, None, roots, nearby_work))
         del transaction  # This coroutine must not hold it either.
         await asyncio.sleep(0)
 
 
-def check_block_work(transaction: TransactionBase, scope: WorkScope, has_other_references: bool) -> None:
-    """Invalidates `transaction` within one iteration of the event loop, if work that its block started holds it."""
+async def check_block_work(transaction: TransactionBase, scope: WorkScope, block: Block) -> None:
+    """Invalidates `transaction` within one iteration of the event loop after the return, if work holds it."""
     _check_ready_tasks(transaction, scope, is_variable=True, frames=[])
-    if scope.get_marker():
-        owner_task = None if has_other_references else asyncio.current_task()
-        _schedule_check(_Check(transaction, scope, True, [], [], owner_task))
+    # A task may end in its next step, as after a cancellation. Its callbacks then run before the check.
+    callbacks = [callback for callback, _ in _iterate_callbacks(_list_ready_owners(scope))]
+    if _references.select_held_objects([transaction], callbacks, is_variable=True):
+        await asyncio.sleep(0)
+    _schedule_check(_Check(transaction, scope, block, [contextvars.copy_context()], []))
 
 
 def _iterate_root_groups(
@@ -147,20 +157,28 @@ def _is_being_cancelled(task: "asyncio.Task[Any]") -> bool:
     return False
 
 
-def _can_have_holders(check: _Check) -> bool:
-    if check.is_block and not check.scope.get_marker():
+def _needs_heap_search(check: _Check) -> bool:
+    """`run` has traced its references already. The variables of a block are visible only once its task is suspended."""
+    if (block := check.block) is None:
+        return True
+    if block.was_shared_at_entry and not check.scope.get_marker():
         return False
-    cells = []
-    coroutine: object = check.owner_task and check.owner_task.get_coro()
-    while isinstance(coroutine, CoroutineType):
-        cells += [value for value in gc.get_referents(coroutine) if _is_cell_of(value, check.transaction)]
-        coroutine = coroutine.cr_await
-    # Without a closure, the references to the cell are its frame, `cells`, and the argument of `getrefcount`.
-    return not cells or sys.getrefcount(cells[0]) > 3
+    coroutines = list(_task_graph.iterate_await_chain(block.task and block.task.get_coro()))
+    reference, reader_tasks = weakref.ref(check.transaction), block.reader_tasks
+
+    def get_root_groups() -> Iterator[list[object]]:
+        roots: list[object] = [check.transaction]  # This element stands for the reference of `check`.
+        for coroutine in reversed(coroutines):
+            # The trace follows a generator by itself.
+            roots += gc.get_referents(coroutine) if type(coroutine) is CoroutineType else [coroutine]
+        return _iterate_root_groups(reference, roots + check.roots, reader_tasks)
+
+    has_unknown_references = _references.has_unknown_references(reference, get_root_groups, check.nearby_work)
+    return has_unknown_references or _references.has_shared_closure(check.transaction, coroutines)
 
 
-def _is_cell_of(value: object, transaction: TransactionBase) -> bool:
-    return type(value) is CellType and any(content is transaction for content in gc.get_referents(value))
+def _has_background_work(check: _Check) -> bool:
+    return bool(check.block and check.block.has_other_references and check.scope.get_marker())
 
 
 def _schedule_check(check: _Check) -> None:
@@ -174,22 +192,22 @@ def _schedule_check(check: _Check) -> None:
 def _run_scheduled_checks(loop: asyncio.AbstractEventLoop) -> None:
     checks = _checks_by_loop.pop(loop)
     try:
-        if required_checks := list(filter(_can_have_holders, checks)):
-            with _check_lock:
-                _run_checks(required_checks)
+        with _check_lock:
+            searches = list(filter(_needs_heap_search, checks))
+            if searches or any(_has_background_work(check) for check in checks):
+                _run_checks(checks, searches)
     except BaseException as error:
         for check in checks:
             check.transaction._transaction.invalidate(f"the check for pending work raised {error!a}")
         raise
 
 
-def _run_checks(checks: list[_Check]) -> None:
-    attempts = [check.transaction for check in checks if not check.is_block]
-    all_work = _references.list_all_work() if attempts else []
-    due_timers = _ready_queue.list_due_timers()
-    tasks, timers = asyncio.all_tasks(), [*_get_timers(), *due_timers]
+def _run_checks(checks: list[_Check], searches: list[_Check]) -> None:
+    """Examines the work of each scope. For the checks in `searches`, also examines the work of all other contexts."""
+    all_work = _references.list_all_work() if searches else []
+    tasks, handles = asyncio.all_tasks(), [*_get_timers(), *_ready_queue.list_all_handles()]
     # The search misses these after `gc.freeze`, and in a large heap.
-    all_work += (*tasks, *(task.get_coro() for task in tasks), *timers)
+    all_work += (*tasks, *(task.get_coro() for task in tasks))
     for check in checks:
         all_work += check.nearby_work
         check.nearby_work.clear()
@@ -197,40 +215,49 @@ def _run_checks(checks: list[_Check]) -> None:
     tasks_by_marker, callbacks_by_marker = collections.defaultdict(list), collections.defaultdict(list)
     if any(check.scope.get_marker() for check in checks):
         for task in tasks:
-            if marker := _get_task_marker(task):
-                tasks_by_marker[marker].append(task)
-        futures = (value for value in all_work if isinstance(value, asyncio.Future))
-        callbacks = (pair for future in futures for pair in _list_callbacks(future))
-        for callback, context in itertools.chain(((timer, timer._context) for timer in timers), callbacks):
-            if marker := context.get(_current_marker):
-                callbacks_by_marker[marker].append(callback)
-        for check in checks:
-            if not check.is_block and (marker := check.scope.get_marker()):
-                callbacks_by_marker[marker] += _list_ready_callbacks(marker)
+            tasks_by_marker[_get_task_marker(task)].append(task)
+    callbacks = []
+    for callback, context in itertools.chain(_iterate_callbacks(all_work), _iterate_handle_callbacks(handles)):
+        callbacks.append(callback)
+        if context and (marker := context.get(_current_marker)):
+            callbacks_by_marker[marker].append(callback)
+    # Work can have received these transactions only from their blocks, whatever its context.
+    block_transactions = [
+        check.transaction for check in searches if check.block and not check.block.was_shared_at_entry
+    ]
+    tasks_by_argument = _references.group_tasks_by_argument(tasks, block_transactions)
 
-    for transaction, scope, is_block, *_ in checks:
+    for transaction, scope, block, *_ in checks:
         marker = scope.get_marker() or _ScopeMarker()
-        new_tasks = _select_active_tasks(tasks_by_marker[marker]) if is_block else tasks_by_marker[marker]
-        transaction._check_holders([*new_tasks, *callbacks_by_marker[marker]], is_variable=is_block, frames=frames)
+        new_tasks = tasks_by_marker[marker] + tasks_by_argument[id(transaction)]
+        new_work = (_select_active_tasks(new_tasks) if block else new_tasks) + callbacks_by_marker[marker]
+        transaction._check_holders(new_work, is_variable=block is not None, frames=frames)
 
-    if attempts:
-        all_work = list(filter(_is_pending, all_work))  # This releases the futures, which would count as shared.
-        all_work += due_timers
-        for transaction in _references.select_usable_objects(attempts, all_work, frames):
-            transaction._transaction.invalidate(PENDING_WORK_REASON)
-
-
-def _list_callbacks(future: Any) -> list[tuple[object, contextvars.Context]]:
-    try:
-        return future._callbacks or []
-    except RuntimeError:  # The constructor of `future` has failed, or is running on another thread.
-        return []
+    held_transactions = _references.select_captured_objects(block_transactions, callbacks, frames)
+    if attempts := [check.transaction for check in checks if not check.block]:
+        all_work[:] = filter(_is_pending, all_work)  # This releases the futures, which would count as shared.
+        held_transactions += _references.select_usable_objects(attempts, all_work + callbacks, frames)
+    for transaction in held_transactions:
+        transaction._transaction.invalidate(PENDING_WORK_REASON)
 
 
-def _list_ready_callbacks(marker: _ScopeMarker) -> list[object]:
-    """Includes the callbacks that a completed future has moved to the ready queue. Omits due timers."""
-    handles = _ready_queue.list_handles(_current_marker, marker)
-    return [handle._callback for handle in handles if not isinstance(handle, asyncio.TimerHandle)]
+def _iterate_callbacks(work: Iterable[Any]) -> Iterator[tuple[Any, contextvars.Context | None]]:
+    """Yields the done callbacks of the futures in `work`. A future stores an explicit `context=None` unchanged."""
+    for future in work:
+        if isinstance(future, asyncio.Future):
+            try:
+                yield from getattr(future, "_callbacks") or ()
+            except RuntimeError:  # The constructor of `future` has failed, or is running on another thread.
+                pass
+
+
+def _iterate_handle_callbacks(handles: list[Any]) -> Iterator[tuple[Any, contextvars.Context]]:
+    """Only a timer also counts with its arguments: those of a ready handle can be an abandoned generator."""
+    for handle in handles:
+        context = handle._context
+        yield handle._callback, context
+        if isinstance(handle, asyncio.TimerHandle):
+            yield handle, context
 
 
 def _is_pending(work: Any) -> bool:

@@ -50,7 +50,6 @@ def list_handles(variable: contextvars.ContextVar[Any], value: object) -> list[A
     return [handle for handle in handles if handle and handle._context.get(variable) is value]
 
 
-def list_due_timers() -> list[asyncio.TimerHandle]:
-    """Returns the timers that the loop has moved from its heap to the queue, and has yet to call."""
-    handles = list(getattr(asyncio.get_running_loop(), "_ready", ()))
-    return [handle for handle in handles if isinstance(handle, asyncio.TimerHandle)]
+def list_all_handles() -> list[Any]:
+    """Includes the due timers, which have left the loop's heap, and the callbacks of completed futures."""
+    return list(getattr(asyncio.get_running_loop(), "_ready", ()))

@@ -14,7 +14,7 @@ import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from types import CellType, CodeType, CoroutineType, FrameType, FunctionType, ModuleType
+from types import CellType, CodeType, CoroutineType, FrameType, FunctionType, MethodType, ModuleType
 from typing import Any, TypeVar
 
 from . import _bytecode, _native
@@ -32,6 +32,7 @@ _UNTRACED_TYPES = (asyncio.Handle, asyncio.AbstractEventLoop, threading.Timer)
 _INCIDENTAL_TYPES = (contextvars.Context, FrameType)
 _OPAQUE_TYPES = (*_INCIDENTAL_TYPES, asyncio.Future)
 _SEARCHED_TYPES = (*_WORK_TYPES, asyncio.TimerHandle)
+_CLOSURE_TYPES = (CellType, FunctionType, MethodType, functools.partial)
 _OLDEST_GENERATION = 2
 # These limits keep the duration of a search independent of the application's data. The second is for each coroutine.
 _MAX_HEAP_BLOCK_COUNT = 500_000
@@ -77,6 +78,24 @@ def has_unknown_references(
     opaque_types = (*_OPAQUE_TYPES, *_WORK_TYPES)
     expected_count -= len(_native.select_held_objects([target], frames, False, opaque_types, [], [], sys.maxsize))
     return _trace_references(id(target), expected_count, get_root_groups(), _WORK_AND_FRAME_TYPES, []) < expected_count
+
+
+def has_shared_closure(target: object, coroutines: list[Any]) -> bool:
+    """Returns whether other code refers to a cell or callable that is a variable of `coroutines` and holds `target`."""
+    limit = _MAX_REFERENCE_COUNT
+    closures = [value for value in gc.get_referents(*coroutines) if type(value) in _CLOSURE_TYPES]
+    closures = [
+        closure
+        for closure in {id(value): value for value in closures}.values()
+        if _native.select_held_objects([target], [closure], True, _OPAQUE_TYPES, [], [], limit)
+    ]
+    if not closures:
+        return False
+    owned_counts = collections.Counter(
+        map(id, _native.select_held_objects(closures, coroutines, False, _OPAQUE_TYPES, closures.copy(), [], limit))
+    )
+    # The three other references are `closures`, `closure`, and the argument of `getrefcount`.
+    return any(sys.getrefcount(closure) > owned_counts[id(closure)] + 3 for closure in closures)
 
 
 def select_frames(values: Iterable[object]) -> list[object]:
@@ -159,6 +178,34 @@ def select_held_objects(
     return _native.select_held_objects(targets, owners, is_variable, _OPAQUE_TYPES, [], list(frames), sys.maxsize)
 
 
+def select_captured_objects(targets: list[_T], callbacks: list[Any], frames: list[object]) -> list[_T]:
+    """Like `select_held_objects` with `is_variable`, but bounded, because `callbacks` may own unrelated data."""
+    limit = _MAX_SEARCHED_REFERENCE_COUNT
+    return targets and _native.select_held_objects(targets, callbacks, True, _OPAQUE_TYPES, [], frames, limit)
+
+
+def group_tasks_by_argument(tasks: Iterable[Any], targets: list[Any]) -> collections.defaultdict[int, list[Any]]:
+    """Maps the ID of each element of `targets` to the `tasks` whose outermost coroutine has it as an argument."""
+    target_ids, groups = set(map(id, targets)), collections.defaultdict(list)
+    for task in tasks if targets else ():
+        coroutine = task.get_coro()
+        if type(coroutine) is CoroutineType and not target_ids.isdisjoint(map(id, gc.get_referents(coroutine))):
+            value_ids = _get_variable_ids(coroutine.cr_frame)
+            for value_id in target_ids.intersection(map(value_ids.get, inspect.getargs(coroutine.cr_code).args)):
+                groups[value_id].append(task)
+    return groups
+
+
+def _get_variable_ids(frame: FrameType) -> dict[str, int]:
+    """Returns the ID of the value of each bound variable."""
+    variables = frame.f_locals
+    value_ids = dict(zip(variables, map(id, variables.values())))
+    # The frame would keep this copy of its variables. A fourth reference is the application's result of `locals`.
+    if sys.getrefcount(variables) <= 3:
+        variables.clear()
+    return value_ids
+
+
 def select_usable_objects(targets: list[_T], work: list[Any], frames: list[object]) -> list[_T]:
     """Like `select_held_objects`, but follows futures, and ignores the previous item of a worker in `Queue.get`."""
     limit = _MAX_SEARCHED_REFERENCE_COUNT
@@ -190,13 +237,10 @@ def _list_live_referents(coroutine: Any) -> list[object]:
     """Omits the coroutine that `coroutine` awaits, and the variables that it cannot read before it assigns them."""
     if (frame := coroutine.cr_frame) is None:  # It has finished on another thread.
         return []
-    code, variables = frame.f_code, frame.f_locals
-    dead_names = _bytecode.find_dead_variables(code, frame.f_lasti) & variables.keys()
-    dead_keys = [(id(variables[name]), name in code.co_cellvars) for name in dead_names]
+    code, value_ids = frame.f_code, _get_variable_ids(frame)
+    dead_names = _bytecode.find_dead_variables(code, frame.f_lasti) & value_ids.keys()
+    dead_keys = [(value_ids[name], name in code.co_cellvars) for name in dead_names]
     dead_keys.append((id(coroutine.cr_await), False))
-    # The frame would keep this copy of its variables. A fourth reference is the application's result of `locals`.
-    if sys.getrefcount(variables) <= 3:
-        variables.clear()
     referents = []
     for value in gc.get_referents(coroutine):
         is_cell = type(value) is CellType

@@ -17,19 +17,31 @@ _FRAME_ATTRIBUTES: dict[type, tuple[str, str]] = {
 }
 
 
-def iterate_frames(task: "asyncio.Task[Any]") -> Iterator[tuple[FrameType, list[Any]]]:
-    """Yields each frame of `task` with its referents. The last one is the exception that it is handling, if any."""
-    awaitable: object = task.get_coro()
-    while awaitable is not None:
-        referents = gc.get_referents(awaitable)
+def iterate_await_chain(awaitable: object) -> Iterator[Any]:
+    """Yields `awaitable` and what it awaits in turn, as far as these are coroutines or generators."""
+    while True:
         if names := _FRAME_ATTRIBUTES.get(type(awaitable)):
-            frame, awaitable = getattr(awaitable, names[0]), getattr(awaitable, names[1])
-            if frame is not None:
-                yield frame, referents
-        elif type(awaitable).__module__ == "builtins" and referents:  # Such as the result of `asend` or `__await__`.
-            awaitable = referents[0] if hasattr(type(awaitable), "send") else None
+            yield awaitable
+            awaitable = getattr(awaitable, names[1])
+        # Such as the result of `asend` or `__await__`.
+        elif type(awaitable).__module__ == "builtins" and hasattr(type(awaitable), "send"):
+            awaitable = next(iter(gc.get_referents(awaitable)), None)
         else:
             return
+
+
+def get_frame(coroutine: object) -> FrameType | None:
+    """`coroutine` is an element of an await chain. Returns None if it has finished."""
+    frame: FrameType | None = getattr(coroutine, _FRAME_ATTRIBUTES[type(coroutine)][0])
+    return frame
+
+
+def iterate_frames(task: "asyncio.Task[Any]") -> Iterator[tuple[FrameType, list[Any]]]:
+    """Yields each frame of `task` with its referents. The last one is the exception that it is handling, if any."""
+    for coroutine in iterate_await_chain(task.get_coro()):
+        referents = gc.get_referents(coroutine)
+        if (frame := get_frame(coroutine)) is not None:
+            yield frame, referents
 
 
 def can_intercept_cancellation(task: Any) -> bool:

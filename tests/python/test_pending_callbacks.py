@@ -1,0 +1,174 @@
+"""A timer or a future's callback that holds the transaction fails `run` and `async with` alike, in any context."""
+
+import asyncio
+import contextlib
+import contextvars
+import functools
+import unittest.mock
+
+import pytest
+import test_pending_work
+from test_pending_work import Account, credit_later, current_transaction, run_in_block, run_with_database
+
+import tillerkv
+import tillerkv.aio
+from tillerkv import _references
+
+report_small_heap = test_pending_work.report_small_heap
+
+
+@contextlib.asynccontextmanager
+async def open_transaction(database):
+    async with database.begin() as tx:
+        yield tx
+
+
+async def run_in_generator_block(database, function):
+    async with open_transaction(database) as tx:
+        await function(tx)
+
+
+async def run_in_exit_stack(database, function):
+    async with contextlib.AsyncExitStack() as stack:
+        tx = await stack.enter_async_context(database.begin())
+        await function(tx)
+
+
+async def run_in_block_of_variable(database, function):
+    tx = database.begin()
+    async with tx:
+        await function(tx)
+
+
+def add_credit(tx, *_):
+    getattr(tx, "tx", tx).add(b"credit", 1)
+
+
+def register_callback(future, callback, options):
+    future.add_done_callback(callback, **options)
+    return future
+
+
+def start_timer(callback, options):
+    return asyncio.get_running_loop().call_later(3600, callback, **options)
+
+
+CALLS = [tillerkv.aio.Database.run, run_in_block, run_in_generator_block, run_in_exit_stack, run_in_block_of_variable]
+SCHEDULERS = {
+    "timer": start_timer,
+    "future": lambda *arguments: register_callback(asyncio.Future(), *arguments),
+    "task": lambda *arguments: register_callback(asyncio.create_task(asyncio.sleep(3600)), *arguments),
+}
+CALLBACKS = {
+    "closure": lambda tx: lambda *_: add_credit(tx),
+    "partial": lambda tx: functools.partial(add_credit, Account(tx)),
+}
+OPTIONS = {"inherited": {}, "explicit": {"context": contextvars.Context()}, "none": {"context": None}}
+parametrize_context = pytest.mark.parametrize("options", OPTIONS.values(), ids=list(OPTIONS))
+
+
+def assert_is_refused(db, cluster, function):
+    with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
+        run_with_database(cluster, function)
+    assert db.snapshot().get(b"debit") is None
+
+
+@parametrize_context
+@pytest.mark.parametrize("callback_name", CALLBACKS)
+@pytest.mark.parametrize("scheduler_name", SCHEDULERS)
+@pytest.mark.parametrize("start_call", CALLS)
+def test_pending_callback_fails_the_transaction(db, shared_cluster, start_call, scheduler_name, callback_name, options):
+    async def transfer_gold(tx):
+        tx.add(b"debit", -1)
+        pending_work.append(SCHEDULERS[scheduler_name](CALLBACKS[callback_name](tx), options))
+
+    pending_work = []
+    assert_is_refused(db, shared_cluster, lambda database: start_call(database, transfer_gold))
+
+
+@parametrize_context
+@pytest.mark.parametrize("callback_name", [*CALLBACKS, "shared_variable"])
+@pytest.mark.parametrize("scheduler_name", SCHEDULERS)
+def test_callback_in_a_variable_fails_the_block(db, shared_cluster, scheduler_name, callback_name, options):
+    async def transfer_gold(database):
+        async with database.begin() as tx:
+            tx.add(b"debit", -1)
+            callback = CALLBACKS[callback_name](tx) if callback_name in CALLBACKS else lambda *_: add_credit(tx)
+            return SCHEDULERS[scheduler_name](callback, options)
+
+    assert_is_refused(db, shared_cluster, transfer_gold)
+
+
+@pytest.mark.parametrize("start_call", CALLS)
+def test_task_with_explicit_context_fails_the_transaction(db, shared_cluster, start_call):
+    async def transfer_gold(tx):
+        tx.add(b"debit", -1)
+        asyncio.create_task(credit_later(tx), context=contextvars.Context())
+
+    assert_is_refused(db, shared_cluster, lambda database: start_call(database, transfer_gold))
+
+
+@parametrize_context
+@pytest.mark.parametrize("scheduler_name", SCHEDULERS)
+@pytest.mark.parametrize("start_call", CALLS)
+def test_callback_of_cancelled_work_allows_the_commit(db, shared_cluster, start_call, scheduler_name, options):
+    async def debit_account(tx):
+        cycle = [tx]
+        cycle.append(cycle)
+        tx.add(b"debit", -1)
+        work = SCHEDULERS[scheduler_name](lambda future: future.cancelled() or add_credit(tx), options)
+        await asyncio.sleep(0)
+        work.cancel()
+
+    run_with_database(shared_cluster, lambda database: start_call(database, debit_account))
+    assert db.snapshot().get(b"debit") is not None
+
+
+@pytest.mark.parametrize("is_closure", [False, True])
+@pytest.mark.parametrize("scheduler_name", SCHEDULERS)
+def test_callback_from_before_the_block_may_hold_the_transaction(db, shared_cluster, scheduler_name, is_closure):
+    async def debit_account(database):
+        tx = database.begin()
+        callback = (lambda *_: tx.commit_id) if is_closure else functools.partial(getattr, tx, "commit_id")
+        work = SCHEDULERS[scheduler_name](callback, {})
+        async with tx, asyncio.timeout(7200):
+            tx.add(b"debit", -1)
+        work.cancel()
+
+    run_with_database(shared_cluster, debit_account)
+    assert db.snapshot().get(b"debit") is not None
+
+
+@pytest.mark.parametrize("begin_transaction", [tillerkv.aio.Database.begin, open_transaction])
+def test_variables_of_a_block_cause_no_heap_search(shared_cluster, begin_transaction):
+    async def read_keys(database):
+        await database.run(lambda tx: None)  # The first wait of a loop registers a reader, which copies the context.
+        async with begin_transaction(database) as tx:
+
+            async def read_key(key):
+                return await tx.get(key)
+
+            account.tx, write_key = tx, tx.set
+            current_transaction.set(tx)
+            await asyncio.gather(*[read_key(key) for key in (b"a", b"b")])
+            write_key(b"a", b"")
+
+    account = Account()
+    with unittest.mock.patch.object(_references, "list_all_work", return_value=[]) as list_all_work:
+        run_with_database(shared_cluster, read_keys)
+    assert list_all_work.call_count == 0
+
+
+@pytest.mark.xfail(strict=True, reason="without the block's context, the work equals work from before the block")
+@pytest.mark.parametrize("work_name", ["task", "timer"])
+def test_late_work_that_resembles_older_work_fails_the_block(db, shared_cluster, work_name):
+    async def transfer_gold(database):
+        tx = database.begin()
+        async with tx:
+            tx.add(b"debit", -1)
+            if work_name == "task":
+                asyncio.create_task(Account(tx).credit_later(), context=contextvars.Context())
+            else:
+                start_timer(lambda: add_credit(tx), OPTIONS["explicit"])
+
+    assert_is_refused(db, shared_cluster, transfer_gold)
