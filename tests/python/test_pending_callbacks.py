@@ -139,6 +139,24 @@ def test_callback_from_before_the_block_may_hold_the_transaction(db, shared_clus
     assert db.snapshot().get(b"debit") is not None
 
 
+@pytest.mark.parametrize("scheduler_name", SCHEDULERS)
+@pytest.mark.parametrize("start_call", CALLS)
+def test_older_callback_may_share_an_actor_that_keeps_the_transaction(db, shared_cluster, start_call, scheduler_name):
+    async def run_actor(database):
+        async def debit_account(tx):
+            account.tx, cycle = tx, [tx]
+            cycle.append(cycle)
+            tx.add(b"debit", -1)
+
+        account = Account()
+        work = SCHEDULERS[scheduler_name](lambda *_: account, {})
+        await start_call(database, debit_account)
+        work.cancel()
+
+    run_with_database(shared_cluster, run_actor)
+    assert db.snapshot().get(b"debit") is not None
+
+
 @pytest.mark.parametrize("begin_transaction", [tillerkv.aio.Database.begin, open_transaction])
 def test_variables_of_a_block_cause_no_heap_search(shared_cluster, begin_transaction):
     async def read_keys(database):

@@ -62,6 +62,9 @@ class Block(NamedTuple):
     # False if the variable of the block is the only reference to the transaction.
     has_other_references: bool
 
+    def list_coroutines(self) -> list[Any]:
+        return list(_task_graph.iterate_await_chain(self.task and self.task.get_coro()))
+
 
 class _Check(NamedTuple):
     transaction: TransactionBase
@@ -163,7 +166,7 @@ def _needs_heap_search(check: _Check) -> bool:
         return True
     if block.was_shared_at_entry and not check.scope.get_marker():
         return False
-    coroutines = list(_task_graph.iterate_await_chain(block.task and block.task.get_coro()))
+    coroutines = block.list_coroutines()
     reference, reader_tasks = weakref.ref(check.transaction), block.reader_tasks
 
     def get_root_groups() -> Iterator[list[object]]:
@@ -222,10 +225,9 @@ def _run_checks(checks: list[_Check], searches: list[_Check]) -> None:
         if context and (marker := context.get(_current_marker)):
             callbacks_by_marker[marker].append(callback)
     # Work can have received these transactions only from their blocks, whatever its context.
-    block_transactions = [
-        check.transaction for check in searches if check.block and not check.block.was_shared_at_entry
-    ]
-    tasks_by_argument = _references.group_tasks_by_argument(tasks, block_transactions)
+    blocks = {check.transaction: check.block for check in searches if check.block}
+    blocks = {transaction: block for transaction, block in blocks.items() if not block.was_shared_at_entry}
+    tasks_by_argument = _references.group_tasks_by_argument(tasks, list(blocks))
 
     for transaction, scope, block, *_ in checks:
         marker = scope.get_marker() or _ScopeMarker()
@@ -233,12 +235,22 @@ def _run_checks(checks: list[_Check], searches: list[_Check]) -> None:
         new_work = (_select_active_tasks(new_tasks) if block else new_tasks) + callbacks_by_marker[marker]
         transaction._check_holders(new_work, is_variable=block is not None, frames=frames)
 
-    held_transactions = _references.select_captured_objects(block_transactions, callbacks, frames)
+    held_transactions = _select_captured_transactions(blocks, callbacks, frames)
     if attempts := [check.transaction for check in checks if not check.block]:
         all_work[:] = filter(_is_pending, all_work)  # This releases the futures, which would count as shared.
         held_transactions += _references.select_usable_objects(attempts, all_work + callbacks, frames)
     for transaction in held_transactions:
         transaction._transaction.invalidate(PENDING_WORK_REASON)
+
+
+def _select_captured_transactions(
+    blocks: dict[TransactionBase, Block], callbacks: list[Any], frames: list[object]
+) -> list[TransactionBase]:
+    """Returns the transactions that `callbacks` hold, or whose variable they share with the block."""
+    targets = {key: [key, *_references.list_cells(key, block.list_coroutines())] for key, block in blocks.items()}
+    all_targets = list(itertools.chain.from_iterable(targets.values()))
+    held_ids = set(map(id, _references.select_captured_objects(all_targets, callbacks, frames)))
+    return [transaction for transaction in blocks if not held_ids.isdisjoint(map(id, targets[transaction]))]
 
 
 def _iterate_callbacks(work: Iterable[Any]) -> Iterator[tuple[Any, contextvars.Context | None]]:

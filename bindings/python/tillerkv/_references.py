@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator
 from types import CellType, CodeType, CoroutineType, FrameType, FunctionType, MethodType, ModuleType
 from typing import Any, TypeVar
 
-from . import _bytecode, _native
+from . import _bytecode, _idle_workers, _native, _task_graph
 
 _T = TypeVar("_T")
 
@@ -32,7 +32,7 @@ _UNTRACED_TYPES = (asyncio.Handle, asyncio.AbstractEventLoop, threading.Timer)
 _INCIDENTAL_TYPES = (contextvars.Context, FrameType)
 _OPAQUE_TYPES = (*_INCIDENTAL_TYPES, asyncio.Future)
 _SEARCHED_TYPES = (*_WORK_TYPES, asyncio.TimerHandle)
-_CLOSURE_TYPES = (CellType, FunctionType, MethodType, functools.partial)
+_CALLABLE_TYPES = (FunctionType, MethodType, functools.partial)
 _OLDEST_GENERATION = 2
 # These limits keep the duration of a search independent of the application's data. The second is for each coroutine.
 _MAX_HEAP_BLOCK_COUNT = 500_000
@@ -80,15 +80,25 @@ def has_unknown_references(
     return _trace_references(id(target), expected_count, get_root_groups(), _WORK_AND_FRAME_TYPES, []) < expected_count
 
 
+def list_cells(target: object, coroutines: Iterable[Any]) -> list[Any]:
+    """Returns the variables of `coroutines` whose value is `target`, and that a closure can share."""
+    return [cell for cell in gc.get_referents(*coroutines) if type(cell) is CellType and _get_value(cell) is target]
+
+
+def _get_value(variable: object) -> object:
+    return next(iter(gc.get_referents(variable)), None) if type(variable) is CellType else variable
+
+
 def has_shared_closure(target: object, coroutines: list[Any]) -> bool:
     """Returns whether other code refers to a cell or callable that is a variable of `coroutines` and holds `target`."""
     limit = _MAX_REFERENCE_COUNT
-    closures = [value for value in gc.get_referents(*coroutines) if type(value) in _CLOSURE_TYPES]
-    closures = [
-        closure
-        for closure in {id(value): value for value in closures}.values()
-        if _native.select_held_objects([target], [closure], True, _OPAQUE_TYPES, [], [], limit)
+    closures = list_cells(target, coroutines) + [
+        value
+        for value in map(_get_value, gc.get_referents(*coroutines))
+        if type(value) in _CALLABLE_TYPES
+        and _native.select_held_objects([target], [value], False, _OPAQUE_TYPES, [], [], limit)
     ]
+    closures = list({id(closure): closure for closure in closures}.values())
     if not closures:
         return False
     owned_counts = collections.Counter(
@@ -179,9 +189,9 @@ def select_held_objects(
 
 
 def select_captured_objects(targets: list[_T], callbacks: list[Any], frames: list[object]) -> list[_T]:
-    """Like `select_held_objects` with `is_variable`, but bounded, because `callbacks` may own unrelated data."""
+    """Like `select_held_objects`, but bounded, because `callbacks` may own unrelated data."""
     limit = _MAX_SEARCHED_REFERENCE_COUNT
-    return targets and _native.select_held_objects(targets, callbacks, True, _OPAQUE_TYPES, [], frames, limit)
+    return targets and _native.select_held_objects(targets, callbacks, False, _OPAQUE_TYPES, [], frames, limit)
 
 
 def group_tasks_by_argument(tasks: Iterable[Any], targets: list[Any]) -> collections.defaultdict[int, list[Any]]:
@@ -213,38 +223,26 @@ def select_usable_objects(targets: list[_T], work: list[Any], frames: list[objec
         return []
     owners: list[Any] = []
     ignored_references: list[object] = []
-    for owner in {id(value): value for owner in work for value in _iterate_await_chain(owner)}.values():
-        if _is_waiting_for_queue_item(owner):
-            owners.append(_list_live_referents(owner))
+    for owner, resume_offsets in _idle_workers.iterate_resume_offsets(work):
+        if resume_offsets:
+            owners.append(_list_live_referents(owner, resume_offsets))
             ignored_references += gc.get_referents(owner)
         else:
             owners.append(owner)
     return _native.select_held_objects(targets, owners, False, _INCIDENTAL_TYPES, ignored_references, frames, limit)
 
 
-def _iterate_await_chain(work: Any) -> Iterator[Any]:
-    yield work
-    while type(work) is CoroutineType and type(work := work.cr_await) is CoroutineType:
-        yield work
-
-
-def _is_waiting_for_queue_item(work: Any) -> bool:
-    awaited_coroutines = itertools.islice(_iterate_await_chain(work), 1, None)
-    return any(coroutine.cr_code is asyncio.Queue.get.__code__ for coroutine in awaited_coroutines)
-
-
-def _list_live_referents(coroutine: Any) -> list[object]:
+def _list_live_referents(coroutine: Any, resume_offsets: list[int]) -> list[object]:
     """Omits the coroutine that `coroutine` awaits, and the variables that it cannot read before it assigns them."""
-    if (frame := coroutine.cr_frame) is None:  # It has finished on another thread.
+    if (frame := _task_graph.get_frame(coroutine)) is None:  # It has finished on another thread.
         return []
     code, value_ids = frame.f_code, _get_variable_ids(frame)
-    dead_names = _bytecode.find_dead_variables(code, frame.f_lasti) & value_ids.keys()
+    dead_names = _bytecode.find_dead_variables(code, *resume_offsets) & value_ids.keys()
     dead_keys = [(value_ids[name], name in code.co_cellvars) for name in dead_names]
-    dead_keys.append((id(coroutine.cr_await), False))
+    dead_keys.append((id(_task_graph.get_awaited_object(coroutine)), False))
     referents = []
     for value in gc.get_referents(coroutine):
-        is_cell = type(value) is CellType
-        key = id(next(iter(gc.get_referents(value)), None) if is_cell else value), is_cell
+        key = id(_get_value(value)), type(value) is CellType
         if key in dead_keys:
             dead_keys.remove(key)
         else:
