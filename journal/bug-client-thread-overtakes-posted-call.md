@@ -6,6 +6,6 @@ Found in the code by a model acting as developer (model-labelled), and reproduce
   coroutine changes threads in this way at its first `co_await`.
 - **Cause.** A call on the client's thread started at once, while earlier ones were still posted.
 - **Fix.** A commit, a step or cancellation of `run`, a request to the leader and the closing of a session start behind all
-  posted calls. Reads and watches still start at once.
+  posted calls. For reads and watches, see bug-cpp-read-sees-later-write.md.
 - **Test.** `ThreadTest.CallOnClientThreadDoesNotOvertakeEarlierCall`, `RunTest.AttemptThatEndsAfterAbandonRunIsNeverSent`.
 - **Cost.** One more posted task for such a call while other threads use the client. Not measured.

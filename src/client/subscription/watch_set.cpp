@@ -33,12 +33,12 @@ Future<Version> WatchSet::start_watch(TransactionState& reader, KeyRange range, 
     return make_failed_future<Version>(reader.record_invalid_call(format_error(
         ErrorCode::invalid_argument, "the watched range is empty: both bounds are {}", quote_key(range.end))));
   }
-  return reader.get_core().start_operation<Version>([state = reader.shared_from_this(), offset = *mutation_offset,
-                                                     range = std::move(range), is_single_key,
-                                                     options = std::move(options)](Promise<Version> promise) mutable {
-    state->get_core().get_watches().add_watch(state, offset, std::move(range), is_single_key, options,
-                                              std::move(promise));
-  });
+  return reader.start_read_operation<Version>(
+      [offset = *mutation_offset, range = std::move(range), is_single_key, options = std::move(options)](
+          const auto& state, Promise<Version> promise) mutable {
+        state->get_core().get_watches().add_watch(state, offset, std::move(range), is_single_key, options,
+                                                  std::move(promise));
+      });
 }
 
 WatchSet::Digest WatchSet::compute_digest(const ReadResult& result) {

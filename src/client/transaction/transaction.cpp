@@ -28,9 +28,9 @@ Future<T> start_read(TransactionState& state, ReadSet reads, Select select) {
   if (!mutation_offset) return make_failed_future<T>(std::move(mutation_offset.error()));
   state.add_caller_read();
   const auto lock = try_lock_loop(state);
-  return state.get_core().start_operation<T>([state = state.shared_from_this(), handle = state.get_handle(),
-                                              reads = std::move(reads), offset = *mutation_offset,
-                                              deadline = state.compute_deadline(), select](Promise<T> promise) mutable {
+  return state.start_read_operation<T>([handle = state.get_handle(), reads = std::move(reads),
+                                        offset = *mutation_offset, deadline = state.compute_deadline(),
+                                        select](const auto& state, Promise<T> promise) mutable {
     // The continuation may have a reference to `handle`.
     state->start_read(std::move(reads), offset, deadline,
                       [reader = state.get(), handle = std::move(handle), promise = std::move(promise),

@@ -55,6 +55,17 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   std::uint32_t allocate_append_index() { return append_count_++; }
   // Returns the size of the packed mutations that a read starting now must see, or why it cannot start.
   Result<std::size_t> prepare_read(const ReadSet& reads);
+  // ClientCore::start_operation for a read or watch. These start in the order of their calls, because `writes_` cannot
+  // return to an earlier mutation offset.
+  template <typename T, typename Start>
+  Future<T> start_read_operation(Start start) {
+    auto operation = [self = shared_from_this(), start = std::move(start)](Promise<T> promise) mutable {
+      --self->unstarted_read_count_;
+      start(self, std::move(promise));
+    };
+    return unstarted_read_count_++ == 0 ? core_->start_operation<T>(std::move(operation))
+                                        : core_->start_operation<T, Ordering::ordered>(std::move(operation));
+  }
   // Makes the commit fail with the first such `error`, unless the transaction is sealed. Returns `error`.
   Error record_invalid_call(Error error);
   // Count the reads whose results the caller awaits, which those of watches are not.
@@ -147,6 +158,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   bool needs_confirmation_;        // The first read must wait for a leader to confirm the newest version.
   Version confirmed_version_ = 0;  // That version.
   std::atomic<std::uint32_t> caller_read_count_ = 0;
+  std::atomic<std::uint32_t> unstarted_read_count_ = 0;
   std::atomic<Version> snapshot_version_ = 0;
   std::atomic<std::uint32_t> append_count_ = 0;
   std::atomic<bool> has_refused_call_ = false;  // On any thread, because the transaction was sealed.

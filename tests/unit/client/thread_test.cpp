@@ -68,6 +68,22 @@ TEST_F(ThreadTest, CallOnClientThreadDoesNotOvertakeEarlierCall) {
   EXPECT_EQ(transaction.get_commit_id(), (CommitId{"shop", 7}));
 }
 
+TEST_F(ThreadTest, PostedReadDoesNotSeeLaterWrite) {
+  for (const bool is_watch : {false, true}) {
+    const Transaction transaction = database->begin();
+    ASSERT_TRUE(transaction.set("key", "earlier"));
+    const auto has_called = std::make_shared<std::latch>(1);
+    database->post([=] {
+      has_called->wait();
+      EXPECT_TRUE(transaction.set("key", "later"));
+      is_watch ? static_cast<void>(transaction.watch("key")) : static_cast<void>(transaction.get("key"));
+    });
+    Future<std::optional<std::string>> read = transaction.get("key");
+    has_called->count_down();
+    EXPECT_EQ(read.wait().value(), "earlier") << "is_watch: " << is_watch;
+  }
+}
+
 TEST_F(ThreadTest, CloseInCallbackRefusesCallsAndRunsNoOtherCallback) {
   const Promise<void> promise;
   database->post([&, promise] {
