@@ -272,6 +272,7 @@ void SessionPipeline::retry_call(const CallPointer& call, const Error& error,
                                  const std::optional<std::string>& hot_key) {
   move_call(*call, Stage::waiting, /*is_first=*/true);
   if (error.code == ErrorCode::aborted) return;
+  call->run.release_late_reservation(core_);
   const Duration backoff = call->run.draw_backoff(core_.get_loop(), error.code);
   call->backoff_end = core_.get_loop().get_time() + backoff;
   if (call->backoff_end >= call->run.deadline) return return_call(call, std::unexpected(error));

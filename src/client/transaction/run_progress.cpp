@@ -1,5 +1,7 @@
 #include "client/transaction/run_progress.h"
 
+#include "protocol/validation.h"
+
 namespace tillerkv::client {
 namespace {
 
@@ -11,7 +13,6 @@ constexpr std::uint32_t kRejectionsBeforeReservation = 2;
 constexpr Duration kMaxReservedAttemptDuration = 1800ms;
 // The reservation for an attempt up to this duration exceeds it by at most kReservationMargin.
 constexpr Duration kMaxShortAttemptDuration = 400ms;
-constexpr Duration kReservationMargin = 100ms;
 
 }  // namespace
 
@@ -25,7 +26,7 @@ void release_reservation(ClientCore& core, std::uint64_t token) {
 
 void RunProgress::plan_reservation(EventLoop& loop) {
   if (rejection_count < kRejectionsBeforeReservation) return;
-  const Duration attempt_duration = loop.get_time() - attempt_start_time;
+  attempt_duration = loop.get_time() - attempt_start_time;
   if (reservation_token == 0) reservation_token = loop.draw_random();
   reservation_duration =
       attempt_duration <= kMaxReservedAttemptDuration ? 2 * attempt_duration + kReservationMargin : Duration::zero();
@@ -38,6 +39,12 @@ void RunProgress::encode_reservation(proto::CommitRequest& request) const {
   if (reservation_duration == Duration::zero() && !is_reserved) return;
   request.set_reservation_token(reservation_token);
   request.set_reservation_ms(to_milliseconds(reservation_duration));
+}
+
+void RunProgress::release_late_reservation(ClientCore& core) {
+  if (!is_reserved || core.get_loop().get_time() + attempt_duration < deadline) return;
+  is_reserved = false;
+  release_reservation(core, reservation_token);
 }
 
 Duration RunProgress::draw_backoff(EventLoop& loop, ErrorCode code) {

@@ -11,6 +11,8 @@ struct RunProgress {
   // Decides whether the commit that is about to be submitted requests a reservation.
   void plan_reservation(EventLoop& loop);
   void encode_reservation(proto::CommitRequest& request) const;
+  // Call on the loop after a rejection. Gives up the reservation if the next attempt would end after the deadline.
+  void release_late_reservation(ClientCore& core);
   // Counts a rejection with `code`, and returns the delay before the next attempt.
   Duration draw_backoff(EventLoop& loop, ErrorCode code);
   // True if the run has waited for its turn, also if its ticket has expired since. Its attempts are then submitted.
@@ -24,6 +26,7 @@ struct RunProgress {
   bool is_snapshot_confirmed = false;
   HotKeyQueues::Ticket ticket;
   Instant attempt_start_time{};  // Of a repeated attempt.
+  Duration attempt_duration{};   // Of the last attempt that could request a reservation.
   // See CommitRequest.reservation_token.
   std::uint64_t reservation_token = 0;
   Duration reservation_duration{};  // Zero: the attempt requests none.

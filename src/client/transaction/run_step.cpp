@@ -161,6 +161,7 @@ void RunStep::handle_failure(const Error& error) {
     return finish_run(std::unexpected(error));
   }
   RunProgress& run = *attempt_->run_;
+  run.release_late_reservation(core);
   const Duration backoff = run.draw_backoff(core.get_loop(), error.code);
   if (error.code != ErrorCode::conflict || run.is_reserved) return schedule_attempt(error, backoff, std::nullopt);
   std::optional<std::string> hot_key;

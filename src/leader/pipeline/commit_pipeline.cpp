@@ -234,10 +234,16 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
 // order.
 bool CommitPipeline::try_hold_request(PendingRequest& pending) {
   reservations_.set_next_version(commit_point_.version + 1);
-  if (!reservations_.is_empty() && reservations_.try_hold_successor(pending)) return true;
+  if (!reservations_.is_empty() && reservations_.try_hold_successor(pending, loop_.get_time())) {
+    expire_reservations();
+    return true;
+  }
   if (!read_checks_.holds_client(pending.request.client_id)) {
     if (loader_.try_hold_request(pending)) return true;
-    if (!reservations_.is_empty() && reservations_.try_hold_request(pending, loop_.get_time())) return true;
+    if (!reservations_.is_empty() && reservations_.try_hold_request(pending, loop_.get_time())) {
+      expire_reservations();
+      return true;
+    }
   }
   if (!read_checks_.should_hold_request(pending)) return false;
   read_checks_.hold_request(std::move(pending));

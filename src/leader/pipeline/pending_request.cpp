@@ -31,6 +31,7 @@ RequestView view_request(const proto::CommitRequest& request) {
                    .session_token = request.session_token(),
                    .reservation_token = request.reservation_token(),
                    .reservation_ms = request.reservation_ms(),
+                   .timeout_ms = request.timeout_ms(),
                    .kind = request.kind(),
                    .client_id = request.client_id(),
                    .reads = request.reads(),

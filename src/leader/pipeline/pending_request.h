@@ -32,6 +32,7 @@ struct RequestView {
   std::uint64_t session_token = 0;
   std::uint64_t reservation_token = 0;
   std::uint32_t reservation_ms = 0;
+  std::uint32_t timeout_ms = 0;
   proto::CommitRequest::Kind kind = proto::CommitRequest::COMMIT;
   std::string_view client_id;
   std::string_view reads;
@@ -65,6 +66,7 @@ struct PendingRequest {
   std::shared_ptr<ReadChecks> read_checks;  // One for each group. Set by ReadCheckQueue.
   Instant arrival_time{};                   // Set only on the requests that are timed.
   Instant hold_deadline{};                  // Set when a reservation first holds the request.
+  Instant decision_deadline{};              // Set with it. The reply to a later decision may miss timeout_ms.
   bool has_bypassed_reservation = false;
   bool is_storage_shared = false;
 

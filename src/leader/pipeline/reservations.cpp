@@ -1,9 +1,10 @@
 #include "leader/pipeline/reservations.h"
 
 #include <algorithm>
-#include <set>
+#include <ranges>
 
 #include "common/test_hooks.h"
+#include "protocol/validation.h"
 
 namespace tillerkv {
 namespace {
@@ -14,6 +15,8 @@ constexpr std::size_t kMaxExaminedCount = 256;
 constexpr std::size_t kMaxComparisonCount = std::size_t{1} << 18;
 // Unlike reserved keys, reserved ranges are searched linearly.
 constexpr std::size_t kMaxReservedScanCount = 20;
+// For the log write between a decision and its reply. A client's timeout_ms leaves a further margin.
+constexpr Duration kReplyMargin = 25ms;
 
 // Returns the first `max_count` entries of packed mutations or read ranges.
 std::string_view truncate_operations(std::string_view packed, bool has_types,
@@ -41,31 +44,52 @@ bool is_session_commit(const RequestView& request) {
   return request.generation != 0 && request.kind == proto::CommitRequest::COMMIT;
 }
 
-bool needs_long_reservation(const RequestView& request) {
-  return std::chrono::milliseconds(request.reservation_ms) >= Reservations::kMinLongReservation;
+// A lower bound, which is negative if `request` asks for no reservation.
+Duration estimate_attempt_duration(const RequestView& request) {
+  return (std::chrono::milliseconds(request.reservation_ms) - kReservationMargin) / 2;
 }
 
 }  // namespace
 
-bool Reservations::try_hold_successor(PendingRequest& pending) {
+void Reservations::Reservation::set_hold_deadline(PendingRequest& pending, Instant now, Duration max_duration) const {
+  if (pending.decision_deadline == Instant()) {
+    const std::uint32_t timeout_ms = pending.request.timeout_ms;
+    const Duration timeout = timeout_ms == 0 ? kMaxCommitHold : std::chrono::milliseconds(timeout_ms);
+    pending.decision_deadline = now + timeout - kReplyMargin;
+  }
+  pending.hold_deadline = std::min(now + max_duration, pending.decision_deadline);
+  if (is_short) pending.hold_deadline = std::max(pending.hold_deadline, expiry_time);
+}
+
+bool Reservations::try_hold_successor(PendingRequest& pending, Instant now) {
   if (held_sessions_.empty() || !is_session_commit(pending.request)) return false;
   const auto session = held_sessions_.find(pending.request.client_id);
   if (session == held_sessions_.end() || !is_safeguard_enabled("hold_session_successors")) return false;
   count_probe("commit_held_behind_session");
   const Token token = session->second;
+  Reservation& reservation = reservations_.at(token);
+  if (pending.hold_deadline == Instant()) reservation.set_hold_deadline(pending, now, kMaxHoldDuration);
+  for (PendingRequest& held : reservation.held_requests) {
+    if (held.request.client_id != pending.request.client_id) continue;
+    held.hold_deadline = std::min(held.hold_deadline, pending.hold_deadline);
+    held.decision_deadline = std::min(held.decision_deadline, pending.decision_deadline);
+  }
   const bool is_full = !has_capacity(pending);
   hold_request(pending, token);
-  if (is_full) end_reservation(token);
+  if (is_full) end_reservation(token, now);
   return true;
 }
 
 bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
-  const Token token = find_blocking_token(pending.request);
+  Token token = find_cooldown_token(pending.request);
+  if (token == 0) token = find_blocking_token(pending.request);
   if (token == 0) return false;
   if (pending.hold_deadline == Instant()) {
-    pending.hold_deadline = now + (needs_long_reservation(pending.request) ? kMaxSlowHoldDuration : kMaxHoldDuration);
+    const bool is_slow = estimate_attempt_duration(pending.request) >= kMinSlowDuration;
+    reservations_.at(token).set_hold_deadline(pending, now, is_slow ? kMaxSlowHoldDuration : kMaxHoldDuration);
   }
-  if (now >= pending.hold_deadline || !has_capacity(pending)) {
+  // Neither an owner nor its session is ever held, so no cycle forms.
+  if (now >= pending.hold_deadline || !has_capacity(pending) || is_owner_session(pending.request)) {
     pending.has_bypassed_reservation = true;
     return false;
   }
@@ -73,6 +97,11 @@ bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
   if (is_session_commit(pending.request)) held_sessions_.emplace(pending.request.client_id, token);
   hold_request(pending, token);
   return true;
+}
+
+bool Reservations::is_owner_session(const RequestView& request) const {
+  const auto is_own = [&](const auto& entry) { return entry.second.owner_session == request.client_id; };
+  return is_session_commit(request) && std::ranges::any_of(reservations_, is_own);
 }
 
 bool Reservations::has_capacity(const PendingRequest& pending) const {
@@ -83,43 +112,54 @@ void Reservations::hold_request(PendingRequest& pending, Token token) {
   ++held_count_;
   held_bytes_ += pending.count_bytes();
   pending.unshare_storage();
-  reservations_.at(token).held_requests.push_back(std::move(pending));
+  if (pending.request.reservation_token != 0) {
+    positions_.try_emplace(pending.request.reservation_token, ++last_position_);
+  }
+  if (positions_.size() > kMaxPositionCount) {
+    positions_.erase(std::ranges::min_element(positions_, {}, [](const auto& entry) { return entry.second; }));
+  }
+  Reservation& reservation = reservations_.at(token);
+  reservation.release_time = std::min(reservation.release_time, pending.hold_deadline);
+  reservation.held_requests.push_back(std::move(pending));
 }
 
 void Reservations::handle_decision(const PendingRequest& pending, proto::CommitReply& reply, Instant now) {
   const RequestView& request = pending.request;
+  const bool is_expired = pending.decision_deadline != Instant() && now >= pending.decision_deadline;
   if (pending.has_bypassed_reservation) {
-    // After this write the owner's attempt will conflict, so waiting for it is useless.
-    if (!reply.has_error()) end_reservation(find_blocking_token(request));
-  } else if (request.kind == proto::CommitRequest::COMMIT && request.reservation_ms != 0 &&
+    if (reply.has_error()) return;
+    positions_.erase(request.reservation_token);
+    // After this write the owner's attempt will conflict, so waiting for it is useless. It keeps its position.
+    end_reservation(find_blocking_token(request), now);
+  } else if (request.kind == proto::CommitRequest::COMMIT && request.reservation_ms != 0 && !is_expired &&
              reply.has_conflict_range() && try_reserve_range(request, reply.conflict_range(), now)) {
     reply.set_is_reserved(true);
   } else {
-    finish_reservation(request.reservation_token, now);
+    positions_.erase(request.reservation_token);
+    end_reservation(request.reservation_token, now);
   }
 }
 
 std::optional<Instant> Reservations::expire_reservations(Instant now) {
-  std::optional<Instant> next_time;
   for (auto entry = reservations_.begin(); entry != reservations_.end();) {
     const auto& [token, reservation] = *entry++;
     if (reservation.expiry_time <= now) {
-      end_reservation(token);
-    } else {
-      next_time = std::min(next_time.value_or(Instant::max()), reservation.expiry_time);
+      positions_.erase(token);
+      end_reservation(token, now);
+    } else if (reservation.release_time <= now) {
+      release_requests(token);
     }
+  }
+  std::optional<Instant> next_time;
+  for (const auto& [token, reservation] : reservations_) {
+    next_time = std::min({next_time.value_or(Instant::max()), reservation.expiry_time, reservation.release_time});
   }
   return next_time;
 }
 
 Reservations::Token Reservations::find_blocking_token(const RequestView& request) const {
   Token token = 0;
-  const auto is_own = [&](const auto& entry) { return entry.second.owner_session == request.client_id; };
-  if (reservations_.contains(request.reservation_token) ||
-      (is_session_commit(request) && std::ranges::any_of(reservations_, is_own))) {
-    return token;
-  }
-  token = find_cooldown_token(request);
+  if (reservations_.contains(request.reservation_token)) return token;
   const std::string stamped = request.has_versionstamp ? stamp_keys(request.mutations, next_version_) : std::string();
   const std::string_view writes = request.has_versionstamp ? std::string_view(stamped) : request.mutations;
   const std::size_t max_count = std::max(kMaxExaminedCount, kMaxComparisonCount / (1 + reserved_ranges_.size()));
@@ -154,10 +194,10 @@ Reservations::Token Reservations::find_overlapping_token(const Mutation& mutatio
 }
 
 Reservations::Token Reservations::find_cooldown_token(const RequestView& request) const {
-  if (!needs_long_reservation(request)) return 0;
+  if (request.reservation_ms == 0 || reservations_.contains(request.reservation_token)) return 0;
   const std::string_view mutations = truncate_operations(request.mutations, /*has_types=*/true);
   for (const auto& [token, reservation] : reservations_) {
-    if (reservation.is_cooldown &&
+    if (reservation.is_cooldown && estimate_attempt_duration(request) >= reservation.min_attempt_duration &&
         writes_to_range(mutations, {reservation.first_range.begin, reservation.first_range.end})) {
       return token;
     }
@@ -169,7 +209,9 @@ bool Reservations::try_reserve_range(const RequestView& request, const proto::Ke
   const Token token = request.reservation_token;
   const auto entry = reservations_.find(token);
   if (token == 0) return false;
-  if (entry == reservations_.end() ? reservations_.size() >= kMaxReservationCount
+  const std::size_t owner_count =
+      std::ranges::count_if(reservations_, [](const auto& other) { return !other.second.is_cooldown; });
+  if (entry == reservations_.end() ? owner_count >= kMaxReservationCount
                                    : entry->second.range_count >= kMaxRangesPerReservation) {
     return false;
   }
@@ -177,10 +219,18 @@ bool Reservations::try_reserve_range(const RequestView& request, const proto::Ke
   ++grant_count_;
   Reservation& reservation = reservations_[token];
   reservation.expiry_time = now + std::min<Duration>(std::chrono::milliseconds(request.reservation_ms), kMaxDuration);
+  reservation.is_short = reservation.expiry_time - now <= kMaxShortDuration;
   if (reservation.range_count == 0) {
     reservation.start_time = now;
     reservation.first_range = {range.begin(), range.end()};
+    for (const auto& [other_token, other] : reservations_) {
+      if (other.is_cooldown && other.first_range.begin < range.end() && range.begin() < other.first_range.end) {
+        reservation.max_cooldown_time = std::min(reservation.max_cooldown_time, other.expiry_time);
+      }
+    }
   }
+  for (PendingRequest& held : reservation.held_requests)
+    reservation.set_hold_deadline(held, now, std::max(kMaxHoldDuration, held.hold_deadline - now));
   if (++reservation.range_count == 2) reserve_reads(request);
   if (is_session_commit(request)) reservation.owner_session = request.client_id;
   if (range.end() == get_successor_key(range.begin())) {
@@ -203,44 +253,44 @@ void Reservations::reserve_reads(const RequestView& request) {
   });
 }
 
-void Reservations::finish_reservation(Token token, Instant now) {
-  const auto entry = reservations_.find(token);
-  if (entry == reservations_.end()) return;
-  const Reservation& reservation = entry->second;
-  const Duration duration = now - reservation.start_time;
-  if (!reservation.is_cooldown && !reservation.held_requests.empty() && duration >= kMinSlowDuration) {
-    // Tokens are random, so no client uses the complement.
-    reservations_.try_emplace(~token, Reservation{.expiry_time = now + duration / kCooldownDivisor,
-                                                  .first_range = reservation.first_range,
-                                                  .is_cooldown = true});
-  }
-  end_reservation(token);
-}
-
-void Reservations::end_reservation(Token token) {
-  auto entry = reservations_.extract(token);
-  if (!entry) return;
+void Reservations::end_reservation(Token token, Instant now) {
+  if (!reservations_.contains(token)) return;
+  release_requests(token);
+  const Reservation reservation = std::move(reservations_.extract(token).mapped());
+  if (reservation.range_count == 0) return;
   const auto has_token = [&](const auto& indexed) { return indexed.second == token; };
   std::erase_if(reserved_keys_, has_token);
   std::erase_if(reserved_ranges_, has_token);
-  std::erase_if(held_sessions_, has_token);
-  std::vector<PendingRequest>& requests = entry.mapped().held_requests;
+  const Duration duration = now - reservation.start_time;
+  const Instant cooldown_time = std::min(now + duration / kCooldownDivisor, reservation.max_cooldown_time);
+  if (cooldown_time <= now) return;
+  // Tokens are random, so no client uses the complement.
+  reservations_.try_emplace(~token, Reservation{.expiry_time = cooldown_time,
+                                                .first_range = reservation.first_range,
+                                                .is_cooldown = true,
+                                                .min_attempt_duration = std::min(duration / 2, kMinSlowDuration)});
+}
+
+void Reservations::release_requests(Token token) {
+  Reservation& reservation = reservations_.at(token);
+  reservation.release_time = Instant::max();
+  std::vector<PendingRequest> requests = std::exchange(reservation.held_requests, {});
+  std::erase_if(held_sessions_, [&](const auto& session) { return session.second == token; });
   held_count_ -= requests.size();
-  for (const PendingRequest& pending : requests) held_bytes_ -= pending.count_bytes();
-  // Requests without a token go first, and so wait for one reservation only. The others reserve in arrival order.
-  // The commits of a session keep their order.
-  std::vector<PendingRequest> first_requests;
-  std::vector<PendingRequest> last_requests;
-  std::set<std::string_view> last_sessions;
+  // Requests without a token go first, and so wait for one reservation only. The commits of a session keep their order.
+  std::multimap<std::uint64_t, PendingRequest*> ordered_requests;
+  std::map<std::string_view, std::uint64_t> session_positions;
   for (PendingRequest& pending : requests) {
-    const RequestView& request = pending.request;
-    const bool is_last = request.reservation_token != 0 || last_sessions.contains(request.client_id);
-    if (is_last && is_session_commit(request)) last_sessions.insert(request.client_id);
-    (is_last ? last_requests : first_requests).push_back(std::move(pending));
+    held_bytes_ -= pending.count_bytes();
+    const auto entry = positions_.find(pending.request.reservation_token);
+    std::uint64_t position = entry == positions_.end() ? 0 : entry->second;
+    if (is_session_commit(pending.request)) {
+      std::uint64_t& session_position = session_positions[pending.request.client_id];
+      position = session_position = std::max(position, session_position);
+    }
+    ordered_requests.emplace(position, &pending);
   }
-  for (std::vector<PendingRequest>* group : {&last_requests, &first_requests}) {
-    queue_.insert(queue_.begin(), std::move_iterator(group->begin()), std::move_iterator(group->end()));
-  }
+  for (const auto& [position, pending] : std::views::reverse(ordered_requests)) queue_.push_front(std::move(*pending));
 }
 
 }  // namespace tillerkv

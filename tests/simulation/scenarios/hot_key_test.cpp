@@ -155,7 +155,6 @@ TEST_P(SlowFunctionTest, ConsecutiveReservationsStarveNoQueueOfFastCalls) {
 
 INSTANTIATE_TEST_SUITE_P(Durations, SlowFunctionTest, testing::Values(350, 800, 1500));
 
-// Expected to fail: in arrival order, each call would commit within about 19 s of its 30 s.
 TEST_F(HotKeyTest, ManySlowFunctionsAllCommit) {
   start_cluster(get_default_options(), /*has_workload=*/false);
   std::vector<Future<int>> slow_clients;
@@ -168,7 +167,7 @@ TEST_F(HotKeyTest, ManySlowFunctionsAllCommit) {
   is_stopped_ = true;
   int failure_count = 0;
   for (Future<int>& client : slow_clients) failure_count += !wait_for(std::move(client));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  EXPECT_EQ(failure_count, 0);
 }
 
 TEST_F(HotKeyTest, CooldownsStarveNoneOfTenSlowFunctions) {
@@ -197,7 +196,6 @@ TEST_F(HotKeyTest, CooldownsStarveNoneOf24SlowFunctions) {
   for (Future<int>& client : slow_clients) EXPECT_TRUE(is_success(wait_for(std::move(client))));
 }
 
-// Expected to fail: no cooldown follows a reservation shorter than kMinSlowDuration.
 TEST_F(HotKeyTest, ShortReservationsStarveNoQueueOfFastCalls) {
   start_cluster(get_default_options(), /*has_workload=*/false);
   const Database database = connect_client(get_follower());
@@ -216,10 +214,9 @@ TEST_F(HotKeyTest, ShortReservationsStarveNoQueueOfFastCalls) {
   int failure_count = 0;
   for (Future<int>& client : fast_clients_) failure_count += !wait_for(std::move(client));
   for (Future<int>& client : slow_clients) EXPECT_TRUE(is_success(wait_for(std::move(client))));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  EXPECT_EQ(failure_count, 0);
 }
 
-// Expected to fail: a call that has timed out still gets a reservation, which expires without a cooldown.
 TEST_F(HotKeyTest, ExpiredSlowCallsStarveNoFastCall) {
   start_cluster(get_default_options(), /*has_workload=*/false);
   const Database fast_database = connect_client(get_follower());
@@ -239,10 +236,9 @@ TEST_F(HotKeyTest, ExpiredSlowCallsStarveNoFastCall) {
   is_stopped_ = true;
   int failure_count = 0;
   for (Future<int>& client : fast_clients_) failure_count += !wait_for(std::move(client));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  EXPECT_EQ(failure_count, 0);
 }
 
-// Expected to fail: a session's commit is held for as long as its slow predecessor.
 TEST_F(HotKeyTest, UnrelatedSessionCommitIsHeldOnlyBriefly) {
   start_cluster(get_default_options(), /*has_workload=*/false);
   while (fast_clients_.size() < 8) {
@@ -267,7 +263,7 @@ TEST_F(HotKeyTest, UnrelatedSessionCommitIsHeldOnlyBriefly) {
   }
   is_stopped_ = true;
   for (Future<int>& client : fast_clients_) std::ignore = wait_for(std::move(client));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(to_milliseconds(max_latency), 3000), "max_latency");
+  EXPECT_LT(to_milliseconds(max_latency), 3000);
 }
 
 TEST_F(HotKeyTest, FunctionThatReadsManyBusyRowsCommits) { EXPECT_TRUE(run_against_busy_rows({}, 10)); }
@@ -307,6 +303,20 @@ TEST_F(HotKeyTest, FunctionThatOutlastsReservationCommitsAgainstFastClients) {
   start_fast_clients();
   const auto is_done = [](int count) { return count == 1; };
   const bool is_committed = wait_for(repeat_increments(connect_client(get_follower()), 2s, is_done, 10s)).has_value();
+  stop_fast_clients();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_committed), "is_committed");
+}
+
+// Expected to fail: the attempts of a caller's own retry loop share no reservation token.
+TEST_F(HotKeyTest, RetryLoopWithoutRunCommitsAgainstFastClients) {
+  start_fast_clients();
+  const Database database = connect_client(get_follower());
+  bool is_committed = false;
+  for (int attempt_count = 0; attempt_count < 20 && !is_committed; ++attempt_count) {
+    const Transaction transaction = database.begin();
+    require_value(wait_for(increment_counter(transaction, database, 100ms)));
+    is_committed = wait_for(transaction.commit()).has_value();
+  }
   stop_fast_clients();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_committed), "is_committed");
 }

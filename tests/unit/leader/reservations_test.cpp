@@ -132,5 +132,28 @@ TEST_F(ReservationsTest, HoldsRequestForLongReservationUntilSlowHoldDeadline) {
   EXPECT_FALSE(reservations_.try_hold_request(queue_.front(), now_));
 }
 
+TEST_F(ReservationsTest, TokenKeepsPositionAfterHoldDeadline) {
+  ASSERT_TRUE(report_conflict(1, hot_range_) && try_hold_commit(hot_write_, 9));
+  report_commit(make_commit(hot_write_, 1));
+  now_ += Reservations::kMaxSlowHoldDuration;
+  ASSERT_TRUE(report_conflict(2, hot_range_));
+  ASSERT_FALSE(reservations_.try_hold_request(queue_.front(), now_));
+  proto::CommitReply reply;
+  encode_error({.code = ErrorCode::conflict}, *reply.mutable_error());
+  reservations_.handle_decision(queue_.front(), reply, now_);
+  queue_.clear();
+  ASSERT_TRUE(try_hold_commit(hot_write_, 8) && try_hold_commit(hot_write_, 9));
+  report_commit(make_commit(hot_write_, 2));
+  EXPECT_EQ(queue_.front().request.reservation_token, 9);
+}
+
+TEST_F(ReservationsTest, CooldownFollowsExpiredReservation) {
+  ASSERT_TRUE(report_conflict(1, hot_range_));
+  now_ += Reservations::kMaxDuration;
+  EXPECT_EQ(reservations_.expire_reservations(now_), now_ + 500ms);
+  EXPECT_TRUE(try_hold_commit(hot_write_, 2));
+  EXPECT_FALSE(try_hold_commit(hot_write_));
+}
+
 }  // namespace
 }  // namespace tillerkv

@@ -1,0 +1,62 @@
+// Mixes of slow and fast functions on one key.
+#include <gtest/gtest-spi.h>
+
+#include "tests/simulation/scenarios/hot_key_load_fixture.h"
+
+namespace tillerkv::simulation {
+namespace {
+
+using HotKeyLoadTest = HotKeyLoadFixture;
+
+constexpr ClientGroup kPacedCallers{.caller_count = 60, .timeout = 10s, .call_interval = 1s};
+constexpr ClientGroup kShortTimeoutClients{.client_count = 2, .timeout = 1s, .call_interval = 50ms};
+
+TEST_F(HotKeyLoadTest, SlowCallsBeyondCapacityKeepCommitting) {
+  const auto results = run_load({kPacedCallers, {.client_count = 6, .function_duration = 800ms, .timeout = 5s}}, 30s);
+  EXPECT_EQ(results[0].failure_count, 0);
+  EXPECT_GT(results[1].commit_count, 24);
+}
+
+TEST_F(HotKeyLoadTest, ShortCallsBeyondCapacityKeepCommitting) {
+  const auto results = run_load({kPacedCallers, {.client_count = 10, .function_duration = 300ms, .timeout = 2s}}, 20s);
+  EXPECT_EQ(results[0].failure_count, 0);
+  EXPECT_GT(results[1].commit_count, 40);
+}
+
+TEST_F(HotKeyLoadTest, ConcurrentCallsOfSessionChainNoReservations) {
+  const ClientGroup session{
+      .caller_count = 4, .function_duration = 800ms, .session_kind = ClientGroup::SessionKind::uncached};
+  const auto results = run_load({kPacedCallers, session}, 30s);
+  EXPECT_LT(results[0].max_latency_ms, 2000);
+  EXPECT_EQ(results[1].failure_count, 0);
+}
+
+TEST_F(HotKeyLoadTest, LongReservationFailsNoCallWithShortTimeout) {
+  EXPECT_EQ(run_load({kShortTimeoutClients, {.client_count = 3, .function_duration = 1500ms}}, 15s)[0].failure_count,
+            0);
+}
+
+TEST_F(HotKeyLoadTest, ShortReservationHoldsCallWithShortTimeout) {
+  const auto results =
+      run_load({{.client_count = 2, .timeout = 500ms, .call_interval = 50ms}, {.function_duration = 300ms}}, 5s);
+  EXPECT_EQ(results[0].failure_count, 0);
+  EXPECT_EQ(results[1].failure_count, 0);
+}
+
+// Expected to fail: a reservation of up to 500 ms holds a commit whatever its timeout.
+TEST_F(HotKeyLoadTest, TimeoutBelowShortReservationFailsNoCall) {
+  const auto results =
+      run_load({{.client_count = 2, .timeout = 200ms, .call_interval = 50ms}, {.function_duration = 300ms}}, 5s);
+  EXPECT_EQ(results[1].failure_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(results[0].failure_count, 0), "failure_count");
+}
+
+// Expected to fail: each writer is released before its timeout, which ends the reservation.
+TEST_F(HotKeyLoadTest, FunctionThatOutlastsTimeoutOfWritersCommits) {
+  const auto results = run_load({kShortTimeoutClients, {.function_duration = 800ms, .timeout = 10s}}, 15s);
+  EXPECT_EQ(results[0].failure_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(results[1].failure_count, 0), "failure_count");
+}
+
+}  // namespace
+}  // namespace tillerkv::simulation
