@@ -86,8 +86,11 @@ TEST_F(ReservationsTest, ExpiresAtMaximumDuration) {
   ASSERT_TRUE(report_conflict(1, hot_range_) && try_hold_commit(hot_write_));
   EXPECT_EQ(reservations_.expire_reservations(now_), now_ + Reservations::kMaxDuration);
   EXPECT_TRUE(queue_.empty());
-  EXPECT_EQ(reservations_.expire_reservations(now_ + Reservations::kMaxDuration), std::nullopt);
+  now_ += Reservations::kMaxDuration;
+  const Instant cooldown_end_time = now_ + Reservations::kMaxDuration / Reservations::kCooldownDivisor;
+  EXPECT_EQ(reservations_.expire_reservations(now_), cooldown_end_time);
   EXPECT_EQ(queue_.size(), 1);
+  EXPECT_EQ(reservations_.expire_reservations(cooldown_end_time), std::nullopt);
 }
 
 TEST_F(ReservationsTest, LimitsRenewalsAndReservationCount) {
