@@ -10,7 +10,8 @@
 - **Tests:** `HotKeyTest.CooldownsStarveNoneOfTenSlowFunctions`, `HoldsRequestForLongReservationUntilSlowHoldDeadline`, and
   `CooldownsStarveNoneOf24SlowFunctions`, which failed with 12 of 12 seeds under the first fix, and fails with none now.
 - **Cost:** The commit of a slow function, and its session's later commits, can be held 6 s longer.
-- **Open:** A commit that waits for over 8 s still loses its position. `ManySlowFunctionsAllCommit` is the expected failure.
+- **Second fix:** A commit that waited for over 8 s still lost its position. The leader now keeps a token's position across its
+  attempts (`ManySlowFunctionsAllCommit`, `TokenKeepsPositionAfterHoldDeadline`). The table below precedes it.
 
 Failed slow calls and the slowest successful one, on real processes, in runs of 60 s. The timeout is 30 s unless stated.
 

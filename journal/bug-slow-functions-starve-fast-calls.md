@@ -10,7 +10,5 @@ extended it to functions of over 400 ms.
 - **Test.** `SlowFunctionTest.ConsecutiveReservationsStarveNoQueueOfFastCalls`.
 - **Cost.** By calculation, slow functions that compete for one key commit up to 20% less often, even without fast calls.
 
-No cooldown follows a reservation that expires or that a commit bypasses.
-
-**Open.** A slow function's commit [loses its position](bug-cooldown-starves-slow-calls.md) after waiting for 8 s, and
-[functions just under 100 ms](bug-short-reservations-starve-fast-calls.md) still starve fast calls.
+Later fixes extended the cooldown to [expired](bug-expired-calls-get-reservations.md) and
+[short](bug-short-reservations-starve-fast-calls.md) reservations.

@@ -75,6 +75,31 @@ Python threads, 8 s, a timeout of 5 s, one run each at a load average of 35 to 8
 
 The leader compares only the first 256 reads of a commit, and a limited number of its writes, with the reservations, which bounds the cost of a large one.
 
+## Sweep of mixed loads
+
+99 loads ran for 60 simulated seconds each in `HotKeyLoadFixture`: 1 to 40 slow clients, functions of 5 ms to 2.5 s, timeouts of 0.2 to
+30 s, up to 300 fast callers, and both kinds of session. "7d41fee" is that release's `Reservations` and its limit of 400 ms in today's
+code. Cells give the failed fast calls, then the slow calls that committed and that failed. Seed 1.
+
+| Slow clients | Fast callers | 7d41fee | a08d667 | Now |
+| --- | --- | --- | --- | --- |
+| 6 x 80 ms | 300 | 1,412; 657, 0 | 1,412; 657, 0 | 0; 588, 0 |
+| 10 x 0.3 s, timeout 2 s | 60 | 281; 15, 301 | 344; 21, 298 | 0; 161, 153 |
+| 6 x 0.8 s, timeout 5 s | 60 | 0; 1, 65 | 290; 7, 73 | 0; 61, 25 |
+| 10 x 1.5 s | 60 | 0; 10, 20 | 0; 39, 4 | 0; 40, 0 |
+| 6 x 1.5 s, timeout 15 s | 60 | 0; 6, 24 | 0; 36, 0 | 0; 36, 1 |
+| 3 x 1.5 s | 2, timeout 1 s | 0; 3, 6 | 50; 28, 0 | 0; 0, 6 |
+| 1 x 0.8 s | 2, timeout 1 s | 0; 0, 2 | 0; 19, 0 | 0; 1, 2 |
+| Loads with a failed fast call | | 14 | 20 | 2 |
+| Loads with a failed slow call | | 65 | 22 | 23 |
+
+Many of the loads exceed the key's capacity within their timeout. Three had no failure at a08d667, and have some now: the fifth and
+[seventh](bug-reservation-outlasts-writer-timeout.md) above, and functions of 150 ms with a timeout of 5 s behind three of 1.7 s
+(6 of 147 calls; at a08d667 the slowest took 5.0 s). The two loads with failed fast calls have them under all three rules.
+
+One hold deadline of 2 s for all commits was tried. Waiters then miss their turn while their function runs again: the slowest call of
+6 x 1.5 s took 15.3 s instead of 12.5 s.
+
 ## Limits
 
 A function that takes more than 1.8 s, more than 256 waiting writers, more than four contended ranges beyond its first 256 reads, and
