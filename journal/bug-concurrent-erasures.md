@@ -26,6 +26,4 @@ Serving reads from both stores was rejected without being built: it needs a seco
 **Cost.** One more field in `ShardStatus`. During a rebuild the log grows up to its limit for an absent server, and the rebuilt shards count only once all are
 complete. Each exchange of the directories discards that replica's history.
 
-**Limit.** Once the log is trimmed past `damaged/`, which takes two other flushed replicas of every shard and 4 GiB or 1,048,576 records, those rows are out of date. They stay on
-disk until the rebuild ends, and are never served.
-`RepairTest.ExpectedFailureServesErasedRowsBehindTrimmedLog` shows this limit.
+For a log that is trimmed past `damaged/`, see [bug-rebuild-outlasts-log.md](bug-rebuild-outlasts-log.md).

@@ -84,6 +84,29 @@ class MemoryRowStore final : public RowStore {
     return {};
   }
 
+  Result<void> save_records(std::uint64_t last_index, std::string_view records) override {
+    RETURN_IF_ERROR(inject_error(RowStoreOperation::flush));
+    const std::lock_guard lock(mutex_);
+    if (!durable_state_.has_erased_rows) return {};
+    // Disk images share other_state.
+    auto erased_state = std::make_shared<MemoryRowState>(*durable_state_.other_state);
+    erased_state->saved_records[last_index] = records;
+    durable_state_.other_state = std::move(erased_state);
+    return {};
+  }
+
+  std::uint64_t get_saved_index() const override {
+    const std::lock_guard lock(mutex_);
+    if (!durable_state_.has_erased_rows) return 0;
+    const auto& records = durable_state_.other_state->saved_records;
+    return records.empty() ? 0 : records.rbegin()->first;
+  }
+
+  Result<std::string> read_saved_records(std::uint64_t index) const override {
+    const auto entry = state_.saved_records.lower_bound(index);
+    return entry == state_.saved_records.end() ? std::string() : entry->second;
+  }
+
   Version get_horizon() const override {
     const std::lock_guard lock(mutex_);
     return state_.horizon;

@@ -23,6 +23,7 @@ struct MemoryRowState {
   bool is_disk_nearly_full = false;
   bool can_reopen_files = true;
   bool should_restore = false;
+  std::map<std::uint64_t, std::string> saved_records;  // By last index.
   // The erased rows if has_erased_rows; otherwise a suspended rebuild, or null.
   std::shared_ptr<const MemoryRowState> other_state;
 };

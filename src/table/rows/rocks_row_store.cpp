@@ -15,6 +15,7 @@
 #include "table/rows/cache/cache_preloader.h"
 #include "table/rows/layered_scan.h"
 #include "table/rows/rocksdb/row_database.h"
+#include "table/rows/rocksdb/saved_records.h"
 
 namespace tillerkv {
 namespace {
@@ -227,6 +228,20 @@ class RocksRowStore final : public RowStore {
 
   Result<void> restore_erased_rows() override {
     return are_erased_rows_released_ ? Result<void>() : directory_.restore_erased_database();
+  }
+
+  Result<void> save_records(std::uint64_t last_index, std::string_view records) override {
+    if (are_erased_rows_released_) return {};
+    if (!has_record_space_) return make_error(ErrorCode::out_of_space, "the rebuild needs the free disk space");
+    RETURN_IF_ERROR(write_saved_records(directory_.get_erased_path(), last_index, records));
+    saved_index_ = last_index;
+    return {};
+  }
+
+  std::uint64_t get_saved_index() const override { return saved_index_; }
+
+  Result<std::string> read_saved_records(std::uint64_t index) const override {
+    return tillerkv::read_saved_records(directory_.get_database_path(), index);
   }
 
  private:
@@ -503,7 +518,9 @@ class RocksRowStore final : public RowStore {
     const Instant now = std::chrono::steady_clock::now();
     if (now < erased_load_time_ || !directory_.has_erased_database()) return;
     const Result<std::string> metadata = database_.read_stored_metadata(directory_.get_erased_path());
-    erased_load_time_ = metadata ? Instant::max() : now + kErasedLoadInterval;
+    const Result<std::uint64_t> saved_index = find_saved_index(directory_.get_erased_path());
+    if (saved_index) saved_index_ = *saved_index;
+    erased_load_time_ = metadata && saved_index ? Instant::max() : now + kErasedLoadInterval;
     const std::lock_guard lock(mutex_);
     erased_metadata_ = metadata.value_or("");
   }
@@ -522,6 +539,8 @@ class RocksRowStore final : public RowStore {
     std::uint64_t erased_bytes = 0;
     for (const FileSize& file : list_file_sizes(directory_.get_erased_path())) erased_bytes += file.bytes;
     disk_bytes_ = usage.total_bytes + erased_bytes;
+    // erased_bytes includes the saved records, so they take at most half of the space that the rebuild leaves free.
+    has_record_space_ = erased_bytes != 0 && erased_bytes < usage.total_bytes + directory_.measure_free_bytes();
     update_buffer_limit();
   }
 
@@ -711,6 +730,8 @@ class RocksRowStore final : public RowStore {
   std::atomic<bool> is_write_stalled_ = false;
   std::atomic<bool> is_preloading_cache_ = false;
   std::atomic<bool> are_erased_rows_released_ = false;
+  std::atomic<bool> has_record_space_ = false;
+  std::atomic<std::uint64_t> saved_index_ = 0;
   std::atomic<std::uint64_t> disk_bytes_ = 0;
   std::atomic<std::uint64_t> active_bytes_ = 0;
   std::atomic<std::uint64_t> buffer_limit_bytes_ = 0;

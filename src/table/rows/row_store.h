@@ -101,6 +101,15 @@ class RowStore {
   // Makes the next open return to that content, unless it is released. The present content stays on disk, and the next
   // erasure returns to it. Until then the store reports damage.
   virtual Result<void> restore_erased_rows() = 0;
+
+  // Stores log records durably with the erased content, which needs them after a restoration if the log has been
+  // trimmed. An error does not affect the present content. Requires: `records` follow the erased content or
+  // get_saved_index.
+  virtual Result<void> save_records(std::uint64_t last_index, std::string_view records) = 0;
+  // The highest `last_index` that is saved with the erased content, or 0. Does not block.
+  virtual std::uint64_t get_saved_index() const = 0;
+  // Returns the first `records` that were saved with the present content and reach `index`, or an empty string.
+  virtual Result<std::string> read_saved_records(std::uint64_t index) const = 0;
 };
 
 // Opens the store, or creates it. With `should_erase`, first discards its content, which is the remedy for

@@ -111,6 +111,7 @@ void LogApplier::handle_store_error(std::uint64_t store_generation, const Error&
 
 void LogApplier::stop_store() {
   follower_.reset();
+  record_saver_.reset();
   gap_sources_.reset();
   copier_.restart_copying(nullptr);
   maintenance_timer_->cancel();
@@ -161,6 +162,7 @@ void LogApplier::advance_repair() {
   } else if (is_rebuild_stalled() && repair_sources_->lacks_intact_replica()) {
     count_probe("shard_erased_rows_restored");
     LOG_WARNING("the rebuild of the row store has no source; returning to the damaged rows");
+    if (record_saver_) record_saver_->write_buffer();
     if (const Result<void> result = store_->restore_erased_rows(); !result) return record_error(result.error());
     stop_store();
     close_store();
@@ -224,9 +226,25 @@ void LogApplier::handle_gap(const proto::LogBase& base) {
 // The rows are outdated, but may be all that remains of their shard.
 void LogApplier::check_gap_sources() {
   if (!gap_sources_) return;
+  const std::vector<LogRecordPtr> records = load_saved_records(*store_, writer_->get_position().point.index + 1);
+  if (!records.empty()) return apply_saved_records(records);
   gap_sources_->connect_servers();
   if (!gap_sources_->can_copy_ranges(writer_->get_layout().available)) return gap_timer_->start(kRepairPollInterval);
   skip_gap(gap_base_);
+}
+
+void LogApplier::apply_saved_records(std::span<const LogRecordPtr> records) {
+  for (const LogRecordPtr& saved_record : records) {
+    const LogRecordPtr record = saved_record->filter_mutations(writer_->get_assigned());
+    if (const Result<void> result = writer_->apply_records({&record, 1}); !result) return record_error(result.error());
+    timeline_.add_version(writer_->get_position().point.version, writer_->get_position().history_time_ms);
+  }
+  const CommitPoint& point = writer_->get_position().point;
+  LOG_INFO("applied the saved log through index {} to the restored rows", point.index);
+  watches_.publish_restart(point);
+  if (point.index < directory_.get_highest_base_index()) return gap_timer_->start(Duration::zero());
+  gap_sources_.reset();
+  follow_log();
 }
 
 void LogApplier::skip_gap(const proto::LogBase& base) {
@@ -312,7 +330,18 @@ void LogApplier::revoke_excess_pins(Version retention_version, Instant now) {
 void LogApplier::track_erased_rows() {
   trimmed_index_ = std::max(trimmed_index_, directory_.get_highest_base_index());
   const std::uint64_t index = decode_position(store_->get_erased_metadata()).value_or(ShardPosition{}).point.index;
-  state_.erased_index = index >= trimmed_index_ ? index : 0;
+  const std::uint64_t saved_index = std::max(index, store_->get_saved_index());
+  if (index == 0 || std::max(saved_index, record_saver_ ? record_saver_->get_last_index() : 0) < trimmed_index_) {
+    state_.erased_index = 0;
+    return record_saver_.reset();
+  }
+  // The saved records share a disk with damaged rows, so they replace only the log that the leader no longer keeps.
+  state_.erased_index = index >= trimmed_index_ ? index : saved_index;
+  if (record_saver_ || !follower_ || writer_->get_position().point.index < saved_index) return;
+  const TopologyPtr& topology = writer_->get_layout().topology;
+  record_saver_ =
+      std::make_unique<RecordSaver>(loop_, directory_, *store_, saved_index,
+                                    topology->index() <= saved_index ? topology : nullptr, options_.flush_interval);
 }
 
 void LogApplier::track_rebuild_progress() {

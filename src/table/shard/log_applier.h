@@ -8,6 +8,7 @@
 #include "runtime/host.h"
 #include "table/client/log_follower.h"
 #include "table/shard/range_copier.h"
+#include "table/shard/record_saver.h"
 #include "table/shard/repair_sources.h"
 
 namespace tillerkv {
@@ -43,6 +44,7 @@ class LogApplier {
   void hold_horizon_once();
   void handle_gap(const proto::LogBase& base);
   void check_gap_sources();
+  void apply_saved_records(std::span<const LogRecordPtr> records);
   void skip_gap(const proto::LogBase& base);
   void handle_records(std::span<const LogRecordPtr> records);
   void run_maintenance();
@@ -81,6 +83,7 @@ class LogApplier {
   // Non-null while the rows before gap_base_ wait for replicas that can replace them. No record is applied meanwhile.
   std::unique_ptr<RepairSources> gap_sources_;
   proto::LogBase gap_base_;
+  std::unique_ptr<RecordSaver> record_saver_;  // Null unless the server may return to erased rows.
   bool should_erase_ = false;
   Duration reopen_delay_{};
   Instant open_time_;

@@ -99,7 +99,7 @@ struct ShardState {
   std::atomic<std::uint64_t> requested_flush_index = 0;
   std::atomic<Instant> write_start_time = Instant::max();  // Of the write in progress.
   std::atomic<std::uint64_t> copied_bytes = 0;
-  // The applied index of the erased rows while the server may still return to them; otherwise 0.
+  // The index after which the erased rows need the log, while the server may still return to them; otherwise 0.
   std::atomic<std::uint64_t> erased_index = 0;
   std::atomic<bool> is_claiming_repair = false;  // As in ShardStatus.
   Guarded<std::optional<Error>> store_error;

@@ -317,6 +317,14 @@ TEST_F(SmallDiskTest, RestartKeepsReserveForUnflushedWrites) {
   EXPECT_TRUE(has_reserve());
 }
 
+TEST_F(SmallDiskTest, SavedRecordsLeaveSpaceForRebuild) {
+  open_store_with_large_file();
+  reopen_store(/*should_erase=*/true);
+  EXPECT_FALSE(store_->save_records(1, "record"));
+  EXPECT_EQ(store_->get_saved_index(), 0);
+  write_rows(/*stride=*/32, 'a');
+}
+
 TEST_F(SmallDiskTest, RepairOfMetadataBorrowsReserve) {
   write_version(++version_, pack_mutations({{MutationType::set, "key", "value"}}));
   require_success(store_->flush_writes());

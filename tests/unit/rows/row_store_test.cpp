@@ -288,6 +288,26 @@ TEST_F(RowStoreTest, AlternatesBetweenErasedRowsAndTheirRebuild) {
   EXPECT_EQ(store_->get_erased_metadata(), "");
 }
 
+TEST_F(RowStoreTest, RestoresSavedRecordsWithErasedRows) {
+  reopen_store();
+  write_version(4, pack_mutations({{MutationType::set, "a", "4"}}));
+  require_success(store_->flush_writes());
+  reopen_store(/*should_erase=*/true);
+  EXPECT_EQ(store_->get_saved_index(), 0);
+  require_success(store_->save_records(9, "5 to 9"));
+  require_success(store_->save_records(12, "10 to 12"));
+  reopen_store();
+  EXPECT_EQ(store_->get_saved_index(), 12);
+  EXPECT_EQ(store_->read_saved_records(5).value(), "");
+  require_success(store_->restore_erased_rows());
+  reopen_store();
+  EXPECT_EQ(store_->read_saved_records(9).value(), "5 to 9");
+  EXPECT_EQ(store_->read_saved_records(10).value(), "10 to 12");
+  EXPECT_EQ(store_->read_saved_records(13).value(), "");
+  reopen_store(/*should_erase=*/true);
+  EXPECT_EQ(store_->get_saved_index(), 12);
+}
+
 TEST_F(RowStoreTest, RaisesHorizonWhenHistoryIsIncomplete) {
   reopen_store();
   write_version(1, pack_mutations({{MutationType::set, "a", "1"}}));

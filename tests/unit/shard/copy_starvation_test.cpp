@@ -37,6 +37,13 @@ class FlushBacklogRowStore final : public RowStore {
   void release_erased_rows() override { store_->release_erased_rows(); }
   std::string get_erased_metadata() const override { return store_->get_erased_metadata(); }
   Result<void> restore_erased_rows() override { return store_->restore_erased_rows(); }
+  Result<void> save_records(std::uint64_t last_index, std::string_view records) override {
+    return store_->save_records(last_index, records);
+  }
+  std::uint64_t get_saved_index() const override { return store_->get_saved_index(); }
+  Result<std::string> read_saved_records(std::uint64_t index) const override {
+    return store_->read_saved_records(index);
+  }
 
  private:
   const std::unique_ptr<RowStore> store_;

@@ -108,16 +108,38 @@ TEST(RepairTest, RebuildWithoutSourceReturnsToErasedRowsAndResumesLater) {
   }
 }
 
-// Known issue: the trimmed records may have changed any of the erased rows.
-TEST(RepairTest, ExpectedFailureServesErasedRowsBehindTrimmedLog) {
+TEST(RepairTest, ServesErasedRowsBehindTrimmedLog) {
   RepairCluster cluster;
   ASSERT_NO_FATAL_FAILURE(cluster.interrupt_rebuild());
   cluster.run_commits(1s);
   cluster.log.trim_through(cluster.log.get_point().index);
   cluster.run_commits(20s);
-  EXPECT_TRUE(cluster.is_erased('a'));
-  const bool is_readable = !cluster.read_direct('a', request_keys({"k000"})).has_error();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+  ASSERT_FALSE(cluster.read_direct('a', request_keys({"k000"})).has_error());
+  EXPECT_EQ(cluster.scan_server('a', "k", "l"), kRowCount);
+}
+
+TEST(RepairTest, SavedRecordsSurviveRestartsAndTopologyChanges) {
+  for (int restart_second = 0; restart_second < 14; ++restart_second) {
+    SCOPED_TRACE(restart_second);
+    RepairCluster cluster;
+    ASSERT_NO_FATAL_FAILURE(cluster.interrupt_rebuild());
+    cluster.commit_rows(kRowCount / 2, "newer value");
+    cluster.change_shards({{"", "abc"}, {"k200", "bc"}});
+    cluster.commit_mutations({{MutationType::clear_range, "k190", "k210"}});
+    for (int second = 0; second < 30; ++second) {
+      const std::uint64_t retention_index = cluster.log.get_point().index;
+      cluster.commit_mutations({{MutationType::add, "counter", std::string(8, '\1')}});
+      cluster.run_commits(1s);
+      // The log is retained for 1 s.
+      cluster.log.trim_through(retention_index);
+      cluster.trim_log();
+      if (second != restart_second) continue;
+      cluster.stop_server('a');
+      cluster.start_server('a');
+    }
+    ASSERT_FALSE(cluster.read_direct('a', request_keys({"counter"})).has_error());
+    EXPECT_EQ(cluster.scan_server('a', "k", "k200"), 190);
+  }
 }
 
 // Known issue: one shard without a source delays the other shards of a server that is behind the trimmed log.
@@ -181,8 +203,11 @@ TEST(RepairTest, StoreThatCannotBeReopenedServesUntilTwoOtherReplicasHoldItsRows
 TEST(RepairTest, ErasedRowsBehindTheLogAreKeptAndNotServed) {
   RepairCluster cluster;
   ASSERT_NO_FATAL_FAILURE(cluster.interrupt_rebuild());
+  // The server never receives this record.
+  cluster.stop_server('a');
   cluster.commit_rows(kRowCount, "newer value");
   cluster.log.trim_through(cluster.log.get_point().index);
+  cluster.start_server('a');
   cluster.run_commits(20s);
   EXPECT_TRUE(cluster.is_erased('a'));
   EXPECT_EQ(get_error_code(cluster.read_direct('a', request_keys({"k000"}))), ErrorCode::wrong_shard);
