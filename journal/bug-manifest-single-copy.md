@@ -17,5 +17,4 @@ is stored with the rows, so a recovered store never serves an earlier state as t
 
 **Cost.** One more write and sync for each change of the manifest. The format gains the file `MIRROR-<number>`, which the first open creates.
 
-**Limit.** A store that loses durable records from both copies, or from a manifest that has no mirror yet, is still damaged.
-`PersistentFaultTest.ExpectedFailureOpensWithTruncatedManifestAndMirror` shows this limit.
+For a loss from both copies, see [bug-lost-manifest-and-mirror.md](bug-lost-manifest-and-mirror.md).

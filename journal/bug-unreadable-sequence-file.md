@@ -10,4 +10,5 @@
 
 **Test.** `PersistentFaultTest.ReplacesUnreadableSequenceFileOnlyIfManifestEqualsMirror`.
 
-**Limit.** The store stays closed if the mirror also differs or is absent, as before the first start of 0.2.0.
+**Without a mirror**, as before the first start of 0.2.0, the store still stayed closed. The file is now also deleted if the database opens and no table
+has a later state record. Test: `ReplacesUnreadableSequenceFileWithoutMirrorIfManifestHasEveryFlush`. It costs one read of each table's end.

@@ -154,3 +154,20 @@ def test_cluster_waits_for_missing_replica_until_disks_are_trusted(cluster):
     cluster.check_rows()
     lost_table.start_if_stopped()
     cluster.check_recovery()
+
+
+def test_all_replicas_recover_truncated_manifest_and_mirror(cluster):
+    cluster.write_row()
+    # The snapshot keeps the history, however long the writes take.
+    with cluster.database.snapshot(timeout=TIMEOUT) as snapshot:
+        assert snapshot.get(b"absent") is None
+        cluster.write_mebibytes(72)
+        wait_until(lambda: all(entry["base_index"] > 1 for entry in cluster.get_status()["tables"]), "a trimmed log")
+        for table in cluster.tables:
+            table.stop_process()
+    for table in cluster.tables:
+        for pattern in ("MANIFEST-*", "MIRROR-*"):
+            for path in Path(table.data_dir, "rows/newest").glob(pattern):
+                truncate_file(path)
+        table.start_if_stopped()
+    cluster.check_recovery()

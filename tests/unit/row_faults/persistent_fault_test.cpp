@@ -1,6 +1,4 @@
 // Damage, newer formats and full disks.
-#include <gtest/gtest-spi.h>
-
 #include <fstream>
 #include <set>
 
@@ -326,6 +324,9 @@ TEST_F(PersistentFaultTest, KeepsTablesWhenEndOfManifestIsLost) {
   store_.reset();
   remove_files("MIRROR-");
   const std::uintmax_t size = fs::file_size(path);
+  // The store could otherwise ingest this table again.
+  const fs::path table_path = *list_files("newest", ".sst").rbegin();
+  fs::resize_file(table_path, fs::file_size(table_path) + 1);
   const std::set<fs::path> table_paths = list_files("newest", ".sst");
   fs::copy_file(path, directory_ + "/MANIFEST");
   for (const std::uintmax_t intact_size : {earlier_size, earlier_size + 9}) {
@@ -338,12 +339,12 @@ TEST_F(PersistentFaultTest, KeepsTablesWhenEndOfManifestIsLost) {
       fs::copy_file(directory_ + "/MANIFEST", path, fs::copy_options::overwrite_existing);
     }
   }
+  fs::resize_file(table_path, fs::file_size(table_path) - 1);
   reopen_store();
   EXPECT_TRUE(check_version(2));
 }
 
-// Known issue: no other file has the order of the tables.
-TEST_F(PersistentFaultTest, ExpectedFailureOpensWithTruncatedManifestAndMirror) {
+TEST_F(PersistentFaultTest, OpensWithTruncatedManifestAndMirror) {
   flush_versions(1, 1);
   const std::uintmax_t earlier_size = fs::file_size(find_current_manifest());
   flush_versions(2, 2);
@@ -351,10 +352,9 @@ TEST_F(PersistentFaultTest, ExpectedFailureOpensWithTruncatedManifestAndMirror) 
   for (const fs::path& path : list_files("newest", "")) {
     if (path.string().contains("/MANIFEST-") || path.string().contains("/MIRROR-")) fs::resize_file(path, earlier_size);
   }
-  const std::set<fs::path> table_paths = list_files("newest", ".sst");
-  const bool is_open = open_store().has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
-  EXPECT_EQ(list_files("newest", ".sst"), table_paths);
+  ASSERT_TRUE(open_store());
+  EXPECT_EQ(get_durable_version(), 2);
+  EXPECT_TRUE(check_version(2));
 }
 
 TEST_F(PersistentFaultTest, OpensWithDamagedSequenceFile) {
@@ -366,17 +366,41 @@ TEST_F(PersistentFaultTest, OpensWithDamagedSequenceFile) {
 }
 
 // A write of less than a page also fails, because the kernel first reads that page.
+FaultSelector create_unreadable_sequence_file() {
+  return [is_deleted = false](const FileCall& call) mutable {
+    if (!call.path.ends_with("/newest/SEQUENCE")) return 0;
+    is_deleted |= call.function == "remove";
+    return !is_deleted && (call.function.ends_with("read") || call.function.ends_with("write")) ? EIO : 0;
+  };
+}
+
 TEST_F(PersistentFaultTest, ReplacesUnreadableSequenceFileOnlyIfManifestEqualsMirror) {
   flush_versions(1, 1);
   const fs::path path = find_current_manifest();
   const std::uintmax_t earlier_size = fs::file_size(path);
   flush_versions(2, 2);
   store_.reset();
-  const ScopedFileFaults faults(options_.directory, [is_deleted = false](const FileCall& call) mutable {
-    if (!call.path.ends_with("/newest/SEQUENCE")) return 0;
-    is_deleted |= call.function == "remove";
-    return !is_deleted && (call.function.ends_with("read") || call.function.ends_with("write")) ? EIO : 0;
-  });
+  const ScopedFileFaults faults(options_.directory, create_unreadable_sequence_file());
+  fs::copy_file(path, directory_ + "/MANIFEST");
+  fs::resize_file(path, earlier_size);
+  EXPECT_EQ(get_code(open_store()), ErrorCode::corruption);
+  fs::rename(directory_ + "/MANIFEST", path);
+  ASSERT_TRUE(open_store());
+  EXPECT_EQ(get_durable_version(), 2);
+  flush_versions(3, 3);
+  EXPECT_TRUE(check_version(3));
+}
+
+// Release 7d41fee wrote no mirror.
+TEST_F(PersistentFaultTest, ReplacesUnreadableSequenceFileWithoutMirrorIfManifestHasEveryFlush) {
+  flush_versions(1, 1);
+  const fs::path path = find_current_manifest();
+  const std::uintmax_t earlier_size = fs::file_size(path);
+  flush_versions(2, 2);
+  store_.reset();
+  remove_files("MIRROR-");
+  std::ofstream(options_.directory + "/newest/000099.sst") << "output of an interrupted merge";
+  const ScopedFileFaults faults(options_.directory, create_unreadable_sequence_file());
   fs::copy_file(path, directory_ + "/MANIFEST");
   fs::resize_file(path, earlier_size);
   EXPECT_EQ(get_code(open_store()), ErrorCode::corruption);

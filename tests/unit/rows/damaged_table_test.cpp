@@ -62,12 +62,16 @@ class DamagedTableTest : public RowStoreTest {
     for (const fs::path& path : list_files(prefix)) fs::remove(path);
   }
 
+  // The history would replace the merged tables.
+  void remove_history() const { fs::remove_all(options_.directory + "/history"); }
+
   const std::string value_ = std::string(1000, 'v');
   const fs::path database_path_ = options_.directory + "/newest";
   std::vector<rocksdb::LiveFileMetaData> tables_;  // In key order.
 };
 
 TEST_F(DamagedTableTest, OpensReportsDamageAndServesOtherTables) {
+  remove_history();
   const fs::path path = database_path_ / tables_[1].relative_filename;
   fs::copy_file(path, directory_ + "/table");
   const std::vector<std::function<void()>> faults = {[&] { overwrite_tail(path, 1); },
@@ -122,6 +126,7 @@ TEST_F(DamagedTableTest, KeepsUnlistedTableIfListedTableIsMissing) {
   const fs::path unlisted_path = database_path_ / "000999.sst";
   fs::rename(database_path_ / tables_[1].relative_filename, unlisted_path);
   fs::copy(database_path_, directory_ + "/image");
+  remove_history();
   const std::vector<std::function<void()>> faults = {[&] { remove_files("SEQUENCE"); },
                                                      [&] { remove_files("MIRROR-"); },
                                                      [&] {
@@ -140,6 +145,7 @@ TEST_F(DamagedTableTest, KeepsUnlistedTableIfListedTableIsMissing) {
 
 // A crash during a merge leaves an unlisted table.
 TEST_F(DamagedTableTest, OpensWithMissingTableBesideUnlistedTable) {
+  remove_history();
   reopen_store();
   store_.reset();
   fs::rename(database_path_ / tables_[1].relative_filename, database_path_ / "000999.sst");
@@ -171,10 +177,20 @@ TEST_F(DamagedTableTest, OpensWithDamagedFooterOfTableWithStateRecord) {
   EXPECT_EQ(scan_range(*store_, {"", "z"}, 1).rows.size(), kRowCount);
 }
 
+TEST_F(DamagedTableTest, HistoryReplacesMergedTableWithoutTail) {
+  overwrite_tail(database_path_ / tables_.back().relative_filename, std::min<std::size_t>(tables_.back().size, 4096));
+  remove_files("TAIL-");
+  reopen_store();
+  EXPECT_EQ(store_->get_durable_metadata(), "1");
+  EXPECT_EQ(scan_range(*store_, {"", "z"}, 1).rows.size(), kRowCount);
+  EXPECT_FALSE(store_->get_damage());
+}
+
 // Known issue: no other file holds the state record, so the version of the remaining rows is unknown.
 TEST_F(DamagedTableTest, ExpectedFailureOpensWithoutTailAndItsCopy) {
   reopen_store();
   store_.reset();
+  remove_history();
   overwrite_tail(database_path_ / tables_.back().relative_filename, std::min<std::size_t>(tables_.back().size, 4096));
   remove_files("TAIL-");
   const bool is_open = make_rocks_row_store_factory(options_)(/*should_erase=*/false).has_value();
@@ -252,7 +268,7 @@ class DamagedLevel0Test : public DamagedTableTest, public testing::WithParamInte
       }
     }
     store_.reset();
-    fs::remove_all(options_.directory + "/history");
+    remove_history();
   }
 
   // Adds a test failure for each point read that succeeds with a wrong result.

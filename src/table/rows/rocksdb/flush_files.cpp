@@ -10,6 +10,9 @@
 namespace tillerkv {
 namespace {
 
+constexpr std::uint64_t kFormatVersion = 3;
+// It differs only in having no deltas.
+constexpr std::uint64_t kMinFormatVersion = 2;
 // A group of versions of one key ends when it reaches this size.
 constexpr std::size_t kVersionGroupBytes = 2048;
 
@@ -176,6 +179,33 @@ class VersionsLayer final : public RowLayer {
 };
 
 }  // namespace
+
+std::string encode_state_record(const StateRecord& record) {
+  std::string bytes;
+  for (const auto field : {kFormatVersion, record.generation, record.version, record.deleted_bytes}) {
+    append_varint(bytes, field);
+  }
+  return bytes + record.metadata;
+}
+
+Result<StateRecord> decode_state_record(std::string_view bytes, const std::filesystem::path& path) {
+  ByteReader reader(bytes);
+  if (const std::uint64_t format_version = reader.read_varint();
+      format_version < kMinFormatVersion || format_version > kFormatVersion) {
+    return make_error(ErrorCode::invalid_argument, "{} has row format version {}; the supported ones are {} to {}",
+                      path.string(), format_version, kMinFormatVersion, kFormatVersion);
+  }
+  return StateRecord{reader.read_varint(), reader.read_varint(), reader.read_varint(),
+                     std::string(reader.get_remaining())};
+}
+
+Result<StateRecord> read_state_record(rocksdb::DB& database) {
+  std::string bytes;
+  const rocksdb::Status status = database.Get({}, kReservedKey, &bytes);
+  if (status.IsNotFound()) return StateRecord{};
+  RETURN_IF_ERROR(convert_status(status));
+  return decode_state_record(bytes, database.GetName());
+}
 
 Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
                                       KeyNodes nodes, const RangeDeletions& deletions, const RowLayer& older_rows,

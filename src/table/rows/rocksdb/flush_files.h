@@ -9,6 +9,22 @@
 
 namespace tillerkv {
 
+// The value of kReservedKey.
+struct StateRecord {
+  bool operator==(const StateRecord&) const = default;
+
+  std::uint64_t generation = 0;
+  Version version = 0;
+  std::uint64_t deleted_bytes = 0;
+  std::string metadata;
+};
+
+std::string encode_state_record(const StateRecord& record);
+// `path` is for the error message.
+Result<StateRecord> decode_state_record(std::string_view bytes, const std::filesystem::path& path);
+// Returns the default record for a new database.
+Result<StateRecord> read_state_record(rocksdb::DB& database);
+
 // Writes and syncs the newest version of each key, for RocksDB to ingest above `older_rows`. Returns the file's size.
 Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
                                       KeyNodes nodes, const RangeDeletions& deletions, const RowLayer& older_rows,

@@ -107,11 +107,11 @@ Result<ValidPrefix> find_valid_prefix(rocksdb::Options options, const fs::path& 
   return ValidPrefix{};
 }
 
-Result<void> install_complete_copy(const rocksdb::Options& options, const fs::path& database_path,
-                                   const fs::path& trial_path) {
+// Returns the greatest prefix, and the name under which it is the manifest of `trial_path`, if there is one.
+Result<std::pair<ValidPrefix, std::string>> select_newest_prefix(const rocksdb::Options& options,
+                                                                 const fs::path& database_path,
+                                                                 const fs::path& trial_path, bool has_sequence_file) {
   rocksdb::Env* const environment = rocksdb::Env::Default();
-  const Result<std::uint64_t> sequence = read_sequence_file(database_path);
-  RETURN_IF_ERROR(sequence);
   const auto numbers = prepare_trial(database_path, trial_path);
   RETURN_IF_ERROR(numbers);
   ValidPrefix newest;
@@ -134,8 +134,20 @@ Result<void> install_complete_copy(const rocksdb::Options& options, const fs::pa
       newest_name = name;
     }
     // A change is durable only when both copies hold it, so an intact one replaces an unreadable one.
-    if (!has_intact_copy || *sequence == 0) RETURN_IF_ERROR(convert_status(read_error));
+    if (!has_intact_copy || !has_sequence_file) RETURN_IF_ERROR(convert_status(read_error));
   }
+  if (!newest_name.empty()) RETURN_IF_ERROR(write_manifest(trial_path, newest_name, newest.content));
+  return std::pair(std::move(newest), std::move(newest_name));
+}
+
+Result<void> install_complete_copy(const rocksdb::Options& options, const fs::path& database_path,
+                                   const fs::path& trial_path) {
+  rocksdb::Env* const environment = rocksdb::Env::Default();
+  const Result<std::uint64_t> sequence = read_sequence_file(database_path);
+  RETURN_IF_ERROR(sequence);
+  const auto selection = select_newest_prefix(options, database_path, trial_path, *sequence != 0);
+  RETURN_IF_ERROR(selection);
+  const auto& [newest, newest_name] = *selection;
   bool is_complete = newest.has_all_tables && newest.sequence >= *sequence;
   if (*sequence == 0) {
     std::string current_name;
@@ -143,7 +155,6 @@ Result<void> install_complete_copy(const rocksdb::Options& options, const fs::pa
     is_complete &= newest.is_whole_file && current_name == newest_name + "\n";
   }
   if (!is_complete) return make_error(ErrorCode::corruption, "{} has no complete manifest", database_path.string());
-  RETURN_IF_ERROR(write_manifest(trial_path, newest_name, newest.content));
   for (const char* const name : {newest_name.c_str(), "CURRENT"}) {
     RETURN_IF_ERROR(convert_status(environment->RenameFile(trial_path / name, database_path / name)));
     RETURN_IF_ERROR(sync_directory(database_path));
@@ -154,12 +165,18 @@ Result<void> install_complete_copy(const rocksdb::Options& options, const fs::pa
 }  // namespace
 
 Result<void> recover_manifest(const rocksdb::Options& options, const RowsDirectory& directory) {
-  // The recovery of the history deletes it after a crash or an error.
-  const fs::path trial_path = directory.get_history_path() / "trial";
+  const fs::path trial_path = directory.get_trial_path();
   Result<void> result = install_complete_copy(options, directory.get_database_path(), trial_path);
   std::error_code error;
   fs::remove_all(trial_path, error);
   return result;
+}
+
+Result<std::uint64_t> link_newest_manifest(const rocksdb::Options& options, const RowsDirectory& directory) {
+  const auto selection = select_newest_prefix(options, directory.get_database_path(), directory.get_trial_path(),
+                                              /*has_sequence_file=*/true);
+  RETURN_IF_ERROR(selection);
+  return selection->first.sequence;
 }
 
 }  // namespace tillerkv

@@ -272,7 +272,6 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
   }
 };
 
-constexpr std::string_view kSequenceFileName = "SEQUENCE";
 constexpr std::uint64_t kSequenceFormatVersion = 1;
 
 std::string encode_sequence_file(std::uint64_t sequence) {

@@ -51,6 +51,7 @@ rocksdb::Status delete_obsolete_files(rocksdb::DB& database);
 // tombstone, and so returns a delta without its base. Iterators and merges read both files.
 std::set<std::string, std::less<>> list_split_keys(rocksdb::DB& database);
 
+inline constexpr std::string_view kSequenceFileName = "SEQUENCE";
 // Records and syncs the sequence number of `database`. No state may be reported as durable before this has succeeded.
 // Requires: the manifest is synced.
 Result<void> write_sequence_file(const rocksdb::DB& database);

@@ -8,6 +8,7 @@
 
 #include "common/logging.h"
 #include "protocol/rows.h"
+#include "table/rows/rocksdb/flush_replay.h"
 #include "table/rows/rocksdb/manifest_recovery.h"
 #include "table/rows/rocksdb/rocks_defects.h"
 #include "tillerkv/limits.h"
@@ -17,9 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uint64_t kFormatVersion = 3;
-// It differs only in having no deltas.
-constexpr std::uint64_t kMinFormatVersion = 2;
 constexpr std::string_view kIngestedName = "ingested.tmp";
 // The block cache gets this fraction of cache_bytes, and the row cache the rest.
 constexpr std::size_t kBlockCacheDivisor = 4;
@@ -45,26 +43,6 @@ Result<void> sync_manifest(const fs::path& directory) {
   const fs::path path = directory / name.substr(0, name.find('\n'));
   RETURN_IF_ERROR(convert_status(rocksdb::Env::Default()->NewRandomRWFile(path, &file, {})));
   return convert_status(file->Sync());
-}
-
-// Leaves `state` and `deleted_bytes` unchanged for a new database.
-Result<void> read_state_record(rocksdb::DB& database, FlushedState& state, std::uint64_t& deleted_bytes) {
-  std::string record;
-  const rocksdb::Status status = database.Get({}, kReservedKey, &record);
-  if (status.IsNotFound()) return {};
-  RETURN_IF_ERROR(convert_status(status));
-  ByteReader reader(record);
-  if (const std::uint64_t format_version = reader.read_varint();
-      format_version < kMinFormatVersion || format_version > kFormatVersion) {
-    return make_error(ErrorCode::invalid_argument,
-                      "directory {} has row format version {}; the supported ones are {} to {}", database.GetName(),
-                      format_version, kMinFormatVersion, kFormatVersion);
-  }
-  state.generation = reader.read_varint();
-  state.version = reader.read_varint();
-  deleted_bytes = reader.read_varint();
-  state.metadata = reader.get_remaining();
-  return {};
 }
 
 // Unlike get_prefix_range, it also covers the system keys.
@@ -108,12 +86,11 @@ Result<std::string> RowDatabase::read_stored_metadata(const fs::path& path) cons
   const auto database =
       open_damaged_database(make_rows_options(kMetadataCacheBytes, write_buffer_bytes_), path, /*is_read_only=*/true);
   RETURN_IF_ERROR(database);
-  FlushedState state;
-  std::uint64_t deleted_bytes = 0;
-  RETURN_IF_ERROR(read_state_record(**database, state, deleted_bytes));
+  const Result<StateRecord> record = read_state_record(**database);
+  RETURN_IF_ERROR(record);
   // The owner cannot use the database without its own rows.
   RETURN_IF_ERROR(read_local_rows([&](const auto& read_options) { return (*database)->NewIterator(read_options); }));
-  return state.metadata;
+  return record->metadata;
 }
 
 Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
@@ -129,8 +106,17 @@ Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
   if (result.error().code != ErrorCode::corruption) return std::unexpected(result.error());
   database_.reset();
   RETURN_IF_ERROR(check_table_formats(directory_.get_database_path()));
+  std::ignore = discard_unreadable_sequence_file(rows_options_, directory_.get_database_path());
   // It changes nothing if a table is the cause.
-  std::ignore = directory_.run_with_reserve([&] { return recover_manifest(rows_options_, directory_); });
+  const bool has_manifest =
+      directory_.run_with_reserve([&] { return recover_manifest(rows_options_, directory_); }).has_value();
+  // It reads every table, so with a complete manifest it is the last resort.
+  const auto replay_tables = [&] {
+    const auto replay = directory_.run_with_reserve([&] { return replay_flushes(rows_options_, directory_); });
+    LOG_WARNING("replaying the flushes of the row store: {}", replay ? "done" : replay.error().message);
+    return replay.has_value();
+  };
+  if (!has_manifest) replay_tables();
   const auto restore_tails = [&] { return restore_table_tails(rows_options_, directory_.get_database_path()); };
   if (const Result<void> restoration = directory_.run_with_reserve(restore_tails); !restoration) {
     LOG_WARNING("cannot restore the tables of the row store: {}", restoration.error().message);
@@ -138,7 +124,14 @@ Result<FlushedState> RowDatabase::recover_state(bool is_read_only) {
   if (const Result<void> retry = damage_detector_.repeat_read(open_files); !retry) {
     if (retry.error().code != ErrorCode::corruption) return std::unexpected(retry.error());
     has_damaged_tables = true;
-    RETURN_IF_ERROR(damage_detector_.repeat_read(open_files));
+    if (const Result<void> last_result = damage_detector_.repeat_read(open_files); !last_result) {
+      database_.reset();
+      if (last_result.error().code != ErrorCode::corruption || !has_manifest || !replay_tables()) {
+        return std::unexpected(last_result.error());
+      }
+      has_damaged_tables = false;
+      RETURN_IF_ERROR(damage_detector_.repeat_read(open_files));
+    }
   }
   LOG_WARNING("recovered the {} of the row store after: {}", has_damaged_tables ? "readable tables" : "metadata",
               result.error().message);
@@ -176,9 +169,12 @@ Result<FlushedState> RowDatabase::open_state(bool is_read_only, bool has_damaged
   split_keys_ = list_split_keys(*database_);
   if (is_read_only) RETURN_IF_ERROR(sync_manifest(path));
 
+  const Result<StateRecord> record = read_state_record(*database_);
+  RETURN_IF_ERROR(record);
   FlushedState state;
-  std::uint64_t deleted_bytes = 0;
-  RETURN_IF_ERROR(read_state_record(*database_, state, deleted_bytes));
+  state.generation = record->generation;
+  state.version = record->version;
+  state.metadata = record->metadata;
   RETURN_IF_ERROR(delete_damaged_sequence_file(path));
   // A full disk must not prevent reads.
   if (const Result<void> result = write_sequence_file(*database_);
@@ -200,7 +196,7 @@ Result<FlushedState> RowDatabase::open_state(bool is_read_only, bool has_damaged
   // The flushes keep this range complete until the cache is full.
   if (state.generation == 0) get_cache().fill_segment({"", kRowKeyLimit}, state.flush_count);
   if (!is_read_only) tail_writer_.update_copies(*database_);
-  compactor_.emplace(*database_, write_buffer_bytes_, deleted_bytes);
+  compactor_.emplace(*database_, write_buffer_bytes_, record->deleted_bytes);
   return state;
 }
 
@@ -252,10 +248,7 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
   const std::uint64_t new_deleted_bytes = deletions.deleted_bytes + estimate_tombstone_bytes(nodes);
   const std::uint64_t deleted_bytes = compactor_->get_deleted_bytes() + new_deleted_bytes;
 
-  std::string record;
-  for (const auto field : {kFormatVersion, state.generation, state.version, deleted_bytes})
-    append_varint(record, field);
-  record += state.metadata;
+  const std::string record = encode_state_record({state.generation, state.version, deleted_bytes, state.metadata});
   const auto rows_bytes = write_rows_file(rows_options_, ingested_path, nodes, deletions, *state.newest_rows, record);
   const auto versions_bytes = versions_task.get();
   RETURN_IF_ERROR(rows_bytes);

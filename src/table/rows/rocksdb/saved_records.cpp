@@ -10,10 +10,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kFilePrefix = "RECORDS-";
-
 fs::path get_file_path(const fs::path& directory, std::uint64_t last_index) {
-  return directory / fmt::format("{}{}", kFilePrefix, last_index);
+  return directory / fmt::format("{}{}", kSavedRecordsPrefix, last_index);
 }
 
 // Returns the index of the last record of each file.
@@ -22,9 +20,9 @@ Result<std::set<std::uint64_t>> list_last_indexes(const fs::path& directory) {
   std::error_code error;
   for (fs::directory_iterator entry(directory, error), end; !error && entry != end; entry.increment(error)) {
     const std::string name = entry->path().filename();
-    if (!name.starts_with(kFilePrefix)) continue;
+    if (!name.starts_with(kSavedRecordsPrefix)) continue;
     std::uint64_t index = 0;
-    std::from_chars(name.data() + kFilePrefix.size(), name.data() + name.size(), index);
+    std::from_chars(name.data() + kSavedRecordsPrefix.size(), name.data() + name.size(), index);
     indexes.insert(index);
   }
   RETURN_IF_ERROR(convert_file_error(error, directory));

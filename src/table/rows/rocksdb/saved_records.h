@@ -7,6 +7,8 @@
 
 namespace tillerkv {
 
+inline constexpr std::string_view kSavedRecordsPrefix = "RECORDS-";
+
 // Adds one file, atomically and durably.
 Result<void> write_saved_records(const std::filesystem::path& directory, std::uint64_t last_index,
                                  std::string_view records);
