@@ -151,7 +151,8 @@ TEST_F(FlushReplayTest, InterruptedRecoveryLosesNoFlush) {
       call_count = 0;
       {
         const ScopedFileFaults faults(options_.directory, [&](const FileCall& /*call*/) {
-          return ++call_count > first_error && call_count <= first_error + error_count ? EIO : 0;
+          ++call_count;
+          return call_count > first_error && call_count <= first_error + error_count ? EIO : 0;
         });
         std::ignore = open_store();
         store_.reset();
