@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterable, Iterator
 from types import FrameType, TracebackType
 from typing import Any
 
-from . import _bytecode, _task_graph
+from . import _bytecode, _loop_handles, _task_graph
 from ._errors import UnknownOutcomeError
 from ._run_record import RECORDS_ATTRIBUTE, UNKNOWN, RunRecord, get_records
 
@@ -299,10 +299,10 @@ def _link_exception(future: Any) -> None:
     if not (forwarder := _get_forwarder(future)).has_forwarded:
         forwarder.links |= links
     # The other done callbacks are next in the queue. Another thread may append to it, which would fail an iterator.
-    handles = getattr(future.get_loop(), "_ready", ())
+    handles = _loop_handles.get_ready_queue(future.get_loop())
     parents: list[Any] = []
     for index in itertools.takewhile(lambda index: _has_argument(handles[index], future), range(len(handles))):
-        parents += _task_graph.iterate_callback_owners(handles[index]._callback)
+        parents += _task_graph.iterate_callback_owners(_loop_handles.get_callback(handles[index]))
     for task in (future, *parents):
         creates_error = future.cancelled() if task is future else getattr(task, "_must_cancel", False)
         if creates_error and (task._cancel_message is None or type(task._cancel_message) in (str, _CancelMessage)):
@@ -336,7 +336,7 @@ def _record_handled_exceptions(task: "asyncio.Task[Any]") -> None:
 
 
 def _has_argument(handle: Any, future: object) -> bool:
-    return any(argument is future for argument in handle._args or ())
+    return any(argument is future for argument in _loop_handles.get_arguments(handle))
 
 
 def count_cancellations(task: "asyncio.Task[Any]") -> int:

@@ -13,7 +13,7 @@ from collections.abc import Iterable, Iterator
 from types import CoroutineType
 from typing import Any, NamedTuple
 
-from . import _ready_queue, _references, _task_graph
+from . import _loop_handles, _ready_queue, _references, _task_graph
 from ._common import PENDING_WORK_REASON, TransactionBase
 
 # A task starts after one iteration of the event loop, and each `gather` or `wait_for` around it adds up to two.
@@ -125,8 +125,9 @@ def _iterate_root_groups(
     # `wait_for` leaves the frames of a failed task in a reference cycle.
     yield [getattr(reference(), "_exception", None) for reference in reader_tasks]
     for timer in reversed(_get_timers()[-_TRACED_TIMER_COUNT:]):
-        if any(value is reference() for value in timer._context.values()):
-            yield [timer._context]
+        context = _loop_handles.get_context(timer)
+        if any(value is reference() for value in context.values()):
+            yield [context]
 
 
 def _check_ready_tasks(transaction: TransactionBase, scope: WorkScope, is_variable: bool, frames: list[object]) -> None:
@@ -140,7 +141,7 @@ def _list_ready_owners(scope: WorkScope) -> list[object]:
     if not (marker := scope.get_marker()):
         return []
     handles = _ready_queue.list_handles(_current_marker, marker)
-    return [getattr(handle._callback, "__self__", None) for handle in handles]
+    return [getattr(_loop_handles.get_callback(handle), "__self__", None) for handle in handles]
 
 
 def _select_active_tasks(work: list[Any]) -> list["asyncio.Task[Any]"]:
@@ -266,9 +267,9 @@ def _iterate_callbacks(work: Iterable[Any]) -> Iterator[tuple[Any, contextvars.C
 def _iterate_handle_callbacks(handles: list[Any]) -> Iterator[tuple[Any, contextvars.Context]]:
     """Only a timer also counts with its arguments: those of a ready handle can be an abandoned generator."""
     for handle in handles:
-        context = handle._context
-        yield handle._callback, context
-        if isinstance(handle, asyncio.TimerHandle):
+        context = _loop_handles.get_context(handle)
+        yield _loop_handles.get_callback(handle), context
+        if _loop_handles.is_timer(handle):
             yield handle, context
 
 
@@ -287,5 +288,4 @@ def _get_task_marker(task: "asyncio.Task[Any]") -> _ScopeMarker | None:
 
 
 def _get_timers() -> list[Any]:
-    """A cancelled timer may remain in the result, but has released its callback and arguments."""
-    return getattr(asyncio.get_running_loop(), "_scheduled", [])
+    return _loop_handles.get_timers(asyncio.get_running_loop())

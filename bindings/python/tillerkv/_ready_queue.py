@@ -6,6 +6,8 @@ import contextvars
 import weakref
 from typing import Any
 
+from ._loop_handles import get_context, get_ready_queue
+
 # Indexing a deque traverses blocks of this length.
 _DEQUE_BLOCK_LENGTH = 64
 
@@ -26,7 +28,7 @@ class _HandleIndex:
         handles = list(queue) if len(new_indexes) * _DEQUE_BLOCK_LENGTH > len(queue) else queue
         for index in new_indexes:
             handle = handles[index]
-            reference, value_id = weakref.ref(handle), id(handle._context.get(variable))
+            reference, value_id = weakref.ref(handle), id(get_context(handle).get(variable))
             self.references_by_value_id[value_id].append(reference)
             self._entries.append((reference, value_id))
 
@@ -38,7 +40,7 @@ _indexes: weakref.WeakValueDictionary[tuple[int, object], _HandleIndex] = weakre
 def list_handles(variable: contextvars.ContextVar[Any], value: object) -> list[Any]:
     """Returns the handles in whose context `variable` is `value`. The calls of one iteration share one scan."""
     loop = asyncio.get_running_loop()
-    if not (queue := getattr(loop, "_ready", None)):
+    if not (queue := get_ready_queue(loop)):
         return []
     key = id(loop), variable
     if (index := _indexes.get(key)) is None:
@@ -47,9 +49,9 @@ def list_handles(variable: contextvars.ContextVar[Any], value: object) -> list[A
         loop.call_soon(_indexes.pop, key, index, context=contextvars.Context())
     index.update_entries(queue, variable)
     handles = (reference() for reference in index.references_by_value_id.get(id(value), ()))
-    return [handle for handle in handles if handle and handle._context.get(variable) is value]
+    return [handle for handle in handles if handle and get_context(handle).get(variable) is value]
 
 
 def list_all_handles() -> list[Any]:
     """Includes the due timers, which have left the loop's heap, and the callbacks of completed futures."""
-    return list(getattr(asyncio.get_running_loop(), "_ready", ()))
+    return list(get_ready_queue(asyncio.get_running_loop()))

@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator
 from types import CellType, CodeType, CoroutineType, FrameType, FunctionType, MethodType, ModuleType
 from typing import Any, TypeVar
 
-from . import _bytecode, _idle_workers, _native, _task_graph
+from . import _bytecode, _idle_workers, _loop_handles, _native, _task_graph
 
 _T = TypeVar("_T")
 
@@ -27,7 +27,7 @@ _MAX_CONTAINER_LENGTH = 256
 _CONTAINER_TYPES: tuple[Any, ...] = (list, tuple, dict, set, frozenset, collections.deque)
 _WORK_TYPES = (CoroutineType, asyncio.Future)
 _WORK_AND_FRAME_TYPES = (*_WORK_TYPES, FrameType)
-_UNTRACED_TYPES = (asyncio.Handle, asyncio.AbstractEventLoop, threading.Timer)
+_UNTRACED_TYPES = (asyncio.AbstractEventLoop, threading.Timer)
 # Every task and timer inherits a context, and a frame object is only the record of a traceback.
 _INCIDENTAL_TYPES = (contextvars.Context, FrameType)
 _OPAQUE_TYPES = (*_INCIDENTAL_TYPES, asyncio.Future)
@@ -156,7 +156,8 @@ def _trace_references(
 def _iterate_bounded_referents(value: Any) -> Iterator[object]:
     value_type = type(value)
     if not issubclass(value_type, _CONTAINER_TYPES):
-        referents = [] if issubclass(value_type, _UNTRACED_TYPES) else gc.get_referents(value)
+        is_untraced = issubclass(value_type, _UNTRACED_TYPES) or _loop_handles.is_handle_type(value_type)
+        referents = [] if is_untraced else gc.get_referents(value)
         return reversed(referents[-_MAX_CONTAINER_LENGTH:])
     # The methods of the built-in type run no code of a subclass.
     base = next(base for base in _CONTAINER_TYPES if issubclass(value_type, base))
