@@ -8,5 +8,4 @@ Found by a model acting as tester (model-labelled).
 - **Fix.** The first `connect` installs the hooks. They replace an exception only if it reports a run, add no frame to the recursion of
   `gather`, and hash no group.
 - **Tests.** `test_import_does_not_change_asyncio` and the next two in `tests/python/test_interruption_nesting.py`.
-- **Open.** After `connect`, each `wait_for` still visits all tasks that it cancels, so a chain takes quadratic time.
-  `test_cancellation_without_a_run_takes_linear_time` is expected to fail.
+- **Later.** bug-wait-for-chain-quadratic.md removes the quadratic time after `connect`.

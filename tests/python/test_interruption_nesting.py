@@ -403,7 +403,6 @@ def test_unhashable_task_group_can_create_tasks(run_with_database):
     run_with_database(lambda database: database.run(read_in_group))
 
 
-@pytest.mark.xfail(strict=True, reason="once a Database exists, each wait_for visits all tasks that it cancels")
 def test_cancellation_without_a_run_takes_linear_time(run_with_database):
     async def count_visits(database):
         task = asyncio.create_task(asyncio.Event().wait())
@@ -416,6 +415,46 @@ def test_cancellation_without_a_run_takes_linear_time(run_with_database):
         return mock.call_count
 
     assert run_with_database(count_visits) <= 1000
+
+
+def test_cancellation_from_the_innermost_task_outward_takes_linear_time(run_with_database):
+    async def count_calls(task_count, database):
+        tasks, events = [asyncio.create_task(asyncio.Event().wait())], []
+        for _ in range(task_count):
+            tasks.append(asyncio.create_task(asyncio.wait_for(tasks[-1], 3600)))
+        await run_iterations(3)
+        for task in tasks[1:]:
+            task.cancel()
+        sys.setprofile(lambda frame, event, argument: events.append(event))
+        try:
+            await asyncio.wait(tasks)
+        finally:
+            sys.setprofile(None)
+        return len(events)
+
+    small_count = run_with_database(lambda database: count_calls(250, database))
+    assert run_with_database(lambda database: count_calls(1000, database)) < 6 * small_count
+
+
+@pytest.mark.parametrize("iteration_count", range(8))
+def test_run_that_starts_while_a_chain_is_being_cancelled_is_reported(run_with_database, iteration_count):
+    async def start_run(database, event):
+        await event.wait()
+        await database.run(lambda tx: asyncio.Event().wait(), TIMEOUT)
+
+    async def cancel_chain(database):
+        task = asyncio.create_task(start_run(database, event := asyncio.Event()))
+        for _ in range(12):
+            task = asyncio.create_task(asyncio.wait_for(task, 3600))
+        await run_iterations(3)
+        task.cancel()
+        await run_iterations(iteration_count)
+        event.set()
+        with pytest.raises(asyncio.CancelledError) as raised:
+            await task
+        return tillerkv.get_interruption(raised.value)
+
+    assert run_with_database(cancel_chain) == (False, None)
 
 
 def test_cancellation_by_a_signal_handler_loses_no_other_completion():

@@ -6,6 +6,7 @@ Its exception then stands for the runs that were below it at that moment.
 """
 
 import asyncio
+import collections
 import contextvars
 import functools
 import gc
@@ -67,18 +68,60 @@ class _AmbiguousRecord(RunRecord):
 class _Forwarder:
     """A `wait_for` or `TaskGroup`, which passes a cancellation on to its children only when its task resumes."""
 
+    # Counts the repeated cancellations of all forwarders. Only these add links to one that has forwarded.
+    _repetition_count = 0
+
     def __init__(self, owner: object) -> None:
         self._owner = weakref.ref(owner)  # The future of `wait_for`, or the group.
         self.links: set[_Link] = set()
         self.has_forwarded = False
+        self._repetition_count_when_empty: int | None = None
+        # The waiting `wait_for` calls, outermost first, each of whose tasks only awaits the next. They share the deque.
+        self._chain: collections.deque[_Forwarder] | None = None
 
     def list_children(self) -> list[object]:
         owner: Any = self._owner()
         return [*owner._tasks, *(owner._errors or ())] if issubclass(type(owner), asyncio.TaskGroup) else [owner]
 
+    def find_chain_end(self) -> "_Forwarder":
+        """Returns the innermost forwarder of `_chain`, whose children have the same runs. Visits each task once."""
+        # A task of the chain resumes only for `record_cancellation`, or after all those below it have ended.
+        while (chain := self._chain) and not chain[-1]._is_waiting():
+            chain.pop()._chain = None
+        if not self._is_waiting():
+            return self
+        chain = self._chain = self._chain or collections.deque([self])
+        while (inner := chain[-1]._find_inner_forwarder()) and not inner._chain:
+            inner._chain = chain
+            chain.append(inner)
+        return chain[-1]
+
+    def _is_waiting(self) -> bool:
+        owner = self._owner()
+        return isinstance(owner, asyncio.Task) and not (owner.done() or self.has_forwarded or self.links)
+
+    def _find_inner_forwarder(self) -> "_Forwarder | None":
+        """Returns that of the `wait_for` in which the awaited task is suspended, if it is the task's only link."""
+        task: Any = self._owner()
+        frames = [frame for frame, _ in _task_graph.iterate_frames(task)]
+        inner = _get_frame_forwarder(frames[-1]) if frames else None
+        if inner and inner._is_waiting() and list(_iterate_links([task], is_certain=True)) == [(inner, True)]:
+            return inner
+        return None
+
     def record_cancellation(self, waiting_task: object) -> None:
+        if self._chain and self._chain.popleft() is not self:
+            self._chain.clear()
+        self._chain = None
         self.links |= _record_cancellation(waiting_task, self.list_children())
+        _Forwarder._repetition_count += self.has_forwarded
         self.has_forwarded = True
+        if all(isinstance(target, _Forwarder) and target.is_empty() for target, _ in self.links):
+            self._repetition_count_when_empty = self._repetition_count
+
+    def is_empty(self) -> bool:
+        """Returns True only if `links` lead to no run, and to no forwarder that has yet to forward."""
+        return self._repetition_count_when_empty == self._repetition_count
 
 
 class _TransientList(list[Any]):
@@ -104,10 +147,10 @@ def iterate_runs(links: Iterable[_Link]) -> Iterator[tuple[RunRecord, bool]]:
             target, is_certain = link
             if isinstance(target, RunRecord):
                 yield target, is_certain
-            else:
+            elif not target.is_empty():
                 pending_links += target.links
                 if not target.has_forwarded:
-                    pending_links += _iterate_links(target.list_children(), is_certain)
+                    pending_links += _iterate_links(target.find_chain_end().list_children(), is_certain)
 
 
 def find_exception_links(exception: BaseException, *, is_caught: bool = False) -> set[_Link]:

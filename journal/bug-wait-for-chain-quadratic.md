@@ -1,0 +1,10 @@
+# Cancelling a chain of `wait_for` calls took quadratic time
+
+Found by a model acting as tester (model-labelled).
+
+- **Symptom.** After `tillerkv.aio.connect`, cancelling chains of 1,000 and 2,000 calls without any `run` took 2.6 and 7.6 s of CPU time.
+- **Cause.** Each `wait_for` searched all tasks below it for runs.
+- **Fix.** The calls of a chain share a record of it, and search only its innermost task. A cancellation in its middle discards the record.
+  A call that has cancelled no run is skipped. The two chains took 0.03 and 0.07 s (one measurement on a busy machine).
+- **Tests.** `*_takes_linear_time` and `test_run_that_starts_while_a_chain_is_being_cancelled_is_reported` in `test_interruption_nesting.py`.
+- **Limit.** A `gather` or `TaskGroup` ends a chain, because any of its children can start a run. A task is still visited for each such level above it.
