@@ -291,7 +291,8 @@ void define_module(py::module_& module) {
       .def(py::init<>())
       .def("get_descriptor", &CompletionQueue::get_descriptor)
       .def("push_token", &CompletionQueue::push_token)
-      .def("take_tokens", &CompletionQueue::take_tokens);
+      .def("list_tokens", &CompletionQueue::list_tokens)
+      .def("discard_tokens", &CompletionQueue::discard_tokens);
   py::class_<Operation, std::shared_ptr<Operation>>(module, "Operation")
       .def("is_finished", &Operation::is_finished)
       .def("wait", &Operation::wait)

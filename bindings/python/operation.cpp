@@ -3,6 +3,8 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 namespace tillerkv::python {
 namespace {
 
@@ -66,11 +68,16 @@ void CompletionQueue::push_token(std::uint64_t token) {
   tokens_.push_back(token);
 }
 
-std::vector<std::uint64_t> CompletionQueue::take_tokens() {
+std::vector<std::uint64_t> CompletionQueue::list_tokens() {
   const std::lock_guard lock(mutex_);
+  return tokens_;
+}
+
+void CompletionQueue::discard_tokens(std::size_t token_count) {
+  const std::lock_guard lock(mutex_);
+  tokens_.erase(tokens_.begin(), tokens_.begin() + static_cast<std::ptrdiff_t>(std::min(token_count, tokens_.size())));
   eventfd_t count = 0;
-  ::eventfd_read(descriptor_, &count);
-  return std::exchange(tokens_, {});
+  if (tokens_.empty()) ::eventfd_read(descriptor_, &count);
 }
 
 py::object Operation::wait() {

@@ -45,7 +45,9 @@ class CompletionQueue {
 
   int get_descriptor() const { return descriptor_; }
   void push_token(std::uint64_t token);
-  std::vector<std::uint64_t> take_tokens();
+  std::vector<std::uint64_t> list_tokens();
+  // Removes the oldest `token_count` tokens. The descriptor is readable while any remain.
+  void discard_tokens(std::size_t token_count);
 
  private:
   int descriptor_;

@@ -130,7 +130,8 @@ class Database : public TransactionSource<Database> {
   Future<Outcome> get_outcome(std::string_view client_id, std::uint64_t sequence,
                               Timeout timeout = kDefaultTimeout) const;
   // Discards the outcomes of `client_id` through `sequence`: either caller-owned ones or those that sessions assigned,
-  // like `sequence` itself. Those sequences can never be committed again.
+  // like `sequence` itself. Those sequences can never be committed again. Ignores a sequence above those of the
+  // sessions of `client_id`.
   Future<void> acknowledge_outcomes(std::string_view client_id, std::uint64_t sequence,
                                     Timeout timeout = kDefaultTimeout) const;
   // Fences the older sessions of `client_id`. After unknown_outcome it may have done so, or may still do so.

@@ -466,7 +466,7 @@ def test_cancellation_by_a_signal_handler_loses_no_other_completion():
     async def wake_futures():
         waiters = tillerkv.aio._get_waiters(asyncio.get_running_loop())
         waiters.futures.update({0: InterruptedFuture(), 1: asyncio.Future()})
-        with unittest.mock.patch.object(waiters, "queue", take_tokens=lambda: [0, 1]):
+        with unittest.mock.patch.object(waiters, "queue", list_tokens=lambda: [0, 1]):
             waiters.wake_tasks()
         return waiters.futures[1].done()
 
@@ -494,3 +494,34 @@ def test_cancellation_that_discards_the_timeout_in_a_result_reports_its_run(run_
             assert tillerkv.get_interruption(raised.value) == (False, None), iteration_count
 
     run_with_database(cancel_after_timeout)
+
+
+def test_keyboard_interrupt_at_each_instruction_of_wake_tasks_loses_no_completion():
+    def raise_interrupt(frame, event, argument):
+        nonlocal remaining_count
+        if frame.f_code is not tillerkv.aio._Waiters.wake_tasks.__code__:
+            return None
+        frame.f_trace_opcodes = True
+        if event == "opcode" and (remaining_count := remaining_count - 1) == 0:
+            raise KeyboardInterrupt
+        return raise_interrupt
+
+    instruction_count, remaining_count, previous_trace_function = 0, 0, sys.gettrace()
+    while remaining_count == 0:
+        remaining_count = instruction_count = instruction_count + 1
+        with contextlib.closing(asyncio.new_event_loop()) as loop:
+            waiters = tillerkv.aio._get_waiters(loop)
+            waiters.futures.update({0: loop.create_future(), 2: loop.create_future()})
+            callback = waiters.callbacks[1] = unittest.mock.Mock()
+            for token in range(3):
+                waiters.queue.push_token(token)
+            task = loop.create_task(run_iterations(3))
+            sys.settrace(raise_interrupt)
+            try:
+                loop.run_until_complete(task)
+            except KeyboardInterrupt:
+                loop.run_until_complete(task)
+            finally:
+                sys.settrace(previous_trace_function)
+            assert callback.called and all(future.done() for future in waiters.futures.values()), instruction_count
+    assert instruction_count > 20

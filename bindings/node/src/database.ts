@@ -180,7 +180,10 @@ export class Database extends TransactionSource {
     return await native.getOutcome(this.handle, clientId, sequence, options.timeoutMs);
   }
 
-  /** Discards the outcomes through `sequence`. Those sequences can never be committed again. */
+  /**
+   * Discards the outcomes through `sequence` that are of its kind: caller-owned, or assigned by sessions. Those
+   * sequences can never be committed again. Ignores a sequence above those of the sessions of `clientId`.
+   */
   async acknowledgeOutcomes(clientId: Bytes, sequence: Integer, options: TimeoutOptions = {}): Promise<void> {
     checkArgumentCount("acknowledgeOutcomes", arguments.length, 3);
     checkOptions("acknowledgeOutcomes", options, ["timeoutMs"]);

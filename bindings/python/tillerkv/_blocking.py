@@ -236,7 +236,10 @@ class Database(_TransactionSource, _common.DatabaseBase):
         return Outcome(version is not None, version)
 
     def acknowledge_outcomes(self, client_id: bytes, sequence: int, timeout: float = DEFAULT_TIMEOUT) -> None:
-        """Discards the outcomes through `sequence`. Those sequences can never be committed again."""
+        """Discards the outcomes through `sequence` that are of its kind: caller-owned, or assigned by sessions.
+
+        Those sequences can never be committed again. Ignores a sequence above those of the sessions of `client_id`.
+        """
         self._database.acknowledge_outcomes(client_id, sequence, timeout).wait()
 
     def open_session(

@@ -57,7 +57,9 @@ class _Scheduler:
         poller = select.poll()
         poller.register(self._completions.get_descriptor(), select.POLLIN)
         while poller.poll():
-            for token in self._completions.take_tokens():
+            tokens = self._completions.list_tokens()
+            self._completions.discard_tokens(len(tokens))
+            for token in tokens:
                 self._callbacks.pop(token)()
 
     def _run_tasks(self) -> None:

@@ -59,17 +59,21 @@ class _Waiters:
                 call.cancel_task()
 
     def wake_tasks(self) -> None:
-        for token in self.queue.take_tokens():
+        """After a KeyboardInterrupt at any point, the tokens remain queued, and the loop repeats this call."""
+        tokens = self.queue.list_tokens()
+        for token in tokens:
             future = self.futures.get(token)
             if future is None:
-                callback = self.callbacks.pop(token, None)
+                callback = self.callbacks.get(token)
                 if callback is not None:
                     callback()
+                    del self.callbacks[token]
             else:
                 try:
                     future.set_result(None)
                 except asyncio.InvalidStateError:  # A signal handler can cancel `future` even after a check of `done`.
                     pass
+        self.queue.discard_tokens(len(tokens))
 
 
 _waiters_by_loop: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, _Waiters] = weakref.WeakKeyDictionary()
