@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "heap_position.h"
 #include "operation.h"
 
 namespace tillerkv::python {
@@ -141,11 +142,27 @@ py::list list_instances(const py::object& get_objects, const py::tuple& types, i
   return instances;
 }
 
+py::list list_instances_after(const HeapPosition& position, const py::tuple& types) {
+  const GarbageCollectionPause pause;
+  py::list instances;
+  position.visit_objects([&](PyObject* object) {
+    if (has_any_type(object, types)) instances.append(py::handle(object));
+  });
+  return instances;
+}
+
 }  // namespace
 
 void define_reference_functions(py::module_& module) {
   module.def("select_held_objects", &select_held_objects);
   module.def("list_held_iterators", &list_held_iterators);
+  py::class_<HeapPosition>(module, "HeapPosition")
+      .def(py::init([] {
+        const GarbageCollectionPause pause;
+        return HeapPosition();
+      }))
+      .def("get_sequence", &HeapPosition::get_sequence)
+      .def("list_instances_after", &list_instances_after);
   const py::object get_objects = py::module_::import("gc").attr("get_objects");
   module.def("list_instances", [get_objects](const py::tuple& types, int generation) {
     return list_instances(get_objects, types, generation);

@@ -320,7 +320,6 @@ def test_idle_worker_in_a_large_heap_does_not_fail_the_run(shared_cluster, monke
     run_with_worker(shared_cluster, await_worker, Account)
 
 
-@pytest.mark.xfail(strict=True, reason="the search omits the oldest generation of a large heap")
 def test_distant_stored_coroutine_in_a_large_heap_fails_the_run(shared_cluster, monkeypatch):
     def transfer(tx):
         stored_work.append(nest_value(credit_later(tx), 5000))
@@ -331,6 +330,46 @@ def test_distant_stored_coroutine_in_a_large_heap_fails_the_run(shared_cluster, 
     with contextlib.ExitStack() as stack, pytest.raises(tillerkv.InvalidArgumentError):
         stack.callback(stored_work.clear)
         run_function(shared_cluster, transfer)
+
+
+@pytest.mark.parametrize("later_generation", [1, 2])
+@pytest.mark.parametrize("earlier_generation", [None, 0, 1, 2])
+@pytest.mark.parametrize("mistake_name", ["stored_coroutine", "future_callback"])
+def test_promoted_work_in_a_large_heap_fails_the_run(
+    shared_cluster, list_instances, monkeypatch, mistake_name, earlier_generation, later_generation
+):
+    def store_work(tx):
+        if earlier_generation is not None:
+            gc.collect(earlier_generation)
+        registry[0].append(MISTAKES[mistake_name](tx))
+        registry.extend([] for _ in range(100_000))
+        gc.collect(later_generation)
+
+    registry = [[]]
+    gc.collect()
+    monkeypatch.setattr(sys, "getallocatedblocks", lambda: 1_000_000)
+    with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
+        run_function(shared_cluster, store_work)
+    registry.clear()
+    listed_generations = [call.args[1] for call in list_instances.call_args_list]
+    assert (2 in listed_generations) == (2 in (earlier_generation, later_generation))
+
+
+@pytest.mark.xfail(strict=True, reason="in a large heap, the search omits the objects that are older than the run")
+def test_callback_of_a_distant_older_future_in_a_large_heap_fails_the_run(shared_cluster, list_instances, monkeypatch):
+    async def run_transfer(database):
+        def add_callback(tx):
+            add_done_callback(registry[0], tx)
+
+        registry = [asyncio.Future()]
+        gc.collect()
+        registry += ([] for _ in range(100_000))
+        gc.collect(1)
+        await database.run(add_callback)
+
+    monkeypatch.setattr(sys, "getallocatedblocks", lambda: 1_000_000)
+    with pytest.raises(tillerkv.InvalidArgumentError):
+        run_with_database(shared_cluster, run_transfer)
 
 
 def test_worker_that_uses_its_item_after_a_timeout_fails_the_run(shared_cluster):

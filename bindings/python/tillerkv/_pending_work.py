@@ -34,9 +34,10 @@ _current_marker: contextvars.ContextVar[_ScopeMarker] = contextvars.ContextVar("
 class WorkScope:
     """Identifies the work that a transaction function or an `async with` block starts: its context has the marker."""
 
-    __slots__ = ("_marker", "_token")
+    __slots__ = ("heap_mark", "_marker", "_token")
 
     def __init__(self) -> None:
+        self.heap_mark = _references.create_heap_mark()
         marker = _ScopeMarker()
         self._marker = weakref.ref(marker)
         self._token = _current_marker.set(marker)
@@ -209,6 +210,7 @@ def _run_scheduled_checks(loop: asyncio.AbstractEventLoop) -> None:
 def _run_checks(checks: list[_Check], searches: list[_Check]) -> None:
     """Examines the work of each scope. For the checks in `searches`, also examines the work of all other contexts."""
     all_work = _references.list_all_work() if searches else []
+    all_work += _references.list_promoted_work([check.scope.heap_mark for check in searches])
     tasks, handles = asyncio.all_tasks(), [*_get_timers(), *_ready_queue.list_all_handles()]
     # The search misses these after `gc.freeze`, and in a large heap.
     all_work += (*tasks, *(task.get_coro() for task in tasks))

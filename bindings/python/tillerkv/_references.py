@@ -15,7 +15,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from types import CellType, CodeType, CoroutineType, FrameType, FunctionType, MethodType, ModuleType
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from . import _bytecode, _idle_workers, _loop_handles, _native, _task_graph
 
@@ -44,15 +44,44 @@ def list_all_work() -> list[Any]:
     # A concurrent collection moves objects only to a generation that is searched later.
     types = (*_SEARCHED_TYPES, FrameType)
     work = [value for index in range(_OLDEST_GENERATION) for value in _native.list_instances(types, index)]
+    return work if _is_heap_large() else work + _get_oldest_work()
+
+
+class HeapMark(NamedTuple):
+    position: _native.HeapPosition
+    full_collection_count: int
+
+
+def create_heap_mark() -> HeapMark:
+    return HeapMark(full_collection_count=_count_full_collections(), position=_native.HeapPosition())
+
+
+def list_promoted_work(marks: list[HeapMark]) -> list[Any]:
+    """Returns the work that `list_all_work` omits in a large heap, if it is newer than one of `marks`."""
+    if not marks or not _is_heap_large():
+        return []
+    position, full_collection_count = min(marks, key=lambda mark: mark.position.get_sequence())
+    work = position.list_instances_after(_WORK_AND_FRAME_TYPES)
+    # A full collection reorders the objects. It has visited the whole heap too.
+    return work if _count_full_collections() == full_collection_count else work + _get_oldest_work()
+
+
+def _is_heap_large() -> bool:
+    return sys.getallocatedblocks() > _MAX_HEAP_BLOCK_COUNT
+
+
+def _count_full_collections() -> int:
+    return int(gc.get_stats()[_OLDEST_GENERATION]["collections"])
+
+
+def _get_oldest_work() -> list[Any]:
     collection_counts = gc.get_count()[_OLDEST_GENERATION], *(stats["collections"] for stats in gc.get_stats()[1:])
-    return work + [value for reference in _list_oldest_work(collection_counts) if (value := reference()) is not None]
+    return [value for reference in _list_oldest_work(collection_counts) if (value := reference()) is not None]
 
 
 @functools.lru_cache(1)
 def _list_oldest_work(collection_counts: tuple[int, ...]) -> list[weakref.ref[Any]]:
     """The oldest generation gains objects only in a collection that changes `collection_counts`."""
-    if sys.getallocatedblocks() > _MAX_HEAP_BLOCK_COUNT:
-        return []
     return [weakref.ref(value) for value in _native.list_instances(_SEARCHED_TYPES, _OLDEST_GENERATION)]
 
 
