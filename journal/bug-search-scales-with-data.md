@@ -9,5 +9,4 @@ Found by a model acting as tester (model-labelled).
   covers the loop's tasks and timers, and work near the function. The two cases took 17 and 14 ms (medians of 9 calls on a busy machine).
 - **Tests.** `test_search_follows_a_bounded_number_of_references_of_a_coroutine` and `test_large_heap_is_not_listed_to_find_nearby_work`
   in `tests/python/test_distant_work.py`.
-- **Open.** Beyond those limits, a missing `await` can commit half a transfer again, as in bug-distant-work-undetected.md.
-  `test_distant_stored_coroutine_in_a_large_heap_fails_the_run` is expected to fail.
+- **Cost.** Beyond those limits, a missing `await` could commit half a transfer again; see bug-promoted-work-undetected.md.
