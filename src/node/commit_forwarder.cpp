@@ -18,8 +18,6 @@ constexpr std::size_t kMaxHeldCount = 65'536;
 constexpr std::size_t kMaxHeldBytes = std::size_t{256} << 20;
 // Of one connection. Further probes wait for credits, like other validations.
 constexpr std::size_t kMaxProbeCount = 256;
-// Of one connection's validations, in flight or waiting for credits. Other clients' validations wait behind only these.
-constexpr std::size_t kMaxActiveValidationBytes = std::size_t{1} << 20;
 constexpr std::size_t kMaxLookupCount = 1024;
 // A demand below this part of the credits is not reported.
 constexpr std::size_t kDemandReportDivisor = 4;
@@ -58,14 +56,9 @@ const CommitForwarder::Usage& CommitForwarder::get_usage(RequestClass request_cl
   return entry == usages.end() ? kEmptyUsage : entry->second;
 }
 
-void CommitForwarder::release_deferred_validations(Usage& usage) {
-  while (!usage.deferred_ids.empty() && usage.bytes - usage.deferred_bytes < kMaxActiveValidationBytes) {
-    const std::uint64_t id = usage.deferred_ids.extract(usage.deferred_ids.begin()).value();
-    Entry& entry = *find_entry(id);
-    usage.deferred_bytes -= entry.bytes;
-    entry.credit_deadline = loop_.get_time() + kMaxCommitHold;
-    get_queue(RequestClass::validation).unsent_ids.push_back(id);
-  }
+void CommitForwarder::activate_validation(std::uint64_t id) {
+  find_entry(id)->credit_deadline = loop_.get_time() + kMaxCommitHold;
+  get_queue(RequestClass::validation).unsent_ids.push_back(id);
 }
 
 CommitForwarder::RequestClass CommitForwarder::classify_request(ChannelId id,
@@ -106,14 +99,13 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
                           std::min(queue_delay, (entry->deadline - now) / kAdmissionTimeoutDivisor));
   }
   const std::uint64_t entry_id = first_id_ + entries_.size();
-  if (request_class == RequestClass::validation && usage.bytes >= kMaxActiveValidationBytes) {
-    queue.usages[id].deferred_ids.insert(entry_id);
-    queue.usages[id].deferred_bytes += bytes;
+  entry->message.mutable_commit_request()->set_id(entry_id);
+  entries_.push_back(std::move(entry));
+  if (request_class == RequestClass::validation) {
+    validation_scheduler_.add_validation(id, entry_id, bytes);
   } else {
     queue.unsent_ids.push_back(entry_id);
   }
-  entry->message.mutable_commit_request()->set_id(entry_id);
-  entries_.push_back(std::move(entry));
   ++queue.held_count;
   queue.held_bytes += bytes;
   if (request_class != RequestClass::commit) {
@@ -226,7 +218,7 @@ void CommitForwarder::set_route(Sender sender) {
     Entry* entry = find_entry(id);
     if (!entry) continue;
     entry->is_in_flight = false;
-    if (!get_usage(entry->request_class, entry->channel_id).deferred_ids.contains(id)) {
+    if (!validation_scheduler_.is_deferred(entry->channel_id, id)) {
       get_queue(entry->request_class).unsent_ids.push_back(id);
     }
   }
@@ -253,9 +245,10 @@ std::unique_ptr<CommitForwarder::Entry> CommitForwarder::take_entry(std::uint64_
   queue.held_bytes -= entry->bytes;
   if (const auto usage = queue.usages.find(entry->channel_id); usage != queue.usages.end()) {
     usage->second.bytes -= entry->bytes;
-    if (usage->second.deferred_ids.erase(id) > 0) usage->second.deferred_bytes -= entry->bytes;
-    release_deferred_validations(usage->second);
     if (--usage->second.count == 0) queue.usages.erase(usage);
+  }
+  if (entry->request_class == RequestClass::validation) {
+    validation_scheduler_.remove_validation(entry->channel_id, id, entry->bytes);
   }
   held_with_reads_count_ -= entry->has_reads;
   if (entry->is_in_flight) queue.window.return_credit(entry->bytes);

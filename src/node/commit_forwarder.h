@@ -12,6 +12,7 @@
 #include "node/outcome_lookup.h"
 #include "node/point_authenticator.h"
 #include "node/send_window.h"
+#include "node/validation_scheduler.h"
 #include "protocol/channel_server.h"
 #include "protocol/conversions.h"
 #include "protocol/latency_histogram.h"
@@ -57,9 +58,6 @@ class CommitForwarder {
   struct Usage {
     std::size_t count = 0;
     std::size_t bytes = 0;
-    // The validations among them that wait for this connection's earlier ones, and are not yet in Queue::unsent_ids.
-    std::set<std::uint64_t> deferred_ids;
-    std::size_t deferred_bytes = 0;
   };
   struct Queue {
     std::deque<std::uint64_t> unsent_ids;  // May include those of answered requests.
@@ -89,7 +87,7 @@ class CommitForwarder {
 
   RequestClass classify_request(ChannelId id, const proto::CommitRequest& request) const;
   const Usage& get_usage(RequestClass request_class, ChannelId id) const;
-  void release_deferred_validations(Usage& usage);
+  void activate_validation(std::uint64_t id);
   auto& get_queue(this auto& self, RequestClass request_class) {
     return self.queues_[std::to_underlying(request_class)];
   }
@@ -126,6 +124,7 @@ class CommitForwarder {
   std::deque<std::unique_ptr<Entry>> entries_;
   std::uint64_t first_id_ = 1;
   std::array<Queue, 3> queues_;  // By RequestClass.
+  ValidationScheduler validation_scheduler_{std::bind_front(&CommitForwarder::activate_validation, this)};
   // Other requests never waited for admission, so counting them could starve the transactions that do.
   std::size_t held_with_reads_count_ = 0;
   std::size_t commits_since_start_ = 0;  // With reads, since the last record_transaction_start.

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <deque>
 
 #include "protocol/link.h"
@@ -8,12 +6,14 @@
 namespace tillerkv::simulation {
 namespace {
 
-using ValidationFairnessTest = Scenario;
+// The parameter is the number of keys of 4,000 bytes in each validation.
+class ValidationFairnessTest : public Scenario, public testing::WithParamInterface<int> {};
 
-// Expected to fail: each connection has up to 1 MiB of validations in the node's common FIFO queue.
-TEST_F(ValidationFairnessTest, ValidationsOfManyConnectionsDelayNoOtherClient) {
+INSTANTIATE_TEST_SUITE_P(KeyCounts, ValidationFairnessTest, testing::Values(1, 50));
+
+TEST_P(ValidationFairnessTest, ValidationsOfManyConnectionsDelayNoOtherClient) {
   constexpr int kConnectionCount = 20;
-  constexpr int kRequestsPerConnection = 250;
+  const int requests_per_connection = 250 / GetParam();
   start_cluster(get_default_options(), /*has_workload=*/false);
   const Database database = connect_client(get_follower());
   get_network().set_bandwidth(get_follower().address, get_leader().address, 1e7);
@@ -22,8 +22,10 @@ TEST_F(ValidationFairnessTest, ValidationsOfManyConnectionsDelayNoOtherClient) {
   request.set_kind(proto::CommitRequest::VALIDATE);
   request.set_timeout_ms(10'000);
   request.set_snapshot_version(require_value(wait_for(set_value(database, "row", "value"))));
-  append_string(*request.mutable_reads(), std::string(4000, 'k'));
-  append_string(*request.mutable_reads(), "");
+  for (int index = 0; index < GetParam(); ++index) {
+    append_string(*request.mutable_reads(), fmt::format("{:04000}", index));
+    append_string(*request.mutable_reads(), "");
+  }
 
   int success_count = 0;
   SimulatedHost host(get_network(), "raw-client:1");
@@ -31,7 +33,7 @@ TEST_F(ValidationFairnessTest, ValidationsOfManyConnectionsDelayNoOtherClient) {
   std::deque<Link> links;
   for (int index = 0; index < kConnectionCount; ++index) {
     const auto send_requests = [&, index] {
-      for (int count = 0; count < kRequestsPerConnection; ++count) links[index].send_message(message);
+      for (int count = 0; count < requests_per_connection; ++count) links[index].send_message(message);
     };
     const auto count_reply = [&](proto::Message& reply) {
       success_count += reply.has_commit_reply() && !reply.commit_reply().has_error();
@@ -46,8 +48,15 @@ TEST_F(ValidationFairnessTest, ValidationsOfManyConnectionsDelayNoOtherClient) {
   const Duration start_time = get_time();
   require_value(wait_for(database.snapshot()));
   const std::int64_t latency_ms = to_milliseconds(get_time() - start_time);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency_ms, 200), "latency_ms");
-  wait_until([&] { return success_count == kConnectionCount * kRequestsPerConnection; });
+  EXPECT_LT(latency_ms, 200);
+
+  // This validation exceeds the bytes that each connection is guaranteed.
+  const Transaction transaction = database.begin();
+  require_value(wait_for(transaction.get(std::string(8000, 'k'))));
+  const Duration commit_time = get_time();
+  require_value(wait_for(transaction.commit()));
+  EXPECT_LT(to_milliseconds(get_time() - commit_time), 200);
+  wait_until([&] { return success_count == kConnectionCount * requests_per_connection; });
 }
 
 }  // namespace
