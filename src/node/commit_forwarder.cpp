@@ -16,6 +16,8 @@ constexpr Duration kMaxRetryDelay = 500ms;
 // For each class of requests.
 constexpr std::size_t kMaxHeldCount = 65'536;
 constexpr std::size_t kMaxHeldBytes = std::size_t{256} << 20;
+// Beyond those limits, each connection may still have this many small validations, and as many control requests.
+constexpr std::size_t kGuaranteedCount = 8;
 // Of one connection. Further probes wait for credits, like other validations.
 constexpr std::size_t kMaxProbeCount = 256;
 constexpr std::size_t kMaxLookupCount = 1024;
@@ -89,8 +91,10 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
   }
   Queue& queue = get_queue(request_class);
   const Usage& usage = get_usage(request_class, id);
-  if (queue.held_count >= kMaxHeldCount || queue.held_bytes >= kMaxHeldBytes || usage.count >= kMaxHeldCount / 2 ||
-      usage.bytes >= kMaxHeldBytes / 2) {
+  const bool is_full = queue.held_count >= kMaxHeldCount || queue.held_bytes >= kMaxHeldBytes;
+  const bool is_guaranteed = request_class != RequestClass::commit && usage.count < kGuaranteedCount &&
+                             usage.bytes + bytes <= ValidationScheduler::kGuaranteedBytes;
+  if ((is_full && !is_guaranteed) || usage.count >= kMaxHeldCount / 2 || usage.bytes >= kMaxHeldBytes / 2) {
     // A sender that returned before the queue has moved would only be refused again.
     const Duration queue_delay = now - entries_.front()->arrival_time;
     return refuse_request(*entry,

@@ -2,6 +2,7 @@
 
 #include "common/test_hooks.h"
 #include "protocol/conversions.h"
+#include "table/client/reads/read_router_options.h"
 
 namespace tillerkv {
 namespace {
@@ -88,18 +89,36 @@ bool ReadLimiter::can_start_read(ChannelId id, Client& client, Instant now) cons
   const Channel* channel = channels_.find_channel(id);
   const std::size_t unsent_bytes = channel ? channel->get_queued_bytes() : 0;
   return (client.current_count + client.previous_count) * client.expected_reply_bytes + unsent_bytes < kWindowBytes &&
-         client.request_bytes < kWindowBytes &&
+         client.request_bytes < kWindowBytes && !exceeds_share(client) &&
          (unsent_bytes < kMinBacklogBytes || unsent_bytes_ < kMaxTotalUnsentBytes / 2);
+}
+
+// The last quarter of what the store accepts is divided equally among the clients.
+bool ReadLimiter::exceeds_share(const Client& client) const {
+  const auto exceeds_limit = [this](std::size_t usage, std::size_t total_usage, std::size_t limit) {
+    return total_usage >= limit / 4 * 3 && usage * clients_.size() >= limit / 4;
+  };
+  static const ReadRouterOptions kStoreLimits;
+  return exceeds_limit(client.request_count, request_count_, kStoreLimits.max_pending_count) ||
+         exceeds_limit(client.request_bytes, request_bytes_, kStoreLimits.max_pending_bytes);
 }
 
 void ReadLimiter::start_read(ChannelId id, Client& client, proto::ReadRequest&& request,
                              Store::ReadCallback&& callback) {
   ++client.current_count;
   const std::size_t request_bytes = measure_request(request);
+  ++client.request_count;
   client.request_bytes += request_bytes;
+  ++request_count_;
+  request_bytes_ += request_bytes;
   start_read_(std::move(request), [this, id, request_bytes, period_index = client.period_index,
                                    callback = std::move(callback)](proto::ReadReply& reply) mutable {
-    if (const auto entry = clients_.find(id); entry != clients_.end()) entry->second.request_bytes -= request_bytes;
+    --request_count_;
+    request_bytes_ -= request_bytes;
+    if (const auto entry = clients_.find(id); entry != clients_.end()) {
+      --entry->second.request_count;
+      entry->second.request_bytes -= request_bytes;
+    }
     handle_reply(id, period_index, reply, callback);
   });
 }

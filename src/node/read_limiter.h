@@ -42,6 +42,7 @@ class ReadLimiter {
     std::size_t current_count = 0;
     std::size_t previous_count = 0;
     // Of all reads in flight.
+    std::size_t request_count = 0;
     std::size_t request_bytes = 0;
   };
 
@@ -52,6 +53,7 @@ class ReadLimiter {
   };
 
   bool can_start_read(ChannelId id, Client& client, Instant now) const;
+  bool exceeds_share(const Client& client) const;
   void start_read(ChannelId id, Client& client, proto::ReadRequest&& request, Store::ReadCallback&& callback);
   void handle_reply(ChannelId id, std::int64_t period_index, proto::ReadReply& reply, Store::ReadCallback& callback);
   Backlog& update_backlog(ChannelId id);
@@ -63,6 +65,10 @@ class ReadLimiter {
   std::map<ChannelId, Client> clients_;
   // Of the clients with waiting reads or many unsent bytes.
   std::map<ChannelId, Backlog> backlogs_;
+  // Of all clients' reads in flight.
+  std::size_t request_count_ = 0;
+  std::size_t request_bytes_ = 0;
+
   std::size_t waiting_bytes_ = 0;
   std::size_t unsent_bytes_ = 0;
   std::unique_ptr<Timer> timer_;

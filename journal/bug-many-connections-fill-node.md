@@ -1,0 +1,12 @@
+# A few busy connections filled a node's limits for all others (partly open)
+
+- **Found by:** A model reading the code (model-labelled); reproduced in the simulator.
+- **Symptom:** Behind 66,000 validations of three connections, or as many unanswered reads of 1,030, another client's only request got `overloaded`.
+- **Cause:** One connection can take half of each limit, and nothing was left for a connection that had taken none.
+- **Fix:** Each connection may have 8 validations of 4 KiB in total beyond the node's limit, and as many probes or membership changes. The last quarter
+  of the reads in flight is divided equally among the connections that have sent a read.
+- **Tests:** `ManyConnectionsTest.HeldValidationsLeaveSpaceForOtherClient` and `.UnansweredReadsLeaveSpaceForOtherClient`.
+- **Cost:** With over 49,152 reads or 192 MiB of them in flight, a busy connection's reads wait at the node. Not measured.
+- **Open; no code was tried:** Held commits (`HeldCommitsLeaveSpaceForOtherClient`, an expected failure), waiting transactions and watches reserve nothing.
+  An accepted commit would still wait behind the others, because a node sends them in arrival order. A read that spans several shards counts once
+  here, so its parts can still fill the store's limit.

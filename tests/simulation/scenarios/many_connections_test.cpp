@@ -1,0 +1,87 @@
+// What many connections together can take from a node's other clients.
+#include <gtest/gtest-spi.h>
+
+#include <deque>
+
+#include "protocol/link.h"
+#include "protocol/operations.h"
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace tillerkv::simulation {
+namespace {
+
+class ManyConnectionsTest : public Scenario {
+ protected:
+  void SetUp() override { start_cluster(get_default_options(), /*has_workload=*/false); }
+
+  void TearDown() override {
+    links_.clear();
+    host_.reset();
+    get_cluster().kill_process(get_follower());
+    Scenario::TearDown();
+  }
+
+  // Sends `copy_count` copies of `message` to the follower on each of `connection_count` connections.
+  void send_copies(const proto::Message& message, int connection_count, int copy_count) {
+    EventLoop& loop = host_.emplace(get_network(), "raw-client:1").create_loop("client");
+    for (int index = 0; index < connection_count; ++index) {
+      const auto send_messages = [=, this] {
+        for (int count = 0; count < copy_count; ++count) links_[index].send_message(message);
+      };
+      links_.emplace_back(loop, Identity{}, get_follower().address, Service::client, 30s,
+                          Channel::Handlers{.handle_open = send_messages,
+                                            .handle_message = [](proto::Message&) { return Result<void>(); },
+                                            .handle_close = [](const Error&) {}});
+    }
+    run_for(50ms);
+  }
+
+  // Returns the error message of another connection's `message`, which follows 66,000 copies that no leader has
+  // received.
+  std::string submit_behind_backlog(const proto::Message& message) {
+    intercept_frames(FrameAction::hold, [](const SimulatedFrame& frame) {
+      return frame.service == Service::peer && frame.get_type() == proto::Message::kCommitRequest;
+    });
+    send_copies(message, 3, 22'000);
+    Future<proto::Message> reply = send_request(get_follower(), message);
+    run_for(10ms);
+    release_frames();
+    return require_value(wait_for(std::move(reply))).commit_reply().error().message();
+  }
+
+ private:
+  std::optional<SimulatedHost> host_;
+  std::deque<Link> links_;
+};
+
+TEST_F(ManyConnectionsTest, HeldValidationsLeaveSpaceForOtherClient) {
+  proto::Message message;
+  message.mutable_commit_request()->set_kind(proto::CommitRequest::VALIDATE);
+  EXPECT_EQ(submit_behind_backlog(message), "");
+}
+
+TEST_F(ManyConnectionsTest, UnansweredReadsLeaveSpaceForOtherClient) {
+  intercept_frames(FrameAction::drop, [](const SimulatedFrame& frame) {
+    return frame.service == Service::shard && frame.payload.contains("unanswered");
+  });
+  proto::Message message;
+  append_string(*message.mutable_read_request()->mutable_keys(), "unanswered");
+  send_copies(message, 1030, 64);
+  message.Clear();
+  append_string(*message.mutable_read_request()->mutable_keys(), "row");
+  EXPECT_EQ(require_value(wait_for(send_request(get_follower(), message))).read_reply().error().message(), "");
+}
+
+// Expected to fail: the limit of held commits reserves nothing for a connection that has none.
+TEST_F(ManyConnectionsTest, HeldCommitsLeaveSpaceForOtherClient) {
+  proto::Message message;
+  proto::CommitRequest& request = *message.mutable_commit_request();
+  request.set_client_id("writer");
+  request.set_sequence(1);
+  append_mutation(*request.mutable_mutations(), {MutationType::set, "row", "value"});
+  const std::string error_message = submit_behind_backlog(message);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_message, ""), "the node holds");
+}
+
+}  // namespace
+}  // namespace tillerkv::simulation
