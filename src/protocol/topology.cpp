@@ -20,7 +20,7 @@ bool is_disk_bound(const proto::Server& server, const proto::Hello& peer) {
 }
 
 bool descends_from_bound_disk(const proto::Server& server, const proto::Hello& peer) {
-  const auto has_bound_prefix = [&](std::uint64_t id) { return ((id ^ server.disk_id()) & kDiskIdPrefixMask) == 0; };
+  const auto has_bound_prefix = [&](std::uint64_t id) { return has_same_disk_prefix(id, server.disk_id()); };
   return !server.is_disk_revoked() && (server.disk_id() == 0 || std::ranges::any_of(peer.disk_ids(), has_bound_prefix));
 }
 

@@ -27,6 +27,9 @@ inline constexpr int kMinLogReplicaCount = 3;
 inline constexpr std::uint64_t kMaxLogLagMs = 2000;
 // The disk IDs of consecutive unverified starts are equal in these bits.
 inline constexpr std::uint64_t kDiskIdPrefixMask = ~std::uint64_t{0} << 32;
+inline bool has_same_disk_prefix(std::uint64_t first_id, std::uint64_t second_id) {
+  return ((first_id ^ second_id) & kDiskIdPrefixMask) == 0;
+}
 
 template <typename Names>
 bool contains_name(const Names& names, std::string_view name) {

@@ -40,3 +40,5 @@ foreach(rule NEWEST_ID AWAITED_VOTERS REVOCATION_FOR_VERIFIED_COPY TRUST_LIMIT R
 endforeach()
 add_disk_copies_test(disk_copies_unreadable_blocks holds -DUNREADABLE_BLOCKS)
 add_disk_copies_test(WITHOUT_RETAINED_ADMISSION fails -DUNREADABLE_BLOCKS -DWITHOUT_RETAINED_ADMISSION)
+add_disk_copies_test(disk_copies_empty_voter holds -DEMPTY_VOTER)
+add_disk_copies_test(WITHOUT_ADMITTED_DISK_ID fails -DEMPTY_VOTER -DWITHOUT_ADMITTED_DISK_ID)

@@ -7,7 +7,7 @@
  * log with the higher position is the higher number.
  *
  * With UNREADABLE_BLOCKS, 1 starts bound but with a provisional truncation: until it is verified, a reboot undoes its
- * appends. Defining a WITHOUT_ macro removes one rule.
+ * appends. With EMPTY_VOTER, an empty disk named c may vote beside 0 and b. Defining a WITHOUT_ macro removes one rule.
  */
 #ifndef CANDIDATE_COUNT
 #define CANDIDATE_COUNT 2
@@ -61,7 +61,7 @@ byte admitting_candidates; /* Those that have told b, with their request for its
 bool was_original_unbound;
 byte record_count;
 short committed_log;
-hidden short record, holders, member, bit_index, topology;
+hidden short replaced_ids, record, holders, member, bit_index, topology;
 
 #define DISK disks[d]
 #define CANDIDATE candidates[c]
@@ -76,6 +76,12 @@ hidden short record, holders, member, bit_index, topology;
 #define TRUSTED_IDS(topology) CANDIDATE.trusted_voters
 #else
 #define TRUSTED_IDS(topology) (CANDIDATE.trusted_voters & WITH_DESCENDANTS(topology))
+#endif
+
+#ifdef EMPTY_VOTER
+#define HAS_ALL_VOTES (COUNT_NAMES(CANDIDATE.voters | (CANDIDATE.voters & BIT(0) -> BIT(2) : 0)) == 3)
+#else
+#define HAS_ALL_VOTES (COUNT_NAMES(CANDIDATE.voters) == 3)
 #endif
 
 inline create_record() {
@@ -97,20 +103,24 @@ inline count_votes() {
   holders = CANDIDATE.verified_voters & COUNTED_IDS(topology);
   member = TRUSTED_IDS(topology) |
            CANDIDATE.voters & ~CANDIDATE.verified_voters & ~CANDIDATE.trusted_voters & WITH_DESCENDANTS(topology);
-  /* The verified voters that count beside a trusted one. */
-  record = holders;
+  replaced_ids = 0;
 #ifndef WITHOUT_RECORDED_ADMISSION
   for (bit_index : 0 .. c) {
-    record = ((CANDIDATE.voters & BIT(4)) && (admitting_candidates & BIT(bit_index)) &&
-              CANDIDATE.log < EPOCH_START(bit_index) -> record & ~IDS_OF_A : record)
+    replaced_ids = ((CANDIDATE.voters & BIT(4)) && (admitting_candidates & BIT(bit_index)) &&
+                    CANDIDATE.log < EPOCH_START(bit_index) -> BIT(0) : replaced_ids)
   }
+#endif
+  /* The verified voters that count beside a trusted one. */
+  record = holders & ~IDS_OF_NAMES(replaced_ids);
+#ifdef WITHOUT_ADMITTED_DISK_ID
+  replaced_ids = 0;
 #endif
   if
   :: COUNT_NAMES(holders) >= 2 -> CANDIDATE.is_leading = true
   :: COUNT_NAMES(holders) < 2 && COUNT_NAMES(record | TRUSTED_IDS(topology)) >= 2 ->
      CANDIDATE.admitted_voters = TRUSTED_IDS(topology)
-  :: COUNT_NAMES(holders) < 2 && COUNT_NAMES(record | TRUSTED_IDS(topology)) < 2 && COUNT_NAMES(CANDIDATE.voters) == 3 &&
-     COUNT_NAMES(holders | member) >= 2 &&
+  :: COUNT_NAMES(holders) < 2 && COUNT_NAMES(record | TRUSTED_IDS(topology)) < 2 && HAS_ALL_VOTES &&
+     COUNT_NAMES((holders | member) & ~replaced_ids) >= 2 &&
      (!(member & BIT(3)) || !(CANDIDATE.voters & (BIT(4) | PROVISIONAL_IDS)) || (admitting_candidates & BIT(c))) ->
      CANDIDATE.admitted_voters = member
   :: else

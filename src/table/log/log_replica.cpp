@@ -181,11 +181,11 @@ void LogReplica::handle_grant(ChannelId id, const proto::VoteRequest& request) {
 
 void LogReplica::record_admissions(const proto::VoteRequest& request) {
   auto& admissions = *state_.mutable_admissions();
-  for (const std::string& name : request.unverified_names()) {
-    const auto entry = std::ranges::find(admissions, name, &proto::Admission::name);
-    proto::Admission& admission = entry == admissions.end() ? *admissions.Add() : *entry;
-    admission.set_name(name);
-    admission.set_epoch(request.epoch());
+  for (const proto::Admission& admission : request.admissions()) {
+    const auto entry = std::ranges::find_if(admissions, [&](const proto::Admission& stored) {
+      return stored.name() == admission.name() && has_same_disk_prefix(stored.disk_id(), admission.disk_id());
+    });
+    (entry == admissions.end() ? *admissions.Add() : *entry) = admission;
   }
 }
 

@@ -77,6 +77,37 @@ TEST_F(TrustBesideCopyTest, TrustedVoterWithUndoneRefillFormsNoQuorumWithOrigina
   expect_no_quorum_of_trusted_voter_and_original();
 }
 
+// The parameter says whether the original reboots.
+class ReplacedOriginalTest : public TrustBesideCopyTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Reboots, ReplacedOriginalTest, testing::Bool());
+
+TEST_P(ReplacedOriginalTest, IsNotIntactInElectionByAllMembers) {
+  get_cluster().cut_power(get_table(1));
+  start_tables({1});
+  drop_records_to(get_table(1));
+  start_nodes();
+  write_item("confirmed");
+  kill_nodes();
+  for (const int index : {1, 2}) get_cluster().cut_power(get_table(index));
+  get_cluster().replace_disk(get_table(2), {});
+  if (GetParam()) get_cluster().cut_power(get_table(0));
+  GetParam() ? get_cluster().kill_process(*copy_) : resume_original();
+  release_frames();
+  start_tables({0, 1, 2});
+  start_nodes();
+  run_for(6s);
+
+  ASSERT_EQ(read_item(), "no_leader");
+  EXPECT_THAT(get_node_status(get_node()).election_obstacle(), testing::HasSubstr("table0 may have been replaced"));
+  kill_tables({0});
+  get_cluster().replace_disk(get_table(0), SimulatedCluster::copy_disk(*copy_));
+  get_cluster().cut_power(get_table(0));
+  start_tables({0});
+  run_for(6s);
+  EXPECT_EQ(read_item(), "confirmed");
+}
+
 // Expected failure. See journal/bug-trust-outlives-replacement.md.
 TEST_F(TrustBesideCopyTest, KnownIssueOriginalOfTrustedCopyKeepsQuorum) {
   kill_tables({2});
@@ -110,6 +141,24 @@ TEST_F(IdentityTest, TrustedVoterOfInterruptedRecoveryFormsQuorumWithVerifiedVot
   EXPECT_EQ(read_item(), "confirmed");
 }
 
+TEST_F(IdentityTest, VotersOfInterruptedRecoveryStayIntactBesideEmptyDisk) {
+  start_idle_cluster(3, 0);
+  write_item("confirmed");
+  cut_all_power();
+  start_tables({0, 1, 2});
+  intercept_frames(FrameAction::drop, has_records);
+  start_nodes();
+  wait_until([&] { return get_monitor().get_log_status(get_table(1)).admissions_size() == 3; });
+  run_for(100ms);
+  cut_all_power();
+  release_frames();
+  get_cluster().replace_disk(get_table(2), {});
+  start_tables({0, 1, 2});
+  start_nodes();
+  run_for(6s);
+  EXPECT_EQ(read_item(), "confirmed");
+}
+
 TEST_F(IdentityTest, VoteOfSpareForLosingRecoveryDoesNotBlockTrust) {
   start_idle_cluster(4, 0);
   skip_final_checks();
@@ -119,7 +168,10 @@ TEST_F(IdentityTest, VoteOfSpareForLosingRecoveryDoesNotBlockTrust) {
   request.set_phase(proto::VoteRequest::GRANT);
   request.set_epoch(50'000);
   request.set_observed_epoch(request.epoch());
-  request.add_unverified_names(get_table(0).name);
+  proto::Admission& admission = *request.add_admissions();
+  admission.set_name(get_table(0).name);
+  admission.set_epoch(request.epoch());
+  admission.set_disk_id(find_server(get_monitor().get_topology(), admission.name())->disk_id());
   ASSERT_EQ(require_value(wait_for(send_request(get_table(3), message))).log_status().admissions().at(0).epoch(),
             50'000);
   kill_nodes();

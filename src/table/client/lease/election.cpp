@@ -32,16 +32,26 @@ std::string describe_member(const proto::LogStatus* status, bool is_admissible) 
   return status->has_lost_state() ? "has an empty, old or damaged disk" : "is unverified after a restart";
 }
 
-// A recovery commits without its unverified voters. Returns whether a voter has granted one that may have excluded the
-// bound disk of `name`, and whose result the log of `adopted` lacks.
-bool has_undecided_admission(const auto& statuses, const proto::LogStatus& adopted, const std::string& name) {
-  return std::ranges::any_of(statuses, [&](const auto& entry) {
+// A recovery commits without its unverified voters. Returns their admissions for `name` whose result the log of
+// `adopted` lacks. Each may have excluded the disk that this log binds.
+std::vector<proto::Admission> list_undecided_admissions(const auto& statuses, const proto::LogStatus& adopted,
+                                                        const std::string& name) {
+  std::vector<proto::Admission> admissions;
+  for (const auto& [voter, status] : statuses) {
     // A server without a log keeps the admissions of a candidate that has lost.
-    if (!contains_name(adopted.topology().log_members(), entry.first)) return false;
-    return std::ranges::any_of(entry.second.admissions(), [&](const proto::Admission& admission) {
-      return admission.name() == name && admission.epoch() > get_log_position(adopted).first;
-    });
-  });
+    if (!contains_name(adopted.topology().log_members(), voter)) continue;
+    for (const proto::Admission& admission : status.admissions()) {
+      if (admission.name() == name && admission.epoch() > get_log_position(adopted).first) {
+        admissions.push_back(admission);
+      }
+    }
+  }
+  return admissions;
+}
+
+bool descends_from_admitted_disk(const proto::Admission& admission, const proto::Hello& peer) {
+  return admission.name() == peer.name() &&
+         std::ranges::any_of(peer.disk_ids(), std::bind_front(has_same_disk_prefix, admission.disk_id()));
 }
 
 // Considers the members according to the log with the highest position.
@@ -115,6 +125,7 @@ void Election::start_grants(std::uint64_t epoch_gap) {
   deadline_ = loop_.get_time() + disk_timeout_;
   for (const auto& [voter, status] : pre_votes_) epoch_ = std::max(epoch_, status.promised_epoch() + 1);
   epoch_ += epoch_gap;
+  for (proto::Admission& admission : admissions_) admission.set_epoch(epoch_);
   request_grants();
 }
 
@@ -157,16 +168,23 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
     }
     admissible_names.push_back(name);
     if (is_admissible && status->is_verified() && status->is_trusted()) trusted_names.push_back(name);
+    const auto is_own_admission = [&](const proto::Admission& admission) {
+      return !replica || descends_from_admitted_disk(admission, replica->link->get_peer());
+    };
+    const std::vector<proto::Admission> undecided_admissions =
+        list_undecided_admissions(statuses, highest->second, name);
+    bool may_be_replaced = !std::ranges::all_of(undecided_admissions, is_own_admission);
+    intact_count += !may_be_replaced && (status->is_verified() || !status->has_lost_state());
     if (status->is_verified() && !status->is_trusted()) {
       ++verified_count;
-      if (has_undecided_admission(statuses, highest->second, name)) {
-        ++undecided_count;
-        descriptions.back() = fmt::format("{} may have been replaced by a copy of its disk, which has voted", name);
-      }
-    } else if (phase_ != Request::PRE_VOTE && !contains_name(unverified_names_, name)) {
+      may_be_replaced = !undecided_admissions.empty();
+      undecided_count += may_be_replaced;
+    } else if (phase_ != Request::PRE_VOTE && std::ranges::none_of(admissions_, is_own_admission)) {
       has_unannounced_admission = true;
     }
-    intact_count += status->is_verified() || !status->has_lost_state();
+    if (may_be_replaced) {
+      descriptions.back() = fmt::format("{} may have been replaced by a copy of its disk, which has voted", name);
+    }
   }
   result.voters.insert(*highest);
 
@@ -226,7 +244,10 @@ void Election::handle_pre_vote(const std::string& name) {
   is_recovery_expected_ = votes->is_recovery();
   for (const std::string& admitted_name : votes->admitted_names) {
     const proto::LogStatus& status = votes->voters.at(admitted_name);
-    if (!status.is_verified() || status.is_trusted()) unverified_names_.push_back(admitted_name);
+    const LogDirectory::Replica* replica = directory_.find_replica(admitted_name);
+    if (!replica || (status.is_verified() && !status.is_trusted())) continue;
+    admissions_.emplace_back().set_name(admitted_name);
+    admissions_.back().set_disk_id(get_newest_disk_id(replica->link->get_peer()));
   }
   const bool needs_gap =
       is_recovery_expected_ && votes->voters.at(votes->adopted_name).last_index() > kGenesisPoint.index;
@@ -328,7 +349,7 @@ void Election::send_request(const std::string& name, Phase phase) {
   request.set_lease_ms(to_milliseconds(lease_duration_));
   if (phase == Request::GRANT) {
     request.set_observed_epoch(pre_votes_.at(name).promised_epoch());
-    request.mutable_unverified_names()->Assign(unverified_names_.begin(), unverified_names_.end());
+    request.mutable_admissions()->Assign(admissions_.begin(), admissions_.end());
   }
   *request.mutable_holder() = holder_;
   directory_.send_message(name, message);

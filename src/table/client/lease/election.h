@@ -73,7 +73,7 @@ class Election {
   std::uint64_t epoch_ = 0;
   Statuses pre_votes_;
   Statuses grants_;
-  std::vector<std::string> unverified_names_;  // As in VoteRequest.
+  std::vector<proto::Admission> admissions_;  // As in VoteRequest.
   std::vector<std::string> unchecked_names_;
   Result<ElectionResult> result_;
   bool is_recovery_expected_ = false;  // The pre-vote has found no verified quorum, and has chosen epoch_ accordingly.
