@@ -32,10 +32,20 @@ of the earlier cluster that has restarted with only former seeds stops when a cl
 
 ## No fix is possible for the rest
 
-Both remaining cases have the same configuration, disk and input as a process that must rejoin after all its seeds were replaced.
-Another `--cluster-id` prevents them.
+Cluster A runs throughout, knows the address of process p, and has had a table server at each address in p's `--tables`. In each case p
+decides whether to join A. Its command line, disk and messages are equal in both runs, so its decision is too.
 
-- A node stores nothing. If the earlier cluster has never reached the later one, and no seed answers, the node serves the earlier cluster
-  until a seed does: `KnownIssueEarlierClusterCapturesNodeOfClusterThatItNeverReached`.
-- Before `init`, an empty table server with a member's name and only the earlier cluster's addresses as seeds equals a replaced disk. It
-  joins, and `init` is refused: `KnownIssueEarlierClusterCapturesEmptyServerWithNameAndSeedsOfMember`.
+| p | Run in which p must join | Run in which joining is a capture | Expected failure |
+| --- | --- | --- | --- |
+| A node | A has drained those servers, and they are off. p, a node of A, restarts | The same, but meanwhile cluster B was created at those addresses, unreachable from A, with p as its node. B's table servers are off, and p restarts | `KnownIssueEarlierClusterCapturesNodeOfClusterThatItNeverReached` |
+| A table server with a member's name | The member's disk was replaced, and p starts on the empty one | p starts on an empty disk, and the operator is about to run `init` | `KnownIssueEarlierClusterCapturesEmptyServerWithNameAndSeedsOfMember` |
+
+A node stores nothing, and A has received nothing from B. Waiting does not help, since the second run can delay B's servers or `init` for any time.
+Release 7d41fee promises that "a server whose `--tables` have all been replaced rejoins the cluster" (`ServersWithReplacedSeedsRejoin`),
+and that an empty disk is refilled without an operator. So p joins in both runs.
+
+| Other input for p | Why it is no fix |
+| --- | --- |
+| A required instance ID on the command line | Every released command line stops working. `--cluster-id` already is that input, if the operator chooses a new one |
+| A file in which a node stores its instance | A node has no directory that outlives it. Without the file, as in a new container, the runs are equal again |
+| The client's instance | A new client has none |

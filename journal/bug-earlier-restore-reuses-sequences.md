@@ -9,6 +9,15 @@ Found by a model acting as tester (model-labelled).
 - **Test.** `PartialRestoreTest.RestoreWithoutSequenceFloorReusesNoSessionSequence`.
 - **Cost.** None; nothing is stored.
 
-**No fix is possible** for a sequence that was reused before the upgrade. Two commits then have the same client ID and sequence, which
-are all that `get_outcome` receives. The same request must yield "committed" for one and "not committed" for the other.
+**No fix is possible** for a sequence that was reused before the upgrade. In both runs below, an earlier release restores a backup, a
+session of client ID x commits under sequence s, the cluster is upgraded, and a new process calls `get_outcome(x, s)`.
+
+| Run | The original cluster, after the backup | The caller means | Correct answer |
+| --- | --- | --- | --- |
+| 1 | Commits nothing | The commit in the restored cluster | Committed |
+| 2 | Commits (x, s) | That lost commit | Not committed |
+
+The leader has the same rows and the same request in both. P4 promises that a client can always learn whether a commit landed, and that no
+outcome expires before it is acknowledged. So run 1 permits neither another answer nor an error, and run 2 gets "committed" too. A further
+argument, such as the instance ID, would not help, since callers of the earlier release saved only x and s.
 `ResolverTest.SequenceReusedBeforeUpgradeIsNotCommitted` is expected to fail.

@@ -28,9 +28,11 @@ A seed at which no server of the cluster has ever answered counts as an absent s
 
 ## No fix is possible for the rest
 
-Take two runs. In the first, all machines lose power at time T and restart. In the second, all disks are copied at T, the cluster
-commits further, and then only the copies and new nodes run. These processes have the same disks and receive the same messages in
-both runs, so they act alike. The first run must resume service, and the second therefore does too. Only state outside the disks
-could separate them, or an operator's confirmation after every power loss. Inode numbers do not: a volume snapshot keeps them,
-and a move of the directory, which is supported, changes them. `KnownIssueOldCopiesOfAllMembersServe` is the expected
-failure.
+Take two runs. In the first, all machines lose power at time T, and restart at a later time U. In the second, all volumes are copied at T,
+the cluster commits further and stops, and at U only the copies, new nodes and new clients start. The candidate and its voters have the
+same disks, clocks and messages in both runs, so they act alike. The guarantees say that service resumes 2 s after a power loss once all
+log replicas are back. The first run therefore serves, and so does the second.
+
+No further write or sync helps, because the copy undoes everything after T. Only state outside the disks could separate the runs, or an
+operator's confirmation after every power loss, which breaks that promise. Inode numbers do not: a volume snapshot keeps them,
+and a move of the directory, which is supported, changes them. `KnownIssueOldCopiesOfAllMembersServe` is the expected failure.

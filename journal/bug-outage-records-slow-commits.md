@@ -15,3 +15,6 @@ A model acting as tester found it on real processes (model-labelled). With syncs
 so that old copies and forks are detected; records wait for that. Skipping the save after topologies that change only an outage left 4
 of 40 slow, and made the saved commit point older, so it was not kept. A fix needs state writes that are concurrent with appends.
 `SlowSyncTest.EachCommitTakesOneSyncWhileLogMemberIsDown` is expected to fail.
+
+Appending each outage record together with the next batch was considered, and not built. It would help only a client that never pauses: any
+other commit still arrives during a sync or a save of the commit point.

@@ -29,9 +29,16 @@ topology starts afterwards; `status` says so.
 
 ## No fix is possible for the rest
 
-A copy of a is trusted and serves with b, while a partition separates both from the original of a and from c. The copy and b have the
-same input as after a reboot of a and the death of c, where `trust` must restore the service. The original and c have the same input
-as after the death of b, where service must continue. Both sides therefore commit. `KnownIssueOriginalOfTrustedCopyKeepsQuorum` is the
-expected failure.
+The members are a, b and c, and a' is a volume snapshot of a's disk at time T. Each side has a node and a client that commits.
+
+| Run | From T on | Promise |
+| --- | --- | --- |
+| 1 | a and c are destroyed. a' starts, and is trusted | a' holds all that a acknowledged, so `trust` restores the service: a' and b commit |
+| 2 | b is destroyed. a' never starts | A log minority is down, so service continues: a and c commit |
+| 3 | a' starts, and is trusted. A partition separates a' and b from a and c | |
+
+In run 3, the side of a' has the disks and messages of run 1, and the side of a those of run 2. Both commit, and neither has the
+other's commit. A lease or a delay does not help, since the partition can outlast it. Only stopping the original before `trust`
+excludes run 3. `KnownIssueOriginalOfTrustedCopyKeepsQuorum` is the expected failure.
 
 For `trust` on another member, see [bug-trust-beside-original.md](bug-trust-beside-original.md).

@@ -31,8 +31,18 @@ The effect on real disks was not measured.
 ## No fix is possible for the rest
 
 The copies may lack only the member's last commits: those that were in flight when it crashed, or that it had not yet saved as
-committed, which takes 50 to 100 ms on a fast disk. Take two runs. In the first, c stores record r alone and crashes, and a and b recover
-from a power loss with an older copy of c. In the second, r is committed, and older copies of all three recover. When c returns, every
-running process has the same state in both. The first run has one old disk, so service must continue, and the second therefore continues
-too. An acknowledgement that waits for a second sync would not help the member outside its quorum. A node or client that saw such a
-commit still reports the fork. `KnownIssueMemberThatSavedNoLaterCommitProvesNoFork` is the expected failure.
+committed, which takes 50 to 100 ms on a fast disk.
+In both runs below, all three disks are copied at time T, c then stores record r, and all machines lose power before c receives another message.
+
+| Run | a and b | What recovers and commits | Test |
+| --- | --- | --- | --- |
+| 1 | Receive nothing after T, so r is uncommitted | a, b and the copy of c | `UncommittedRecordOfReturningOriginalStopsNoService` |
+| 2 | Store r, which is acknowledged | The three copies | `KnownIssueMemberThatSavedNoLaterCommitProvesNoFork`, the expected failure |
+
+The original of c then takes the place of its copy. The disks of a and b in run 1 equal their copies in run 2, so every running process has
+the same state and messages in both. Run 1 has only a power loss and one old disk, for which the guarantees promise service and the repair of c.
+So c replaces r in both runs.
+
+An acknowledgement that waits until a quorum has saved the commit point changes neither run, since that quorum can be a and b. It would
+make their originals report the fork, at the cost of a second sync for every commit. Waiting for c too would stop commits whenever one
+member is down. A node or client that saw the commit still reports the fork.
