@@ -319,6 +319,7 @@ void RequestDispatcher::expire_requests() {
   expiry_time_ = Instant::max();
   for (const std::uint64_t id : select_requests([&](const Request& request) { return request.deadline <= now; })) {
     if (is_closed_) return;
+    if (!requests_.contains(id)) continue;  // An earlier callback has cancelled it.
     const Request& request = requests_.at(id);
     Error error = format_error(ErrorCode::timeout, "the timeout expired before the node replied");
     if (request.connection_id == connections_.get_active_id()) selector_.report_delay(request.message);

@@ -1,5 +1,6 @@
 #include <ranges>
 
+#include "client/client_core.h"
 #include "protocol/pins.h"
 #include "tests/unit/client/client_fixture.h"
 
@@ -255,6 +256,23 @@ TEST_F(ConnectionTest, ReconnectsThroughLoadBalancerWhenNodeIsCutOff) {
     EXPECT_TRUE(commit_write(database, {.timeout = 2s}));
     EXPECT_EQ(database.get_statistics().connection_count, 2);
   }
+}
+
+TEST_F(ConnectionTest, CallbackOfExpiredRequestMayCancelAnotherExpiredRequest) {
+  const auto core = client::ClientCore::create_core(loop, nullptr, {"absent:1"}, {});
+  client::RequestDispatcher& dispatcher = core->get_dispatcher();
+  proto::Message message;
+  message.mutable_read_request();
+  const Instant deadline = loop.get_time() + 1s;
+  std::uint64_t second_id = 0;
+  std::vector<ErrorCode> error_codes;
+  dispatcher.submit_request(message, deadline, [&](client::Response&) { dispatcher.cancel_request(second_id); });
+  const auto record_error = [&](client::Response& response) { error_codes.push_back(response.error->code); };
+  second_id = dispatcher.submit_request(message, deadline, record_error);
+  dispatcher.submit_request(message, deadline, record_error);
+  scheduler.run_for(2s);
+  EXPECT_THAT(error_codes, testing::ElementsAre(ErrorCode::cancelled, ErrorCode::unavailable));
+  core->close();
 }
 
 }  // namespace
