@@ -51,9 +51,13 @@ RangeCopier::RangeCopier(EventLoop& loop, const LogDirectory& directory, const S
       timer_(loop.create_timer([this] { advance_transfers(); })) {}
 
 void RangeCopier::restart_copying(ShardWriter* writer) {
-  if (!transfers_.empty()) count_probe("copy_cancelled");
+  const auto is_unassigned = [writer](const Transfer& transfer) {
+    return !writer || std::ranges::none_of(writer->get_assigned(), [&](const KeyRange& range) {
+      return range.begin <= transfer.chunk.range.begin && transfer.get_end() <= range.end;
+    });
+  };
+  if (std::erase_if(transfers_, is_unassigned) > 0) count_probe("copy_cancelled");
   writer_ = writer;
-  transfers_.clear();
   if (writer) {
     starts_.set_assigned_ranges(writer->get_assigned());
   } else {
@@ -103,8 +107,7 @@ std::optional<KeyRange> RangeCopier::find_next_range() {
     std::optional<KeyRange> missing =
         layout.available.find_missing(shard.begin(), get_shard_end(topology, shard_cursor_));
     if (missing && std::ranges::none_of(transfers_, [&](const Transfer& transfer) {
-          return transfer.chunk.range.begin < missing->end &&
-                 missing->begin < std::max(transfer.chunk.range.end, transfer.end);
+          return transfer.chunk.range.begin < missing->end && missing->begin < transfer.get_end();
         })) {
       return missing;
     }

@@ -30,8 +30,9 @@ class RangeCopier {
 
   RangeCopier(EventLoop& loop, const LogDirectory& directory, const ShardOptions& options, Handlers handlers);
 
-  // Discards the chunks in flight, and copies what `writer` is missing, unless it is null. Must follow each change of
-  // the assigned ranges. A null `writer` also discards the CopyStarts, as a gap requires. Allowed inside a handler.
+  // Discards the transfers whose range is no longer assigned, and copies what `writer` is missing. Must follow each
+  // change of the assigned ranges. A null `writer` discards all transfers and the CopyStarts, and must precede a gap
+  // or another writer. Allowed inside a handler.
   void restart_copying(ShardWriter* writer);
   // Must follow each ShardWriter::apply_records.
   void keep_records(std::span<const LogRecordPtr> records);
@@ -41,6 +42,8 @@ class RangeCopier {
  private:
   // The copying of one missing range.
   struct Transfer {
+    const std::string& get_end() const { return std::max(chunk.range.end, end); }
+
     Chunk chunk;  // `range` is all that remains, until a reply shortens it. `version` is 0 unless a read is in flight.
     std::uint64_t read_id = 0;
     std::size_t retained_bytes = 0;

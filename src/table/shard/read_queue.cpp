@@ -9,11 +9,13 @@ constexpr std::size_t kMaxRequestBytes = std::size_t{32} << 20;
 // While both classes wait, one read in this many starts a transaction.
 constexpr std::uint64_t kTransactionStartInterval = 5;
 constexpr std::size_t kBulkClassIndex = 2;
+constexpr std::size_t kCopyClassIndex = 3;
 constexpr int kMinBulkRangeCount = 4;
 // A scan of an actor's rows takes about as long as this many other reads.
 constexpr int kReadsPerRange = 2;
 
 std::size_t get_class_index(const proto::ReadRequest& request) {
+  if (request.has_copy_options()) return kCopyClassIndex;
   return request.ranges_size() >= kMinBulkRangeCount ? kBulkClassIndex : request.starts_transaction();
 }
 
@@ -43,8 +45,10 @@ ReadQueue::PriorityClass& ReadQueue::select_class(Instant now) {
     if (!candidate.reads.empty() && candidate.reads.front().deadline <= now) return candidate;
   }
   PriorityClass& bulk = classes_[kBulkClassIndex];
-  if (!bulk.reads.empty() &&
-      (reads_before_bulk_count_ == 0 || (classes_[0].reads.empty() && classes_[1].reads.empty()))) {
+  PriorityClass& copies = classes_[kCopyClassIndex];
+  const bool has_small_reads = !classes_[0].reads.empty() || !classes_[1].reads.empty();
+  if (!copies.reads.empty() && (now >= copy_priority_time_ || (!has_small_reads && bulk.reads.empty()))) return copies;
+  if (!bulk.reads.empty() && (reads_before_bulk_count_ == 0 || !has_small_reads)) {
     reads_before_bulk_count_ = kReadsPerRange * bulk.reads.front().request.ranges_size();
     return bulk;
   }

@@ -106,7 +106,9 @@ void ShardReader::serve_queued_reads() {
     if (read.deadline <= now) {
       refuse_expired_read(*channel, read.request);
     } else {
+      const bool is_copy = read.request.has_copy_options();
       serve_read(read.channel_id, *channel, read.request, read.deadline, now);
+      if (is_copy) queue_.record_copy_read(now, loop_.get_time());
     }
   }
   if (!queue_.is_empty()) queue_timer_->start(Duration::zero());

@@ -1,0 +1,83 @@
+// The progress of a copy whose sources are saturated, or whose target's other shards change.
+#include <gtest/gtest.h>
+
+#include "table/shard/chunk_history.h"
+#include "tests/unit/shard/shard_cluster.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr int kRowCount = 200;
+
+ShardOptions get_long_pin_options() {
+  ShardOptions options = get_test_options();
+  options.pin_duration = 60s;
+  return options;
+}
+
+// Each chunk takes one read for each of kMaxCopiedSnapshotCount snapshots.
+class CopyProgressTest : public testing::Test {
+ protected:
+  CopyProgressTest() {
+    cluster.commit_rows(kRowCount, "first");
+    for (std::size_t index = 0; index < kMaxCopiedSnapshotCount; ++index) {
+      const Version version = cluster.commit_rows(1, std::to_string(index));
+      cluster.node.loop.post([=, this] { cluster.node.router.pin_version(version); });
+    }
+    cluster.run_commits(500ms);
+  }
+
+  void set_read_duration(Duration duration) {
+    for (const char name : {'a', 'b', 'c'}) {
+      cluster.get_server(name).inject_error = [duration](RowStoreOperation operation) {
+        if (operation == RowStoreOperation::read) block_running_loop(duration);
+        return Result<void>();
+      };
+    }
+  }
+
+  void repeat_client_read() {
+    cluster.start_read(request_keys({"k001"}), [this](proto::ReadReply& reply) {
+      client_read_count += reply.has_error() ? 0 : 1;
+      repeat_client_read();
+    });
+  }
+
+  int client_read_count = 0;
+  ShardCluster cluster{{{"", "abc"}, {"x", "abc"}}, get_long_pin_options()};
+};
+
+TEST_F(CopyProgressTest, CopyDoesNotWaitBehindClientReads) {
+  set_read_duration(2ms);
+  for (int count = 0; count < 1500; ++count) repeat_client_read();
+  cluster.scheduler.run_for(3s);
+  cluster.change_shards({{"", "abc", "d"}, {"x", "abc"}});
+  cluster.scheduler.run_for(10s);
+  EXPECT_TRUE(cluster.is_durable('d'));
+}
+
+TEST_F(CopyProgressTest, CopyContinuesWhileOtherShardsOfTargetChange) {
+  set_read_duration(30ms);
+  for (int count = 0; count < 100; ++count) {
+    cluster.change_shards({{"", "abc", "d"}, {"x", "abc", count % 2 == 0 ? "d" : ""}});
+    cluster.commit_rows(kRowCount, std::to_string(count));
+    cluster.run_commits(200ms);
+  }
+  ASSERT_TRUE(cluster.is_durable('d'));
+  EXPECT_EQ(cluster.scan_server('d', "", "x"), kRowCount);
+}
+
+// The target does not receive the commit between the two assignments.
+TEST_F(CopyProgressTest, DiscardsChunkOfRangeThatWasBrieflyUnassigned) {
+  set_read_duration(30ms);
+  cluster.change_shards({{"", "abc", "d"}, {"x", "abc"}});
+  cluster.scheduler.run_for(200ms);
+  cluster.change_shards({{"", "abc", "d"}, {"k002", "abc"}});
+  cluster.commit_rows(kRowCount, "second");
+  cluster.change_shards({{"", "abc", "d"}, {"x", "abc"}});
+  ASSERT_TRUE(cluster.wait_until_durable('d'));
+  EXPECT_EQ(cluster.scan_server('d', "", "x"), kRowCount);
+}
+
+}  // namespace
+}  // namespace tillerkv
