@@ -4,6 +4,15 @@
 #include <cmath>
 
 namespace tillerkv {
+namespace {
+
+// Sorts `values`, which must not be empty.
+std::uint64_t compute_median(std::vector<std::uint64_t>& values) {
+  std::ranges::sort(values);
+  return values[values.size() / 2];
+}
+
+}  // namespace
 
 const ServerView& ClusterView::get_server(std::string_view name) const {
   static const ServerView unknown_server;
@@ -37,11 +46,14 @@ std::vector<ShardUsage> ClusterView::compute_shard_usage() const {
   for (int index = 0; index < topology->shards_size(); ++index) {
     ShardUsage& usage = shards[index];
     std::vector<std::uint64_t> sizes;
+    std::vector<std::uint64_t> peak_sizes;
     std::uint64_t highest_load = 0;
     for (const std::string& name : topology->shards(index).replicas()) {
       const proto::ShardReport* report = find_report(name, index);
       if (!report || !report->is_measured() || report->readable_from() == 0) continue;
       sizes.push_back(report->size_bytes());
+      // An earlier release reports no peak.
+      peak_sizes.push_back(std::max(report->peak_size_bytes(), report->size_bytes()));
       usage.load += report->operations_per_second();
       if (std::isnormal(report->sustained_load())) usage.sustained_load += report->sustained_load();
       if (usage.size_split_key.empty()) usage.size_split_key = report->size_split_key();
@@ -52,8 +64,8 @@ std::vector<ShardUsage> ClusterView::compute_shard_usage() const {
     }
     if (sizes.empty()) continue;
     usage.is_known = true;
-    std::ranges::sort(sizes);
-    usage.size_bytes = sizes[sizes.size() / 2];
+    usage.size_bytes = compute_median(sizes);
+    usage.peak_size_bytes = compute_median(peak_sizes);
     usage.load /= sizes.size();
     usage.sustained_load /= static_cast<double>(sizes.size());
   }

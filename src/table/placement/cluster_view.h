@@ -44,6 +44,8 @@ struct ShardUsage {
   bool is_known = false;  // Some replica holds the whole shard and has measured it.
   // The median of the replicas, whose sizes differ by what their compactions have not yet removed.
   std::uint64_t size_bytes = 0;
+  // The same for their recent maxima. It follows growth at once, but not the cycles of overwrites and compactions.
+  std::uint64_t peak_size_bytes = 0;
   std::uint64_t load = 0;     // Operations per second, averaged over the replicas.
   double sustained_load = 0;  // The same over about 20 s.
   std::string size_split_key;

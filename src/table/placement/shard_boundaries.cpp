@@ -26,7 +26,7 @@ Thresholds compute_thresholds(const ClusterView& view, std::span<const ShardUsag
   std::uint64_t total_bytes = 0;
   std::uint64_t total_load = 0;
   for (const ShardUsage& shard : usage) {
-    total_bytes += shard.size_bytes;
+    total_bytes += shard.peak_size_bytes;
     total_load += shard.load;
   }
   const auto known_count = static_cast<std::uint64_t>(std::ranges::count_if(usage, &ShardUsage::is_known));
@@ -72,7 +72,7 @@ bool can_merge_with_next(const ClusterView& view, const Thresholds& thresholds, 
            shard.incoming().empty() && shard.outgoing().empty() &&
            std::ranges::all_of(shard.replicas(), [&](auto& name) { return view.has_durable_copy(name, shard_index); });
   };
-  return usage[index].size_bytes + usage[index + 1].size_bytes <= thresholds.size_bytes / kMergeDivisor &&
+  return usage[index].peak_size_bytes + usage[index + 1].peak_size_bytes <= thresholds.size_bytes / kMergeDivisor &&
          usage[index].load + usage[index + 1].load <= thresholds.load / kMergeDivisor &&
          std::ranges::is_permutation(next.shards(index).replicas(), next.shards(index + 1).replicas()) &&
          is_mergeable(index) && is_mergeable(index + 1);

@@ -153,13 +153,13 @@ class MovePlanner {
     double total_bytes = 0;
     double total_load = 0;
     for (const ShardUsage& shard : usage_) {
-      total_bytes += static_cast<double>(shard.size_bytes);
+      total_bytes += static_cast<double>(shard.peak_size_bytes);
       total_load += shard.sustained_load;
     }
     total_bytes = std::max({total_bytes, static_cast<double>(view_.options.min_split_bytes), 1.0});
     total_load = std::max({total_load, static_cast<double>(view_.options.min_split_load * next_.servers_size()), 1.0});
     for (const ShardUsage& shard : usage_) {
-      weights_.push_back({static_cast<double>(shard.size_bytes) / total_bytes, shard.sustained_load / total_load});
+      weights_.push_back({static_cast<double>(shard.peak_size_bytes) / total_bytes, shard.sustained_load / total_load});
       mean_shard_weight_ += weights_.back().get_sum() / static_cast<double>(usage_.size());
       mean_shard_size_ += weights_.back().size / static_cast<double>(usage_.size());
     }

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "table/shard/peak_sizes.h"
+
 namespace tillerkv {
 namespace {
 
@@ -102,6 +104,7 @@ void StoreMonitor::measure_shards(RowStore& store, const proto::Topology& topolo
     const std::string& split_key = load_split_keys_[range.begin] = find_load_split_key(keys);
     if (is_load_divided(keys, previous_split_keys[range.begin])) report.set_load_split_key(split_key);
   }
+  update_peak_sizes(previous, shards_);
 }
 
 }  // namespace tillerkv

@@ -8,6 +8,7 @@
 
 #include "table/placement/membership.h"
 #include "table/placement/topology_planner.h"
+#include "table/shard/peak_sizes.h"
 
 namespace tillerkv {
 
@@ -30,6 +31,7 @@ class ModelCluster {
     bool is_recently_rebuilt = false;  // It lacks the full history as a replica.
     double size_factor = 1;            // Of its reports: rows that no compaction has removed yet.
     bool is_disk_full = false;         // It stays connected during its outage.
+    ShardMeasurements measurements;    // Of the last measure_peak_sizes.
   };
 
   explicit ModelCluster(int server_count, int log_member_count = 3) {
@@ -64,6 +66,16 @@ class ModelCluster {
       present.set_address(state.address);
     }
     return view;
+  }
+
+  // One round of StoreMonitor on each server. Without it, the servers report no peak sizes.
+  void measure_peak_sizes() {
+    for (auto& [name, server] : servers) {
+      const ShardMeasurements previous = std::exchange(server.measurements, {});
+      const auto status = create_status(name, server);
+      for (const proto::ShardReport& report : status->shards()) server.measurements[report.begin()] = report;
+      update_peak_sizes(previous, server.measurements);
+    }
   }
 
   // Returns true if the topology changed.
@@ -175,6 +187,10 @@ class ModelCluster {
       const auto [size_bytes, size_split_key] = measure_shard(index, key_bytes);
       const auto [load, load_split_key] = measure_shard(index, key_loads);
       report.set_size_bytes(static_cast<std::uint64_t>(static_cast<double>(size_bytes) * server.size_factor));
+      if (const auto entry = server.measurements.find(report.begin());
+          entry != server.measurements.end() && entry->second.end() == report.end()) {
+        report.set_peak_size_bytes(entry->second.peak_size_bytes());
+      }
       report.set_size_split_key(size_split_key);
       report.set_operations_per_second(load);
       report.set_sustained_load(static_cast<double>(load));
