@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "cli/admin/awaited_moves.h"
+#include "cli/admin/diagnosis.h"
 #include "cli/admin/query_set.h"
 #include "cli/commands/commands.h"
 #include "cli/support/options.h"
@@ -21,10 +21,9 @@ struct WaitArguments {
 Result<ExitCode> run_wait(const WaitArguments& arguments, bool is_json) {
   const Instant start_time = std::chrono::steady_clock::now();
   QuerySet queries("", kQueryTimeout);
-  AwaitedMoves moves;
   for (WaitReporter reporter;; std::this_thread::sleep_for(kPollInterval)) {
     const ClusterState state = collect_cluster_state(queries, {.node_addresses = arguments.node_addresses});
-    const std::vector<std::string> problems = moves.list_awaited_problems(state);
+    const std::vector<std::string> problems = list_problems(state);
     if (problems.empty()) break;
     if (const auto refusal = find_table_refusal(state); refusal && refusal->code == ErrorCode::permission_denied) {
       return make_error(refusal->code, "{}", fmt::join(problems, "; "));
