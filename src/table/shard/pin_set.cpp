@@ -24,7 +24,7 @@ void PinSet::add_pins(absl::Span<const Version> versions, Version horizon, Insta
   pins_.erase(pins_.begin(), pins_.lower_bound(horizon));
   for (std::size_t index = 0; index < versions.size(); ++index) {
     const Version version = versions[index];
-    if (version < horizon || version <= last_revoked_version_) continue;
+    if (version < horizon || version <= revocation_.version) continue;
     const auto pin = pins_.try_emplace(version, Pin{.creation_time = now}).first;
     pin->second.renewal_time = now;
     pin->second.expiry_time = std::max(pin->second.expiry_time, now + duration);
@@ -46,7 +46,7 @@ void PinSet::restore_silent_pins(const proto::PinRequest& request, Version horiz
   const std::lock_guard lock(mutex_);
   for (const proto::PinRequest::SilentPin& pin : request.silent_pins()) {
     const Instant renewal_time = now - std::chrono::milliseconds(pin.age_ms());
-    if (pin.version() < horizon || pin.version() <= last_revoked_version_ || renewal_time + duration <= now) continue;
+    if (pin.version() < horizon || pin.version() <= revocation_.version || renewal_time + duration <= now) continue;
     if (pins_.size() >= kMaxPinCount && !pins_.contains(pin.version())) continue;
     const auto [entry, is_new] = pins_.try_emplace(pin.version(), Pin{.creation_time = renewal_time});
     Pin& stored_pin = entry->second;
@@ -111,10 +111,21 @@ std::size_t PinSet::revoke_pins(Version version, std::string reason, Instant now
   if (end == pins_.begin()) return 0;
   const auto open_count = std::count_if(pins_.begin(), end, [now](const auto& pin) { return pin.second.is_open(now); });
   revoked_count_ += open_count;
-  last_revoked_version_ = std::prev(end)->first;
-  revocation_reason_ = std::move(reason);
+  revocation_ = {std::prev(end)->first, std::move(reason)};
   pins_.erase(pins_.begin(), end);
   return open_count;
+}
+
+PinRevocation PinSet::get_revocation() const {
+  const std::lock_guard lock(mutex_);
+  return revocation_;
+}
+
+void PinSet::restore_revocation(PinRevocation revocation) {
+  const std::lock_guard lock(mutex_);
+  if (revocation.version <= revocation_.version) return;
+  revocation_ = std::move(revocation);
+  pins_.erase(pins_.begin(), pins_.upper_bound(revocation_.version));
 }
 
 bool PinSet::contains_pin(Version version) const {
@@ -124,7 +135,7 @@ bool PinSet::contains_pin(Version version) const {
 
 std::optional<std::string> PinSet::find_revocation_reason(Version version) const {
   const std::lock_guard lock(mutex_);
-  return version <= last_revoked_version_ ? std::optional(revocation_reason_) : std::nullopt;
+  return version <= revocation_.version ? std::optional(revocation_.reason) : std::nullopt;
 }
 
 std::uint64_t PinSet::get_revoked_count() const {

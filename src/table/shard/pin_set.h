@@ -16,6 +16,12 @@
 
 namespace tillerkv {
 
+// The pins through `version` were removed for good, most recently for `reason`.
+struct PinRevocation {
+  Version version = 0;
+  std::string reason;
+};
+
 // The versions that the horizon must not pass, each until its expiry or revocation. Thread-safe.
 class PinSet {
  public:
@@ -38,6 +44,9 @@ class PinSet {
   std::vector<Version> prune_pins(Version horizon, Instant now);
   // Removes the pins below `version` for good. Returns the number that belonged to open snapshots.
   std::size_t revoke_pins(Version version, std::string reason, Instant now);
+  PinRevocation get_revocation() const;
+  // Repeats a revocation from before a restart.
+  void restore_revocation(PinRevocation revocation);
 
   bool contains_pin(Version version) const;
   // Returns the reason for the revocation of the pins at or above `version`, if there was one.
@@ -78,8 +87,7 @@ class PinSet {
   // pins.
   std::map<Instant, Version> holds_;
   Version last_examined_version_ = 0;
-  Version last_revoked_version_ = 0;
-  std::string revocation_reason_;
+  PinRevocation revocation_;
   std::uint64_t revoked_count_ = 0;
 };
 

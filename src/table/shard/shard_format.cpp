@@ -11,7 +11,9 @@ constexpr std::uint64_t kFormatVersion = 1;
 constexpr std::string_view kTopologyKey = "\xff\xff/topology";
 constexpr std::string_view kAvailableKey = "\xff\xff/available";
 constexpr std::string_view kPastKey = "\xff\xff/past";
-static_assert(kTopologyKey > kKeySpaceEnd && kAvailableKey > kKeySpaceEnd && kPastKey > kKeySpaceEnd);
+constexpr std::string_view kRevocationKey = "\xff\xff/revocation";
+static_assert(kRevocationKey > kKeySpaceEnd && kTopologyKey > kKeySpaceEnd && kAvailableKey > kKeySpaceEnd &&
+              kPastKey > kKeySpaceEnd);
 
 Result<std::optional<std::string>> find_row(RowStore& store, std::string_view key, Version version) {
   proto::ReadRequest request;
@@ -65,6 +67,25 @@ void append_available_row(std::string& mutations, const AvailableRanges& availab
 
 void append_past_row(std::string& mutations, const PastRanges& past) {
   append_mutation(mutations, {MutationType::set, kPastKey, past.encode_ranges()});
+}
+
+void append_revocation_row(std::string& mutations, const PinRevocation& revocation) {
+  std::string value;
+  append_varint(value, revocation.version);
+  append_string(value, revocation.reason);
+  append_mutation(mutations, {MutationType::set, kRevocationKey, value});
+}
+
+Result<PinRevocation> read_revocation(RowStore& store, const ShardPosition& position) {
+  if (position.point.index == 0) return PinRevocation{};
+  const Result<std::optional<std::string>> row = find_row(store, kRevocationKey, position.point.version);
+  RETURN_IF_ERROR(row);
+  const std::optional<std::string>& value = *row;
+  if (!value) return PinRevocation{};
+  ByteReader reader(*value);
+  PinRevocation revocation{reader.read_varint(), std::string(reader.read_string())};
+  if (!reader.is_valid()) return make_error(ErrorCode::corruption, "the stored revocation of pins is malformed");
+  return revocation;
 }
 
 Result<ShardLayout> read_layout(RowStore& store, const ShardPosition& position) {

@@ -8,6 +8,7 @@
 #include "protocol/conversions.h"
 #include "table/rows/row_store.h"
 #include "table/shard/past_ranges.h"
+#include "table/shard/pin_set.h"
 
 namespace tillerkv {
 
@@ -30,6 +31,8 @@ Result<ShardPosition> decode_position(std::string_view metadata);
 void append_topology_row(std::string& mutations, const proto::Topology& topology);
 void append_available_row(std::string& mutations, const AvailableRanges& available);
 void append_past_row(std::string& mutations, const PastRanges& past);
+void append_revocation_row(std::string& mutations, const PinRevocation& revocation);
 Result<ShardLayout> read_layout(RowStore& store, const ShardPosition& position);
+Result<PinRevocation> read_revocation(RowStore& store, const ShardPosition& position);
 
 }  // namespace tillerkv

@@ -30,6 +30,10 @@ Duration get_max_queue_wait(const proto::ReadRequest& request) {
   return std::clamp<Duration>(std::chrono::milliseconds(request.timeout_ms()) * 3 / 4, kMinQueueWait, kMaxQueueWait);
 }
 
+bool is_version_expired(const ShardState& state, Version version) {
+  return version < state.retention_version && !state.pins.contains_pin(version);
+}
+
 }  // namespace
 
 ShardReader::ShardReader(Host& host, EventLoop& loop, ShardState& state, const Identity& identity,
@@ -188,6 +192,8 @@ bool ShardReader::try_read(Channel& channel, const proto::ReadRequest& request) 
       refresh_view();
       const TopologyPtr& topology = view_->layout.topology;
       reply.set_is_partial_restore(topology && is_partially_restored(topology->restore(), reply.version()));
+      const bool is_probe = request.keys().empty() && request.ranges().empty();
+      reply.set_is_expired(is_probe && is_version_expired(state_, reply.version()));
       reply.set_id(request.id());
       encode_point(applied_point, *reply.mutable_known_point());
       channel.send_message(reply_message_);
@@ -248,7 +254,7 @@ void ShardReader::send_error(Channel& channel, const proto::ReadRequest& request
   encode_error(error, *reply.mutable_error());
   if (const Version version = request.version(); error.code == ErrorCode::transaction_too_old) {
     reply.set_is_before_copy(version >= state_.horizon);
-    reply.set_is_expired(version < state_.retention_version && !state_.pins.contains_pin(version));
+    reply.set_is_expired(is_version_expired(state_, version));
     reply.set_is_revoked(version != 0 && state_.pins.find_revocation_reason(version).has_value());
   }
   CommitPoint point = state_.applied_point.load_point();

@@ -26,6 +26,9 @@ Result<std::unique_ptr<ShardWriter>> ShardWriter::open(EventLoop& loop, ShardSta
                       "the rows belong to cluster instance {:016x}, not to instance {:016x}; move them away",
                       get_instance_id(*layout->topology), identity.context->get_instance_id());
   }
+  Result<PinRevocation> revocation = read_revocation(*store, *position);
+  RETURN_IF_ERROR(revocation);
+  state.pins.restore_revocation(std::move(*revocation));
   std::unique_ptr<ShardWriter> writer(new ShardWriter(loop, state, identity.name, std::move(notify_readers)));
   writer->position_ = *position;
   writer->assigned_ =
@@ -67,6 +70,8 @@ void ShardWriter::add_entries(const LogRecord& record, ClearRangeClipper& clippe
 }
 
 Result<void> ShardWriter::write_entries() {
+  const std::string revocation_mutations = std::exchange(revocation_mutations_, {});
+  if (!revocation_mutations.empty()) entries_.push_back({position_.point.version, revocation_mutations});
   for (const VersionedMutations& entry : entries_) written_bytes_ += entry.mutations.size();
   state_.write_start_time = loop_.get_time();
   Result<void> result = view_.store->write_mutations(entries_, encode_position(position_));
@@ -170,6 +175,10 @@ Result<void> ShardWriter::install_chunk(const Chunk& chunk) {
 }
 
 Result<void> ShardWriter::raise_horizon(Version horizon, const ShardPosition& durable_position) {
+  if (const PinRevocation revocation = state_.pins.get_revocation(); revocation.version > revoked_version_) {
+    revoked_version_ = revocation.version;
+    append_revocation_row(revocation_mutations_, revocation);
+  }
   if (horizon > state_.horizon) {
     RETURN_IF_ERROR(view_.store->raise_horizon(horizon));
     state_.horizon = view_.store->get_horizon();

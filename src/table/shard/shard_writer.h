@@ -77,6 +77,10 @@ class ShardWriter {
   std::vector<KeyRange> assigned_;
   std::vector<KeyRange> available_ranges_;
   std::vector<VersionedMutations> entries_;  // Of the next write.
+  // The row of the newest PinRevocation joins the next write. A write of its own could wait for the space that the
+  // revocation frees.
+  std::string revocation_mutations_;
+  Version revoked_version_ = 0;
   std::uint64_t written_bytes_ = 0;
 };
 

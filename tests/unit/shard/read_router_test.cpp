@@ -91,6 +91,26 @@ class ReadRouterTest : public testing::Test {
     }
   }
 
+  // Returns the version of an open snapshot that "a" and "b" are about to revoke, and stops "c".
+  Version revoke_pin_with_one_replica_down() {
+    cluster.run_commits(1s);
+    const Version version = cluster.commit_rows(1, "revoked");
+    renew_pin(version, 3s);
+    EXPECT_FALSE(cluster.read_routed(request_keys({"k000"}, version)).has_error());
+    cluster.stop_server('c');
+    for (const char name : {'a', 'b'}) {
+      cluster.get_server(name).pin_usage = {.bytes = 2000, .max_bytes = 1000, .min_version = version + 1};
+    }
+    return version;
+  }
+
+  void restart_and_renew_pin(char name, Version version) {
+    cluster.stop_server(name);
+    cluster.get_server(name).pin_usage = {};
+    cluster.start_server(name);
+    renew_pin(version, 5s);
+  }
+
   // "a" and "b" miss the renewals of `version` until they have discarded it, and then "c" pauses for less than
   // pin_duration.
   void expect_read_from_paused_replica(Version version) {
@@ -224,11 +244,10 @@ TEST_F(ReadRouterTest, WaitsForPausedReplicaWhenPastSnapshotIsBelowTwoHorizons) 
   expect_read_from_paused_replica(version);
 }
 
-// The node cannot tell this pin from one of an expired version.
-TEST_F(ReadRouterTest, ExpectedFailureWaitsForPausedReplicaBeforeFirstReadOfPastSnapshot) {
+TEST_F(ReadRouterTest, WaitsForPausedReplicaBeforeFirstReadOfPastSnapshot) {
   const Version version = cluster.commit_rows(1, "pinned");
   cluster.run_commits(1500ms);
-  EXPECT_NONFATAL_FAILURE(expect_read_from_paused_replica(version), "has_error");
+  expect_read_from_paused_replica(version);
 }
 
 TEST_F(ReadRouterTest, ExpectedFailureWaitsForPausedReplicaBeyondPinLimitOfNode) {
@@ -250,25 +269,43 @@ TEST_F(ReadRouterTest, ReturnsTransactionTooOldForSnapshotOfExpiredVersionWithOn
 }
 
 TEST_F(ReadRouterTest, ReturnsRevocationReasonWithOneReplicaDown) {
-  cluster.run_commits(1s);
-  const Version version = cluster.commit_rows(1, "revoked");
-  renew_pin(version, 3s);
-  ASSERT_FALSE(cluster.read_routed(request_keys({"k000"}, version)).has_error());
-  cluster.stop_server('c');
-  for (const char name : {'a', 'b'}) {
-    cluster.get_server(name).pin_usage = {.bytes = 2000, .max_bytes = 1000, .min_version = version + 1};
-  }
+  const Version version = revoke_pin_with_one_replica_down();
   renew_pin(version, 2s);
-  for (const bool should_restart : {false, true}) {
-    if (should_restart) {
-      cluster.stop_server('a');
-      cluster.start_server('a');
-      renew_pin(version, 5s);
-    }
+  for (const std::string_view restarted_names : {"", "a", "b", "ab"}) {
+    SCOPED_TRACE(restarted_names);
+    for (const char name : restarted_names) restart_and_renew_pin(name, version);
     const proto::ReadReply reply = cluster.read_routed(request_keys({"k000"}, version));
     EXPECT_EQ(get_error_code(reply), ErrorCode::transaction_too_old);
     EXPECT_THAT(reply.error().message(), testing::HasSubstr("the free disk space allows 1000"));
   }
+}
+
+// Without commits, no flush follows the revocation.
+TEST_F(ReadRouterTest, ExpectedFailureReportsRevocationAfterRestartsBeforeFlush) {
+  const Version version = revoke_pin_with_one_replica_down();
+  cluster.scheduler.run_for(500ms);
+  for (const char name : {'a', 'b'}) cluster.stop_server(name);
+  for (const char name : {'a', 'b'}) cluster.start_server(name);
+  renew_pin(version, 5s);
+  const ErrorCode code = get_error_code(cluster.read_routed(request_keys({"k000"}, version)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::transaction_too_old), "transaction_too_old");
+}
+
+// After its restart, "a" holds its horizon below the version and accepts the pin.
+TEST(RestartReadTest, ReturnsTransactionTooOldForExpiredVersionThatOnlyAnotherShardHolds) {
+  ShardOptions options = get_test_options();
+  options.pin_duration = 60s;
+  ShardCluster cluster({{"", "a"}, {"k", "bcd"}}, options);
+  cluster.run_commits(3s);
+  cluster.stop_server('a');
+  cluster.start_server('a');
+  const Version version = cluster.commit_rows(1, "expired");
+  cluster.run_commits(5s);
+  ASSERT_FALSE(cluster.read_direct('a', request_keys({"a"}, version)).has_error());
+  cluster.stop_server('b');
+  cluster.node.loop.post([&] { cluster.node.router.pin_version(version); });
+  cluster.run_commits(1s);
+  EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, version))), ErrorCode::transaction_too_old);
 }
 
 // After its restart, "d" holds its horizon below the version that it never copied.

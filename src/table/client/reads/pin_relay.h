@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "protocol/pins.h"
@@ -23,8 +24,11 @@ class PinRelay {
     if (is_new) updates_[key] = Update::pin;
     if (!is_new || expiry_times_.size() < kMaxPinsPerNode) expiry_times_[key] = now + kPinRenewalInterval;
     if (lifetimes_.size() < kMaxPinsPerNode || lifetimes_.contains(key)) {
-      lifetimes_.try_emplace(key, Lifetime{.was_readable = recent_version_ != 0 && version >= recent_version_})
-          .first->second.renewal_time = now;
+      const bool is_recent = recent_version_ != 0 && version >= recent_version_;
+      if (lifetimes_.try_emplace(key, Lifetime{.was_readable = is_recent}).second && !is_recent) {
+        unproven_versions_.insert(version);
+      }
+      lifetimes_[key].renewal_time = now;
     }
   }
 
@@ -45,6 +49,9 @@ class PinRelay {
     auto pin = lifetimes_.lower_bound({version, 0});
     for (; pin != lifetimes_.end() && pin->first.first == version; ++pin) pin->second.was_readable = true;
   }
+
+  // Returns the versions that were not recent when their pins arrived, once each. The owner must probe them.
+  std::set<Version> take_unproven_versions() { return std::exchange(unproven_versions_, {}); }
 
   // Whether `version` has a pin that is known to precede its expiry. A client may also pin an expired version.
   bool has_effective_pin(Version version) const {
@@ -101,6 +108,7 @@ class PinRelay {
   std::map<PinKey, Instant> expiry_times_;
   std::map<PinKey, Lifetime> lifetimes_;  // Includes the pins of silent clients.
   std::map<PinKey, Update> updates_;      // Since the last request.
+  std::set<Version> unproven_versions_;
   Instant due_time_;
   Version recent_version_ = 0;  // It was the newest less than kMinVersionRetention ago. 0: unknown.
   Version sampled_version_ = 0;

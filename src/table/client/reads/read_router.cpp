@@ -274,7 +274,7 @@ class ReadRouter::Implementation {
     Read* read = find_read(reply.id());
     if (!read) return hedge_budget_.charge_unused_reply(reply_bytes);
     if (!reply.has_error()) {
-      pins_.record_successful_read(reply.version());
+      if (!reply.is_expired()) pins_.record_successful_read(reply.version());
       return remove_read(*read)->callback(reply);
     }
     count_probe("read_refused");
@@ -409,6 +409,13 @@ class ReadRouter::Implementation {
   }
 
   void send_due_pins() {
+    // An empty read tells whether the version has expired. It precedes the pin, which would hide that.
+    for (const Version version : pins_.take_unproven_versions()) {
+      proto::ReadRequest probe;
+      probe.set_version(version);
+      probe.set_timeout_ms(to_milliseconds(kPinRenewalInterval));
+      read_rows(std::move(probe), [](proto::ReadReply& /*reply*/) {});
+    }
     const std::optional<proto::Message> message = pins_.take_due_request(loop_.get_time());
     if (message && pool_.refresh_routes()) pool_.broadcast_message(*message);
   }
