@@ -250,6 +250,20 @@ TEST_F(ReadRouterTest, WaitsForPausedReplicaBeforeFirstReadOfPastSnapshot) {
   expect_read_from_paused_replica(version);
 }
 
+TEST_F(ReadRouterTest, ReturnsTransactionTooOldWithOneReplicaDownBeyondPinLimitOfNode) {
+  const auto pin_version = [&](Version version, std::uint64_t holder_id) {
+    cluster.node.loop.post([=, this] { cluster.node.router.pin_version(version, holder_id); });
+  };
+  for (std::uint64_t holder_id = 1; holder_id <= kMaxPinsPerNode; ++holder_id) pin_version(1, holder_id);
+  cluster.run_commits(1s);
+  pin_version(cluster.commit_rows(1, "pinned"), 0);
+  const Version version = cluster.commit_rows(1, "expired");
+  pin_version(cluster.commit_rows(1, "pinned"), 0);
+  cluster.run_commits(10s);
+  cluster.stop_server('c');
+  EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, version))), ErrorCode::transaction_too_old);
+}
+
 TEST_F(ReadRouterTest, ExpectedFailureWaitsForPausedReplicaBeyondPinLimitOfNode) {
   cluster.node.loop.post([&] {
     for (std::uint64_t holder_id = 1; holder_id <= kMaxPinsPerNode; ++holder_id) {

@@ -83,6 +83,12 @@ TEST_F(SilentPinTest, UsesQuotaOfRestoredPinsAfterOtherHolderReleasesItsVersion)
   EXPECT_THAT(pins.list_copied_versions(0, 1, now + 10s), ElementsAre(kVersion, kVersion + 1));
 }
 
+TEST_F(SilentPinTest, OldestRestoredPinIsNotDisplacedByLaterRenewal) {
+  restore_pin(kSilentHolderId, 40s);
+  restore_pin(kOtherHolderId, 20s, kVersion + 1);
+  EXPECT_THAT(pins.list_copied_versions(0, 1, now), testing::Contains(kVersion));
+}
+
 TEST_F(SilentPinTest, ExpectedFailureRestoredPinIsNotDisplacedByPinReleasedBeforeRestart) {
   // Version 1 was released through another node before this server started.
   restore_pin(kOtherHolderId, 40s, 1);

@@ -240,6 +240,20 @@ TEST_F(SnapshotCopyTest, HoldsSnapshotOfPausedClientAfterRestartOfSourcesAndTarg
   EXPECT_TRUE(is_snapshot_copied(copy_after_restarts("abcd")));
 }
 
+// The last flush precedes both the releases and the new pin.
+TEST_F(SnapshotCopyTest, SnapshotsClosedJustBeforeRestartsDoNotDisplaceSnapshotOfPausedClient) {
+  while (long_snapshots.size() < kMaxCopiedSnapshotCount) open_long_snapshot();
+  run_snapshots(2s);
+  const Version version = cluster.commit_rows(1, "pinned");
+  cluster.commit_rows(1, "newer");
+  cluster.scheduler.run_for(1s);
+  for (const Version closed_version : std::exchange(long_snapshots, {})) release_pin(closed_version);
+  pin_version(version);
+  cluster.scheduler.run_for(4s);
+  restart_and_copy("abcd");
+  EXPECT_TRUE(is_snapshot_copied(version));
+}
+
 // The servers keep the version, but none knows that it is pinned.
 TEST_F(SnapshotCopyTest, ExpectedFailureHoldsSnapshotOfPausedClientAfterRestartsAndLossOfNode) {
   TestNode node(cluster.network, "node2:1");
