@@ -1,8 +1,11 @@
 #include "table/shard/range_copier.h"
 
+#include <ranges>
+
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "protocol/operations.h"
+#include "protocol/rows.h"
 #include "table/shard/chunk_history.h"
 
 namespace tillerkv {
@@ -160,11 +163,26 @@ void RangeCopier::request_chunk(Transfer& transfer) {
   // Otherwise a part that this server has dropped would exclude the older snapshots from the whole chunk.
   transfer.chunk.range = writer_->get_layout().past.find_uniform_prefix(transfer.chunk.range);
   transfer.copy_options.set_digest_seed(loop_.draw_random());
+  transfer.read_id = ++last_read_id_;
   send_read(transfer, transfer.chunk.range, transfer.chunk.version, kReadTimeout);
 }
 
-void RangeCopier::send_read(Transfer& transfer, const KeyRange& range, Version version, Duration timeout) {
+// Concurrent reads carry one digest, so several may return the same rows. The first snapshot is therefore read alone,
+// and the expected replies of the others are limited to the size of one full chunk.
+void RangeCopier::request_snapshots(Transfer& transfer) {
+  const Chunk& last_chunk = transfer.get_last_chunk();
+  const std::size_t max_count =
+      transfer.past_chunks.empty() || transfer.has_concurrent_read_failed ? 1 : transfer.snapshot_versions.size();
+  transfer.snapshot_read_count =
+      std::clamp<std::size_t>(kReadReplyBytes / (last_chunk.mutations.size() + 1), 1, max_count);
   transfer.read_id = ++last_read_id_;
+  for (const Version version :
+       transfer.snapshot_versions | std::views::reverse | std::views::take(transfer.snapshot_read_count)) {
+    send_read(transfer, last_chunk.range, version, kSnapshotReadTimeout);
+  }
+}
+
+void RangeCopier::send_read(Transfer& transfer, const KeyRange& range, Version version, Duration timeout) {
   proto::ReadRequest request;
   request.set_version(version);
   encode_point(writer_->get_position().point, *request.mutable_known_point());
@@ -174,15 +192,18 @@ void RangeCopier::send_read(Transfer& transfer, const KeyRange& range, Version v
   range_request.set_begin(range.begin);
   range_request.set_end(range.end);
   range_request.set_limit(kMaxChunkRows);
-  router_->read_rows(std::move(request),
-                     [this, read_id = transfer.read_id](proto::ReadReply& reply) { handle_reply(read_id, reply); });
+  router_->read_rows(std::move(request), [this, read_id = transfer.read_id, version](proto::ReadReply& reply) {
+    handle_reply(read_id, version, reply);
+  });
 }
 
-void RangeCopier::handle_reply(std::uint64_t read_id, proto::ReadReply& reply) {
+void RangeCopier::handle_reply(std::uint64_t read_id, Version version, proto::ReadReply& reply) {
   const auto transfer = std::ranges::find(transfers_, read_id, &Transfer::read_id);
   if (transfer == transfers_.end()) return;
   if (!transfer->snapshot_versions.empty()) {
-    if (!add_snapshot_rows(*transfer, reply)) {
+    transfer->snapshot_replies[version] = std::move(reply);
+    if (transfer->snapshot_replies.size() < transfer->snapshot_read_count) return;
+    if (!add_snapshot_rows(*transfer)) {
       *transfer = {.chunk = {.range = {transfer->chunk.range.begin, transfer->end}},
                    .failed_versions = std::move(transfer->failed_versions),
                    .omitted_versions = std::move(transfer->omitted_versions)};
@@ -194,8 +215,7 @@ void RangeCopier::handle_reply(std::uint64_t read_id, proto::ReadReply& reply) {
     return abandon_transfer(*transfer);
   }
   if (transfer->snapshot_versions.empty()) return finish_chunk(transfer);
-  const Chunk& last_chunk = transfer->past_chunks.empty() ? transfer->chunk : transfer->past_chunks.back();
-  send_read(*transfer, last_chunk.range, transfer->snapshot_versions.back(), kSnapshotReadTimeout);
+  request_snapshots(*transfer);
 }
 
 Result<void> RangeCopier::add_newest_rows(Transfer& transfer, const proto::ReadReply& reply) {
@@ -219,27 +239,36 @@ Result<void> RangeCopier::add_newest_rows(Transfer& transfer, const proto::ReadR
 
 // A snapshot is omitted, so that it cannot block the copy, if its read fails twice with a successful read of the newest
 // rows in between. An outage of all sources therefore omits none.
-bool RangeCopier::add_snapshot_rows(Transfer& transfer, const proto::ReadReply& reply) {
-  const Chunk& last_chunk = transfer.past_chunks.empty() ? transfer.chunk : transfer.past_chunks.back();
-  Chunk past{.range = last_chunk.range, .version = transfer.snapshot_versions.back()};
-  if (reply.is_unchanged() && !reply.has_error()) {
-    count_probe("copied_snapshot_unchanged");
-    past.mutations = last_chunk.mutations;
-    transfer.past_chunks.push_back(std::move(past));
-  } else if (const Result<void> result = fill_chunk(reply, past); result) {
-    count_probe("copied_snapshot_changed");
-    transfer.received_bytes += past.mutations.size();
-    transfer.copy_options.set_rows_digest(compute_rows_digest(reply.ranges(0), transfer.copy_options));
-    transfer.past_chunks.push_back(std::move(past));
-  } else if (result.error().code == ErrorCode::transaction_too_old ||
-             !transfer.failed_versions.insert(past.version).second) {
-    LOG_INFO("copying the rows from {} without the snapshot at version {}: {}", quote_key(past.range.begin),
-             past.version, result.error().message);
-    transfer.omitted_versions.insert(past.version);
-  } else {
-    return false;
+bool RangeCopier::add_snapshot_rows(Transfer& transfer) {
+  // The rows and the digest that the requests named.
+  const Chunk base{.range = transfer.get_last_chunk().range, .mutations = transfer.get_last_chunk().mutations};
+  const std::uint64_t base_digest = transfer.copy_options.rows_digest();
+  for (const auto& [version, reply] : std::exchange(transfer.snapshot_replies, {})) {
+    Chunk past{.range = base.range, .version = version};
+    if (reply.is_unchanged() && !reply.has_error()) {
+      count_probe("copied_snapshot_unchanged");
+      past.mutations = base.mutations;
+      transfer.copy_options.set_rows_digest(base_digest);
+      transfer.past_chunks.push_back(std::move(past));
+    } else if (const Result<void> result = fill_chunk(reply, past); result) {
+      count_probe("copied_snapshot_changed");
+      transfer.received_bytes += past.mutations.size();
+      transfer.copy_options.set_rows_digest(compute_rows_digest(reply.ranges(0), transfer.copy_options));
+      transfer.past_chunks.push_back(std::move(past));
+    } else if (result.error().code != ErrorCode::transaction_too_old && transfer.snapshot_read_count > 1) {
+      // It may have waited behind the other reads, so this failure does not count.
+      transfer.has_concurrent_read_failed = true;
+      return true;
+    } else if (result.error().code == ErrorCode::transaction_too_old ||
+               !transfer.failed_versions.insert(version).second) {
+      LOG_INFO("copying the rows from {} without the snapshot at version {}: {}", quote_key(base.range.begin), version,
+               result.error().message);
+      transfer.omitted_versions.insert(version);
+    } else {
+      return false;
+    }
+    transfer.snapshot_versions.pop_back();
   }
-  transfer.snapshot_versions.pop_back();
   return true;
 }
 

@@ -43,9 +43,10 @@ class RangeCopier {
   // The copying of one missing range.
   struct Transfer {
     const std::string& get_end() const { return std::max(chunk.range.end, end); }
+    const Chunk& get_last_chunk() const { return past_chunks.empty() ? chunk : past_chunks.back(); }
 
     Chunk chunk;  // `range` is all that remains, until a reply shortens it. `version` is 0 unless a read is in flight.
-    std::uint64_t read_id = 0;
+    std::uint64_t read_id = 0;  // Shared by the reads that were sent together.
     std::size_t retained_bytes = 0;
     Duration charged_cost{};  // What the request added to next_request_time_.
     // Set after a failure. Until then the transfer occupies its slot; then another range may take it.
@@ -57,6 +58,10 @@ class RangeCopier {
     proto::CopyOptions copy_options;  // With the digest of the last rows that were read.
     std::string end;                  // Of all that remains.
     std::size_t received_bytes = 0;
+    // The last `snapshot_read_count` of snapshot_versions were requested together. These are their replies so far.
+    std::map<Version, proto::ReadReply, std::greater<>> snapshot_replies;
+    std::size_t snapshot_read_count = 0;
+    bool has_concurrent_read_failed = false;  // For this chunk.
     // The snapshots whose read has failed once for this chunk.
     std::set<Version> failed_versions;
     // The snapshots that no replica could serve. The rest of the range is copied without them.
@@ -68,10 +73,11 @@ class RangeCopier {
   std::optional<KeyRange> find_next_range();
   void request_chunk(Transfer& transfer);
   void send_read(Transfer& transfer, const KeyRange& range, Version version, Duration timeout);
-  void handle_reply(std::uint64_t read_id, proto::ReadReply& reply);
+  void request_snapshots(Transfer& transfer);
+  void handle_reply(std::uint64_t read_id, Version version, proto::ReadReply& reply);
   Result<void> add_newest_rows(Transfer& transfer, const proto::ReadReply& reply);
-  // Returns false if the chunk must be read again.
-  bool add_snapshot_rows(Transfer& transfer, const proto::ReadReply& reply);
+  // Consumes snapshot_replies. Returns false if the chunk must be read again.
+  bool add_snapshot_rows(Transfer& transfer);
   void finish_chunk(std::vector<Transfer>::iterator transfer);
   void abandon_transfer(Transfer& transfer);
 

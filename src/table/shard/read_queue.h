@@ -11,7 +11,7 @@ namespace tillerkv {
 // The reads that wait for one reader loop. Those that start a transaction get a small share of the loop, so that
 // snapshots, open transactions and the leader are not behind a backlog of new work. See journal/cold-start.md.
 // Reads of many ranges, such as the loads of caches, get about half of the loop while others wait.
-// The reads of copies go first, for up to half of the time. A copy has few in flight, and each needs the previous
+// The reads of copies go first, for up to half of the time. A copy has few in flight, and each chunk needs the previous
 // reply.
 class ReadQueue {
  public:

@@ -15,13 +15,20 @@ ShardOptions get_long_pin_options() {
   return options;
 }
 
+std::optional<proto::ReadRequest> decode_copy_request(const SimulatedFrame& frame) {
+  if (frame.get_type() != proto::Message::kReadRequest) return std::nullopt;
+  const proto::ReadRequest request = frame.decode_message().read_request();
+  return request.has_copy_options() ? std::optional(request) : std::nullopt;
+}
+
 // Each chunk takes one read for each of kMaxCopiedSnapshotCount snapshots.
 class CopyProgressTest : public testing::Test {
  protected:
   CopyProgressTest() {
     cluster.commit_rows(kRowCount, "first");
     for (std::size_t index = 0; index < kMaxCopiedSnapshotCount; ++index) {
-      const Version version = cluster.commit_rows(1, std::to_string(index));
+      // Some snapshots equal their neighbor, and some equal only a more distant one.
+      const Version version = snapshot_versions.emplace_back(cluster.commit_rows(1, std::to_string(index / 2 % 3)));
       cluster.node.loop.post([=, this] { cluster.node.router.pin_version(version); });
     }
     cluster.run_commits(500ms);
@@ -43,6 +50,14 @@ class CopyProgressTest : public testing::Test {
     });
   }
 
+  // The cluster compares each reply with its model.
+  void expect_copied_snapshots() {
+    for (const Version version : snapshot_versions) {
+      EXPECT_FALSE(cluster.read_direct('d', request_range("", "x", version)).has_error()) << version;
+    }
+  }
+
+  std::vector<Version> snapshot_versions;
   int client_read_count = 0;
   ShardCluster cluster{{{"", "abc"}, {"x", "abc"}}, get_long_pin_options()};
 };
@@ -65,6 +80,32 @@ TEST_F(CopyProgressTest, CopyContinuesWhileOtherShardsOfTargetChange) {
   }
   ASSERT_TRUE(cluster.is_durable('d'));
   EXPECT_EQ(cluster.scan_server('d', "", "x"), kRowCount);
+}
+
+TEST_F(CopyProgressTest, ReadsSmallChunkAtItsSnapshotsConcurrently) {
+  std::set<Version> requested_versions;
+  cluster.network.set_filter([&](const SimulatedFrame& frame) {
+    const auto request = decode_copy_request(frame);
+    if (request) requested_versions.insert(request->version());
+    return request && requested_versions.size() > 2 ? FrameAction::drop : FrameAction::deliver;
+  });
+  cluster.change_shards({{"", "abc", "d"}, {"x", "abc"}});
+  cluster.scheduler.run_for(1s);
+  cluster.network.set_filter(nullptr);
+  EXPECT_EQ(requested_versions.size(), 1 + kMaxCopiedSnapshotCount);
+  ASSERT_TRUE(cluster.wait_until_durable('d'));
+  expect_copied_snapshots();
+}
+
+// Concurrent reads queue for longer than their timeout.
+TEST_F(CopyProgressTest, HoldsSnapshotsOfSourceThatServesOnlySingleReadsInTime) {
+  for (const char name : {'b', 'c'}) cluster.stop_server(name);
+  set_read_duration(500ms);
+  cluster.change_shards({{"", "abc", "d"}, {"k002", "abc"}});
+  ASSERT_TRUE(cluster.wait_until_durable('d'));
+  for (const Version version : snapshot_versions) {
+    EXPECT_FALSE(cluster.read_direct('d', request_keys({"k000"}, version)).has_error()) << version;
+  }
 }
 
 // The target does not receive the commit between the two assignments.
