@@ -86,14 +86,21 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
     return std::nullopt;
   }
 
-  // Rows that were deleted to relieve full disks take space until their history has expired.
+  // Rows that were deleted to relieve full disks take space until their history has expired. A move
+  // needs the full history on another replica to start, and on its target to end.
   bool needs_history_time() const {
     const auto has_old_history = [this](const auto& entry) {
       const proto::ShardStatus* const status = entry.second.get_status();
       return status != nullptr && status->horizon() < full_disk_version_;
     };
+    const auto has_recent_copy = [](const auto& entry) {
+      const auto status = entry.second.create_view().status;
+      return status && std::ranges::any_of(status->shards(), [](const proto::ShardReport& report) {
+               return report.is_durable() && !report.has_full_history();
+             });
+    };
     return std::ranges::any_of(log_.get_topology()->shards(), &proto::Shard::incoming_size) ||
-           std::ranges::any_of(monitors_, has_old_history);
+           std::ranges::any_of(monitors_, has_recent_copy) || std::ranges::any_of(monitors_, has_old_history);
   }
 
   Result<void> execute_admin(const proto::AdminRequest& request) {

@@ -59,6 +59,7 @@ class FakeShardServer {
       status.set_has_shards(true);
       status.add_shards()->set_end(std::string(kKeySpaceEnd));
       status.mutable_shards(0)->set_is_durable(true);
+      status.mutable_shards(0)->set_has_full_history(has_full_history);
       if (error) encode_error(*error, *status.mutable_error());
       server_.broadcast_message(message);
     });
@@ -69,6 +70,7 @@ class FakeShardServer {
   std::uint64_t flushed_index = applied_index;
   bool flushes_only_on_request = false;
   bool has_log_source = false;
+  bool has_full_history = true;
   std::uint64_t records_per_step = 1000;
   std::optional<Error> error;
 
@@ -127,6 +129,16 @@ TEST_F(TableManagerTest, NeverTrimsPastWorkingServerThatHasNoReasonToFlush) {
     ASSERT_LT(log_.commit_index - servers_[2].flushed_index, 1000);
   }
   EXPECT_GT(log_.trim_index, log_.commit_index - 2000);
+}
+
+// A drain of the third replica starts only after that, and an idle cluster has no other source of history time.
+TEST_F(TableManagerTest, NeedsHistoryTimeUntilRebuiltReplicasHaveFullHistory) {
+  servers_[0].has_full_history = servers_[1].has_full_history = false;
+  run_steps(50);
+  EXPECT_TRUE(manager_.needs_history_time());
+  servers_[0].has_full_history = servers_[1].has_full_history = true;
+  run_steps(50);
+  EXPECT_FALSE(manager_.needs_history_time());
 }
 
 TEST_F(TableManagerTest, NeitherThrottlesNorTrimsBeforeFirstReport) {
