@@ -33,10 +33,13 @@ void ReadQueue::push_read(Read read) {
 }
 
 ReadQueue::Read ReadQueue::pop_read(Instant now) {
+  // Copies earn their share only while they wait.
+  if (!has_waiting_copy_read_) copy_priority_time_ = std::max(copy_priority_time_, now);
   PriorityClass& source = select_class(now);
   Read read = std::move(source.reads.front());
   source.reads.pop_front();
   source.request_bytes -= read.request_bytes;
+  has_waiting_copy_read_ = !classes_[kCopyClassIndex].reads.empty();
   return read;
 }
 

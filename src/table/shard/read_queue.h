@@ -31,9 +31,7 @@ class ReadQueue {
   // Returns an expired read before any other. Requires: !is_empty().
   Read pop_read(Instant now);
   // Must follow the execution of each popped read that has copy_options.
-  void record_copy_read(Instant start_time, Instant end_time) {
-    copy_priority_time_ = end_time + (end_time - start_time);
-  }
+  void record_copy_read(Duration duration) { copy_priority_time_ += 2 * duration; }
 
  private:
   struct PriorityClass {
@@ -45,7 +43,8 @@ class ReadQueue {
 
   // By starts_transaction, then the bulk reads, then those of copies.
   std::array<PriorityClass, 4> classes_;
-  Instant copy_priority_time_;  // Until then, the other classes precede the reads of copies.
+  Instant copy_priority_time_;          // Until then, the other classes precede the reads of copies.
+  bool has_waiting_copy_read_ = false;  // After the last pop_read.
   std::uint64_t selection_count_ = 0;
   int reads_before_bulk_count_ = 0;  // How many other reads precede the next bulk read.
 };

@@ -112,7 +112,7 @@ void ShardReader::serve_queued_reads() {
     } else {
       const bool is_copy = read.request.has_copy_options();
       serve_read(read.channel_id, *channel, read.request, read.deadline, now);
-      if (is_copy) queue_.record_copy_read(now, loop_.get_time());
+      if (is_copy) queue_.record_copy_read(loop_.get_time() - now);
     }
   }
   if (!queue_.is_empty()) queue_timer_->start(Duration::zero());
