@@ -1,7 +1,7 @@
 #include "cli/admin/diagnosis.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "cli/admin/health_observer.h"
 #include "protocol/join_refusal.h"
@@ -38,6 +38,13 @@ TEST(DiagnosisTest, ReportsNoProblemForHealthyCluster) {
   EXPECT_THAT(list_problems(state), testing::IsEmpty());
   EXPECT_EQ(get_failure_tolerance(state).log_replica_count, 1);
   EXPECT_EQ(get_failure_tolerance(state).shard_replica_count, 2);
+}
+
+// The disks of "a" and "b" were just replaced. `wait` returns, so the operator may replace that of "c" too.
+TEST(DiagnosisTest, ExpectedFailureReportsHistoryOnOneReplica) {
+  ClusterState state = make_healthy_state();
+  state.tables["c"].shard->mutable_shards(0)->set_has_full_history(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(list_problems(state).empty()), "list_problems");
 }
 
 TEST(DiagnosisTest, ReportsNodeThatDoesNotReachReadableShard) {
