@@ -9,6 +9,8 @@
 | The leader sampled the refusal at each planning, and could miss a short one. It then did not advance the history time, so the deleted rows never expired | It checks each status of a full server |
 | In the test: `status` was healthy before the node had the leader's next announcement | The test allows 5 s for the first commit, after its unchanged check of the free space |
 
-**Tests.** That test, and `SmallDiskTest.BurstDetectsDiskThatAnotherFileHasJustFilled` for the measurement. The other changes have no deterministic test.
+**Tests.** That test, and `SmallDiskTest.BurstDetectsDiskThatAnotherFileHasJustFilled` for the measurement.
+`ShardReplicaTest.ReportsFailedBackgroundFlushWithNextRecord` and `OverwrittenDiskTest.MergeBorrowsReserveOnlyTenSecondsAfterLastFlush` cover the report and the delay.
+The leader's check has no deterministic test.
 
 **Cost.** One `statvfs` for each MiB written. A disk that is full for under 200 ms now also causes a refusal of commits.

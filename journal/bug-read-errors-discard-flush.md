@@ -16,4 +16,6 @@ The damage of a restored table is now also checked again every 5 s, because read
 
 **Cost.** One more sync for each flush; not measured. A server behind the log applies no record, for any shard, while one of its shards has no source
 (`RepairTest.ExpectedFailureCopiesOtherShardsDuringWaitAtLogGap`).
+A store has one applied position and one horizon, so copying the other shards would end the reads of the kept rows at their old version. Moving them to
+`damaged/` would too, and needs twice the space. Both were rejected without being built.
 Its kept rows are outdated, and are never served as current. For an unreadable `SEQUENCE`, see [its entry](bug-unreadable-sequence-file.md).

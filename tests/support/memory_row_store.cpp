@@ -51,6 +51,8 @@ class MemoryRowStore final : public RowStore {
     return {};
   }
 
+  std::optional<Error> get_space_error() const override { return durable_state_.space_error; }
+
   std::string get_durable_metadata() const override {
     const std::lock_guard lock(mutex_);
     return durable_state_.metadata;

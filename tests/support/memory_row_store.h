@@ -21,6 +21,7 @@ struct MemoryRowState {
   Version horizon = 0;
   bool has_erased_rows = false;
   bool is_disk_nearly_full = false;
+  std::optional<Error> space_error;
   bool can_reopen_files = true;
   bool should_restore = false;
   std::map<std::uint64_t, std::string> saved_records;  // By last index.

@@ -550,12 +550,13 @@ class RocksRowStore final : public RowStore {
         write_buffer_bytes_, empty_buffer_bytes_ + std::max(space_bytes / kBufferSpaceDivisor, kMinEarlyFlushBytes));
   }
 
-  // While flushes wait for space, only a merge that discards deleted rows may take it: the history keeps the inputs.
+  // While flushes wait for space, a merge may take it only if it discards deleted rows, or no history keeps its inputs.
   Result<void> advance_compaction() {
-    const bool is_flush_waiting = is_out_of_space_ || durable_count_ < reserved_flush_count_;
-    const bool can_start_steps = !is_flush_waiting || database_.get_compactor().has_reclaimable_rows();
     const bool has_history = get_view()->flushed->history.get_oldest_version().has_value();
-    const bool is_idle = active_bytes_ == 0 && std::chrono::steady_clock::now() >= flush_time_ + kMinIdleDuration;
+    const bool should_keep_space = (is_out_of_space_ && has_history) || durable_count_ < reserved_flush_count_;
+    const bool can_start_steps = !should_keep_space || database_.get_compactor().has_reclaimable_rows();
+    const bool is_idle =
+        (active_bytes_ == 0 || is_out_of_space_) && std::chrono::steady_clock::now() >= flush_time_ + kMinIdleDuration;
     return database_.advance_compaction(history_usage_, retired_states_, can_start_steps, has_history || !is_idle);
   }
 

@@ -77,7 +77,7 @@ class SmallDiskTest : public CompactionTest {
   void SetUp() override {
     const std::string command = fmt::format(
         "exec unshare --map-root-user --mount sh -c 'mount -t tmpfs -o size={} none {} && echo $$ && exec sleep 600'",
-        kRowsBytes * 100 / 55, directory_);
+        disk_bytes_, directory_);
     holder_.reset(popen(command.c_str(), "r"));
     std::array<char, 32> line{};
     if (std::fgets(line.data(), line.size(), holder_.get()) == nullptr) GTEST_SKIP() << "cannot mount a tmpfs";
@@ -166,7 +166,45 @@ class SmallDiskTest : public CompactionTest {
   static constexpr int kPartCount = 20;
   std::unique_ptr<FILE, int (*)(FILE*)> holder_{nullptr, pclose};
   pid_t holder_pid_ = 0;
+  std::uint64_t disk_bytes_ = kRowsBytes * 100 / 55;
 };
+
+class OverwrittenDiskTest : public SmallDiskTest {
+ protected:
+  OverwrittenDiskTest() {
+    disk_bytes_ = 6 * kRowsBytes;
+    options_.write_buffer_bytes = std::size_t{64} << 20;
+  }
+};
+
+TEST_F(OverwrittenDiskTest, FlushesResumeWhenHistoryHasExpired) {
+  // Two thirds of the disk.
+  constexpr int kLiveRowCount = 4 * kRowCount;
+  for (int index = 0; index < 2 * kLiveRowCount; ++index) {
+    const std::string key = make_row_key(index * 1009 % kLiveRowCount);
+    write_version(++version_, pack_mutations({{MutationType::set, key, std::string(kValueBytes, 'v')}}));
+    if (index % 500 != 0 || store_->flush_writes()) continue;
+    require_success(store_->raise_horizon(version_));
+    ASSERT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); })) << index;
+  }
+}
+
+TEST_F(OverwrittenDiskTest, MergeBorrowsReserveOnlyTenSecondsAfterLastFlush) {
+  // The reserve is 1/8 of the store, which includes this file.
+  std::ofstream(options_.directory + "/newest/padding") << std::string(std::size_t{41} << 20, 'p');
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(options_.directory + "/reserve/4"); }));
+  // The reserve is complete once the store is closed.
+  reopen_store();
+  write_rows(/*stride=*/50, 'a');
+  const std::uint64_t live_bytes = estimate_total_size();
+  fill_disk(/*free_bytes=*/live_bytes * 3 / 2);
+  const auto start_time = std::chrono::steady_clock::now();
+  write_rows(/*stride=*/50, 'b');
+  write_version(++version_, pack_mutations({{MutationType::set, "key", std::string(3 * live_bytes, 'v')}}));
+  ASSERT_FALSE(store_->flush_writes());
+  ASSERT_TRUE(wait_until([&] { return !std::filesystem::exists(options_.directory + "/reserve/4"); }));
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, 10s);
+}
 
 TEST_F(SmallDiskTest, OverwritesAllRowsAndFreesClearedRange) {
   for (const char filler : {'a', 'b'}) {

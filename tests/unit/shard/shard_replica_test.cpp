@@ -121,6 +121,17 @@ TEST_F(ShardReplicaTest, ServesReadsAndReportsErrorWhileDiskIsFull) {
   EXPECT_EQ(cluster.scan_server('a'), kRowCount);
 }
 
+TEST_F(ShardReplicaTest, ReportsFailedBackgroundFlushWithNextRecord) {
+  ASSERT_TRUE(
+      cluster.scheduler.run_until([&] { return get_status('a').flushed_index() == cluster.log.get_point().index; }));
+  cluster.get_server('a').disk.space_error = format_error(ErrorCode::out_of_space, "injected");
+  cluster.run_commits(50ms);
+  // The harness keeps only statuses with shards, which a new topology causes.
+  cluster.change_shards({{"", "abc"}});
+  cluster.scheduler.run_for(50ms);
+  EXPECT_EQ(decode_error(get_status('a').error()).code, ErrorCode::out_of_space);
+}
+
 TEST_F(ShardReplicaTest, RebuildsCorruptStore) {
   cluster.log.trim_through(cluster.log.get_point().index);
   fail_operation('a', RowStoreOperation::read, ErrorCode::corruption);
