@@ -17,8 +17,6 @@ constexpr FailureDetector::Options kDetection{.min_timeout = 9ms, .max_timeout =
 // replacement until a record arrives, since every source may have to read the record from a slow disk.
 constexpr Duration kReplacementCost = 50ms;
 constexpr int kMaxCostFactor = 32;
-// How long to wait for the notice of a replica that may still hold the records, before accepting a gap.
-constexpr Duration kGapDelay = 1s;
 // A replica is current if it announces what was committed this long ago. Notices come every 100 ms.
 constexpr Duration kSourceCheckInterval = 250ms;
 // After leaving a source, the follower does not return to its preferred one for this long.
@@ -192,7 +190,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   const Replica* select_source() {
     const auto& replicas = directory_.get_replicas();
     const bool has_all_notices = std::ranges::all_of(replicas, [](auto& entry) { return entry.second.has_notice; });
-    const bool allows_gap = has_all_notices || loop_.get_time() - delivery_time_ >= kGapDelay;
+    const bool allows_gap = has_all_notices || loop_.get_time() - delivery_time_ >= options_.gap_delay;
     std::vector<const Replica*> best;
     int best_score = 1;
     for (const auto& [address, replica] : replicas) {

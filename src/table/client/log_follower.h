@@ -28,6 +28,8 @@ class LogFollower {
     // Whether to wait for a member that holds the next index uncommitted, instead of accepting a gap. That member may
     // have to be refilled first.
     bool awaits_uncommitted_records = true;
+    // How long to wait for the notice of a replica that may still hold the records, before accepting a gap.
+    Duration gap_delay = 1s;
     // If not 0, the source's unconsumed bytes are limited to this value, which doubles every 500 ms.
     std::uint64_t initial_window_bytes = 0;
   };

@@ -544,6 +544,8 @@ void LogReplica::detect_obsolete_log() {
   if (is_log_assigned(topology, identity_.name)) return;
   const TopologyPtr stored_topology = index_.find_topology(index_.get_last().index);
   if (stored_topology && stored_topology->index() >= topology.index()) return;
+  // A provisional truncation hides the later topologies, but keeps the saved commit point.
+  if (state_.commit_point().index() >= topology.index()) return;
   count_probe("log_found_obsolete");
   LOG_INFO("the log is obsolete: this server is no log member in the topology of index {}", topology.index());
   state_.set_has_lost_state(true);

@@ -60,5 +60,33 @@ TEST_F(LogCatchUpTest, SecondFaultStallsCommitsOnlyForTransferOfBacklog) {
   EXPECT_LT(run_load(1s), to_milliseconds(kAbsenceDuration + 1s));
 }
 
+using ShortLeaseRefillTest = Scenario;
+
+TEST_F(ShortLeaseRefillTest, MemberBehindTrimmedLogCatchesUpDespiteSilentSeed) {
+  ClusterOptions options = get_default_options();
+  options.spare_table_count = 1;
+  options.table.log.cache_bytes = 1;
+  start_cluster(options, /*has_workload=*/false);
+  for (Machine& node : get_cluster().get_nodes()) {
+    get_cluster().kill_process(node);
+    node.table_addresses.push_back(get_table(3).address);
+    get_cluster().start_process(node);
+  }
+  const Version version = expect_commit();
+  const auto get_status = [this](int index) { return get_monitor().get_log_status(get_table(index)); };
+  wait_until([&] { return get_status(1).base_index() > 0 && get_status(2).base_index() > 0; });
+  get_cluster().kill_process(get_table(0));
+  get_table(0).disk.restore_image({});
+  get_cluster().start_process(get_table(0));
+  for (int count = 0; count < 10; ++count) {
+    run_for(500ms);
+    Machine& leader = get_leader();
+    get_cluster().kill_process(leader);
+    get_cluster().start_process(leader);
+  }
+  EXPECT_GE(get_status(0).last_version(), version);
+  EXPECT_TRUE(get_status(0).is_verified());
+}
+
 }  // namespace
 }  // namespace tillerkv::simulation

@@ -13,6 +13,7 @@ class LogReadErrorTest : public Scenario {
  protected:
   void SetUp() override {
     ClusterOptions options = get_default_options();
+    options.table_count = table_count_;
     options.table.log.cache_bytes = 1;
     options.table.log.storage.segment_bytes = 8 * kBlockBytes;
     options.table.shard.flush_interval = 50s;
@@ -82,6 +83,8 @@ class LogReadErrorTest : public Scenario {
     const Database database = connect_client(get_leader());
     for (int index = 0; index < kRowCount; ++index) EXPECT_EQ(get_value(database, format_key(index)), "value");
   }
+
+  int table_count_ = 3;
 };
 
 TEST_F(LogReadErrorTest, BlocksThatAreUnreadableThroughoutStartsOfAllMembersLoseNoCommit) {
@@ -160,6 +163,30 @@ TEST_F(LogReadErrorTest, UndoneRefillKeepsCommitThatThirdMemberLacks) {
   for (Machine* machine : get_cluster().get_machines()) get_cluster().start_process(*machine);
   expect_all_rows();
   EXPECT_EQ(get_value(connect_client(get_leader()), "last"), "confirmed");
+}
+
+class AddedMemberReadErrorTest : public LogReadErrorTest {
+ protected:
+  AddedMemberReadErrorTest() { table_count_ = 4; }
+};
+
+TEST_F(AddedMemberReadErrorTest, TopologyOfFormerMemberMakesNoTruncatedLogObsolete) {
+  // A new binding follows the rows, so table 0 announces a newer topology than table 3 can read.
+  get_cluster().cut_power(get_table(2));
+  restart_tables({2});
+  get_cluster().kill_process(get_table(0));
+  replace_log_member(get_table(0), get_table(3));
+  run_for(500ms);
+  for (Machine* machine : get_cluster().get_machines()) get_cluster().cut_power(*machine);
+  make_row_unreadable(3, 2);
+  restart_tables({0, 3});
+  ASSERT_TRUE(get_log_status(3).has_lost_state());
+  clear_read_errors();
+  get_cluster().replace_disk(get_table(2), {});
+  restart_tables({0, 1, 2, 3});
+  EXPECT_FALSE(get_log_status(3).has_lost_state());
+  for (Machine& node : get_cluster().get_nodes()) get_cluster().start_process(node);
+  expect_all_rows();
 }
 
 TEST_F(LogReadErrorTest, FollowersResumeAndNoticesOmitUnreadableIndexAfterReadErrorsEnd) {

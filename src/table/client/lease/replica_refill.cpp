@@ -20,6 +20,8 @@ ReplicaRefill::ReplicaRefill(EventLoop& loop, const LogDirectory& directory, std
                 {.next_index = next_index,
                  .tail_bytes = std::numeric_limits<std::uint64_t>::max(),
                  .awaits_uncommitted_records = false,
+                 // A log replica needs no trimmed record, and a delay would start again with each lease.
+                 .gap_delay = Duration::zero(),
                  .initial_window_bytes = std::max(kMinWindowBytes, catch_up_window_bytes)},
                 {.handle_gap =
                      [this](const proto::LogBase& base) {
