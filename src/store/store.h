@@ -22,6 +22,7 @@ struct LeaseView {
   bool is_vacant = false;                     // An election could succeed now.
   bool has_writable_quorum = false;           // This node reaches a quorum of log replicas whose disks work.
   bool may_have_writable_quorum = false;      // The same if the unreachable log replicas count too.
+  int reached_log_member_count = 0;           // By this node.
   std::vector<std::string> holder_addresses;  // Nodes that may hold the lease.
   std::vector<std::string> standbys;          // In order of succession.
 

@@ -1,6 +1,7 @@
 #include "leader/role/leader_fitness.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tillerkv {
 namespace {
@@ -30,11 +31,17 @@ constexpr int kMaxIsolationDoublings = 4;
 // If the lease has returned after this many handovers, the other nodes are cut off as well.
 constexpr int kMaxUselessIsolationCount = 2;
 
+// All nodes notice a log member's failure or return within this time.
+constexpr Duration kLogDeficitDelay = 3s;
+// The delay doubles, because the successor may return the lease for another reason, such as its latency.
+constexpr int kMaxLogDeficitDoublings = 6;
+
 }  // namespace
 
 void LeaderFitness::start_lease() {
   backlog_samples_.clear();
   isolation_start_.reset();
+  log_deficit_start_.reset();
 }
 
 bool LeaderFitness::check_load(const Load& load, const Succession::Reports& reports, Instant now) {
@@ -98,6 +105,22 @@ bool LeaderFitness::check_reach(const Reach& reach, Instant now) {
   isolation_count_ = std::min(isolation_count_ + 1, kMaxIsolationDoublings);
   isolation_start_.reset();
   return true;
+}
+
+bool LeaderFitness::check_log_members(bool has_better_node, Instant now) {
+  if (!has_better_node) {
+    log_deficit_start_.reset();
+    return false;
+  }
+  if (!log_deficit_start_) log_deficit_start_ = now;
+  if (now - *log_deficit_start_ < kLogDeficitDelay * (1 << log_handover_count_)) return false;
+  log_handover_count_ = std::min(log_handover_count_ + 1, kMaxLogDeficitDoublings);
+  log_deficit_start_.reset();
+  return true;
+}
+
+void LeaderFitness::observe_log_members(int reached_count) {
+  if (reached_count > std::exchange(reached_log_member_count_, reached_count)) log_handover_count_ = 0;
 }
 
 void LeaderFitness::observe_leader(const proto::Announcement& announcement, Instant now) {

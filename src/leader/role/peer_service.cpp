@@ -184,6 +184,7 @@ proto::PeerReport PeerService::create_report() const {
   proto::PeerReport report;
   report.set_is_eligible(candidacy_.is_eligible());
   report.set_has_writable_quorum(store_.get_lease_view().has_writable_quorum);
+  report.set_reached_log_member_count(store_.get_lease_view().reached_log_member_count);
   report.set_peer_count(peers_.size());
   report.set_store_latency_us(store_.get_latency() / 1us);
   report.set_queued_store_latency_us(store_.get_queued_latency() / 1us);
@@ -204,12 +205,14 @@ void PeerService::handle_tick() {
   key_probe_.probe_key(relay_announcement_.unreadable_key(), store_.get_commit_point());
   // The leader reports to itself too, because its node adds the commits that it holds.
   send_report_(create_report());
+  fitness_.observe_log_members(store_.get_lease_view().reached_log_member_count);
   if (!succession_) return fitness_.observe_leader(relay_announcement_, now);
   update_succession();
   check_load();
   check_reach();
   check_client_rows();
   check_writable_quorum();
+  check_log_members();
   for (auto& [id, peer] : peers_) {
     ++peer.request_age;
     ++peer.input_age;
@@ -326,6 +329,20 @@ void PeerService::check_writable_quorum() {
   if (unwritable_tick_count_ < kMaxUnwritableTicks) return;
   count_probe("leader_without_writable_quorum");
   LOG_WARNING("this leader reaches no quorum of log replicas that can write, but {} does", *successor);
+  hand_over_lease(*successor);
+}
+
+// A log member gets its records from the leader, and may be the only source that a shard's replicas reach.
+void PeerService::check_log_members() {
+  const LeaseView& view = store_.get_lease_view();
+  const auto successor = find_capable_node([&](const proto::PeerReport& report) {
+    return report.has_writable_quorum() &&
+           std::cmp_greater(report.reached_log_member_count(), view.reached_log_member_count);
+  });
+  if (!fitness_.check_log_members(successor.has_value(), loop_.get_time())) return;
+  count_probe("leader_misses_log_member");
+  LOG_WARNING("this leader reaches only {} log members, and {} reaches more", view.reached_log_member_count,
+              *successor);
   hand_over_lease(*successor);
 }
 

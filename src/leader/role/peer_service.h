@@ -62,6 +62,7 @@ class PeerService {
   void check_reach();
   void check_client_rows();
   void check_writable_quorum();
+  void check_log_members();
   // Returns an eligible node whose report satisfies `is_capable`, preferably a standby.
   std::optional<std::string> find_capable_node(const std::function<bool(const proto::PeerReport&)>& is_capable) const;
   proto::Announcement describe_leadership() const;

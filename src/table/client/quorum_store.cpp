@@ -55,6 +55,7 @@ LeaseView compute_lease_view(const LogDirectory& directory) {
       view.standbys.assign(notice.standbys().begin(), notice.standbys().end());
     }
   }
+  view.reached_log_member_count = reachable_count;
   view.is_reachable = reachable_count >= get_quorum_size(*topology);
   view.has_writable_quorum = writable_count >= get_quorum_size(*topology);
   view.may_have_writable_quorum =

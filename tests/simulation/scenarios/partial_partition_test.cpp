@@ -1,3 +1,6 @@
+#include <gtest/gtest-spi.h>
+
+#include "common/test_hooks.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace tillerkv::simulation {
@@ -119,6 +122,77 @@ TEST_F(PartialPartitionTest, NodeReportsShardThatItDoesNotReach) {
   release_frames();
   run_for(3s);
   EXPECT_EQ(get_unreachable_seconds(node), 0);
+}
+
+TEST_F(PartialPartitionTest, LeaderStaysIfEveryNodeMissesOneLogMember) {
+  int table_index = 0;
+  for (const Machine& node : get_cluster().get_nodes()) {
+    get_network().set_partitioned(node.address, get_table(table_index++ % 3).address, true);
+  }
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+  run_for(20s);
+  EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
+}
+
+TEST_F(PartialPartitionTest, HandoversToSlowNodeThatReachesMoreLogMembersBackOff) {
+  const Machine& slow_node = get_follower();
+  for (const Machine& node : get_cluster().get_nodes()) {
+    if (&node != &slow_node) get_network().set_partitioned(node.address, get_table(0).address, true);
+  }
+  slow_node.host->set_loop_delay({30ms, 40ms});
+  run_for(300s);
+  EXPECT_THAT(probe_counts["leader_misses_log_member"], testing::AllOf(testing::Gt(1), testing::Le(20)));
+}
+
+class RackPartitionTest : public Scenario {
+ protected:
+  // The shard is on tables 0 to 2, and the log on tables 2 to 4.
+  void SetUp() override {
+    ClusterOptions options = get_default_options();
+    options.table_count = 5;
+    options.node.store.management.max_apply_lag_bytes = 100'000;
+    start_cluster(options, /*has_workload=*/false);
+    replace_log_member(get_table(0), get_table(3));
+    replace_log_member(get_table(1), get_table(4));
+  }
+
+  // Stalls the rows of table 0, and cuts the leader's link to `table`. Returns whether all of 30 commits succeed.
+  bool commit_beyond_apply_lag(const Machine& table) {
+    const Database database = connect_client(get_follower());
+    get_table(0).row_faults.is_write_stalled = true;
+    get_network().set_partitioned(get_leader().address, table.address, true);
+    for (int count = 0; count < 30; ++count, run_for(50ms)) {
+      const auto function = [](Transaction& transaction) -> Future<void> {
+        co_return transaction.set("row", std::string(10'000, 'x'));
+      };
+      if (!wait_for(database.run(function, 10s))) return false;
+    }
+    return true;
+  }
+};
+
+TEST_F(RackPartitionTest, CommitsWithStalledReplicaAndUnreachedLogMember) {
+  EXPECT_TRUE(commit_beyond_apply_lag(get_table(2)));
+}
+
+// Expected to fail: the nodes compare only the log members that they reach.
+TEST_F(RackPartitionTest, CommitsWithStalledReplicaAndUnreachedReplicaWithoutLog) {
+  const bool is_committed = commit_beyond_apply_lag(get_table(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_committed), "is_committed");
+}
+
+TEST_F(RackPartitionTest, ShardBehindUnreachedLogMemberAdvances) {
+  const Database database = connect_client(get_follower());
+  require_value(wait_for(set_value(database, "row", "old")));
+  for (const Machine* machine : {&get_leader(), &get_table(3), &get_table(4)}) {
+    for (int index = 0; index < 3; ++index)
+      get_network().set_partitioned(machine->address, get_table(index).address, true);
+  }
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+  require_value(wait_for(set_value(database, "row", "new")));
+  run_for(10s);
+  EXPECT_EQ(get_value(database, "row"), "new");
+  EXPECT_EQ(get_monitor().get_leader_epoch(), epoch + 1);
 }
 
 }  // namespace
