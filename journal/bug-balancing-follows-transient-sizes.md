@@ -1,9 +1,12 @@
-# Open: balancing moves shards without end while their sizes vary
+# Balancing moved shards without end while their sizes varied
 
 - **Finder:** A model, on real processes (model-labelled): 105 moves in 160 s, in [bug-wait-never-ends-under-balancing.md](bug-wait-never-ends-under-balancing.md).
 - **Symptom:** In the planner's model, 16 key ranges on 6 servers have 1 or 40 MiB at random in each round. In four consecutive periods of 400 rounds,
   318, 244, 188 and 192 had a move in progress. Without merges the moves die out (142, 19, 8, 1).
-- **Cause:** The planner balances the latest sizes, however briefly they last. Each move follows the documented rule and the limits on copies, so no promise is broken,
-  but the copies waste bandwidth and disk writes.
-- **Not fixed; no code was tried.** Smoothed sizes would also delay the moves of a bulk load, which must end before its first servers' disks fill.
-- **Test:** `TransientSizeTest.MovesEndUnderTransientSizeChanges`, an expected failure.
+- **Cause:** The planner balanced and merged by the latest sizes, however briefly they lasted.
+- **Fix:** Each replica reports a peak size, which halves in 140 s and survives splits, merges and elections. Balancing, merges and the thresholds use it.
+  An average would delay the moves of a bulk load; a peak follows growth at once.
+- **Result:** With 12 seeds on 6 or 12 servers, the first period had 7 to 18 rounds with a move, and the next seven at most one together. In the real load's
+  second minute, one move started instead of 40 (one run each).
+- **Tests:** `TransientSizeTest`. Its model servers now compute the peaks with the table server's function; its workload and seed are unchanged.
+- **Cost:** One field of `ShardReport`. After a large deletion, moves and merges follow minutes later. A restart of a server resets its peaks.

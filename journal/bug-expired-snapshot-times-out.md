@@ -11,5 +11,7 @@
 - **Tests:** `ReadRouterTest.ReturnsRevocationReasonWithOneReplicaDown`, `ReturnsTransactionTooOldForSnapshotOfExpiredVersionWithOneReplicaDown`;
   `RestartReadTest.ReturnsTransactionTooOldForExpiredVersionAboveHeldHorizon`.
 - **Cost:** Two new fields of `ReadReply`.
-- **Limit, by reading:** The read still waits for the absent replica if both others have restarted since they revoked the pin, or if a restarted one
-  has accepted a pin of the expired version. Neither can be told from lost history.
+- **After restarts:** The read still timed out if both other replicas had restarted since they revoked the pin, as a model found by reading. The last revocation
+  is now a local row, which joins the next write. `ReturnsRevocationReasonWithOneReplicaDown` restarts both, and fails without it. No real process was tested.
+- **Open:** A restart before the next flush loses that row: `ExpectedFailureReportsRevocationAfterRestartsBeforeFlush`. The history cannot wait for that flush,
+  which may need its space. By reading, the read also waits if a restarted replica has accepted a pin of the expired version.

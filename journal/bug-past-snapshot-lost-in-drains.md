@@ -19,3 +19,7 @@ without that history.
 
 **Cost.** Draining all replicas of a shard takes two retention periods instead of one, with or without snapshots. Such a snapshot can be
 left on one replica, and is lost with it: `ExpectedFailureKeepsPastSnapshotOnTwoReplicas`.
+
+**Attempt.** Starting a move only if all other working replicas stay and have the full history fixed that test. It was not kept. In the planner's model,
+growth from 3 to 6 or 9 servers took two retention periods instead of one, and to 24 three instead of two; so did drains of two and three replicas.
+The first servers of a bulk load would need disk space for that much more of it.

@@ -10,4 +10,7 @@
 - **Cost:** If the two lists differ, a chunk is read at up to twice as many versions. `PinRequest` has a new field, and a node repeats an unreleased pin for
   60 s instead of 1 s.
 - **Open:** If the client's node has stopped too, no running server knows the pin:
-  `ExpectedFailureHoldsSnapshotOfPausedClientAfterRestartsAndLossOfNode`. That needs stored pins, which were not built.
+  `ExpectedFailureHoldsSnapshotOfPausedClientAfterRestartsAndLossOfNode`.
+- **Attempt:** Each server stored its pinned versions in a local row, and restored them as silent pins. That fixed the test. It was not kept: the row is as old
+  as the last flush, so closed snapshots return and displace a pin that a running node repeats, which takes one fault fewer.
+  `SnapshotsClosedJustBeforeRestartsDoNotDisplaceSnapshotOfPausedClient` failed. A fourth quota was not tried; it would add up to 16 reads to each chunk after a restart.

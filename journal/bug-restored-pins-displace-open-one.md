@@ -10,3 +10,5 @@
 - **Cost:** A server lists up to 48 versions for a copy instead of 32, and a pin holds up to 64 more IDs.
 - **Open:** If the client is already paused during the restarts, its pin is restored too, and shares the quota with the released ones.
   A table server cannot tell them apart. `ExpectedFailureRestoredPinIsNotDisplacedByPinReleasedBeforeRestart` shows it.
+- **Attempt:** Giving that quota to the most recently renewed pins fixed the test. It was not kept, because any later pins then displace the oldest snapshot of a
+  paused client: `OldestRestoredPinIsNotDisplacedByLaterRenewal` failed.

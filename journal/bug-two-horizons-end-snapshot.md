@@ -8,5 +8,9 @@
 - **Tests:** `ReadRouterTest.WaitsForPausedReplicaWhenOpenSnapshotIsBelowTwoHorizons`, `WaitsForPausedReplicaWhenPastSnapshotIsBelowTwoHorizons`,
   `ReturnsTransactionTooOldBelowTwoHorizonsWithNewOrReleasedPin`.
 - **Cost:** If the third replica stays down, the read times out.
-- **Limit:** If the version was over 0.5 s old when its pin reached the node, as after a change of nodes, a majority may still decide until the first
-  successful read. It also decides beyond 1,024 pins on one thread of a node. Tests: `ReadRouterTest.ExpectedFailureWaitsForPausedReplica...`.
+- **Past versions:** If a version was over 0.5 s old when its pin reached the node, a majority still decided until the first successful read. The node now sends one
+  empty read ahead of such a pin, and the reply says whether the version has expired. If that read gets no reply within 1 s, the first read decides as before.
+  Tests: `WaitsForPausedReplicaBeforeFirstReadOfPastSnapshot`, `ReturnsTransactionTooOldForExpiredVersionThatOnlyAnotherShardHolds`.
+- **Open:** A majority decides beyond 1,024 pins on one thread of a node: `ExpectedFailureWaitsForPausedReplicaBeyondPinLimitOfNode`. An attempt kept the range
+  of the further pins' versions. It fixed that test, but expired versions inside the range then waited for a stopped replica, which takes only one fault:
+  `ReturnsTransactionTooOldWithOneReplicaDownBeyondPinLimitOfNode` failed. It was not kept.
