@@ -8,3 +8,4 @@ Found by a model acting as tester (model-labelled).
   A call that has cancelled no run is skipped. The two chains took 0.03 and 0.07 s (one measurement on a busy machine).
 - **Tests.** `*_takes_linear_time` and `test_run_that_starts_while_a_chain_is_being_cancelled_is_reported` in `test_interruption_nesting.py`.
 - **Limit.** A `gather` or `TaskGroup` ends a chain, because any of its children can start a run. A task is still visited for each such level above it.
+  `test_cancellation_of_nested_gathers_takes_linear_time` is expected to fail.

@@ -417,6 +417,21 @@ def test_cancellation_without_a_run_takes_linear_time(run_with_database):
     assert run_with_database(count_visits) <= 1000
 
 
+@pytest.mark.xfail(strict=True, reason="once a Database exists, each gather visits all tasks that it cancels")
+def test_cancellation_of_nested_gathers_takes_linear_time(run_with_database):
+    async def count_visits(database):
+        task = asyncio.create_task(asyncio.Event().wait())
+        for _ in range(100):
+            task = asyncio.create_task(asyncio.wait_for(asyncio.gather(task), 3600))
+        await run_iterations(3)
+        with unittest.mock.patch.object(_task_graph, "iterate_frames", wraps=_task_graph.iterate_frames) as mock:
+            task.cancel()
+            await asyncio.wait([task])
+        return mock.call_count
+
+    assert run_with_database(count_visits) <= 1000
+
+
 def test_cancellation_from_the_innermost_task_outward_takes_linear_time(run_with_database):
     async def count_calls(task_count, database):
         tasks, events = [asyncio.create_task(asyncio.Event().wait())], []
