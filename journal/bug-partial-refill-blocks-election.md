@@ -35,6 +35,10 @@ with 200 seeds.
 
 The added fault was a temporary patch, since a new kind of fault changes the schedule of every existing seed.
 
+Further seeds without a limit found [one more bug](bug-truncated-log-marked-obsolete.md). After its fix, 4,808 such seeds had no violation, and
+one made no progress. In that one, two of five disks were erased, and a third member was killed between the two manifest writes of its
+verification. It then counts as damaged until a leader verifies it, so three of five members had lost state.
+
 ## Cost
 
 None. The block is still read again only at a restart.
