@@ -77,11 +77,17 @@ void ServerMonitor::request_flush(std::uint64_t index) {
 void ServerMonitor::handle_status(proto::ShardStatus& status) {
   is_status_expected_ = false;
   detector_.record_arrival();
+  if (!status_ || status.copied_bytes() != status_->copied_bytes()) copy_progress_time_ = loop_.get_time();
   if (status.has_shards()) {
     google::protobuf::RepeatedPtrField<proto::ShardReport> shards;
     shards.Swap(status.mutable_shards());
     std::sort(shards.pointer_begin(), shards.pointer_end(),
               [](const auto* left, const auto* right) { return left->begin() < right->begin(); });
+    std::vector<std::string> begins;
+    for (const proto::ShardReport& shard : shards) {
+      if (shard.readable_from() == 0) begins.push_back(shard.begin());
+    }
+    if (std::exchange(incomplete_shard_begins_, begins) != begins) copy_progress_time_ = loop_.get_time();
     auto complete_status = std::make_shared<proto::ShardStatus>(status);
     complete_status->mutable_shards()->Swap(&shards);
     status_with_shards_ = std::move(complete_status);
@@ -126,6 +132,7 @@ ServerView ServerMonitor::create_view() const {
           .is_disk_full = is_disk_full(),
           .is_disk_filling = free_bytes != 0 && free_bytes < std::ranges::max(max_free_bytes_) / 2,
           .outage_duration = outage_start_ ? loop_.get_time() - *outage_start_ : Duration(),
+          .copy_stall_duration = status_ ? loop_.get_time() - copy_progress_time_ : Duration(),
           .flushed_index = flushed_index_,
           .status = is_bound ? status_with_shards_ : nullptr,
           .address = status_ ? link_->get_address() : "",

@@ -50,6 +50,8 @@ class ServerMonitor {
   FailureDetector detector_;
   std::optional<proto::ShardStatus> status_;
   std::shared_ptr<const proto::ShardStatus> status_with_shards_;
+  std::vector<std::string> incomplete_shard_begins_;
+  Instant copy_progress_time_;
   std::uint64_t bound_disk_id_ = 0;
   std::uint64_t flushed_index_ = 0;
   // The highest free disk space in the current window and in the previous one.

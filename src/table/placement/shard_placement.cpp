@@ -16,6 +16,8 @@ namespace {
 constexpr double kMinRelativeWeight = 0.1;
 // Free bytes that a server needs for each byte that it copies: the rows, and their first compaction.
 constexpr std::uint64_t kCopySpaceFactor = 2;
+// Several times the timeout of a copy's read.
+constexpr Duration kMinCopyStallTimeout = 30s;
 
 // Shares of the total size and of the total load. They are balanced separately, so that a server cannot offset
 // a high load with little data.
@@ -97,6 +99,26 @@ class MovePlanner {
         servers_[name].shard_indexes.push_back(index);
       }
       for (const std::string& name : shard.incoming()) add_incoming(index, name);
+    }
+  }
+
+  // A healthy target may reach no replica. Its successors are tried in cyclic order of their names, which reaches all.
+  void replace_stalled_targets() {
+    for (int index = 0; index < next_.shards_size(); ++index) {
+      for (std::string& target : *next_.mutable_shards(index)->mutable_incoming()) {
+        if (!is_copy_stalled(index, target)) continue;
+        const std::string* successor = nullptr;
+        for (const NamedServer& server : servers_) {
+          if (!can_receive_copy(server.second) || is_assigned(index, server.first) || !has_disk_space(server, index))
+            continue;
+          if (!successor || (*successor < target && server.first > target)) successor = &server.first;
+        }
+        if (!successor) continue;
+        LOG_WARNING("{} copies no rows of shard {}; copying it to {} instead", target,
+                    quote_key(next_.shards(index).begin()), *successor);
+        target = *successor;
+        add_incoming(index, target);
+      }
     }
   }
 
@@ -218,6 +240,17 @@ class MovePlanner {
       has_other_replica = true;
     }
     return !has_other_replica;
+  }
+
+  // Without a healthy source, the partial copy may hold rows that no replica can read.
+  bool is_copy_stalled(int index, const std::string& target) const {
+    const proto::ShardReport* const report = view_.find_report(target, index);
+    return report != nullptr && report->readable_from() == 0 &&
+           view_.get_server(target).copy_stall_duration >=
+               std::max(view_.options.dead_server_timeout, kMinCopyStallTimeout) &&
+           std::ranges::any_of(next_.shards(index).replicas(), [&](const std::string& name) {
+             return view_.get_server(name).is_healthy && view_.has_durable_copy(name, index);
+           });
   }
 
   bool can_receive_copy(const Server& server) const {
@@ -380,6 +413,7 @@ void plan_shard_placement(const ClusterView& view, std::span<const ShardUsage> u
     }
   }
   MovePlanner planner(view, usage, next);
+  planner.replace_stalled_targets();
   planner.start_repairs();
   planner.start_balancing();
 }

@@ -81,6 +81,21 @@ TEST_F(StalledServerTest, ReplicasWithoutLogSourceDoNotThrottleAndAreReplaced) {
   wait_until([&] { return has_shard(get_table(3)) && has_shard(get_table(4)); }, 30s);
 }
 
+TEST_F(StalledServerTest, RebuildReplacesTargetsThatReachNoSource) {
+  start_cluster(create_options(6), /*has_workload=*/false);
+  write_values(10, 100, /*key_count=*/10);
+  // Tables 3 and 4 follow the log, and are healthy.
+  intercept_frames(FrameAction::postpone, [this](const SimulatedFrame& frame) {
+    return frame.get_type() == proto::Message::kReadRequest &&
+           (frame.source_address == get_table(3).address || frame.source_address == get_table(4).address);
+  });
+  get_cluster().kill_process(get_table(0));
+  run_for(90s);
+  EXPECT_FALSE(has_shard(get_table(0)));
+  EXPECT_TRUE(has_shard(get_table(5)));
+  release_frames();
+}
+
 TEST_F(StalledServerTest, OutageAccumulatesOverLeases) {
   start_cluster(create_options(4), /*has_workload=*/false);
   get_cluster().kill_process(get_table(0));
