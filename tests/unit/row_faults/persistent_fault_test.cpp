@@ -324,8 +324,8 @@ TEST_F(PersistentFaultTest, KeepsTablesWhenEndOfManifestIsLost) {
   store_.reset();
   remove_files("MIRROR-");
   const std::uintmax_t size = fs::file_size(path);
-  // The store could otherwise ingest this table again.
-  const fs::path table_path = *list_files("newest", ".sst").rbegin();
+  // The store could otherwise ingest the second flush again. This link to its table also outlasts a merge.
+  const fs::path table_path = options_.directory + "/history/2-2.rows";
   fs::resize_file(table_path, fs::file_size(table_path) + 1);
   const std::set<fs::path> table_paths = list_files("newest", ".sst");
   fs::copy_file(path, directory_ + "/MANIFEST");
