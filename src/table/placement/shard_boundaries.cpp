@@ -11,6 +11,8 @@ namespace {
 
 // A merged shard is this far below the split thresholds, so that it is not split again soon.
 constexpr std::uint64_t kMergeDivisor = 4;
+// For a merge, a peak counts up to this multiple of the size, so that an emptied shard waits for merge_delay alone.
+constexpr std::uint64_t kMaxMergePeakFactor = 64;
 
 struct Thresholds {
   std::uint64_t size_bytes = 0;
@@ -72,7 +74,11 @@ bool can_merge_with_next(const ClusterView& view, const Thresholds& thresholds, 
            shard.incoming().empty() && shard.outgoing().empty() &&
            std::ranges::all_of(shard.replicas(), [&](auto& name) { return view.has_durable_copy(name, shard_index); });
   };
-  return usage[index].peak_size_bytes + usage[index + 1].peak_size_bytes <= thresholds.size_bytes / kMergeDivisor &&
+  // A shard that is only briefly small would soon be split again.
+  const auto get_merge_bytes = [](const ShardUsage& shard) {
+    return std::min(shard.peak_size_bytes, kMaxMergePeakFactor * shard.size_bytes);
+  };
+  return get_merge_bytes(usage[index]) + get_merge_bytes(usage[index + 1]) <= thresholds.size_bytes / kMergeDivisor &&
          usage[index].load + usage[index + 1].load <= thresholds.load / kMergeDivisor &&
          std::ranges::is_permutation(next.shards(index).replicas(), next.shards(index + 1).replicas()) &&
          is_mergeable(index) && is_mergeable(index + 1);
