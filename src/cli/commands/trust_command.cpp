@@ -27,6 +27,12 @@ Result<ExitCode> run_trust(const TrustArguments& arguments, bool is_json) {
                  fmt::format("{} is verified, with the log through index {}", name, status.last_index()));
     return ExitCode::success;
   }
+  if (arguments.accepts_risk && reply->peer.instance_id() == 0) {
+    return make_error(ErrorCode::unavailable,
+                      "{} has joined no cluster, so it cannot vote. If that persists, restart it with a running log "
+                      "member in --tables.",
+                      name);
+  }
   if (arguments.accepts_risk) {
     return make_error(ErrorCode::io_error, "{} is still unverified, with the log through index {}. {}", name,
                       status.last_index(), status.disk_error().message());

@@ -208,7 +208,9 @@ void LogDirectory::join_instance(bool accepts_minority) {
       if (context.get_instance_id() == 0) was_introduced_ = !has_seed_of_instance(instance_id);
       context.bind_instance(instance_id);
     }
-    if (contains_name(seed_addresses_, address)) best_minority = std::max(best_minority, {count, instance_id});
+    if (contains_name(seed_addresses_, address) || has_seed_of_instance(instance_id)) {
+      best_minority = std::max(best_minority, {count, instance_id});
+    }
   }
   if (accepts_minority) context.bind_instance(best_minority.second);
   if (context.get_instance_id() == 0) return;

@@ -489,6 +489,7 @@ Result<void> LogReplica::handle_initialize(ChannelId id, const proto::Topology& 
 }
 
 void LogReplica::handle_trust(ChannelId id) {
+  if (!has_joined()) return send_status(id, 0, true, true);
   LOG_WARNING("an operator declared the disk trusted at last_index={}", index_.get_last().index);
   const TopologyPtr topology = index_.find_topology(index_.get_last().index);
   state_.set_trusted_topology_index(
