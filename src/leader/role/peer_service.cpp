@@ -190,6 +190,7 @@ proto::PeerReport PeerService::create_report() const {
   report.set_queued_store_latency_us(store_.get_queued_latency() / 1us);
   report.set_machine_delay_us(tick_lateness_ / 1us);
   report.set_readable_key(key_probe_.get_readable_key());
+  report.set_conflict_retention_ms(to_milliseconds(options_.conflict_retention));
   candidacy_.describe_replay(report);
   fitness_.describe_fitness(report, loop_.get_time());
   return report;
@@ -235,14 +236,15 @@ Succession::Reports::const_iterator PeerService::find_successor(const Succession
 }
 
 // An idle leader does not raise its own floor, so the age of the versions counts too.
-Version PeerService::compute_required_floor() const {
-  const Instant oldest_time = loop_.get_time() - options_.conflict_retention + kHistoryTolerance;
+Version PeerService::compute_required_floor(Duration retention) const {
+  const Instant oldest_time = loop_.get_time() - retention + kHistoryTolerance;
   return std::max(candidacy_.get_conflict_floor(), history_.find_version(oldest_time));
 }
 
 void PeerService::update_succession() {
   const Succession::Reports reports = collect_reports();
-  succession_->update_standbys(reports, compute_required_floor(), loop_.get_time(), loop_.draw_random());
+  succession_->update_standbys(reports, compute_required_floor(options_.conflict_retention), loop_.get_time(),
+                               loop_.draw_random());
   store_.set_standbys(succession_->get_standbys());
   auto successor = succession_->find_better_leader(reports, create_report(), loop_.get_time());
   if (successor && !fitness_.is_overloaded()) hand_over_lease(std::move(*successor));
@@ -366,8 +368,14 @@ void PeerService::describe_succession(proto::NodeStatus& status) const {
   const bool has_floor = successor != reports.end() && successor->second && successor->second->has_conflict_floor();
   const Version floor = has_floor ? successor->second->conflict_floor() : std::numeric_limits<Version>::max();
   const Instant own_start = history_.find_time(candidacy_.get_conflict_floor());
-  if (floor <= std::max(compute_required_floor(), history_.find_version(own_start + kHistoryTolerance))) return;
-  const Duration remaining = history_.find_time(floor) + options_.conflict_retention - loop_.get_time();
+  // A standby with a shorter retention never gains the older history.
+  Duration retention = options_.conflict_retention;
+  if (has_floor && successor->second->conflict_retention_ms() != 0) {
+    retention = std::min<Duration>(retention, std::chrono::milliseconds(successor->second->conflict_retention_ms()));
+  }
+  if (floor <= std::max(compute_required_floor(retention), history_.find_version(own_start + kHistoryTolerance)))
+    return;
+  const Duration remaining = history_.find_time(floor) + retention - loop_.get_time();
   status.set_missing_history_ms(std::max<std::int64_t>(1, to_milliseconds(remaining)));
 }
 

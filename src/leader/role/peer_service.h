@@ -54,7 +54,7 @@ class PeerService {
   void handle_tick();
   Succession::Reports collect_reports() const;
   Succession::Reports::const_iterator find_successor(const Succession::Reports& reports) const;
-  Version compute_required_floor() const;
+  Version compute_required_floor(Duration retention) const;
   void update_succession();
   void hand_over_lease(std::string successor);
   void announce_release(const Handover& handover);

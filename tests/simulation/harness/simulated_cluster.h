@@ -78,6 +78,8 @@ class SimulatedCluster {
   // Accepts a name or an address. Returns null for anything else, such as a client.
   Machine* find_machine(std::string_view name_or_address) const;
   const ClusterOptions& get_options() const { return options_; }
+  // For the nodes that start later.
+  NodeOptions& get_node_options() { return options_.node; }
   proto::Topology get_initial_topology() const;
 
  private:

@@ -195,6 +195,17 @@ TEST_F(SuccessorTest, RollingRestartThatWaitsForHistoryKeepsOpenTransactions) {
   }
 }
 
+TEST_F(SuccessorTest, StandbysWithShorterRetentionLackNoHistory) {
+  start_nodes(3);
+  get_cluster().get_node_options().leader.conflict_retention = 3s;
+  for (Machine* node : {&get_follower(0), &get_follower(1)}) {
+    get_cluster().kill_process(*node);
+    get_cluster().start_process(*node);
+  }
+  run_load(12s, 2, 50ms);
+  EXPECT_EQ(get_node_status(get_leader()).missing_history_ms(), 0);
+}
+
 TEST_F(SuccessorTest, LossOfLeaderAndStandbysStallsForLessThan150Milliseconds) {
   start_nodes(12);
   for (const bool is_silent : {false, true}) {
