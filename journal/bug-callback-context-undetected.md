@@ -6,22 +6,16 @@ Found by a model acting as tester (model-labelled).
   and every callback of a plain future. The new tests also showed that a callback with `context=None` made the check raise `AttributeError`,
   and that a block missed a timer whose function was also in a variable.
 - **Cause.** The check selected callbacks by the marker in their context. A block made no check without a live marker, and listed no futures.
-- **Fix.** Both now use one rule. If the variables and the context do not account for every reference to the transaction, every timer and
-  callback counts, in any context. A block also counts a task that has the transaction as an argument.
+- **Fix.** For `run`, if the variables and the context do not account for every reference to the transaction, every timer and callback counts,
+  in any context. A block counts the function of a timer that it started, even if a variable also refers to it.
 - **Tests.** `tests/python/test_pending_callbacks.py`; `*_with_explicit_context_*` and `test_future_callback_that_is_ready_*` in `test_ready_queue.py`.
-- **Cost.** An older timer or callback whose closure shares the variable of `async with db.begin() as tx` now fails that block. A block pays for
-  the same search as `run`, which took 46 instead of 30 ms beside 10,000 sleeping tasks. The table has the loop's CPU time for each block, in ms,
-  before and after. Each figure is one measurement of 50 transactions on a busy machine.
+- **Cost.** The search of `run` took 46 instead of 30 ms beside 10,000 sleeping tasks.
 
-| The block | No other work | 10,000 sleeping tasks |
-| --- | --- | --- |
-| Keeps nothing | 0.14; 0.18 | 0.26; 0.15 |
-| Sets `self.tx` | 0.24; 0.28 | 0.20; 0.34 |
-| Has a local function and a timeout | 0.15; 0.40 | 0.23; 0.55 |
-| Stores the transaction in a distant object | 0.13; 5.7 | 0.16; 41 |
+**Failed attempt.** Commit 3abc069 gave blocks the search of `run`, and counted each task that had the transaction as an argument.
+That refused correct blocks, and made others 200 times slower or more (bug-block-searches-heap.md). It still missed a task with an explicit
+context whose parameter was a cell variable, as in a comprehension. It was undone.
 
-**Open.** Correct work from before a block may hold its transaction: a watchdog that receives it before `async with tx`, or a worker that keeps
-its last item. Python 3.11 records the origin of a task or callback only in its context. So a block still misses work with an explicit context
-if the transaction may have been shared before the block, and such a task unless the transaction is its argument.
-`test_late_work_that_resembles_older_work_fails_the_block` is expected to fail, and
-`test_callback_from_before_the_block_may_hold_the_transaction` has the correct program that a stricter rule would refuse.
+**Open.** A block misses the callbacks of plain futures, and work with an explicit context. Only a heap search lists plain futures, and
+Python 3.11 records the origin of a task or callback only in its context. A reference count cannot tell such work from a harmless reference
+cycle, so correct blocks would pay for the search. Those cases of the tests above are expected to fail.
+`test_callback_from_before_the_block_may_hold_the_transaction` has a correct program that a rule for all contexts would refuse.

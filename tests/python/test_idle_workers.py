@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import types
 
 import pytest
 import test_pending_work
@@ -12,6 +13,8 @@ from test_pending_work import Account, run_with_database
 import tillerkv
 
 report_small_heap = test_pending_work.report_small_heap
+
+IDLE_ERRORS = (asyncio.QueueEmpty, TimeoutError)
 
 
 def get_in_wait_for(queue):
@@ -155,6 +158,42 @@ def test_worker_that_has_finished_its_item_allows_the_commit(db, shared_cluster,
 def test_handler_that_no_timeout_reaches_allows_the_commit(db, shared_cluster, get_item):
     run_until_worker_is_idle(shared_cluster, serve_with_finally, get_item)
     assert len(db.snapshot().get_range(b"a", b"z")) == 2
+
+
+async def catch_global_types(error_types, get_item):
+    try:
+        while True:
+            item = await get_item()
+    except IDLE_ERRORS:
+        add_credit(item)
+
+
+async def catch_variable_types(error_types, get_item):
+    try:
+        while True:
+            item = await get_item()
+    except error_types:
+        add_credit(item)
+
+
+async def catch_attribute_types(error_types, get_item):
+    options = types.SimpleNamespace(error_types=error_types)
+    try:
+        while True:
+            item = await get_item()
+    except options.error_types:
+        add_credit(item)
+
+
+@pytest.mark.parametrize("is_tuple", [False, True])
+@pytest.mark.parametrize("error_type", [TimeoutError, OSError, ValueError])
+@pytest.mark.parametrize("worker", [catch_global_types, catch_variable_types, catch_attribute_types])
+def test_except_clause_is_matched_by_value(db, shared_cluster, monkeypatch, worker, error_type, is_tuple):
+    error_types = (KeyError, error_type) if is_tuple else error_type
+    monkeypatch.setitem(globals(), "IDLE_ERRORS", error_types)
+    with contextlib.suppress(tillerkv.InvalidArgumentError):
+        run_until_worker_is_idle(shared_cluster, functools.partial(worker, error_types), get_in_wait_for)
+    assert (db.snapshot().get(b"debit") is None) == issubclass(TimeoutError, error_type)
 
 
 @pytest.mark.xfail(strict=True, reason="the worker has the same references and handlers as serve_with_finally")

@@ -1,4 +1,4 @@
-"""A timer or a future's callback that holds the transaction fails `run` and `async with` alike, in any context."""
+"""Timers and callbacks that hold the transaction. `run` searches all contexts, and `async with` only its own."""
 
 import asyncio
 import contextlib
@@ -67,6 +67,11 @@ OPTIONS = {"inherited": {}, "explicit": {"context": contextvars.Context()}, "non
 parametrize_context = pytest.mark.parametrize("options", OPTIONS.values(), ids=list(OPTIONS))
 
 
+def mark_undetected_block_work(request):
+    reason = "a block identifies its work by the context, and lists no plain futures"
+    request.applymarker(pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason))
+
+
 def assert_is_refused(db, cluster, function):
     with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
         run_with_database(cluster, function)
@@ -77,7 +82,13 @@ def assert_is_refused(db, cluster, function):
 @pytest.mark.parametrize("callback_name", CALLBACKS)
 @pytest.mark.parametrize("scheduler_name", SCHEDULERS)
 @pytest.mark.parametrize("start_call", CALLS)
-def test_pending_callback_fails_the_transaction(db, shared_cluster, start_call, scheduler_name, callback_name, options):
+def test_pending_callback_fails_the_transaction(
+    request, db, shared_cluster, start_call, scheduler_name, callback_name, options
+):
+    needs_heap_search = scheduler_name == "future" or (scheduler_name == "timer" and options is OPTIONS["explicit"])
+    if needs_heap_search and start_call is not tillerkv.aio.Database.run:
+        mark_undetected_block_work(request)
+
     async def transfer_gold(tx):
         tx.add(b"debit", -1)
         pending_work.append(SCHEDULERS[scheduler_name](CALLBACKS[callback_name](tx), options))
@@ -89,7 +100,10 @@ def test_pending_callback_fails_the_transaction(db, shared_cluster, start_call, 
 @parametrize_context
 @pytest.mark.parametrize("callback_name", [*CALLBACKS, "shared_variable"])
 @pytest.mark.parametrize("scheduler_name", SCHEDULERS)
-def test_callback_in_a_variable_fails_the_block(db, shared_cluster, scheduler_name, callback_name, options):
+def test_callback_in_a_variable_fails_the_block(request, db, shared_cluster, scheduler_name, callback_name, options):
+    if scheduler_name == "future" or options is OPTIONS["explicit"] or (scheduler_name == "task" and options):
+        mark_undetected_block_work(request)
+
     async def transfer_gold(database):
         async with database.begin() as tx:
             tx.add(b"debit", -1)
@@ -100,7 +114,10 @@ def test_callback_in_a_variable_fails_the_block(db, shared_cluster, scheduler_na
 
 
 @pytest.mark.parametrize("start_call", CALLS)
-def test_task_with_explicit_context_fails_the_transaction(db, shared_cluster, start_call):
+def test_task_with_explicit_context_fails_the_transaction(request, db, shared_cluster, start_call):
+    if start_call is not tillerkv.aio.Database.run:
+        mark_undetected_block_work(request)
+
     async def transfer_gold(tx):
         tx.add(b"debit", -1)
         asyncio.create_task(credit_later(tx), context=contextvars.Context())
@@ -175,6 +192,79 @@ def test_variables_of_a_block_cause_no_heap_search(shared_cluster, begin_transac
     with unittest.mock.patch.object(_references, "list_all_work", return_value=[]) as list_all_work:
         run_with_database(shared_cluster, read_keys)
     assert list_all_work.call_count == 0
+
+
+async def create_reference_cycle(tx):
+    cycle = [tx]
+    cycle.append(cycle)
+
+
+async def read_recursively(tx):
+    async def read_node(depth):
+        return await (read_node(depth - 1) if depth else tx.get(b"node"))
+
+    await read_node(2)
+
+
+async def read_first_row(tx):
+    async def iterate_rows():
+        while True:
+            yield await tx.get(b"row")
+
+    async for row in iterate_rows():
+        return row
+
+
+@pytest.mark.parametrize("use_transaction", [create_reference_cycle, read_recursively, read_first_row])
+def test_block_whose_variable_is_a_parameter_commits_without_a_heap_search(db, shared_cluster, use_transaction):
+    async def debit_account(database, tx=None):
+        async with database.begin() as tx:
+            await use_transaction(tx)
+            tx.add(b"debit", -1)
+
+    with unittest.mock.patch.object(_references, "list_all_work", wraps=_references.list_all_work) as list_all_work:
+        run_with_database(shared_cluster, lambda database: asyncio.create_task(debit_account(database)))
+    assert db.snapshot().get(b"debit") is not None
+    assert list_all_work.call_count == 0
+
+
+@pytest.mark.parametrize("is_closure", [False, True])
+@pytest.mark.parametrize("start_call", CALLS)
+def test_timer_may_call_a_shared_actor_that_keeps_the_transaction(db, shared_cluster, start_call, is_closure):
+    class CallableAccount(Account):
+        def __call__(self):
+            pass
+
+    async def run_actor(database):
+        async def debit_account(tx):
+            account.tx = tx
+            await create_reference_cycle(tx)
+            tx.add(b"debit", -1)
+            start_timer(callback, {})
+
+        account = CallableAccount()
+        callback = (lambda: account()) if is_closure else account
+        await start_call(database, debit_account)
+
+    run_with_database(shared_cluster, run_actor)
+    assert db.snapshot().get(b"debit") is not None
+
+
+@pytest.mark.parametrize("start_call", CALLS)
+def test_result_of_a_finished_gather_child_allows_the_commit(db, shared_cluster, start_call):
+    async def load_account(tx):
+        return Account(tx)
+
+    async def raise_error():
+        raise ConnectionError
+
+    async def debit_account(tx):
+        with contextlib.suppress(ConnectionError):
+            await asyncio.gather(load_account(tx), raise_error(), asyncio.sleep(3600))
+        tx.add(b"debit", -1)
+
+    run_with_database(shared_cluster, lambda database: start_call(database, debit_account))
+    assert db.snapshot().get(b"debit") is not None
 
 
 @pytest.mark.xfail(strict=True, reason="without the block's context, the work equals work from before the block")

@@ -1,9 +1,12 @@
 """Answers questions about the control flow of a frame from its bytecode, which is that of Python 3.11."""
 
+import collections
 import dis
 import functools
+import inspect
+import sys
 from collections.abc import Iterator
-from types import CodeType, TracebackType
+from types import CodeType, FrameType, TracebackType
 
 _MAX_CACHE_SIZE = 256
 _VARIABLE_OPCODES = {*dis.haslocal, *dis.hasfree}
@@ -11,8 +14,6 @@ _RAISE_OPERATIONS = ("RERAISE", "RAISE_VARARGS")
 # The next instruction does not follow these.
 _FINAL_OPERATIONS = {"RETURN_VALUE", *_RAISE_OPERATIONS}
 _FINAL_OPERATIONS |= {"JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT"}
-# The operations that evaluate the types of an `except` clause.
-_TYPE_EXPRESSION_PREFIXES = ("LOAD_", "BUILD_TUPLE", "CACHE", "EXTENDED_ARG")
 
 
 def was_raised_in_handler(entry: TracebackType, handled_entry: TracebackType) -> bool:
@@ -54,21 +55,45 @@ def find_suppression_offset(code: CodeType, handler: int) -> int:
     return int(_find_next_jump(code, handler).argval)
 
 
-def find_matching_clause(code: CodeType, handler: int, exception_type: type[BaseException]) -> int | None:
-    """Returns the offset of the first clause of `handler` that names no type, `exception_type`, or a base of it."""
-    offset, names = handler + 2, set()
-    while (instruction := _get_instructions(code)[offset]).opname != "RERAISE":
-        clause = offset
-        while instruction.opname.startswith(_TYPE_EXPRESSION_PREFIXES):
-            names.add(instruction.argval)
-            instruction = _get_instructions(code)[instruction.offset + 2]
-        if instruction.opname != "CHECK_EXC_MATCH":
-            return clause
-        jump = _find_next_jump(code, instruction.offset)
-        if any(base.__name__ in names for base in exception_type.__mro__):
+def copy_variables(frame: FrameType) -> dict[str, object]:
+    """Returns the value of each bound variable."""
+    variables = frame.f_locals
+    values = dict(variables)
+    # The frame would keep `variables`. A fourth reference is the application's result of `locals`.
+    if sys.getrefcount(variables) <= 3:
+        variables.clear()
+    return values
+
+
+def find_matching_clause(frame: FrameType, handler: int, exception_type: type[BaseException]) -> int | None:
+    """Returns the offset of the first clause of `handler` that matches `exception_type`, or whose types are unknown."""
+    code, offset = frame.f_code, handler + 2
+    while _get_instructions(code)[offset].opname != "RERAISE":
+        if (types := _resolve_clause_types(frame, offset)) is None:
+            return offset
+        jump = _find_next_jump(code, offset)
+        if any(base is value for base in exception_type.__mro__ for value in types):
             return jump.offset + 2
         offset = jump.argval
     return None
+
+
+def _resolve_clause_types(frame: FrameType, offset: int) -> list[object] | None:
+    """Returns None if the clause at `offset` names no type, or if only the application's code can evaluate it."""
+    global_variables = collections.ChainMap(frame.f_globals, frame.f_builtins)
+    values: list[object] = []
+    while (instruction := _get_instructions(frame.f_code)[offset]).opname != "CHECK_EXC_MATCH":
+        if instruction.opname == "LOAD_GLOBAL":
+            values.append(global_variables.get(instruction.argval))
+        elif instruction.opname in ("LOAD_FAST", "LOAD_DEREF"):
+            values.append(copy_variables(frame).get(instruction.argval))
+        elif instruction.opname == "LOAD_ATTR":
+            values[-1] = inspect.getattr_static(values[-1], instruction.argval, None)
+        elif instruction.opname not in ("BUILD_TUPLE", "CACHE", "EXTENDED_ARG"):
+            return None
+        offset += 2
+    types = [element for value in values for element in (value if type(value) is tuple else [value])]
+    return types if all(issubclass(type(value), type) for value in types) else None
 
 
 def can_reraise(code: CodeType, clause: int) -> bool:

@@ -77,7 +77,7 @@ def _propagate_timeout(frame: FrameType, managers: list[Any], is_raised: bool) -
             elif is_raised and _suppresses_timeout(manager):
                 offsets.append(_bytecode.find_suppression_offset(code, handler))
                 is_raised = False
-        elif is_raised and (clause := _bytecode.find_matching_clause(code, handler, TimeoutError)):
+        elif is_raised and (clause := _bytecode.find_matching_clause(frame, handler, TimeoutError)):
             offsets.append(clause)
             is_raised = _bytecode.can_reraise(code, clause)
     return _QueueWait(offsets, is_raised)

@@ -5,12 +5,12 @@ import collections
 import contextvars
 import functools
 import gc
-import itertools
 import os
+import sys
 import threading
 import weakref
 from collections.abc import Iterable, Iterator
-from types import CoroutineType
+from types import CoroutineType, FunctionType, MethodType
 from typing import Any, NamedTuple
 
 from . import _loop_handles, _ready_queue, _references, _task_graph
@@ -22,6 +22,7 @@ _MAX_TASK_START_ITERATIONS = 4
 _MAX_CLEANUP_ITERATIONS = 256
 # The number of the event loop's newest timers whose contexts are traced, which only saves the check of all tasks.
 _TRACED_TIMER_COUNT = 256
+_FUNCTION_TYPES = (FunctionType, MethodType, functools.partial)
 
 
 class _ScopeMarker:
@@ -53,29 +54,17 @@ class WorkScope:
         return self._marker()
 
 
-class Block(NamedTuple):
-    """An `async with` block that has ended."""
-
-    task: "asyncio.Task[Any] | None"
-    reader_tasks: set[weakref.ref[Any]]
-    # Work from before the block may hold the transaction, so only a context identifies the work of the block.
-    was_shared_at_entry: bool
-    # False if the variable of the block is the only reference to the transaction.
-    has_other_references: bool
-
-    def list_coroutines(self) -> list[Any]:
-        return list(_task_graph.iterate_await_chain(self.task and self.task.get_coro()))
-
-
 class _Check(NamedTuple):
     transaction: TransactionBase
     scope: WorkScope
-    # None for the function of `run`.
-    block: Block | None
+    # True for an `async with` block, and False for the function of `run`.
+    is_block: bool
     # The references of `run` itself. This one makes them shared, so that its task does not count as their holder.
     roots: list[object]
     # The coroutines, futures and frames near `roots`, which the search of a large heap can miss.
     nearby_work: list[Any]
+    # The task of a block whose variable is the only reference to the transaction.
+    owner_task: "asyncio.Task[Any] | None" = None
 
 
 _checks_by_loop: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, list[_Check]] = weakref.WeakKeyDictionary()
@@ -104,19 +93,17 @@ async def check_function_work(
         await asyncio.sleep(0)
     nearby_work: list[Any] = []
     if _references.has_unknown_references(reference, get_root_groups, nearby_work) and (transaction := reference()):
-        _schedule_check(_Check(transaction, scope, None, roots, nearby_work))
+        _schedule_check(_Check(transaction, scope, False, roots, nearby_work))
         del transaction  # This coroutine must not hold it either.
         await asyncio.sleep(0)
 
 
-async def check_block_work(transaction: TransactionBase, scope: WorkScope, block: Block) -> None:
-    """Invalidates `transaction` within one iteration of the event loop after the return, if work holds it."""
+def check_block_work(transaction: TransactionBase, scope: WorkScope, has_other_references: bool) -> None:
+    """Invalidates `transaction` within one iteration of the event loop, if work that its block started holds it."""
     _check_ready_tasks(transaction, scope, is_variable=True, frames=[])
-    # A task may end in its next step, as after a cancellation. Its callbacks then run before the check.
-    callbacks = [callback for callback, _ in _iterate_callbacks(_list_ready_owners(scope))]
-    if _references.select_held_objects([transaction], callbacks, is_variable=True):
-        await asyncio.sleep(0)
-    _schedule_check(_Check(transaction, scope, block, [contextvars.copy_context()], []))
+    if scope.get_marker():
+        owner_task = None if has_other_references else asyncio.current_task()
+        _schedule_check(_Check(transaction, scope, True, [], [], owner_task))
 
 
 def _iterate_root_groups(
@@ -162,28 +149,13 @@ def _is_being_cancelled(task: "asyncio.Task[Any]") -> bool:
     return False
 
 
-def _needs_heap_search(check: _Check) -> bool:
-    """`run` has traced its references already. The variables of a block are visible only once its task is suspended."""
-    if (block := check.block) is None:
-        return True
-    if block.was_shared_at_entry and not check.scope.get_marker():
+def _can_have_holders(check: _Check) -> bool:
+    if check.is_block and not check.scope.get_marker():
         return False
-    coroutines = block.list_coroutines()
-    reference, reader_tasks = weakref.ref(check.transaction), block.reader_tasks
-
-    def get_root_groups() -> Iterator[list[object]]:
-        roots: list[object] = [check.transaction]  # This element stands for the reference of `check`.
-        for coroutine in reversed(coroutines):
-            # The trace follows a generator by itself.
-            roots += gc.get_referents(coroutine) if type(coroutine) is CoroutineType else [coroutine]
-        return _iterate_root_groups(reference, roots + check.roots, reader_tasks)
-
-    has_unknown_references = _references.has_unknown_references(reference, get_root_groups, check.nearby_work)
-    return has_unknown_references or _references.has_shared_closure(check.transaction, coroutines)
-
-
-def _has_background_work(check: _Check) -> bool:
-    return bool(check.block and check.block.has_other_references and check.scope.get_marker())
+    coroutines = _task_graph.iterate_await_chain(check.owner_task and check.owner_task.get_coro())
+    cells = _references.list_cells(check.transaction, coroutines)
+    # Without a closure, the references to the cell are its frame, `cells`, and the argument of `getrefcount`.
+    return not cells or sys.getrefcount(cells[0]) > 3
 
 
 def _schedule_check(check: _Check) -> None:
@@ -197,63 +169,83 @@ def _schedule_check(check: _Check) -> None:
 def _run_scheduled_checks(loop: asyncio.AbstractEventLoop) -> None:
     checks = _checks_by_loop.pop(loop)
     try:
-        with _check_lock:
-            searches = list(filter(_needs_heap_search, checks))
-            if searches or any(_has_background_work(check) for check in checks):
-                _run_checks(checks, searches)
+        if required_checks := list(filter(_can_have_holders, checks)):
+            with _check_lock:
+                _run_checks(required_checks)
     except BaseException as error:
         for check in checks:
             check.transaction._transaction.invalidate(f"the check for pending work raised {error!a}")
         raise
 
 
-def _run_checks(checks: list[_Check], searches: list[_Check]) -> None:
-    """Examines the work of each scope. For the checks in `searches`, also examines the work of all other contexts."""
-    all_work = _references.list_all_work() if searches else []
-    all_work += _references.list_promoted_work([check.scope.heap_mark for check in searches])
-    tasks, handles = asyncio.all_tasks(), [*_get_timers(), *_ready_queue.list_all_handles()]
+def _run_checks(checks: list[_Check]) -> None:
+    """Examines the work of each scope. Only for `run`, also searches the heap for the work of all other contexts."""
+    attempts = [check.transaction for check in checks if not check.is_block]
+    all_work = _references.list_all_work() if attempts else []
+    all_work += _references.list_promoted_work([check.scope.heap_mark for check in checks if not check.is_block])
+    ready_handles = _ready_queue.list_all_handles()
+    tasks, timers = asyncio.all_tasks(), [*_get_timers(), *filter(_loop_handles.is_timer, ready_handles)]
     # The search misses these after `gc.freeze`, and in a large heap.
     all_work += (*tasks, *(task.get_coro() for task in tasks))
     for check in checks:
         all_work += check.nearby_work
         check.nearby_work.clear()
     frames = _references.select_frames(all_work)
-    tasks_by_marker, callbacks_by_marker = collections.defaultdict(list), collections.defaultdict(list)
     if any(check.scope.get_marker() for check in checks):
-        for task in tasks:
-            tasks_by_marker[_get_task_marker(task)].append(task)
-    callbacks = []
-    for callback, context in itertools.chain(_iterate_callbacks(all_work), _iterate_handle_callbacks(handles)):
-        callbacks.append(callback)
-        if context and (marker := context.get(_current_marker)):
-            callbacks_by_marker[marker].append(callback)
-    # Work can have received these transactions only from their blocks, whatever its context.
-    blocks = {check.transaction: check.block for check in searches if check.block}
-    blocks = {transaction: block for transaction, block in blocks.items() if not block.was_shared_at_entry}
-    tasks_by_argument = _references.group_tasks_by_argument(tasks, list(blocks))
+        _check_scope_work(checks, tasks, timers, all_work, frames)
+    if not attempts:
+        return
 
-    for transaction, scope, block, *_ in checks:
-        marker = scope.get_marker() or _ScopeMarker()
-        new_tasks = tasks_by_marker[marker] + tasks_by_argument[id(transaction)]
-        new_work = (_select_active_tasks(new_tasks) if block else new_tasks) + callbacks_by_marker[marker]
-        transaction._check_holders(new_work, is_variable=block is not None, frames=frames)
-
-    held_transactions = _select_captured_transactions(blocks, callbacks, frames)
-    if attempts := [check.transaction for check in checks if not check.block]:
-        all_work[:] = filter(_is_pending, all_work)  # This releases the futures, which would count as shared.
-        held_transactions += _references.select_usable_objects(attempts, all_work + callbacks, frames)
-    for transaction in held_transactions:
+    # The search from a callback follows no future: that of `gather` refers to the results of its finished children.
+    callbacks = [callback for callback, _ in _iterate_callbacks(all_work)]
+    callbacks += _list_ready_callbacks(ready_handles) + _list_timer_functions(timers)
+    held_transactions = _references.select_captured_objects(attempts, callbacks, frames)
+    # This releases the callbacks and the futures, which would count as shared.
+    del callbacks
+    all_work = [*filter(_is_pending, all_work), *timers]
+    for transaction in held_transactions + _references.select_usable_objects(attempts, all_work, frames):
         transaction._transaction.invalidate(PENDING_WORK_REASON)
 
 
-def _select_captured_transactions(
-    blocks: dict[TransactionBase, Block], callbacks: list[Any], frames: list[object]
-) -> list[TransactionBase]:
-    """Returns the transactions that `callbacks` hold, or whose variable they share with the block."""
-    targets = {key: [key, *_references.list_cells(key, block.list_coroutines())] for key, block in blocks.items()}
-    all_targets = list(itertools.chain.from_iterable(targets.values()))
-    held_ids = set(map(id, _references.select_captured_objects(all_targets, callbacks, frames)))
-    return [transaction for transaction in blocks if not held_ids.isdisjoint(map(id, targets[transaction]))]
+def _check_scope_work(
+    checks: list[_Check], tasks: Iterable[Any], timers: list[Any], all_work: list[Any], frames: list[object]
+) -> None:
+    """Examines the tasks, timers and callbacks whose context has the marker of one of `checks`."""
+    tasks_by_marker, timers_by_marker = collections.defaultdict(list), collections.defaultdict(list)
+    callbacks_by_marker = collections.defaultdict(list)
+    for task in tasks:
+        if marker := _get_task_marker(task):
+            tasks_by_marker[marker].append(task)
+    for timer in timers:
+        if marker := _loop_handles.get_context(timer).get(_current_marker):
+            timers_by_marker[marker].append(timer)
+    for callback, context in _iterate_callbacks(all_work):
+        if context and (marker := context.get(_current_marker)):
+            callbacks_by_marker[marker].append(callback)
+
+    for transaction, scope, is_block, *_ in checks:
+        marker = scope.get_marker() or _ScopeMarker()
+        work: list[Any] = timers_by_marker[marker] + callbacks_by_marker[marker]
+        if is_block:
+            work += _select_active_tasks(tasks_by_marker[marker])
+        else:
+            work += tasks_by_marker[marker] + _list_ready_callbacks(_ready_queue.list_handles(_current_marker, marker))
+        transaction._check_holders(work, is_variable=is_block, frames=frames)
+        functions = _list_timer_functions(timers_by_marker[marker])
+        closures = [getattr(function, "__closure__", None) for function in functions if is_block]
+        cells = _references.list_cells(transaction, closures)
+        transaction._check_holders(functions + cells, is_variable=False)
+
+
+def _list_ready_callbacks(handles: list[Any]) -> list[Any]:
+    """Omits due timers, and the arguments of `handles`, which can be an abandoned generator."""
+    return [_loop_handles.get_callback(handle) for handle in handles if not _loop_handles.is_timer(handle)]
+
+
+def _list_timer_functions(timers: list[Any]) -> list[Any]:
+    """A function counts even if a variable also refers to it. A shared callable object, such as an actor, does not."""
+    callbacks = map(_loop_handles.get_callback, timers)
+    return [callback for callback in callbacks if type(callback) in _FUNCTION_TYPES]
 
 
 def _iterate_callbacks(work: Iterable[Any]) -> Iterator[tuple[Any, contextvars.Context | None]]:
@@ -264,15 +256,6 @@ def _iterate_callbacks(work: Iterable[Any]) -> Iterator[tuple[Any, contextvars.C
                 yield from getattr(future, "_callbacks") or ()
             except RuntimeError:  # The constructor of `future` has failed, or is running on another thread.
                 pass
-
-
-def _iterate_handle_callbacks(handles: list[Any]) -> Iterator[tuple[Any, contextvars.Context]]:
-    """Only a timer also counts with its arguments: those of a ready handle can be an abandoned generator."""
-    for handle in handles:
-        context = _loop_handles.get_context(handle)
-        yield _loop_handles.get_callback(handle), context
-        if _loop_handles.is_timer(handle):
-            yield handle, context
 
 
 def _is_pending(work: Any) -> bool:

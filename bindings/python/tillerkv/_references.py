@@ -14,7 +14,7 @@ import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from types import CellType, CodeType, CoroutineType, FrameType, FunctionType, MethodType, ModuleType
+from types import CellType, CodeType, CoroutineType, FrameType, FunctionType, ModuleType
 from typing import Any, NamedTuple, TypeVar
 
 from . import _bytecode, _idle_workers, _loop_handles, _native, _task_graph
@@ -32,7 +32,6 @@ _UNTRACED_TYPES = (asyncio.AbstractEventLoop, threading.Timer)
 _INCIDENTAL_TYPES = (contextvars.Context, FrameType)
 _OPAQUE_TYPES = (*_INCIDENTAL_TYPES, asyncio.Future)
 _SEARCHED_TYPES = (*_WORK_TYPES, asyncio.TimerHandle)
-_CALLABLE_TYPES = (FunctionType, MethodType, functools.partial)
 _OLDEST_GENERATION = 2
 # These limits keep the duration of a search independent of the application's data. The second is for each coroutine.
 _MAX_HEAP_BLOCK_COUNT = 500_000
@@ -109,32 +108,13 @@ def has_unknown_references(
     return _trace_references(id(target), expected_count, get_root_groups(), _WORK_AND_FRAME_TYPES, []) < expected_count
 
 
-def list_cells(target: object, coroutines: Iterable[Any]) -> list[Any]:
-    """Returns the variables of `coroutines` whose value is `target`, and that a closure can share."""
-    return [cell for cell in gc.get_referents(*coroutines) if type(cell) is CellType and _get_value(cell) is target]
+def list_cells(target: object, owners: Iterable[Any]) -> list[Any]:
+    """Returns the cells whose value is `target`. Each element of `owners` is a coroutine, a `__closure__`, or None."""
+    return [cell for cell in gc.get_referents(*owners) if type(cell) is CellType and _get_value(cell) is target]
 
 
 def _get_value(variable: object) -> object:
     return next(iter(gc.get_referents(variable)), None) if type(variable) is CellType else variable
-
-
-def has_shared_closure(target: object, coroutines: list[Any]) -> bool:
-    """Returns whether other code refers to a cell or callable that is a variable of `coroutines` and holds `target`."""
-    limit = _MAX_REFERENCE_COUNT
-    closures = list_cells(target, coroutines) + [
-        value
-        for value in map(_get_value, gc.get_referents(*coroutines))
-        if type(value) in _CALLABLE_TYPES
-        and _native.select_held_objects([target], [value], False, _OPAQUE_TYPES, [], [], limit)
-    ]
-    closures = list({id(closure): closure for closure in closures}.values())
-    if not closures:
-        return False
-    owned_counts = collections.Counter(
-        map(id, _native.select_held_objects(closures, coroutines, False, _OPAQUE_TYPES, closures.copy(), [], limit))
-    )
-    # The three other references are `closures`, `closure`, and the argument of `getrefcount`.
-    return any(sys.getrefcount(closure) > owned_counts[id(closure)] + 3 for closure in closures)
 
 
 def select_frames(values: Iterable[object]) -> list[object]:
@@ -221,29 +201,7 @@ def select_held_objects(
 def select_captured_objects(targets: list[_T], callbacks: list[Any], frames: list[object]) -> list[_T]:
     """Like `select_held_objects`, but bounded, because `callbacks` may own unrelated data."""
     limit = _MAX_SEARCHED_REFERENCE_COUNT
-    return targets and _native.select_held_objects(targets, callbacks, False, _OPAQUE_TYPES, [], frames, limit)
-
-
-def group_tasks_by_argument(tasks: Iterable[Any], targets: list[Any]) -> collections.defaultdict[int, list[Any]]:
-    """Maps the ID of each element of `targets` to the `tasks` whose outermost coroutine has it as an argument."""
-    target_ids, groups = set(map(id, targets)), collections.defaultdict(list)
-    for task in tasks if targets else ():
-        coroutine = task.get_coro()
-        if type(coroutine) is CoroutineType and not target_ids.isdisjoint(map(id, gc.get_referents(coroutine))):
-            value_ids = _get_variable_ids(coroutine.cr_frame)
-            for value_id in target_ids.intersection(map(value_ids.get, inspect.getargs(coroutine.cr_code).args)):
-                groups[value_id].append(task)
-    return groups
-
-
-def _get_variable_ids(frame: FrameType) -> dict[str, int]:
-    """Returns the ID of the value of each bound variable."""
-    variables = frame.f_locals
-    value_ids = dict(zip(variables, map(id, variables.values())))
-    # The frame would keep this copy of its variables. A fourth reference is the application's result of `locals`.
-    if sys.getrefcount(variables) <= 3:
-        variables.clear()
-    return value_ids
+    return _native.select_held_objects(targets, callbacks, False, _OPAQUE_TYPES, [], frames, limit)
 
 
 def select_usable_objects(targets: list[_T], work: list[Any], frames: list[object]) -> list[_T]:
@@ -266,7 +224,8 @@ def _list_live_referents(coroutine: Any, resume_offsets: list[int]) -> list[obje
     """Omits the coroutine that `coroutine` awaits, and the variables that it cannot read before it assigns them."""
     if (frame := _task_graph.get_frame(coroutine)) is None:  # It has finished on another thread.
         return []
-    code, value_ids = frame.f_code, _get_variable_ids(frame)
+    code = frame.f_code
+    value_ids = {name: id(value) for name, value in _bytecode.copy_variables(frame).items()}
     dead_names = _bytecode.find_dead_variables(code, *resume_offsets) & value_ids.keys()
     dead_keys = [(value_ids[name], name in code.co_cellvars) for name in dead_names]
     dead_keys.append((id(_task_graph.get_awaited_object(coroutine)), False))

@@ -26,8 +26,6 @@ _CallerId = tuple[bytes | None, int | None]
 _RUN_END_DELAY = 0.01
 # The references to a transaction in `__aexit__`: the caller's variable, `self`, and the argument of `getrefcount`.
 _BLOCK_REFERENCE_COUNT = 3
-# Those in `__aenter__`, without a variable: the bound `__aexit__`, `self`, and the argument of `getrefcount`.
-_ENTRY_REFERENCE_COUNT = 3
 
 
 class _Waiters:
@@ -225,8 +223,7 @@ class Transaction(_Reader, _common.TransactionBase):
         self._is_run_attempt = is_run_attempt
         # Unlike the C++ client's count, this includes the reads whose tasks have yet to receive the result.
         self._pending_read_count = 0
-        # The scope of each open block, and its `was_shared_at_entry`.
-        self._block_scopes: tuple[tuple[_pending_work.WorkScope, bool], ...] = ()
+        self._block_scopes: tuple[_pending_work.WorkScope, ...] = ()
         self._reader_tasks: set[weakref.ref[Any]] = set()
         # `client_id` and `sequence` of the first call of `commit`, whose coroutine may never start.
         self._first_id: _CallerId | None = None
@@ -261,24 +258,18 @@ class Transaction(_Reader, _common.TransactionBase):
         return self._start_commit(client_id, sequence, timeout)
 
     async def __aenter__(self) -> Self:
-        variable_count, code = sys.getrefcount(self) - _ENTRY_REFERENCE_COUNT, sys._getframe(1).f_code
-        # A closure can share even a single variable.
-        is_shared = variable_count > (0 if code.co_cellvars or code.co_freevars else 1)
-        self._block_scopes += ((_pending_work.WorkScope(), is_shared),)
+        self._block_scopes += (_pending_work.WorkScope(),)
         return self
 
     async def __aexit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
-        (scope, was_shared), self._block_scopes = self._block_scopes[-1], self._block_scopes[:-1]
+        scope, self._block_scopes = self._block_scopes[-1], self._block_scopes[:-1]
         scope.close_scope()
         if exception_type is not None or self._was_commit_called:
             return
         # A closure shares the caller's variable, and so adds no reference.
         has_other_references = sys.getrefcount(self) > _BLOCK_REFERENCE_COUNT
         if has_other_references or sys._getframe(1).f_code.co_cellvars:
-            self._has_ended |= not self._is_run_attempt
-            block = _pending_work.Block(asyncio.current_task(), self._reader_tasks, was_shared, has_other_references)
-            await _pending_work.check_block_work(self, scope, block)
-            del block  # The traceback of a failed commit would otherwise form a reference cycle with the task.
+            _pending_work.check_block_work(self, scope, has_other_references)
         await self.commit()
 
     def _check_reads(self) -> None:
@@ -286,7 +277,7 @@ class Transaction(_Reader, _common.TransactionBase):
             self._transaction.invalidate("a read was in progress at the commit; await every read")
 
     async def _await_read(self, start_read: Callable[[_native.Reader], "_native.Operation[_T]"]) -> _T:
-        if (self._is_run_attempt or self._block_scopes) and (task := asyncio.current_task()):
+        if self._is_run_attempt and (task := asyncio.current_task()):
             self._reader_tasks.add(weakref.ref(task))
             del task  # The traceback of a failed read would otherwise form a reference cycle.
         self._pending_read_count += 1
