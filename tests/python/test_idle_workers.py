@@ -160,6 +160,45 @@ def test_handler_that_no_timeout_reaches_allows_the_commit(db, shared_cluster, g
     assert len(db.snapshot().get_range(b"a", b"z")) == 2
 
 
+@pytest.mark.parametrize("get_item", [asyncio.Queue.get, *TIMED_WAITS])
+@pytest.mark.parametrize("is_item_live", [False, True])
+def test_result_is_the_same_in_each_iteration_of_a_timeout(shared_cluster, get_item, is_item_live):
+    async def discard_items(queue):
+        while True:
+            with contextlib.suppress(TimeoutError):
+                item, reply = await asyncio.wait_for(get_item(queue), timeouts.pop() if timeouts else 1e-9)
+                reply.set_result(None)
+
+    async def keep_items(queue):
+        while True:
+            with contextlib.suppress(TimeoutError):
+                item, reply = await asyncio.wait_for(get_item(queue), timeouts.pop() if timeouts else 1e-9)
+                reply.set_result(None)
+            assert item
+
+    async def check_iteration(database, iteration_count):
+        async def submit_item(tx):
+            queue.put_nowait((tx, reply))
+            await reply
+            for _ in range(iteration_count):
+                await asyncio.sleep(0)
+
+        timeouts.append(3600)
+        queue, reply = asyncio.Queue(), asyncio.Future()
+        task = asyncio.create_task((keep_items if is_item_live else discard_items)(queue))
+        try:
+            with pytest.raises(tillerkv.InvalidArgumentError) if is_item_live else contextlib.nullcontext():
+                await database.run(submit_item)
+        finally:
+            while task.cancel():
+                await asyncio.sleep(0)
+
+    # Only the first wait of a worker is long. Each later one expires in the next iteration of the loop.
+    timeouts = []
+    for iteration_count in range(12):
+        run_with_database(shared_cluster, functools.partial(check_iteration, iteration_count=iteration_count))
+
+
 async def catch_global_types(error_types, get_item):
     try:
         while True:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import inspect
 from collections.abc import Iterable, Iterator
 from types import BuiltinMethodType, CoroutineType, FrameType, MethodType
 from typing import Any, NamedTuple
@@ -33,7 +34,8 @@ def iterate_resume_offsets(work: Iterable[Any]) -> Iterator[tuple[Any, list[int]
         for element in reversed(chain):
             if _has_code(element, _QUEUE_GET_CODE):
                 wait = _QueueWait([], can_raise_timeout=False)
-            elif wait and _has_code(element, _WAIT_FOR_CODE) and _find_awaited_task(element):
+            # The task refers to no `Queue.get` before its first step, or after the timeout has cancelled it.
+            elif (task := _find_awaited_task(element)) and (wait or task.cancelled() or _is_unstarted(task)):
                 wait = _QueueWait([], can_raise_timeout=True)
             elif wait and (frame := _task_graph.get_frame(element)):
                 wait = _propagate_timeout(frame, _list_context_managers(element), wait.can_raise_timeout)
@@ -48,7 +50,8 @@ def _iterate_wait_chain(work: Any) -> Iterator[Any]:
     while type(work) is CoroutineType:
         for work in _task_graph.iterate_await_chain(work):
             yield work
-        task = _find_awaited_task(work) if _has_code(work, _WAIT_FOR_CODE) else None
+            if task := _find_awaited_task(work):  # After its timeout, `wait_for` awaits a helper coroutine.
+                break
         work = task and task.get_coro()
 
 
@@ -56,8 +59,15 @@ def _has_code(work: Any, code: object) -> bool:
     return type(work) is CoroutineType and work.cr_code is code
 
 
-def _find_awaited_task(wait_for_coroutine: object) -> "asyncio.Task[Any] | None":
-    return next((task for task in gc.get_referents(wait_for_coroutine) if issubclass(type(task), asyncio.Task)), None)
+def _is_unstarted(task: "asyncio.Task[Any]") -> bool:
+    coroutine: object = task.get_coro()
+    return type(coroutine) is CoroutineType and inspect.getcoroutinestate(coroutine) == inspect.CORO_CREATED
+
+
+def _find_awaited_task(work: object) -> "asyncio.Task[Any] | None":
+    """Returns None unless `work` is a coroutine of `wait_for` that has a task."""
+    referents = gc.get_referents(work) if _has_code(work, _WAIT_FOR_CODE) else []
+    return next((task for task in referents if issubclass(type(task), asyncio.Task)), None)
 
 
 def _list_context_managers(coroutine: object) -> list[Any]:
