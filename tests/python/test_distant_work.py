@@ -355,6 +355,30 @@ def test_promoted_work_in_a_large_heap_fails_the_run(
     assert (2 in listed_generations) == (2 in (earlier_generation, later_generation))
 
 
+def test_runs_after_a_full_collection_share_one_visit_of_a_large_heap(shared_cluster, list_instances, monkeypatch):
+    async def store_work(event, tx):
+        registry[0].append(credit_later(tx))
+        await barrier.wait()
+        await event.wait()
+        gc.collect(1)
+
+    async def run_transfers(database):
+        tasks = [asyncio.ensure_future(database.run(functools.partial(store_work, event))) for event in events]
+        await barrier.wait()
+        registry.extend([] for _ in range(100_000))
+        gc.collect()
+        for event, task in zip(events, tasks):
+            event.set()
+            with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
+                await task
+
+    registry, events, barrier = [[]], [asyncio.Event() for _ in range(3)], asyncio.Barrier(4)
+    monkeypatch.setattr(sys, "getallocatedblocks", lambda: 1_000_000)
+    run_with_database(shared_cluster, run_transfers)
+    registry.clear()
+    assert [call.args[1] for call in list_instances.call_args_list].count(2) == 1
+
+
 @pytest.mark.xfail(strict=True, reason="in a large heap, the search omits the objects that are older than the run")
 def test_callback_of_a_distant_older_future_in_a_large_heap_fails_the_run(shared_cluster, list_instances, monkeypatch):
     async def run_transfer(database):

@@ -59,10 +59,25 @@ def list_promoted_work(marks: list[HeapMark]) -> list[Any]:
     """Returns the work that `list_all_work` omits in a large heap, if it is newer than one of `marks`."""
     if not marks or not _is_heap_large():
         return []
-    position, full_collection_count = min(marks, key=lambda mark: mark.position.get_sequence())
-    work = position.list_instances_after(_WORK_AND_FRAME_TYPES)
-    # A full collection reorders the objects. It has visited the whole heap too.
-    return work if _count_full_collections() == full_collection_count else work + _get_oldest_work()
+    mark, work = min(marks, key=lambda mark: mark.position.get_sequence()), []
+    # A full collection reorders the objects, which invalidates the position.
+    if mark.full_collection_count != _count_full_collections():
+        mark, references = _replace_heap_mark(_count_full_collections())
+        work = _resolve_references(references)
+    work += mark.position.list_instances_after(_WORK_AND_FRAME_TYPES)
+    return work if mark.full_collection_count == _count_full_collections() else work + _get_oldest_work()
+
+
+@functools.lru_cache(1)
+def _replace_heap_mark(full_collection_count: int) -> tuple[HeapMark, list[weakref.ref[Any]]]:
+    """Returns a new mark and all older work. The searches after one full collection share this visit of the heap."""
+    mark, generations = create_heap_mark(), range(_OLDEST_GENERATION + 1)
+    work = [value for index in generations for value in _native.list_instances(_SEARCHED_TYPES, index)]
+    return mark, [weakref.ref(value) for value in work]
+
+
+def _resolve_references(references: list[weakref.ref[Any]]) -> list[Any]:
+    return [value for reference in references if (value := reference()) is not None]
 
 
 def _is_heap_large() -> bool:
@@ -75,7 +90,7 @@ def _count_full_collections() -> int:
 
 def _get_oldest_work() -> list[Any]:
     collection_counts = gc.get_count()[_OLDEST_GENERATION], *(stats["collections"] for stats in gc.get_stats()[1:])
-    return [value for reference in _list_oldest_work(collection_counts) if (value := reference()) is not None]
+    return _resolve_references(_list_oldest_work(collection_counts))
 
 
 @functools.lru_cache(1)
