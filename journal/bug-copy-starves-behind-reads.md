@@ -27,7 +27,7 @@ The faults differ between runs, so the times are not comparable in detail.
 | Also making up for the time of a slow client read | No | 150,580 | 65 s, to refill an empty disk | Passed |
 | The same | No | 92,579 | 55 s | Passed |
 | The final code | No | 126,328 | 63 s | Passed |
-| The same | No | 123,712 | 53 s | Passed |
+| The same | No | 123,712 | 55 s | Passed |
 
 - **Cost:** A saturated source gives clients as little as half of its time during copies. Concurrent reads carry one digest, so a chunk that changed between two
   snapshots may be sent several times, up to about 1 MiB; that counts against the rate limit.
