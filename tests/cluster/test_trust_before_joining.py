@@ -3,7 +3,7 @@
 import shutil
 
 import pytest
-from cluster_harness import get_option, set_option
+from cluster_harness import set_option
 from local_cluster import wait_until
 from test_membership import add_table
 
