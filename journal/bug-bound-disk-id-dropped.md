@@ -19,3 +19,5 @@ cover any number of starts.
 ## Cost
 
 Two such starts differ in 31 random bits instead of 63.
+
+The prefixes [lost commits](bug-original-shares-disk-id-prefix.md), and a whole list has replaced them.

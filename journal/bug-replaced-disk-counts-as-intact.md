@@ -27,5 +27,4 @@ wins an election by all members only with the disks that it has announced.
 25 bytes for each disk that a recovery admits. If a recovery with a copy is interrupted and another member then loses its disk, the original
 needs `trust`, even if the copy committed nothing.
 
-A copy that was taken between an unverified start and the binding of that start's ID has its original's prefix. The two then count as one disk,
-as any old copy does; an old and a lost disk among three are not tolerated.
+Comparing prefixes left [a variant of this loss](bug-original-shares-disk-id-prefix.md).

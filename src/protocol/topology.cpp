@@ -19,20 +19,20 @@ bool is_disk_bound(const proto::Server& server, const proto::Hello& peer) {
   return !server.is_disk_revoked() && server.disk_id() == get_newest_disk_id(peer);
 }
 
-bool descends_from_bound_disk(const proto::Server& server, const proto::Hello& peer) {
-  const auto has_bound_prefix = [&](std::uint64_t id) { return has_same_disk_prefix(id, server.disk_id()); };
-  return !server.is_disk_revoked() && (server.disk_id() == 0 || std::ranges::any_of(peer.disk_ids(), has_bound_prefix));
+bool descends_from_disk(std::uint64_t disk_id, const proto::Hello& peer, const proto::LogStatus& status) {
+  return std::ranges::count(peer.disk_ids(), disk_id) != 0 || std::ranges::count(status.disk_ids(), disk_id) != 0;
+}
+
+bool descends_from_bound_disk(const proto::Server& server, const proto::Hello& peer, const proto::LogStatus& status) {
+  return !server.is_disk_revoked() && (server.disk_id() == 0 || descends_from_disk(server.disk_id(), peer, status));
 }
 
 bool is_disk_admissible(const proto::Topology& topology, const proto::Hello& peer, const proto::LogStatus& status) {
   const proto::Server* server = find_server(topology, peer.name());
   if (!server) return false;
-  if (!status.is_verified()) return descends_from_bound_disk(*server, peer);
+  if (!status.is_verified()) return descends_from_bound_disk(*server, peer, status);
   if (!status.is_trusted()) return is_disk_bound(*server, peer);
-  if (topology.index() <= status.trusted_topology_index()) return true;
-  // An ID that only shares a prefix may belong to a copy that has replaced this disk since it was trusted.
-  return !server->is_disk_revoked() &&
-         (server->disk_id() == 0 || std::ranges::count(peer.disk_ids(), server->disk_id()) != 0);
+  return topology.index() <= status.trusted_topology_index() || descends_from_bound_disk(*server, peer, status);
 }
 
 std::uint64_t get_newest_disk_id(const proto::Hello& peer) {

@@ -25,11 +25,6 @@ inline constexpr int kShardReplicaCount = 3;
 inline constexpr int kMinLogReplicaCount = 3;
 // A log member whose LogStatus.lag_ms reaches this value is reported, and does not count as a spare.
 inline constexpr std::uint64_t kMaxLogLagMs = 2000;
-// The disk IDs of consecutive unverified starts are equal in these bits.
-inline constexpr std::uint64_t kDiskIdPrefixMask = ~std::uint64_t{0} << 32;
-inline bool has_same_disk_prefix(std::uint64_t first_id, std::uint64_t second_id) {
-  return ((first_id ^ second_id) & kDiskIdPrefixMask) == 0;
-}
 
 template <typename Names>
 bool contains_name(const Names& names, std::string_view name) {
@@ -53,8 +48,11 @@ inline std::uint64_t get_instance_id(const proto::Topology& topology) {
 
 // Returns whether `server` binds the newest disk ID of `peer`. No other process counts under that name.
 bool is_disk_bound(const proto::Server& server, const proto::Hello& peer);
-// Returns whether the disk of `peer` is the bound one, or that disk after unverified starts, or a copy of it.
-bool descends_from_bound_disk(const proto::Server& server, const proto::Hello& peer);
+// Returns whether the disk of `peer`, which reported `status`, is the disk `disk_id`, or that disk after unverified
+// starts, or a copy of it.
+bool descends_from_disk(std::uint64_t disk_id, const proto::Hello& peer, const proto::LogStatus& status);
+// The same for the disk that `server` binds. With an empty `status`, it may miss a descendant after many starts.
+bool descends_from_bound_disk(const proto::Server& server, const proto::Hello& peer, const proto::LogStatus& status);
 // Returns whether `topology` lets the disk of `peer`, which reported `status`, count in a recovery election.
 bool is_disk_admissible(const proto::Topology& topology, const proto::Hello& peer, const proto::LogStatus& status);
 // Returns the ID that only the process that sent `peer` and its verified successors have; 0 if it is no table server.

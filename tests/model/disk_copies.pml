@@ -7,7 +7,8 @@
  * log with the higher position is the higher number.
  *
  * With UNREADABLE_BLOCKS, 1 starts bound but with a provisional truncation: until it is verified, a reboot undoes its
- * appends. With EMPTY_VOTER, an empty disk named c may vote beside 0 and b. Defining a WITHOUT_ macro removes one rule.
+ * appends. With EMPTY_VOTER, an empty disk named c may vote beside 0 and b, and 0 may become unverified once a record
+ * has unbound it. Defining a WITHOUT_ macro removes one rule.
  */
 #ifndef CANDIDATE_COUNT
 #define CANDIDATE_COUNT 2
@@ -27,7 +28,11 @@
 #define IDS_OF_B (BIT(1) | BIT(4))
 #define IDS_OF_NAMES(ids) (((ids) & IDS_OF_A -> IDS_OF_A : 0) | ((ids) & IDS_OF_B -> IDS_OF_B : 0) | (ids))
 #define COUNT_NAMES(ids) ((((ids) & IDS_OF_A) != 0) + (((ids) & IDS_OF_B) != 0) + (((ids) & BIT(2)) != 0))
+#ifdef WITHOUT_EXACT_ANCESTRY
+#define WITH_DESCENDANTS(ids) ((ids) | ((ids) & 3) << 3 | ((ids) & BIT(3)) >> 3)
+#else
 #define WITH_DESCENDANTS(ids) ((ids) | ((ids) & 3) << 3)
+#endif
 
 typedef Disk {
   byte promised_epoch;
@@ -263,6 +268,9 @@ end:
   :: d_step { !(running_ids & BIT(3)) -> start_descendant(0) }
   :: d_step { running_ids & BIT(1) -> undo_refill(); start_descendant(1); running_ids = running_ids & ~BIT(1);
               disks[1].promised_epoch = 0; disks[1].log = 0 }
+#ifdef EMPTY_VOTER
+  :: d_step { was_original_unbound && (verified_ids & BIT(0)) -> verified_ids = verified_ids & ~BIT(0) }
+#endif
   :: d_step { !declared_ids && !was_original_unbound -> trust_disk(0) }
   :: d_step { !declared_ids && (running_ids & BIT(4)) -> trust_disk(4) }
   od

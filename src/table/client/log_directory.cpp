@@ -320,7 +320,9 @@ int LogDirectory::rank_replica(const Replica& replica) const {
   const proto::Server* server = topology_ ? find_server(*topology_, replica.name) : nullptr;
   if (!server) return 0;
   const proto::Hello& peer = replica.link->get_peer();
-  return server->disk_id() == get_newest_disk_id(peer) ? 2 : descends_from_bound_disk(*server, peer) ? 1 : 0;
+  return server->disk_id() == get_newest_disk_id(peer)            ? 2
+         : descends_from_bound_disk(*server, peer, /*status=*/{}) ? 1
+                                                                  : 0;
 }
 
 void LogDirectory::select_replicas() {

@@ -11,6 +11,10 @@ namespace {
 constexpr std::uint32_t kStateFormatVersion = 2;
 // No commit has this version, so an entry with it identifies a base record.
 constexpr Version kBaseRecordVersion = 0;
+// 256 KiB, which fits into the manifest's preallocated space.
+constexpr int kMaxStoredDiskIdCount = 32'768;
+// A Hello has at most 4 KiB.
+constexpr int kMaxHelloDiskIdCount = 32;
 
 bool is_base_record(const LogRecord& record) {
   bool is_base = false;
@@ -64,22 +68,22 @@ Result<void> parse_state(const std::string& bytes, const Identity& identity, con
   return {};
 }
 
-// An unverified directory may be a copy, whose original still runs. The new ID tells the two apart. The topology binds
-// the first ID or that of any later start, so the later ones share a prefix, and the newest stands for all of them.
-void add_disk_id(const Identity& identity, proto::LogState& state) {
-  auto& ids = *state.mutable_disk_ids();
-  if (ids.size() < 2) return ids.Add(identity.incarnation);
-  std::uint64_t& newest_id = *ids.rbegin();
-  newest_id = (newest_id & kDiskIdPrefixMask) | (identity.incarnation & ~kDiskIdPrefixMask);
+// Keeps the oldest and the newest of `ids`, `max_count` in total. An erased ID can only keep the disk from counting.
+void limit_disk_ids(auto& ids, int max_count) {
+  if (std::ssize(ids) > max_count) ids.erase(ids.begin() + max_count / 2, ids.end() - max_count / 2);
 }
 
 void restore_identity(RecoveredLog& log, Identity& identity) {
   proto::LogState& state = log.state;
   const TopologyPtr topology = log.index.find_topology(log.index.get_last().index);
+  // An unverified directory may be a copy, whose original still runs. The new ID tells the two apart. The earlier IDs
+  // stay, because a record that this replica lacks may bind any of them.
   if (state.disk_ids().empty() || (!log.is_verified && is_safeguard_enabled("copied_disk"))) {
-    add_disk_id(identity, state);
+    state.add_disk_ids(identity.incarnation);
+    limit_disk_ids(*state.mutable_disk_ids(), kMaxStoredDiskIdCount);
   }
   identity.disk_ids.assign(state.disk_ids().begin(), state.disk_ids().end());
+  limit_disk_ids(identity.disk_ids, kMaxHelloDiskIdCount);
   // A saved ID takes precedence: the record that replaces a provisional one may be uncommitted.
   if (topology && state.instance_id() == 0) state.set_instance_id(get_instance_id(*topology));
   identity.context->bind_instance(state.instance_id());

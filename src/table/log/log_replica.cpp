@@ -183,7 +183,7 @@ void LogReplica::record_admissions(const proto::VoteRequest& request) {
   auto& admissions = *state_.mutable_admissions();
   for (const proto::Admission& admission : request.admissions()) {
     const auto entry = std::ranges::find_if(admissions, [&](const proto::Admission& stored) {
-      return stored.name() == admission.name() && has_same_disk_prefix(stored.disk_id(), admission.disk_id());
+      return stored.name() == admission.name() && stored.disk_id() == admission.disk_id();
     });
     (entry == admissions.end() ? *admissions.Add() : *entry) = admission;
   }
@@ -568,6 +568,7 @@ void LogReplica::describe_replica(proto::LogStatus& status) const {
   status.set_is_trusted(is_trusted());
   status.set_trusted_topology_index(state_.trusted_topology_index());
   *status.mutable_admissions() = state_.admissions();
+  if (state_.disk_ids_size() > std::ssize(identity_.disk_ids)) *status.mutable_disk_ids() = state_.disk_ids();
   status.set_suspicion_timeout_us(lease_.get_suspicion_timeout() / 1us);
   if (has_fork()) status.set_fork_reason(identity_.context->get_fork_reason());
   status.set_has_lost_state(state_.has_lost_state() || state_.is_truncation_provisional());

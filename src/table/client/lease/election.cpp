@@ -49,11 +49,6 @@ std::vector<proto::Admission> list_undecided_admissions(const auto& statuses, co
   return admissions;
 }
 
-bool descends_from_admitted_disk(const proto::Admission& admission, const proto::Hello& peer) {
-  return admission.name() == peer.name() &&
-         std::ranges::any_of(peer.disk_ids(), std::bind_front(has_same_disk_prefix, admission.disk_id()));
-}
-
 // Considers the members according to the log with the highest position.
 bool has_member_with_lost_state(const auto& statuses) {
   const auto highest =
@@ -161,7 +156,7 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
     // A trust that does not apply leaves the disk as good as an unverified one.
     const bool is_trusted_descendant =
         status->is_trusted() && replica &&
-        descends_from_bound_disk(*find_server(topology, name), replica->link->get_peer());
+        descends_from_bound_disk(*find_server(topology, name), replica->link->get_peer(), *status);
     if (!is_admissible && !is_trusted_descendant) {
       count_probe("election_heard_unbound_disk");
       continue;
@@ -169,7 +164,11 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
     admissible_names.push_back(name);
     if (is_admissible && status->is_verified() && status->is_trusted()) trusted_names.push_back(name);
     const auto is_own_admission = [&](const proto::Admission& admission) {
-      return !replica || descends_from_admitted_disk(admission, replica->link->get_peer());
+      return !replica || descends_from_disk(admission.disk_id(), replica->link->get_peer(), *status);
+    };
+    // The admission of an ancestor would not exclude that ancestor's other descendants.
+    const auto admits_newest_id = [&](const proto::Admission& admission) {
+      return !replica || admission.disk_id() == get_newest_disk_id(replica->link->get_peer());
     };
     const std::vector<proto::Admission> undecided_admissions =
         list_undecided_admissions(statuses, highest->second, name);
@@ -179,7 +178,7 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
       ++verified_count;
       may_be_replaced = !undecided_admissions.empty();
       undecided_count += may_be_replaced;
-    } else if (phase_ != Request::PRE_VOTE && std::ranges::none_of(admissions_, is_own_admission)) {
+    } else if (phase_ != Request::PRE_VOTE && std::ranges::none_of(admissions_, admits_newest_id)) {
       has_unannounced_admission = true;
     }
     if (may_be_replaced) {

@@ -107,8 +107,8 @@ void LogWriter::update_disk_bindings() {
     const proto::Server& server = *find_server(*topology_, name);
     if (server.is_disk_revoked() && progress.durable_index < topology_->index()) continue;
     const proto::Hello& peer = replica->link->get_peer();
-    const bool can_bind =
-        server.is_disk_revoked() || (progress.needs_verification && descends_from_bound_disk(server, peer));
+    const bool can_bind = server.is_disk_revoked() ||
+                          (progress.needs_verification && descends_from_bound_disk(server, peer, /*status=*/{}));
     count_probe(can_bind ? "log_disk_bound" : "log_disk_revoked");
     proto::Topology next = *topology_;
     bind_disk(peer, /*is_revoked=*/!can_bind, next);
