@@ -5,8 +5,8 @@
   `status` advised reported success, but no leader was elected. Commit 7d41fee recovered.
 - **Cause:** The [rules against the capture by an earlier cluster](bug-earlier-cluster-captures-servers.md) let a process join a minority of
   the log only if one of those replicas was its seed. A server that has not joined does not vote, but it accepted `trust`.
-- **Fix:** Any running seed of that cluster suffices, with or without a log. If every seed is dead, nothing says which cluster the operator
-  means, so `trust` changes nothing and fails with the remedy.
+- **Fix:** Before the server has joined, `trust` changes nothing and fails with the remedy: a restart with a running log member in `--tables`.
+- **Undone:** Joining a minority through a seed without a log. A second tester showed that this lets
+  [an earlier cluster capture a node](bug-leftover-seed-captures-node.md), which loses commits.
 - **Test:** `test_successful_trust_restores_quorum`.
-- **Cost:** With only dead seeds, the server needs a restart with another `--tables`. The tester's variant with a dead seed does not do
-  that, and therefore still ends without a leader.
+- **Cost:** The restart, which 7d41fee did not need. The tester's script makes none, and therefore still ends without a leader.

@@ -124,7 +124,8 @@ void LogDirectory::add_replica(const std::string& address, bool is_only_seed) {
   };
   handlers.handle_close = [this, &replica, address](const Error& error) {
     // A server with another cluster ID causes the same error.
-    if (error.code == ErrorCode::wrong_cluster && is_join_unconfirmed() && contains_name(seed_addresses_, address)) {
+    if (error.code == ErrorCode::wrong_cluster && is_node_ && contains_name(seed_addresses_, address) &&
+        !reached_seed_addresses_.contains(address) && !foreign_seed_addresses_.contains(address)) {
       seed_probe_.probe_address(address);
     }
     if (replica.name.empty()) return;
@@ -208,9 +209,7 @@ void LogDirectory::join_instance(bool accepts_minority) {
       if (context.get_instance_id() == 0) was_introduced_ = !has_seed_of_instance(instance_id);
       context.bind_instance(instance_id);
     }
-    if (contains_name(seed_addresses_, address) || has_seed_of_instance(instance_id)) {
-      best_minority = std::max(best_minority, {count, instance_id});
-    }
+    if (contains_name(seed_addresses_, address)) best_minority = std::max(best_minority, {count, instance_id});
   }
   if (accepts_minority) context.bind_instance(best_minority.second);
   if (context.get_instance_id() == 0) return;
@@ -233,8 +232,9 @@ bool LogDirectory::has_seed_of_instance(std::uint64_t instance_id) const {
 
 // The seeds now name another cluster, which this node would join after a restart, and which its clients may expect.
 void LogDirectory::handle_seed_instance(const std::string& address, bool is_foreign) {
-  if (!is_foreign || !is_join_unconfirmed()) return;
-  was_introduced_ = false;
+  if (!is_foreign || identity_.context->has_left_cluster()) return;
+  foreign_seed_addresses_.insert(address);
+  if (!is_join_unconfirmed() && 2 * foreign_seed_addresses_.size() <= seed_addresses_.size()) return;
   LOG_ERROR("service has stopped: {} in --tables belongs to another cluster; check --tables, and restart this node",
             address);
   identity_.context->leave_cluster(address);
@@ -256,6 +256,7 @@ void LogDirectory::adopt_notice(Replica& replica) {
   const std::string& address = replica.link->get_address();
   if (replica.link->get_peer().instance_id() != 0 && contains_name(seed_addresses_, address)) {
     reached_seed_addresses_.insert(address);
+    foreign_seed_addresses_.erase(address);
   }
   reported_seed_addresses_.insert(notice.history().seed_addresses().begin(), notice.history().seed_addresses().end());
   if (topology && topology_) {

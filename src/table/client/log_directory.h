@@ -126,6 +126,7 @@ class LogDirectory {
   CommitPoint known_point_;
   std::vector<std::string> seed_addresses_;
   std::set<std::string> reached_seed_addresses_;
+  std::set<std::string> foreign_seed_addresses_;  // They have answered only for another instance.
   std::set<std::string> reported_seed_addresses_;
   std::string join_obstacle_;
   bool was_introduced_ = false;

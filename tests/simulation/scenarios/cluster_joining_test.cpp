@@ -61,6 +61,17 @@ class ClusterJoiningTest : public IdentityTest {
     for (const std::string& name : topology.log_members()) require_value(wait_for(initialize_table(name, topology)));
   }
 
+  // Node 0 of a second cluster restarts before its table servers, with a server of the first one as a further seed.
+  void restart_with_leftover_seed() {
+    create_cluster({4, 5, 6});
+    write_item("second");
+    kill_tables({4, 5, 6});
+    get_cluster().kill_process(get_node());
+    get_node().table_addresses.push_back(get_table(0).address);
+    get_cluster().start_process(get_node());
+    run_for(5s);
+  }
+
   void expect_separate_clusters(std::initializer_list<int> indexes) {
     const int server_count = get_monitor().get_topology().servers_size();
     create_cluster(indexes);
@@ -143,6 +154,35 @@ TEST_F(ClusterJoiningTest, IntroducedNodeLeavesEarlierClusterWhenItsSeedJoinsAno
   get_cluster().kill_process(get_node());
   get_cluster().start_process(get_node());
   EXPECT_EQ(read_item(), "absent");
+}
+
+TEST_F(ClusterJoiningTest, NodeLeavesClusterWhenMostSeedsBelongToAnother) {
+  restart_with_leftover_seed();
+  start_tables({4, 5, 6});
+  run_for(3s);
+  proto::Message request;
+  request.mutable_read_request();
+  EXPECT_EQ(get_result_name(wait_for(send_request(get_node(), request))), "wrong_cluster");
+}
+
+TEST_F(ClusterJoiningTest, NodeStaysWhenMinorityOfSeedsBelongsToAnotherCluster) {
+  create_cluster({4});
+  write_item("second");
+  kill_tables({4});
+  get_cluster().kill_process(get_node());
+  for (const int index : {0, 1}) get_node().table_addresses.push_back(get_table(index).address);
+  get_cluster().start_process(get_node());
+  run_for(5s);
+  start_tables({4});
+  run_for(5s);
+  EXPECT_EQ(read_item(), "first");
+}
+
+// Expected failure. See journal/bug-leftover-seed-captures-node.md.
+TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterCapturesNodeThroughItsOnlyRunningSeed) {
+  restart_with_leftover_seed();
+  const std::string value = read_item();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "first"), "first");
 }
 
 // Expected failure. See journal/bug-earlier-cluster-captures-servers.md.
