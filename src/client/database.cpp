@@ -156,7 +156,7 @@ Future<void> Session::close(Timeout timeout) const {
   return core.start_operation<void, Ordering::ordered>(
       [state = state_, deadline = core.compute_deadline(timeout)](Promise<void> promise) {
         state->core->get_sessions().close_session(
-            state->entry, deadline,
+            state->entry, state->waiting_commits, deadline,
             [promise = std::move(promise)](Result<void> result) { promise.set_result(std::move(result)); });
       });
 }

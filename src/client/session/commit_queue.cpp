@@ -16,6 +16,11 @@ void CommitQueue::add_entry(const std::shared_ptr<CommitQueue>& queue, const std
   queue->send_ready_commits(delays);
 }
 
+void CommitQueue::add_task(Task task, DelayQueue& delays) {
+  entries_.push_back(std::make_shared<Entry>(std::move(task), true));
+  send_ready_commits(delays);
+}
+
 void CommitQueue::send_ready_commits(DelayQueue& delays) {
   while (!entries_.empty() && entries_.front()->is_ready) {
     const std::shared_ptr<Entry> entry = std::move(entries_.front());

@@ -21,6 +21,8 @@ class CommitQueue {
   // then.
   static void add_entry(const std::shared_ptr<CommitQueue>& queue, const std::shared_ptr<Entry>& entry,
                         DelayQueue& delays, Instant deadline);
+  // Runs `task` after all earlier entries, each of which has a deadline.
+  void add_task(Task task, DelayQueue& delays);
   // Call after setting is_ready.
   void send_ready_commits(DelayQueue& delays);
 

@@ -152,7 +152,8 @@ void SessionRegistry::finish_session(Handle session) {
   for (Task& task : tasks) task();
 }
 
-void SessionRegistry::close_session(Handle session, Instant deadline, CloseCallback callback) {
+void SessionRegistry::close_session(Handle session, CommitQueue& waiting_commits, Instant deadline,
+                                    CloseCallback callback) {
   const auto shared_callback = std::make_shared<CloseCallback>(std::move(callback));
   const DelayQueue::Handle timeout = delays_.schedule_task(deadline, [this, shared_callback] {
     std::exchange(*shared_callback, nullptr)(std::unexpected(
@@ -166,7 +167,8 @@ void SessionRegistry::close_session(Handle session, Instant deadline, CloseCallb
   });
   session->is_closing = true;
   session->closing_source.request_stop();
-  session->pipeline && !session->is_closed ? session->pipeline->close() : end_session(session);
+  if (session->pipeline && !session->is_closed) return session->pipeline->close();
+  waiting_commits.add_task([this, session] { end_session(session); }, delays_);
 }
 
 void SessionRegistry::end_session(Handle session) {

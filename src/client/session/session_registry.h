@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/connection/request_dispatcher.h"
+#include "client/session/commit_queue.h"
 #include "client/session/sequence_tracker.h"
 
 namespace tillerkv::client {
@@ -56,7 +57,7 @@ class SessionRegistry {
 
   // Refuses further commits, waits for the pending ones, and acknowledges their outcomes. If `deadline` passes first,
   // `callback` gets `timeout`, and the rest continues.
-  void close_session(Handle session, Instant deadline, CloseCallback callback);
+  void close_session(Handle session, CommitQueue& waiting_commits, Instant deadline, CloseCallback callback);
   // Continues the closing of a session that has no call left.
   void end_session(Handle session);
   // Closes the sessions that have no pending commit, and runs `task` when that has finished, or at `deadline`.

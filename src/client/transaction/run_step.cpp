@@ -31,7 +31,7 @@ void RunStep::finish_attempt(std::shared_ptr<TransactionState> attempt, bool has
   call.step_promise = std::move(promise);
   if (call.result) return deliver_result(call, *call.result);
   RunStep step(std::move(attempt));
-  if (!state.has_pending_reads() || (state.write_error_ && !has_function_failed))
+  if (!state.has_pending_reads() || (state.write_error_ && !has_function_failed && state.get_snapshot_version() == 0))
     return step.submit_attempt(has_function_failed);
   state.wait_for_reads(state.run_->deadline, [step = std::move(step), has_function_failed]() mutable {
     step.submit_attempt(has_function_failed);
@@ -100,11 +100,7 @@ void RunStep::submit_attempt(bool has_function_failed) {
   // Whatever the function made of a failed read, it did not see the data that it asked for.
   if (attempt.read_error_) return handle_failure(Error(*attempt.read_error_));
   if (core.is_closed()) return finish_run(std::unexpected(make_closed_error()));
-  if (attempt.write_error_ && !has_function_failed) {
-    attempt.release_watches(/*is_committed=*/false);
-    attempt.record_commit_result(std::unexpected(*attempt.write_error_));
-    return finish_run(std::unexpected(*attempt.write_error_));
-  }
+  if (attempt.write_error_ && !has_function_failed) return handle_invalid_attempt(*attempt.write_error_);
   if (attempt.has_pending_reads()) {
     return handle_failure(
         classify_unapplied_error(format_error(ErrorCode::timeout, "the timeout expired while reads were in progress")));
@@ -124,16 +120,33 @@ void RunStep::submit_attempt(bool has_function_failed) {
   }
   attempt.run_->plan_reservation(core.get_loop());
   attempt.start_commit(std::nullopt, attempt.run_->deadline, [step = *this](const Result<Version>& result) mutable {
-    result ? step.finish_run({}) : step.handle_failure(result.error());
+    if (result) return step.finish_run({});
+    const bool is_invalid = result.error().code == ErrorCode::too_large && !step.attempt_->has_submitted_;
+    is_invalid ? step.handle_invalid_attempt(result.error()) : step.handle_failure(result.error());
   });
+}
+
+// An invalid call or an excessive size may result from outdated reads, so `error` is final only if they are current.
+void RunStep::handle_invalid_attempt(Error error) {
+  TransactionState& attempt = *attempt_;
+  is_attempt_invalid_ = true;
+  attempt.release_watches(/*is_committed=*/false);
+  attempt.record_commit_result(std::unexpected(std::move(error)));
+  attempt.get_snapshot_version() == 0 ? finish_validated_run() : validate_attempt();
+}
+
+void RunStep::finish_validated_run() {
+  finish_run(is_attempt_invalid_ ? std::unexpected(attempt_->commit_result_->error()) : Result<void>());
 }
 
 void RunStep::validate_attempt() {
   TransactionState& attempt = *attempt_;
   // Without reads, only a fence can invalidate the result.
   if (attempt.run_->is_snapshot_confirmed || (attempt.get_snapshot_version() == 0 && !attempt.session_)) {
-    if (attempt.run_->is_snapshot_confirmed) attempt.record_commit_result(attempt.get_snapshot_version());
-    return finish_run({});
+    if (attempt.run_->is_snapshot_confirmed && !is_attempt_invalid_) {
+      attempt.record_commit_result(attempt.get_snapshot_version());
+    }
+    return finish_validated_run();
   }
   // Reads that are too large to validate are repeated at a confirmed version.
   const bool has_reads = attempt.check_size({}).has_value();
@@ -144,8 +157,8 @@ void RunStep::validate_attempt() {
 
 void RunStep::handle_validation(Response& response, bool has_reads) {
   const Result<Version> result = TransactionState::decode_commit_result(response);
-  if (has_reads || !result) attempt_->record_commit_result(result);
-  if (result && (has_reads || *result == attempt_->get_snapshot_version())) return finish_run({});
+  if (!is_attempt_invalid_ && (has_reads || !result)) attempt_->record_commit_result(result);
+  if (result && (has_reads || *result == attempt_->get_snapshot_version())) return finish_validated_run();
   if (result) return begin_attempt(*result);
   if (result.error().code != ErrorCode::conflict && result.error().code != ErrorCode::transaction_too_old) {
     return handle_failure(result.error());

@@ -31,6 +31,8 @@ class RunStep {
   static void deliver_result(RunCall& call, Result<void> result);
 
   void submit_attempt(bool has_function_failed);
+  void handle_invalid_attempt(Error error);
+  void finish_validated_run();
   void validate_attempt();
   void handle_validation(Response& response, bool has_reads);
   void handle_failure(const Error& error);
@@ -39,6 +41,7 @@ class RunStep {
   void finish_run(Result<void> result);
 
   std::shared_ptr<TransactionState> attempt_;
+  bool is_attempt_invalid_ = false;  // The commit result of `attempt_` is the error to report after the validation.
 };
 
 }  // namespace tillerkv::client

@@ -87,16 +87,38 @@ TEST_F(RunAfterCloseTest, RunEndHasResultOfCall) {
 
 using CloseTest = ClientFixture;
 
+TEST_F(CloseTest, SessionCloseRefusesOnlyLaterCommitsWhileOneWaitsForWatch) {
+  const Session session = open_session();
+  const auto start_write = [](const Transaction& transaction) {
+    EXPECT_TRUE(transaction.set("key", "value"));
+    return transaction.commit();
+  };
+  const Transaction watching_transaction = session.begin();
+  std::ignore = watching_transaction.watch("mail");
+  Future<Version> first_commit = start_write(watching_transaction);
+  Future<Version> second_commit = start_write(session.begin());
+  Future<void> close_result = session.close();
+  Future<Version> late_commit = start_write(session.begin());
+  ASSERT_TRUE(wait_for(std::move(close_result)));
+  EXPECT_EQ(database.get_statistics().commit_count, 2);
+  EXPECT_TRUE(wait_for(std::move(first_commit)));
+  EXPECT_TRUE(wait_for(std::move(second_commit)));
+  EXPECT_THAT(wait_for(std::move(late_commit)), HasError(ErrorCode::closed, false));
+}
+
 TEST_F(CloseTest, CallbackOfQueuedCommitMayCloseDatabase) {
   const Session session = open_session();
   const Transaction earlier = session.begin();
   const Transaction later = session.begin();
-  std::ignore = earlier.get("key");
+  // The two commits are queued behind this one and the close, so the queue itself calls their callbacks.
+  const Transaction reading_transaction = session.begin();
+  std::ignore = reading_transaction.get("key");
+  std::ignore = reading_transaction.commit();
+  std::ignore = session.close();
   ASSERT_TRUE(earlier.set("sword", "") && later.set("shield", ""));
   std::optional<Future<Version>> repetition;
   earlier.commit().then([&](const Result<Version>&) { repetition = earlier.commit(); });
   later.commit().then([&](const Result<Version>&) { database.close(); });
-  std::ignore = session.close();
   ASSERT_TRUE(scheduler.run_until([&] { return repetition.has_value(); }, 1s));
   EXPECT_THAT(wait_for(std::move(*repetition)), HasError(ErrorCode::closed, false));
 }

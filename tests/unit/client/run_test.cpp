@@ -1,4 +1,5 @@
 #include "tests/unit/client/client_fixture.h"
+#include "tillerkv/limits.h"
 
 namespace tillerkv {
 namespace {
@@ -44,6 +45,48 @@ TEST_F(RunTest, FailsIfFunctionReturnsWithReadInProgress) {
   EXPECT_THAT(wait_for(database.run(give_item)), HasError(ErrorCode::invalid_argument, false));
   scheduler.run_for(1s);
   EXPECT_THAT(first.commits, testing::IsEmpty());
+}
+
+TEST_F(RunTest, ReportsIgnoredInvalidCallOnlyIfReadsAreCurrent) {
+  for (const bool has_watch : {false, true}) {
+    for (const bool is_stale : {false, true}) {
+      first.script.clear();
+      if (is_stale) first.add_error(ErrorCode::conflict, /*was_forwarded=*/true);
+      std::vector<Transaction> attempts;
+      const Result<void> result = wait_for(database.run([&](Transaction& transaction) -> Future<void> {
+        attempts.push_back(transaction);
+        co_await add_item(transaction);
+        if (has_watch) std::ignore = transaction.watch("mail");
+        std::ignore = transaction.clear_range("b", attempts.size() == 1 ? "a" : "c");
+        co_return {};
+      }));
+      EXPECT_EQ(result.has_value(), is_stale);
+      EXPECT_EQ(attempts.size(), is_stale ? 2 : 1);
+      if (is_stale) continue;
+      EXPECT_THAT(result, HasError(ErrorCode::invalid_argument, false));
+      EXPECT_THAT(attempts[0].get_commit_result().value(), HasError(ErrorCode::invalid_argument, false));
+    }
+  }
+  EXPECT_EQ(database.get_statistics().commit_attempt_count, 2);
+}
+
+TEST_F(RunTest, ReportsExcessiveSizeOnlyIfReadsAreCurrent) {
+  for (const bool is_stale : {false, true}) {
+    if (is_stale) first.add_error(ErrorCode::conflict, /*was_forwarded=*/true);
+    int attempt_count = 0;
+    const Result<void> result = wait_for(database.run([&](Transaction& transaction) -> Future<void> {
+      if (++attempt_count > 1) co_return co_await add_item(transaction);
+      // Only the sum of the reads and the writes exceeds the limit.
+      for (std::size_t index = 0; index < kMaxTransactionBytes / 1500; ++index) {
+        const std::string key = std::to_string(index) + std::string(1000, 'k');
+        co_await transaction.get(key);
+        EXPECT_TRUE(transaction.set(key, ""));
+      }
+      co_return {};
+    }));
+    EXPECT_EQ(attempt_count, is_stale ? 2 : 1);
+    EXPECT_TRUE(is_stale ? result.has_value() : !result && result.error().code == ErrorCode::too_large);
+  }
 }
 
 TEST_F(RunTest, CommitFailsIfContinuationOfReadWrites) {
