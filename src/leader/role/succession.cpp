@@ -21,6 +21,10 @@ constexpr std::uint64_t kDelayResolutionUs = 500;
 constexpr Duration kSevereDuration = 2s;
 constexpr std::uint64_t kSlowLatencyUs = 25'000;
 constexpr std::uint64_t kSlowLatencyRatio = 5;
+// Load alone makes a leader slower than its standbys for seconds, and would do the same to its successor. A latency
+// below kSevereLatencyUs must therefore persist for kModerateDuration. See journal/separate-machines.md.
+constexpr std::uint64_t kSevereLatencyUs = 100'000;
+constexpr Duration kModerateDuration = 30s;
 
 bool reaches_more_peers(const proto::PeerReport& left, const proto::PeerReport& right) {
   return 2 * left.peer_count() >= 3 * right.peer_count() + 4;
@@ -40,7 +44,10 @@ bool is_better_leader(const proto::PeerReport& standby, const proto::PeerReport&
 }  // namespace
 
 Succession::Succession(std::vector<std::string> inherited_standbys, Instant start_time)
-    : standbys_(std::move(inherited_standbys)), start_time_(start_time), last_adequate_time_(start_time) {}
+    : standbys_(std::move(inherited_standbys)),
+      start_time_(start_time),
+      last_adequate_time_(start_time),
+      last_moderate_time_(start_time) {}
 
 void Succession::update_slow_nodes(const Reports& reports, Instant now) {
   std::vector<std::uint64_t> delays;
@@ -120,8 +127,12 @@ std::optional<std::string> Succession::find_better_leader(const Reports& reports
     const auto entry = reports.find(address);
     return entry != reports.end() && entry->second && is_better_leader(*entry->second, own);
   });
-  if (better == standbys_.end()) last_adequate_time_ = now;
-  if (now - last_adequate_time_ < kSevereDuration) return std::nullopt;
+  if (better == standbys_.end()) {
+    last_adequate_time_ = last_moderate_time_ = now;
+  } else if (own.store_latency_us() < kSevereLatencyUs && !reaches_more_peers(*reports.at(*better), own)) {
+    last_moderate_time_ = now;
+  }
+  if (now - last_moderate_time_ < kSevereDuration && now - last_adequate_time_ < kModerateDuration) return std::nullopt;
   return *better;
 }
 

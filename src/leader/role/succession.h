@@ -24,7 +24,7 @@ class Succession {
   // Prefers nodes that can carry the load, then those whose conflict floor is at most `required_floor`, then the least
   // delayed ones. A standby is replaced only by a node that is better in one of the first two.
   void update_standbys(const Reports& reports, Version required_floor, Instant now, std::uint64_t random_value);
-  // Returns a standby whose report has been better than `own` for kSevereDuration.
+  // Returns a standby whose report has been better than `own` for kSevereDuration or kModerateDuration.
   std::optional<std::string> find_better_leader(const Reports& reports, const proto::PeerReport& own, Instant now);
 
   const std::vector<std::string>& get_standbys() const { return standbys_; }
@@ -48,6 +48,7 @@ class Succession {
   Instant replacement_time_;                   // The earliest for the next replacement of a slow standby.
   std::map<std::string, Instant> slow_times_;  // By address: since when a node has been delayed or lagging.
   Instant last_adequate_time_;
+  Instant last_moderate_time_;  // When the leader was last adequate or only moderately slow.
 };
 
 }  // namespace tillerkv

@@ -70,25 +70,34 @@ TEST(SuccessionTest, HandsOverOnlyAfterSustainedHighLatency) {
   Succession succession({"standby"}, kStart);
   const Succession::Reports reports{{"standby", make_report(39, 300)}};
   EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 300), kStart + 10s), std::nullopt);
-  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 60'000), kStart + 11s), std::nullopt);
-  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 60'000), kStart + 13s), "standby");
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 120'000), kStart + 11s), std::nullopt);
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 120'000), kStart + 13s), "standby");
 }
 
-TEST(SuccessionTest, HandsOverAfter2SecondsAt25Milliseconds) {
+TEST(SuccessionTest, HandsOverAfter30SecondsOfModerateLatency) {
   Succession succession({"standby"}, kStart);
   const Succession::Reports reports{{"standby", make_report(39, 300)}};
-  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 24'999), kStart + 60s), std::nullopt);
-  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 25'000), kStart + 61'999ms), std::nullopt);
-  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 25'000), kStart + 62s), "standby");
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 60'000), kStart + 29s), std::nullopt);
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 60'000), kStart + 30s), "standby");
+}
+
+TEST(SuccessionTest, LatencyIsSevereFrom100Milliseconds) {
+  const Succession::Reports reports{{"standby", make_report(39, 300)}};
+  Succession moderate({"standby"}, kStart);
+  EXPECT_EQ(moderate.find_better_leader(reports, make_report(39, 99'999), kStart + 2s), std::nullopt);
+  EXPECT_EQ(moderate.find_better_leader(reports, make_report(39, 99'999), kStart + 29s), std::nullopt);
+  Succession severe({"standby"}, kStart);
+  EXPECT_EQ(severe.find_better_leader(reports, make_report(39, 100'000), kStart + 1999ms), std::nullopt);
+  EXPECT_EQ(severe.find_better_leader(reports, make_report(39, 100'000), kStart + 2s), "standby");
 }
 
 TEST(SuccessionTest, ModerateLatencyRestartsSevereDuration) {
   Succession succession({"standby"}, kStart);
   const Succession::Reports reports{{"standby", make_report(39, 300)}};
-  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 25'000), kStart + 1s), std::nullopt);
-  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 24'999), kStart + 2s), std::nullopt);
-  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 25'000), kStart + 3s), std::nullopt);
-  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 25'000), kStart + 4s), "standby");
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 100'000), kStart + 1s), std::nullopt);
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 99'999), kStart + 2s), std::nullopt);
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 100'000), kStart + 3s), std::nullopt);
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 100'000), kStart + 4s), "standby");
 }
 
 TEST(SuccessionTest, KeepsLeaseWhenStandbyIsAsSlow) {
