@@ -22,7 +22,7 @@ struct LeaseView {
   bool is_vacant = false;                     // An election could succeed now.
   bool has_writable_quorum = false;           // This node reaches a quorum of log replicas whose disks work.
   bool may_have_writable_quorum = false;      // The same if the unreachable log replicas count too.
-  int reached_log_member_count = 0;           // By this node.
+  std::uint32_t reached_log_member_mask = 0;  // By index in Topology.log_members.
   std::vector<std::string> holder_addresses;  // Nodes that may hold the lease.
   std::vector<std::string> standbys;          // In order of succession.
 
@@ -86,6 +86,10 @@ class Store {
   virtual const std::string& get_throttle_reason() const = 0;
   // Whether that reason would hold for any leader.
   virtual bool is_throttled_by_tables() const { return !get_throttle_reason().empty(); }
+  // Whether the lease holder reaches no replica of some shard that can apply new records. Linear in the shards.
+  virtual bool has_unserved_shard() const { return false; }
+  // Whether batches wait for a shard that has a further replica, which runs but which the lease holder does not reach.
+  virtual bool is_throttled_without_replica() const { return false; }
   // True while the store needs a batch now and then, even an empty one, to advance the history time.
   virtual bool needs_history_time() const { return false; }
   // Why commits must be refused, if that is known.

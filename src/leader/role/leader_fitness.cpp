@@ -35,6 +35,7 @@ constexpr int kMaxUselessIsolationCount = 2;
 constexpr Duration kLogDeficitDelay = 3s;
 // The delay doubles, because the successor may return the lease for another reason, such as its latency.
 constexpr int kMaxLogDeficitDoublings = 6;
+constexpr Duration kLogHandoverLifetime = 600s;
 
 }  // namespace
 
@@ -107,7 +108,7 @@ bool LeaderFitness::check_reach(const Reach& reach, Instant now) {
   return true;
 }
 
-bool LeaderFitness::check_log_members(bool has_better_node, Instant now) {
+bool LeaderFitness::check_table_servers(bool has_better_node, Instant now) {
   if (!has_better_node) {
     log_deficit_start_.reset();
     return false;
@@ -115,12 +116,14 @@ bool LeaderFitness::check_log_members(bool has_better_node, Instant now) {
   if (!log_deficit_start_) log_deficit_start_ = now;
   if (now - *log_deficit_start_ < kLogDeficitDelay * (1 << log_handover_count_)) return false;
   log_handover_count_ = std::min(log_handover_count_ + 1, kMaxLogDeficitDoublings);
+  log_handover_time_ = now;
   log_deficit_start_.reset();
   return true;
 }
 
-void LeaderFitness::observe_log_members(int reached_count) {
-  if (reached_count > std::exchange(reached_log_member_count_, reached_count)) log_handover_count_ = 0;
+void LeaderFitness::observe_log_members(std::uint32_t reached_mask, Instant now) {
+  const bool has_new_member = (reached_mask & ~std::exchange(reached_log_member_mask_, reached_mask)) != 0;
+  if (has_new_member || now - log_handover_time_ >= kLogHandoverLifetime) log_handover_count_ = 0;
 }
 
 void LeaderFitness::observe_leader(const proto::Announcement& announcement, Instant now) {
@@ -133,6 +136,7 @@ void LeaderFitness::observe_leader(const proto::Announcement& announcement, Inst
 }
 
 void LeaderFitness::describe_fitness(proto::PeerReport& report, Instant now) const {
+  report.set_has_blocked_shard(log_handover_count_ > 0);
   if (!limit_ || now - limit_->time >= kLimitLifetime) return;
   report.set_limit_rate(limit_->rate);
   report.set_is_outperformed(limit_->is_outperformed);

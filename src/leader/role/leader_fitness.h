@@ -31,7 +31,7 @@ class LeaderFitness {
   // These three are called periodically during a lease, and return true if it should be handed over now.
   bool check_load(const Load& load, const Succession::Reports& reports, Instant now);
   bool check_reach(const Reach& reach, Instant now);
-  bool check_log_members(bool has_better_node, Instant now);
+  bool check_table_servers(bool has_better_node, Instant now);
   // The first sample has no rate, so any busy leader produces one.
   bool is_backlogged() const { return backlog_samples_.size() > 1; }
   // Handovers have not ended the present backlog, so the leader's latency is no reason for another one.
@@ -40,7 +40,7 @@ class LeaderFitness {
   // Called periodically without the lease. `announcement` is that of the leader, or empty.
   void observe_leader(const proto::Announcement& announcement, Instant now);
   // Called periodically, with or without the lease.
-  void observe_log_members(int reached_count);
+  void observe_log_members(std::uint32_t reached_mask, Instant now);
   void describe_fitness(proto::PeerReport& report, Instant now) const;
 
  private:
@@ -65,9 +65,10 @@ class LeaderFitness {
   Instant last_backlog_time_;  // Of any leader, or the last time without one.
   std::optional<Instant> isolation_start_;
   int isolation_count_ = 0;  // Handovers for isolation since this node last reached a leader, or most nodes as one.
-  std::optional<Instant> log_deficit_start_;  // Since when another node has reached more log members.
-  int reached_log_member_count_ = 0;
-  int log_handover_count_ = 0;  // Handovers for that reason since reached_log_member_count_ last rose.
+  std::optional<Instant> log_deficit_start_;  // Since when another node might unblock a shard.
+  std::uint32_t reached_log_member_mask_ = 0;
+  int log_handover_count_ = 0;  // Handovers for that reason since this node last reached a further log member.
+  Instant log_handover_time_;   // Of the last one.
 };
 
 }  // namespace tillerkv

@@ -184,7 +184,7 @@ proto::PeerReport PeerService::create_report() const {
   proto::PeerReport report;
   report.set_is_eligible(candidacy_.is_eligible());
   report.set_has_writable_quorum(store_.get_lease_view().has_writable_quorum);
-  report.set_reached_log_member_count(store_.get_lease_view().reached_log_member_count);
+  report.set_reached_log_member_mask(store_.get_lease_view().reached_log_member_mask);
   report.set_peer_count(peers_.size());
   report.set_store_latency_us(store_.get_latency() / 1us);
   report.set_queued_store_latency_us(store_.get_queued_latency() / 1us);
@@ -206,14 +206,14 @@ void PeerService::handle_tick() {
   key_probe_.probe_key(relay_announcement_.unreadable_key(), store_.get_commit_point());
   // The leader reports to itself too, because its node adds the commits that it holds.
   send_report_(create_report());
-  fitness_.observe_log_members(store_.get_lease_view().reached_log_member_count);
+  fitness_.observe_log_members(store_.get_lease_view().reached_log_member_mask, now);
   if (!succession_) return fitness_.observe_leader(relay_announcement_, now);
   update_succession();
   check_load();
   check_reach();
   check_client_rows();
   check_writable_quorum();
-  check_log_members();
+  check_table_servers();
   for (auto& [id, peer] : peers_) {
     ++peer.request_age;
     ++peer.input_age;
@@ -334,17 +334,25 @@ void PeerService::check_writable_quorum() {
   hand_over_lease(*successor);
 }
 
-// A log member gets its records from the leader, and may be the only source that a shard's replicas reach.
-void PeerService::check_log_members() {
-  const LeaseView& view = store_.get_lease_view();
-  const auto successor = find_capable_node([&](const proto::PeerReport& report) {
-    return report.has_writable_quorum() &&
-           std::cmp_greater(report.reached_log_member_count(), view.reached_log_member_count);
+// A log member gets its records from the leader, and may be the only source that a shard's replicas reach. The nodes do
+// not know which other servers they reach, so for one of those the successor is a guess. Only an outage justifies the
+// handover, because the successor may be slow.
+void PeerService::check_table_servers() {
+  const Version version = candidacy_.get_pipeline()->get_commit_point().version;
+  const bool is_stalled = std::exchange(last_tick_version_, version) == version && store_.is_throttled_by_tables();
+  const std::uint32_t unreached_mask = ~store_.get_lease_view().reached_log_member_mask;
+  auto successor = find_capable_node([&](const proto::PeerReport& report) {
+    return report.has_writable_quorum() && (report.reached_log_member_mask() & unreached_mask) != 0;
   });
-  if (!fitness_.check_log_members(successor.has_value(), loop_.get_time())) return;
-  count_probe("leader_misses_log_member");
-  LOG_WARNING("this leader reaches only {} log members, and {} reaches more", view.reached_log_member_count,
-              *successor);
+  if (successor && !is_stalled && !store_.has_unserved_shard()) successor.reset();
+  if (!successor && is_stalled && store_.is_throttled_without_replica()) {
+    successor = find_capable_node(
+        [](const auto& report) { return report.has_writable_quorum() && !report.has_blocked_shard(); });
+    if (!successor) successor = find_capable_node(&proto::PeerReport::has_writable_quorum);
+  }
+  if (!fitness_.check_table_servers(successor.has_value(), loop_.get_time())) return;
+  count_probe("leader_misses_table_server");
+  LOG_WARNING("a shard is blocked, and this leader does not reach a table server that {} may reach", *successor);
   hand_over_lease(*successor);
 }
 

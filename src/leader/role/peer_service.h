@@ -62,7 +62,7 @@ class PeerService {
   void check_reach();
   void check_client_rows();
   void check_writable_quorum();
-  void check_log_members();
+  void check_table_servers();
   // Returns an eligible node whose report satisfies `is_capable`, preferably a standby.
   std::optional<std::string> find_capable_node(const std::function<bool(const proto::PeerReport&)>& is_capable) const;
   proto::Announcement describe_leadership() const;
@@ -86,6 +86,7 @@ class PeerService {
   std::optional<Succession> succession_;
   std::optional<Handover> handover_;  // Until the lease has ended.
   // For how many ticks another node has had the writable quorum that this leader lacks.
+  Version last_tick_version_ = 0;  // Committed, at the previous tick of a lease.
   std::uint64_t unwritable_tick_count_ = 0;
   KeyProbe key_probe_{store_};
   CommitHistory history_;

@@ -42,6 +42,8 @@ LeaseView compute_lease_view(const LogDirectory& directory) {
     const proto::LogNotice& notice = replica.notice;
     if (!replica.has_notice || !directory.is_log_member(replica)) continue;
     ++reachable_count;
+    const auto& members = topology->log_members();
+    view.reached_log_member_mask |= 1U << (std::ranges::find(members, replica.name) - members.begin());
     vacant_count += notice.is_vacant();
     const proto::Server* server = find_server(*topology, replica.name);
     writable_count += notice.can_vote() && server && is_disk_bound(*server, replica.link->get_peer());
@@ -55,7 +57,6 @@ LeaseView compute_lease_view(const LogDirectory& directory) {
       view.standbys.assign(notice.standbys().begin(), notice.standbys().end());
     }
   }
-  view.reached_log_member_count = reachable_count;
   view.is_reachable = reachable_count >= get_quorum_size(*topology);
   view.has_writable_quorum = writable_count >= get_quorum_size(*topology);
   view.may_have_writable_quorum =
@@ -126,6 +127,8 @@ class QuorumStore : public Store {
   bool is_throttled_by_tables() const override {
     return !writer_->get_pacer().get_reason().empty() || (manager_ && !manager_->get_throttle_reason().empty());
   }
+  bool has_unserved_shard() const override { return manager_ && manager_->has_unserved_shard(); }
+  bool is_throttled_without_replica() const override { return manager_ && manager_->is_throttled_without_replica(); }
   bool needs_history_time() const override { return manager_ && manager_->needs_history_time(); }
   bool needs_deletions() const override {
     return manager_ && manager_->find_write_error() && !writer_->find_write_error();

@@ -73,6 +73,30 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
     return get_committed_offset() > limit_offset_ ? limit_reason_ : empty_reason_;
   }
 
+  bool has_unserved_shard() const {
+    const auto can_apply_records = [this](const std::string& name) {
+      const proto::ShardStatus* status = monitors_.at(name).get_status();
+      return status && !status->has_error() && !status->is_write_stalled() &&
+             !outage_trackers_.at(name).lacks_log_source();
+    };
+    return topology_ && std::ranges::any_of(topology_->shards(), [&](const proto::Shard& shard) {
+             return std::ranges::none_of(shard.replicas(), can_apply_records);
+           });
+  }
+
+  bool is_throttled_without_replica() const {
+    if (get_committed_offset() <= limit_offset_) return false;
+    const auto limit = throttle_.compute_limit();
+    return limit && std::ranges::any_of(directory_.get_present_servers(), [&](const proto::Server& server) {
+             const auto monitor = monitors_.find(server.name());
+             return monitor != monitors_.end() && !monitor->second.get_status() &&
+                    std::ranges::any_of(topology_->shards(), [&](const proto::Shard& shard) {
+                      return contains_name(shard.replicas(), server.name()) &&
+                             contains_name(shard.replicas(), limit->server_name);
+                    });
+           });
+  }
+
   std::optional<Error> find_write_error() const {
     const auto is_full = [this](const std::string& name) { return monitors_.at(name).is_disk_full(); };
     if (std::ranges::none_of(monitors_, is_full, [](const auto& entry) { return entry.first; })) return std::nullopt;
@@ -334,6 +358,10 @@ TableManager::TableManager(EventLoop& loop, EventLoop& planning_loop, const LogD
 TableManager::~TableManager() = default;
 
 const std::string& TableManager::get_throttle_reason() const { return implementation_->get_throttle_reason(); }
+
+bool TableManager::has_unserved_shard() const { return implementation_->has_unserved_shard(); }
+
+bool TableManager::is_throttled_without_replica() const { return implementation_->is_throttled_without_replica(); }
 
 std::optional<Error> TableManager::find_write_error() const { return implementation_->find_write_error(); }
 

@@ -23,6 +23,9 @@ class TableManager {
 
   // Empty unless new batches must wait for the shard replicas. Cheap: the leader calls it for each batch.
   const std::string& get_throttle_reason() const;
+  // See Store.
+  bool has_unserved_shard() const;
+  bool is_throttled_without_replica() const;
   // Returns out_of_space while most replicas of a shard have a full disk.
   std::optional<Error> find_write_error() const;
   // History time passes only with batches. A move ends only when the new replica has a whole retention period of

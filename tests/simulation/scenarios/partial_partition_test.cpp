@@ -134,14 +134,15 @@ TEST_F(PartialPartitionTest, LeaderStaysIfEveryNodeMissesOneLogMember) {
   EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
 }
 
-TEST_F(PartialPartitionTest, HandoversToSlowNodeThatReachesMoreLogMembersBackOff) {
+TEST_F(PartialPartitionTest, LeaderStaysIfUnreachedLogMemberBlocksNoShard) {
   const Machine& slow_node = get_follower();
   for (const Machine& node : get_cluster().get_nodes()) {
     if (&node != &slow_node) get_network().set_partitioned(node.address, get_table(0).address, true);
   }
   slow_node.host->set_loop_delay({30ms, 40ms});
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
   run_for(300s);
-  EXPECT_THAT(probe_counts["leader_misses_log_member"], testing::AllOf(testing::Gt(1), testing::Le(20)));
+  EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
 }
 
 class RackPartitionTest : public Scenario {
@@ -169,25 +170,75 @@ class RackPartitionTest : public Scenario {
     }
     return true;
   }
+
+  // Cuts the links of the shard's replicas to `nodes`, and to the other log members.
+  void isolate_shard(std::vector<const Machine*> nodes) {
+    nodes.insert(nodes.end(), {&get_table(3), &get_table(4)});
+    for (const Machine* machine : nodes) {
+      for (int index = 0; index < 3; ++index)
+        get_network().set_partitioned(machine->address, get_table(index).address, true);
+    }
+  }
+
+  std::vector<const Machine*> list_other_nodes(const Machine& excluded_node) {
+    std::vector<const Machine*> nodes;
+    for (const Machine& node : get_cluster().get_nodes()) {
+      if (&node != &excluded_node) nodes.push_back(&node);
+    }
+    return nodes;
+  }
 };
 
 TEST_F(RackPartitionTest, CommitsWithStalledReplicaAndUnreachedLogMember) {
   EXPECT_TRUE(commit_beyond_apply_lag(get_table(2)));
 }
 
-// Expected to fail: the nodes compare only the log members that they reach.
 TEST_F(RackPartitionTest, CommitsWithStalledReplicaAndUnreachedReplicaWithoutLog) {
-  const bool is_committed = commit_beyond_apply_lag(get_table(1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_committed), "is_committed");
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+  EXPECT_TRUE(commit_beyond_apply_lag(get_table(1)));
+  EXPECT_EQ(get_monitor().get_leader_epoch(), epoch + 1);
+}
+
+TEST_F(RackPartitionTest, LeaderStaysWithStalledReplicaAndDeadReplica) {
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+  get_table(1).host->set_paused(true);
+  EXPECT_FALSE(commit_beyond_apply_lag(get_table(1)));
+  EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
+}
+
+TEST_F(RackPartitionTest, HandoversToSlowNodeThatReachesMoreLogMembersBackOff) {
+  const Machine& slow_node = get_follower();
+  isolate_shard(list_other_nodes(slow_node));
+  slow_node.host->set_loop_delay({30ms, 40ms});
+  run_for(300s);
+  EXPECT_THAT(probe_counts["leader_misses_table_server"], testing::AllOf(testing::Gt(1), testing::Le(20)));
+}
+
+// Expected to fail: the other nodes win the election before the slow successor, or suspect it.
+TEST_F(RackPartitionTest, SlowNodeLeadsIfOnlyItReachesShard) {
+  const Machine& slow_node = get_follower();
+  isolate_shard(list_other_nodes(slow_node));
+  slow_node.host->set_loop_delay({30ms, 40ms});
+  run_for(30s);
+  const bool is_slow_node_leader = &get_leader() == &slow_node;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_slow_node_leader), "is_slow_node_leader");
+}
+
+TEST_F(RackPartitionTest, ShardAdvancesIfOtherNodesMissAnotherLogMember) {
+  const Database database = connect_client(get_follower());
+  require_value(wait_for(set_value(database, "row", "old")));
+  for (const Machine* node : list_other_nodes(get_leader()))
+    get_network().set_partitioned(node->address, get_table(4).address, true);
+  isolate_shard({&get_leader()});
+  require_value(wait_for(set_value(database, "row", "new")));
+  run_for(10s);
+  EXPECT_EQ(get_value(database, "row"), "new");
 }
 
 TEST_F(RackPartitionTest, ShardBehindUnreachedLogMemberAdvances) {
   const Database database = connect_client(get_follower());
   require_value(wait_for(set_value(database, "row", "old")));
-  for (const Machine* machine : {&get_leader(), &get_table(3), &get_table(4)}) {
-    for (int index = 0; index < 3; ++index)
-      get_network().set_partitioned(machine->address, get_table(index).address, true);
-  }
+  isolate_shard({&get_leader()});
   const std::uint64_t epoch = get_monitor().get_leader_epoch();
   require_value(wait_for(set_value(database, "row", "new")));
   run_for(10s);
