@@ -33,3 +33,5 @@ The faults differ between runs, so the times are not comparable in detail.
   snapshots may be sent several times, up to about 1 MiB; that counts against the rate limit.
 - **Limit:** Shards of small rows still take tens of seconds under this load when a read thread gets a fifth of a core. No idle machine was available, and the
   missing reply within 2 s was not diagnosed.
+
+The limit of 1 MiB was at first only an estimate; see [concurrent reads](bug-concurrent-copy-reads-omit-snapshots.md).

@@ -21,9 +21,12 @@ constexpr std::uint32_t kMaxChunkRows = 1024;
 constexpr Duration kBurstDuration = 5ms;
 constexpr std::size_t kMaxRetainedBytes = std::size_t{256} << 20;
 
-}  // namespace
+// The leader would take a long wait for the rate limit for a stalled copy.
+std::uint32_t get_chunk_row_limit(const ShardOptions& options) {
+  return std::min<std::uint32_t>(kMaxChunkRows, options.copy_rows_per_second);
+}
 
-Result<void> fill_chunk(const proto::ReadReply& reply, Chunk& chunk) {
+Result<void> fill_limited_chunk(const proto::ReadReply& reply, std::uint32_t row_limit, Chunk& chunk) {
   if (reply.has_error()) return std::unexpected(decode_error(reply.error()));
   if (reply.version() != chunk.version || reply.ranges_size() != 1) {
     return make_error(ErrorCode::protocol_error, "reply has version {} and {} ranges", reply.version(),
@@ -41,9 +44,15 @@ Result<void> fill_chunk(const proto::ReadReply& reply, Chunk& chunk) {
     append_mutation(chunk.mutations, mutation);
   }
   // A scan that reaches its limit has no resume key.
-  if (chunk.row_count >= kMaxChunkRows) chunk.range.end = std::min(chunk.range.end, get_successor_key(last_key));
+  if (chunk.row_count >= row_limit) chunk.range.end = std::min(chunk.range.end, get_successor_key(last_key));
   if (rows.is_valid() && chunk.range.begin < chunk.range.end) return {};
   return make_error(ErrorCode::protocol_error, "reply has malformed rows or makes no progress");
+}
+
+}  // namespace
+
+Result<void> fill_chunk(const proto::ReadReply& reply, Chunk& chunk) {
+  return fill_limited_chunk(reply, kMaxChunkRows, chunk);
 }
 
 RangeCopier::RangeCopier(EventLoop& loop, const LogDirectory& directory, const ShardOptions& options, Handlers handlers)
@@ -168,7 +177,7 @@ void RangeCopier::request_chunk(Transfer& transfer) {
 }
 
 // Concurrent reads carry one digest, so several may return the same rows. The first snapshot is therefore read alone,
-// and the expected replies of the others are limited to the size of one full chunk.
+// and the replies of the others are limited to the size of one full chunk.
 void RangeCopier::request_snapshots(Transfer& transfer) {
   const Chunk& last_chunk = transfer.get_last_chunk();
   const std::size_t max_count =
@@ -188,10 +197,12 @@ void RangeCopier::send_read(Transfer& transfer, const KeyRange& range, Version v
   encode_point(writer_->get_position().point, *request.mutable_known_point());
   request.set_timeout_ms(to_milliseconds(timeout));
   *request.mutable_copy_options() = transfer.copy_options;
+  if (transfer.snapshot_read_count > 1)
+    request.mutable_copy_options()->set_max_changed_bytes(kReadReplyBytes / transfer.snapshot_read_count);
   proto::RangeRequest& range_request = *request.add_ranges();
   range_request.set_begin(range.begin);
   range_request.set_end(range.end);
-  range_request.set_limit(kMaxChunkRows);
+  range_request.set_limit(transfer.snapshot_versions.empty() ? get_chunk_row_limit(options_) : kMaxChunkRows);
   router_->read_rows(std::move(request), [this, read_id = transfer.read_id, version](proto::ReadReply& reply) {
     handle_reply(read_id, version, reply);
   });
@@ -219,7 +230,7 @@ void RangeCopier::handle_reply(std::uint64_t read_id, Version version, proto::Re
 }
 
 Result<void> RangeCopier::add_newest_rows(Transfer& transfer, const proto::ReadReply& reply) {
-  RETURN_IF_ERROR(fill_chunk(reply, transfer.chunk));
+  RETURN_IF_ERROR(fill_limited_chunk(reply, get_chunk_row_limit(options_), transfer.chunk));
   transfer.received_bytes = transfer.chunk.mutations.size();
   Version min_version = writer_->get_min_copy_version(transfer.chunk.range);
   starts_.record_start(std::max(reply.known_point().version(), directory_.get_commit_point().version));
@@ -256,7 +267,7 @@ bool RangeCopier::add_snapshot_rows(Transfer& transfer) {
       transfer.copy_options.set_rows_digest(compute_rows_digest(reply.ranges(0), transfer.copy_options));
       transfer.past_chunks.push_back(std::move(past));
     } else if (result.error().code != ErrorCode::transaction_too_old && transfer.snapshot_read_count > 1) {
-      // It may have waited behind the other reads, so this failure does not count.
+      // It may have exceeded max_changed_bytes or waited behind the other reads, so this failure does not count.
       transfer.has_concurrent_read_failed = true;
       return true;
     } else if (result.error().code == ErrorCode::transaction_too_old ||

@@ -244,6 +244,9 @@ void ShardReader::complete_copy_reply(const proto::CopyOptions& options, proto::
              compute_rows_digest(reply.ranges(0), options) == options.rows_digest()) {
     reply.set_is_unchanged(true);
     reply.mutable_ranges(0)->Clear();
+  } else if (reply.ranges_size() == 1 && options.has_max_changed_bytes() &&
+             reply.ranges(0).rows().size() > options.max_changed_bytes()) {
+    reply.clear_ranges();
   }
 }
 

@@ -108,6 +108,50 @@ TEST_F(CopyProgressTest, HoldsSnapshotsOfSourceThatServesOnlySingleReadsInTime) 
   }
 }
 
+// The newest rows and the newest snapshot are empty, so they do not predict the size of the other snapshots.
+TEST(CopyTrafficTest, SendsClearedRowsOnceForAllSnapshots) {
+  constexpr std::size_t kValueBytes = 90'000;
+  ShardCluster cluster{{{"", "abc"}, {"x", "abc"}}, get_long_pin_options()};
+  cluster.commit_rows(3, std::string(kValueBytes, 'v'));
+  std::vector<Version> versions;
+  for (std::size_t count = 1; count <= kMaxCopiedSnapshotCount; ++count) {
+    const Mutation mutation{MutationType::clear_range, count < kMaxCopiedSnapshotCount ? "l" : "k", "m"};
+    const Version version = versions.emplace_back(cluster.commit_mutations({mutation}));
+    cluster.node.loop.post([&cluster, version] { cluster.node.router.pin_version(version); });
+  }
+  cluster.run_commits(500ms);
+  std::size_t reply_bytes = 0;
+  cluster.network.set_filter([&](const SimulatedFrame& frame) {
+    if (frame.get_type() == proto::Message::kReadReply) reply_bytes += frame.payload.size();
+    return FrameAction::deliver;
+  });
+  cluster.change_shards({{"", "abc", "d"}, {"x", "abc"}});
+  EXPECT_TRUE(cluster.wait_until_durable('d'));
+  cluster.network.set_filter(nullptr);
+  EXPECT_LT(reply_bytes, 6 * kValueBytes);
+  for (const Version version : versions) {
+    EXPECT_FALSE(cluster.read_direct('d', request_range("", "x", version)).has_error()) << version;
+  }
+}
+
+// The leader replaces a target whose copied_bytes does not change.
+TEST(CopyTrafficTest, ReportsProgressAtLowRowRate) {
+  ShardOptions options = get_long_pin_options();
+  options.copy_rows_per_second = 1;
+  ShardCluster cluster{{{"", "abc"}, {"x", "abc"}}, options};
+  cluster.commit_rows(30, "value");
+  cluster.change_shards({{"", "abc", "d"}, {"x", "abc"}});
+  std::uint64_t copied_bytes = 0;
+  for (int count = 0; count < 5; ++count) {
+    cluster.scheduler.run_for(3s);
+    const std::uint64_t previous_bytes = std::exchange(copied_bytes, cluster.get_server('d').status.copied_bytes());
+    EXPECT_GT(copied_bytes, previous_bytes);
+  }
+  cluster.scheduler.run_for(20s);
+  ASSERT_TRUE(cluster.wait_until_durable('d'));
+  EXPECT_EQ(cluster.scan_server('d', "", "x"), 30);
+}
+
 // The target does not receive the commit between the two assignments.
 TEST_F(CopyProgressTest, DiscardsChunkOfRangeThatWasBrieflyUnassigned) {
   set_read_duration(30ms);
