@@ -7,6 +7,8 @@
   of the reads in flight is divided equally among the connections that have sent a read.
 - **Tests:** `ManyConnectionsTest.HeldValidationsLeaveSpaceForOtherClient` and `.UnansweredReadsLeaveSpaceForOtherClient`.
 - **Cost:** With over 49,152 reads or 192 MiB of them in flight, a busy connection's reads wait at the node. Not measured.
-- **Open; no code was tried:** Held commits (`HeldCommitsLeaveSpaceForOtherClient`, an expected failure), waiting transactions and watches reserve nothing.
+- **Commits:** The same allowance now covers commits (`HeldCommitsLeaveSpaceForOtherClient`; simulator only). Those of sessions are excluded, because a small one
+  could overtake a refused large one. Each commit costs the node two more map updates; not measured.
+- **Open:** Larger commits (`HeldCommitsLeaveSpaceForLargeCommit`, an expected failure), sessions, waiting transactions and watches reserve nothing.
   An accepted commit would still wait behind the others, because a node sends them in arrival order. A read that spans several shards counts once
   here, so its parts can still fill the store's limit.

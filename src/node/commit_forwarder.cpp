@@ -16,7 +16,7 @@ constexpr Duration kMaxRetryDelay = 500ms;
 // For each class of requests.
 constexpr std::size_t kMaxHeldCount = 65'536;
 constexpr std::size_t kMaxHeldBytes = std::size_t{256} << 20;
-// Beyond those limits, each connection may still have this many small validations, and as many control requests.
+// Beyond those limits, each connection may still have this many small requests of each class.
 constexpr std::size_t kGuaranteedCount = 8;
 // Of one connection. Further probes wait for credits, like other validations.
 constexpr std::size_t kMaxProbeCount = 256;
@@ -92,9 +92,12 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
   Queue& queue = get_queue(request_class);
   const Usage& usage = get_usage(request_class, id);
   const bool is_full = queue.held_count >= kMaxHeldCount || queue.held_bytes >= kMaxHeldBytes;
-  const bool is_guaranteed = request_class != RequestClass::commit && usage.count < kGuaranteedCount &&
+  // A commit of a session must not overtake the refused ones before it.
+  const bool is_guaranteed = entry->message.commit_request().generation() == 0 && usage.count < kGuaranteedCount &&
                              usage.bytes + bytes <= ValidationScheduler::kGuaranteedBytes;
-  if ((is_full && !is_guaranteed) || usage.count >= kMaxHeldCount / 2 || usage.bytes >= kMaxHeldBytes / 2) {
+  const bool exceeds_share =
+      request_class != RequestClass::commit && (usage.count >= kMaxHeldCount / 2 || usage.bytes >= kMaxHeldBytes / 2);
+  if ((is_full && !is_guaranteed) || exceeds_share) {
     // A sender that returned before the queue has moved would only be refused again.
     const Duration queue_delay = now - entries_.front()->arrival_time;
     return refuse_request(*entry,
@@ -112,11 +115,9 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
   }
   ++queue.held_count;
   queue.held_bytes += bytes;
-  if (request_class != RequestClass::commit) {
-    Usage& updated_usage = queue.usages[id];
-    ++updated_usage.count;
-    updated_usage.bytes += bytes;
-  }
+  Usage& updated_usage = queue.usages[id];
+  ++updated_usage.count;
+  updated_usage.bytes += bytes;
   held_with_reads_count_ += has_reads;
   commits_since_start_ += has_reads;
   schedule_send();

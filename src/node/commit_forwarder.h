@@ -64,7 +64,7 @@ class CommitForwarder {
     SendWindow window;
     std::size_t held_count = 0;
     std::size_t held_bytes = 0;
-    std::map<ChannelId, Usage> usages;  // Only in the classes that the read-only role can use.
+    std::map<ChannelId, Usage> usages;
   };
   struct Entry {
     const ChannelServer* channels;

@@ -37,12 +37,16 @@ class ManyConnectionsTest : public Scenario {
   }
 
   // Returns the error message of another connection's `message`, which follows 66,000 copies that no leader has
-  // received.
-  std::string submit_behind_backlog(const proto::Message& message) {
+  // received. Unlike the copies, it also sets `extra_value` unless that is empty.
+  std::string submit_behind_backlog(proto::Message message, const std::string& extra_value = "") {
     intercept_frames(FrameAction::hold, [](const SimulatedFrame& frame) {
       return frame.service == Service::peer && frame.get_type() == proto::Message::kCommitRequest;
     });
     send_copies(message, 3, 22'000);
+    if (!extra_value.empty()) {
+      append_mutation(*message.mutable_commit_request()->mutable_mutations(),
+                      {MutationType::set, "extra", extra_value});
+    }
     Future<proto::Message> reply = send_request(get_follower(), message);
     run_for(10ms);
     release_frames();
@@ -72,14 +76,22 @@ TEST_F(ManyConnectionsTest, UnansweredReadsLeaveSpaceForOtherClient) {
   EXPECT_EQ(require_value(wait_for(send_request(get_follower(), message))).read_reply().error().message(), "");
 }
 
-// Expected to fail: the limit of held commits reserves nothing for a connection that has none.
-TEST_F(ManyConnectionsTest, HeldCommitsLeaveSpaceForOtherClient) {
+proto::Message create_commit_message() {
   proto::Message message;
   proto::CommitRequest& request = *message.mutable_commit_request();
   request.set_client_id("writer");
   request.set_sequence(1);
   append_mutation(*request.mutable_mutations(), {MutationType::set, "row", "value"});
-  const std::string error_message = submit_behind_backlog(message);
+  return message;
+}
+
+TEST_F(ManyConnectionsTest, HeldCommitsLeaveSpaceForOtherClient) {
+  EXPECT_EQ(submit_behind_backlog(create_commit_message()), "");
+}
+
+// Expected to fail: beyond the limit of held commits, a connection gets only 4 KiB.
+TEST_F(ManyConnectionsTest, HeldCommitsLeaveSpaceForLargeCommit) {
+  const std::string error_message = submit_behind_backlog(create_commit_message(), std::string(10'000, 'x'));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_message, ""), "the node holds");
 }
 
