@@ -19,6 +19,8 @@ struct ClientGroup {
   Access access = Access::read_write;
   SessionKind session_kind = SessionKind::none;
   bool shares_previous_client = false;
+  int first_key_index = 0;  // Of its hot keys.
+  int key_count = 1;
 };
 
 struct GroupResult {
@@ -69,9 +71,18 @@ class HotKeyLoadFixture : public Scenario {
 
   static Future<void> run_attempt(Transaction transaction, Database database, ClientGroup group) {
     using enum ClientGroup::Access;
-    if (group.access == read_write || group.access == read_only) co_await transaction.get("hot");
+    std::vector<std::string> keys(group.key_count, "hot");
+    for (int index = 0; index < group.key_count; ++index) keys[index].append(group.first_key_index + index, '+');
+    for (const std::string& key : keys) {
+      if (group.access == read_write || group.access == read_only) co_await transaction.get(key);
+    }
     if (group.function_duration > 0ms) co_await database.sleep_for(group.function_duration);
-    co_return transaction.set(group.access == read_write || group.access == write_only ? "hot" : "other", "value");
+    for (const std::string& key : keys) {
+      const Result<void> result =
+          transaction.set(group.access == read_write || group.access == write_only ? key : "other", "value");
+      if (!result) co_return result;
+    }
+    co_return Result<void>();
   }
 
   Future<void> repeat_calls(Client client, ClientGroup group, GroupResult& result) {

@@ -58,5 +58,33 @@ TEST_F(HotKeyLoadTest, FunctionThatOutlastsTimeoutOfWritersCommits) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(results[1].failure_count, 0), "failure_count");
 }
 
+TEST_F(HotKeyLoadTest, RunOnTwoSeparatelyContendedKeys) {
+  const auto results = run_load({{.client_count = 8, .function_duration = 300ms},
+                                 {.client_count = 8, .function_duration = 330ms, .first_key_index = 1},
+                                 {.function_duration = 300ms, .timeout = 15s, .key_count = 2}},
+                                60s);
+  for (const GroupResult& result : results) EXPECT_EQ(result.failure_count, 0);
+}
+
+// Expected to fail: the timeout of a session's later commit releases the earlier one, which then misses its turn.
+TEST_F(HotKeyLoadTest, SlowRunBeforeSessionWriteWithShortTimeout) {
+  const auto results = run_load(
+      {{.client_count = 2, .function_duration = 5ms},
+       {.client_count = 5, .function_duration = 1s},
+       {.function_duration = 1s, .session_kind = ClientGroup::SessionKind::uncached},
+       {.timeout = 500ms, .call_interval = 50ms, .access = ClientGroup::Access::none, .shares_previous_client = true}},
+      60s);
+  EXPECT_EQ(results[3].failure_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(results[2].failure_count, 0), "failure_count");
+}
+
+// Expected to fail: the writers have used most of their timeout in their client's queue, and so end each reservation.
+TEST_F(HotKeyLoadTest, SlowRunAgainstWritersNearTheirTimeout) {
+  const auto results = run_load({{.client_count = 2, .caller_count = 200, .function_duration = 5ms, .timeout = 3s},
+                                 {.function_duration = 1200ms}},
+                                60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(results[1].failure_count, 0), "failure_count");
+}
+
 }  // namespace
 }  // namespace tillerkv::simulation
