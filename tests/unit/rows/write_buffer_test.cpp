@@ -6,6 +6,12 @@
 namespace tillerkv {
 namespace {
 
+TEST(WriteBufferTest, EmptyBufferHasBoundedSize) {
+  MappingPool pool(0);
+  const WriteBuffer buffer(pool, std::size_t{8} << 30);
+  EXPECT_LT(buffer.get_charged_bytes(), std::size_t{129} << 20);
+}
+
 TEST(WriteBufferTest, OverlappingClearsExamineEachWriteOnce) {
   constexpr std::size_t kRowCount = 5000;
   MappingPool pool(0);

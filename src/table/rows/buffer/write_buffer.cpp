@@ -13,6 +13,8 @@ using VersionNode = WriteBuffer::VersionNode;
 
 constexpr std::uint32_t kSkipInterval = 256;
 constexpr std::size_t kExpectedBytesPerBucket = 256;
+// Enough for 4 GiB. Writes wait while the buckets of a new buffer are zeroed.
+constexpr std::size_t kMaxBucketCount = std::size_t{1} << 24;
 
 // An add copies a value of up to this size, and otherwise refers to it.
 constexpr std::size_t kMaxCopiedValueBytes = 64;
@@ -90,8 +92,8 @@ class WriteBuffer::Cursor final : public LayerCursor {
 
 WriteBuffer::WriteBuffer(MappingPool& pool, std::size_t expected_bytes)
     : arena_(pool),
-      buckets_(
-          arena_.allocate_array<std::atomic<std::uint64_t>>(std::bit_ceil(expected_bytes / kExpectedBytesPerBucket))),
+      buckets_(arena_.allocate_array<std::atomic<std::uint64_t>>(
+          std::bit_ceil(std::min(expected_bytes / kExpectedBytesPerBucket, kMaxBucketCount)))),
       index_arena_(pool),
       index_(index_arena_) {}
 
