@@ -373,7 +373,7 @@ void LogApplier::release_if_rebuilt(const ShardPosition& durable_position) {
 void LogApplier::flush_if_due(const std::string& durable_metadata, std::uint64_t durable_index) {
   const ShardPosition& position = writer_->get_position();
   const Instant now = loop_.get_time();
-  if (is_flushing_) return;
+  if (state_.flush_start_time.load() != Instant::max()) return;
   // The store also flushes by itself. Another flush soon afterwards would add a small run, and so hasten a merge.
   if (durable_index > std::exchange(durable_progress_.index, durable_index)) {
     durable_progress_ = {durable_index, now, writer_->get_written_bytes()};
@@ -391,7 +391,7 @@ void LogApplier::flush_if_due(const std::string& durable_metadata, std::uint64_t
   const bool has_unreported_error = !has_reported_error_ && state_.statistics.get_value().is_out_of_space;
   const bool is_requested = state_.requested_flush_index.exchange(0) > durable_index;
   if (!is_at_limit && !is_prompt && !has_doubled && !is_requested && !has_unreported_error) return;
-  is_flushing_ = true;
+  state_.flush_start_time = now;
   needs_prompt_flush_ = false;
   flush_time_ = now;
   flushed_bytes_ = durable_progress_.written_bytes = written_bytes;
@@ -400,7 +400,7 @@ void LogApplier::flush_if_due(const std::string& durable_metadata, std::uint64_t
     const ShardViewPtr view = state_.view.get_value();
     const bool is_open = view->store && view->store_generation == store_generation;
     loop_.post([this, store_generation, result = is_open ? view->store->flush_writes() : Result<void>()] {
-      is_flushing_ = false;
+      state_.flush_start_time = Instant::max();
       if (!follower_ || store_generation != store_generation_) return;
       if (!result && result.error().code != ErrorCode::out_of_space) return record_error(result.error());
       result ? clear_error() : record_full_disk(result.error());

@@ -95,7 +95,6 @@ class LogApplier {
   std::uint64_t rebuild_progress_ = 0;
   Instant rebuild_progress_time_;
 
-  bool is_flushing_ = false;
   bool needs_prompt_flush_ = false;
   // When the last flush started, and the writer's byte count at that time.
   Instant flush_time_;

@@ -98,6 +98,7 @@ struct ShardState {
   // The leader asks that the rows become durable through this index, so that it can trim the log.
   std::atomic<std::uint64_t> requested_flush_index = 0;
   std::atomic<Instant> write_start_time = Instant::max();  // Of the write in progress.
+  std::atomic<Instant> flush_start_time = Instant::max();  // Of the flush in progress.
   std::atomic<std::uint64_t> copied_bytes = 0;
   // The index after which the erased rows need the log, while the server may still return to them; otherwise 0.
   std::atomic<std::uint64_t> erased_index = 0;

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kStatusInterval = 20ms;
 constexpr Duration kShardListInterval = 500ms;
 constexpr Duration kStalledWriteDuration = 250ms;
+// At a low write rate, no write waits for a disk that hangs.
+constexpr Duration kStalledFlushDuration = 60s;
 constexpr std::size_t kMaxReportedPinCount = 16;
 // A subscriber with more unsent bytes is skipped.
 constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 20;
@@ -75,7 +77,8 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
   if (const std::optional<Error> error = state_.store_error.get_value()) encode_error(*error, *status.mutable_error());
   status.set_is_preloading_cache(statistics.is_preloading_cache);
   status.set_is_write_stalled(statistics.is_write_stalled ||
-                              state_.write_start_time.load() < now - kStalledWriteDuration);
+                              state_.write_start_time.load() < now - kStalledWriteDuration ||
+                              state_.flush_start_time.load() < now - kStalledFlushDuration);
   status.set_copied_bytes(state_.copied_bytes);
   status.set_disk_bytes(statistics.disk_bytes);
   status.set_free_disk_bytes(statistics.free_disk_bytes);

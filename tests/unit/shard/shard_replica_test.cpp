@@ -266,6 +266,20 @@ TEST_F(ShardReplicaTest, ReportsStallWhileWriteBlocks) {
   EXPECT_EQ(get_status('a').applied_point().version(), first_version);
 }
 
+TEST_F(ShardReplicaTest, ReportsStallWhileFlushBlocks) {
+  cluster.get_server('a').inject_error = [is_first = true](RowStoreOperation operation) mutable {
+    if (operation == RowStoreOperation::flush && std::exchange(is_first, false)) block_running_loop(100s);
+    return Result<void>();
+  };
+  cluster.run_commits(1s);
+  cluster.scheduler.run_for(50s);
+  EXPECT_FALSE(get_status('a').is_write_stalled());
+  cluster.scheduler.run_for(45s);
+  EXPECT_TRUE(get_status('a').is_write_stalled());
+  cluster.scheduler.run_for(45s);
+  EXPECT_FALSE(get_status('a').is_write_stalled());
+}
+
 TEST_F(ShardReplicaTest, ReportsSizeLoadAndSplitKeys) {
   for (int index = 0; index < 3000; ++index) {
     cluster.commit_rows(10, "value");
