@@ -21,3 +21,8 @@ and `SmallDiskTest.SavedRecordsLeaveSpaceForRebuild` cover the files. In `Erased
 
 **Limits.** Nothing is saved while the server is down, after a failed write, or if the disk cannot hold `damaged/`, the records and the rebuild together. The rows
 are then outdated once the log passes them, like those of an absent server. That takes two other flushed replicas, which also allow deleting `damaged/` on a full disk.
+
+**Trimming while the records are applied.** A model acting as tester saw a server drop its restored rows although both other replicas were damaged (model-labelled):
+the log had passed the last saved record meanwhile. Those rows lack commits and cannot be served. Keeping them until a replica is intact was built and rejected, because no
+replica is then ever repaired: `CopiesRowsIfLogIsTrimmedPastSavedRecordsWhileTheyAreApplied` fails with that rule, and recovers every row without it. Saving the log's tail
+during the application was not tried.

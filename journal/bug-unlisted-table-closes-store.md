@@ -9,6 +9,6 @@
 **Fix.** If `SEQUENCE` is valid and the manifest equals its mirror, the store opens, and reads of the missing rows fail. The manifest must still
 reach `SEQUENCE`, so the state is current. A hard link keeps each such unlisted table, in case both copies have lost the same record.
 
-**Tests.** `DamagedTableTest.OpensWithMissingTableBesideUnlistedTable`. `KeepsUnlistedTableIfListedTableIsMissing` covers the remaining refusal.
+**Tests.** `DamagedTableHistoryTest.OpensWithMissingTableBesideUnlistedTable`. `KeepsUnlistedTableIfListedTableIsMissing` covers the remaining refusal.
 
 **Cost.** The unlisted tables keep their space until the store is rebuilt.

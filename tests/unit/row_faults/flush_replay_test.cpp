@@ -162,6 +162,24 @@ TEST_F(FlushReplayTest, InterruptedRecoveryLosesNoFlush) {
   }
 }
 
+// Known issue: the history has no flush without rows, so the replay does not reach the durable sequence number.
+TEST_F(FlushReplayTest, ExpectedFailureOpensAfterMergedFlushWithoutRows) {
+  flush_unmerged_versions(2);
+  {
+    const auto database =
+        open_database(make_rows_options(1 << 20, 1 << 20), options_.directory + "/newest", /*is_read_only=*/false)
+            .value();
+    std::vector<std::string> names;
+    for (const fs::path& path : list_files(".sst")) names.push_back(path.filename());
+    require_success(convert_status(database->CompactFiles({}, names, database->NumberLevels() - 1)));
+  }
+  truncate_manifests(0);
+  const std::set<fs::path> table_paths = list_files(".sst");
+  const bool is_open = open_store().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
+  EXPECT_EQ(list_files(".sst"), table_paths);
+}
+
 // Known issue: only the manifest has the inputs and the level of a merge.
 TEST_F(FlushReplayTest, ExpectedFailureOpensAfterLostMergeWithoutHistory) {
   ASSERT_NO_FATAL_FAILURE(flush_and_merge_versions());

@@ -70,8 +70,13 @@ class DamagedTableTest : public RowStoreTest {
   std::vector<rocksdb::LiveFileMetaData> tables_;  // In key order.
 };
 
-TEST_F(DamagedTableTest, OpensReportsDamageAndServesOtherTables) {
-  remove_history();
+// The parameter says whether the store has its history, which replaces a missing table.
+class DamagedTableHistoryTest : public DamagedTableTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(HasHistory, DamagedTableHistoryTest, testing::Bool());
+
+TEST_P(DamagedTableHistoryTest, OpensReportsDamageAndServesOtherTables) {
+  if (!GetParam()) remove_history();
   const fs::path path = database_path_ / tables_[1].relative_filename;
   fs::copy_file(path, directory_ + "/table");
   const std::vector<std::function<void()>> faults = {[&] { overwrite_tail(path, 1); },
@@ -82,11 +87,12 @@ TEST_F(DamagedTableTest, OpensReportsDamageAndServesOtherTables) {
     store_.reset();
     fs::copy_file(directory_ + "/table", path, fs::copy_options::overwrite_existing);
     damage_table();
+    const bool is_replaced = GetParam() && !fs::exists(path);
     reopen_store();
-    EXPECT_TRUE(store_->get_damage());
+    EXPECT_EQ(store_->get_damage().has_value(), !is_replaced);
     for (int index = 0; index < kRowCount; ++index) {
       const std::string key = format_key(index);
-      if (key < tables_[1].smallestkey || key > tables_[1].largestkey) {
+      if (is_replaced || key < tables_[1].smallestkey || key > tables_[1].largestkey) {
         ASSERT_EQ(read_value(*store_, key, 1), value_);
       } else {
         const Result<void> result = read_key(key);
@@ -144,8 +150,8 @@ TEST_F(DamagedTableTest, KeepsUnlistedTableIfListedTableIsMissing) {
 }
 
 // A crash during a merge leaves an unlisted table.
-TEST_F(DamagedTableTest, OpensWithMissingTableBesideUnlistedTable) {
-  remove_history();
+TEST_P(DamagedTableHistoryTest, OpensWithMissingTableBesideUnlistedTable) {
+  if (!GetParam()) remove_history();
   reopen_store();
   store_.reset();
   fs::rename(database_path_ / tables_[1].relative_filename, database_path_ / "000999.sst");
@@ -154,10 +160,10 @@ TEST_F(DamagedTableTest, OpensWithMissingTableBesideUnlistedTable) {
     auto store = make_rocks_row_store_factory(options_)(/*should_erase=*/false);
     ASSERT_TRUE(store) << store.error().message;
     store_ = std::move(*store);
-    EXPECT_TRUE(store_->get_damage());
+    EXPECT_EQ(store_->get_damage().has_value(), !GetParam());
     for (int index = 0; index < kRowCount; ++index) {
       const std::string key = format_key(index);
-      if (key < tables_[1].smallestkey || key > tables_[1].largestkey) {
+      if (GetParam() || key < tables_[1].smallestkey || key > tables_[1].largestkey) {
         ASSERT_EQ(read_value(*store_, key, 1), value_);
       } else {
         ASSERT_FALSE(read_key(key)) << key;
@@ -165,7 +171,7 @@ TEST_F(DamagedTableTest, OpensWithMissingTableBesideUnlistedTable) {
     }
   }
   store_.reset();
-  EXPECT_EQ(fs::file_size(database_path_ / "UNLISTED-999"), tables_[1].size);
+  if (!GetParam()) EXPECT_EQ(fs::file_size(database_path_ / "UNLISTED-999"), tables_[1].size);
 }
 
 TEST_F(DamagedTableTest, OpensWithDamagedFooterOfTableWithStateRecord) {

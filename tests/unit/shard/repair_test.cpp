@@ -142,6 +142,41 @@ TEST(RepairTest, SavedRecordsSurviveRestartsAndTopologyChanges) {
   }
 }
 
+// The restored rows are outdated, and only a copy from the damaged replicas can create an intact one.
+TEST(RepairTest, CopiesRowsIfLogIsTrimmedPastSavedRecordsWhileTheyAreApplied) {
+  RepairCluster cluster;
+  cluster.trim_log();
+  cluster.damage_store('a');
+  ASSERT_TRUE(cluster.scheduler.run_until([&] { return cluster.is_erased('a'); }));
+  for (const char name : {'b', 'c'}) {
+    cluster.get_server(name).inject_error = [](RowStoreOperation operation) -> Result<void> {
+      if (operation == RowStoreOperation::read) return make_error(ErrorCode::corruption, "injected");
+      return {};
+    };
+  }
+  // The gap spans several writes of saved records.
+  cluster.run_commits(5s);
+  cluster.log.trim_through(cluster.log.get_point().index);
+  int write_count = 0;  // To the restored rows.
+  cluster.get_server('a').inject_error = [&](RowStoreOperation operation) -> Result<void> {
+    if (operation != RowStoreOperation::write || cluster.is_erased('a')) return {};
+    ++write_count;
+    block_running_loop(2ms);
+    return {};
+  };
+  for (int count = 0; count < 400 && write_count < 5; ++count) {
+    cluster.run_commits(50ms);
+    if (cluster.is_erased('a')) cluster.trim_log();
+  }
+  ASSERT_GE(write_count, 5);
+  cluster.run_commits(100ms);
+  cluster.log.trim_through(cluster.log.get_point().index - 1);
+  cluster.run_commits(5s);
+  for (const char name : {'a', 'b', 'c'}) cluster.get_server(name).inject_error = nullptr;
+  cluster.run_commits(15s);
+  EXPECT_EQ(cluster.scan_server('a', "k", "l"), kRowCount);
+}
+
 // Known issue: one shard without a source delays the other shards of a server that is behind the trimmed log.
 TEST(RepairTest, ExpectedFailureCopiesOtherShardsDuringWaitAtLogGap) {
   ShardCluster cluster({{"", "ab"}, {"m", "ac"}}, get_test_options(), /*seed=*/1);
