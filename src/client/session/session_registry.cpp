@@ -70,12 +70,18 @@ Result<void> SessionRegistry::check_session(Handle session) {
 Result<void> SessionRegistry::assign_sequence(Handle session, proto::CommitRequest& request) {
   RETURN_IF_ERROR(check_session(session));
   has_recent_commit_ = true;
-  return session->sequences.assign_sequence(request);
+  RETURN_IF_ERROR(session->sequences.assign_sequence(request));
+  ++pending_sequence_count_;
+  return {};
 }
 
 void SessionRegistry::finish_sequence(Handle session, std::uint64_t sequence, bool is_delivered, bool is_recorded) {
   session->sequences.finish_sequence(sequence, is_delivered, is_recorded);
   has_ended(*session) ? acknowledge_outcomes(session) : queue_session(session);
+  // The caller must deliver the commit's result before the client closes.
+  if (--pending_sequence_count_ == 0 && all_closed_task_ && !is_stopped_) {
+    delays_.schedule_task(loop_.get_time(), [this] { finish_close_if_idle(); });
+  }
 }
 
 bool SessionRegistry::set_fenced(Handle session) {
@@ -143,7 +149,11 @@ void SessionRegistry::handle_acknowledgement(Handle session, Response& response)
     // A repetition would fail too. The outcomes stay stored.
     finish_session(session);
   }
-  if (acknowledging_count_ == 0 && all_closed_task_) std::exchange(all_closed_task_, nullptr)();
+  finish_close_if_idle();
+}
+
+void SessionRegistry::finish_close_if_idle() {
+  if (!has_pending_requests() && all_closed_task_) std::exchange(all_closed_task_, nullptr)();
 }
 
 void SessionRegistry::finish_session(Handle session) {
@@ -188,11 +198,10 @@ void SessionRegistry::close_all_sessions(Instant deadline, Task task) {
       }
     }
     for (const Handle session : sessions) {
-      if (session->sequences.has_pending_sequences()) continue;
       session->is_closed = true;
-      acknowledge_outcomes(session);
+      if (has_ended(*session)) acknowledge_outcomes(session);
     }
-    if (acknowledging_count_ > 0) {
+    if (has_pending_requests()) {
       all_closed_task_ = std::move(task);
       delays_.schedule_task(deadline, [this] {
         if (all_closed_task_) std::exchange(all_closed_task_, nullptr)();

@@ -60,7 +60,7 @@ class SessionRegistry {
   void close_session(Handle session, CommitQueue& waiting_commits, Instant deadline, CloseCallback callback);
   // Continues the closing of a session that has no call left.
   void end_session(Handle session);
-  // Closes the sessions that have no pending commit, and runs `task` when that has finished, or at `deadline`.
+  // Closes the sessions, and runs `task` when their numbered commits have ended and are acknowledged, or at `deadline`.
   void close_all_sessions(Instant deadline, Task task);
   // Call before the dispatcher is closed. Sends nothing further.
   void stop_acknowledgements();
@@ -77,6 +77,8 @@ class SessionRegistry {
   void acknowledge_outcomes(Handle session);
   void handle_acknowledgement(Handle session, Response& response);
   void finish_session(Handle session);
+  bool has_pending_requests() const { return pending_sequence_count_ > 0 || acknowledging_count_ > 0; }
+  void finish_close_if_idle();
 
   EventLoop& loop_;
   std::weak_ptr<void> owner_;
@@ -86,6 +88,7 @@ class SessionRegistry {
   std::list<Entry> queued_entries_;
   std::list<Entry> other_entries_;
   std::unordered_map<std::string_view, Handle> newest_sessions_;  // The last one added, by client ID.
+  std::size_t pending_sequence_count_ = 0;
   std::size_t acknowledging_count_ = 0;
   bool has_recent_commit_ = false;
   bool is_stopped_ = false;

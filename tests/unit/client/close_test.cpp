@@ -1,4 +1,5 @@
 // What a commit or a run reports after its database has been closed.
+#include "client/client_core.h"
 #include "tests/unit/client/client_fixture.h"
 
 namespace tillerkv {
@@ -86,6 +87,47 @@ TEST_F(RunAfterCloseTest, RunEndHasResultOfCall) {
 }
 
 using CloseTest = ClientFixture;
+
+// Closes the sessions before the core, as the owner of a client with its own thread does.
+class SessionClosingOwner : public client::ClientOwner {
+ public:
+  explicit SessionClosingOwner(EventLoop& loop)
+      : core_(client::ClientCore::create_core(loop, nullptr, {"first:1"}, {})) {}
+  ~SessionClosingOwner() override { core_->close(); }
+
+  const std::shared_ptr<client::ClientCore>& get_core() override { return core_; }
+  void close() override {
+    core_->get_sessions().close_all_sessions(core_->compute_deadline(1s), [this] { core_->close(); });
+  }
+
+ private:
+  std::shared_ptr<client::ClientCore> core_;
+};
+
+TEST_F(CloseTest, DatabaseCloseWaitsForNumberedCommitOfSession) {
+  for (const bool is_cached : {false, true}) {
+    for (const bool has_reply : {true, false}) {
+      const auto owner = std::make_shared<SessionClosingOwner>(loop);
+      database = Database(owner);
+      first.script.clear();
+      const Session session = is_cached ? open_cached_session() : open_session();
+      if (!has_reply) first.script.resize(100);
+      const Transaction transaction = session.begin();
+      ASSERT_TRUE(transaction.set("key", "value"));
+      Future<Version> commit = transaction.commit();
+      ASSERT_TRUE(scheduler.run_until([&] { return transaction.get_commit_id().has_value(); }, 1s));
+      database.close();
+      ASSERT_TRUE(scheduler.run_until([&] { return owner->get_core()->is_closed(); }, has_reply ? 100ms : 1100ms));
+      const Result<Version> result = wait_for(std::move(commit));
+      if (has_reply) {
+        EXPECT_TRUE(result);
+        EXPECT_EQ(first.commits.back().kind(), proto::CommitRequest::ACKNOWLEDGE);
+      } else {
+        EXPECT_THAT(result, HasError(ErrorCode::unknown_outcome, false));
+      }
+    }
+  }
+}
 
 TEST_F(CloseTest, SessionCloseRefusesOnlyLaterCommitsWhileOneWaitsForWatch) {
   const Session session = open_session();
