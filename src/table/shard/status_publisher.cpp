@@ -13,8 +13,23 @@ constexpr Duration kStalledFlushDuration = 60s;
 constexpr std::size_t kMaxReportedPinCount = 16;
 // A subscriber with more unsent bytes is skipped.
 constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 20;
+constexpr std::size_t kMaxStatusBytes = kMaxFrameBytes - 1024;
 
 }  // namespace
+
+void limit_status_size(proto::ShardStatus& status) {
+  std::size_t bytes = status.ByteSizeLong();
+  if (bytes <= kMaxStatusBytes) return;
+  std::vector<proto::ShardReport*> reports(status.mutable_shards()->pointer_begin(),
+                                           status.mutable_shards()->pointer_end());
+  std::ranges::sort(reports, {}, &proto::ShardReport::size_bytes);
+  for (proto::ShardReport* report : reports) {
+    if (bytes <= kMaxStatusBytes) return;
+    bytes -= report->size_split_key().size() + report->load_split_key().size();
+    report->clear_size_split_key();
+    report->clear_load_split_key();
+  }
+}
 
 StatusPublisher::StatusPublisher(EventLoop& loop, const ShardState& state, const ChannelServer& server,
                                  std::string server_name)
@@ -94,6 +109,7 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
     status.set_max_pinned_bytes(statistics.pins.max_bytes);
     status.set_revoked_pin_count(state_.pins.get_revoked_count());
     if (view->layout.topology) add_shard_reports(view->layout, durable_position, status);
+    limit_status_size(status);
   }
   return status;
 }

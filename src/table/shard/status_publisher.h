@@ -9,6 +9,9 @@
 
 namespace tillerkv {
 
+// Removes the split keys of the smallest shards until `status` fits in a frame.
+void limit_status_size(proto::ShardStatus& status);
+
 // Sends ShardStatus to the subscribers among the channels of one reader loop. Makes no blocking call to the store.
 class StatusPublisher {
  public:
