@@ -160,8 +160,14 @@ void ClusterMonitor::observe_frame(const SimulatedFrame& frame) {
 bool ClusterMonitor::has_log_caught_up(const Machine& table, std::uint64_t index) const {
   const proto::LogStatus& status = get_log_status(table);
   const bool is_member = contains_name(topology_.log_members(), table.name) || topology_.log_learner() == table.name;
-  return !is_member || (status.is_verified() && status.commit_index() >= index &&
-                        is_disk_bound(*find_server(topology_, table.name), views_.at(table.name).log_link->get_peer()));
+  // A record that is not yet committed may already have bound a copy of the disk.
+  const auto is_bound_in_log = [&](const auto& entry) {
+    const proto::Topology& topology = entry.second.log_status.topology();
+    const proto::Server* server = find_server(topology.index() > topology_.index() ? topology : topology_, table.name);
+    return !server || is_disk_bound(*server, views_.at(table.name).log_link->get_peer());
+  };
+  return !is_member ||
+         (status.is_verified() && status.commit_index() >= index && std::ranges::all_of(views_, is_bound_in_log));
 }
 
 bool ClusterMonitor::have_rows_caught_up(const Machine& table, std::uint64_t index) const {
