@@ -14,4 +14,5 @@
 - **After restarts:** The read still timed out if both other replicas had restarted since they revoked the pin, as a model found by reading. The last revocation
   is now a local row, which joins the next write. `ReturnsRevocationReasonWithOneReplicaDown` restarts both, and fails without it. No real process was tested.
 - **Open:** A restart before the next flush loses that row: `ExpectedFailureReportsRevocationAfterRestartsBeforeFlush`. The history cannot wait for that flush,
-  which may need its space. By reading, the read also waits if a restarted replica has accepted a pin of the expired version.
+  which may need its space. The read also waits if a restarted replica has accepted a pin of the expired version:
+  `ExpectedFailureReportsExpiredVersionPinnedAfterRestart`. No code was tried for that.

@@ -12,7 +12,8 @@ Found by a model acting as tester (model-labelled).
 - **Tests.** `tests/python/test_idle_workers.py`; `test_worker_that_uses_its_item_after_a_timeout_fails_the_run` and
   `test_idle_worker_in_wait_for_does_not_fail_the_run`.
 - **Cost.** A worker that only logs its last item after its timeout fails the `run`.
-- **Limits.** A context manager other than `suppress` that suppresses the `TimeoutError` is missed.
+- **Open.** A context manager other than `suppress` that suppresses the `TimeoutError` is missed; see the failed attempt.
+  `test_late_work_after_a_custom_suppression_of_a_timeout_fails_the_run` is expected to fail.
 
 **Open.** A worker that uses its last item only when it is cancelled, as in `finally`, is not detected. `serve_with_finally` is correct and has
 the same references, and a handler that passes the item to a function. The program can choose that function after `run` has returned, so the

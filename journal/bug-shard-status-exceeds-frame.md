@@ -6,4 +6,5 @@
 - **Fix:** A status that is too large omits the split keys of its smallest shards. No shard is split on a server whose bounds total 28 MiB.
 - **Tests:** `StatusSizeTest` and `BoundarySizeTest`. The tester's script passed in one run, with over 2,500 shards; it does not reach the second limit.
 - **Cost:** Beyond that limit, shards exceed their size limit, and balancing does not move those.
-- **Limit:** Moves do not check it. By reading, draining such a server into another can still exceed the frame; not reproduced.
+- **Open; no code was tried:** Moves do not check it, so a drain can still exceed the frame. `ExpectedFailureDrainKeepsStatusWithinFrame` shows that in the
+  planner's model; no real process was tested.

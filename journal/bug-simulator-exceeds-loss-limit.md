@@ -6,4 +6,4 @@
   the fault injector took the original for recovered, and allowed a second loss. That exceeds the tolerated faults.
 - **Fix:** A member has recovered only if the uncommitted topologies bind its disk too.
 - **Test:** At that commit, the seed now differs first by the omitted second loss, and passes.
-- **Cost:** None.
+- **Cost:** None. Another model repeated that test, and found the same traces with and without the fix for seeds 1 to 1,000, with 28,518 faults.

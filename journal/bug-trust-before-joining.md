@@ -1,4 +1,4 @@
-# `trust` succeeded without restoring the quorum
+# `trust` succeeded without restoring the quorum (partly open)
 
 - **Found by:** A tester, which is a model; the find is model-labelled.
 - **Symptom:** One log member was dead, and another had an empty disk and no running log member in `--tables`. The `trust` command that
@@ -10,3 +10,4 @@
   [an earlier cluster capture a node](bug-leftover-seed-captures-node.md), which loses commits.
 - **Test:** `test_successful_trust_restores_quorum`.
 - **Cost:** The restart, which 7d41fee did not need. The tester's script makes none, and therefore still ends without a leader.
+- **Open:** Recovery without that restart: `KnownIssueSeedWithoutLogBlocksTrust` is the expected failure.

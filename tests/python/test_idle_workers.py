@@ -239,3 +239,20 @@ def test_except_clause_is_matched_by_value(db, shared_cluster, monkeypatch, work
 def test_late_work_in_the_cancellation_handler_of_a_worker_fails_the_run(shared_cluster):
     with pytest.raises(tillerkv.InvalidArgumentError):
         run_with_worker(shared_cluster, lambda queue: keep_for_finally(queue.get), Account)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only contextlib.suppress counts as a suppression")
+def test_late_work_after_a_custom_suppression_of_a_timeout_fails_the_run(shared_cluster):
+    @contextlib.contextmanager
+    def ignore_timeout():
+        with contextlib.suppress(TimeoutError):
+            yield
+
+    async def keep_for_custom_suppression(get_item):
+        with ignore_timeout():
+            while True:
+                item = await get_item()
+        add_credit(item)
+
+    with pytest.raises(tillerkv.InvalidArgumentError):
+        run_until_worker_is_idle(shared_cluster, keep_for_custom_suppression, get_in_wait_for)

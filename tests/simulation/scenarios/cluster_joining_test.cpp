@@ -210,6 +210,45 @@ TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterCapturesEmptyServerWithNameAn
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_initialized), "is_initialized");
 }
 
+// Tables 0 to 2 hold the log, and table 3 is a running server without a log.
+class EmptyMemberSeedTest : public IdentityTest {
+ protected:
+  // Kills table 1, restarts table 2 on an empty disk with table `seed_index` as its seed, and trusts it.
+  void trust_empty_member(int seed_index) {
+    start_idle_cluster(4, 0);
+    skip_final_checks();
+    write_item("first");
+    run_for(1s);
+    kill_nodes();
+    kill_tables({0, 1});
+    get_cluster().cut_power(get_table(2));
+    get_cluster().replace_disk(get_table(2), {});
+    get_table(0).table_addresses = {get_table(3).address};
+    get_table(2).table_addresses = {get_table(seed_index).address};
+    start_tables({0});
+    start_nodes();
+    run_for(2s);
+    start_tables({2});
+    run_for(5s);
+    proto::Message request;
+    request.mutable_trust_request();
+    require_value(wait_for(send_request(get_table(2), request)));
+    run_for(5s);
+  }
+};
+
+TEST_F(EmptyMemberSeedTest, TrustRestoresQuorumWithLogMemberAsSeed) {
+  trust_empty_member(0);
+  EXPECT_EQ(read_item(), "first");
+}
+
+// Expected failure. See journal/bug-trust-before-joining.md.
+TEST_F(EmptyMemberSeedTest, KnownIssueSeedWithoutLogBlocksTrust) {
+  trust_empty_member(3);
+  const std::string value = read_item();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "first"), "no_leader");
+}
+
 // Tables 3 to 5 have replaced all seeds.
 class ReplacedSeedsTest : public IdentityTest {
  protected:

@@ -323,7 +323,7 @@ TEST(RestartReadTest, ReturnsTransactionTooOldForExpiredVersionThatOnlyAnotherSh
 }
 
 // After its restart, "d" holds its horizon below the version that it never copied.
-TEST(RestartReadTest, ReturnsTransactionTooOldForExpiredVersionAboveHeldHorizon) {
+ErrorCode read_expired_version_above_held_horizon(bool should_pin) {
   ShardOptions options = get_test_options();
   options.pin_duration = 60s;
   ShardCluster cluster({{"", "abc"}}, options);
@@ -333,12 +333,26 @@ TEST(RestartReadTest, ReturnsTransactionTooOldForExpiredVersionAboveHeldHorizon)
   const proto::ReadRequest request = request_keys({"k000"}, cluster.commit_rows(1, "expired"));
   cluster.run_commits(5s);
   cluster.change_shards({{"", "abc", "d"}});
-  ASSERT_TRUE(cluster.wait_until_durable('d'));
+  EXPECT_TRUE(cluster.wait_until_durable('d'));
   cluster.change_shards({{"", "bcd"}});
   cluster.run_commits(200ms);
-  ASSERT_TRUE(cluster.read_direct('d', request).is_before_copy());
+  EXPECT_TRUE(cluster.read_direct('d', request).is_before_copy());
   cluster.stop_server('b');
-  EXPECT_EQ(get_error_code(cluster.read_routed(request)), ErrorCode::transaction_too_old);
+  if (should_pin) {
+    cluster.node.loop.post([&] { cluster.node.router.pin_version(request.version()); });
+    cluster.run_commits(1s);
+  }
+  return get_error_code(cluster.read_routed(request));
+}
+
+TEST(RestartReadTest, ReturnsTransactionTooOldForExpiredVersionAboveHeldHorizon) {
+  EXPECT_EQ(read_expired_version_above_held_horizon(/*should_pin=*/false), ErrorCode::transaction_too_old);
+}
+
+TEST(RestartReadTest, ExpectedFailureReportsExpiredVersionPinnedAfterRestart) {
+  const ErrorCode code = read_expired_version_above_held_horizon(/*should_pin=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::transaction_too_old), "transaction_too_old");
+  EXPECT_THAT(code, testing::AnyOf(ErrorCode::timeout, ErrorCode::transaction_too_old));
 }
 
 TEST_F(ReadRouterTest, ReturnsTransactionTooOldBelowTwoHorizonsWithNewOrReleasedPin) {
