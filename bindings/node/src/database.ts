@@ -204,7 +204,10 @@ export class Database extends TransactionSource {
     return native.getStatistics(this.handle);
   }
 
-  /** Ends calls in progress with `ClosedError`, or `UnknownOutcomeError` for a commit that may take effect. */
+  /**
+   * Ends calls in progress with `ClosedError`, or `UnknownOutcomeError` for a commit that may take effect. It first
+   * closes the sessions, for at most 1 s.
+   */
   close(): void {
     checkArgumentCount("close", arguments.length, 0);
     native.close(this.handle);

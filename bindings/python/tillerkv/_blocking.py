@@ -263,7 +263,10 @@ class Database(_TransactionSource, _common.DatabaseBase):
         return Session(self._database, session, is_cached=bool(ranges))
 
     def close(self) -> None:
-        """Ends calls in progress with ClosedError, or UnknownOutcomeError for a commit that may take effect."""
+        """Ends calls in progress with ClosedError, or UnknownOutcomeError for a commit that may take effect.
+
+        It first closes the sessions, for at most 1 s.
+        """
         self._database.close()
 
     def __enter__(self) -> Self:
