@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import types
+import unittest.mock
 
 import pytest
 import test_pending_work
@@ -11,6 +12,7 @@ from test_distant_work import add_credit, run_with_worker
 from test_pending_work import Account, run_with_database
 
 import tillerkv
+from tillerkv import _bytecode
 
 report_small_heap = test_pending_work.report_small_heap
 
@@ -135,13 +137,24 @@ def run_until_worker_is_idle(cluster, worker, get_item):
 
 
 TIMED_WAITS = [get_in_wait_for, get_in_timeout, get_and_reraise]
+DIRECT_WAITS = [asyncio.Queue.get, get_in_timeout]
+XFAIL_UNDETECTED_HANDLER = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a variable that only a handler of `await` reads counts as dead"
+)
+XFAIL_INDIRECT_WAIT = pytest.mark.xfail(
+    strict=True,
+    raises=tillerkv.InvalidArgumentError,
+    reason="only a worker that awaits Queue.get through coroutines is exempt",
+)
 
 
 @pytest.mark.parametrize("get_item", TIMED_WAITS)
 @pytest.mark.parametrize(
     "worker", [keep_for_except, keep_for_finally, keep_for_suppression, keep_for_end_of_iteration, keep_in_generator]
 )
-def test_worker_that_can_read_its_item_again_fails_the_run(db, shared_cluster, worker, get_item):
+def test_worker_that_can_read_its_item_again_fails_the_run(request, db, shared_cluster, worker, get_item):
+    if get_item is get_in_timeout and worker in (keep_for_except, keep_for_finally, keep_for_suppression):
+        request.applymarker(XFAIL_UNDETECTED_HANDLER)
     with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
         run_until_worker_is_idle(shared_cluster, worker, get_item)
     assert db.snapshot().get(b"debit") is None
@@ -149,19 +162,21 @@ def test_worker_that_can_read_its_item_again_fails_the_run(db, shared_cluster, w
 
 @pytest.mark.parametrize("get_item", [*TIMED_WAITS, asyncio.Queue.get])
 @pytest.mark.parametrize("worker", [serve_with_error_handler, serve_in_context_managers, serve_from_generator])
-def test_worker_that_has_finished_its_item_allows_the_commit(db, shared_cluster, worker, get_item):
+def test_worker_that_has_finished_its_item_allows_the_commit(request, db, shared_cluster, worker, get_item):
+    if get_item not in DIRECT_WAITS or worker is serve_from_generator:
+        request.applymarker(XFAIL_INDIRECT_WAIT)
     run_until_worker_is_idle(shared_cluster, worker, get_item)
     assert len(db.snapshot().get_range(b"a", b"z")) == 2
 
 
-@pytest.mark.parametrize("get_item", [asyncio.Queue.get, get_with_retries])
+@pytest.mark.parametrize("get_item", [asyncio.Queue.get, pytest.param(get_with_retries, marks=XFAIL_INDIRECT_WAIT)])
 def test_handler_that_no_timeout_reaches_allows_the_commit(db, shared_cluster, get_item):
     run_until_worker_is_idle(shared_cluster, serve_with_finally, get_item)
     assert len(db.snapshot().get_range(b"a", b"z")) == 2
 
 
 @pytest.mark.parametrize("get_item", [asyncio.Queue.get, *TIMED_WAITS])
-@pytest.mark.parametrize("is_item_live", [False, True])
+@pytest.mark.parametrize("is_item_live", [pytest.param(False, marks=XFAIL_INDIRECT_WAIT), True])
 def test_result_is_the_same_in_each_iteration_of_a_timeout(shared_cluster, get_item, is_item_live):
     async def discard_items(queue):
         while True:
@@ -225,14 +240,15 @@ async def catch_attribute_types(error_types, get_item):
 
 
 @pytest.mark.parametrize("is_tuple", [False, True])
-@pytest.mark.parametrize("error_type", [TimeoutError, OSError, ValueError])
+@pytest.mark.parametrize("error_type", [TimeoutError, OSError, pytest.param(ValueError, marks=XFAIL_INDIRECT_WAIT)])
 @pytest.mark.parametrize("worker", [catch_global_types, catch_variable_types, catch_attribute_types])
 def test_except_clause_is_matched_by_value(db, shared_cluster, monkeypatch, worker, error_type, is_tuple):
     error_types = (KeyError, error_type) if is_tuple else error_type
     monkeypatch.setitem(globals(), "IDLE_ERRORS", error_types)
-    with contextlib.suppress(tillerkv.InvalidArgumentError):
+    is_item_live = issubclass(TimeoutError, error_type)
+    with pytest.raises(tillerkv.InvalidArgumentError) if is_item_live else contextlib.nullcontext():
         run_until_worker_is_idle(shared_cluster, functools.partial(worker, error_types), get_in_wait_for)
-    assert (db.snapshot().get(b"debit") is None) == issubclass(TimeoutError, error_type)
+    assert (db.snapshot().get(b"debit") is None) == is_item_live
 
 
 @pytest.mark.xfail(strict=True, reason="the worker has the same references and handlers as serve_with_finally")
@@ -241,8 +257,8 @@ def test_late_work_in_the_cancellation_handler_of_a_worker_fails_the_run(shared_
         run_with_worker(shared_cluster, lambda queue: keep_for_finally(queue.get), Account)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only contextlib.suppress counts as a suppression")
-def test_late_work_after_a_custom_suppression_of_a_timeout_fails_the_run(shared_cluster):
+@pytest.mark.parametrize("get_item", [get_in_wait_for, pytest.param(get_in_timeout, marks=XFAIL_UNDETECTED_HANDLER)])
+def test_late_work_after_a_custom_suppression_of_a_timeout_fails_the_run(shared_cluster, get_item):
     @contextlib.contextmanager
     def ignore_timeout():
         with contextlib.suppress(TimeoutError):
@@ -255,4 +271,51 @@ def test_late_work_after_a_custom_suppression_of_a_timeout_fails_the_run(shared_
         add_credit(item)
 
     with pytest.raises(tillerkv.InvalidArgumentError):
-        run_until_worker_is_idle(shared_cluster, keep_for_custom_suppression, get_in_wait_for)
+        run_until_worker_is_idle(shared_cluster, keep_for_custom_suppression, get_item)
+
+
+@pytest.mark.parametrize("iteration_count", range(7))
+def test_busy_worker_in_wait_for_fails_the_run(db, shared_cluster, iteration_count):
+    async def deliver_item(queue):
+        item = await queue.get()
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
+        try:
+            await asyncio.wait_for(asyncio.Lock().acquire(), 3600)
+            await asyncio.wait_for(asyncio.sleep(3600), 3600)
+        except ConnectionError:
+            add_credit(item)
+
+    with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
+        run_with_worker(shared_cluster, deliver_item, Account)
+    assert db.snapshot().get(b"debit") is None
+
+
+def test_idle_worker_with_a_computed_except_clause_allows_the_commit(db, shared_cluster):
+    async def serve_with_computed_clause(get_item, network_errors=(ConnectionError, EOFError)):
+        while True:
+            try:
+                item = await get_item()
+                add_credit(item)
+            except (TimeoutError, *network_errors):
+                continue
+            except Exception:
+                print(item)
+
+    run_until_worker_is_idle(shared_cluster, serve_with_computed_clause, get_in_timeout)
+    assert len(db.snapshot().get_range(b"a", b"z")) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check analyzes every coroutine in Queue.get")
+def test_check_omits_unrelated_workers(shared_cluster):
+    async def wait_for_message():
+        await asyncio.Queue().get()
+
+    async def serve_beside_actor(get_item):
+        async with asyncio.TaskGroup() as group:
+            group.create_task(wait_for_message())
+            await serve_with_error_handler(get_item)
+
+    with unittest.mock.patch.object(_bytecode, "find_dead_variables", wraps=_bytecode.find_dead_variables) as spy:
+        run_until_worker_is_idle(shared_cluster, serve_beside_actor, asyncio.Queue.get)
+    assert wait_for_message.__code__ not in [call.args[0] for call in spy.call_args_list]

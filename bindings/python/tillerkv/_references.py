@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator
 from types import CellType, CodeType, CoroutineType, FrameType, FunctionType, ModuleType
 from typing import Any, NamedTuple, TypeVar
 
-from . import _bytecode, _idle_workers, _loop_handles, _native, _task_graph
+from . import _bytecode, _loop_handles, _native
 
 _T = TypeVar("_T")
 
@@ -226,27 +226,41 @@ def select_usable_objects(targets: list[_T], work: list[Any], frames: list[objec
         return []
     owners: list[Any] = []
     ignored_references: list[object] = []
-    for owner, resume_offsets in _idle_workers.iterate_resume_offsets(work):
-        if resume_offsets:
-            owners.append(_list_live_referents(owner, resume_offsets))
+    for owner in {id(value): value for owner in work for value in _iterate_await_chain(owner)}.values():
+        if _is_waiting_for_queue_item(owner):
+            owners.append(_list_live_referents(owner))
             ignored_references += gc.get_referents(owner)
         else:
             owners.append(owner)
     return _native.select_held_objects(targets, owners, False, _INCIDENTAL_TYPES, ignored_references, frames, limit)
 
 
-def _list_live_referents(coroutine: Any, resume_offsets: list[int]) -> list[object]:
+def _iterate_await_chain(work: Any) -> Iterator[Any]:
+    yield work
+    while type(work) is CoroutineType and type(work := work.cr_await) is CoroutineType:
+        yield work
+
+
+def _is_waiting_for_queue_item(work: Any) -> bool:
+    awaited_coroutines = itertools.islice(_iterate_await_chain(work), 1, None)
+    return any(coroutine.cr_code is asyncio.Queue.get.__code__ for coroutine in awaited_coroutines)
+
+
+def _list_live_referents(coroutine: Any) -> list[object]:
     """Omits the coroutine that `coroutine` awaits, and the variables that it cannot read before it assigns them."""
-    if (frame := _task_graph.get_frame(coroutine)) is None:  # It has finished on another thread.
+    if (frame := coroutine.cr_frame) is None:  # It has finished on another thread.
         return []
-    code = frame.f_code
-    value_ids = {name: id(value) for name, value in _bytecode.copy_variables(frame).items()}
-    dead_names = _bytecode.find_dead_variables(code, *resume_offsets) & value_ids.keys()
-    dead_keys = [(value_ids[name], name in code.co_cellvars) for name in dead_names]
-    dead_keys.append((id(_task_graph.get_awaited_object(coroutine)), False))
+    code, variables = frame.f_code, frame.f_locals
+    dead_names = _bytecode.find_dead_variables(code, frame.f_lasti) & variables.keys()
+    dead_keys = [(id(variables[name]), name in code.co_cellvars) for name in dead_names]
+    dead_keys.append((id(coroutine.cr_await), False))
+    # The frame would keep this copy of its variables. A fourth reference is the application's result of `locals`.
+    if sys.getrefcount(variables) <= 3:
+        variables.clear()
     referents = []
     for value in gc.get_referents(coroutine):
-        key = id(_get_value(value)), type(value) is CellType
+        is_cell = type(value) is CellType
+        key = id(next(iter(gc.get_referents(value)), None) if is_cell else value), is_cell
         if key in dead_keys:
             dead_keys.remove(key)
         else:

@@ -20,9 +20,9 @@ _FRAME_ATTRIBUTES: dict[type, tuple[str, str]] = {
 def iterate_await_chain(awaitable: object) -> Iterator[Any]:
     """Yields `awaitable` and what it awaits in turn, as far as these are coroutines or generators."""
     while True:
-        if type(awaitable) in _FRAME_ATTRIBUTES:
+        if names := _FRAME_ATTRIBUTES.get(type(awaitable)):
             yield awaitable
-            awaitable = get_awaited_object(awaitable)
+            awaitable = getattr(awaitable, names[1])
         # Such as the result of `asend` or `__await__`.
         elif type(awaitable).__module__ == "builtins" and hasattr(type(awaitable), "send"):
             awaitable = next(iter(gc.get_referents(awaitable)), None)
@@ -34,10 +34,6 @@ def get_frame(coroutine: object) -> FrameType | None:
     """`coroutine` is an element of an await chain. Returns None if it has finished."""
     frame: FrameType | None = getattr(coroutine, _FRAME_ATTRIBUTES[type(coroutine)][0])
     return frame
-
-
-def get_awaited_object(coroutine: object) -> object:
-    return getattr(coroutine, _FRAME_ATTRIBUTES[type(coroutine)][1])
 
 
 def iterate_frames(task: "asyncio.Task[Any]") -> Iterator[tuple[FrameType, list[Any]]]:
