@@ -7,10 +7,20 @@
 - **Fix:** It also stops its service when more than half of its seeds have answered only for another instance.
 - **Test:** `NodeLeavesClusterWhenMostSeedsBelongToAnother` and `NodeStaysWhenMinorityOfSeedsBelongsToAnotherCluster`. The tester's script
   passes. In its variant with a log member as the seed, the commit now fails with `wrong_cluster`; the script expects service there.
-- **Cost:** One connection for each foreign seed. A node of the earlier cluster also stops, if it restarts after most of its seeds were reused.
+- **Cost:** One connection for each foreign seed.
 
 ## No fix is possible for the rest
 
 Until the other seeds answer, the node's input equals that of a node of the earlier cluster whose other seeds are down. That one must
 join, since one table server is enough by the manual. With at most half of the seeds foreign, it equals that of a node whose drained
 seed was reused, which must keep serving. The expected failure is `KnownIssueEarlierClusterCapturesNodeThroughItsOnlyRunningSeed`.
+
+## Defects of the first fix
+
+Another tester, also a model, found these on real processes.
+
+| Defect | Fix | Test |
+| --- | --- | --- |
+| A new cluster on two drained machines stopped every node of the healthy one | Addresses that the node's topology records do not count. Those drained before 0.2.0 have no record, which the upgrade step for `--tables` covers | `NodeStaysWhenMostOfItsDrainedSeedsAreReused` |
+| A node that started before `init` dropped its links to those seeds, and stayed captured | It keeps the link to a seed without an instance | `NodeLeavesClusterWhenMostSeedsAreInitializedAsAnother` |
+| A stopped node sent new clients to the other nodes of the earlier cluster | It sends no node list. A client that reaches it first still gets `wrong_cluster` from all nodes | `NodeLeavesClusterWhenMostSeedsBelongToAnother` |

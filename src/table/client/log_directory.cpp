@@ -80,6 +80,8 @@ void LogDirectory::update_seed_links() {
     std::erase_if(replicas_, [this](const auto& entry) {
       const Replica& replica = entry.second;
       if (!replica.is_only_seed || !replica.has_notice || replica.notice.last_index() != 0) return false;
+      // `init` may still make this seed a server of another cluster.
+      if (replica.link->get_peer().instance_id() == 0) return false;
       if (find_replica(replica.name) != &replica) return true;
       return !is_log_assigned(*topology_, replica.name) && selected_replicas_.erase(replica.name) != 0;
     });
@@ -124,8 +126,7 @@ void LogDirectory::add_replica(const std::string& address, bool is_only_seed) {
   };
   handlers.handle_close = [this, &replica, address](const Error& error) {
     // A server with another cluster ID causes the same error.
-    if (error.code == ErrorCode::wrong_cluster && is_node_ && contains_name(seed_addresses_, address) &&
-        !reached_seed_addresses_.contains(address) && !foreign_seed_addresses_.contains(address)) {
+    if (error.code == ErrorCode::wrong_cluster && needs_instance_probe(address)) {
       seed_probe_.probe_address(address);
     }
     if (replica.name.empty()) return;
@@ -228,6 +229,14 @@ bool LogDirectory::has_seed_of_instance(std::uint64_t instance_id) const {
     return seed != replicas_.end() && !seed->second.name.empty() &&
            seed->second.link->get_peer().instance_id() == instance_id;
   });
+}
+
+bool LogDirectory::needs_instance_probe(const std::string& address) const {
+  if (!is_node_ || !contains_name(seed_addresses_, address)) return false;
+  // Another cluster may reuse the address of a drained server.
+  return is_join_unconfirmed() ||
+         (topology_ && !is_table_address(*topology_, address) && !reached_seed_addresses_.contains(address) &&
+          !foreign_seed_addresses_.contains(address));
 }
 
 // The seeds now name another cluster, which this node would join after a restart, and which its clients may expect.

@@ -103,6 +103,7 @@ class LogDirectory {
   bool has_seed_of_instance(std::uint64_t instance_id) const;
   // Whether this node has joined its cluster by an introduction, and no seed has answered for that cluster since.
   bool is_join_unconfirmed() const { return is_node_ && was_introduced_ && reached_seed_addresses_.empty(); }
+  bool needs_instance_probe(const std::string& address) const;
   void handle_seed_instance(const std::string& address, bool is_foreign);
   void select_replicas();
   // Returns a higher rank for a process that the topology identifies more exactly.

@@ -163,6 +163,20 @@ TEST_F(ClusterJoiningTest, NodeLeavesClusterWhenMostSeedsBelongToAnother) {
   proto::Message request;
   request.mutable_read_request();
   EXPECT_EQ(get_result_name(wait_for(send_request(get_node(), request))), "wrong_cluster");
+  get_network().heal_partitions();
+  EXPECT_EQ(read_item(connect_client(get_node(), /*has_one_address=*/true)), "wrong_cluster");
+}
+
+TEST_F(ClusterJoiningTest, NodeLeavesClusterWhenMostSeedsAreInitializedAsAnother) {
+  const proto::Topology topology = configure_cluster({4, 5, 6});
+  start_tables({4, 5, 6});
+  run_for(1s);
+  get_node().table_addresses.push_back(get_table(0).address);
+  get_cluster().start_process(get_node());
+  run_for(5s);
+  for (const std::string& name : topology.log_members()) require_value(wait_for(initialize_table(name, topology)));
+  run_for(5s);
+  EXPECT_NE(read_item(), "first");
 }
 
 TEST_F(ClusterJoiningTest, NodeStaysWhenMinorityOfSeedsBelongsToAnotherCluster) {
@@ -308,6 +322,28 @@ TEST_F(ReplacedSeedsTest, NodeRejoinsOnceReusedSeedAddressHasReturnedToCluster) 
   run_for(3s);
   kill_tables({0});
   EXPECT_NE(restart_node().leader_address(), "");
+}
+
+TEST_F(ReplacedSeedsTest, NodeStaysWhenMostOfItsDrainedSeedsAreReused) {
+  get_node().table_addresses = {get_table(0).address, get_table(1).address, get_table(3).address};
+  ASSERT_NE(restart_node().leader_address(), "");
+  std::vector<proto::Server> servers;
+  for (const int index : {0, 1}) {
+    servers.emplace_back().set_name(get_table(index).name);
+    servers.back().set_address(get_table(index).address);
+    get_cluster().replace_disk(get_table(index), {});
+    get_table(index).table_addresses = {get_table(0).address, get_table(1).address};
+  }
+  start_tables({0, 1});
+  run_for(50ms);
+  proto::Message request;
+  proto::Topology& topology = *request.mutable_initialize_request()->mutable_topology();
+  topology = create_initial_topology(servers, 2);
+  topology.set_instance_id(kSecondInstanceId);
+  for (const int index : {0, 1}) require_value(wait_for(send_request(get_table(index), request)));
+  run_for(8s);
+  EXPECT_EQ(read_item(connect_client(get_node(), /*has_one_address=*/true)), "absent");
+  EXPECT_EQ(get_node_status(get_node()).election_obstacle(), "");
 }
 
 TEST_F(ReplacedSeedsTest, NodeWithUnrecordedSeedReportsCauseAndRemedy) {
