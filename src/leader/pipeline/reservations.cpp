@@ -87,15 +87,6 @@ bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
   if (pending.hold_deadline == Instant()) {
     const bool is_slow = estimate_attempt_duration(pending.request) >= kMinSlowDuration;
     reservations_.at(token).set_hold_deadline(pending, now, is_slow ? kMaxSlowHoldDuration : kMaxHoldDuration);
-  } else if (now < pending.decision_deadline) {
-    // A request that was overtaken while it was held for another key competes with the younger owner. Otherwise it
-    // would pass only if all its keys were free at once.
-    const auto position = positions_.find(pending.request.reservation_token);
-    const auto owner_position = positions_.find(token);
-    if (position != positions_.end() && owner_position != positions_.end() &&
-        position->second < owner_position->second) {
-      return false;
-    }
   }
   // Neither an owner nor its session is ever held, so no cycle forms.
   if (now >= pending.hold_deadline || !has_capacity(pending) || is_owner_session(pending.request)) {

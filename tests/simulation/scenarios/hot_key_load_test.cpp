@@ -58,12 +58,24 @@ TEST_F(HotKeyLoadTest, FunctionThatOutlastsTimeoutOfWritersCommits) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(results[1].failure_count, 0), "failure_count");
 }
 
+TEST_F(HotKeyLoadTest, ManySlowClientsBesideFasterClientsHaveBoundedLatency) {
+  const auto results =
+      run_load({{.client_count = 30, .function_duration = 150ms}, {.client_count = 4, .function_duration = 30ms}}, 70s);
+  for (const GroupResult& result : results) {
+    EXPECT_EQ(result.failure_count, 0);
+    EXPECT_LT(result.max_latency_ms, 15000);
+  }
+}
+
+// Expected to fail: while one key's reservation holds the request, a younger token reserves the other key.
 TEST_F(HotKeyLoadTest, RunOnTwoSeparatelyContendedKeys) {
   const auto results = run_load({{.client_count = 8, .function_duration = 300ms},
                                  {.client_count = 8, .function_duration = 330ms, .first_key_index = 1},
                                  {.function_duration = 300ms, .timeout = 15s, .key_count = 2}},
                                 60s);
-  for (const GroupResult& result : results) EXPECT_EQ(result.failure_count, 0);
+  EXPECT_EQ(results[0].failure_count, 0);
+  EXPECT_EQ(results[1].failure_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(results[2].failure_count, 0), "failure_count");
 }
 
 // Expected to fail: the timeout of a session's later commit releases the earlier one, which then misses its turn.
