@@ -20,6 +20,9 @@ constexpr int kContestedTimeoutDivisor = 10;
 // An election without a verified quorum may start a fork. It skips this many epochs and up to 64 times more, so that
 // the two histories do not use the same positions.
 constexpr std::uint64_t kMinRecoveryEpochGap = 1000;
+// A member that misses a recovery may be the only voter of earlier, interrupted ones. This further gap exceeds those of
+// 15 such elections, so that the first commit decides their admissions.
+constexpr std::uint64_t kAbsentMemberEpochGap = kMinRecoveryEpochGap * 65 * 15;
 
 std::string describe_member(const proto::LogStatus* status, bool is_admissible) {
   if (!status) return "is unreachable";
@@ -248,9 +251,13 @@ void Election::handle_pre_vote(const std::string& name) {
     admissions_.emplace_back().set_name(admitted_name);
     admissions_.back().set_disk_id(get_newest_disk_id(replica->link->get_peer()));
   }
-  const bool needs_gap =
-      is_recovery_expected_ && votes->voters.at(votes->adopted_name).last_index() > kGenesisPoint.index;
-  start_grants(needs_gap ? kMinRecoveryEpochGap + loop_.draw_random() % (64 * kMinRecoveryEpochGap) : 0);
+  const proto::LogStatus& adopted = votes->voters.at(votes->adopted_name);
+  std::uint64_t epoch_gap = 0;
+  if (is_recovery_expected_ && adopted.last_index() > kGenesisPoint.index) {
+    epoch_gap = kMinRecoveryEpochGap + loop_.draw_random() % (64 * kMinRecoveryEpochGap);
+    if (std::ssize(votes->voters) < adopted.topology().log_members_size()) epoch_gap += kAbsentMemberEpochGap;
+  }
+  start_grants(epoch_gap);
 }
 
 void Election::handle_grant(const std::string& name) {
