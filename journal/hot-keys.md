@@ -100,6 +100,10 @@ Many of the loads exceed the key's capacity within their timeout. Three had no f
 One hold deadline of 2 s for all commits was tried. Waiters then miss their turn while their function runs again: the slowest call of
 6 x 1.5 s took 15.3 s instead of 12.5 s.
 
+A tester, which is a model, measured another cost on real processes (model-labelled). Beside 30 clients with a function of 150 ms, four with
+30 ms committed 384 times in 70 s, against 584 at a08d667, before 4e1f5a7: about 35% less. The slow ones committed 336 times, against 299.
+A `run` on [several contended keys](bug-run-on-several-hot-keys.md) also waits longer than at a08d667.
+
 ## Limits
 
 A function that takes more than 1.8 s, more than 256 waiting writers, more than four contended ranges beyond its first 256 reads, and
