@@ -282,7 +282,9 @@ def test_busy_worker_in_wait_for_fails_the_run(db, shared_cluster, iteration_cou
             await asyncio.sleep(0)
         try:
             await asyncio.wait_for(asyncio.Lock().acquire(), 3600)
-            await asyncio.wait_for(asyncio.sleep(3600), 3600)
+            # `wait_for` discards a cancellation that arrives after its task has finished.
+            if not asyncio.current_task().cancelling():
+                await asyncio.wait_for(asyncio.sleep(3600), 3600)
         except ConnectionError:
             add_credit(item)
 
