@@ -19,3 +19,6 @@ context whose parameter was a cell variable, as in a comprehension. It was undon
 Python 3.11 records the origin of a task or callback only in its context. A reference count cannot tell such work from a harmless reference
 cycle, so correct blocks would pay for the search. Those cases of the tests above are expected to fail.
 `test_callback_from_before_the_block_may_hold_the_transaction` has a correct program that a rule for all contexts would refuse.
+
+**Cost of the timer rule.** A block fails if its timer's named function refers to the transaction, and the timer is cancelled only after the
+block. a08d667 missed that timer, and committed. The rule stays: the manual specifies the failure, and without it half a transfer commits.

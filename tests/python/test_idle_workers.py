@@ -321,3 +321,34 @@ def test_check_omits_unrelated_workers(shared_cluster):
     with unittest.mock.patch.object(_bytecode, "find_dead_variables", wraps=_bytecode.find_dead_variables) as spy:
         run_until_worker_is_idle(shared_cluster, serve_beside_actor, asyncio.Queue.get)
     assert wait_for_message.__code__ not in [call.args[0] for call in spy.call_args_list]
+
+
+def test_late_work_after_a_converted_timeout_fails_the_run(shared_cluster):
+    async def get_or_raise_empty(queue):
+        try:
+            return await get_in_wait_for(queue)
+        except TimeoutError:
+            raise asyncio.QueueEmpty from None
+
+    worker = functools.partial(catch_variable_types, asyncio.QueueEmpty)
+    with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
+        run_until_worker_is_idle(shared_cluster, worker, get_or_raise_empty)
+
+
+@pytest.mark.parametrize("get_item", [get_in_wait_for, *DIRECT_WAITS])
+def test_batch_that_shares_its_item_with_a_dead_variable_fails_the_run(request, shared_cluster, get_item):
+    if get_item in DIRECT_WAITS:
+        reason = "a reference from the value of a dead variable makes the item shared"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason))
+
+    async def apply_batch(get_message):
+        batch = []
+        while message := await get_message():
+            batch.append(message["payload"])
+        list(map(add_credit, batch))
+
+    async def get_message(queue):
+        return {"payload": await get_item(queue)}
+
+    with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
+        run_until_worker_is_idle(shared_cluster, apply_batch, get_message)

@@ -250,6 +250,44 @@ def test_timer_may_call_a_shared_actor_that_keeps_the_transaction(db, shared_clu
     assert db.snapshot().get(b"debit") is not None
 
 
+class CreditCallback(Account):
+    def __call__(self, future):
+        add_credit(self)
+
+
+def test_shared_actor_may_be_the_callback_of_an_older_future(db, shared_cluster):
+    class StoppableAccount(Account):
+        def __call__(self, future):
+            self.is_stopped = True
+
+    async def run_actor(database):
+        async def debit_account(tx):
+            account.tx = tx
+            tx.add(b"debit", -1)
+
+        account, shutdown_future = StoppableAccount(), asyncio.Future()
+        shutdown_future.add_done_callback(account)
+        await database.run(debit_account)
+
+    with unittest.mock.patch.object(_references, "has_unknown_references", lambda *_: True):
+        run_with_database(shared_cluster, run_actor)
+    assert db.snapshot().get(b"debit") is not None
+
+
+@pytest.mark.parametrize("context_name", ["inherited", "explicit"])
+def test_callable_object_of_a_future_fails_the_run(request, db, shared_cluster, context_name):
+    if context_name == "explicit":
+        reason = "outside the context of the run, only functions, methods and partials count as callbacks"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason))
+
+    async def transfer_gold(tx):
+        tx.add(b"debit", -1)
+        futures.append(SCHEDULERS["future"](CreditCallback(tx), OPTIONS[context_name]))
+
+    futures = []
+    assert_is_refused(db, shared_cluster, lambda database: database.run(transfer_gold))
+
+
 @pytest.mark.parametrize("start_call", CALLS)
 def test_result_of_a_finished_gather_child_allows_the_commit(db, shared_cluster, start_call):
     async def load_account(tx):

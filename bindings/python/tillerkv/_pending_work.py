@@ -198,7 +198,7 @@ def _run_checks(checks: list[_Check]) -> None:
 
     # The search from a callback follows no future: that of `gather` refers to the results of its finished children.
     callbacks = [callback for callback, _ in _iterate_callbacks(all_work)]
-    callbacks += _list_ready_callbacks(ready_handles) + _list_timer_functions(timers)
+    callbacks = _select_functions(callbacks + _list_ready_callbacks(ready_handles)) + _list_timer_functions(timers)
     held_transactions = _references.select_captured_objects(attempts, callbacks, frames)
     # This releases the callbacks and the futures, which would count as shared.
     del callbacks
@@ -243,8 +243,11 @@ def _list_ready_callbacks(handles: list[Any]) -> list[Any]:
 
 
 def _list_timer_functions(timers: list[Any]) -> list[Any]:
+    return _select_functions(map(_loop_handles.get_callback, timers))
+
+
+def _select_functions(callbacks: Iterable[Any]) -> list[Any]:
     """A function counts even if a variable also refers to it. A shared callable object, such as an actor, does not."""
-    callbacks = map(_loop_handles.get_callback, timers)
     return [callback for callback in callbacks if type(callback) in _FUNCTION_TYPES]
 
 
