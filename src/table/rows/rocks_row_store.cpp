@@ -622,6 +622,13 @@ class RocksRowStore final : public RowStore {
     return bytes;
   }
 
+  // A flush into the reserve omits a history that has already expired, because that holds the buffer's deleted rows.
+  bool needs_history(const WriteBuffer& buffer) const {
+    const std::shared_ptr<const FlushedState> flushed = get_view()->flushed;
+    return durable_count_ >= reserved_flush_count_ || flushed->history.get_oldest_version().has_value() ||
+           horizon_ < std::max(flushed->version, buffer.get_max_version());
+  }
+
   Result<void> run_background_step() {
     preload_cache();
     maintain_reserve();
@@ -633,7 +640,8 @@ class RocksRowStore final : public RowStore {
     const auto start_time = std::chrono::steady_clock::now();
     const auto retention_deadline = start_time + kBufferRetention;
     const Version retention_version = get_retained_versions(horizon_).retention_version;
-    auto state = database_.flush_buffer(*get_view()->flushed, *sealed->buffer, sealed->metadata, retention_version);
+    auto state = database_.flush_buffer(*get_view()->flushed, *sealed->buffer, sealed->metadata, retention_version,
+                                        needs_history(*sealed->buffer));
     if (!state) flush_retry_time_ = start_time + kFlushRetryFactor * (std::chrono::steady_clock::now() - start_time);
     RETURN_IF_ERROR(state);
     flush_time_ = start_time;

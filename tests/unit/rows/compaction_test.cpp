@@ -493,6 +493,25 @@ TEST_F(SmallDiskTest, ExpectedFailureClearOfFewRowsShrinksFileLargerThanFreeSpac
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(estimate_total_size(), kRowsBytes * 7 / 8), "estimate_total_size");
 }
 
+TEST_F(SmallDiskTest, FlushesDeletionOfExpiredWritesBeyondReserve) {
+  const std::string value(std::size_t{1} << 20, 'v');
+  write_rows(/*stride=*/32, 'a');
+  // The reserve of 6 MiB holds the two sealed buffers, but not the active one.
+  write_version(++version_, pack_mutations({{MutationType::set, "key", std::string(3 * value.size(), 'v')}}));
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(options_.directory + "/reserve/5"); }));
+  fill_disk(/*free_bytes=*/0);
+  for (int index = 0; index < 16; ++index) {
+    write_version(++version_, pack_mutations({{MutationType::set, make_row_key(index), value}}));
+  }
+  write_version(++version_, pack_mutations({{MutationType::clear_range, "", "z"}, {MutationType::set, "kept", "1"}}));
+  require_success(store_->raise_horizon(version_));
+  ASSERT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); }));
+  ASSERT_TRUE(wait_until([&] { return estimate_total_size() < value.size(); }));
+  reopen_store();
+  EXPECT_EQ(store_->get_horizon(), version_);
+  EXPECT_EQ(scan_range(*store_, {"", "z"}, version_).rows.size(), 1);
+}
+
 // Known issue: the writes before a deletion are flushed first, and the reserve of a full disk cannot grow with them.
 TEST_F(SmallDiskTest, ExpectedFailureFlushesDeletionAfterWritesThatExceedReserve) {
   const std::string value(std::size_t{1} << 20, 'v');

@@ -201,11 +201,12 @@ Result<FlushedState> RowDatabase::open_state(bool is_read_only, bool has_damaged
 }
 
 Result<FlushedState> RowDatabase::flush_buffer(const FlushedState& state, const WriteBuffer& buffer,
-                                               std::string_view metadata, Version retention_version) {
+                                               std::string_view metadata, Version retention_version,
+                                               bool keeps_history) {
   FlushedState next = state;
   next.metadata = metadata;
   RowHistory::Files new_files;
-  const Result<void> result = store_buffer(next, buffer, retention_version, new_files);
+  const Result<void> result = store_buffer(next, buffer, retention_version, keeps_history, new_files);
   if (result) return next;
   // Only the new files were read, so the database is not known to be damaged.
   if (result.error().code == ErrorCode::corruption)
@@ -218,7 +219,7 @@ Result<FlushedState> RowDatabase::flush_buffer(const FlushedState& state, const 
 }
 
 Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& buffer, Version retention_version,
-                                       RowHistory::Files& new_files) {
+                                       bool keeps_history, RowHistory::Files& new_files) {
   // It may be a link to a live table.
   const fs::path ingested_path = history_directory_ / kIngestedName;
   RETURN_IF_ERROR(remove_path(ingested_path));
@@ -231,7 +232,9 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
   const auto rows_file = make_file(HistoryFile::Type::rows);
   const auto versions_file = make_file(HistoryFile::Type::versions);
   if (!buffer.is_empty()) {
-    if (state.history.needs_checkpoint(retention_version)) RETURN_IF_ERROR(add_checkpoint(state, new_files));
+    if (keeps_history && state.history.needs_checkpoint(retention_version)) {
+      RETURN_IF_ERROR(add_checkpoint(state, new_files));
+    }
     ++state.generation;
     state.version = std::max(state.version, buffer.get_max_version());
     new_files.insert(new_files.end(), {versions_file, rows_file});
@@ -241,7 +244,7 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
   const bool is_cached = std::exchange(cached_flush_count_, state.flush_count) == state.flush_count;
   auto versions_task = std::async(std::launch::async, [&]() -> Result<std::uint64_t> {
     if (!is_cached) get_cache().apply_flush(state.flush_count, buffer, nodes);
-    if (buffer.is_empty()) return 0;
+    if (buffer.is_empty() || !keeps_history) return 0;
     return write_versions_file(rows_options_, versions_file->path, nodes, buffer.get_cleared_ranges());
   });
   RangeDeletions deletions = plan_deletions(state, buffer);
@@ -255,7 +258,7 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
   RETURN_IF_ERROR(versions_bytes);
   listener_->written_bytes += *rows_bytes + *versions_bytes;
 
-  if (!buffer.is_empty()) {
+  if (!buffer.is_empty() && keeps_history) {
     std::error_code error;
     fs::create_hard_link(ingested_path, rows_file->path, error);
     RETURN_IF_ERROR(convert_file_error(error, rows_file->path));

@@ -33,9 +33,10 @@ class RowDatabase {
   std::vector<std::string> list_damage_probe_keys() const;
 
   // Makes `buffer` and `metadata` durable atomically, and updates the cache. `state` is the newest.
+  // Without `keeps_history`, `state` must have no history, and no version before the buffer's last may be needed.
   // After out_of_space, the call can be repeated with the same buffer if is_writable.
   Result<FlushedState> flush_buffer(const FlushedState& state, const WriteBuffer& buffer, std::string_view metadata,
-                                    Version retention_version);
+                                    Version retention_version, bool keeps_history = true);
   // Must be called between any two flushes, and after a compaction step ends. Returns the error of a
   // compaction, unless the database can continue without it.
   // `retired_states` holds all states but the newest.
@@ -74,7 +75,7 @@ class RowDatabase {
   Result<void> add_checkpoint(FlushedState& state, RowHistory::Files& new_files) const;
   // Advances `state` to that after the flush, and lists in `new_files` each file that it may have created.
   Result<void> store_buffer(FlushedState& state, const WriteBuffer& buffer, Version retention_version,
-                            RowHistory::Files& new_files);
+                            bool keeps_history, RowHistory::Files& new_files);
   RangeDeletions plan_deletions(const FlushedState& state, const WriteBuffer& buffer) const;
   std::uint64_t estimate_tombstone_bytes(KeyNodes nodes) const;
 
