@@ -5,6 +5,6 @@
   With a08d667 they took at most 8 s.
 - **Cause:** bed1107 let a held request pass a younger owner, to help [a `run` on several keys](bug-run-on-several-hot-keys.md).
   The rule also applied on a single key, which could then have several owners whose attempts conflict with each other.
-- **Fix:** The rule is removed.
+- **Fix:** The rule applies only after a hold for another key.
 - **Test:** `HotKeyLoadTest.ManySlowClientsBesideFasterClientsHaveBoundedLatency`. With the rule, 6 of its calls fail.
-- **Cost:** A `run` on several separately contended keys can starve again.
+- **Cost:** Each pending request takes 8 more bytes.

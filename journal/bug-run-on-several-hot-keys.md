@@ -7,12 +7,12 @@
   the slowest such calls took 4.2 to 7.8 s for 2, 8 and 12 keys. But it [starved functions on one key](bug-run-on-one-hot-key-starves.md),
   which is the more common load.
 - **Failed attempt:** Applying that rule to new requests too made a call in `ManySlowFunctionsAllCommit` fail.
-- **Test:** `HotKeyLoadTest.RunOnTwoSeparatelyContendedKeys`, an expected failure.
+- **Test:** `HotKeyLoadTest.RunOnTwoSeparatelyContendedKeys` passes with the rule below. `ManyRunsOnSeparatelyContendedKeys` is an expected failure.
 
 ## A narrower rule
 
 A further attempt let a request pass a younger owner only after a hold for another key. Of 16 simulated mixes, it reduced the failures in seven,
-and left the one-key mix unchanged. It was not adopted, because the last mix below then had 3 failed calls in the simulator, from none.
+and left the one-key mix unchanged. It was adopted, although the last mix below then had 3 failed calls in the simulator, from none.
 
 On real processes, in runs of 60 s, the functions of 150 ms had these failed calls and maximum latencies. The first two loads are worse without a rule
 than at a08d667, probably since 4e1f5a7.

@@ -84,10 +84,21 @@ bool Reservations::try_hold_request(PendingRequest& pending, Instant now) {
   Token token = find_cooldown_token(pending.request);
   if (token == 0) token = find_blocking_token(pending.request);
   if (token == 0) return false;
+  const std::size_t key_hash = std::hash<std::string>()(reservations_.at(token).first_range.begin);
   if (pending.hold_deadline == Instant()) {
     const bool is_slow = estimate_attempt_duration(pending.request) >= kMinSlowDuration;
     reservations_.at(token).set_hold_deadline(pending, now, is_slow ? kMaxSlowHoldDuration : kMaxHoldDuration);
+  } else if (now < pending.decision_deadline && pending.held_key_hash != key_hash) {
+    // A request that was overtaken while it was held for another key competes with the younger owner. Otherwise it
+    // would pass only if all its keys were free at once.
+    const auto position = positions_.find(pending.request.reservation_token);
+    const auto owner_position = positions_.find(token);
+    if (position != positions_.end() && owner_position != positions_.end() &&
+        position->second < owner_position->second) {
+      return false;
+    }
   }
+  pending.held_key_hash = key_hash;
   // Neither an owner nor its session is ever held, so no cycle forms.
   if (now >= pending.hold_deadline || !has_capacity(pending) || is_owner_session(pending.request)) {
     pending.has_bypassed_reservation = true;

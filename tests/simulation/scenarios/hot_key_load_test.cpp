@@ -67,15 +67,21 @@ TEST_F(HotKeyLoadTest, ManySlowClientsBesideFasterClientsHaveBoundedLatency) {
   }
 }
 
-// Expected to fail: while one key's reservation holds the request, a younger token reserves the other key.
 TEST_F(HotKeyLoadTest, RunOnTwoSeparatelyContendedKeys) {
   const auto results = run_load({{.client_count = 8, .function_duration = 300ms},
                                  {.client_count = 8, .function_duration = 330ms, .first_key_index = 1},
                                  {.function_duration = 300ms, .timeout = 15s, .key_count = 2}},
                                 60s);
-  EXPECT_EQ(results[0].failure_count, 0);
-  EXPECT_EQ(results[1].failure_count, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(results[2].failure_count, 0), "failure_count");
+  for (const GroupResult& result : results) EXPECT_EQ(result.failure_count, 0);
+}
+
+// Expected to fail: many overtaken requests pass a younger owner at once, and conflict with each other.
+TEST_F(HotKeyLoadTest, ManyRunsOnSeparatelyContendedKeys) {
+  const auto results = run_load({{.client_count = 30, .function_duration = 150ms, .key_count = 2},
+                                 {.client_count = 4, .function_duration = 30ms},
+                                 {.client_count = 4, .function_duration = 30ms, .first_key_index = 1}},
+                                70s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(results[0].failure_count, 0), "failure_count");
 }
 
 // Expected to fail: the timeout of a session's later commit releases the earlier one, which then misses its turn.
