@@ -1,6 +1,7 @@
 # Deleted rows that no reader needed kept the disks full
 
 - **Found by:** Repeats of `test_deletion_frees_full_row_disks`. It passed 80 of 80 runs on a busy machine, but failed 5 of 51 on an idle one.
+  Commit a08d667 failed 2 of 24.
 - **Symptom:** 90 s after a `clear_range` of all rows, two or three servers still could not flush.
 - **Cause:** The client committed about 11 to 16 MiB between the filling of the disks and the refusal, against a reserve of 14 MiB. The buffer
   with the deletion held most of those rows, and its flush wrote them to the history, although the horizon had long passed them.

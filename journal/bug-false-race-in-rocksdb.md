@@ -1,0 +1,9 @@
+# ThreadSanitizer reported a race inside RocksDB
+
+- **Found by:** One of three full test runs, in `OpenReadsDifferentialTest`.
+- **Symptom:** `PurgeObsoleteFiles` deleted a table's `FileMetaData` on a merge thread, after an iterator on another thread had copied a key from it.
+- **Cause:** The read came first, or the report would be a use after free. An iterator holds that object through an atomic reference count, which
+  ThreadSanitizer cannot see in Debian's uninstrumented library. The cluster tests already had a suppression for this cause; the unit tests had none.
+- **Fix:** All tests of that step use the suppressions, which now include `PurgeObsoleteFiles`.
+- **Test:** None: the report depends on timing.
+- **Cost:** ThreadSanitizer reports no use after free in those two functions either. AddressSanitizer runs the same unit tests.
