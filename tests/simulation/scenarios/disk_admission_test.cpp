@@ -186,6 +186,26 @@ TEST_F(DiskAdmissionTest, TrustOfMemberInQuorumKeepsLeader) {
   EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
 }
 
+TEST_F(DiskAdmissionTest, ElectionRestartsAfterTrustBetweenPreVoteAndGrant) {
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+  kill_nodes();
+  kill_tables({2});
+  bool has_grant_request = false;
+  intercept_frames(FrameAction::drop, [&](const SimulatedFrame& frame) {
+    const bool is_grant_request = frame.get_type() == proto::Message::kVoteRequest &&
+                                  frame.decode_message().vote_request().phase() == proto::VoteRequest::GRANT;
+    has_grant_request |= is_grant_request;
+    return is_grant_request;
+  });
+  get_cluster().start_process(get_cluster().get_nodes().front());
+  wait_until([&] { return has_grant_request; });
+  trust_table(get_table(0));
+  release_frames();
+  const Duration start_time = get_time();
+  wait_until([&] { return get_monitor().get_leader_epoch() > epoch; });
+  EXPECT_LT(to_milliseconds(get_time() - start_time), 1000);
+}
+
 // A power loss after a revocation would leave one intact disk fewer.
 TEST_F(DiskAdmissionTest, LeaderDoesNotRevokeRebootedDiskThatIsTrusted) {
   intercept_frames(FrameAction::drop, [this](const SimulatedFrame& frame) {

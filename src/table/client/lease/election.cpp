@@ -267,6 +267,11 @@ void Election::handle_grant(const std::string& name) {
       count_probe("grant_refused");
       shorten_deadline();
     }
+    // A voter may have changed since its pre-vote, as by `trust`. Only a pending grant justifies the disk timeout.
+    const auto is_grant_pending = [this](const auto& entry) {
+      return entry.second.is_granted() && !grants_.contains(entry.first);
+    };
+    if (std::ranges::none_of(pre_votes_, is_grant_pending)) shorten_deadline();
     return;
   }
   result_->epoch = epoch_;
