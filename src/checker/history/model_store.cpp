@@ -51,7 +51,7 @@ void ModelStore::apply_write(const Operation& write, std::uint64_t version, Undo
       if (undo_log) {
         undo_log->emplace_back(row->first, row->second);
       } else {
-        removals_.emplace_back(version, row->first);
+        removal_versions_[row->first] = last_removal_version_ = version;
       }
     }
     return;
@@ -105,17 +105,18 @@ std::optional<Mismatch> ModelStore::find_mismatch(std::span<const Operation> ope
 std::optional<Mismatch> ModelStore::find_removed_row(const Operation& read,
                                                      std::span<const Operation> earlier_operations,
                                                      std::uint64_t max_write_version) const {
-  if (read.value) return std::nullopt;
-  for (auto removal = removals_.rbegin(); removal != removals_.rend() && removal->first > max_write_version;
-       ++removal) {
-    const std::string& key = removal->second;
+  if (read.value || last_removal_version_ <= max_write_version) return std::nullopt;
+  for (auto removal = removal_versions_.lower_bound(read.key);
+       removal != removal_versions_.end() && (removal->first == read.key || removal->first < read.end); ++removal) {
+    if (removal->second <= max_write_version) continue;
+    const std::string& key = removal->first;
     const auto replaces_row = [&](const Operation& operation) {
       const bool is_blind_write = operation.kind == OperationKind::set || operation.kind == OperationKind::clear ||
                                   operation.kind == OperationKind::clear_range;
       return is_blind_write && covers_key(operation, key);
     };
     if (covers_key(read, key) && std::ranges::none_of(earlier_operations, replaces_row)) {
-      return Mismatch{.read = &read, .key = key, .write_version = removal->first};
+      return Mismatch{.read = &read, .key = key, .write_version = removal->second};
     }
   }
   return std::nullopt;

@@ -56,8 +56,9 @@ class ModelStore {
                                               const std::string* observed, std::uint64_t max_write_version);
 
   Cells cells_;
-  // The version and key of each row that a commit has removed, ascending by version.
-  std::vector<std::pair<std::uint64_t, std::string>> removals_;
+  // By key, the version of the last commit that removed the row.
+  std::map<std::string, std::uint64_t> removal_versions_;
+  std::uint64_t last_removal_version_ = 0;
 };
 
 }  // namespace tillerkv::checker
