@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/error_classes.h"
 #include "client/transaction/transaction_state.h"
 #include "common/test_hooks.h"
 
@@ -109,6 +110,10 @@ void WatchSet::read_initial_rows(std::uint64_t id, const Watch& new_watch, Trans
                       has_writes = mutation_offset != 0 || reader.has_cached_reads()](Result<ReadResult>&& result) {
     Watch* watch = find_watch(id);
     if (!watch) return;
+    if (!result && reader.is_snapshot() && is_refusal(result.error().code)) {
+      watch->unread_snapshot = reader.shared_from_this();
+      return retry_read(id, *watch, std::move(result.error()));
+    }
     if (!result) return finish_watch(id, std::unexpected(std::move(result.error())));
     watch->digest = compute_digest(*result);
     // The digest includes the writes of the transaction or its session, which no stored version has yet.
@@ -116,8 +121,9 @@ void WatchSet::read_initial_rows(std::uint64_t id, const Watch& new_watch, Trans
     watch->compared_version = reader.get_snapshot_version();
     reader.is_snapshot() ? register_watch(id, *watch) : enqueue_watch(id, Cause::creation);
   };
-  reader.start_read(make_read_set(new_watch.range, new_watch.is_single_key), mutation_offset, reader.compute_deadline(),
-                    handle_rows);
+  // A transaction's commit waits for this read. The watch of a snapshot is bounded only by its own timeout.
+  const Instant deadline = reader.is_snapshot() ? core_.compute_deadline(kDefaultTimeout) : reader.compute_deadline();
+  reader.start_read(make_read_set(new_watch.range, new_watch.is_single_key), mutation_offset, deadline, handle_rows);
 }
 
 WatchSet::Watch* WatchSet::find_watch(std::uint64_t id) {
@@ -274,16 +280,18 @@ void WatchSet::read_rows(std::uint64_t id, Watch& watch) {
     Watch* watch = find_watch(id);
     if (!watch) return;
     if (!result && !result.error().is_retryable) return finish_watch(id, std::unexpected(std::move(result.error())));
-    if (!result) {
-      watch->last_failure = std::make_shared<Error>(std::move(result.error()));
-      return enqueue_watch_later(id, kMinRetryDelay * (1 << kMaxRetryDoublings));
-    }
+    if (!result) return retry_read(id, *watch, std::move(result.error()));
     if (compute_digest(*result) != watch->digest) return finish_watch(id, state->get_snapshot_version());
     watch->is_reading = false;
     watch->compared_version = state->get_snapshot_version();
     watch->connection_id == 0 ? register_watch(id, *watch) : release_slot(id);
   };
   reader->start_read(make_read_set(watch.range, watch.is_single_key), 0, reader->compute_deadline(), handle_rows);
+}
+
+void WatchSet::retry_read(std::uint64_t id, Watch& watch, Error failure) {
+  watch.last_failure = std::make_shared<Error>(std::move(failure));
+  enqueue_watch_later(id, kMinRetryDelay * (1 << kMaxRetryDoublings));
 }
 
 void WatchSet::retry_watch(std::uint64_t id, Watch& watch, Error failure) {

@@ -54,7 +54,7 @@ class WatchSet {
     Promise<Version> promise;
     DelayQueue::Handle expiry;
     std::optional<std::stop_callback<std::function<void()>>> stop_callback;
-    std::shared_ptr<TransactionState> unread_snapshot;  // Set while the first read waits for a slot.
+    std::shared_ptr<TransactionState> unread_snapshot;  // Set while the first read waits for a slot or a delay.
     Digest digest;
     Version compared_version = 0;     // The rows had `digest` at this version.
     ConnectionId connection_id = 0;   // Of the registration; 0 if there is none.
@@ -87,6 +87,7 @@ class WatchSet {
   void recover_registrations(ConnectionId connection_id, std::uint64_t first_id);
   void compare_rows(std::uint64_t id, Watch& watch);
   void read_rows(std::uint64_t id, Watch& watch);
+  void retry_read(std::uint64_t id, Watch& watch, Error failure);
   void retry_watch(std::uint64_t id, Watch& watch, Error failure);
   void expire_watch(std::uint64_t id);
   void finish_watch(std::uint64_t id, Result<Version> result);

@@ -95,6 +95,41 @@ TEST_F(WatchTest, ReportsWriteBeforeRegistration) {
   EXPECT_GE(require_value(wait_for(std::move(watch))), version);
 }
 
+TEST_F(WatchTest, FirstReadOutlastsTimeoutOfSnapshot) {
+  start_cluster(get_default_options(), /*has_workload=*/false);
+  const Database database = connect_client(get_follower());
+  std::optional snapshot = require_value(wait_for(database.snapshot({.timeout = 1s})));
+  run_for(500ms);
+  intercept_frames(FrameAction::drop, [](const SimulatedFrame& frame) {
+    return frame.get_type() == Message::kReadRequest && !frame.decode_message().read_request().keys().empty();
+  });
+  Future<Version> watch = snapshot->watch("watched", {.timeout = kWatchTimeout});
+  Future<Version> expiring = snapshot->watch("watched", {.timeout = 35s});
+  snapshot.reset();
+  run_for(34s);
+  ASSERT_FALSE(expiring.await_ready());
+  EXPECT_EQ(get_result_name(wait_for(std::move(expiring))), "timeout");
+  release_frames();
+  run_for(kDefaultTimeout);
+  expect_notification(std::move(watch), "watched");
+}
+
+TEST_F(WatchTest, FailsAtExpiredSnapshot) {
+  ClusterOptions options = get_default_options();
+  options.table.shard.version_retention = 1s;
+  start_cluster(options, /*has_workload=*/false);
+  const Database database = connect_client(get_follower());
+  intercept_frames(FrameAction::drop,
+                   [](const SimulatedFrame& frame) { return frame.get_type() == Message::kPinRequest; });
+  const Snapshot snapshot = require_value(wait_for(database.snapshot()));
+  for (int count = 0; count < 10; ++count) {
+    run_for(1s);
+    require_value(wait_for(set_value(database, "other", "")));
+  }
+  Future<Version> watch = snapshot.watch("watched", {.timeout = kWatchTimeout});
+  EXPECT_EQ(get_result_name(wait_for(std::move(watch))), "transaction_too_old");
+}
+
 TEST_F(WatchTest, SurvivesLossOfLeaderThatIsItsNode) {
   start_cluster();
   Machine& old_leader = get_leader();
