@@ -5,4 +5,13 @@
 - **Cause:** The copier waited 34 s after each chunk of 1,024 rows.
 - **Fix:** A chunk has at most the rows of one second. The drain took about 87 s in one run, with no replacement.
 - **Test:** `CopyTrafficTest.ReportsProgressAtLowRowRate`.
-- **Not reproduced:** By reading, `--copy-mib-per-second 1` can cause a wait of 68 s if four chunks of 1 MiB each differ in all of 16 snapshots.
+
+## With the limit in bytes
+
+- **Found by:** A model, by reading the code.
+- **Symptom:** On the simulated runtime, four chunks that each differed in all of 16 snapshots, and took 1 s for each version, looked stalled for 60 s.
+  That corresponds to `--copy-mib-per-second 1`.
+- **Cause:** The leader saw only `copied_bytes`, which does not change while the copier waits.
+- **Fix:** The status reports that wait, and the leader counts it as progress. Only a copied chunk starts it, so a target without sources still stalls.
+- **Tests:** `CopyRateLimitTest.WaitForRateLimitIsNotStall`; `ReportsStallWithoutSources` for the converse.
+- **Cost:** One new field of `ShardStatus`. A target that loses its sources is replaced later, by the length of that wait.

@@ -27,7 +27,8 @@ struct ServerView {
   // For how long the server has been disconnected, has reported an error or has lacked a log source. It includes
   // earlier leases and stalled row writes once the sum has reached dead_server_timeout.
   Duration outage_duration{};
-  // For how long it has copied no byte, and has reported the same incomplete shards.
+  // For how long it has neither copied a byte nor waited for its rate limits, and has reported the same incomplete
+  // shards.
   Duration copy_stall_duration{};
   // The next values of Server.outage_ms and Server.log_outage_ms.
   std::uint64_t recorded_outage_ms = 0;

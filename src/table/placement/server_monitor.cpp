@@ -77,7 +77,9 @@ void ServerMonitor::request_flush(std::uint64_t index) {
 void ServerMonitor::handle_status(proto::ShardStatus& status) {
   is_status_expected_ = false;
   detector_.record_arrival();
-  if (!status_ || status.copied_bytes() != status_->copied_bytes()) copy_progress_time_ = loop_.get_time();
+  if (!status_ || status.copied_bytes() != status_->copied_bytes() || status.is_copy_rate_limited()) {
+    copy_progress_time_ = loop_.get_time();
+  }
   if (status.has_shards()) {
     google::protobuf::RepeatedPtrField<proto::ShardReport> shards;
     shards.Swap(status.mutable_shards());

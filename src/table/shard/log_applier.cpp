@@ -286,6 +286,7 @@ void LogApplier::handle_records(std::span<const LogRecordPtr> records) {
 void LogApplier::run_maintenance() {
   maintenance_timer_->start(kMaintenanceInterval);
   state_.hinted_index = 0;
+  state_.copy_resume_time = copier_.get_resume_time();
   check_damage();
   track_rebuild_progress();
   if (state_.statistics.get_value().needs_erased_space || is_rebuild_stalled()) repair_timer_->start(Duration::zero());

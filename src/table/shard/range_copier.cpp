@@ -75,7 +75,7 @@ void RangeCopier::restart_copying(ShardWriter* writer) {
   } else {
     starts_ = {};
     // As after a restart, the new copy does not wait for the cost of rows that were discarded.
-    next_request_time_ = {};
+    next_request_time_ = resume_time_ = {};
     last_chunk_cost_ = {};
     resume_written_bytes_ = 0;
   }
@@ -290,6 +290,7 @@ void RangeCopier::finish_chunk(std::vector<Transfer>::iterator transfer) {
                                   static_cast<std::int64_t>(options_.copy_bytes_per_second),
                               Duration(1s) * chunk.row_count / options_.copy_rows_per_second);
   next_request_time_ += last_chunk_cost_ - transfer->charged_cost;
+  resume_time_ = next_request_time_;
   const bool is_last_chunk = chunk.range.end == transfer->end;
   if (is_last_chunk) {
     transfers_.erase(transfer);

@@ -38,6 +38,8 @@ class RangeCopier {
   void keep_records(std::span<const LogRecordPtr> records);
   // Returns the lower of `horizon` and the versions of each chunk in flight.
   Version limit_horizon(Version horizon) const;
+  // Returns the end of the rate limits' delay after the last copied chunk. Failed requests do not extend it.
+  Instant get_resume_time() const { return resume_time_; }
 
  private:
   // The copying of one missing range.
@@ -92,6 +94,7 @@ class RangeCopier {
   int shard_cursor_ = 0;
   std::uint64_t last_read_id_ = 0;
   Instant next_request_time_;
+  Instant resume_time_;
   Duration last_chunk_cost_{};  // The time that the rate limits allot to the last chunk.
   // The value of ShardWriter::get_written_bytes at which the log has written as many bytes as the chunks that were
   // installed while flushes were behind.

@@ -100,6 +100,7 @@ struct ShardState {
   std::atomic<Instant> write_start_time = Instant::max();  // Of the write in progress.
   std::atomic<Instant> flush_start_time = Instant::max();  // Of the flush in progress.
   std::atomic<std::uint64_t> copied_bytes = 0;
+  std::atomic<Instant> copy_resume_time = Instant();  // RangeCopier::get_resume_time.
   // The index after which the erased rows need the log, while the server may still return to them; otherwise 0.
   std::atomic<std::uint64_t> erased_index = 0;
   std::atomic<bool> is_claiming_repair = false;  // As in ShardStatus.

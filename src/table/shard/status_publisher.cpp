@@ -95,6 +95,7 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
                               state_.write_start_time.load() < now - kStalledWriteDuration ||
                               state_.flush_start_time.load() < now - kStalledFlushDuration);
   status.set_copied_bytes(state_.copied_bytes);
+  status.set_is_copy_rate_limited(now < state_.copy_resume_time.load());
   status.set_disk_bytes(statistics.disk_bytes);
   status.set_free_disk_bytes(statistics.free_disk_bytes);
   if (now >= subscriber.expiry_time || durable_metadata != subscriber.durable_metadata ||

@@ -1,6 +1,7 @@
 // The progress of a copy whose sources are saturated, or whose target's other shards change.
 #include <gtest/gtest.h>
 
+#include "table/placement/server_monitor.h"
 #include "table/shard/chunk_history.h"
 #include "tests/unit/shard/shard_cluster.h"
 
@@ -150,6 +151,59 @@ TEST(CopyTrafficTest, ReportsProgressAtLowRowRate) {
   cluster.scheduler.run_for(20s);
   ASSERT_TRUE(cluster.wait_until_durable('d'));
   EXPECT_EQ(cluster.scan_server('d', "", "x"), 30);
+}
+
+// "d" copies four shards of two chunks. A chunk differs in every snapshot, and each version of it costs about 1 s.
+class CopyRateLimitTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kValueBytes = 1000;
+
+  CopyRateLimitTest() {
+    for (std::size_t index = 0; index <= kMaxCopiedSnapshotCount; ++index) {
+      versions.push_back(cluster.commit_rows(8, std::string(kValueBytes, static_cast<char>('a' + index))));
+    }
+    cluster.node.loop.post([this] { monitor.update_address({}, ShardCluster::get_address('d')); });
+    measure_max_stall(1s);
+    cluster.change_shards({{"", "abc", "d"}, {"k002", "abc", "d"}, {"k004", "abc", "d"}, {"k006", "abc", "d"}});
+  }
+
+  static ShardOptions get_low_rate_options() {
+    ShardOptions options = get_test_options();
+    options.copy_bytes_per_second = kValueBytes;
+    return options;
+  }
+
+  // Renews the pins for `duration`, and returns the highest copy_stall_duration of "d".
+  Duration measure_max_stall(Duration duration) {
+    Duration max_stall{};
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1s) {
+      for (const Version version : versions) {
+        cluster.node.loop.post([=, this] { cluster.node.router.pin_version(version); });
+      }
+      cluster.scheduler.run_for(1s);
+      max_stall = std::max(max_stall, monitor.create_view().copy_stall_duration);
+    }
+    return max_stall;
+  }
+
+  std::vector<Version> versions;
+  ShardCluster cluster{{{"", "abc"}}, get_low_rate_options()};
+  ServerMonitor monitor{cluster.node.loop, {}, "d", 2s, [](const ServerMonitor&) {}};
+};
+
+TEST_F(CopyRateLimitTest, WaitForRateLimitIsNotStall) {
+  EXPECT_LT(to_milliseconds(measure_max_stall(60s)), 3000);
+  EXPECT_FALSE(cluster.is_durable('d'));
+  measure_max_stall(120s);
+  EXPECT_TRUE(cluster.is_durable('d'));
+}
+
+// Each failed request waits for the rate limit too.
+TEST_F(CopyRateLimitTest, ReportsStallWithoutSources) {
+  measure_max_stall(2s);
+  ASSERT_GT(cluster.get_server('d').status.copied_bytes(), 0);
+  for (const char* address : {"a:1", "b:1", "c:1"}) cluster.network.set_partitioned("d:1", address, true);
+  EXPECT_GT(to_milliseconds(measure_max_stall(140s)), 60'000);
 }
 
 // The target does not receive the commit between the two assignments.
