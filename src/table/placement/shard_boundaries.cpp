@@ -2,11 +2,10 @@
 
 #include <algorithm>
 #include <limits>
-#include <map>
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
-#include "runtime/event_loop.h"
+#include "table/placement/status_sizes.h"
 
 namespace tillerkv {
 namespace {
@@ -15,8 +14,6 @@ namespace {
 constexpr std::uint64_t kMergeDivisor = 4;
 // For a merge, a peak counts up to this multiple of the size, so that an emptied shard waits for merge_delay alone.
 constexpr std::uint64_t kMaxMergePeakFactor = 64;
-// For the first keys of one server's shards. Its status has both bounds of each, and must fit in a frame.
-constexpr std::size_t kMaxBoundaryBytes = kMaxFrameBytes * 7 / 16;
 
 struct Thresholds {
   std::uint64_t size_bytes = 0;
@@ -102,18 +99,13 @@ void plan_shard_boundaries(const ClusterView& view, std::span<const ShardUsage> 
   const Thresholds thresholds = compute_thresholds(view, usage);
   const bool is_complete = std::ranges::all_of(usage, &ShardUsage::is_known);
   google::protobuf::RepeatedPtrField<proto::Shard> shards;
-  std::map<std::string_view, std::size_t> boundary_bytes;  // By server name.
-  const auto add_boundary = [&](const proto::Shard& shard, std::string_view key) {
-    for (const std::string& name : shard.replicas()) boundary_bytes[name] += key.size();
-  };
-  const auto has_boundary_space = [&](const std::string& name) { return boundary_bytes[name] < kMaxBoundaryBytes; };
-  for (const proto::Shard& shard : next.shards()) add_boundary(shard, shard.begin());
+  StatusSizes status_sizes(next);
   for (int index = 0; index < next.shards_size(); ++index) {
     const proto::Shard& shard = next.shards(index);
     *shards.Add() = shard;
     if (const std::string_view key = choose_split_key(view, thresholds, index, usage[index]);
-        !key.empty() && std::ranges::all_of(shard.replicas(), has_boundary_space)) {
-      add_boundary(shard, key);
+        !key.empty() && status_sizes.can_split_shard(shard)) {
+      status_sizes.add_split(shard, key);
       LOG_INFO("splitting shard {} at {}: size_bytes={} load={}", quote_key(shard.begin()), quote_key(key),
                usage[index].size_bytes, usage[index].load);
       proto::Shard& upper_part = *shards.Add() = shard;

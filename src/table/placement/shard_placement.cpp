@@ -8,6 +8,7 @@
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "table/placement/name_list.h"
+#include "table/placement/status_sizes.h"
 
 namespace tillerkv {
 namespace {
@@ -83,7 +84,7 @@ void complete_move_if_ready(const ClusterView& view, proto::Shard& shard, int in
 class MovePlanner {
  public:
   MovePlanner(const ClusterView& view, std::span<const ShardUsage> usage, proto::Topology& next)
-      : view_(view), usage_(usage), next_(next) {
+      : view_(view), usage_(usage), next_(next), status_sizes_(next) {
     compute_weights();
     for (const proto::Server& server : next.servers()) {
       const std::string& name = server.name();
@@ -109,7 +110,7 @@ class MovePlanner {
         if (!is_copy_stalled(index, target)) continue;
         const std::string* successor = nullptr;
         for (const NamedServer& server : servers_) {
-          if (!can_receive_copy(server.second) || is_assigned(index, server.first) || !has_disk_space(server, index))
+          if (!can_receive_copy(server.second) || is_assigned(index, server.first) || !can_hold_shard(server, index))
             continue;
           if (!successor || (*successor < target && server.first > target)) successor = &server.first;
         }
@@ -117,6 +118,7 @@ class MovePlanner {
         LOG_WARNING("{} copies no rows of shard {}; copying it to {} instead", target,
                     quote_key(next_.shards(index).begin()), *successor);
         target = *successor;
+        status_sizes_.add_shard(target, index);
         add_incoming(index, target);
       }
     }
@@ -264,6 +266,10 @@ class MovePlanner {
     return status->free_disk_bytes() > kCopySpaceFactor * (target.second.inbound_bytes + usage_[index].size_bytes);
   }
 
+  bool can_hold_shard(const NamedServer& target, int index) const {
+    return has_disk_space(target, index) && status_sizes_.can_add_shard(target.first, index);
+  }
+
   bool is_assigned(int index, const std::string& name) const { return is_shard_assigned(next_.shards(index), name); }
 
   // `source` is empty for an additional replica.
@@ -272,6 +278,7 @@ class MovePlanner {
     LOG_INFO("copying shard {} of {} bytes to {}{}{}, for {}", quote_key(shard.begin()), usage_[index].size_bytes,
              target, source.empty() ? "" : " to replace ", source, reason);
     shard.add_incoming(target);
+    status_sizes_.add_shard(target, index);
     add_incoming(index, target);
     if (source.empty()) return;
     shard.add_outgoing(source);
@@ -288,7 +295,7 @@ class MovePlanner {
     const NamedServer* target = nullptr;
     for (const NamedServer& candidate : servers_) {
       if (!can_receive_copy(candidate.second) || is_assigned(index, candidate.first)) continue;
-      if (!has_disk_space(candidate, index)) continue;
+      if (!can_hold_shard(candidate, index)) continue;
       if (!target || get_rank(candidate.second) < get_rank(target->second)) target = &candidate;
     }
     if (target) start_move(index, source, target->first, "redundancy");
@@ -320,7 +327,7 @@ class MovePlanner {
         continue;
       if (contains_name(next_.shards(index).outgoing(), source.first) || is_assigned(index, target.first)) continue;
       if (!can_move_replica(index, source.first)) continue;
-      if (can_serve_copy(index) && has_disk_space(target, index)) best = {score, index, &target.first, is_for_size};
+      if (can_serve_copy(index) && can_hold_shard(target, index)) best = {score, index, &target.first, is_for_size};
     }
   }
 
@@ -358,6 +365,7 @@ class MovePlanner {
   const ClusterView& view_;
   std::span<const ShardUsage> usage_;
   proto::Topology& next_;
+  StatusSizes status_sizes_;
   std::vector<Weight> weights_;
   double mean_shard_weight_ = 0;
   double mean_shard_size_ = 0;
