@@ -40,6 +40,7 @@ Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const 
       cluster_id_(identity.cluster_id),
       context_(identity.context),
       is_client_(identity.address.empty()),
+      requires_service_(identity.requires_service),
       sent_instance_id_(context_->get_instance_id()),
       required_role_(required_role),
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
@@ -60,6 +61,9 @@ Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const 
   hello.mutable_disk_ids()->Add(identity.disk_ids.begin(), identity.disk_ids.end());
   for (std::string& address : context_->get_log_addresses()) hello.add_log_addresses(std::move(address));
   if (identity.known_point.index() != 0) *hello.mutable_known_point() = identity.known_point;
+  if (const Result<void> membership = context_->check_membership(identity.address); !membership) {
+    encode_error(membership.error(), *hello.mutable_refusal());
+  }
   // Not by send_message: if another thread has bound the instance meanwhile, the repeated Hello would come first.
   connection_->send_frame(message);
   has_sent_since_tick_ = true;
@@ -155,6 +159,9 @@ Result<void> Channel::handle_hello(proto::Message& message) {
     return make_error(ErrorCode::protocol_error,
                       "server protocol versions {} and {} differ; stop all servers, and start them with one release",
                       hello.server_protocol_version(), kServerProtocolVersion);
+  }
+  if (requires_service_ && hello.has_refusal() && context_->get_instance_id() == 0) {
+    return std::unexpected(decode_error(hello.refusal()));
   }
   RETURN_IF_ERROR(accept_instance(hello.instance_id()));
   // The point is evidence only within one cluster instance, so the client must present it again.

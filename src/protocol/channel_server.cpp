@@ -44,15 +44,7 @@ Result<void> ChannelServer::check_cluster(const Channel& channel, const proto::M
   if (service_ == Service::log || message.has_node_status_request() || message.has_shard_status_request()) return {};
   const ClusterContext& context = *identity_.context;
   if (context.has_fork()) return make_error(ErrorCode::wrong_cluster, "{}", context.get_fork_reason());
-  if (context.has_left_cluster()) {
-    return make_error(ErrorCode::wrong_cluster,
-                      "--tables of node {} now names another cluster; check that option, and restart that node",
-                      identity_.address);
-  }
-  if (context.is_superseded()) {
-    return make_error(ErrorCode::wrong_cluster,
-                      "the log members of node {} now belong to another cluster; restart that node", identity_.address);
-  }
+  RETURN_IF_ERROR(context.check_membership(identity_.address));
   // A request that waits in this process would take effect in whichever cluster it joins.
   if (context.is_instance_pending(channel.get_peer().instance_id())) {
     return make_error(ErrorCode::unavailable, "{} has not yet joined a cluster", identity_.address);

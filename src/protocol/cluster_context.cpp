@@ -20,6 +20,19 @@ bool ClusterContext::bind_instance(std::uint64_t instance_id) {
   return true;
 }
 
+Result<void> ClusterContext::check_membership(const std::string& address) const {
+  if (has_left_cluster()) {
+    return make_error(ErrorCode::wrong_cluster,
+                      "--tables of node {} now names another cluster; check that option, and restart that node",
+                      address);
+  }
+  if (is_superseded()) {
+    return make_error(ErrorCode::wrong_cluster,
+                      "the log members of node {} now belong to another cluster; restart that node", address);
+  }
+  return {};
+}
+
 std::uint64_t ClusterContext::get_topology_index() const {
   const std::lock_guard lock(mutex_);
   return topology_index_;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "common/result.h"
 #include "protocol/instance_id.h"
 
 namespace tillerkv {
@@ -32,6 +33,8 @@ class ClusterContext {
   // The seed that belongs to the other cluster. Empty unless has_left_cluster().
   std::string get_foreign_seed_address() const;
   void leave_cluster(const std::string& foreign_seed_address);
+  // Returns wrong_cluster if has_left_cluster() or is_superseded(). `address` names this process in the message.
+  Result<void> check_membership(const std::string& address) const;
 
   bool has_fork() const { return has_fork_.load(std::memory_order_acquire); }
   // Empty unless has_fork().

@@ -75,17 +75,21 @@ def test_marker_verifies_no_copy_at_path_of_original(cluster):
     assert "is_verified=false" in replacement.log_path.read_text()
 
 
+def recreate_cluster(cluster, started_servers):
+    for table in cluster.tables:
+        shutil.rmtree(table.data_dir)
+    start_servers(started_servers)
+    addresses = ",".join(table.address for table in cluster.tables)
+    command = [BINARY, "init", "--cluster-id", cluster.cluster_id, "--tables", addresses]
+    subprocess.run(command, check=True, capture_output=True, timeout=TIMEOUT)
+
+
 def test_open_transaction_does_not_commit_in_recreated_cluster(cluster):
     write_item(cluster, b"earlier")
     transaction = cluster.database.begin(timeout=TIMEOUT)
     transaction.set(b"item", transaction.get(b"item") + b" transaction")
     stop_servers(cluster.servers)
-    for table in cluster.tables:
-        shutil.rmtree(table.data_dir)
-    start_servers(cluster.servers)
-    addresses = ",".join(table.address for table in cluster.tables)
-    command = [BINARY, "init", "--cluster-id", cluster.cluster_id, "--tables", addresses]
-    subprocess.run(command, check=True, capture_output=True, timeout=TIMEOUT)
+    recreate_cluster(cluster, cluster.servers)
     for _ in range(20):
         with tillerkv.connect(cluster.addresses) as database:
             database.run(lambda tx: tx.set(b"other", b""), timeout=TIMEOUT)
@@ -93,6 +97,27 @@ def test_open_transaction_does_not_commit_in_recreated_cluster(cluster):
     with pytest.raises((tillerkv.WrongClusterError, tillerkv.UnknownOutcomeError), match="created again"):
         transaction.commit()
     assert read_item(cluster) is None
+
+
+def test_new_client_skips_surviving_node_of_recreated_cluster(cluster):
+    def is_refused():
+        with tillerkv.connect(survivor.address) as database:
+            with pytest.raises(tillerkv.Error) as raised:
+                database.begin(timeout=1).get(b"item")
+        return "restart that node" in str(raised.value)
+
+    survivor = cluster.nodes[0]
+    with tillerkv.connect(survivor.address) as database:
+        database.run(lambda tx: tx.set(b"item", b"earlier"), timeout=TIMEOUT)
+    stop_servers(server for server in cluster.servers if server is not survivor)
+    recreate_cluster(cluster, cluster.tables)
+    wait_until(is_refused, "the refusal of the surviving node")
+    start_servers(cluster.nodes)
+
+    assert cluster.addresses.startswith(survivor.address)
+    assert read_item(cluster) is None
+    write_item(cluster, b"later")
+    assert read_item(cluster) == b"later"
 
 
 def restore_earlier_membership(cluster):

@@ -55,6 +55,7 @@ NodeConnections::NodeConnections(EventLoop& loop, std::weak_ptr<void> owner, std
       given_address_count_(addresses_.size()),
       reconnect_timer_(loop.create_timer([this] { open_candidate(); })),
       search_timer_(loop.create_timer([this] { widen_search(); })) {
+  identity_.requires_service = true;
   cluster_id_.set_value(parent ? parent->cluster_id_.get_value() : options.cluster_id);
   if (parent) {
     identity_.context->bind_instance(parent->identity_.context->get_instance_id());

@@ -167,6 +167,22 @@ TEST_F(ClusterJoiningTest, NodeLeavesClusterWhenMostSeedsBelongToAnother) {
   EXPECT_EQ(read_item(connect_client(get_node(), /*has_one_address=*/true)), "wrong_cluster");
 }
 
+TEST_F(ClusterJoiningTest, OnlyNewClientSkipsNodeThatHasLeftCluster) {
+  restart_with_leftover_seed();
+  const Database earlier_client = connect_client(get_node());
+  ASSERT_EQ(read_item(earlier_client), "first");
+  start_tables({4, 5, 6});
+  for (const int index : {1, 2}) {
+    get_cluster().kill_process(get_node(index));
+    get_node(index).table_addresses = get_table(4).table_addresses;
+    get_cluster().start_process(get_node(index));
+  }
+  run_for(3s);
+  get_network().heal_partitions();
+  EXPECT_EQ(read_item(connect_client(get_node())), "second");
+  EXPECT_EQ(read_item(earlier_client), "wrong_cluster");
+}
+
 TEST_F(ClusterJoiningTest, NodeLeavesClusterWhenMostSeedsAreInitializedAsAnother) {
   const proto::Topology topology = configure_cluster({4, 5, 6});
   start_tables({4, 5, 6});
