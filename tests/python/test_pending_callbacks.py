@@ -318,3 +318,40 @@ def test_late_work_that_resembles_older_work_fails_the_block(db, shared_cluster,
                 start_timer(lambda: add_credit(tx), OPTIONS["explicit"])
 
     assert_is_refused(db, shared_cluster, transfer_gold)
+
+
+async def write_after_wait_for(database, start_work):
+    # The loop removes a cancelled timer once no earlier one is pending.
+    asyncio.get_running_loop().call_later(1800, print)
+    # The loop's reader of completions would otherwise keep the context of the first block.
+    tillerkv.aio._get_waiters(asyncio.get_running_loop())
+    async with database.begin() as tx:
+        account = Account(tx)
+        start_work(tx)
+        await asyncio.wait_for(tx.get(b"key"), 3600)
+        account.tx.add(b"debit", -1)
+
+
+@pytest.mark.parametrize("block_count", [1, 8])
+def test_block_with_a_finished_wait_for_lists_no_tasks(db, shared_cluster, block_count):
+    async def count_listings(database):
+        with unittest.mock.patch.object(asyncio, "all_tasks", wraps=asyncio.all_tasks) as spy:
+            await asyncio.gather(*(write_after_wait_for(database, lambda tx: None) for _ in range(block_count)))
+        return spy.call_count
+
+    assert run_with_database(shared_cluster, count_listings) == 0
+    assert db.snapshot().get(b"debit") is not None
+
+
+@pytest.mark.parametrize("changes_context", [False, True])
+@pytest.mark.parametrize("work_name", ["task", "timer"])
+def test_work_beside_a_finished_wait_for_fails_the_block(db, shared_cluster, work_name, changes_context):
+    def start_work(tx):
+        if changes_context:
+            contextvars.ContextVar("request_id").set(1)
+        if work_name == "task":
+            asyncio.create_task(Account(tx).credit_later())
+        else:
+            asyncio.get_running_loop().call_later(3600, add_credit, tx)
+
+    assert_is_refused(db, shared_cluster, lambda database: write_after_wait_for(database, start_work))

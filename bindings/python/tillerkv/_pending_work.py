@@ -53,6 +53,9 @@ class WorkScope:
         """Returns None if the scope is closed, and none of its work remains."""
         return self._marker()
 
+    def count_marker_references(self) -> int:
+        return _references.count_references(self._marker)
+
 
 class _Check(NamedTuple):
     transaction: TransactionBase
@@ -158,6 +161,15 @@ def _can_have_holders(check: _Check) -> bool:
     return not cells or sys.getrefcount(cells[0]) > 3
 
 
+def _have_only_cancelled_timers(scopes: list[WorkScope]) -> bool:
+    """Returns True if cancelled timers, such as that of a finished `wait_for`, own every reference to the markers."""
+    reference_count = sum(scope.count_marker_references() for scope in scopes)
+    markers = {scope.get_marker() for scope in scopes} - {None}
+    timers = [timer for timer in _get_timers() if timer.cancelled()]
+    timers = [timer for timer in timers if _loop_handles.get_context(timer).get(_current_marker) in markers]
+    return _references.count_held_references(list(markers), timers) == reference_count
+
+
 def _schedule_check(check: _Check) -> None:
     """The checks of one iteration of the event loop share one traversal of its tasks and timers."""
     loop = asyncio.get_running_loop()
@@ -181,6 +193,8 @@ def _run_scheduled_checks(loop: asyncio.AbstractEventLoop) -> None:
 def _run_checks(checks: list[_Check]) -> None:
     """Examines the work of each scope. Only for `run`, also searches the heap for the work of all other contexts."""
     attempts = [check.transaction for check in checks if not check.is_block]
+    if not attempts and _have_only_cancelled_timers([check.scope for check in checks]):
+        return
     all_work = _references.list_all_work() if attempts else []
     all_work += _references.list_promoted_work([check.scope.heap_mark for check in checks if not check.is_block])
     ready_handles = _ready_queue.list_all_handles()

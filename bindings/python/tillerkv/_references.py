@@ -213,6 +213,11 @@ def select_held_objects(
     return _native.select_held_objects(targets, owners, is_variable, _OPAQUE_TYPES, [], list(frames), sys.maxsize)
 
 
+def count_held_references(targets: list[_T], owners: list[Any]) -> int:
+    """Counts the references to `targets` from `owners`, and from the objects of any type that only they refer to."""
+    return len(_native.select_held_objects(targets, owners, False, (), [], [], _MAX_SEARCHED_REFERENCE_COUNT))
+
+
 def select_captured_objects(targets: list[_T], callbacks: list[Any], frames: list[object]) -> list[_T]:
     """Like `select_held_objects`, but bounded, because `callbacks` may own unrelated data."""
     limit = _MAX_SEARCHED_REFERENCE_COUNT
