@@ -15,4 +15,7 @@ Found by a model acting as tester (model-labelled). a08d667 has none of them.
 **Cost.** bug-queue-worker-exemption.md and bug-worker-timeout-refuses-run.md are open again.
 
 **Open.** If a worker still refers to the transaction, the check lists the live variables of every worker in `Queue.get`, about 1 s for 50,000.
-The removal does not change that, and nothing else was tried. `test_check_omits_unrelated_workers` is expected to fail.
+The removal does not change that. `test_check_omits_unrelated_workers` is expected to fail.
+
+**Failed attempt.** One traversal for each coroutine selected those that hold the transaction. Only these were analyzed, and all others only if
+a holder remained. The `run` still took 687 instead of 844 ms (medians of 5, on a busy machine), because each search still visits every worker.

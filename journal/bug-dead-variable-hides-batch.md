@@ -6,5 +6,9 @@ Found by a model acting as tester (model-labelled).
 - **Cause.** The search omits the dead variable. The message's reference to the payload is then not counted, so the payload appears to be shared.
 - **Fix.** For `wait_for(queue.get())`, this was a regression of 9ebaf19, whose exemption was removed; see bug-busy-worker-counted-as-idle.md.
 - **Test.** `test_batch_that_shares_its_item_with_a_dead_variable_fails_the_run`.
-- **Open.** The cases without `wait_for`, whose code is that of a08d667, are expected to fail. No fix was tried. The search would have to
-  discount the references of objects that only dead variables own, as it does for finished frames.
+- **Open.** The cases without `wait_for`, whose code is that of a08d667, are expected to fail.
+- **Failed attempt.** The search discounted the references of objects that only dead variables own, as it does for finished frames. All cases of
+  the test passed. But a correct worker that applies each credit at once, and keeps it in a list for a total, failed 20 of 20 calls instead of none.
+  `test_batch_of_applied_items_allows_the_commit` has such a worker.
+- **No exact rule exists.** Both workers have the same references. A worker can pass its batch to a function that is chosen after `run` has
+  returned, so the proof in bug-late-work-half-transfer.md applies.

@@ -14,3 +14,6 @@ Found by a model acting as developer (model-labelled), as a cost of bug-search-s
 It also still follows at most 65,536 references of a coroutine. A correct function that stores its transaction in one of the players leaves the
 same reference count and the same nearby objects. CPython records no referrers, so only a visit of all older objects distinguishes the two, and
 each such correct call would pay for it. `test_callback_of_a_distant_older_future_in_a_large_heap_fails_the_run` is expected to fail.
+
+**Failed attempt.** A search that always lists the oldest generation passed that test. Beside 2 million players, a correct `run` with a reference
+cycle then took 260 instead of 13 ms (medians of 5), which is bug-search-scales-with-data.md again.

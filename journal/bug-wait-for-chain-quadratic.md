@@ -9,3 +9,6 @@ Found by a model acting as tester (model-labelled).
 - **Tests.** `*_takes_linear_time` and `test_run_that_starts_while_a_chain_is_being_cancelled_is_reported` in `test_interruption_nesting.py`.
 - **Limit.** A `gather` or `TaskGroup` ends a chain, because any of its children can start a run. A task is still visited for each such level above it.
   `test_cancellation_of_nested_gathers_takes_linear_time` is expected to fail.
+- **Failed attempt.** A call with no run below it was skipped until the next `run` started. That test passed, and 400 levels of `wait_for(gather())`
+  took 18 instead of 772 ms. But a task can begin to await an older `run` while the cancellation descends. That `run` was cancelled, and
+  `get_interruption` returned `None` instead of its outcome. Directly nested `gather` calls also stayed quadratic.

@@ -379,6 +379,26 @@ def test_runs_after_a_full_collection_share_one_visit_of_a_large_heap(shared_clu
     assert [call.args[1] for call in list_instances.call_args_list].count(2) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search visits all objects newer than the run")
+def test_search_omits_unrelated_new_objects(shared_cluster, monkeypatch):
+    def record_promoted_work(marks):
+        work = list_promoted_work(marks)
+        work_counts.append(len(work))
+        return work
+
+    def load_data(tx):
+        registry.append(nest_value(tx, 5000))
+        registry.extend(create_done_future(index) for index in range(100_000))
+        gc.collect(1)
+
+    registry, work_counts, list_promoted_work = [], [], _references.list_promoted_work
+    monkeypatch.setattr(sys, "getallocatedblocks", lambda: 1_000_000)
+    monkeypatch.setattr(_references, "list_promoted_work", record_promoted_work)
+    run_function(shared_cluster, load_data)
+    registry.clear()
+    assert sum(work_counts) < 100_000
+
+
 @pytest.mark.xfail(strict=True, reason="in a large heap, the search omits the objects that are older than the run")
 def test_callback_of_a_distant_older_future_in_a_large_heap_fails_the_run(shared_cluster, list_instances, monkeypatch):
     async def run_transfer(database):

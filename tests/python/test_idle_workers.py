@@ -352,3 +352,18 @@ def test_batch_that_shares_its_item_with_a_dead_variable_fails_the_run(request, 
 
     with pytest.raises(tillerkv.InvalidArgumentError, match="held the transaction"):
         run_until_worker_is_idle(shared_cluster, apply_batch, get_message)
+
+
+def test_batch_of_applied_items_allows_the_commit(db, shared_cluster):
+    async def count_credits(get_message):
+        batch = []
+        while message := await get_message():
+            add_credit(message["payload"])
+            batch.append(message["payload"])
+        return len(batch)
+
+    async def get_message(queue):
+        return {"payload": await queue.get()}
+
+    run_until_worker_is_idle(shared_cluster, count_credits, get_message)
+    assert len(db.snapshot().get_range(b"a", b"z")) == 2
