@@ -54,7 +54,7 @@ std::string_view get_error_name(ErrorCode code);
 struct Error {
   ErrorCode code = ErrorCode::invalid_argument;
   std::string message;
-  // Set by the client library. True only if the transaction has not taken effect and never will.
+  // Set by the client library. True only if the transaction has not taken effect, and will not without another commit.
   bool is_retryable = false;
   // The identity of the commit, for unknown_outcome and sequence_reused.
   std::string client_id;

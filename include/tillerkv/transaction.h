@@ -57,6 +57,7 @@ class Transaction : public Reader {
   // Waits for reads in progress, and fails if their continuations use the transaction. Yields the commit version; for
   // a read-only transaction, a version at which all its reads hold. After unknown_outcome, another call resends the
   // same commit. While a commit is in progress or after it is decided, another call yields the same result.
+  // After a retryable refusal, another call starts a new attempt.
   Future<Version> commit(CommitOptions options = {}) const;
 
   // Makes the commit fail with invalid_argument and `reason`. Does nothing after the commit has been called.

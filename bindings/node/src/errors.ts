@@ -3,7 +3,7 @@ export class TillerKvError extends Error {
   override readonly name = this.constructor.name;
   /** The name of the C++ `ErrorCode`. */
   declare readonly code: string;
-  /** True only if the transaction has not taken effect and never will, so that running it again is safe. */
+  /** True only if the transaction has not taken effect, and will not without another `commit`. */
   declare readonly isRetryable: boolean;
   /** The identity of the commit, for `UnknownOutcomeError` and `SequenceReusedError`. */
   declare readonly clientId: Buffer;

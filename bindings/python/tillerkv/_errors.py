@@ -4,7 +4,7 @@
 class Error(Exception):
     """The base of all tillerkv errors.
 
-    `is_retryable` is true only if the transaction has not taken effect and never will, so that a retry is safe.
+    `is_retryable` is true only if the transaction has not taken effect, and will not without another `commit`.
     """
 
     code: str = "error"

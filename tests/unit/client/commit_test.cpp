@@ -34,6 +34,18 @@ TEST_F(CommitTest, RefusalIsRetryableIfNoCopyWasForwarded) {
   EXPECT_THAT(first.commits, Each(Property(&Request::sequence, 1000)));
 }
 
+TEST_F(CommitTest, OnlyAnotherCommitResendsRefusedWrites) {
+  const Transaction transaction = database.begin();
+  ASSERT_TRUE(transaction.add("key", 1));
+  first.add_error(ErrorCode::out_of_space, /*was_forwarded=*/false);
+  EXPECT_THAT(wait_for(transaction.commit()), HasError(ErrorCode::out_of_space, true));
+  scheduler.run_for(5s);
+  ASSERT_EQ(first.commits.size(), 1);
+  EXPECT_TRUE(wait_for(transaction.commit()));
+  ASSERT_EQ(first.commits.size(), 2);
+  EXPECT_EQ(first.commits[1].mutations(), first.commits[0].mutations());
+}
+
 TEST_F(CommitTest, RefusalIsUnknownAfterOneForwardedCopy) {
   first.add_error(ErrorCode::overloaded, /*was_forwarded=*/true);
   first.add_error(ErrorCode::out_of_space, /*was_forwarded=*/false, 1000);
