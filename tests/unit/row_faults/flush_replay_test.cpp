@@ -70,6 +70,33 @@ class FlushReplayTest : public ModelledStoreTest {
     return first_size;
   }
 
+  // Closes the store, and flushes a clear_range without rows, whose table has only the state record.
+  void flush_empty_clear(Version version, bool keeps_history) {
+    store_.reset();
+    RowDatabase database(options_);
+    const FlushedState state = database.recover_state(/*is_read_only=*/false).value();
+    MappingPool pool(0);
+    WriteBuffer buffer(pool, options_.write_buffer_bytes);
+    buffer.clear_range("~absent", "~absent0", version);
+    require_success(database.flush_buffer(state, buffer, fmt::format("{} cleared", version), 0, keeps_history));
+  }
+
+  void merge_all_tables() const {
+    const auto database =
+        open_database(make_rows_options(1 << 20, 1 << 20), options_.directory + "/newest", /*is_read_only=*/false)
+            .value();
+    std::vector<std::string> names;
+    for (const fs::path& path : list_files(".sst")) names.push_back(path.filename());
+    require_success(convert_status(database->CompactFiles({}, names, database->NumberLevels() - 1)));
+  }
+
+  void expect_corruption_and_unchanged_tables() {
+    const std::set<fs::path> table_paths = list_files(".sst");
+    const Result<void> result = open_store();
+    EXPECT_TRUE(!result && result.error().code == ErrorCode::corruption);
+    EXPECT_EQ(list_files(".sst"), table_paths);
+  }
+
   void save_image() {
     store_.reset();
     fs::copy(options_.directory, directory_ + "/image", fs::copy_options::recursive);
@@ -162,22 +189,64 @@ TEST_F(FlushReplayTest, InterruptedRecoveryLosesNoFlush) {
   }
 }
 
-// Known issue: the history has no flush without rows, so the replay does not reach the durable sequence number.
-TEST_F(FlushReplayTest, ExpectedFailureOpensAfterMergedFlushWithoutRows) {
+TEST_F(FlushReplayTest, OpensAfterMergedFlushWithoutRows) {
   flush_unmerged_versions(2);
-  {
-    const auto database =
-        open_database(make_rows_options(1 << 20, 1 << 20), options_.directory + "/newest", /*is_read_only=*/false)
-            .value();
-    std::vector<std::string> names;
-    for (const fs::path& path : list_files(".sst")) names.push_back(path.filename());
-    require_success(convert_status(database->CompactFiles({}, names, database->NumberLevels() - 1)));
-  }
+  merge_all_tables();
   truncate_manifests(0);
+  ASSERT_NO_FATAL_FAILURE(expect_recovered_version(2));
+  EXPECT_EQ(store_->get_durable_metadata(), "2 without rows");
+  flush_versions(3, 3);
+  expect_recovered_version(3);
+}
+
+TEST_F(FlushReplayTest, MergedStateRecordReplacesNoFlushWithRows) {
+  flush_unmerged_versions(3);
+  merge_all_tables();
+  truncate_manifests(0);
+  // It holds the rows of generation 1 too.
+  ASSERT_GT(fs::remove_all(options_.directory + "/history/1-1.checkpoint"), 0);
+  save_image();
+  for (const int generation : {1, 2, 3}) {
+    SCOPED_TRACE(generation);
+    load_image();
+    ASSERT_TRUE(fs::remove(fmt::format("{0}/history/{1}-{1}.rows", options_.directory, generation)));
+    expect_corruption_and_unchanged_tables();
+  }
+}
+
+TEST_F(FlushReplayTest, OpensAfterClearWithoutRows) {
+  flush_unmerged_versions(2);
+  remove_history();
+  save_image();
+  for (const bool keeps_history : {false, true}) {
+    SCOPED_TRACE(keeps_history);
+    load_image();
+    flush_empty_clear(2, keeps_history);
+    remove_history();
+    truncate_manifests(0);
+    expect_recovered_version(2);
+    EXPECT_TRUE(store_ && store_->get_durable_metadata() == "2 cleared");
+  }
+}
+
+TEST_F(FlushReplayTest, InterruptedFlushReplacesNoMissingFlush) {
+  flush_unmerged_versions(2);
   const std::set<fs::path> table_paths = list_files(".sst");
-  const bool is_open = open_store().has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
-  EXPECT_EQ(list_files(".sst"), table_paths);
+  fs::copy_file(options_.directory + "/newest/SEQUENCE", directory_ + "/SEQUENCE");
+  flush_empty_clear(2, /*keeps_history=*/true);
+  fs::rename(directory_ + "/SEQUENCE", options_.directory + "/newest/SEQUENCE");
+  remove_history();
+  truncate_manifests(0);
+  // The rows of version 2.
+  fs::remove(*std::next(table_paths.begin(), 2));
+  expect_corruption_and_unchanged_tables();
+}
+
+TEST_F(FlushReplayTest, UsesSequenceFileOfEarlierRelease) {
+  flush_unmerged_versions(2);
+  fs::resize_file(options_.directory + "/newest/SEQUENCE", 3 * sizeof(std::uint64_t));
+  truncate_manifests(0);
+  expect_recovered_version(2);
 }
 
 // Known issue: only the manifest has the inputs and the level of a merge.

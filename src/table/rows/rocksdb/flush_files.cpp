@@ -237,6 +237,13 @@ Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, cons
   return writer.finish_file();
 }
 
+Result<std::uint64_t> write_state_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
+                                       std::string_view state_record) {
+  TableWriter writer(make_ingested_options(rows_options), path);
+  writer.put_value(kReservedKey, state_record);
+  return writer.finish_file();
+}
+
 Result<std::uint64_t> write_versions_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
                                           KeyNodes nodes, const ClearedRanges& cleared_ranges) {
   TableWriter writer(make_versions_options(rows_options), path);

@@ -30,6 +30,10 @@ Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, cons
                                       KeyNodes nodes, const RangeDeletions& deletions, const RowLayer& older_rows,
                                       std::string_view state_record);
 
+// Writes and syncs the rows file of an empty buffer. Returns the file's size.
+Result<std::uint64_t> write_state_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
+                                       std::string_view state_record);
+
 // Writes and syncs what an iterator over the rows file does not return: overwritten versions, tombstones, deltas and
 // cleared ranges. Returns the size of the file.
 Result<std::uint64_t> write_versions_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,

@@ -23,6 +23,7 @@ struct StateTable {
   StateRecord record;
   bool is_flush = false;  // Otherwise a merge wrote it.
   bool starts_generation = false;
+  bool has_durable_record = false;  // SEQUENCE has the hash of `record`, and no manifest has a later flush.
 };
 
 Result<std::vector<fs::path>> list_paths(const fs::path& directory) {
@@ -90,6 +91,23 @@ bool is_later_state(const StateTable& table, const StateRecord& record, std::uin
          std::pair(table.record.generation, table.file_number) > std::pair(record.generation, max_file_number);
 }
 
+// The history has no flush without rows, and a merge keeps only the newest state record. If `database` has every
+// generation, this ingests the durable record once for each flush that it lacks.
+Result<void> restore_empty_flushes(const rocksdb::Options& options, rocksdb::DB& database, std::uint64_t generation,
+                                   std::span<const StateTable> tables, std::uint64_t min_sequence) {
+  const auto durable_table = std::ranges::find_if(tables, &StateTable::has_durable_record);
+  if (durable_table == tables.end() || durable_table->record.generation != generation ||
+      std::ranges::all_of(tables, &StateTable::is_flush)) {
+    return {};
+  }
+  for (std::uint64_t sequence = database.GetLatestSequenceNumber(); sequence < min_sequence; ++sequence) {
+    const fs::path path = fs::path(database.GetName()) / fmt::format("ingested-{}.state", sequence);
+    RETURN_IF_ERROR(write_state_file(options, path, encode_state_record(durable_table->record)));
+    RETURN_IF_ERROR(convert_status(ingest_file(database, path)));
+  }
+  return {};
+}
+
 // Ingests the flushes that the database in `trial_path` lacks. Each ingestion takes one sequence number, so
 // `min_sequence` shows a missing flush at the end, and the generations show any other that has rows.
 Result<void> complete_trial(const rocksdb::Options& options, const fs::path& trial_path,
@@ -101,9 +119,14 @@ Result<void> complete_trial(const rocksdb::Options& options, const fs::path& tri
   Result<StateRecord> record = read_state_record(database);
   RETURN_IF_ERROR(record);
   const std::uint64_t max_file_number = find_max_file_number(database);
+  // A table with only a state record starts a generation if its buffer changed no stored row. It may instead follow a
+  // missing table, which only the number of flushes up to the durable record rules out.
+  bool may_lack_generation = false;
   for (const StateTable& table : tables) {
     if (!table.is_flush || !is_later_state(table, *record, max_file_number)) continue;
-    if (table.record.generation != record->generation + (table.starts_generation ? 1 : 0)) {
+    if (!table.starts_generation && table.record.generation == record->generation + 1) {
+      may_lack_generation = true;
+    } else if (table.record.generation != record->generation + (table.starts_generation ? 1 : 0)) {
       return make_error(ErrorCode::corruption, "{} does not follow generation {}", table.path.string(),
                         record->generation);
     }
@@ -111,13 +134,18 @@ Result<void> complete_trial(const rocksdb::Options& options, const fs::path& tri
     RETURN_IF_ERROR(link_file(table.path, link_path));
     RETURN_IF_ERROR(convert_status(ingest_file(database, link_path)));
     record = table.record;
+    if (table.has_durable_record && database.GetLatestSequenceNumber() == min_sequence) may_lack_generation = false;
   }
+  if (may_lack_generation) {
+    return make_error(ErrorCode::corruption, "a flush up to generation {} may be missing", record->generation);
+  }
+  RETURN_IF_ERROR(restore_empty_flushes(options, database, record->generation, tables, min_sequence));
   if (database.GetLatestSequenceNumber() < min_sequence ||
       (!tables.empty() && record->generation < tables.back().record.generation)) {
     return make_error(ErrorCode::corruption, "a flush after generation {} is missing", record->generation);
   }
   RETURN_IF_ERROR(convert_status(database.VerifyChecksum()));
-  return write_sequence_file(database);
+  return write_sequence_file(database, encode_state_record(*record));
 }
 
 // A writable open replaces the manifest and CURRENT, and modifies no existing file. An empty `checkpoint_path` stands
@@ -142,11 +170,15 @@ Result<void> create_replacement(const rocksdb::Options& options, const RowsDirec
   auto history_paths = list_paths(directory.get_history_path());
   RETURN_IF_ERROR(history_paths);
   paths->insert(paths->end(), history_paths->begin(), history_paths->end());
-  const auto tables = read_state_tables(options, *paths, /*should_skip_read_errors=*/true);
+  auto tables = read_state_tables(options, *paths, /*should_skip_read_errors=*/true);
   RETURN_IF_ERROR(tables);
   const Result<std::uint64_t> manifest_sequence = link_newest_manifest(options, directory);
   RETURN_IF_ERROR(manifest_sequence);
   const std::uint64_t min_sequence = std::max(*durable_sequence, *manifest_sequence);
+  for (StateTable& table : *tables) {
+    table.has_durable_record =
+        matches_sequence_file(directory.get_database_path(), min_sequence, encode_state_record(table.record));
+  }
   Result<void> result = complete_trial(options, trial_path, *tables, min_sequence);
   std::erase_if(*history_paths, [](const fs::path& path) { return path.extension() != ".checkpoint"; });
   history_paths->emplace_back();

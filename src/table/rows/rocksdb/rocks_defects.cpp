@@ -6,6 +6,7 @@
 #include <rocksdb/utilities/checkpoint.h>
 #include <rocksdb/utilities/stackable_db.h>
 #include <unistd.h>
+#include <xxhash.h>
 
 #include <array>
 #include <map>
@@ -274,9 +275,16 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
 
 constexpr std::uint64_t kSequenceFormatVersion = 1;
 
+// Earlier releases wrote only these bytes.
 std::string encode_sequence_file(std::uint64_t sequence) {
   std::string bytes;
   for (const std::uint64_t field : {kSequenceFormatVersion, sequence, ~sequence}) append_fixed64(bytes, field);
+  return bytes;
+}
+
+std::string encode_sequence_file(std::uint64_t sequence, std::string_view state_record) {
+  std::string bytes = encode_sequence_file(sequence);
+  append_fixed64(bytes, XXH3_64bits(state_record.data(), state_record.size()));
   return bytes;
 }
 
@@ -402,9 +410,9 @@ std::set<std::string, std::less<>> list_split_keys(rocksdb::DB& database) {
 }
 
 // Overwrites one sector, which needs no free space.
-Result<void> write_sequence_file(const rocksdb::DB& database) {
+Result<void> write_sequence_file(const rocksdb::DB& database, std::string_view state_record) {
   const fs::path path = fs::path(database.GetName()) / kSequenceFileName;
-  const std::string bytes = encode_sequence_file(database.GetLatestSequenceNumber());
+  const std::string bytes = encode_sequence_file(database.GetLatestSequenceNumber(), state_record);
   const Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
   const ssize_t size = file.is_open() ? ::pwrite(file.get_number(), bytes.data(), bytes.size(), 0) : -1;
   if (size < 0 || ::ftruncate(file.get_number(), std::ssize(bytes)) != 0 || ::fdatasync(file.get_number()) != 0) {
@@ -412,6 +420,12 @@ Result<void> write_sequence_file(const rocksdb::DB& database) {
   }
   return size == std::ssize(bytes) ? Result<void>()
                                    : make_error(ErrorCode::io_error, "short write to {}", path.string());
+}
+
+bool matches_sequence_file(const fs::path& directory, std::uint64_t sequence, std::string_view state_record) {
+  std::string bytes;
+  return rocksdb::ReadFileToString(rocksdb::Env::Default(), directory / kSequenceFileName, &bytes).ok() &&
+         bytes == encode_sequence_file(sequence, state_record);
 }
 
 Result<std::uint64_t> read_sequence_file(const fs::path& directory) {
@@ -426,7 +440,7 @@ Result<std::uint64_t> read_sequence_file(const fs::path& directory) {
   ByteReader reader(bytes);
   reader.read_fixed64();  // The format version.
   const std::uint64_t sequence = reader.read_fixed64();
-  return bytes == encode_sequence_file(sequence) ? sequence : 0;
+  return bytes.starts_with(encode_sequence_file(sequence)) ? sequence : 0;
 }
 
 Result<void> delete_damaged_sequence_file(const fs::path& directory) {

@@ -52,10 +52,13 @@ rocksdb::Status delete_obsolete_files(rocksdb::DB& database);
 std::set<std::string, std::less<>> list_split_keys(rocksdb::DB& database);
 
 inline constexpr std::string_view kSequenceFileName = "SEQUENCE";
-// Records and syncs the sequence number of `database`. No state may be reported as durable before this has succeeded.
-// Requires: the manifest is synced.
-Result<void> write_sequence_file(const rocksdb::DB& database);
-// Returns that number, or 0 if the record is absent or damaged. An unreadable sector counts as damage only if
+// Records and syncs the sequence number of `database`, and a hash of its encoded `state_record`. No state may be
+// reported as durable before this has succeeded. Requires: the manifest is synced.
+Result<void> write_sequence_file(const rocksdb::DB& database, std::string_view state_record);
+// Whether the file holds exactly these values. False after an error, and for a file without the hash.
+bool matches_sequence_file(const std::filesystem::path& directory, std::uint64_t sequence,
+                           std::string_view state_record);
+// Returns the sequence number, or 0 if the file is absent or damaged. An unreadable sector counts as damage only if
 // is_manifest_mirrored, because the error may be transient.
 Result<std::uint64_t> read_sequence_file(const std::filesystem::path& directory);
 // Deletes the file if read_sequence_file returns 0. A partial overwrite of an unreadable sector would fail.

@@ -177,7 +177,7 @@ Result<FlushedState> RowDatabase::open_state(bool is_read_only, bool has_damaged
   state.metadata = record->metadata;
   RETURN_IF_ERROR(delete_damaged_sequence_file(path));
   // A full disk must not prevent reads.
-  if (const Result<void> result = write_sequence_file(*database_);
+  if (const Result<void> result = write_sequence_file(*database_, encode_state_record(*record));
       result || !is_read_only || result.error().code != ErrorCode::out_of_space) {
     RETURN_IF_ERROR(result);
     RETURN_IF_ERROR(sync_directory(path));
@@ -269,7 +269,7 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
   // The commit point of the flush.
   RETURN_IF_ERROR(convert_status(ingest_file(*database_, ingested_path)));
   // Never out_of_space, after which the buffer would be ingested again.
-  if (const Result<void> result = write_sequence_file(*database_); !result) {
+  if (const Result<void> result = write_sequence_file(*database_, record); !result) {
     return make_error(ErrorCode::io_error, "{}", result.error().message);
   }
   compactor_->record_deletions(new_deleted_bytes, std::move(deletions.ranges));
