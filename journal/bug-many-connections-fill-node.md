@@ -10,5 +10,4 @@
 - **Commits:** The same allowance now covers commits (`HeldCommitsLeaveSpaceForOtherClient`; simulator only). Those of sessions are excluded, because a small one
   could overtake a refused large one. Each commit costs the node two more map updates; not measured.
 - **Open:** Larger commits (`HeldCommitsLeaveSpaceForLargeCommit`, an expected failure), sessions, waiting transactions and watches reserve nothing.
-  An accepted commit would still wait behind the others, because a node sends them in arrival order. A read that spans several shards counts once
-  here, so its parts can still fill the store's limit.
+  An accepted commit would still wait behind the others, because a node sends them in arrival order.

@@ -5,6 +5,7 @@
 
 #include "protocol/link.h"
 #include "protocol/operations.h"
+#include "table/client/reads/route_table.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace tillerkv::simulation {
@@ -74,6 +75,40 @@ TEST_F(ManyConnectionsTest, UnansweredReadsLeaveSpaceForOtherClient) {
   message.Clear();
   append_string(*message.mutable_read_request()->mutable_keys(), "row");
   EXPECT_EQ(require_value(wait_for(send_request(get_follower(), message))).read_reply().error().message(), "");
+}
+
+class ManyShardsTest : public ManyConnectionsTest {
+ protected:
+  void SetUp() override {
+    ClusterOptions options = get_default_options();
+    options.table_count = 5;
+    options.node.store.management.min_split_bytes = 500;
+    options.node.store.management.shards_per_server = 4;
+    start_cluster(options, /*has_workload=*/false);
+    const Database database = connect_client(get_leader());
+    for (int index = 0; index < 100; ++index) {
+      require_value(wait_for(set_value(database, fmt::format("row/{:03}", index), std::string(200, 'x'))));
+    }
+    database.close();
+    run_for(30s);
+  }
+};
+
+TEST_F(ManyShardsTest, UnansweredReadsOfSeveralShardsLeaveSpaceForOtherClient) {
+  intercept_frames(FrameAction::drop, [](const SimulatedFrame& frame) {
+    return frame.service == Service::shard && frame.payload.contains("unanswered");
+  });
+  const auto create_read = [&](const std::string& suffix) {
+    proto::Message message;
+    for (const proto::Shard& shard : get_monitor().get_topology().shards()) {
+      append_string(*message.mutable_read_request()->mutable_keys(), shard.begin() + '\0' + suffix);
+    }
+    return message;
+  };
+  const int part_count = static_cast<int>(RouteTable(get_monitor().get_topology()).get_groups().size());
+  ASSERT_GE(part_count, 3);
+  send_copies(create_read("unanswered"), 1030 / part_count + 1, 64);
+  EXPECT_EQ(require_value(wait_for(send_request(get_follower(), create_read("")))).read_reply().error().message(), "");
 }
 
 proto::Message create_commit_message() {
