@@ -249,6 +249,18 @@ TEST_F(FlushReplayTest, UsesSequenceFileOfEarlierRelease) {
   expect_recovered_version(2);
 }
 
+// Known issue: the merged flushes without rows hide whether a table is missing before that of the clear_range.
+TEST_F(FlushReplayTest, ExpectedFailureOpensAfterMergeAndClearWithoutRows) {
+  flush_unmerged_versions(2);
+  merge_all_tables();
+  flush_empty_clear(2, /*keeps_history=*/true);
+  ASSERT_TRUE(fs::remove(options_.directory + "/history/3-2.rows"));
+  fs::remove_all(options_.directory + "/history/2-2.checkpoint");
+  truncate_manifests(0);
+  const bool is_open = open_store().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
+}
+
 // Known issue: only the manifest has the inputs and the level of a merge.
 TEST_F(FlushReplayTest, ExpectedFailureOpensAfterLostMergeWithoutHistory) {
   ASSERT_NO_FATAL_FAILURE(flush_and_merge_versions());
