@@ -15,4 +15,10 @@
   is now a local row, which joins the next write. `ReturnsRevocationReasonWithOneReplicaDown` restarts both, and fails without it. No real process was tested.
 - **Open:** A restart before the next flush loses that row: `ExpectedFailureReportsRevocationAfterRestartsBeforeFlush`. The history cannot wait for that flush,
   which may need its space. The read also waits if a restarted replica has accepted a pin of the expired version:
-  `ExpectedFailureReportsExpiredVersionPinnedAfterRestart`. No code was tried for that.
+  `ExpectedFailureReportsExpiredVersionPinnedAfterRestart`.
+- **Attempt for the pin:** A replica reported a version as expired despite a pin that arrived after the retention period. That fixed the test. It was not kept:
+  the same replies come for an open snapshot that only the stopped replica holds, and that read then failed for good
+  (`WaitsForOnlyHolderOfVersionPinnedAfterRestart`). Only the stopped replica can tell the two cases apart. Ignoring pins in refusals alone did not fix the test.
+- **Attempt for the revocation:** Writing the row at once and requesting a flush fixed the test, and broke no other shard test. It was not kept: the test's store
+  saves its horizon only with a flush, whereas the real history cannot wait for it, so by reading the interval only gets shorter. It also adds a flush
+  when disk space is short, which was not tested on a real store.

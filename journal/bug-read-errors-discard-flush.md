@@ -16,6 +16,7 @@ The damage of a restored table is now also checked again every 5 s, because read
 
 **Cost.** One more sync for each flush; not measured. A server behind the log applies no record, for any shard, while one of its shards has no source
 (`RepairTest.ExpectedFailureCopiesOtherShardsDuringWaitAtLogGap`).
-A store has one applied position and one horizon, so copying the other shards would end the reads of the kept rows at their old version. Moving them to
-`damaged/` would too, and needs twice the space. Both were rejected without being built.
+An attempt skipped the gap once any shard had a source, and cleared the old rows only as each chunk replaced them. That fixed the test. It was not kept: a
+store has one applied position and one horizon, so the last rows of the other shard became unreadable even at their old version
+(`ServesOldVersionOfShardWithoutSourceAtLogGap`). Moving them to `damaged/` would do the same, and needs twice the space; that was not built.
 Its kept rows are outdated, and are never served as current. For an unreadable `SEQUENCE`, see [its entry](bug-unreadable-sequence-file.md).

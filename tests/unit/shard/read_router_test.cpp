@@ -355,6 +355,33 @@ TEST(RestartReadTest, ExpectedFailureReportsExpiredVersionPinnedAfterRestart) {
   EXPECT_THAT(code, testing::AnyOf(ErrorCode::timeout, ErrorCode::transaction_too_old));
 }
 
+// As above for "c", "d" and the node, but the snapshot is open: its client's previous node has pinned it on "b".
+TEST(RestartReadTest, WaitsForOnlyHolderOfVersionPinnedAfterRestart) {
+  ShardOptions options = get_test_options();
+  options.pin_duration = 60s;
+  ShardCluster cluster({{"", "abc"}}, options);
+  TestNode previous_node(cluster.network, "node:2");
+  for (const char* address : {"a:1", "c:1", "d:1"}) cluster.network.set_partitioned("node:2", address, true);
+  cluster.run_commits(3s);
+  cluster.stop_server('d');
+  cluster.start_server('d');
+  proto::ReadRequest request = request_keys({"k000"}, cluster.commit_rows(1, "pinned"));
+  previous_node.loop.post([&] { previous_node.router.pin_version(request.version()); });
+  cluster.run_commits(5s);
+  cluster.change_shards({{"", "abc", "d"}});
+  cluster.stop_server('b');
+  ASSERT_TRUE(cluster.wait_until_durable('d'));
+  cluster.change_shards({{"", "bcd"}});
+  cluster.run_commits(200ms);
+  ASSERT_TRUE(cluster.read_direct('d', request).is_before_copy());
+  cluster.node.loop.post([&] { cluster.node.router.pin_version(request.version()); });
+  cluster.run_commits(1s);
+  cluster.scheduler.schedule_task(3s, [&] { cluster.start_server('b'); });
+  request.set_timeout_ms(10'000);
+  const proto::ReadReply reply = cluster.read_routed(request);
+  EXPECT_FALSE(reply.has_error()) << reply.error().message();
+}
+
 TEST_F(ReadRouterTest, ReturnsTransactionTooOldBelowTwoHorizonsWithNewOrReleasedPin) {
   const proto::ReadRequest request = request_keys({"k000"}, discard_history_of_two_replicas());
   cluster.node.loop.post([&] { cluster.node.router.pin_version(request.version(), /*holder_id=*/1); });

@@ -196,6 +196,21 @@ TEST(RepairTest, ExpectedFailureCopiesOtherShardsDuringWaitAtLogGap) {
   EXPECT_EQ(cluster.scan_server('a', "k", "l"), kRowCount);
 }
 
+TEST(RepairTest, ServesOldVersionOfShardWithoutSourceAtLogGap) {
+  ShardCluster cluster({{"", "ab"}, {"m", "ac"}});
+  const Version version = cluster.commit_mutations({{MutationType::set, "m", "value"}});
+  ASSERT_TRUE(cluster.scheduler.run_until(
+      [&] { return cluster.get_server('a').status.flushed_index() == cluster.log.get_point().index; }));
+  cluster.stop_server('a');
+  cluster.run_commits(3s);
+  cluster.log.trim_through(cluster.get_server('c').status.flushed_index());
+  cluster.stop_server('c');
+  cluster.start_server('a');
+  cluster.run_commits(15s);
+  const proto::ReadReply reply = cluster.read_direct('a', request_keys({"m"}, version));
+  EXPECT_FALSE(reply.has_error()) << reply.error().message();
+}
+
 TEST(RepairTest, KeepsRowsBeforeLogGapUntilAnotherReplicaHoldsShard) {
   RepairCluster cluster;
   const Version version = cluster.log.get_point().version;
