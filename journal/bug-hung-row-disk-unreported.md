@@ -5,4 +5,4 @@
 - **Cause:** Only a waiting write counted as a stall, and none waits until all write buffers are full.
 - **Fix:** A flush that has lasted 60 s counts too. `status` then named the server after 62 s.
 - **Test:** `ShardReplicaTest.ReportsStallWhileFlushBlocks`.
-- **Cost:** Like any stalled server, such a one stays in the throttle even if it also lacks a log source.
+- **Cost:** It caused [a regression of the throttle](bug-hung-flush-throttles-commits.md), which is fixed.

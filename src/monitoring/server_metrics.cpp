@@ -101,7 +101,7 @@ std::string format_shard_metrics(const proto::ShardStatus& status) {
   writer.add_value("shard_unflushed_records", "Applied log records that a restart would replay.",
                    subtract_saturating(applied.index(), status.flushed_index()));
   writer.add_value("shard_write_stalled", "1 while row writes wait for a flush or compaction.",
-                   status.is_write_stalled());
+                   status.is_write_stalled() || status.is_flush_stalled());
   writer.add_value("shard_store_error", "1 while the row store fails.", status.has_error());
   writer.add_value("shard_assigned", "Shards that are assigned to the server.", status.shards_size());
   writer.add_value("shard_missing", "Assigned shards that are not yet completely copied.", missing_count);

@@ -126,7 +126,8 @@ void add_shard_problems(const ClusterState& state, const TableState& table, cons
     // Unlike rows that came from the log, these are not recovered by a restart.
     output.add_problem(ProblemKind::copying, "has not yet flushed the shards that it copied");
   }
-  if (status.is_write_stalled()) output.add_problem(ProblemKind::slow, "has stalled row writes: flushes are behind");
+  if (status.is_write_stalled() || status.is_flush_stalled())
+    output.add_problem(ProblemKind::slow, "has stalled row writes: flushes are behind");
   if (status.is_preloading_cache()) {
     output.add_problem(ProblemKind::slow, "is preloading its row cache, and serves reads slowly until then");
   }

@@ -92,8 +92,8 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
   if (const std::optional<Error> error = state_.store_error.get_value()) encode_error(*error, *status.mutable_error());
   status.set_is_preloading_cache(statistics.is_preloading_cache);
   status.set_is_write_stalled(statistics.is_write_stalled ||
-                              state_.write_start_time.load() < now - kStalledWriteDuration ||
-                              state_.flush_start_time.load() < now - kStalledFlushDuration);
+                              state_.write_start_time.load() < now - kStalledWriteDuration);
+  status.set_is_flush_stalled(state_.flush_start_time.load() < now - kStalledFlushDuration);
   status.set_copied_bytes(state_.copied_bytes);
   status.set_is_copy_rate_limited(now < state_.copy_resume_time.load());
   status.set_disk_bytes(statistics.disk_bytes);

@@ -104,6 +104,7 @@ Result<void> SimulatedCluster::inject_row_fault(Machine& table, RowStoreOperatio
     table.disk.wait_for_disk(is_flush ? disk_faults.sync_latency : disk_faults.access_latency);
   }
   while (operation == RowStoreOperation::write && table.row_faults.is_write_stalled) block_running_loop(20ms);
+  while (is_flush && table.row_faults.is_flush_stalled) block_running_loop(20ms);
   if (table.row_faults.is_corrupt) return make_error(ErrorCode::corruption, "row store checksum mismatch");
   if (is_flush && ((disk_faults.is_full && !table.row_faults.has_own_disk) || table.row_faults.is_disk_full)) {
     return make_error(ErrorCode::out_of_space, "row store: no space left on device");

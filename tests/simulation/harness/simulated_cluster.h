@@ -14,6 +14,7 @@ namespace tillerkv::simulation {
 // Faults of a machine's row store, in addition to those of its disk.
 struct RowFaults {
   bool is_write_stalled = false;
+  bool is_flush_stalled = false;
   bool is_disk_full = false;  // Unlike DiskFaults::is_full, it does not affect the log.
   bool has_own_disk = false;  // DiskFaults::is_full then affects only the log.
   int io_error_count = 0;

@@ -206,6 +206,18 @@ TEST_F(RackPartitionTest, LeaderStaysWithStalledReplicaAndDeadReplica) {
   EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
 }
 
+TEST_F(RackPartitionTest, ReplicasWithHungFlushAndNoLogSourceThrottleNothing) {
+  const Database database = connect_client(get_follower());
+  for (const int index : {0, 1}) get_table(index).row_faults.is_flush_stalled = true;
+  for (int count = 0; count < 100; ++count, run_for(1s)) require_value(wait_for(set_value(database, "row", "value")));
+  for (const int index : {0, 1}) {
+    for (const int member_index : {2, 3, 4})
+      get_network().set_partitioned(get_table(index).address, get_table(member_index).address, true);
+  }
+  for (int count = 0; count < 30; ++count, run_for(50ms))
+    ASSERT_TRUE(is_success(wait_for(set_value(database, "row", std::string(10'000, 'x'))))) << "count=" << count;
+}
+
 TEST_F(RackPartitionTest, HandoversToSlowNodeThatReachesMoreLogMembersBackOff) {
   const Machine& slow_node = get_follower();
   isolate_shard(list_other_nodes(slow_node));

@@ -65,6 +65,12 @@ TEST(DiagnosisTest, DoesNotCountNodeThatRefusesToJoin) {
   EXPECT_EQ(get_failure_tolerance(state).node_count, 0);
 }
 
+TEST(DiagnosisTest, ReportsStalledFlush) {
+  ClusterState state = make_healthy_state();
+  state.tables["b"].shard->set_is_flush_stalled(true);
+  EXPECT_THAT(list_problems(state), testing::ElementsAre(HasSubstr("table b has stalled row writes")));
+}
+
 TEST(DiagnosisTest, DoesNotCountStalledLogReplica) {
   ClusterState state = make_healthy_state();
   state.tables["b"].log->set_sync_pending_ms(5000);

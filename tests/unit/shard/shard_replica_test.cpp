@@ -273,11 +273,11 @@ TEST_F(ShardReplicaTest, ReportsStallWhileFlushBlocks) {
   };
   cluster.run_commits(1s);
   cluster.scheduler.run_for(50s);
-  EXPECT_FALSE(get_status('a').is_write_stalled());
+  EXPECT_FALSE(get_status('a').is_flush_stalled());
   cluster.scheduler.run_for(45s);
-  EXPECT_TRUE(get_status('a').is_write_stalled());
+  EXPECT_TRUE(get_status('a').is_flush_stalled());
   cluster.scheduler.run_for(45s);
-  EXPECT_FALSE(get_status('a').is_write_stalled());
+  EXPECT_FALSE(get_status('a').is_flush_stalled());
 }
 
 TEST_F(ShardReplicaTest, ReportsSizeLoadAndSplitKeys) {
