@@ -5,7 +5,6 @@
 - **Cause:** Only committed transactions were compared with other commits.
 - **Fix:** The recorder stores the winning version of a conflict, and the commit at that version must have overwritten a read.
   Resent commits and the repeated attempts of `run` are not checked, because the recorder lacks their reads or their error.
-  `transaction_too_old` cannot be checked from a history: it is correct after any takeover by a node without the conflict history,
-  which clients do not see. The takeover scenarios cover it.
+  `transaction_too_old` has [its own rule](bug-checker-accepts-needless-too-old.md).
 - **Test:** `DetectsConflictWithoutOverwrittenRead`.
 - **Cost:** None.

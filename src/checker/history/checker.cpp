@@ -17,6 +17,7 @@ Report check_history(const History& history, const CheckOptions& options) {
   check_sessions(history, decisions, report);
   check_reads(history, decisions, check_real_time_order(history, decisions, report), report);
   check_conflicts(history, decisions, report);
+  check_conflict_history(history, decisions, options, report);
   check_log(history, report);
   if (options.checks_availability) check_availability(history, decisions, options, report);
   return report;

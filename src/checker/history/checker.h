@@ -17,6 +17,9 @@ inline constexpr std::size_t kPromiseCount = 5;
 inline constexpr std::array<std::string_view, kPromiseCount> kPromiseNames = {
     "P1 durability", "P2 strict serializability", "P3 fencing", "P4 exactly once", "P5 availability"};
 
+// A sixth of the default --conflict-retention, as a margin for the memory limit and for clock rates.
+inline constexpr Time kDefaultMinConflictHistory = 5'000'000'000;
+
 struct CheckOptions {
   // P5 is checked only if set. It requires continuous load, and an excess_fault event for each fault that the cluster
   // need not tolerate.
@@ -26,6 +29,8 @@ struct CheckOptions {
   Time max_snapshot_duration = std::numeric_limits<Time>::max();
   // The shortest interval without an acknowledged write that counts as an outage.
   Time min_outage = 20'000'000;
+  // A leader keeps the conflict history of its own epoch for at least this long. 0 accepts every transaction_too_old.
+  Time min_conflict_history = 0;
 };
 
 struct Verdict {

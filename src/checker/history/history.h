@@ -105,6 +105,8 @@ struct Event {
   // An attempt of `run` in a cached session. It has no snapshot_version, and its reads must hold only if it takes
   // effect.
   bool has_cached_reads = false;
+  // The leader rejected this copy of a write commit with transaction_too_old, for its reads at `snapshot_version`.
+  bool is_too_old = false;
 };
 
 // A record that a log replica reported as committed. One record may be reported any number of times.
@@ -112,7 +114,8 @@ struct CommittedRecord {
   std::string replica;
   std::uint64_t epoch = 0;
   std::uint64_t index = 0;
-  std::uint64_t hash = 0;  // Of the record's bytes.
+  std::uint64_t hash = 0;          // Of the record's bytes.
+  std::uint64_t last_version = 0;  // The newest version after the record; 0 in the files of earlier releases.
 };
 
 // The order of events and of records does not matter.

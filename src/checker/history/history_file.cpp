@@ -25,6 +25,7 @@ std::string encode_event(const Event& event) {
   encode_integer(payload, event.is_fenced);
   encode_integer(payload, event.call_index);
   encode_integer(payload, event.has_cached_reads);
+  encode_integer(payload, event.is_too_old);
   return payload;
 }
 
@@ -43,7 +44,8 @@ Event decode_event(Decoder decoder) {
           .operations = {std::string(decoder.decode_string())},
           .is_fenced = decode_optional_field() != 0,
           .call_index = decode_optional_field(),
-          .has_cached_reads = decode_optional_field() != 0};
+          .has_cached_reads = decode_optional_field() != 0,
+          .is_too_old = decode_optional_field() != 0};
 }
 
 std::string encode_record(const CommittedRecord& record) {
@@ -52,6 +54,7 @@ std::string encode_record(const CommittedRecord& record) {
   encode_integer(payload, record.epoch);
   encode_integer(payload, record.index);
   encode_integer(payload, record.hash);
+  encode_integer(payload, record.last_version);
   return payload;
 }
 
@@ -59,7 +62,8 @@ CommittedRecord decode_record(Decoder decoder) {
   return {.replica = std::string(decoder.decode_string()),
           .epoch = decoder.decode_integer(),
           .index = decoder.decode_integer(),
-          .hash = decoder.decode_integer()};
+          .hash = decoder.decode_integer(),
+          .last_version = decoder.is_at_end() ? 0 : decoder.decode_integer()};
 }
 
 void write_frame(std::ostream& output, char type, std::string_view payload) {

@@ -37,6 +37,8 @@ std::vector<ReadOnlyPosition> check_real_time_order(const History& history, cons
 void check_reads(const History& history, const Decisions& decisions, const std::vector<ReadOnlyPosition>& positions,
                  Report& report);
 void check_conflicts(const History& history, const Decisions& decisions, Report& report);
+void check_conflict_history(const History& history, const Decisions& decisions, const CheckOptions& options,
+                            Report& report);
 void check_log(const History& history, Report& report);
 void check_availability(const History& history, const Decisions& decisions, const CheckOptions& options,
                         Report& report);

@@ -124,6 +124,10 @@ Outcome Recorder::record_commit(Event event, const Source& source, const Recorde
   // With a known sequence, the conflict may be that of another copy, which had other reads.
   if (!result && result.error().code == ErrorCode::conflict && event.sequence == 0)
     event.version = result.error().version;
+  // A failed read and a stored outcome have the same code. Only the leader's own decision names the conflict history.
+  event.is_too_old = !result && result.error().code == ErrorCode::transaction_too_old &&
+                     result.error().message.contains("conflict history") && event.sequence == 0 &&
+                     transaction.has_writes() && !source.is_cached;
   // The checker needs an identity only to relate this event to others.
   if (event.sequence == 0 && (outcome == Outcome::unknown || source.session)) {
     if (std::optional<CommitId> id = transaction.get_transaction().get_commit_id()) {

@@ -37,7 +37,7 @@ Result<void> LogObserver::handle_message(proto::Message& message) {
     const Result<LogRecordPtr> record = LogRecord::parse(std::move(bytes));
     RETURN_IF_ERROR(record);
     const RecordHeader& header = (*record)->get_header();
-    history_.records.push_back({link_.get_peer().name(), header.epoch, header.index, hash});
+    history_.records.push_back({link_.get_peer().name(), header.epoch, header.index, hash, header.last_version});
     last_index_ = std::max(last_index_, header.index);
   }
   proto::Message progress;

@@ -104,7 +104,12 @@ Result<ChaosResult> run_local_chaos(LocalRunArguments arguments) {
     if (!fs::exists(directory + "/table-0.log")) fs::remove_all(directory);
     return std::unexpected(run.error());
   }
-  result.report = checker::check_history(history, {.checks_availability = true, .min_outage = kMinOutage.count()});
+  // A --node-arg can shorten the conflict history, also through a configuration file.
+  const checker::Time min_conflict_history =
+      arguments.cluster.node_arguments.empty() ? checker::kDefaultMinConflictHistory : 0;
+  result.report = checker::check_history(
+      history,
+      {.checks_availability = true, .min_outage = kMinOutage.count(), .min_conflict_history = min_conflict_history});
   if (result.has_passed()) {
     fs::remove_all(directory);
   } else {

@@ -28,6 +28,7 @@ struct RecordArguments {
 struct CheckArguments {
   std::vector<std::string> paths;
   Duration clock_uncertainty{};
+  Duration min_conflict_history{checker::kDefaultMinConflictHistory};
   std::vector<std::pair<double, double>> downtimes;  // Unix times in seconds.
   bool skips_availability = false;
 };
@@ -124,7 +125,8 @@ Result<ExitCode> run_check(const CheckArguments& arguments, bool is_json) {
     }
   }
   const checker::CheckOptions options{.checks_availability = !arguments.skips_availability,
-                                      .min_outage = kMinOutage.count()};
+                                      .min_outage = kMinOutage.count(),
+                                      .min_conflict_history = arguments.min_conflict_history.count()};
   std::set<std::string> observed_tables;
   for (const checker::CommittedRecord& record : history.records) observed_tables.insert(record.replica);
   return print_chaos_result({.report = checker::check_history(history, options),
@@ -164,6 +166,8 @@ void add_check_command(CLI::App& parent) {
   command.add_option("files", arguments->paths, "History files")->required()->take_all()->default_str("");
   add_duration_option(command, "--clock-uncertainty-ms", arguments->clock_uncertainty, 1ms,
                       "The largest difference between the clocks of two recorders");
+  add_duration_option(command, "--min-conflict-history", arguments->min_conflict_history, 1s,
+                      "The time that the nodes' --conflict-retention and --conflict-memory-mib cover at least");
   command
       .add_option("--downtime", arguments->downtimes,
                   "Two Unix times between which P5 does not apply, as in a power loss of all servers; repeatable")

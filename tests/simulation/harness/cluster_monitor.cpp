@@ -136,7 +136,7 @@ void ClusterMonitor::handle_records(const std::string& name, TableView& view, pr
     const Result<LogRecordPtr> record = LogRecord::parse(std::move(bytes));
     CHECK(record.has_value());
     const RecordHeader& header = (*record)->get_header();
-    history_.records.push_back({name, header.epoch, header.index, hash});
+    history_.records.push_back({name, header.epoch, header.index, hash, header.last_version});
     commit_index_ = std::max(commit_index_, header.index);
     if ((*record)->get_topology()) adopt_topology(*(*record)->get_topology());
   }

@@ -97,6 +97,18 @@ TEST_F(IsolationTest, RejectsTransactionWhoseConflictWasPruned) {
   expect_rejection(database, transaction);
 }
 
+TEST(ConflictHistoryCheckTest, DetectsLeaderThatPrunesEarly) {
+  ClusterOptions options = get_default_options();
+  options.node.leader.conflict_retention = 10ms;
+  Simulation simulation(/*seed=*/1, options);
+  require_value(simulation.start_cluster());
+  simulation.start_workload();
+  simulation.get_scheduler().run_for(10s);
+  EXPECT_THAT(
+      is_success(simulation.finish_run({.min_conflict_history = checker::kDefaultMinConflictHistory})).message(),
+      testing::HasSubstr("needless transaction_too_old"));
+}
+
 TEST_F(IsolationTest, FloorOfLeaderWithoutHistoryNeverLapses) {
   ClusterOptions options = get_default_options();
   options.node.leader.replay_tail_bytes = 1;

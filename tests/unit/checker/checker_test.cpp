@@ -156,6 +156,50 @@ TEST_F(CheckerTest, DetectsConflictWithoutOverwrittenRead) {
   }
 }
 
+// Epoch 2 starts at version 9, and contains the commits before and after a rejection.
+class ConflictHistoryTest : public CheckerTest {
+ protected:
+  void SetUp() override {
+    options.min_conflict_history = kSecond;
+    add_commit(0, 10, {make_set("a", "1")});
+    add_event({.outcome = Outcome::rejected, .snapshot_version = 10, .is_too_old = true},
+              {make_get("a", "1"), make_set("a", "2")});
+    add_commit(0, 12, {make_set("b", "1")});
+    history.records = {{"first", 2, 1, 100, 9}, {"first", 2, 2, 101, 10}, {"first", 2, 5, 102, 12}};
+  }
+};
+
+TEST_F(ConflictHistoryTest, DetectsRejectionOfRecentSnapshot) {
+  expect_only_violation(Promise::serializability, "needless transaction_too_old");
+}
+
+TEST_F(ConflictHistoryTest, AcceptsRejectionOfOldSnapshot) {
+  options.min_conflict_history = history.events[1].completion - history.events[0].invocation;
+  expect_no_violation();
+}
+
+TEST_F(ConflictHistoryTest, AcceptsRejectionOfSnapshotFromEarlierEpoch) {
+  history.records.front().epoch = 1;
+  expect_no_violation();
+}
+
+TEST_F(ConflictHistoryTest, AcceptsRejectionThatLaterLeaderMayHaveDecided) {
+  history.records.back().epoch = 3;
+  expect_no_violation();
+}
+
+TEST_F(ConflictHistoryTest, AcceptsRejectionConcurrentWithLastCommitOfEpoch) {
+  history.clock_uncertainty = history.events[2].invocation - history.events[1].completion;
+  expect_no_violation();
+}
+
+TEST_F(ConflictHistoryTest, AcceptsRejectionWithoutRecordedVersions) {
+  history.records.front().last_version = 0;
+  expect_no_violation();
+  history.records.clear();
+  expect_no_violation();
+}
+
 TEST_F(CheckerTest, DetectsLostUpdate) {
   add_commit(5, 10, {make_get("a", std::nullopt), make_set("a", "1")});
   add_commit(5, 11, {make_get("a", std::nullopt), make_set("a", "2")});
@@ -477,9 +521,10 @@ TEST_F(CheckerTest, FileRoundTripKeepsEveryFieldAndRejectsTruncation) {
              .label = "label",
              .is_fenced = true,
              .call_index = 7,
-             .has_cached_reads = true},
+             .has_cached_reads = true,
+             .is_too_old = true},
             {make_scan({{"a", "1"}}, 2, true), make_add("b", -1)});
-  history.records = {{"first", 2, 7, UINT64_MAX}};
+  history.records = {{"first", 2, 7, UINT64_MAX, 8}};
   history.errors = {"the final read failed"};
   std::stringstream file;
   write_history(history, file);
@@ -492,6 +537,8 @@ TEST_F(CheckerTest, FileRoundTripKeepsEveryFieldAndRejectsTruncation) {
   EXPECT_EQ(merged.errors, history.errors);
   EXPECT_EQ(merged.events.at(0).call_index, 7);
   EXPECT_TRUE(merged.events.at(0).has_cached_reads);
+  EXPECT_TRUE(merged.events.at(0).is_too_old);
+  EXPECT_EQ(merged.records.at(0).last_version, 8);
   EXPECT_THAT(merged.events.at(0).operations.parse_operations(),
               ElementsAre(make_scan({{"a", "1"}}, 2, true), make_add("b", -1)));
   for (std::size_t size = 0; size < file.str().size(); ++size) {
