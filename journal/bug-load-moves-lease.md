@@ -6,3 +6,4 @@
 - **Fix:** eee9992's code and tests are reverted. The same load caused one handover.
 - **Test:** `SuccessionTest.HandsOverAfter30SecondsOfModerateLatency`.
 - **Cost:** A leader with a round trip of 25 to 100 ms stays for 30 s, as in 7d41fee.
+- **Open:** That delay. `HandsOverAfter2SecondsOfModerateLatency` has the latencies and times of the test before 2174ac5, and is expected to fail. eee9992 is the failed attempt.

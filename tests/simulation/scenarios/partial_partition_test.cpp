@@ -171,6 +171,21 @@ class RackPartitionTest : public Scenario {
     return true;
   }
 
+  // Limits the rate at which table `index` receives the log. 0 removes the limit.
+  void limit_log_bandwidth(int index, double bytes_per_second) {
+    for (const int member_index : {2, 3, 4})
+      get_network().set_bandwidth(get_table(member_index).address, get_table(index).address, bytes_per_second);
+  }
+
+  // Returns the duration of 600 commits of 10 kB.
+  Duration measure_commit_duration() {
+    const Database database = connect_client(get_follower());
+    const Duration start_time = get_time();
+    for (int count = 0; count < 600; ++count, run_for(10ms))
+      require_value(wait_for(set_value(database, "row", std::string(10'000, 'x'))));
+    return get_time() - start_time;
+  }
+
   // Cuts the links of the shard's replicas to `nodes`, and to the other log members.
   void isolate_shard(std::vector<const Machine*> nodes) {
     nodes.insert(nodes.end(), {&get_table(3), &get_table(4)});
@@ -234,6 +249,21 @@ TEST_F(RackPartitionTest, SlowNodeLeadsIfOnlyItReachesShard) {
   run_for(30s);
   const bool is_slow_node_leader = &get_leader() == &slow_node;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_slow_node_leader), "is_slow_node_leader");
+}
+
+TEST_F(RackPartitionTest, SlowReplicaKeepsCommitRate) {
+  limit_log_bandwidth(0, 200'000);
+  EXPECT_LT(to_seconds(measure_commit_duration()), 15);
+  limit_log_bandwidth(0, 0);
+}
+
+// Expected to fail: only a throttle that stops all commits causes a handover.
+TEST_F(RackPartitionTest, SlowAndUnreachedReplicasKeepCommitRate) {
+  limit_log_bandwidth(0, 200'000);
+  get_network().set_partitioned(get_leader().address, get_table(1).address, true);
+  const double duration_seconds = to_seconds(measure_commit_duration());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration_seconds, 15), "duration_seconds");
+  limit_log_bandwidth(0, 0);
 }
 
 TEST_F(RackPartitionTest, ShardAdvancesIfOtherNodesMissAnotherLogMember) {

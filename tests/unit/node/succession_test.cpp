@@ -1,6 +1,7 @@
 #include "leader/role/succession.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace tillerkv {
 namespace {
@@ -79,6 +80,16 @@ TEST(SuccessionTest, HandsOverAfter30SecondsOfModerateLatency) {
   const Succession::Reports reports{{"standby", make_report(39, 300)}};
   EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 60'000), kStart + 29s), std::nullopt);
   EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 60'000), kStart + 30s), "standby");
+}
+
+// Expected to fail: a latency below 100 ms must last 30 s, because load alone can cause it.
+TEST(SuccessionTest, HandsOverAfter2SecondsOfModerateLatency) {
+  Succession succession({"standby"}, kStart);
+  const Succession::Reports reports{{"standby", make_report(39, 300)}};
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 300), kStart + 10s), std::nullopt);
+  EXPECT_EQ(succession.find_better_leader(reports, make_report(39, 60'000), kStart + 11s), std::nullopt);
+  const auto successor = succession.find_better_leader(reports, make_report(39, 60'000), kStart + 13s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(successor, "standby"), "successor");
 }
 
 TEST(SuccessionTest, LatencyIsSevereFrom100Milliseconds) {
