@@ -11,3 +11,5 @@ That build stored admissions without a disk ID, and no disk [descends from](bug-
 
 Not changed. Such an admission does not say whether it admitted this disk or a copy that has since committed, so letting 0 match every disk
 would restore that loss. No release stores admissions. On real processes, `tillerkv trust` on two members restored a healthy cluster.
+
+The `LogState` of 7d41fee ends at field 12, and that of 05028c2 at field 8. Admissions are field 15, and only a vote request adds one, so the upgrade of a released store creates none without a disk ID.

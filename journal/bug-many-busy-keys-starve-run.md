@@ -14,3 +14,6 @@ Found by a model acting as tester (model-labelled).
 
 **Open.** The limits bound the leader's work for each commit. Busy keys beyond them are still added one at a time, and
 `FunctionWithBusyRowsBeyondReservedReadsCommits` is expected to fail.
+
+**Rejected attempt.** With 4,096 examined operations instead of 256, the test's function committed, and the other hot-key scenarios passed. That only moves the threshold.
+By calculation it also lets the leader's work for one large commit, and the reserved keys in its memory, grow 16-fold; the simulator does not measure that.

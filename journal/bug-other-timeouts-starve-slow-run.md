@@ -15,5 +15,6 @@ That change stays, because without it the other commits fail with `unknown_outco
 
 - **Symptom:** A function of 1.2 s never commits beside 400 callers that overload its key and have a timeout of 5 s.
 - **Cause:** They spend most of it in their client's queue, and a reservation yields to the remaining timeout.
-- **No further code was tried:** The leader cannot tell this from [a short timeout](bug-reservation-outlasts-writer-timeout.md).
+- **Rejected attempt:** Every reservation held commits until its end, as a short one does. The slow function then committed in both cases, but other calls failed,
+  also in `LongReservationFailsNoCallWithShortTimeout`. The leader cannot tell this from [a short timeout](bug-reservation-outlasts-writer-timeout.md).
 - **Test:** `SlowRunAgainstWritersNearTheirTimeout`, an expected failure.

@@ -3,6 +3,7 @@
 - **Found by:** A model reading the code (model-labelled).
 - **Symptom:** A transaction of 100 ms loses all of 20 attempts against two fast clients. Each commit ends promptly with `conflict`.
 - **Cause:** Only `run` tells the library which transactions are attempts of one call, so only it gets turns and reservations.
-- **Not fixed; no code was tried.** The documents promise those for `run` alone. A reservation after a plain commit's conflict would delay
-  other writers for an attempt that may never follow.
+- **Rejected attempt:** Every plain commit asked for a reservation of 300 ms, under one token for each `Database`. The test's loop then committed. But the library cannot know
+  whether another attempt follows. Beside clients that gave up after one conflict, one every 0.4 s, two fast clients committed 1,298 times in 10 simulated seconds instead of 4,396.
+  The documents promise reservations for `run` alone.
 - **Test:** `RetryLoopWithoutRunCommitsAgainstFastClients`, an expected failure.

@@ -10,3 +10,6 @@ Found by a model acting as tester (model-labelled).
 
 **Open.** A longer function still reserves nothing, and `FunctionThatOutlastsReservationCommitsAgainstFastClients` is expected to
 fail. It can commit only if all other writers wait for its whole duration, so without a limit they would time out in its place.
+
+**Rejected attempt.** With reservations and holds of up to 5 s, the test's function committed. But `UnrelatedSessionCommitIsHeldOnlyBriefly` failed:
+a commit waited 5.0 s, against its bound of 3 s.

@@ -12,3 +12,4 @@
 
 **Without a mirror**, as before the first start of 0.2.0, the store still stayed closed. The file is now also deleted if the database opens and no table
 has a later state record. Test: `ReplacesUnreadableSequenceFileWithoutMirrorIfManifestHasEveryFlush`. It costs one read of each table's end.
+On real processes, three stores written by 7d41fee opened with an unreadable `SEQUENCE`, and returned every row, also after a further restart.
