@@ -27,7 +27,11 @@ class ManyConnectionsTest : public Scenario {
     EventLoop& loop = host_.emplace(get_network(), "raw-client:1").create_loop("client");
     for (int index = 0; index < connection_count; ++index) {
       const auto send_messages = [=, this] {
-        for (int count = 0; count < copy_count; ++count) links_[index].send_message(message);
+        proto::Message copy = message;
+        for (int count = 0; count < copy_count; ++count) {
+          if (copy.has_watch_request()) copy.mutable_watch_request()->set_id(count + 1);
+          links_[index].send_message(copy);
+        }
       };
       links_.emplace_back(loop, Identity{}, get_follower().address, Service::client, 30s,
                           Channel::Handlers{.handle_open = send_messages,
@@ -45,6 +49,7 @@ class ManyConnectionsTest : public Scenario {
     });
     send_copies(message, 3, 22'000);
     if (!extra_value.empty()) {
+      message.mutable_commit_request()->set_sequence(2);
       append_mutation(*message.mutable_commit_request()->mutable_mutations(),
                       {MutationType::set, "extra", extra_value});
     }
@@ -128,6 +133,20 @@ TEST_F(ManyConnectionsTest, HeldCommitsLeaveSpaceForOtherClient) {
 TEST_F(ManyConnectionsTest, HeldCommitsLeaveSpaceForLargeCommit) {
   const std::string error_message = submit_behind_backlog(create_commit_message(), std::string(10'000, 'x'));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_message, ""), "the node holds");
+}
+
+// Expected to fail: a node's limit of watches keeps no share for a connection that has none.
+TEST_F(ManyConnectionsTest, WatchesLeaveSpaceForOtherClient) {
+  proto::Message message;
+  proto::WatchRequest& request = *message.mutable_watch_request();
+  request.set_id(1);
+  request.set_begin(std::string(8192, 'a'));
+  request.set_end(std::string(8192, 'b'));
+  send_copies(message, 32, 512);
+  request.set_begin("a");
+  request.set_end("b");
+  const proto::Message reply = require_value(wait_for(send_request(get_follower(), message)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.watch_reply().error().message(), ""), "16384 watches");
 }
 
 }  // namespace
