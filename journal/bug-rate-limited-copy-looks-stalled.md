@@ -10,7 +10,8 @@
 
 - **Found by:** A model, by reading the code.
 - **Symptom:** On the simulated runtime, four chunks that each differed in all of 16 snapshots, and took 1 s for each version, looked stalled for 60 s.
-  That corresponds to `--copy-mib-per-second 1`.
+  On real processes with `--copy-mib-per-second 1` and `--dead-server-timeout 30`, a rebuild of four such shards replaced a target twice, and never
+  with the fix (one run each).
 - **Cause:** The leader saw only `copied_bytes`, which does not change while the copier waits.
 - **Fix:** The status reports that wait, and the leader counts it as progress. Only a copied chunk starts it, so a target without sources still stalls.
 - **Tests:** `CopyRateLimitTest.WaitForRateLimitIsNotStall`; `ReportsStallWithoutSources` for the converse.
