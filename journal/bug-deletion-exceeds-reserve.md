@@ -16,3 +16,6 @@ again requires the deletion alone to free all three disks.
 
 **Limit.** Commits that arrive between the failed flush and the leader's refusal must fit in the reserve too.
 `SmallDiskTest.ExpectedFailureFlushesDeletionAfterWritesThatExceedReserve` shows this limit.
+
+**Failed attempt.** The release of the reserve also raised the horizon to the newest write, so that the flushes could omit their history at once. That test's
+deletion was still not flushed, and open snapshots would have ended early, so the change was undone.

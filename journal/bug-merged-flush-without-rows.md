@@ -21,5 +21,5 @@ flush without rows. It accepts a table of the second kind only if the count of f
 
 **Cost.** `SEQUENCE` grows by 8 bytes at the first open.
 
-**Limit.** Both rules need the hash, and a manifest that ends at or before `SEQUENCE`. A store with both causes stays closed, and so does one that loses both
+**Limit.** Both rules need the hash, and a manifest that ends at or before `SEQUENCE`. A store with both causes stays closed (`ExpectedFailureOpensAfterMergeAndClearWithoutRows`), and so does one that loses both
 manifests again before it has merged the repeated records.

@@ -10,5 +10,6 @@ Found by a model acting as tester, on real processes (model-labelled).
 - **Cost.** None for that server, which had to copy its shards already. The log is not kept for another that dies meanwhile.
 
 **Open.** The disks still fill once for each leader. If the rows then cannot flush, no further trim is possible, and the log keeps up to 8 trimmed
-segments as spares instead of freeing them. Deleting those while the rows lack space is untried.
+segments as spares instead of freeing them. Keeping only one spare was tried and undone: the test's commits still did not resume.
+Deleting that last spare while the rows lack space is untried.
 `KnownIssueTrimmedLogLeavesNoSpaceForRowsOnSharedDisk` is the expected failure.

@@ -206,6 +206,25 @@ TEST_F(OverwrittenDiskTest, MergeBorrowsReserveOnlyTenSecondsAfterLastFlush) {
   EXPECT_GE(std::chrono::steady_clock::now() - start_time, 10s);
 }
 
+// Known issue: the flush waits for a merge that may borrow the reserve only 10 s after the last flush.
+TEST_F(OverwrittenDiskTest, ExpectedFailureResumesOverwritesWithoutDelay) {
+  // The reserve is 1/8 of the store, which includes the size of this sparse file.
+  const std::string padding_path = options_.directory + "/newest/padding";
+  std::ofstream(padding_path).close();
+  std::filesystem::resize_file(padding_path, std::uint64_t{400} << 20);
+  ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(options_.directory + "/reserve/30"); }));
+  reopen_store();
+  write_rows(/*stride=*/3, 'a');
+  reopen_store();
+  fill_disk(/*free_bytes=*/estimate_total_size() + (512 << 10));
+  const auto start_time = std::chrono::steady_clock::now();
+  write_rows(/*stride=*/3, 'b');
+  write_version(++version_, pack_mutations({{MutationType::set, make_row_key(0), std::string(1 << 20, 'c')}}));
+  ASSERT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); }));
+  const auto flush_delay = std::chrono::steady_clock::now() - start_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(flush_delay, 10s), "flush_delay");
+}
+
 TEST_F(SmallDiskTest, OverwritesAllRowsAndFreesClearedRange) {
   for (const char filler : {'a', 'b'}) {
     for (int part = 0; part < kPartCount; ++part) ASSERT_NO_FATAL_FAILURE(write_part(part, filler));
