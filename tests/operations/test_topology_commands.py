@@ -88,6 +88,20 @@ def test_retry_of_drain_does_not_undo_its_cancellation(start_cluster):
     assert get_table_status(cluster, cluster.tables[0])["state"] != "draining"
 
 
+def test_drain_takes_no_admin_sequence_from_node_without_leader(start_cluster):
+    cluster = start_cluster()
+    cluster.wait_until_healthy()
+    node_address = cluster.nodes[0].address
+    for server in (*cluster.tables, *cluster.nodes):
+        server.stop_process(signal.SIGKILL)
+    cluster.nodes[0].start_if_stopped()
+    wait_until(lambda: "follower" in run_command(cluster, "status").stdout, "the restart of the node")
+    with record_connections(node_address) as (address, requests):
+        result = run_command(cluster, "drain", "table-0", "--addresses", address, "--timeout", 1)
+    assert "no_leader" in result.stderr
+    assert not any(b"table-0" in request for request in requests)
+
+
 def test_replace_log_returns_through_slow_link(start_cluster):
     cluster = start_cluster("--tables", 4)
     leader_address = cluster.wait_until_healthy()["leader"]["address"]

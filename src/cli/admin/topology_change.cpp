@@ -19,7 +19,14 @@ Result<std::uint64_t> send_request(const std::string& address, const proto::Admi
   message.mutable_node_status_request();
   const auto status = run_query("", {address, Service::admin, message, proto::Message::kNodeStatus}, kAttemptTimeout);
   RETURN_IF_ERROR(status);
-  const proto::Server* server = find_server(status->message.node_status().topology(), server_name);
+  const proto::NodeStatus& node = status->message.node_status();
+  // Such a node answers the request with wrong_cluster and the cause.
+  const bool has_stopped_service = !node.fork_reason().empty() || status->peer.has_refusal();
+  // Until the first election after a power loss, the topology can lack committed increments of admin_sequence.
+  if (node.leader_address().empty() && !has_stopped_service) {
+    return make_error(ErrorCode::no_leader, "node {} reaches no leader", address);
+  }
+  const proto::Server* server = find_server(node.topology(), server_name);
   const std::uint64_t sequence = server ? server->admin_sequence() + 1 : 1;
   if (unresolved_sequence != 0 && sequence > unresolved_sequence + 1) {
     return make_error(ErrorCode::aborted, "a later request for {} has superseded this one", server_name);
