@@ -233,17 +233,20 @@ bool LogDirectory::has_seed_of_instance(std::uint64_t instance_id) const {
 
 bool LogDirectory::needs_instance_probe(const std::string& address) const {
   if (!is_node_ || !contains_name(seed_addresses_, address)) return false;
-  // Another cluster may reuse the address of a drained server.
   return is_join_unconfirmed() ||
-         (topology_ && !is_table_address(*topology_, address) && !reached_seed_addresses_.contains(address) &&
-          !foreign_seed_addresses_.contains(address));
+         (topology_ && !reached_seed_addresses_.contains(address) && !foreign_seed_addresses_.contains(address));
 }
 
 // The seeds now name another cluster, which this node would join after a restart, and which its clients may expect.
 void LogDirectory::handle_seed_instance(const std::string& address, bool is_foreign) {
   if (!is_foreign || identity_.context->has_left_cluster()) return;
   foreign_seed_addresses_.insert(address);
-  if (!is_join_unconfirmed() && 2 * foreign_seed_addresses_.size() <= seed_addresses_.size()) return;
+  const bool has_foreign_majority = 2 * foreign_seed_addresses_.size() > seed_addresses_.size();
+  // Another cluster may reuse the addresses of drained servers, so those alone do not stop this node.
+  const bool has_unrecorded_seed = std::ranges::any_of(foreign_seed_addresses_, [this](const std::string& seed) {
+    return topology_ && !is_table_address(*topology_, seed);
+  });
+  if (!is_join_unconfirmed() && !(has_foreign_majority && has_unrecorded_seed)) return;
   LOG_ERROR("service has stopped: {} in --tables belongs to another cluster; check --tables, and restart this node",
             address);
   identity_.context->leave_cluster(address);

@@ -62,14 +62,24 @@ class ClusterJoiningTest : public IdentityTest {
   }
 
   // Node 0 of a second cluster restarts before its table servers, with a server of the first one as a further seed.
-  void restart_with_leftover_seed() {
-    create_cluster({4, 5, 6});
+  void restart_with_leftover_seed(std::initializer_list<int> indexes = {4, 5, 6}, int seed_index = 0) {
+    create_cluster(indexes);
     write_item("second");
-    kill_tables({4, 5, 6});
+    kill_tables(indexes);
     get_cluster().kill_process(get_node());
-    get_node().table_addresses.push_back(get_table(0).address);
+    get_node().table_addresses.push_back(get_table(seed_index).address);
     get_cluster().start_process(get_node());
     run_for(5s);
+  }
+
+  // The first cluster drains tables 0 and 1, and the second one consists of the tables with `indexes`.
+  void restart_with_reused_seeds(std::initializer_list<int> indexes) {
+    start_tables({4});
+    run_for(3s);
+    for (const int index : {0, 1}) drain_table(index);
+    restart_with_leftover_seed(indexes, /*seed_index=*/2);
+    start_tables(indexes);
+    run_for(8s);
   }
 
   void expect_separate_clusters(std::initializer_list<int> indexes) {
@@ -211,6 +221,19 @@ TEST_F(ClusterJoiningTest, NodeStaysWhenMinorityOfSeedsBelongsToAnotherCluster) 
 // Expected failure. See journal/bug-leftover-seed-captures-node.md.
 TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterCapturesNodeThroughItsOnlyRunningSeed) {
   restart_with_leftover_seed();
+  const std::string value = read_item();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "first"), "first");
+}
+
+TEST_F(ClusterJoiningTest, NodeLeavesClusterWhenForeignMajorityIncludesUnrecordedSeed) {
+  restart_with_reused_seeds({0, 1, 5});
+  EXPECT_NE(read_item(), "first");
+  EXPECT_THAT(get_node_status(get_node()).election_obstacle(), testing::StartsWith(std::string(kJoinRefusalPrefix)));
+}
+
+// Expected failure. See journal/bug-reused-addresses-keep-node-captured.md.
+TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterKeepsNodeWhoseForeignSeedsAreAllRecorded) {
+  restart_with_reused_seeds({0, 1});
   const std::string value = read_item();
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "first"), "first");
 }
