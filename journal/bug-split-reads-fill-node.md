@@ -4,7 +4,6 @@
 - **Symptom:** Behind unanswered reads of several shards, another client's only read got `overloaded`.
 - **Cause:** The node [divides its reads among the clients](bug-many-connections-fill-node.md) by counting requests. The store's limit counts their parts, one
   for each set of replicas, so it was reached first.
-- **Fix:** The node counts the parts too.
-- **Test:** `ManyShardsTest.UnansweredReadsOfSeveralShardsLeaveSpaceForOtherClient` fails without the fix.
-- **Cost:** With several sets of replicas, the node routes each key once more, or twice in a divided read. Not measured.
-- **Limit:** The parts are counted when the read starts; a later change of the topology can add some.
+- **Attempt, undone:** The node counted the parts too (714ef58), but released them only when the whole read ended. With all replicas of one shard down,
+  14,000 pending reads of 25 keys then blocked that client's reads of healthy shards, in 3 of 3 runs of a tester, which is a model. It also routed each key twice.
+- **Test:** `UnansweredReadsOfSeveralShardsLeaveSpaceForOtherClient`, an expected failure.

@@ -48,7 +48,7 @@ class ClientService {
   ChannelServer channels_;
   StatusService statuses_;
   WatchService watches_{loop_, store_, channels_, authenticator_};
-  ReadLimiter read_limiter_{loop_, channels_, store_};
+  ReadLimiter read_limiter_{loop_, channels_, std::bind_front(&Store::read_rows, &store_)};
   SubscriptionService subscriptions_{store_, channels_, authenticator_};
   proto::Message node_list_;
   AdmissionQueue delayed_reads_;

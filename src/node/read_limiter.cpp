@@ -43,8 +43,11 @@ void refuse_read(Store::ReadCallback& callback, const Error& error) {
 
 }  // namespace
 
-ReadLimiter::ReadLimiter(EventLoop& loop, const ChannelServer& channels, Store& store)
-    : loop_(loop), channels_(channels), store_(store), timer_(loop.create_timer([this] { release_reads(); })) {}
+ReadLimiter::ReadLimiter(EventLoop& loop, const ChannelServer& channels, ReadFunction start_read)
+    : loop_(loop),
+      channels_(channels),
+      start_read_(std::move(start_read)),
+      timer_(loop.create_timer([this] { release_reads(); })) {}
 
 void ReadLimiter::read_rows(ChannelId id, proto::ReadRequest request, Store::ReadCallback callback) {
   const Instant now = loop_.get_time();
@@ -104,17 +107,16 @@ void ReadLimiter::start_read(ChannelId id, Client& client, proto::ReadRequest&& 
                              Store::ReadCallback&& callback) {
   ++client.current_count;
   const std::size_t request_bytes = measure_request(request);
-  const std::size_t part_count = store_.count_read_parts(request);
-  client.request_count += part_count;
+  ++client.request_count;
   client.request_bytes += request_bytes;
-  request_count_ += part_count;
+  ++request_count_;
   request_bytes_ += request_bytes;
-  store_.read_rows(std::move(request), [this, id, request_bytes, part_count, period_index = client.period_index,
-                                        callback = std::move(callback)](proto::ReadReply& reply) mutable {
-    request_count_ -= part_count;
+  start_read_(std::move(request), [this, id, request_bytes, period_index = client.period_index,
+                                   callback = std::move(callback)](proto::ReadReply& reply) mutable {
+    --request_count_;
     request_bytes_ -= request_bytes;
     if (const auto entry = clients_.find(id); entry != clients_.end()) {
-      entry->second.request_count -= part_count;
+      --entry->second.request_count;
       entry->second.request_bytes -= request_bytes;
     }
     handle_reply(id, period_index, reply, callback);

@@ -12,7 +12,9 @@ namespace tillerkv {
 // reads of one client then neither fill the node's memory nor queue ahead of other clients' on a table server.
 class ReadLimiter {
  public:
-  ReadLimiter(EventLoop& loop, const ChannelServer& channels, Store& store);
+  using ReadFunction = std::function<void(proto::ReadRequest, Store::ReadCallback)>;
+
+  ReadLimiter(EventLoop& loop, const ChannelServer& channels, ReadFunction start_read);
 
   // As Store::read_rows, for the client on channel `id`; `callback` sends the reply there. It may be called from inside
   // this call, with `overloaded`. Requires: request.timeout_ms is not 0.
@@ -39,7 +41,7 @@ class ReadLimiter {
     std::int64_t period_index = 0;
     std::size_t current_count = 0;
     std::size_t previous_count = 0;
-    // Of all reads in flight. A read counts once for each of its parts.
+    // Of all reads in flight.
     std::size_t request_count = 0;
     std::size_t request_bytes = 0;
   };
@@ -59,7 +61,7 @@ class ReadLimiter {
 
   EventLoop& loop_;
   const ChannelServer& channels_;
-  Store& store_;
+  ReadFunction start_read_;
   std::map<ChannelId, Client> clients_;
   // Of the clients with waiting reads or many unsent bytes.
   std::map<ChannelId, Backlog> backlogs_;

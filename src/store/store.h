@@ -114,8 +114,6 @@ class Store {
 
   // Calls `callback` once, within about request.timeout_ms.
   virtual void read_rows(proto::ReadRequest request, ReadCallback callback) = 0;
-  // The number of reads into which read_rows divides `request`. Each counts against the limit of pending reads.
-  virtual std::size_t count_read_parts(const proto::ReadRequest& /*request*/) { return 1; }
   virtual void pin_version(Version version, std::uint64_t holder_id) = 0;
   virtual void release_pin(Version version, std::uint64_t holder_id) = 0;
   // The number of shards that `range` overlaps. A watch registers with each of them.

@@ -177,9 +177,6 @@ class QuorumStore : public Store {
   void read_rows(proto::ReadRequest request, ReadCallback callback) override {
     get_router().read_rows(std::move(request), std::move(callback));
   }
-  std::size_t count_read_parts(const proto::ReadRequest& request) override {
-    return get_router().count_read_parts(request);
-  }
   void pin_version(Version version, std::uint64_t holder_id) override { get_router().pin_version(version, holder_id); }
   void release_pin(Version version, std::uint64_t holder_id) override { get_router().release_pin(version, holder_id); }
   std::size_t count_shards(const KeyRange& range) const override { return watches_.count_shards(range); }

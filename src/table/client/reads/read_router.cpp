@@ -91,11 +91,6 @@ class ReadRouter::Implementation {
     start_read(std::move(request), std::move(callback), now + timeout, now);
   }
 
-  std::size_t count_read_parts(const proto::ReadRequest& request) {
-    const RouteTable* routes = pool_.refresh_routes();
-    return routes ? routes->count_groups(request) : 1;
-  }
-
   void pin_version(Version version, std::uint64_t holder_id) {
     pins_.add_pin(version, loop_.get_time(), holder_id);
     if (pins_.has_full_request()) send_due_pins();
@@ -455,10 +450,6 @@ ReadRouter::~ReadRouter() = default;
 
 void ReadRouter::read_rows(proto::ReadRequest request, Callback callback) {
   implementation_->read_rows(std::move(request), std::move(callback));
-}
-
-std::size_t ReadRouter::count_read_parts(const proto::ReadRequest& request) {
-  return implementation_->count_read_parts(request);
 }
 
 void ReadRouter::pin_version(Version version, std::uint64_t holder_id) {

@@ -24,8 +24,6 @@ class ReadRouter {
   // its id is ignored. All of the reply is read at one version. Its errors are transaction_too_old, future_version,
   // overloaded and timeout.
   void read_rows(proto::ReadRequest request, Callback callback);
-  // How much of max_pending_count the valid `request` takes in the current topology.
-  std::size_t count_read_parts(const proto::ReadRequest& request);
   // Pins `version` on every table server, including those that become reachable within kPinRenewalInterval.
   void pin_version(Version version, std::uint64_t holder_id = 0);
   // See proto::PinRequest::Release. A table server that is not connected keeps the holder until the pin expires.

@@ -49,12 +49,4 @@ std::optional<std::size_t> RouteTable::find_single_group(const proto::ReadReques
   return group_index.value_or(0);
 }
 
-std::size_t RouteTable::count_groups(const proto::ReadRequest& request) const {
-  if (find_single_group(request)) return 1;
-  std::vector<bool> is_used(groups_.size());
-  for (ByteReader keys(request.keys()); !keys.is_at_end();) is_used[route_key(keys.read_string())] = true;
-  for (const proto::RangeRequest& range : request.ranges()) is_used[route_range(range).group_index] = true;
-  return std::ranges::count(is_used, true);
-}
-
 }  // namespace tillerkv

@@ -32,8 +32,6 @@ class RouteTable {
   RangeRoute route_range(const proto::RangeRequest& range) const;
   // Returns the index of the group that holds all of `request`, if there is one.
   std::optional<std::size_t> find_single_group(const proto::ReadRequest& request) const;
-  // Returns the number of groups that `request` is sent to, which is at least 1.
-  std::size_t count_groups(const proto::ReadRequest& request) const;
 
  private:
   struct Segment {
