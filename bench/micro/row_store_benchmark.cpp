@@ -104,7 +104,7 @@ class MeasuredStore {
     entries.reserve(pending_.size());
     for (const std::string& mutations : pending_) entries.push_back({++version_, mutations});
     write_us_ += measure_thread_us([&] { CHECK(store_->write_mutations(entries, "metadata")); });
-    if (version_ > retained_versions_) CHECK(store_->raise_horizon(version_ - retained_versions_));
+    if (version_ > retained_versions_) CHECK(store_->raise_gc_watermark(version_ - retained_versions_));
     pending_.clear();
   }
 

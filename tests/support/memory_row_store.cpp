@@ -31,7 +31,7 @@ class MemoryRowStore final : public RowStore {
     RETURN_IF_ERROR(inject_error(RowStoreOperation::write));
     const std::lock_guard lock(mutex_);
     for (const auto& entry : entries) {
-      if (!entry.mutations.empty()) CHECK_LE(state_.horizon, entry.version);
+      if (!entry.mutations.empty()) CHECK_LE(state_.gc_watermark, entry.version);
       CHECK(
           visit_mutations(entry.mutations, [&](const Mutation& mutation) { apply_mutation(mutation, entry.version); }));
     }
@@ -47,7 +47,7 @@ class MemoryRowStore final : public RowStore {
       if (const auto row = state_.rows.find(key); row != state_.rows.end()) durable_state_.rows.insert(*row);
     }
     durable_state_.metadata = state_.metadata;
-    durable_state_.horizon = state_.horizon;
+    durable_state_.gc_watermark = state_.gc_watermark;
     return {};
   }
 
@@ -58,11 +58,11 @@ class MemoryRowStore final : public RowStore {
     return durable_state_.metadata;
   }
 
-  Result<void> raise_horizon(Version horizon) override {
-    RETURN_IF_ERROR(inject_error(RowStoreOperation::raise_horizon));
+  Result<void> raise_gc_watermark(Version gc_watermark) override {
+    RETURN_IF_ERROR(inject_error(RowStoreOperation::raise_gc_watermark));
     const std::lock_guard lock(mutex_);
-    state_.horizon = std::max(state_.horizon, horizon);
-    while (!collectable_keys_.empty() && collectable_keys_.begin()->first <= state_.horizon) {
+    state_.gc_watermark = std::max(state_.gc_watermark, gc_watermark);
+    while (!collectable_keys_.empty() && collectable_keys_.begin()->first <= state_.gc_watermark) {
       discard_versions(collectable_keys_.extract(collectable_keys_.begin()).mapped());
     }
     return {};
@@ -109,9 +109,9 @@ class MemoryRowStore final : public RowStore {
     return entry == state_.saved_records.end() ? std::string() : entry->second;
   }
 
-  Version get_horizon() const override {
+  Version get_gc_watermark() const override {
     const std::lock_guard lock(mutex_);
-    return state_.horizon;
+    return state_.gc_watermark;
   }
 
   Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) override {
@@ -119,8 +119,9 @@ class MemoryRowStore final : public RowStore {
     const std::lock_guard lock(mutex_);
     if (!injected && injected.error().code == ErrorCode::corruption) damage_ = injected.error();
     RETURN_IF_ERROR(injected);
-    if (version < state_.horizon) {
-      return make_error(ErrorCode::transaction_too_old, "version {} is below horizon {}", version, state_.horizon);
+    if (version < state_.gc_watermark) {
+      return make_error(ErrorCode::transaction_too_old, "version {} is below GC watermark {}", version,
+                        state_.gc_watermark);
     }
     reply.clear_values();
     reply.clear_ranges();
@@ -210,13 +211,13 @@ class MemoryRowStore final : public RowStore {
     }
   }
 
-  // Keeps the newest version at or below the horizon, unless it is a tombstone.
+  // Keeps the newest version at or below the GC watermark, unless it is a tombstone.
   void discard_versions(const std::string& key) {
     const auto row = state_.rows.find(key);
     if (row == state_.rows.end()) return;
     KeyVersions& versions = row->second;
-    auto first_kept = versions.upper_bound(state_.horizon);
-    if (find_value(versions, state_.horizon)) --first_kept;
+    auto first_kept = versions.upper_bound(state_.gc_watermark);
+    if (find_value(versions, state_.gc_watermark)) --first_kept;
     versions.erase(versions.begin(), first_kept);
     if (versions.empty()) state_.rows.erase(row);
     dirty_keys_.insert(key);
@@ -245,7 +246,7 @@ class MemoryRowStore final : public RowStore {
   std::optional<Error> damage_;
   // The keys that differ between state_ and durable_state_.
   std::set<std::string> dirty_keys_;
-  // Each key may have versions to discard once the horizon reaches the version.
+  // Each key may have versions to discard once the GC watermark reaches the version.
   std::multimap<Version, std::string> collectable_keys_;
 };
 

@@ -18,7 +18,7 @@ struct MemoryRowState {
   // By key, then by version; nullopt is a tombstone.
   std::map<std::string, std::map<Version, std::optional<std::string>>, std::less<>> rows;
   std::string metadata;
-  Version horizon = 0;
+  Version gc_watermark = 0;
   bool has_erased_rows = false;
   bool is_disk_nearly_full = false;
   std::optional<Error> space_error;
@@ -29,7 +29,7 @@ struct MemoryRowState {
   std::shared_ptr<const MemoryRowState> other_state;
 };
 
-enum class RowStoreOperation { open, write, flush, raise_horizon, read };
+enum class RowStoreOperation { open, write, flush, raise_gc_watermark, read };
 
 struct MemoryRowStoreOptions {
   // Called before each operation. An error is returned to the caller, and the operation has no effect.

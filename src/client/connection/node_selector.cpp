@@ -23,7 +23,7 @@ constexpr int kElectionTimeoutPercent = 225;
 constexpr Duration kFailureCountLifetime = 5s;
 constexpr Duration kMinDurationBeforeWatchFailure = 1s;
 constexpr Duration kReturnInterval = 2s;
-constexpr Avoidance::Options kAvoidance{
+constexpr PeerBackoff::Options kBackoff{
     .min_duration = kReturnInterval, .max_duration = 60s, .repetition_interval = 60s};
 
 // The node delays the first read of a transaction while its commits are backlogged.
@@ -57,7 +57,7 @@ NodeSelector::NodeSelector(EventLoop& loop, NodeConnections& connections, const 
       known_point_(known_point),
       delay_threshold_(std::min(idle_timeout / 3, kMaxDelayThreshold)),
       last_probe_id_(kFirstProbeId),
-      avoidance_(kAvoidance),
+      backoff_(kBackoff),
       return_timer_(loop.create_timer([this] { start_return(); })) {
   for (Check& check : checks_) {
     check.round_timer = loop.create_timer([this, &check] { handle_round_timer(check); });
@@ -235,7 +235,7 @@ void NodeSelector::finish_round(Check& check, bool has_failed) {
 void NodeSelector::leave_active_node(Check& check, Probe& spare) {
   count_probe("client_leaves_unhealthy_node");
   if (connections_.is_first_address_active()) {
-    avoidance_.record_failure(loop_.get_time());
+    backoff_.record_failure(loop_.get_time());
     return_request_ = check.request;
     return_probe_timeout_ = get_probe_timeout(check) / 2;
   }
@@ -273,7 +273,7 @@ void NodeSelector::handle_loss(ConnectionId connection_id) {
 }
 
 void NodeSelector::schedule_return() {
-  return_timer_->start(std::max(kReturnInterval, avoidance_.get_end_time() - loop_.get_time()) +
+  return_timer_->start(std::max(kReturnInterval, backoff_.get_end_time() - loop_.get_time()) +
                        loop_.draw_jitter(kReturnInterval));
 }
 

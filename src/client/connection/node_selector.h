@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "client/connection/node_connections.h"
-#include "runtime/avoidance.h"
+#include "runtime/peer_backoff.h"
 
 namespace tillerkv::client {
 
@@ -98,7 +98,7 @@ class NodeSelector {
   std::optional<proto::Message> return_request_;
   Duration return_probe_timeout_{};
   Probe return_probe_;
-  Avoidance avoidance_;
+  PeerBackoff backoff_;
   std::unique_ptr<Timer> return_timer_;
 };
 

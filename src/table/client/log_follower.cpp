@@ -2,8 +2,8 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
-#include "runtime/avoidance.h"
 #include "runtime/failure_detector.h"
+#include "runtime/peer_backoff.h"
 
 namespace tillerkv {
 namespace {
@@ -20,7 +20,7 @@ constexpr int kMaxCostFactor = 32;
 // A replica is current if it announces what was committed this long ago. Notices come every 100 ms.
 constexpr Duration kSourceCheckInterval = 250ms;
 // After leaving a source, the follower does not return to its preferred one for this long.
-constexpr Avoidance::Options kAvoidance{.min_duration = 2s, .max_duration = 8s, .repetition_interval = 500ms};
+constexpr PeerBackoff::Options kBackoff{.min_duration = 2s, .max_duration = 8s, .repetition_interval = 500ms};
 constexpr Duration kHintLifetime = 1s;
 constexpr std::uint64_t kProgressIntervalBytes = std::uint64_t{1} << 20;
 constexpr Duration kWindowDoublingInterval = 500ms;
@@ -30,7 +30,7 @@ constexpr int kGapScore = 2;
 
 // A source starts the tail near its own commit point, and the follower then has to receive all records that the source
 // lacks. The median leaves a choice among the current sources.
-void remove_stale_sources(std::vector<const LogDirectory::Replica*>& sources) {
+void remove_stale_sources(std::vector<const ReplicaDiscovery::Replica*>& sources) {
   if (sources.empty()) return;
   const auto get_commit_index = [](const auto* replica) { return replica->notice.commit_point().index(); };
   std::ranges::stable_sort(sources, {}, get_commit_index);
@@ -42,7 +42,7 @@ void remove_stale_sources(std::vector<const LogDirectory::Replica*>& sources) {
 
 class LogFollower::Implementation : public std::enable_shared_from_this<Implementation> {
  public:
-  Implementation(EventLoop& loop, const LogDirectory& directory, Options options, Handlers handlers)
+  Implementation(EventLoop& loop, const ReplicaDiscovery& directory, Options options, Handlers handlers)
       : loop_(loop),
         directory_(directory),
         options_(std::move(options)),
@@ -82,7 +82,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   }
 
  private:
-  using Replica = LogDirectory::Replica;
+  using Replica = ReplicaDiscovery::Replica;
 
   void handle_tick() {
     const Instant now = loop_.get_time();
@@ -123,7 +123,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   }
 
   void avoid_source() {
-    if (source_name_ == get_preferred_name()) avoidance_.record_failure(loop_.get_time());
+    if (source_name_ == get_preferred_name()) backoff_.record_failure(loop_.get_time());
   }
 
   void close_channel() {
@@ -149,13 +149,13 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     };
     const Replica* preferred = directory_.find_replica(get_preferred_name());
     const Replica* source = directory_.find_replica(source_name_);
-    if (preferred != source && now >= avoidance_.get_end_time() && is_current(preferred)) {
+    if (preferred != source && now >= backoff_.get_end_time() && is_current(preferred)) {
       count_probe("follower_returned_to_preferred_source");
       connect_source(*preferred);
     } else if (source && !is_source_local() && !is_current(source) &&
                source->notice.commit_point().index() < next_index_) {
       count_probe("follower_source_lagged");
-      if (now >= avoidance_.get_end_time()) avoid_source();
+      if (now >= backoff_.get_end_time()) avoid_source();
       if (const Replica* other = select_source(); is_current(other)) connect_source(*other);
     }
     schedule_source_check();
@@ -316,7 +316,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   }
 
   EventLoop& loop_;
-  const LogDirectory& directory_;
+  const ReplicaDiscovery& directory_;
   Options options_;
   Handlers handlers_;
   bool is_stopped_ = false;
@@ -328,7 +328,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   std::string source_name_;
   Instant source_check_time_;
   std::uint64_t commit_index_at_check_ = 0;
-  Avoidance avoidance_{kAvoidance};
+  PeerBackoff backoff_{kBackoff};
   Instant delivery_time_;
   std::uint64_t pending_bytes_ = 0;
   std::uint64_t consumed_bytes_ = 0;
@@ -355,7 +355,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
   std::unique_ptr<Timer> delivery_timer_;
 };
 
-LogFollower::LogFollower(EventLoop& loop, const LogDirectory& directory, Options options, Handlers handlers)
+LogFollower::LogFollower(EventLoop& loop, const ReplicaDiscovery& directory, Options options, Handlers handlers)
     : implementation_(std::make_shared<Implementation>(loop, directory, std::move(options), std::move(handlers))) {}
 
 LogFollower::~LogFollower() { implementation_->stop_following(); }

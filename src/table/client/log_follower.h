@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "protocol/log_record.h"
-#include "table/client/log_directory.h"
+#include "table/client/replica_discovery.h"
 
 namespace tillerkv {
 
@@ -41,7 +41,7 @@ class LogFollower {
     std::function<void(std::span<const LogRecordPtr> records)> handle_records;
   };
 
-  LogFollower(EventLoop& loop, const LogDirectory& directory, Options options, Handlers handlers);
+  LogFollower(EventLoop& loop, const ReplicaDiscovery& directory, Options options, Handlers handlers);
   ~LogFollower();
 
   // Reports a committed record that is needed soon. A replica that holds it advances its commit point, and a source

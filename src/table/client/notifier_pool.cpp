@@ -13,11 +13,11 @@ constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kProgressInterval = 500ms;
 // The leader slows commits before the second-best replica of a shard lags this much, so another one is better.
 constexpr std::size_t kLagCheckCount = 5;
-constexpr Duration kAvoidanceDuration = 10s;
+constexpr Duration kBackoffDuration = 10s;
 
 }  // namespace
 
-NotifierPool::NotifierPool(EventLoop& loop, const LogDirectory& directory, Handlers handlers)
+NotifierPool::NotifierPool(EventLoop& loop, const ReplicaDiscovery& directory, Handlers handlers)
     : loop_(loop),
       directory_(directory),
       handlers_(std::move(handlers)),
@@ -30,7 +30,7 @@ NotifierPool::Replica* NotifierPool::select_replica(const proto::Shard& shard) {
   for (const std::string& name : shard.replicas()) {
     Replica& replica = replicas_[name];
     replica.name = name;
-    if (replica.failure_time && now - *replica.failure_time > kAvoidanceDuration) {
+    if (replica.failure_time && now - *replica.failure_time > kBackoffDuration) {
       replica.failure_time.reset();
       replica.loss_count = 0;
     }
@@ -56,7 +56,7 @@ bool NotifierPool::is_shard_lost(const proto::Shard& shard) const {
   for (const std::string& name : shard.replicas()) {
     const auto entry = replicas_.find(name);
     if (entry == replicas_.end() || entry->second.loss_count == 0 ||
-        entry->second.failure_time < loop_.get_time() - kAvoidanceDuration) {
+        entry->second.failure_time < loop_.get_time() - kBackoffDuration) {
       return false;
     }
     loss_count += entry->second.loss_count;

@@ -6,7 +6,7 @@
 #include <memory>
 #include <optional>
 
-#include "table/client/log_directory.h"
+#include "table/client/replica_discovery.h"
 
 namespace tillerkv {
 
@@ -19,7 +19,7 @@ class NotifierPool {
     std::string name;
     std::unique_ptr<Channel> channel;  // Null after a loss, until the replica is selected again.
     std::optional<Instant> failure_time;
-    int loss_count = 0;  // Of channels, since the replica last passed a progress check or its avoidance expired.
+    int loss_count = 0;  // Of channels, since the replica last passed a progress check or its backoff expired.
     // The committed index of the log at each of the last progress checks, oldest first.
     std::deque<std::uint64_t> committed_indexes;
   };
@@ -31,7 +31,7 @@ class NotifierPool {
     std::function<bool()> has_registrations;
   };
 
-  NotifierPool(EventLoop& loop, const LogDirectory& directory, Handlers handlers);
+  NotifierPool(EventLoop& loop, const ReplicaDiscovery& directory, Handlers handlers);
 
   // Returns a replica that has a channel, or null if no replica of `shard` has an address. Each node prefers the
   // servers in its own random order, so that it needs few connections and the nodes spread over all servers.
@@ -46,7 +46,7 @@ class NotifierPool {
   void check_progress();
 
   EventLoop& loop_;
-  const LogDirectory& directory_;
+  const ReplicaDiscovery& directory_;
   Handlers handlers_;
   std::map<std::string, Replica> replicas_;  // By name.
   std::unique_ptr<Timer> progress_timer_;

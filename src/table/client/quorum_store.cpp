@@ -30,7 +30,7 @@ std::uint64_t derive_session_sequence_floor(const proto::Topology& topology) {
   return kSessionSequenceBase + kMinSkippedCount + hash % (15 * kMinSkippedCount);
 }
 
-LeaseView compute_lease_view(const LogDirectory& directory) {
+LeaseView compute_lease_view(const ReplicaDiscovery& directory) {
   LeaseView view;
   const TopologyPtr& topology = directory.get_topology();
   if (!topology || directory.get_identity().context->has_fork()) return view;
@@ -379,7 +379,7 @@ class QuorumStore : public Store {
   Listener& listener_;
   proto::Holder holder_;
   ShardAgeTracker shard_ages_;
-  LogDirectory directory_;
+  ReplicaDiscovery directory_;
   std::optional<ReadRouter> router_;
   mutable proto::RestoreState upgraded_restore_state_;
   WatchRouter watches_{loop_, directory_};

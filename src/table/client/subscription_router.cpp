@@ -16,7 +16,7 @@ constexpr std::size_t kSubscriptionBurstCount = 1'000'000;
 
 }  // namespace
 
-SubscriptionRouter::SubscriptionRouter(EventLoop& loop, const LogDirectory& directory, ReplySender send_reply)
+SubscriptionRouter::SubscriptionRouter(EventLoop& loop, const ReplicaDiscovery& directory, ReplySender send_reply)
     : loop_(loop),
       directory_(directory),
       send_reply_(std::move(send_reply)),

@@ -15,7 +15,7 @@ namespace tillerkv {
 // state for streams only, none for subscriptions, and it never retries: the client does.
 class SubscriptionRouter : public SubscriptionSource {
  public:
-  SubscriptionRouter(EventLoop& loop, const LogDirectory& directory, ReplySender send_reply);
+  SubscriptionRouter(EventLoop& loop, const ReplicaDiscovery& directory, ReplySender send_reply);
 
   void handle_request(std::uint64_t client_id, const proto::SubscriptionRequest& request) override;
   void remove_client(std::uint64_t client_id) override;
@@ -47,7 +47,7 @@ class SubscriptionRouter : public SubscriptionSource {
   void end_stream(std::uint64_t stream_id, bool notifies_client);
 
   EventLoop& loop_;
-  const LogDirectory& directory_;
+  const ReplicaDiscovery& directory_;
   ReplySender send_reply_;
   NotifierPool pool_;
   std::map<std::uint64_t, Stream> streams_;

@@ -8,7 +8,7 @@ constexpr Duration kLossSliceInterval = 1ms;
 
 }  // namespace
 
-WatchRouter::WatchRouter(EventLoop& loop, const LogDirectory& directory)
+WatchRouter::WatchRouter(EventLoop& loop, const ReplicaDiscovery& directory)
     : directory_(directory),
       pool_(loop, directory,
             {.handle_message = std::bind_front(&WatchRouter::handle_message, this),

@@ -18,7 +18,7 @@ class WatchRouter {
   // Receives the replies that proto::WatchReply describes, without their `id`. Must not call the router.
   using Callback = std::move_only_function<void(proto::WatchReply&)>;
 
-  WatchRouter(EventLoop& loop, const LogDirectory& directory);
+  WatchRouter(EventLoop& loop, const ReplicaDiscovery& directory);
 
   // The number of shards that `range` overlaps, or 0 without a shard map.
   std::size_t count_shards(const KeyRange& range) const;
@@ -52,7 +52,7 @@ class WatchRouter {
   void report_losses();
   Watches::iterator remove_watch(Watches::iterator entry);
 
-  const LogDirectory& directory_;
+  const ReplicaDiscovery& directory_;
   NotifierPool pool_;
   // By replica name. Watches with lower IDs were sent on channels that have closed.
   std::map<std::string, std::uint64_t> first_live_ids_;

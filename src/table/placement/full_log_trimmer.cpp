@@ -6,7 +6,7 @@
 
 namespace tillerkv {
 
-FullLogTrimmer::FullLogTrimmer(EventLoop& loop, const LogDirectory& directory, const ManagementOptions& options)
+FullLogTrimmer::FullLogTrimmer(EventLoop& loop, const ReplicaDiscovery& directory, const ManagementOptions& options)
     : loop_(loop), directory_(directory), options_(options), timer_(loop.create_timer([this] { trim_log(); })) {
   timer_->start(options_.planning_interval);
 }

@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "table/client/log_directory.h"
+#include "table/client/replica_discovery.h"
 #include "table/placement/server_monitor.h"
 
 namespace tillerkv {
@@ -14,13 +14,13 @@ namespace tillerkv {
 class FullLogTrimmer {
  public:
   // Requires: `directory` has a topology.
-  FullLogTrimmer(EventLoop& loop, const LogDirectory& directory, const ManagementOptions& options);
+  FullLogTrimmer(EventLoop& loop, const ReplicaDiscovery& directory, const ManagementOptions& options);
 
  private:
   void trim_log();
 
   EventLoop& loop_;
-  const LogDirectory& directory_;
+  const ReplicaDiscovery& directory_;
   const ManagementOptions options_;
   std::map<std::string, ServerMonitor> monitors_;  // By server name.
   std::unique_ptr<Timer> timer_;

@@ -51,7 +51,7 @@ Plan create_plan(ClusterView view, std::uint64_t retention_index, std::uint64_t 
 
 class TableManager::Implementation : public std::enable_shared_from_this<Implementation> {
  public:
-  Implementation(EventLoop& loop, EventLoop& planning_loop, const LogDirectory& directory, LogControl& log,
+  Implementation(EventLoop& loop, EventLoop& planning_loop, const ReplicaDiscovery& directory, LogControl& log,
                  const ManagementOptions& options, ShardAgeTracker shard_ages)
       : loop_(loop),
         planning_loop_(planning_loop),
@@ -115,7 +115,7 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
   bool needs_history_time() const {
     const auto has_old_history = [this](const auto& entry) {
       const proto::ShardStatus* const status = entry.second.get_status();
-      return status != nullptr && status->horizon() < full_disk_version_;
+      return status != nullptr && status->gc_watermark() < full_disk_version_;
     };
     const auto has_recent_copy = [](const auto& entry) {
       const auto status = entry.second.create_view().status;
@@ -323,7 +323,7 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
 
   EventLoop& loop_;
   EventLoop& planning_loop_;
-  const LogDirectory& directory_;
+  const ReplicaDiscovery& directory_;
   LogControl& log_;
   const ManagementOptions options_;
   ShardAgeTracker shard_ages_;
@@ -350,8 +350,8 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
   const std::string empty_reason_;
 };
 
-TableManager::TableManager(EventLoop& loop, EventLoop& planning_loop, const LogDirectory& directory, LogControl& log,
-                           const ManagementOptions& options, ShardAgeTracker shard_ages)
+TableManager::TableManager(EventLoop& loop, EventLoop& planning_loop, const ReplicaDiscovery& directory,
+                           LogControl& log, const ManagementOptions& options, ShardAgeTracker shard_ages)
     : implementation_(
           std::make_shared<Implementation>(loop, planning_loop, directory, log, options, std::move(shard_ages))) {}
 

@@ -6,7 +6,7 @@
 
 #include "client.pb.h"
 #include "table/client/log_control.h"
-#include "table/client/log_directory.h"
+#include "table/client/replica_discovery.h"
 #include "table/placement/management_options.h"
 #include "table/placement/shard_age_tracker.h"
 
@@ -17,7 +17,7 @@ namespace tillerkv {
 class TableManager {
  public:
   // The planners, whose time grows with the shards and the servers, run on `planning_loop`.
-  TableManager(EventLoop& loop, EventLoop& planning_loop, const LogDirectory& directory, LogControl& log,
+  TableManager(EventLoop& loop, EventLoop& planning_loop, const ReplicaDiscovery& directory, LogControl& log,
                const ManagementOptions& options, ShardAgeTracker shard_ages = {});
   ~TableManager();
 

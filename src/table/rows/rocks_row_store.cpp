@@ -89,7 +89,7 @@ class RocksRowStore final : public RowStore {
       if (auto read_only_state = database_.recover_state(/*is_read_only=*/true)) state = std::move(read_only_state);
     }
     RETURN_IF_ERROR(state);
-    horizon_ = state->history.get_oldest_version().value_or(state->version);
+    gc_watermark_ = state->history.get_oldest_version().value_or(state->version);
     highest_version_ = state->version;
     is_preloading_cache_ = state->generation != 0 && !is_out_of_space_;
     durable_metadata_ = active_metadata_ = state->metadata;
@@ -98,7 +98,7 @@ class RocksRowStore final : public RowStore {
     covered_buffer_bytes_ = directory_.get_reserve_bytes() / kUnflushedReserveFactor;
     view_ = std::make_shared<ReadView>(ReadView{{active_buffer_}, std::make_shared<FlushedState>(std::move(*state))});
     detect_damaged_tables();
-    measure_disk(database_.measure_history(*view_->flushed, horizon_));
+    measure_disk(database_.measure_history(*view_->flushed, gc_watermark_));
     background_thread_ = std::thread([this] { run_background_thread(); });
     return {};
   }
@@ -152,11 +152,12 @@ class RocksRowStore final : public RowStore {
     return durable_metadata_;
   }
 
-  Result<void> raise_horizon(Version horizon) override {
+  Result<void> raise_gc_watermark(Version gc_watermark) override {
     // A read that finds damage in the history calls this too.
-    for (Version current = horizon_; current < horizon && !horizon_.compare_exchange_weak(current, horizon);) {
+    for (Version current = gc_watermark_;
+         current < gc_watermark && !gc_watermark_.compare_exchange_weak(current, gc_watermark);) {
     }
-    if (horizon < collection_horizon_) return {};
+    if (gc_watermark < collection_gc_watermark_) return {};
     const std::lock_guard lock(mutex_);
     state_changed_.notify_all();
     return has_failed_ ? result_ : Result<void>();
@@ -167,7 +168,7 @@ class RocksRowStore final : public RowStore {
     retained_versions_ = versions;
   }
 
-  Version get_horizon() const override { return horizon_; }
+  Version get_gc_watermark() const override { return gc_watermark_; }
 
   Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) override {
     Result<void> result = damage_detector_.repeat_read([&] { return read_layers(request, version, reply); });
@@ -180,7 +181,7 @@ class RocksRowStore final : public RowStore {
       damage_detector_.record_read_damage(request, tables_result.error());
     } else if (!is_failed_read_call(result.error().message)) {
       LOG_ERROR("discarding the damaged history below version {}: {}", flushed_version, result.error().message);
-      RETURN_IF_ERROR(raise_horizon(flushed_version));
+      RETURN_IF_ERROR(raise_gc_watermark(flushed_version));
       return read_layers(request, version, reply);
     }
     // Another replica may be able to read the remaining rows, but not these.
@@ -262,7 +263,7 @@ class RocksRowStore final : public RowStore {
     const std::shared_ptr<const ReadView> view = get_view();
     proto::ReadReply reply;
     // Only a point read uses the filter blocks.
-    RETURN_IF_ERROR(read_layers(request, std::max(horizon_.load(), view->flushed->version), reply));
+    RETURN_IF_ERROR(read_layers(request, std::max(gc_watermark_.load(), view->flushed->version), reply));
     const RowLayers layers = {view->flushed->newest_rows.get()};
     ReadBudget budget{2 * kReadReplyBytes, 2 * kMaxScannedKeys, std::numeric_limits<std::int64_t>::max()};
     const auto scan_tables = [&](const Scan& scan, std::uint32_t limit) -> Result<void> {
@@ -293,10 +294,10 @@ class RocksRowStore final : public RowStore {
 
   // After `corruption`, `reply` is valid, and ends before the damage.
   Result<void> read_layers(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) {
-    // The view holds every version at or above any horizon that is read after it.
+    // The view holds every version at or above any GC watermark that is read after it.
     const std::shared_ptr<const ReadView> view = get_view();
-    if (const Version horizon = horizon_; version < horizon) {
-      return make_error(ErrorCode::transaction_too_old, "version {} is below horizon {}", version, horizon);
+    if (const Version gc_watermark = gc_watermark_; version < gc_watermark) {
+      return make_error(ErrorCode::transaction_too_old, "version {} is below GC watermark {}", version, gc_watermark);
     }
     reply.clear_values();
     reply.clear_ranges();
@@ -324,9 +325,9 @@ class RocksRowStore final : public RowStore {
     return history_usage_.pins;
   }
 
-  RetainedVersions get_retained_versions(Version horizon) const {
+  RetainedVersions get_retained_versions(Version gc_watermark) const {
     const std::lock_guard lock(mutex_);
-    return {std::max(horizon, retained_versions_.retention_version), retained_versions_.pinned_versions};
+    return {std::max(gc_watermark, retained_versions_.retention_version), retained_versions_.pinned_versions};
   }
 
   bool is_flush_behind() const {
@@ -626,7 +627,7 @@ class RocksRowStore final : public RowStore {
   bool needs_history(const WriteBuffer& buffer) const {
     const std::shared_ptr<const FlushedState> flushed = get_view()->flushed;
     return durable_count_ >= reserved_flush_count_ || flushed->history.get_oldest_version().has_value() ||
-           horizon_ < std::max(flushed->version, buffer.get_max_version());
+           gc_watermark_ < std::max(flushed->version, buffer.get_max_version());
   }
 
   Result<void> run_background_step() {
@@ -639,7 +640,7 @@ class RocksRowStore final : public RowStore {
     if (!sealed) return {};
     const auto start_time = std::chrono::steady_clock::now();
     const auto retention_deadline = start_time + kBufferRetention;
-    const Version retention_version = get_retained_versions(horizon_).retention_version;
+    const Version retention_version = get_retained_versions(gc_watermark_).retention_version;
     auto state = database_.flush_buffer(*get_view()->flushed, *sealed->buffer, sealed->metadata, retention_version,
                                         needs_history(*sealed->buffer));
     if (!state) flush_retry_time_ = start_time + kFlushRetryFactor * (std::chrono::steady_clock::now() - start_time);
@@ -667,7 +668,7 @@ class RocksRowStore final : public RowStore {
     std::unique_lock lock(mutex_);
     while (!is_closing_) {
       if (!sealed_buffers_.empty() && !compactor.is_behind()) return sealed_buffers_.front();
-      const bool has_other_work = horizon_ >= collection_horizon_ || compactor.has_finished_step();
+      const bool has_other_work = gc_watermark_ >= collection_gc_watermark_ || compactor.has_finished_step();
       if (has_other_work || std::chrono::steady_clock::now() >= deadline) break;
       state_changed_.wait_for(lock, compactor.has_running_step() ? kCompactionPollInterval : kPollInterval);
     }
@@ -676,11 +677,11 @@ class RocksRowStore final : public RowStore {
 
   // Deletes the obsolete files, and measures the others.
   Result<void> maintain_history() {
-    const Version horizon = horizon_;
-    const RetainedVersions retained = get_retained_versions(horizon);
+    const Version gc_watermark = gc_watermark_;
+    const RetainedVersions retained = get_retained_versions(gc_watermark);
     FlushedState state = *get_view()->flushed;
-    RowHistory::Files files = state.history.extract_obsolete_files(horizon, retained, state.version);
-    collection_horizon_ = state.history.get_next_collection_horizon(state.version);
+    RowHistory::Files files = state.history.extract_obsolete_files(gc_watermark, retained, state.version);
+    collection_gc_watermark_ = state.history.get_next_collection_gc_watermark(state.version);
     if (!files.empty()) publish_state(state, /*has_flushed_buffer=*/false, std::move(files));
     RETURN_IF_ERROR(retired_states_.release_states());
     HistoryUsage usage = database_.measure_history(state, retained.retention_version);
@@ -744,9 +745,9 @@ class RocksRowStore final : public RowStore {
   std::atomic<std::uint64_t> disk_bytes_ = 0;
   std::atomic<std::uint64_t> active_bytes_ = 0;
   std::atomic<std::uint64_t> buffer_limit_bytes_ = 0;
-  std::atomic<Version> horizon_ = 0;
-  // The horizon at which the background thread can delete history.
-  std::atomic<Version> collection_horizon_ = kNewestVersion;
+  std::atomic<Version> gc_watermark_ = 0;
+  // The GC watermark at which the background thread can delete history.
+  std::atomic<Version> collection_gc_watermark_ = kNewestVersion;
 
   // The mutexes are declared in locking order.
   std::mutex candidate_mutex_;

@@ -22,9 +22,9 @@ struct VersionedMutations {
   std::string_view mutations;  // Packed; without set_versionstamped_key.
 };
 
-// The versions at or above the horizon at which reads are expected.
+// The versions at or above the GC watermark at which reads are expected.
 struct RetainedVersions {
-  // All from this one on. Only pins keep the horizon below it.
+  // All from this one on. Only pins keep the GC watermark below it.
   Version retention_version = 0;
   std::vector<Version> pinned_versions;  // Ascending.
 };
@@ -33,7 +33,7 @@ struct RetainedVersions {
 struct PinUsage {
   std::uint64_t bytes = 0;
   std::uint64_t max_bytes = 0;
-  // The horizon at which that history is within its limits; 0 if it is already.
+  // The GC watermark at which that history is within its limits; 0 if it is already.
   Version min_version = 0;
 };
 
@@ -50,7 +50,7 @@ struct RowStoreStatistics {
 };
 
 // Multi-version rows of one table server. All calls may block.
-// One thread calls write_mutations and raise_horizon. Every other method is thread-safe.
+// One thread calls write_mutations and raise_gc_watermark. Every other method is thread-safe.
 // A store opens in the state of get_durable_metadata. The owner keeps rows of its own at keys above kKeySpaceEnd, which
 // it sets and reads singly.
 // After an error the owner destroys the store and opens it again, except after out_of_space from flush_writes, and
@@ -60,8 +60,8 @@ class RowStore {
   virtual ~RowStore() = default;
 
   // Applies `entries` in order and replaces the metadata. A crash keeps a prefix of these calls, each whole.
-  // Versions do not decrease for any one key, and are not below the horizon; of two writes at one version the later
-  // wins. Versions may decrease between different keys, when a range is copied from a peer.
+  // Versions do not decrease for any one key, and are not below the GC watermark; of two writes at one version the
+  // later wins. Versions may decrease between different keys, when a range is copied from a peer.
   virtual Result<void> write_mutations(std::span<const VersionedMutations> entries, std::string_view metadata) = 0;
   // Makes all completed writes durable. Writes continue meanwhile. After out_of_space, reads still work, writes
   // succeed while they fit in memory, and the call can be repeated.
@@ -71,17 +71,17 @@ class RowStore {
   // The metadata of the newest write that is known to be durable; empty if there is none. Does not block.
   virtual std::string get_durable_metadata() const = 0;
 
-  // Allows versions below `horizon` to be discarded. A lower value than before is ignored.
-  virtual Result<void> raise_horizon(Version horizon) = 0;
+  // Allows versions below `gc_watermark` to be discarded. A lower value than before is ignored.
+  virtual Result<void> raise_gc_watermark(Version gc_watermark) = 0;
   // Keeps reads at `versions` fast, and determines PinUsage. It does not affect what is readable.
   virtual void set_retained_versions(const RetainedVersions& /*versions*/) {}
   // Never decreases while the store is open. After a restart it is at least as high as any discarded version needs.
-  virtual Version get_horizon() const = 0;
+  virtual Version get_gc_watermark() const = 0;
 
   // Sets `values` and `ranges` of `reply` for the keys and ranges of `request`, as of `version`. The reply is bounded
   // by kReadReplyBytes. Requires that all writes through `version` to those keys have completed.
-  // Returns transaction_too_old if `version` is below the horizon. Damage that affects only old versions raises it.
-  // Other damage ends the reply early, or gives `corruption` if no value or row precedes it.
+  // Returns transaction_too_old if `version` is below the GC watermark. Damage that affects only old versions raises
+  // it. Other damage ends the reply early, or gives `corruption` if no value or row precedes it.
   virtual Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) = 0;
   // Why some of the newest rows are unreadable. The store serves the others, and accepts writes. Does not block.
   virtual std::optional<Error> get_damage() const = 0;

@@ -9,7 +9,7 @@ namespace tillerkv {
 namespace {
 
 constexpr Duration kMaintenanceInterval = 100ms;
-constexpr int kHorizonStepsPerRetention = 60;
+constexpr int kGcWatermarkStepsPerRetention = 60;
 // The time in which a server that starts without rows receives the pins of all open snapshots.
 constexpr Duration kPinCollectionDuration = 3s;
 constexpr Duration kPromptFlushInterval = 1s;
@@ -45,7 +45,8 @@ LogApplier::LogApplier(Host& host, EventLoop& loop, ShardState& state, const Ide
                .get_store_statistics = [this] { return state_.statistics.get_value(); },
                .list_pinned_versions =
                    [this] {
-                     return state_.pins.list_copied_versions(state_.horizon, kMaxCopiedSnapshotCount, loop_.get_time());
+                     return state_.pins.list_copied_versions(state_.gc_watermark, kMaxCopiedSnapshotCount,
+                                                             loop_.get_time());
                    }}),
       timeline_(options.version_retention),
       open_timer_(loop.create_timer([this] { this->open_store(); })),
@@ -199,16 +200,17 @@ void LogApplier::follow_log() {
 }
 
 // Pins are not stored, so any recovered version may have one that has not expired. The time counts from the first
-// delivery of the log: until then the horizon stays, and there may be no node to relay a renewal.
-void LogApplier::hold_horizon_once() {
-  if (std::exchange(has_held_horizon_, true)) return;
+// delivery of the log: until then the GC watermark stays, and there may be no node to relay a renewal.
+void LogApplier::hold_gc_watermark_once() {
+  if (std::exchange(has_held_gc_watermark_, true)) return;
   const bool has_rows = writer_->get_position().point.index != 0;
-  state_.pins.hold_horizon(loop_.get_time() + (has_rows ? options_.pin_duration
+  state_.pins.hold_gc_watermark(loop_.get_time() + (has_rows
+                                                        ? options_.pin_duration
                                                         : std::min(kPinCollectionDuration, options_.pin_duration / 2)));
 }
 
 void LogApplier::handle_gap(const proto::LogBase& base) {
-  hold_horizon_once();
+  hold_gc_watermark_once();
   const std::uint64_t applied_index = writer_->get_position().point.index;
   if (base.point().index() <= applied_index) return;
   count_probe("shard_log_gap");
@@ -261,7 +263,7 @@ void LogApplier::skip_gap(const proto::LogBase& base) {
 void LogApplier::handle_records(std::span<const LogRecordPtr> records) {
   directory_.merge_point(records.back()->get_header().get_point());
   if (gap_sources_) return;
-  hold_horizon_once();
+  hold_gc_watermark_once();
   while (!records.empty() && records.front()->get_header().index <= writer_->get_position().point.index) {
     records = records.subspan(1);
   }
@@ -295,21 +297,21 @@ void LogApplier::run_maintenance() {
   flush_if_due(durable_metadata, durable_position.point.index);
   release_if_rebuilt(durable_position);
   track_erased_rows();
-  advance_horizon(durable_position);
+  advance_gc_watermark(durable_position);
 }
 
-void LogApplier::advance_horizon(const ShardPosition& durable_position) {
+void LogApplier::advance_gc_watermark(const ShardPosition& durable_position) {
   const Instant now = loop_.get_time();
   const Version retention_version = timeline_.get_oldest_retained_version();
   state_.retention_version = retention_version;
-  if (now - horizon_time_ < options_.version_retention / kHorizonStepsPerRetention) return;
-  horizon_time_ = now;
+  if (now - gc_watermark_time_ < options_.version_retention / kGcWatermarkStepsPerRetention) return;
+  gc_watermark_time_ = now;
   revoke_excess_pins(retention_version, now);
-  const std::vector<Version> pins = state_.pins.prune_pins(state_.horizon, now);
+  const std::vector<Version> pins = state_.pins.prune_pins(state_.gc_watermark, now);
   store_->set_retained_versions({retention_version, pins});
-  const Version horizon =
-      copier_.limit_horizon(pins.empty() ? retention_version : std::min(retention_version, pins.front()));
-  if (const Result<void> result = writer_->raise_horizon(horizon, durable_position); !result) {
+  const Version gc_watermark =
+      copier_.limit_gc_watermark(pins.empty() ? retention_version : std::min(retention_version, pins.front()));
+  if (const Result<void> result = writer_->raise_gc_watermark(gc_watermark, durable_position); !result) {
     record_error(result.error());
   }
 }

@@ -16,7 +16,7 @@ namespace tillerkv {
 class WatchNotifier;
 
 // Owns the store: opens it, feeds it the committed log and copied chunks, decides when to flush it and how far to
-// raise its horizon, reopens it after an error, and erases it after damage if other servers hold its rows.
+// raise its GC watermark, reopens it after an error, and erases it after damage if other servers hold its rows.
 // If they turn out not to, it returns to the erased rows.
 // Its methods run on `loop`, which blocks while the store does.
 class LogApplier {
@@ -41,14 +41,14 @@ class LogApplier {
   void record_full_disk(const Error& error);
   void clear_error();
   void follow_log();
-  void hold_horizon_once();
+  void hold_gc_watermark_once();
   void handle_gap(const proto::LogBase& base);
   void check_gap_sources();
   void apply_saved_records(std::span<const LogRecordPtr> records);
   void skip_gap(const proto::LogBase& base);
   void handle_records(std::span<const LogRecordPtr> records);
   void run_maintenance();
-  void advance_horizon(const ShardPosition& durable_position);
+  void advance_gc_watermark(const ShardPosition& durable_position);
   void revoke_excess_pins(Version retention_version, Instant now);
   void flush_if_due(const std::string& durable_metadata, std::uint64_t durable_index);
   void track_erased_rows();
@@ -64,7 +64,7 @@ class LogApplier {
   std::function<void()> notify_readers_;
   WatchNotifier& watches_;
   std::function<void(TopologyPtr, const CommitPoint&)> handle_notice_;
-  LogDirectory directory_;
+  ReplicaDiscovery directory_;
   std::shared_ptr<RowStore> store_;
   std::uint64_t store_generation_ = 0;
   std::unique_ptr<ShardWriter> writer_;    // Non-null while the store serves reads.
@@ -72,8 +72,8 @@ class LogApplier {
   CommitPoint commit_hint_;                // Each is reported once, so a new follower gets the newest.
   RangeCopier copier_;
   VersionTimeline timeline_;
-  bool has_held_horizon_ = false;
-  Instant horizon_time_;
+  bool has_held_gc_watermark_ = false;
+  Instant gc_watermark_time_;
 
   // An error stays in the status until the reopened store has flushed: opening it does not show that the disk works.
   bool has_reported_error_ = false;

@@ -35,11 +35,11 @@ void PastRanges::add_range(const KeyRange& range, Version first_version, Version
   }
 }
 
-bool PastRanges::remove_versions_below(Version horizon) {
+bool PastRanges::remove_versions_below(Version gc_watermark) {
   const std::size_t removed_count =
-      std::erase_if(ranges_, [=](const auto& entry) { return entry.first.second <= horizon; });
-  // The horizon may be lower after a restart.
-  if (removed_count > 0) min_copy_version_ = std::max(min_copy_version_, horizon);
+      std::erase_if(ranges_, [=](const auto& entry) { return entry.first.second <= gc_watermark; });
+  // The GC watermark may be lower after a restart.
+  if (removed_count > 0) min_copy_version_ = std::max(min_copy_version_, gc_watermark);
   return removed_count > 0;
 }
 

@@ -20,7 +20,7 @@ class PastRanges {
   // empty, and were written at no later version.
   void add_range(const KeyRange& range, Version first_version, Version end_version);
   // Returns whether anything was removed.
-  bool remove_versions_below(Version horizon);
+  bool remove_versions_below(Version gc_watermark);
 
   // The lowest version at which rows may be copied into the missing `range`: a key's versions must not decrease.
   Version get_min_copy_version(const KeyRange& range) const;

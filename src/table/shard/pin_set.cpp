@@ -18,13 +18,13 @@ bool PinSet::Pin::is_open(Instant now) const {
   return !holder_ids.empty() && now - renewal_time < 3 * kPinRenewalInterval;
 }
 
-void PinSet::add_pins(absl::Span<const Version> versions, Version horizon, Instant now, Duration duration,
+void PinSet::add_pins(absl::Span<const Version> versions, Version gc_watermark, Instant now, Duration duration,
                       std::string_view node_address, absl::Span<const std::uint64_t> holder_ids) {
   const std::lock_guard lock(mutex_);
-  pins_.erase(pins_.begin(), pins_.lower_bound(horizon));
+  pins_.erase(pins_.begin(), pins_.lower_bound(gc_watermark));
   for (std::size_t index = 0; index < versions.size(); ++index) {
     const Version version = versions[index];
-    if (version < horizon || version <= revocation_.version) continue;
+    if (version < gc_watermark || version <= revocation_.version) continue;
     const auto pin = pins_.try_emplace(version, Pin{.creation_time = now}).first;
     pin->second.renewal_time = now;
     pin->second.expiry_time = std::max(pin->second.expiry_time, now + duration);
@@ -41,12 +41,13 @@ void PinSet::add_pins(absl::Span<const Version> versions, Version horizon, Insta
   }
 }
 
-void PinSet::restore_silent_pins(const proto::PinRequest& request, Version horizon, Instant now, Duration duration,
+void PinSet::restore_silent_pins(const proto::PinRequest& request, Version gc_watermark, Instant now, Duration duration,
                                  std::string_view node_address) {
   const std::lock_guard lock(mutex_);
   for (const proto::PinRequest::SilentPin& pin : request.silent_pins()) {
     const Instant renewal_time = now - std::chrono::milliseconds(pin.age_ms());
-    if (pin.version() < horizon || pin.version() <= revocation_.version || renewal_time + duration <= now) continue;
+    if (pin.version() < gc_watermark || pin.version() <= revocation_.version || renewal_time + duration <= now)
+      continue;
     if (pins_.size() >= kMaxPinCount && !pins_.contains(pin.version())) continue;
     const auto [entry, is_new] = pins_.try_emplace(pin.version(), Pin{.creation_time = renewal_time});
     Pin& stored_pin = entry->second;
@@ -71,7 +72,7 @@ void PinSet::release_pin(Version version, std::uint64_t holder_id) {
   if (pin->second.released_holder_ids.size() < kMaxHolderCount) pin->second.released_holder_ids.insert(holder_id);
 }
 
-void PinSet::hold_horizon(Instant expiry_time) {
+void PinSet::hold_gc_watermark(Instant expiry_time) {
   const std::lock_guard lock(mutex_);
   holds_[expiry_time] = 0;
 }
@@ -91,15 +92,15 @@ PinSet::Pins::iterator PinSet::find_closed_pin() {
   return pins_.end();
 }
 
-std::vector<Version> PinSet::prune_pins(Version horizon, Instant now) {
+std::vector<Version> PinSet::prune_pins(Version gc_watermark, Instant now) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(pins_, [=](const auto& pin) { return pin.first < horizon || pin.second.expiry_time <= now; });
+  std::erase_if(pins_, [=](const auto& pin) { return pin.first < gc_watermark || pin.second.expiry_time <= now; });
   std::vector<Version> versions;
   versions.reserve(pins_.size());
   for (const auto& [version, pin] : pins_) versions.push_back(version);
   holds_.erase(holds_.begin(), holds_.upper_bound(now));
   if (holds_.empty()) return versions;
-  const Version held_version = std::max(horizon, std::ranges::min(std::views::values(holds_)));
+  const Version held_version = std::max(gc_watermark, std::ranges::min(std::views::values(holds_)));
   if (!pins_.contains(held_version)) versions.insert(std::ranges::lower_bound(versions, held_version), held_version);
   return versions;
 }
@@ -143,10 +144,11 @@ std::uint64_t PinSet::get_revoked_count() const {
   return revoked_count_;
 }
 
-std::vector<proto::PinReport> PinSet::list_open_snapshots(Version horizon, std::size_t max_count, Instant now) const {
+std::vector<proto::PinReport> PinSet::list_open_snapshots(Version gc_watermark, std::size_t max_count,
+                                                          Instant now) const {
   const std::lock_guard lock(mutex_);
   std::vector<proto::PinReport> reports;
-  for (auto pin = pins_.lower_bound(horizon); pin != pins_.end() && reports.size() < max_count; ++pin) {
+  for (auto pin = pins_.lower_bound(gc_watermark); pin != pins_.end() && reports.size() < max_count; ++pin) {
     if (!pin->second.is_open(now)) continue;
     proto::PinReport& report = reports.emplace_back();
     report.set_version(pin->first);
@@ -156,13 +158,13 @@ std::vector<proto::PinReport> PinSet::list_open_snapshots(Version horizon, std::
   return reports;
 }
 
-std::vector<Version> PinSet::list_copied_versions(Version horizon, std::size_t max_count, Instant now) const {
+std::vector<Version> PinSet::list_copied_versions(Version gc_watermark, std::size_t max_count, Instant now) const {
   const std::lock_guard lock(mutex_);
   std::vector<Version> versions;
   std::size_t renewed_count = 0;
   std::size_t silent_count = 0;
   std::size_t restored_count = 0;
-  for (auto pin = pins_.lower_bound(horizon); pin != pins_.end() && renewed_count < max_count; ++pin) {
+  for (auto pin = pins_.lower_bound(gc_watermark); pin != pins_.end() && renewed_count < max_count; ++pin) {
     if (pin->second.holder_ids.empty()) continue;
     const bool is_restored = pin->second.holder_ids == pin->second.restored_holder_ids;
     std::size_t& pin_count = pin->second.is_open(now) ? renewed_count : is_restored ? restored_count : silent_count;

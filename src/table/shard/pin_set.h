@@ -22,26 +22,26 @@ struct PinRevocation {
   std::string reason;
 };
 
-// The versions that the horizon must not pass, each until its expiry or revocation. Thread-safe.
+// The versions that the GC watermark must not pass, each until its expiry or revocation. Thread-safe.
 class PinSet {
  public:
   static constexpr std::size_t kMaxPinCount = 4096;
 
   // Beyond kMaxPinCount, a closed pin or the highest one becomes a hold. Ignores a version that is revoked or below
-  // `horizon`.
+  // `gc_watermark`.
   // Takes logarithmic time for each version, because every reader thread waits meanwhile.
-  void add_pins(absl::Span<const Version> versions, Version horizon, Instant now, Duration duration,
+  void add_pins(absl::Span<const Version> versions, Version gc_watermark, Instant now, Duration duration,
                 std::string_view node_address, absl::Span<const std::uint64_t> holder_ids = {});
   // Adds the pins of `request.silent_pins()` that were not released, as of their last renewal, while there is room.
-  void restore_silent_pins(const proto::PinRequest& request, Version horizon, Instant now, Duration duration,
+  void restore_silent_pins(const proto::PinRequest& request, Version gc_watermark, Instant now, Duration duration,
                            std::string_view node_address);
-  // A pin without holders is closed. It still limits the horizon until its expiry.
+  // A pin without holders is closed. It still limits the GC watermark until its expiry.
   void release_pin(Version version, std::uint64_t holder_id);
   // Keeps all versions readable until `expiry_time`, for pins that are not known. Subject to revoke_pins.
-  void hold_horizon(Instant expiry_time);
-  // Removes the expired pins and those below `horizon`, which protect nothing. Returns the others and the lowest hold,
-  // ascending.
-  std::vector<Version> prune_pins(Version horizon, Instant now);
+  void hold_gc_watermark(Instant expiry_time);
+  // Removes the expired pins and those below `gc_watermark`, which protect nothing. Returns the others and the lowest
+  // hold, ascending.
+  std::vector<Version> prune_pins(Version gc_watermark, Instant now);
   // Removes the pins below `version` for good. Returns the number that belonged to open snapshots.
   std::size_t revoke_pins(Version version, std::string reason, Instant now);
   PinRevocation get_revocation() const;
@@ -52,12 +52,12 @@ class PinSet {
   // Returns the reason for the revocation of the pins at or above `version`, if there was one.
   std::optional<std::string> find_revocation_reason(Version version) const;
   std::uint64_t get_revoked_count() const;
-  // Returns the oldest pins at or above `horizon` that a client is still renewing, ascending.
-  std::vector<proto::PinReport> list_open_snapshots(Version horizon, std::size_t max_count, Instant now) const;
+  // Returns the oldest pins at or above `gc_watermark` that a client is still renewing, ascending.
+  std::vector<proto::PinReport> list_open_snapshots(Version gc_watermark, std::size_t max_count, Instant now) const;
   // Returns the versions that a copy includes, ascending: the oldest `max_count` pins that a client is renewing, and as
   // many whose holders are silent. Those may be paused or may have exited, so they do not displace the former.
   // Silent pins with only restored holders may have been released before a restart, so they have a third such quota.
-  std::vector<Version> list_copied_versions(Version horizon, std::size_t max_count, Instant now) const;
+  std::vector<Version> list_copied_versions(Version gc_watermark, std::size_t max_count, Instant now) const;
 
  private:
   struct Pin {

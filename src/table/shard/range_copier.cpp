@@ -55,7 +55,8 @@ Result<void> fill_chunk(const proto::ReadReply& reply, Chunk& chunk) {
   return fill_limited_chunk(reply, kMaxChunkRows, chunk);
 }
 
-RangeCopier::RangeCopier(EventLoop& loop, const LogDirectory& directory, const ShardOptions& options, Handlers handlers)
+RangeCopier::RangeCopier(EventLoop& loop, const ReplicaDiscovery& directory, const ShardOptions& options,
+                         Handlers handlers)
     : loop_(loop),
       directory_(directory),
       options_(options),
@@ -93,13 +94,13 @@ void RangeCopier::keep_records(std::span<const LogRecordPtr> records) {
   }
 }
 
-Version RangeCopier::limit_horizon(Version horizon) const {
+Version RangeCopier::limit_gc_watermark(Version gc_watermark) const {
   for (const Transfer& transfer : transfers_) {
-    if (transfer.chunk.version != 0) horizon = std::min(horizon, transfer.chunk.version);
-    if (!transfer.past_chunks.empty()) horizon = std::min(horizon, transfer.past_chunks.back().version);
-    if (!transfer.snapshot_versions.empty()) horizon = std::min(horizon, transfer.snapshot_versions.front());
+    if (transfer.chunk.version != 0) gc_watermark = std::min(gc_watermark, transfer.chunk.version);
+    if (!transfer.past_chunks.empty()) gc_watermark = std::min(gc_watermark, transfer.past_chunks.back().version);
+    if (!transfer.snapshot_versions.empty()) gc_watermark = std::min(gc_watermark, transfer.snapshot_versions.front());
   }
-  return horizon;
+  return gc_watermark;
 }
 
 void RangeCopier::abandon_transfer(Transfer& transfer) {

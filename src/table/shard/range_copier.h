@@ -28,7 +28,7 @@ class RangeCopier {
     std::function<std::vector<Version>()> list_pinned_versions;
   };
 
-  RangeCopier(EventLoop& loop, const LogDirectory& directory, const ShardOptions& options, Handlers handlers);
+  RangeCopier(EventLoop& loop, const ReplicaDiscovery& directory, const ShardOptions& options, Handlers handlers);
 
   // Discards the transfers whose range is no longer assigned, and copies what `writer` is missing. Must follow each
   // change of the assigned ranges. A null `writer` discards all transfers and the CopyStarts, and must precede a gap
@@ -36,8 +36,8 @@ class RangeCopier {
   void restart_copying(ShardWriter* writer);
   // Must follow each ShardWriter::apply_records.
   void keep_records(std::span<const LogRecordPtr> records);
-  // Returns the lower of `horizon` and the versions of each chunk in flight.
-  Version limit_horizon(Version horizon) const;
+  // Returns the lower of `gc_watermark` and the versions of each chunk in flight.
+  Version limit_gc_watermark(Version gc_watermark) const;
   // Returns the end of the rate limits' delay after the last copied chunk. Failed requests do not extend it.
   Instant get_resume_time() const { return resume_time_; }
 
@@ -84,7 +84,7 @@ class RangeCopier {
   void abandon_transfer(Transfer& transfer);
 
   EventLoop& loop_;
-  const LogDirectory& directory_;
+  const ReplicaDiscovery& directory_;
   ShardOptions options_;
   Handlers handlers_;
   ShardWriter* writer_ = nullptr;

@@ -10,7 +10,7 @@ constexpr std::size_t kBufferBytes = std::size_t{8} << 20;
 
 }  // namespace
 
-RecordSaver::RecordSaver(EventLoop& loop, const LogDirectory& directory, RowStore& store, std::uint64_t last_index,
+RecordSaver::RecordSaver(EventLoop& loop, const ReplicaDiscovery& directory, RowStore& store, std::uint64_t last_index,
                          const TopologyPtr& topology, Duration write_interval)
     : loop_(loop),
       directory_(directory),

@@ -10,7 +10,7 @@ namespace tillerkv {
 class RecordSaver {
  public:
   // `topology` is the one in effect at `last_index`, or null if that is unknown.
-  RecordSaver(EventLoop& loop, const LogDirectory& directory, RowStore& store, std::uint64_t last_index,
+  RecordSaver(EventLoop& loop, const ReplicaDiscovery& directory, RowStore& store, std::uint64_t last_index,
               const TopologyPtr& topology, Duration write_interval);
 
   // Includes the buffered records.
@@ -22,7 +22,7 @@ class RecordSaver {
   void handle_records(std::span<const LogRecordPtr> records);
 
   EventLoop& loop_;
-  const LogDirectory& directory_;
+  const ReplicaDiscovery& directory_;
   RowStore& store_;
   std::uint64_t last_index_;
   Duration write_interval_;

@@ -16,7 +16,7 @@ namespace tillerkv {
 class RepairSources {
  public:
   // `is_claiming_repair` is published in this server's status.
-  RepairSources(EventLoop& loop, const LogDirectory& directory, std::atomic<bool>& is_claiming_repair)
+  RepairSources(EventLoop& loop, const ReplicaDiscovery& directory, std::atomic<bool>& is_claiming_repair)
       : loop_(loop), directory_(directory), is_claiming_repair_(is_claiming_repair) {}
 
   // Subscribes to every other replica of this server's shards. Call it periodically.
@@ -55,7 +55,7 @@ class RepairSources {
   bool check_shards(const std::function<bool(const ReplicaCounts&)>& is_satisfied) const;
 
   EventLoop& loop_;
-  const LogDirectory& directory_;
+  const ReplicaDiscovery& directory_;
   std::atomic<bool>& is_claiming_repair_;
   Instant start_time_ = loop_.get_time();  // Of the newest subscription.
   std::map<std::string, ServerMonitor> monitors_;

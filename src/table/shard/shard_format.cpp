@@ -19,8 +19,8 @@ Result<std::optional<std::string>> find_row(RowStore& store, std::string_view ke
   proto::ReadRequest request;
   append_string(*request.mutable_keys(), key);
   proto::ReadReply reply;
-  // After a restart the horizon may be above the durable position, and no row is newer than that position.
-  RETURN_IF_ERROR(store.read_rows(request, std::max(version, store.get_horizon()), reply));
+  // After a restart the GC watermark may be above the durable position, and no row is newer than that position.
+  RETURN_IF_ERROR(store.read_rows(request, std::max(version, store.get_gc_watermark()), reply));
   ByteReader values(reply.values());
   return std::optional<std::string>(read_optional_value(values));
 }

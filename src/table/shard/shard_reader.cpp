@@ -62,9 +62,9 @@ Result<void> ShardReader::handle_message(ChannelId id, Channel& channel, proto::
   } else if (flush_index != 0) {
     state_.requested_flush_index = flush_index;
   } else if (message.has_pin_request()) {
-    state_.pins.add_pins(message.pin_request().versions(), state_.horizon, loop_.get_time(), pin_duration_,
+    state_.pins.add_pins(message.pin_request().versions(), state_.gc_watermark, loop_.get_time(), pin_duration_,
                          channel.get_peer().address(), message.pin_request().holder_ids());
-    state_.pins.restore_silent_pins(message.pin_request(), state_.horizon, loop_.get_time(), pin_duration_,
+    state_.pins.restore_silent_pins(message.pin_request(), state_.gc_watermark, loop_.get_time(), pin_duration_,
                                     channel.get_peer().address());
     for (const auto& release : message.pin_request().releases()) {
       state_.pins.release_pin(release.version(), release.holder_id());
@@ -237,7 +237,7 @@ Result<void> ShardReader::read_version(const proto::ReadRequest& request, const 
 void ShardReader::complete_copy_reply(const proto::CopyOptions& options, proto::ReadReply& reply) {
   if (!options.has_rows_digest()) {
     for (const Version version :
-         state_.pins.list_copied_versions(state_.horizon, kMaxCopiedSnapshotCount, loop_.get_time())) {
+         state_.pins.list_copied_versions(state_.gc_watermark, kMaxCopiedSnapshotCount, loop_.get_time())) {
       reply.add_open_snapshot_versions(version);
     }
   } else if (reply.ranges_size() == 1 && !reply.ranges(0).has_resume_key() &&
@@ -256,7 +256,7 @@ void ShardReader::send_error(Channel& channel, const proto::ReadRequest& request
   reply.set_id(request.id());
   encode_error(error, *reply.mutable_error());
   if (const Version version = request.version(); error.code == ErrorCode::transaction_too_old) {
-    reply.set_is_before_copy(version >= state_.horizon);
+    reply.set_is_before_copy(version >= state_.gc_watermark);
     reply.set_is_expired(is_version_expired(state_, version));
     reply.set_is_revoked(version != 0 && state_.pins.find_revocation_reason(version).has_value());
   }

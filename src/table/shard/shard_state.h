@@ -86,8 +86,8 @@ struct ShardState {
   // Raised before the rows of an available range are cleared or stop following applied_point. A read is valid only if
   // this still equals its view's count after the read.
   std::atomic<std::uint64_t> revocation_count = 0;
-  std::atomic<Version> horizon = 0;
-  // What the horizon would be without pins.
+  std::atomic<Version> gc_watermark = 0;
+  // What the GC watermark would be without pins.
   std::atomic<Version> retention_version = 0;
   Guarded<ShardViewPtr> view;
 

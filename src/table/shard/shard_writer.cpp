@@ -33,7 +33,7 @@ Result<std::unique_ptr<ShardWriter>> ShardWriter::open(EventLoop& loop, ShardSta
   writer->position_ = *position;
   writer->assigned_ =
       layout->topology ? get_assigned_ranges(*layout->topology, writer->server_name_) : layout->available.get_ranges();
-  state.horizon = store->get_horizon();
+  state.gc_watermark = store->get_gc_watermark();
   state.applied_point.store_point(position->point);
   writer->view_ = {std::move(store), std::move(*layout), store_generation, state.revocation_count};
   writer->publish_view();
@@ -127,7 +127,7 @@ Result<void> ShardWriter::apply_records(std::span<const LogRecordPtr> records) {
 Result<void> ShardWriter::skip_to_base(const proto::LogBase& base) {
   CHECK_LT(position_.point.index, base.point().index());
   // Clearing the rows before the gap lets the copy hold the snapshots that were opened in it.
-  const Version drop_version = std::max<Version>(position_.point.version, state_.horizon);
+  const Version drop_version = std::max<Version>(position_.point.version, state_.gc_watermark);
   position_.point = decode_point(base.point());
   position_.history_time_ms = base.history_time_ms();
   assigned_ = get_assigned_ranges(base.topology(), server_name_);
@@ -136,7 +136,7 @@ Result<void> ShardWriter::skip_to_base(const proto::LogBase& base) {
 }
 
 Version ShardWriter::get_min_copy_version(const KeyRange& range) const {
-  return std::max<Version>(state_.horizon, view_.layout.past.get_min_copy_version(range));
+  return std::max<Version>(state_.gc_watermark, view_.layout.past.get_min_copy_version(range));
 }
 
 Result<void> ShardWriter::install_chunk(const Chunk& chunk) {
@@ -174,18 +174,18 @@ Result<void> ShardWriter::install_chunk(const Chunk& chunk) {
   return {};
 }
 
-Result<void> ShardWriter::raise_horizon(Version horizon, const ShardPosition& durable_position) {
+Result<void> ShardWriter::raise_gc_watermark(Version gc_watermark, const ShardPosition& durable_position) {
   if (const PinRevocation revocation = state_.pins.get_revocation(); revocation.version > revoked_version_) {
     revoked_version_ = revocation.version;
     append_revocation_row(revocation_mutations_, revocation);
   }
-  if (horizon > state_.horizon) {
-    RETURN_IF_ERROR(view_.store->raise_horizon(horizon));
-    state_.horizon = view_.store->get_horizon();
+  if (gc_watermark > state_.gc_watermark) {
+    RETURN_IF_ERROR(view_.store->raise_gc_watermark(gc_watermark));
+    state_.gc_watermark = view_.store->get_gc_watermark();
   }
   // The stored lists are equivalent, so they are rewritten only with the next change.
-  const bool has_merged = view_.layout.available.merge_ranges({state_.horizon, durable_position.copy_sequence});
-  if (view_.layout.past.remove_versions_below(state_.horizon) || has_merged) publish_view();
+  const bool has_merged = view_.layout.available.merge_ranges({state_.gc_watermark, durable_position.copy_sequence});
+  if (view_.layout.past.remove_versions_below(state_.gc_watermark) || has_merged) publish_view();
   return {};
 }
 

@@ -55,8 +55,8 @@ class ShardWriter {
   Version get_min_copy_version(const KeyRange& range) const;
   // `chunk.range` is missing and has been assigned since `chunk.version`. No version is below get_min_copy_version.
   Result<void> install_chunk(const Chunk& chunk);
-  // Also shortens the list of available ranges, whose history below the horizon no longer matters.
-  Result<void> raise_horizon(Version horizon, const ShardPosition& durable_position);
+  // Also shortens the list of available ranges, whose history below the GC watermark no longer matters.
+  Result<void> raise_gc_watermark(Version gc_watermark, const ShardPosition& durable_position);
 
  private:
   ShardWriter(EventLoop& loop, ShardState& state, std::string server_name, std::function<void()> notify_readers);

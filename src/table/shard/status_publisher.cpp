@@ -87,7 +87,7 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
   if (state_.revocation_count > view->revocation_count) return std::nullopt;
   status.set_flushed_index(flushed_index);
   status.set_is_claiming_repair(was_claiming_repair);
-  status.set_horizon(state_.horizon);
+  status.set_gc_watermark(state_.gc_watermark);
   status.set_topology_index(view->layout.topology ? view->layout.topology->index() : 0);
   if (const std::optional<Error> error = state_.store_error.get_value()) encode_error(*error, *status.mutable_error());
   status.set_is_preloading_cache(statistics.is_preloading_cache);
@@ -103,7 +103,7 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
     subscriber = {std::move(durable_metadata), status.topology_index(), view->revocation_count,
                   now + kShardListInterval, subscriber.is_single};
     status.set_has_shards(true);
-    for (proto::PinReport& pin : state_.pins.list_open_snapshots(status.horizon(), kMaxReportedPinCount, now)) {
+    for (proto::PinReport& pin : state_.pins.list_open_snapshots(status.gc_watermark(), kMaxReportedPinCount, now)) {
       *status.add_pins() = std::move(pin);
     }
     status.set_pinned_bytes(statistics.pins.bytes);
@@ -134,9 +134,9 @@ void StatusPublisher::add_shard_reports(const ShardLayout& layout, const ShardPo
     // The shard has been complete since its last chunk, so any flush after that chunk holds it.
     report.set_is_durable(durable_position.point.index != 0 &&
                           availability->copy_sequence <= durable_position.copy_sequence);
-    report.set_readable_from(std::max({availability->readable_from, status.horizon(), kGenesisPoint.version}));
+    report.set_readable_from(std::max({availability->readable_from, status.gc_watermark(), kGenesisPoint.version}));
     report.set_has_full_history(availability->readable_from <=
-                                std::max<Version>(status.horizon(), state_.retention_version));
+                                std::max<Version>(status.gc_watermark(), state_.retention_version));
   }
 }
 

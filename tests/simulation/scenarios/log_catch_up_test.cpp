@@ -46,7 +46,7 @@ class LogCatchUpTest : public Scenario {
 
 TEST_F(LogCatchUpTest, SecondFaultOneSecondAfterReturnStallsNoCommit) {
   EXPECT_LT(run_load(1s), 100);
-  EXPECT_GT(probe_counts["log_refill_started"], 0);
+  EXPECT_GT(probe_counts["log_catch_up_started"], 0);
   get_cluster().kill_process(get_table(1));
   EXPECT_LT(run_load(1s), 100);
 }
@@ -60,9 +60,9 @@ TEST_F(LogCatchUpTest, SecondFaultStallsCommitsOnlyForTransferOfBacklog) {
   EXPECT_LT(run_load(1s), to_milliseconds(kAbsenceDuration + 1s));
 }
 
-using ShortLeaseRefillTest = Scenario;
+using ShortLeaseCatchUpTest = Scenario;
 
-TEST_F(ShortLeaseRefillTest, MemberBehindTrimmedLogCatchesUpDespiteSilentSeed) {
+TEST_F(ShortLeaseCatchUpTest, MemberBehindTrimmedLogCatchesUpDespiteSilentSeed) {
   ClusterOptions options = get_default_options();
   options.spare_table_count = 1;
   options.table.log.cache_bytes = 1;

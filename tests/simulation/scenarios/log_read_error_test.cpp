@@ -98,7 +98,7 @@ TEST_F(LogReadErrorTest, BlocksThatAreUnreadableThroughoutStartsOfAllMembersLose
   expect_all_rows();
 }
 
-TEST_F(LogReadErrorTest, MemberWithBadSectorIsRefilledDurably) {
+TEST_F(LogReadErrorTest, MemberWithBadSectorCatchesUpDurably) {
   make_row_unreadable(0, 2);
   restart_tables({0});
   ASSERT_TRUE(get_log_status(0).is_verified());
@@ -148,12 +148,12 @@ TEST_F(LogReadErrorTest, QuorumWithUnreadableBlocksRecoversIfNoLeaderWasRunning)
   expect_all_rows();
 }
 
-TEST_F(LogReadErrorTest, QuorumWithUnreadableBlocksRecoversAfterPartialRefill) {
+TEST_F(LogReadErrorTest, QuorumWithUnreadableBlocksRecoversAfterPartialCatchUp) {
   restart_quorum_with_temporary_read_errors();
   expect_all_rows();
 }
 
-TEST_F(LogReadErrorTest, UndoneRefillKeepsCommitThatThirdMemberLacks) {
+TEST_F(LogReadErrorTest, UndoneCatchUpKeepsCommitThatThirdMemberLacks) {
   get_cluster().kill_process(get_table(2));
   const Database database = connect_client(get_leader());
   require_value(wait_for(set_value(database, "last", "confirmed")));

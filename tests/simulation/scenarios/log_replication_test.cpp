@@ -151,7 +151,7 @@ TEST_F(LogReplicationTest, ReplicaWithoutRouteToLeaderReportsLag) {
   wait_until([&] { return get_log_status(2).lag_ms() == 0; });
 }
 
-TEST_F(LogReplicationTest, RefillTransfersSeveralMebibytesPerRoundTrip) {
+TEST_F(LogReplicationTest, CatchUpTransfersSeveralMebibytesPerRoundTrip) {
   constexpr Duration kRoundTrip = 40ms;
   ClusterOptions options = get_default_options();
   options.node.store.retained_log_bytes = 100'000;

@@ -55,7 +55,7 @@ TEST_F(TrustBesideCopyTest, TrustedVoterOfRecoveryFormsNoQuorumWithOriginal) {
   expect_no_quorum_of_trusted_voter_and_original();
 }
 
-TEST_F(TrustBesideCopyTest, TrustedVoterWithUndoneRefillFormsNoQuorumWithOriginal) {
+TEST_F(TrustBesideCopyTest, TrustedVoterWithUndoneCatchUpFormsNoQuorumWithOriginal) {
   Machine& voter = get_table(1);
   kill_tables({1});
   for (const auto& [path, content] : voter.disk.copy_image()) {

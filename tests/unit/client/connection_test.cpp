@@ -72,7 +72,7 @@ TEST_F(ConnectionTest, KeepsNodeThatRefusesOneRequest) {
 
 TEST_F(ConnectionTest, AvoidsFirstNodeLongerAfterEachFailure) {
   first.peers = {"second:1"};
-  Duration avoidance_duration{};
+  Duration backoff_duration{};
   for (int round = 0; round < 5; ++round) {
     first.add_error(ErrorCode::no_leader, /*was_forwarded=*/false, 1000);
     first.probe_error = ErrorCode::no_leader;
@@ -81,10 +81,10 @@ TEST_F(ConnectionTest, AvoidsFirstNodeLongerAfterEachFailure) {
     const Duration start_time = scheduler.get_time();
     const std::uint64_t count = database.get_statistics().connection_count;
     ASSERT_TRUE(scheduler.run_until([&] { return database.get_statistics().connection_count > count; }, 60s));
-    avoidance_duration = scheduler.get_time() - start_time;
-    EXPECT_LT(avoidance_duration, 2s * (1 << round) + 2100ms);
+    backoff_duration = scheduler.get_time() - start_time;
+    EXPECT_LT(backoff_duration, 2s * (1 << round) + 2100ms);
   }
-  EXPECT_GT(avoidance_duration, 30s);
+  EXPECT_GT(backoff_duration, 30s);
 }
 
 TEST_F(ConnectionTest, EmptyNodeListKeepsDiscoveredAddresses) {

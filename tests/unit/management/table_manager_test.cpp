@@ -112,7 +112,7 @@ class TableManagerTest : public testing::Test {
   std::deque<FakeShardServer> servers_;
   SimulatedHost host_{network_, "node:1"};
   EventLoop& loop_ = host_.create_loop("leader");
-  LogDirectory directory_{loop_, {"cluster", "node"}, /*is_node=*/true, {}, {}};
+  ReplicaDiscovery directory_{loop_, {"cluster", "node"}, /*is_node=*/true, {}, {}};
   TableManager manager_{loop_,
                         host_.create_loop("planner"),
                         directory_,

@@ -192,7 +192,7 @@ TEST_F(PersistentFaultTest, ReportsDamageOfCachedRowsThatOldReadFinds) {
   proto::ReadReply reply;
   std::ignore = scan_large_rows(1, reply);
   EXPECT_TRUE(store_->get_damage());
-  EXPECT_EQ(store_->get_horizon(), 0);
+  EXPECT_EQ(store_->get_gc_watermark(), 0);
   // The damage is checked again after 5 s.
   std::this_thread::sleep_for(7s);
   EXPECT_TRUE(store_->get_damage());
@@ -509,7 +509,7 @@ TEST_F(PersistentFaultTest, FullDiskFlushesOnlyDeletionsIntoTheReserve) {
   }
   write_version(3, pack_mutations({{MutationType::clear_range, "large/", "large0"}}));
   ASSERT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); }));
-  require_success(store_->raise_horizon(3));
+  require_success(store_->raise_gc_watermark(3));
   EXPECT_TRUE(wait_until([&] { return store_->get_statistics().disk_bytes < kLargeValueBytes; }));
   EXPECT_EQ(read_value(*store_, "new", 3), "value");
 }

@@ -54,7 +54,7 @@ class SingleFaultTest : public ModelledStoreTest, public testing::WithParamInter
     run_operation([&] { return check_version(5); });
     store_.reset();
     for (const Version version : {5, 3, 1}) run_operation([&] { return check_version(version); });
-    run_operation([&] { return store_->raise_horizon(5); });
+    run_operation([&] { return store_->raise_gc_watermark(5); });
     for (const Version version : {6, 8}) flush_through(version);
     run_operation([&] { return check_version(7); });
     if (store_) EXPECT_FALSE(store_->get_damage());

@@ -36,7 +36,7 @@ class CompactionTest : public RowStoreTest {
 
   void flush_and_expire_history() {
     require_success(store_->flush_writes());
-    require_success(store_->raise_horizon(version_));
+    require_success(store_->raise_gc_watermark(version_));
   }
 
   std::uint64_t estimate_total_size() { return store_->estimate_size({"", "z"}); }
@@ -67,7 +67,7 @@ TEST_F(CompactionTest, FreesClearedRangeAndKeepsHistoryAndLaterWrites) {
   EXPECT_EQ(scan_range(*store_, range, version_ - 1).rows.size(), 480);
   EXPECT_EQ(scan_range(*store_, range, version_).rows, (Rows{{make_row_key(1200), "later"}}));
   EXPECT_EQ(scan_range(*store_, {"", "z"}, version_).rows.size(), kRowCount * 6 / 10 - 479);
-  require_success(store_->raise_horizon(version_));
+  require_success(store_->raise_gc_watermark(version_));
   EXPECT_TRUE(wait_until([&] { return store_->get_statistics().disk_bytes < kRowsBytes * 56 / 100; }));
 }
 
@@ -100,13 +100,13 @@ class SmallDiskTest : public CompactionTest {
     }
     const Result<void> result = store_->flush_writes();
     ASSERT_TRUE(result) << result.error().message;
-    require_success(store_->raise_horizon(version_));
+    require_success(store_->raise_gc_watermark(version_));
   }
 
   void expect_deletion_frees_space(std::uint64_t min_free_bytes) {
     write_version(++version_, pack_mutations({{MutationType::clear_range, "", "z"}}));
     ASSERT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); }));
-    require_success(store_->raise_horizon(version_));
+    require_success(store_->raise_gc_watermark(version_));
     EXPECT_TRUE(wait_until([&] {
       const RowStoreStatistics statistics = store_->get_statistics();
       return statistics.disk_bytes < kRowsBytes / 64 && statistics.free_disk_bytes > min_free_bytes;
@@ -184,7 +184,7 @@ TEST_F(OverwrittenDiskTest, FlushesResumeWhenHistoryHasExpired) {
     const std::string key = make_row_key(index * 1009 % kLiveRowCount);
     write_version(++version_, pack_mutations({{MutationType::set, key, std::string(kValueBytes, 'v')}}));
     if (index % 500 != 0 || store_->flush_writes()) continue;
-    require_success(store_->raise_horizon(version_));
+    require_success(store_->raise_gc_watermark(version_));
     ASSERT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); })) << index;
   }
 }
@@ -238,7 +238,7 @@ TEST_F(SmallDiskTest, OverwritesAllRowsAndFreesClearedRange) {
 }
 
 TEST_F(SmallDiskTest, DeletesExpiredHistoryAfterDiskIsFull) {
-  // With a horizon of 0, every version stays in the history.
+  // With a GC watermark of 0, every version stays in the history.
   const std::string mutations = pack_mutations({{MutationType::set, "key", std::string(kValueBytes * 8, 'v')}});
   Result<void> result;
   while (result) {
@@ -246,7 +246,7 @@ TEST_F(SmallDiskTest, DeletesExpiredHistoryAfterDiskIsFull) {
     result = store_->flush_writes();
   }
   ASSERT_EQ(result.error().code, ErrorCode::out_of_space);
-  require_success(store_->raise_horizon(version_));
+  require_success(store_->raise_gc_watermark(version_));
   EXPECT_TRUE(wait_until([&] { return store_->get_statistics().free_disk_bytes > kRowsBytes; }));
 }
 
@@ -313,7 +313,7 @@ TEST_F(SmallDiskTest, MergeOfFlushedDeletionBorrowsReserve) {
   RowsDirectory(options_.directory).resize_reserve(std::uint64_t{3} << 20);
   fill_disk(/*free_bytes=*/256 << 10);
   reopen_store();
-  require_success(store_->raise_horizon(version_));
+  require_success(store_->raise_gc_watermark(version_));
   ASSERT_TRUE(wait_until([&] { return store_->get_statistics().free_disk_bytes > kRowsBytes / 2; }));
   EXPECT_EQ(scan_range(*store_, {"", "z"}, version_).rows.size(), kRowCount * 13 / 100);
 }
@@ -323,7 +323,7 @@ TEST_F(SmallDiskTest, MergesFlushedDeletionWhileLaterFlushFails) {
   flush_clear_offline(kRowCount * 87 / 100);
   fill_disk(/*free_bytes=*/256 << 10);
   reopen_store();
-  require_success(store_->raise_horizon(version_));
+  require_success(store_->raise_gc_watermark(version_));
   write_version(++version_, pack_mutations({{MutationType::set, "key", std::string(std::size_t{1} << 20, 'v')}}));
   ASSERT_FALSE(store_->flush_writes());
   // The merge fits, and the test write that precedes the next flush does not.
@@ -523,11 +523,11 @@ TEST_F(SmallDiskTest, FlushesDeletionOfExpiredWritesBeyondReserve) {
     write_version(++version_, pack_mutations({{MutationType::set, make_row_key(index), value}}));
   }
   write_version(++version_, pack_mutations({{MutationType::clear_range, "", "z"}, {MutationType::set, "kept", "1"}}));
-  require_success(store_->raise_horizon(version_));
+  require_success(store_->raise_gc_watermark(version_));
   ASSERT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); }));
   ASSERT_TRUE(wait_until([&] { return estimate_total_size() < value.size(); }));
   reopen_store();
-  EXPECT_EQ(store_->get_horizon(), version_);
+  EXPECT_EQ(store_->get_gc_watermark(), version_);
   EXPECT_EQ(scan_range(*store_, {"", "z"}, version_).rows.size(), 1);
 }
 
@@ -552,7 +552,7 @@ TEST_F(SmallDiskTest, ExpectedFailureFlushesDeletionAfterPartialDeletionUsedRese
   ASSERT_NO_FATAL_FAILURE(flush_deletion_into_reserve(/*value_bytes=*/3500 << 10));
   write_version(++version_, pack_mutations({{MutationType::set, "next", std::string(std::size_t{2} << 20, 'v')}}));
   write_version(++version_, pack_mutations({{MutationType::clear_range, "", "z"}}));
-  require_success(store_->raise_horizon(version_));
+  require_success(store_->raise_gc_watermark(version_));
   std::this_thread::sleep_for(std::chrono::seconds(3));
   const bool is_flushed = store_->flush_writes().has_value();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_flushed), "is_flushed");
@@ -574,7 +574,7 @@ TEST_F(SmallDiskTest, AsksToRevokePinWhileFlushesStillSucceed) {
   EXPECT_GT(usage.bytes, usage.max_bytes);
   EXPECT_TRUE(read_value(*store_, "key", pinned_version).has_value());
 
-  require_success(store_->raise_horizon(version_));
+  require_success(store_->raise_gc_watermark(version_));
   EXPECT_TRUE(wait_until([&] { return store_->get_statistics().pins.bytes == 0; }));
 }
 

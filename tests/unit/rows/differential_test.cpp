@@ -72,7 +72,7 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
     Write write{.versions = get_versions()};
     for (auto count = draw_below(6); count > 0; --count) {
       const std::size_t index = draw_below(2);
-      write.versions[index] = std::max(store_->get_horizon(), write.versions[index] + draw_below(3));
+      write.versions[index] = std::max(store_->get_gc_watermark(), write.versions[index] + draw_below(3));
       write.entries.emplace_back(write.versions[index], draw_mutations(kPartitions[index]));
     }
     writes_.push_back(std::move(write));
@@ -94,19 +94,19 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
 
   void crash_store() {
     const std::size_t durable_count = get_durable_write_count();
-    const Version horizon = store_->get_horizon();
+    const Version gc_watermark = store_->get_gc_watermark();
     reopen_store();
     ASSERT_GE(get_durable_write_count(), durable_count);
     ASSERT_LE(get_durable_write_count(), writes_.size());
-    ASSERT_LE(store_->get_horizon(), horizon);
+    ASSERT_LE(store_->get_gc_watermark(), gc_watermark);
     writes_.resize(get_durable_write_count());
     rebuild_reference();
   }
 
   void compare_reads() {
-    const Version horizon = store_->get_horizon();
-    const Version newest = std::max(horizon, std::ranges::max(get_versions()));
-    const Version version = draw_below(3) == 0 ? newest : horizon + draw_below(newest - horizon + 1);
+    const Version gc_watermark = store_->get_gc_watermark();
+    const Version newest = std::max(gc_watermark, std::ranges::max(get_versions()));
+    const Version version = draw_below(3) == 0 ? newest : gc_watermark + draw_below(newest - gc_watermark + 1);
     const KeyRange all_keys{"", std::string(kKeySpaceEnd)};
     std::vector<std::string> keys(1 + draw_below(40));
     // Keys with a common prefix often share a cached segment.
@@ -137,7 +137,8 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
         compare_reads();
       } else if (choice < 987) {
         const Version version = std::ranges::min(get_versions());
-        require_success(store_->raise_horizon(version - std::min(version, draw_below(retention) + retention / 100)));
+        require_success(
+            store_->raise_gc_watermark(version - std::min(version, draw_below(retention) + retention / 100)));
       } else if (choice < 996) {
         require_success(store_->flush_writes());
         ASSERT_EQ(get_durable_write_count(), writes_.size());

@@ -34,7 +34,7 @@ TEST_F(RowStoreTest, KeepsFlushedHistoryAndLosesUnflushedWrites) {
   write_version(3, pack_mutations({{MutationType::set, "a", "3"}}));
   reopen_store();
   EXPECT_EQ(store_->get_durable_metadata(), "2");
-  EXPECT_EQ(store_->get_horizon(), 0);
+  EXPECT_EQ(store_->get_gc_watermark(), 0);
   EXPECT_EQ(read_value(*store_, "a", 1), "1");
   EXPECT_EQ(read_value(*store_, "a", 3), "2");
 
@@ -44,10 +44,10 @@ TEST_F(RowStoreTest, KeepsFlushedHistoryAndLosesUnflushedWrites) {
   EXPECT_TRUE(fs::is_empty(options_.directory + "/history"));
 }
 
-TEST_F(RowStoreTest, RefusesVersionBelowHorizon) {
+TEST_F(RowStoreTest, RefusesVersionBelowGcWatermark) {
   reopen_store();
-  require_success(store_->raise_horizon(5));
-  require_success(store_->raise_horizon(3));
+  require_success(store_->raise_gc_watermark(5));
+  require_success(store_->raise_gc_watermark(3));
   proto::ReadReply reply;
   EXPECT_EQ(store_->read_rows({}, 4, reply).error().code, ErrorCode::transaction_too_old);
   EXPECT_TRUE(store_->read_rows({}, 5, reply));
@@ -147,7 +147,7 @@ TEST_F(RowStoreTest, ReclaimsSpaceOfClearedRows) {
     ASSERT_TRUE(wait_until([&] { return store_->get_statistics().disk_bytes > 8'000'000; }));
     write_version(++version, mutations);
     require_success(store_->flush_writes());
-    require_success(store_->raise_horizon(version));
+    require_success(store_->raise_gc_watermark(version));
     ASSERT_TRUE(wait_until([&] { return store_->get_statistics().disk_bytes < 500'000; }));
     EXPECT_THAT(scan_range(*store_, {"", "z"}, version).rows, IsEmpty());
   }
@@ -160,7 +160,7 @@ TEST_F(RowStoreTest, ReclaimsSpaceOfOverwrittenRows) {
   for (Version version = 1; version <= 60; ++version) {
     write_version(version, pack_rows(0, kRowCount, MutationType::set, std::string(kValueBytes, 'v')));
     require_success(store_->flush_writes());
-    require_success(store_->raise_horizon(version - 1));
+    require_success(store_->raise_gc_watermark(version - 1));
   }
   EXPECT_TRUE(wait_until([&] { return store_->get_statistics().disk_bytes < 20 * kRowCount * kValueBytes; }));
 }
@@ -274,7 +274,7 @@ TEST_F(RowStoreTest, AlternatesBetweenErasedRowsAndTheirRebuild) {
       store_->release_erased_rows();
       EXPECT_EQ(read_value(*store_, "a", 6), "4");
       // Both databases are at generation 1, but neither may use the history of the other.
-      EXPECT_EQ(store_->get_horizon(), 4);
+      EXPECT_EQ(store_->get_gc_watermark(), 4);
       EXPECT_TRUE(store_->get_damage());
     }
 
@@ -308,7 +308,7 @@ TEST_F(RowStoreTest, RestoresSavedRecordsWithErasedRows) {
   EXPECT_EQ(store_->get_saved_index(), 12);
 }
 
-TEST_F(RowStoreTest, RaisesHorizonWhenHistoryIsIncomplete) {
+TEST_F(RowStoreTest, RaisesGcWatermarkWhenHistoryIsIncomplete) {
   reopen_store();
   write_version(1, pack_mutations({{MutationType::set, "a", "1"}}));
   write_version(2, pack_mutations({{MutationType::set, "a", "2"}}));
@@ -316,7 +316,7 @@ TEST_F(RowStoreTest, RaisesHorizonWhenHistoryIsIncomplete) {
   store_.reset();
   ASSERT_TRUE(fs::remove(options_.directory + "/history/1-1.versions"));
   reopen_store();
-  EXPECT_EQ(store_->get_horizon(), 2);
+  EXPECT_EQ(store_->get_gc_watermark(), 2);
   EXPECT_EQ(read_value(*store_, "a", 2), "2");
 }
 
@@ -333,7 +333,7 @@ class WindowWorkloadTest : public RowStoreTest {
     write_version(version, mutations);
   }
 
-  // Returns false if the version is below the horizon.
+  // Returns false if the version is below the GC watermark.
   bool check_window_version(Version version) {
     std::map<std::string, std::string> expected;
     for (Version written = version; written > 0; --written) {
@@ -354,7 +354,7 @@ class WindowWorkloadTest : public RowStoreTest {
     proto::ReadReply reply;
     const auto result = read_all_keys(*store_, request, version, reply);
     if (!result && result.error().code == ErrorCode::transaction_too_old) {
-      EXPECT_LT(version, store_->get_horizon());
+      EXPECT_LT(version, store_->get_gc_watermark());
       return false;
     }
     require_success(result);
@@ -384,7 +384,7 @@ TEST_F(WindowWorkloadTest, ServesExactReadsDuringWritesAndFlushes) {
   for (Version version = 1; version <= 8000; ++version) {
     write_window_version(version);
     written_version = version;
-    if (version > 1000) require_success(store_->raise_horizon(version - 1000));
+    if (version > 1000) require_success(store_->raise_gc_watermark(version - 1000));
   }
   EXPECT_TRUE(check_window_version(7000));
 }
@@ -409,7 +409,7 @@ TEST_F(WindowWorkloadTest, RecoversExactHistoryAfterProcessIsKilled) {
     });
     for (Version version = first_version;; ++version) {
       write_window_version(version);
-      if (version > 1000) require_success(store_->raise_horizon(version - 1000));
+      if (version > 1000) require_success(store_->raise_gc_watermark(version - 1000));
     }
   };
   for (int round = 0; round < 8; ++round) {
@@ -417,8 +417,8 @@ TEST_F(WindowWorkloadTest, RecoversExactHistoryAfterProcessIsKilled) {
     if (!is_parent) continue;
     reopen_store();
     const Version durable_version = get_durable_version();
-    ASSERT_LT(store_->get_horizon(), durable_version);
-    for (Version version = store_->get_horizon(); version <= durable_version; version += 37) {
+    ASSERT_LT(store_->get_gc_watermark(), durable_version);
+    for (Version version = store_->get_gc_watermark(); version <= durable_version; version += 37) {
       ASSERT_TRUE(check_window_version(version));
     }
     store_.reset();
@@ -426,13 +426,13 @@ TEST_F(WindowWorkloadTest, RecoversExactHistoryAfterProcessIsKilled) {
   unsetenv(kVariable);
 }
 
-TEST(MemoryRowStoreTest, DiscardsVersionsBelowHorizonAndLosesUnflushedWrites) {
+TEST(MemoryRowStoreTest, DiscardsVersionsBelowGcWatermarkAndLosesUnflushedWrites) {
   MemoryRowState state;
   auto store = std::move(*make_memory_row_store_factory(state)(false));
   const std::string first = pack_mutations({{MutationType::set, "a", "1"}, {MutationType::set, "b", "1"}});
   const std::string second = pack_mutations({{MutationType::set, "a", "2"}, {MutationType::clear, "b", ""}});
   require_success(store->write_mutations(std::vector<VersionedMutations>{{1, first}, {2, second}}, "flushed"));
-  require_success(store->raise_horizon(2));
+  require_success(store->raise_gc_watermark(2));
   require_success(store->flush_writes());
   require_success(store->write_mutations(std::vector<VersionedMutations>{{3, first}}, "unflushed"));
   EXPECT_THAT(state.rows, ElementsAre(Pair("a", ElementsAre(Pair(2, "2")))));

@@ -5,7 +5,7 @@
 namespace tillerkv {
 namespace {
 
-// The shards begin at "a" and "m", and the copy of the second one pauses until the horizon has passed it.
+// The shards begin at "a" and "m", and the copy of the second one pauses until the GC watermark has passed it.
 TEST(AvailableRangesTest, ResumedCopyKeepsHistoryOfPrecedingShard) {
   AvailableRanges ranges;
   ranges.add_range({"a", "m"}, {.readable_from = 10, .copy_sequence = 1}, "a");

@@ -27,9 +27,9 @@ class FlushBacklogRowStore final : public RowStore {
   }
   Result<void> flush_writes() override { return store_->flush_writes(); }
   std::string get_durable_metadata() const override { return store_->get_durable_metadata(); }
-  Result<void> raise_horizon(Version horizon) override { return store_->raise_horizon(horizon); }
+  Result<void> raise_gc_watermark(Version gc_watermark) override { return store_->raise_gc_watermark(gc_watermark); }
   void set_retained_versions(const RetainedVersions& versions) override { store_->set_retained_versions(versions); }
-  Version get_horizon() const override { return store_->get_horizon(); }
+  Version get_gc_watermark() const override { return store_->get_gc_watermark(); }
   std::optional<Error> get_damage() const override { return store_->get_damage(); }
   std::uint64_t estimate_size(const KeyRange& range) override { return store_->estimate_size(range); }
   std::string find_split_key(const KeyRange& range) override { return store_->find_split_key(range); }

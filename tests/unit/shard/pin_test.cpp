@@ -155,7 +155,7 @@ TEST_F(PinTest, RevokesOnlyOldestPinBeyondDiskLimit) {
   const PinUsage usage{.bytes = 2000, .max_bytes = 1000, .min_version = older_version + 1};
   cluster.get_server('a').pin_usage = usage;
   cluster.run_commits(3s);
-  EXPECT_EQ(status.horizon(), newer_version);
+  EXPECT_EQ(status.gc_watermark(), newer_version);
   EXPECT_EQ(status.pins_size(), 1);
   EXPECT_EQ(status.revoked_pin_count(), 1);
   EXPECT_FALSE(cluster.read_routed(request_keys({"k001"}, older_version)).has_error());
@@ -189,7 +189,7 @@ TEST_F(PinTest, PinOutlastsRestartWhileItsClientIsPaused) {
 
   snapshots.clear();
   cluster.run_commits(6s);
-  EXPECT_GT(cluster.get_server('a').status.horizon(), version);
+  EXPECT_GT(cluster.get_server('a').status.gc_watermark(), version);
 }
 
 TEST_F(PinTest, PinOutlastsRestartLongBeforeLogIsReachable) {
@@ -214,7 +214,7 @@ TEST_F(PinTest, ExpiredPinsDisplaceNoOpenSnapshot) {
   while (cluster.commit_rows(1, "expired") <= kExpiredCount) {
   }
   cluster.run_commits(6s);
-  ASSERT_GT(cluster.get_server('a').status.horizon(), kExpiredCount);
+  ASSERT_GT(cluster.get_server('a').status.gc_watermark(), kExpiredCount);
   const Version open_version = cluster.commit_rows(1, "pinned");
   for (int renewal = 0; renewal < 8; ++renewal) {
     cluster.node.loop.post([&] {
@@ -223,7 +223,7 @@ TEST_F(PinTest, ExpiredPinsDisplaceNoOpenSnapshot) {
     });
     cluster.run_commits(500ms);
   }
-  EXPECT_EQ(cluster.get_server('a').status.horizon(), open_version);
+  EXPECT_EQ(cluster.get_server('a').status.gc_watermark(), open_version);
 }
 
 class RandomPinTest : public PinTest, public testing::WithParamInterface<int> {};
@@ -281,14 +281,14 @@ TEST(PinSetTest, KeepsLowestVersionAndLatestExpiryBeyondItsLimit) {
   EXPECT_THAT(pins.prune_pins(0, Instant(2s)), ElementsAre());
 }
 
-TEST(PinSetTest, RenewalBelowHorizonDoesNotReplaceLowestPinOfFullSet) {
-  constexpr Version kHorizon = 100;
+TEST(PinSetTest, RenewalBelowGcWatermarkDoesNotReplaceLowestPinOfFullSet) {
+  constexpr Version kGcWatermark = 100;
   PinSet pins;
   for (Version offset = 0; offset < PinSet::kMaxPinCount; ++offset) {
-    pins.add_pins({kHorizon + offset}, kHorizon, Instant(), 60s, "node");
+    pins.add_pins({kGcWatermark + offset}, kGcWatermark, Instant(), 60s, "node");
   }
-  pins.add_pins({kHorizon - 1}, kHorizon, Instant(), 60s, "node");
-  EXPECT_EQ(pins.prune_pins(kHorizon, Instant()).front(), kHorizon);
+  pins.add_pins({kGcWatermark - 1}, kGcWatermark, Instant(), 60s, "node");
+  EXPECT_EQ(pins.prune_pins(kGcWatermark, Instant()).front(), kGcWatermark);
 }
 
 TEST(PinSetTest, RenewalsFindTheOnlyClosedPinOfFullSet) {

@@ -63,7 +63,7 @@ class ReadRouterTest : public testing::Test {
     return version;
   }
 
-  // Returns a version that is below the horizon of "a" alone.
+  // Returns a version that is below the GC watermark of "a" alone.
   Version discard_history_of_one_replica() {
     const Version version = cluster.commit_rows(1, "old");
     cluster.run_commits(100ms);
@@ -74,7 +74,7 @@ class ReadRouterTest : public testing::Test {
     return version;
   }
 
-  // Returns a version that is below the horizons of "a" and "b", and pauses "c", which holds it.
+  // Returns a version that is below the GC watermarks of "a" and "b", and pauses "c", which holds it.
   Version discard_history_of_two_replicas() {
     const Version version = cluster.commit_rows(1, "old");
     cluster.run_commits(100ms);
@@ -211,7 +211,7 @@ TEST_F(ReadRouterTest, ReadsExactVersionThatTheRequestDoesNotProve) {
   EXPECT_FALSE(cluster.read_routed(request).has_error());
 }
 
-TEST_F(ReadRouterTest, ReturnsTransactionTooOldBelowEveryHorizon) {
+TEST_F(ReadRouterTest, ReturnsTransactionTooOldBelowEveryGcWatermark) {
   cluster.run_commits(3s);
   EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, 2))), ErrorCode::transaction_too_old);
   EXPECT_THAT(take_read_counts(), Each(1));
@@ -223,7 +223,7 @@ TEST_F(ReadRouterTest, ReturnsTransactionTooOldWithOneReplicaDown) {
   EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, 2))), ErrorCode::transaction_too_old);
 }
 
-TEST_F(ReadRouterTest, WaitsForPausedReplicasWhenVersionIsBelowOneHorizon) {
+TEST_F(ReadRouterTest, WaitsForPausedReplicasWhenVersionIsBelowOneGcWatermark) {
   proto::ReadRequest request = request_keys({"k000"}, discard_history_of_one_replica());
   request.set_timeout_ms(20'000);
   for (const char name : {'b', 'c'}) cluster.get_server(name).host->set_paused(true);
@@ -231,12 +231,12 @@ TEST_F(ReadRouterTest, WaitsForPausedReplicasWhenVersionIsBelowOneHorizon) {
   EXPECT_FALSE(cluster.read_routed(request).has_error());
 }
 
-TEST_F(ReadRouterTest, WaitsForPausedReplicaWhenOpenSnapshotIsBelowTwoHorizons) {
+TEST_F(ReadRouterTest, WaitsForPausedReplicaWhenOpenSnapshotIsBelowTwoGcWatermarks) {
   cluster.run_commits(1s);
   expect_read_from_paused_replica(cluster.commit_rows(1, "pinned"));
 }
 
-TEST_F(ReadRouterTest, WaitsForPausedReplicaWhenPastSnapshotIsBelowTwoHorizons) {
+TEST_F(ReadRouterTest, WaitsForPausedReplicaWhenPastSnapshotIsBelowTwoGcWatermarks) {
   const Version version = cluster.commit_rows(1, "pinned");
   cluster.run_commits(1500ms);
   renew_pin(version, 500ms);
@@ -305,7 +305,7 @@ TEST_F(ReadRouterTest, ExpectedFailureReportsRevocationAfterRestartsBeforeFlush)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::transaction_too_old), "transaction_too_old");
 }
 
-// After its restart, "a" holds its horizon below the version and accepts the pin.
+// After its restart, "a" holds its GC watermark below the version and accepts the pin.
 TEST(RestartReadTest, ReturnsTransactionTooOldForExpiredVersionThatOnlyAnotherShardHolds) {
   ShardOptions options = get_test_options();
   options.pin_duration = 60s;
@@ -322,8 +322,8 @@ TEST(RestartReadTest, ReturnsTransactionTooOldForExpiredVersionThatOnlyAnotherSh
   EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, version))), ErrorCode::transaction_too_old);
 }
 
-// After its restart, "d" holds its horizon below the version that it never copied.
-ErrorCode read_expired_version_above_held_horizon(bool should_pin) {
+// After its restart, "d" holds its GC watermark below the version that it never copied.
+ErrorCode read_expired_version_above_held_gc_watermark(bool should_pin) {
   ShardOptions options = get_test_options();
   options.pin_duration = 60s;
   ShardCluster cluster({{"", "abc"}}, options);
@@ -345,12 +345,12 @@ ErrorCode read_expired_version_above_held_horizon(bool should_pin) {
   return get_error_code(cluster.read_routed(request));
 }
 
-TEST(RestartReadTest, ReturnsTransactionTooOldForExpiredVersionAboveHeldHorizon) {
-  EXPECT_EQ(read_expired_version_above_held_horizon(/*should_pin=*/false), ErrorCode::transaction_too_old);
+TEST(RestartReadTest, ReturnsTransactionTooOldForExpiredVersionAboveHeldGcWatermark) {
+  EXPECT_EQ(read_expired_version_above_held_gc_watermark(/*should_pin=*/false), ErrorCode::transaction_too_old);
 }
 
 TEST(RestartReadTest, ExpectedFailureReportsExpiredVersionPinnedAfterRestart) {
-  const ErrorCode code = read_expired_version_above_held_horizon(/*should_pin=*/true);
+  const ErrorCode code = read_expired_version_above_held_gc_watermark(/*should_pin=*/true);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(code, ErrorCode::transaction_too_old), "transaction_too_old");
   EXPECT_THAT(code, testing::AnyOf(ErrorCode::timeout, ErrorCode::transaction_too_old));
 }
@@ -382,7 +382,7 @@ TEST(RestartReadTest, WaitsForOnlyHolderOfVersionPinnedAfterRestart) {
   EXPECT_FALSE(reply.has_error()) << reply.error().message();
 }
 
-TEST_F(ReadRouterTest, ReturnsTransactionTooOldBelowTwoHorizonsWithNewOrReleasedPin) {
+TEST_F(ReadRouterTest, ReturnsTransactionTooOldBelowTwoGcWatermarksWithNewOrReleasedPin) {
   const proto::ReadRequest request = request_keys({"k000"}, discard_history_of_two_replicas());
   cluster.node.loop.post([&] { cluster.node.router.pin_version(request.version(), /*holder_id=*/1); });
   EXPECT_EQ(get_error_code(cluster.read_routed(request)), ErrorCode::transaction_too_old);
@@ -391,7 +391,7 @@ TEST_F(ReadRouterTest, ReturnsTransactionTooOldBelowTwoHorizonsWithNewOrReleased
   EXPECT_EQ(get_error_code(cluster.read_routed(request)), ErrorCode::transaction_too_old);
 }
 
-TEST_F(ReadRouterTest, TimesOutWithoutOtherReplicasWhenVersionIsBelowOneHorizon) {
+TEST_F(ReadRouterTest, TimesOutWithoutOtherReplicasWhenVersionIsBelowOneGcWatermark) {
   const Version version = discard_history_of_one_replica();
   for (const char name : {'b', 'c'}) cluster.stop_server(name);
   EXPECT_EQ(get_error_code(cluster.read_routed(request_keys({"k000"}, version))), ErrorCode::timeout);

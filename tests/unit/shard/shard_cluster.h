@@ -39,7 +39,7 @@ struct TestNode {
 
   SimulatedHost host;
   EventLoop& loop;
-  LogDirectory directory;
+  ReplicaDiscovery directory;
   ReadRouter router;
 };
 

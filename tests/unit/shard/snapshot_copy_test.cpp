@@ -278,7 +278,7 @@ TEST_F(SnapshotCopyTest, RepeatedPinOfSilentClientIsNotOpenAndExpires) {
     cluster.commit_rows(1, "later");
     cluster.scheduler.run_for(1s);
   }
-  for (const char name : {'a', 'b'}) EXPECT_GT(cluster.get_server(name).status.horizon(), version) << name;
+  for (const char name : {'a', 'b'}) EXPECT_GT(cluster.get_server(name).status.gc_watermark(), version) << name;
 }
 
 // A topology record does not advance the version, so both drops have the same interval in PastRanges.

@@ -13,7 +13,7 @@ constexpr std::size_t kMaxProbesPerTick = 16;
 
 }  // namespace
 
-AddressRecorder::AddressRecorder(EventLoop& loop, const LogDirectory& directory, LogControl& log)
+AddressRecorder::AddressRecorder(EventLoop& loop, const ReplicaDiscovery& directory, LogControl& log)
     : directory_(directory),
       log_(log),
       probe_(loop, directory.get_identity(), std::bind_front(&AddressRecorder::record_probe_result, this)),

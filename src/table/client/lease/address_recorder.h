@@ -5,7 +5,7 @@
 
 #include "table/client/instance_probe.h"
 #include "table/client/log_control.h"
-#include "table/client/log_directory.h"
+#include "table/client/replica_discovery.h"
 
 namespace tillerkv {
 
@@ -13,13 +13,13 @@ namespace tillerkv {
 // its cluster: `table_addresses` and `foreign_addresses`.
 class AddressRecorder {
  public:
-  AddressRecorder(EventLoop& loop, const LogDirectory& directory, LogControl& log);
+  AddressRecorder(EventLoop& loop, const ReplicaDiscovery& directory, LogControl& log);
 
  private:
   void handle_tick();
   void record_probe_result(const std::string& address, bool is_foreign);
 
-  const LogDirectory& directory_;
+  const ReplicaDiscovery& directory_;
   LogControl& log_;
   InstanceProbe probe_;
   std::size_t probe_count_ = 0;

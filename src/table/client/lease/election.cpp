@@ -64,7 +64,7 @@ bool has_member_with_lost_state(const auto& statuses) {
 
 }  // namespace
 
-Election::Election(EventLoop& loop, LogDirectory& directory, proto::Holder holder, const StoreOptions& options,
+Election::Election(EventLoop& loop, ReplicaDiscovery& directory, proto::Holder holder, const StoreOptions& options,
                    bool is_successor, Callback handle_done)
     : loop_(loop),
       directory_(directory),
@@ -90,7 +90,7 @@ bool Election::adopt_notices() {
   Statuses statuses;
   std::map<std::uint64_t, int> vacancy_counts;  // By epoch.
   for (const std::string& name : topology->log_members()) {
-    const LogDirectory::Replica* replica = directory_.find_replica(name);
+    const ReplicaDiscovery::Replica* replica = directory_.find_replica(name);
     const proto::Server* server = find_server(*topology, name);
     if (!replica || !replica->has_notice || !server) continue;
     const proto::LogNotice& notice = replica->notice;
@@ -149,7 +149,7 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
   for (const std::string& name : topology.log_members()) {
     const auto entry = statuses.find(name);
     const proto::LogStatus* status = entry == statuses.end() ? nullptr : &entry->second;
-    const LogDirectory::Replica* replica = directory_.find_replica(name);
+    const ReplicaDiscovery::Replica* replica = directory_.find_replica(name);
     // Without the safeguard `voter_recheck`, a status outlives its link.
     const bool is_admissible = status && (!replica || is_disk_admissible(topology, replica->link->get_peer(), *status));
     descriptions.push_back(fmt::format("{} {}", name, describe_member(status, is_admissible)));
@@ -246,7 +246,7 @@ void Election::handle_pre_vote(const std::string& name) {
   is_recovery_expected_ = votes->is_recovery();
   for (const std::string& admitted_name : votes->admitted_names) {
     const proto::LogStatus& status = votes->voters.at(admitted_name);
-    const LogDirectory::Replica* replica = directory_.find_replica(admitted_name);
+    const ReplicaDiscovery::Replica* replica = directory_.find_replica(admitted_name);
     if (!replica || (status.is_verified() && !status.is_trusted())) continue;
     admissions_.emplace_back().set_name(admitted_name);
     admissions_.back().set_disk_id(get_newest_disk_id(replica->link->get_peer()));

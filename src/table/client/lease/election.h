@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "table/client/log_directory.h"
+#include "table/client/replica_discovery.h"
 #include "table/client/store_options.h"
 
 namespace tillerkv {
@@ -30,7 +30,7 @@ class Election {
  public:
   using Callback = std::function<void(Result<ElectionResult>)>;
 
-  Election(EventLoop& loop, LogDirectory& directory, proto::Holder holder, const StoreOptions& options,
+  Election(EventLoop& loop, ReplicaDiscovery& directory, proto::Holder holder, const StoreOptions& options,
            bool is_successor, Callback handle_done);
 
   void handle_status(const std::string& name, proto::LogStatus& status);
@@ -63,7 +63,7 @@ class Election {
   void shorten_deadline();
 
   EventLoop& loop_;
-  LogDirectory& directory_;
+  ReplicaDiscovery& directory_;
   proto::Holder holder_;
   const StoreOptions& options_;
   Duration lease_duration_;

@@ -20,7 +20,7 @@ constexpr Duration kMaxQueueDuration = 500ms;
 
 }  // namespace
 
-LatencyProbe::LatencyProbe(EventLoop& loop, const LogDirectory& directory,
+LatencyProbe::LatencyProbe(EventLoop& loop, const ReplicaDiscovery& directory,
                            std::function<std::uint64_t()> get_uncommitted_bytes)
     : loop_(loop),
       directory_(directory),

@@ -4,7 +4,7 @@
 #include <deque>
 #include <functional>
 
-#include "table/client/log_directory.h"
+#include "table/client/replica_discovery.h"
 
 namespace tillerkv {
 
@@ -13,7 +13,8 @@ namespace tillerkv {
 // own appends is excluded, since any other holder would have it too. See journal/false-elections.md.
 class LatencyProbe {
  public:
-  LatencyProbe(EventLoop& loop, const LogDirectory& directory, std::function<std::uint64_t()> get_uncommitted_bytes);
+  LatencyProbe(EventLoop& loop, const ReplicaDiscovery& directory,
+               std::function<std::uint64_t()> get_uncommitted_bytes);
 
   // True while new batches must wait, so that one ping can be sent without a queue before it.
   bool is_holding_batches() const { return is_holding_batches_; }
@@ -40,7 +41,7 @@ class LatencyProbe {
   };
 
   EventLoop& loop_;
-  const LogDirectory& directory_;
+  const ReplicaDiscovery& directory_;
   std::function<std::uint64_t()> get_uncommitted_bytes_;
   std::unique_ptr<Timer> timer_;
   Instant due_time_;

@@ -25,7 +25,7 @@ constexpr std::size_t kSaturatedWindowDivisor = 8;
 
 }  // namespace
 
-LogWriter::LogWriter(EventLoop& loop, LogDirectory& directory, proto::Holder holder, const StoreOptions& options,
+LogWriter::LogWriter(EventLoop& loop, ReplicaDiscovery& directory, proto::Holder holder, const StoreOptions& options,
                      const ElectionResult& election, std::span<const LogRecordPtr> adopted_tail, Handlers handlers)
     : loop_(loop),
       directory_(directory),
@@ -86,7 +86,7 @@ void LogWriter::update_replica_set() {
 }
 
 bool LogWriter::has_bound_disk(const proto::Topology& topology, const std::string& name) const {
-  const LogDirectory::Replica* replica = directory_.find_replica(name);
+  const ReplicaDiscovery::Replica* replica = directory_.find_replica(name);
   const proto::Server* server = find_server(topology, name);
   return replica && server && is_disk_bound(*server, replica->link->get_peer());
 }
@@ -97,7 +97,7 @@ bool LogWriter::has_bound_disk(const proto::Topology& topology, const std::strin
 void LogWriter::update_disk_bindings() {
   if (!can_change_topology()) return;
   for (const auto& [name, progress] : replicas_) {
-    const LogDirectory::Replica* replica = directory_.find_replica(name);
+    const ReplicaDiscovery::Replica* replica = directory_.find_replica(name);
     if (!replica || !progress.is_aligned || progress.is_bound || progress.acknowledged_round == 0) continue;
     // A record that cannot be committed now would still exclude the bound disk when it returns.
     const auto is_available = [&](const ReplicaProgress& other) {
@@ -192,7 +192,7 @@ proto::AppendRequest& LogWriter::start_request(const ReplicaProgress& progress, 
 
 bool LogWriter::send_records(const std::string& name, ReplicaProgress& progress) {
   if (is_serving()) {
-    update_refill(name, progress);
+    update_catch_up(name, progress);
   } else if (progress.sent_index + 1 < tail_.get_first_index()) {
     if (progress.unacknowledged_bytes < options_.replica_window_bytes && progress.fetch_id == 0 &&
         is_needed_for_epoch_start(progress)) {
@@ -247,7 +247,7 @@ void LogWriter::send_commit_index(const std::string& name, ReplicaProgress& prog
 void LogWriter::update_relay() {
   std::vector<RelayPlanner::Member> members;
   for (const std::string& name : topology_->log_members()) {
-    const LogDirectory::Replica* replica = directory_.find_replica(name);
+    const ReplicaDiscovery::Replica* replica = directory_.find_replica(name);
     const ReplicaProgress& progress = replicas_.at(name);
     if (!replica || !progress.is_aligned || progress.refill || !is_replica_current(name)) return relay_.stop_relay();
     members.push_back({name, replica->link->get_address(), progress.durable_index, progress.relayed_index});
@@ -265,16 +265,16 @@ const LogRecord* LogWriter::find_next_record(ReplicaProgress& progress) const {
   return progress.refill ? progress.refill->find_record(index) : nullptr;
 }
 
-void LogWriter::update_refill(const std::string& name, ReplicaProgress& progress) {
+void LogWriter::update_catch_up(const std::string& name, ReplicaProgress& progress) {
   const std::uint64_t next_index = progress.sent_index + 1;
   if (next_index >= tail_.get_first_index()) {
     // A replica at the start of the tail may leave it again.
     if (next_index >= std::midpoint(tail_.get_first_index(), commit_index_)) progress.refill.reset();
   } else if (!progress.refill) {
-    count_probe("log_refill_started");
+    count_probe("log_catch_up_started");
     progress.fetch_id = 0;
-    progress.refill = std::make_unique<ReplicaRefill>(loop_, directory_, next_index, commit_point_,
-                                                      options_.catch_up_window_bytes, [this] { schedule_flush(); });
+    progress.refill = std::make_unique<ReplicaCatchUp>(loop_, directory_, next_index, commit_point_,
+                                                       options_.catch_up_window_bytes, [this] { schedule_flush(); });
   }
   if (!progress.refill) return;
   auto base = progress.refill->take_base(progress.sent_index, trim_index_, commit_index_);
@@ -353,7 +353,7 @@ void LogWriter::start_round() {
 }
 
 void LogWriter::send_heartbeat(const std::string& name, ReplicaProgress& progress) {
-  const LogDirectory::Replica* replica = directory_.find_replica(name);
+  const ReplicaDiscovery::Replica* replica = directory_.find_replica(name);
   if (!replica) return;
   proto::Message message;
   proto::AppendRequest& request = start_request(progress, message);

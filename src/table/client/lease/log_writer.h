@@ -27,7 +27,7 @@ class LogWriter : public LogControl {
   };
 
   // `adopted_tail` is empty, or ends with the last record of the adopted log. It spares a lagging voter a fetch.
-  LogWriter(EventLoop& loop, LogDirectory& directory, proto::Holder holder, const StoreOptions& options,
+  LogWriter(EventLoop& loop, ReplicaDiscovery& directory, proto::Holder holder, const StoreOptions& options,
             const ElectionResult& election, std::span<const LogRecordPtr> adopted_tail, Handlers handlers);
 
   void handle_append_reply(const std::string& name, const proto::AppendReply& reply);
@@ -77,7 +77,7 @@ class LogWriter : public LogControl {
   const std::string& encode_record(const LogRecord& record);
   void send_commit_index(const std::string& name, ReplicaProgress& progress);
   void update_relay();
-  void update_refill(const std::string& name, ReplicaProgress& progress);
+  void update_catch_up(const std::string& name, ReplicaProgress& progress);
   void send_base(const std::string& name, ReplicaProgress& progress, proto::LogBase base);
   // Returns null unless the record after the replica's sent position is in memory and fits into its window.
   const LogRecord* find_next_record(ReplicaProgress& progress) const;
@@ -94,7 +94,7 @@ class LogWriter : public LogControl {
   void report_events();
 
   EventLoop& loop_;
-  LogDirectory& directory_;
+  ReplicaDiscovery& directory_;
   proto::Holder holder_;
   const StoreOptions& options_;
   Handlers handlers_;

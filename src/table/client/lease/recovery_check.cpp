@@ -10,7 +10,7 @@ namespace {
 
 using Statuses = std::map<std::string, proto::LogStatus>;
 
-Result<void> check_known_history(const LogDirectory& directory, const proto::LogStatus& adopted,
+Result<void> check_known_history(const ReplicaDiscovery& directory, const proto::LogStatus& adopted,
                                  const Statuses& pre_votes) {
   const auto& members = adopted.topology().log_members();
   const CommitPoint& point = directory.get_known_point();
@@ -33,7 +33,7 @@ Result<void> check_known_history(const LogDirectory& directory, const proto::Log
 }
 
 // Returns the names of the known servers that have not answered, and the silent seeds that may be further servers.
-std::vector<std::string> find_absent_servers(const LogDirectory& directory, const proto::Topology& topology,
+std::vector<std::string> find_absent_servers(const ReplicaDiscovery& directory, const proto::Topology& topology,
                                              const Statuses& pre_votes) {
   std::vector<std::string> names;
   for (const proto::Server& server : topology.servers()) {
@@ -55,7 +55,7 @@ std::vector<std::string> find_absent_servers(const LogDirectory& directory, cons
 
 }  // namespace
 
-Result<void> check_recovery(LogDirectory& directory, const StoreOptions& options, const proto::LogStatus& adopted,
+Result<void> check_recovery(ReplicaDiscovery& directory, const StoreOptions& options, const proto::LogStatus& adopted,
                             const Statuses& pre_votes, Instant now) {
   if (!is_safeguard_enabled("known_commit_point")) return {};
   const proto::Topology& topology = adopted.topology();
@@ -73,7 +73,7 @@ Result<void> check_recovery(LogDirectory& directory, const StoreOptions& options
   }
   const Duration delay = absent_servers.empty() ? options.recovery_delay : options.absent_server_delay;
   for (const std::string& name : topology.log_members()) {
-    const LogDirectory::Replica* replica = directory.find_replica(name);
+    const ReplicaDiscovery::Replica* replica = directory.find_replica(name);
     if (replica && now - replica->open_time < delay) {
       return make_error(ErrorCode::no_leader,
                         "the log members are unverified, and other servers have {} ms to report a newer history",

@@ -7,7 +7,7 @@
 #include "common/time.h"
 #include "log.pb.h"
 #include "protocol/log_record.h"
-#include "table/client/lease/replica_refill.h"
+#include "table/client/lease/replica_catch_up.h"
 #include "table/client/store_options.h"
 
 namespace tillerkv {
@@ -67,7 +67,7 @@ struct ReplicaProgress {
 
   // Until `epoch_start` is committed, the records that this replica lacks may be uncommitted, and are fetched from an
   // aligned replica. After that, they are streamed.
-  std::unique_ptr<ReplicaRefill> refill;
+  std::unique_ptr<ReplicaCatchUp> refill;
   // 0 if no fetch is outstanding.
   std::uint64_t fetch_id = 0;
   std::uint64_t fetch_last_index = 0;

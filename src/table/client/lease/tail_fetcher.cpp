@@ -21,11 +21,11 @@ bool contains_record(const proto::LogStatus& status, const RecordHeader& header)
 
 }  // namespace
 
-TailFetcher::TailFetcher(EventLoop& loop, const LogDirectory& directory, std::uint64_t first_index)
+TailFetcher::TailFetcher(EventLoop& loop, const ReplicaDiscovery& directory, std::uint64_t first_index)
     : directory_(directory), first_index_(first_index), request_id_(loop.draw_random() >> 1) {}
 
 void TailFetcher::prefetch_records() {
-  const LogDirectory::Replica* source = nullptr;
+  const ReplicaDiscovery::Replica* source = nullptr;
   for (const auto& [address, replica] : directory_.get_replicas()) {
     if (!replica.notice.is_vacant() || !directory_.is_log_member(replica)) continue;
     if (!source || replica.notice.last_index() > source->notice.last_index()) source = &replica;

@@ -20,7 +20,7 @@ void bind_disk(const proto::Hello& peer, bool is_revoked, proto::Topology& topol
            is_revoked ? "revoking the bound disk in favor of" : "binding", server.disk_id());
 }
 
-void record_table_addresses(const LogDirectory& directory, proto::Topology& topology) {
+void record_table_addresses(const ReplicaDiscovery& directory, proto::Topology& topology) {
   auto& addresses = *topology.mutable_table_addresses();
   const auto add_address = [&](const std::string& address) {
     if (!is_table_address(topology, address)) LOG_INFO("recording the table address {}", address);
@@ -39,8 +39,8 @@ void record_table_addresses(const LogDirectory& directory, proto::Topology& topo
   }
 }
 
-proto::Topology create_recovery_topology(EventLoop& loop, const LogDirectory& directory, const ElectionResult& election,
-                                         const CommitPoint& epoch_start) {
+proto::Topology create_recovery_topology(EventLoop& loop, const ReplicaDiscovery& directory,
+                                         const ElectionResult& election, const CommitPoint& epoch_start) {
   proto::Topology topology = election.voters.at(election.adopted_name).topology();
   topology.set_index(epoch_start.index);
   if (topology.instance_id() == 0) {
@@ -49,7 +49,7 @@ proto::Topology create_recovery_topology(EventLoop& loop, const LogDirectory& di
   // Both before and after the bindings, which may change addresses.
   record_table_addresses(directory, topology);
   for (const std::string& name : election.admitted_names) {
-    if (const LogDirectory::Replica* replica = directory.find_replica(name)) {
+    if (const ReplicaDiscovery::Replica* replica = directory.find_replica(name)) {
       bind_disk(replica->link->get_peer(), /*is_revoked=*/false, topology);
     }
   }

@@ -9,10 +9,10 @@ namespace tillerkv {
 void bind_disk(const proto::Hello& peer, bool is_revoked, proto::Topology& topology);
 
 // Adds the addresses of the servers, and the seeds at which `directory` has reached one, to table_addresses.
-void record_table_addresses(const LogDirectory& directory, proto::Topology& topology);
+void record_table_addresses(const ReplicaDiscovery& directory, proto::Topology& topology);
 
 // Returns the topology of the record `epoch_start`. Requires: election.is_recovery().
-proto::Topology create_recovery_topology(EventLoop& loop, const LogDirectory& directory, const ElectionResult& election,
-                                         const CommitPoint& epoch_start);
+proto::Topology create_recovery_topology(EventLoop& loop, const ReplicaDiscovery& directory,
+                                         const ElectionResult& election, const CommitPoint& epoch_start);
 
 }  // namespace tillerkv

@@ -9,11 +9,11 @@ constexpr Duration kTransferTimePerByte = 4ns;
 constexpr int kReplySampleCount = 8;
 constexpr Duration kIncomingPenalty = 1h;
 constexpr Duration kSuspicionPenalty = 2h;
-constexpr Duration kAvoidancePenalty = 1min;
+constexpr Duration kBackoffPenalty = 1min;
 
 }  // namespace
 
-EndpointPool::EndpointPool(EventLoop& loop, const LogDirectory& directory, const ReadRouterOptions& options,
+EndpointPool::EndpointPool(EventLoop& loop, const ReplicaDiscovery& directory, const ReadRouterOptions& options,
                            ShardEndpoint::Handlers handlers)
     : loop_(loop),
       directory_(directory),
@@ -73,7 +73,7 @@ ShardEndpoint* EndpointPool::select_endpoint(std::size_t group_index, std::span<
     Duration cost = estimate_delay(*endpoint, now);
     if (index != preferred_index) cost += options_.affinity_margin;
     if (index >= group.replica_count) cost += kIncomingPenalty;
-    if (endpoint->is_avoided()) cost += kAvoidancePenalty;
+    if (endpoint->is_avoided()) cost += kBackoffPenalty;
     if (endpoint->is_suspected()) cost += kSuspicionPenalty;
     if (cost < lowest_cost) {
       lowest_cost = cost;

@@ -5,10 +5,10 @@
 #include <span>
 #include <vector>
 
-#include "table/client/log_directory.h"
 #include "table/client/reads/read_router_options.h"
 #include "table/client/reads/route_table.h"
 #include "table/client/reads/shard_endpoint.h"
+#include "table/client/replica_discovery.h"
 
 namespace tillerkv {
 
@@ -16,7 +16,7 @@ namespace tillerkv {
 // destroyed, so a pointer to one stays valid.
 class EndpointPool {
  public:
-  EndpointPool(EventLoop& loop, const LogDirectory& directory, const ReadRouterOptions& options,
+  EndpointPool(EventLoop& loop, const ReplicaDiscovery& directory, const ReadRouterOptions& options,
                ShardEndpoint::Handlers handlers);
 
   // Adopts the directory's topology. Returns null if there is none yet. Calls no handler.
@@ -52,7 +52,7 @@ class EndpointPool {
   ShardEndpoint& obtain_endpoint(const std::string& name);
 
   EventLoop& loop_;
-  const LogDirectory& directory_;
+  const ReplicaDiscovery& directory_;
   ReadRouterOptions options_;
   ShardEndpoint::Handlers handlers_;
   std::map<std::string, ShardEndpoint> endpoints_;

@@ -13,7 +13,7 @@ namespace tillerkv {
 // Combines the pins of a node's clients into one request, and repeats it until they renew them. A table server that
 // was not connected when a pin arrived therefore gets it shortly after it is. Between two repetitions, a request holds
 // only the new pins and releases. A pin beyond kMaxPinsPerNode is not repeated, but sent once for each renewal. None is
-// omitted: the node cannot tell whether a lower pin protects it, or is itself below a horizon.
+// omitted: the node cannot tell whether a lower pin protects it, or is itself below a GC watermark.
 // Once its client is silent, a pin is repeated with its age until it expires, because table servers do not store it.
 class PinRelay {
  public:

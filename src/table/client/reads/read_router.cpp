@@ -62,7 +62,7 @@ proto::ReadReply create_error_reply(const Error& error) {
 
 class ReadRouter::Implementation {
  public:
-  Implementation(EventLoop& loop, const LogDirectory& directory, const ReadRouterOptions& options)
+  Implementation(EventLoop& loop, const ReplicaDiscovery& directory, const ReadRouterOptions& options)
       : loop_(loop),
         directory_(directory),
         options_(options),
@@ -121,7 +121,7 @@ class ReadRouter::Implementation {
     Endpoints tried;                              // Those, and the ones that refused it in this round.
     std::vector<ShardEndpoint*> without_version;  // They have replied that they do not hold the version.
     std::vector<ShardEndpoint*> past_version;     // Those of them that no longer retain it.
-    bool is_below_horizon = false;                // Of any replica.
+    bool is_below_gc_watermark = false;           // Of any replica.
     std::unique_ptr<Error> revocation;            // A refusal that names the limit at which the pins were revoked.
     Duration retry_delay = kCheckInterval;
     std::unique_ptr<Error> refusal;  // The most definite one so far.
@@ -287,7 +287,7 @@ class ReadRouter::Implementation {
     if (error.code == ErrorCode::transaction_too_old) {
       add_endpoint(read->without_version, source);
       if (!reply.is_before_copy() || reply.is_expired()) add_endpoint(read->past_version, source);
-      read->is_below_horizon |= !reply.is_before_copy();
+      read->is_below_gc_watermark |= !reply.is_before_copy();
       if (reply.is_revoked()) read->revocation = std::make_unique<Error>(error);
       if (read->revocation) error = *read->revocation;
       if (!route_read(*read, now)) return;
@@ -295,7 +295,7 @@ class ReadRouter::Implementation {
       if (!is_expired_or_revoked(*read)) return replace_attempt(*read, source, now);
     }
     if (error.code != ErrorCode::transaction_too_old && error.code != ErrorCode::future_version) {
-      source.start_avoidance(now);
+      source.start_backoff(now);
     }
     if (error.code == ErrorCode::future_version) read->catch_up_deadline = now + kTooOldDelay;
     // A replica that is behind a committed version replies `unavailable`. So does a failed one, which gets one delay.
@@ -310,10 +310,10 @@ class ReadRouter::Implementation {
   }
 
   // A replica may have lost its history, missed a pin or copied the rows later. That says nothing about the others,
-  // however long they stay silent, so expiry needs a majority. It must include a horizon, because replicas that have
-  // just restarted know no pins. A version with an effective pin cannot expire, but it can be revoked.
+  // however long they stay silent, so expiry needs a majority. It must include a GC watermark, because replicas that
+  // have just restarted know no pins. A version with an effective pin cannot expire, but it can be revoked.
   bool is_expired_or_revoked(const Read& read) const {
-    return read.is_below_horizon && 2 * read.past_version.size() > pool_.get_replica_count(read.group_index) &&
+    return read.is_below_gc_watermark && 2 * read.past_version.size() > pool_.get_replica_count(read.group_index) &&
            (read.revocation || !pins_.has_effective_pin(read.message.read_request().version()));
   }
 
@@ -359,7 +359,7 @@ class ReadRouter::Implementation {
     if (!route_read(read, now)) return;
     if (!read.awaited.empty()) {
       // Every replica delays a version that is not known to exist.
-      if (is_version_committed(read)) read.awaited.back()->start_avoidance(now);
+      if (is_version_committed(read)) read.awaited.back()->start_backoff(now);
       if (const ShardEndpoint* other = pool_.select_endpoint(read.group_index, read.tried, now)) {
         // A copy behind a backlog that is longer than the wait so far would only add to the unsent replies.
         const bool is_backlogged = other->get_in_flight_count() > kMinBacklogCount &&
@@ -423,7 +423,7 @@ class ReadRouter::Implementation {
   using Check = std::pair<Instant, std::uint64_t>;
 
   EventLoop& loop_;
-  const LogDirectory& directory_;
+  const ReplicaDiscovery& directory_;
   ReadRouterOptions options_;
   EndpointPool pool_;
   absl::flat_hash_map<std::uint64_t, std::unique_ptr<Read>> reads_;
@@ -443,7 +443,7 @@ class ReadRouter::Implementation {
   std::unique_ptr<Timer> maintenance_timer_;
 };
 
-ReadRouter::ReadRouter(EventLoop& loop, const LogDirectory& directory, const ReadRouterOptions& options)
+ReadRouter::ReadRouter(EventLoop& loop, const ReplicaDiscovery& directory, const ReadRouterOptions& options)
     : implementation_(std::make_unique<Implementation>(loop, directory, options)) {}
 
 ReadRouter::~ReadRouter() = default;

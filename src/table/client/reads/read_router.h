@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "client.pb.h"
-#include "table/client/log_directory.h"
 #include "table/client/reads/read_router_options.h"
+#include "table/client/replica_discovery.h"
 
 namespace tillerkv {
 
@@ -16,7 +16,7 @@ class ReadRouter {
   using Callback = std::move_only_function<void(proto::ReadReply& reply)>;
 
   // `directory` supplies the topology and the addresses, and may have neither yet.
-  ReadRouter(EventLoop& loop, const LogDirectory& directory, const ReadRouterOptions& options = {});
+  ReadRouter(EventLoop& loop, const ReplicaDiscovery& directory, const ReadRouterOptions& options = {});
   // Discards the pending callbacks.
   ~ReadRouter();
 

@@ -19,7 +19,7 @@ constexpr int kLatencySampleCount = 16;
 constexpr Duration kLatencyLifetime = 250ms;
 // A hedge precedes the suspicion. The suspicion moves all other reads too, whatever the hedge budget.
 constexpr FailureDetector::Options kDetection{.min_timeout = 12ms, .max_timeout = 200ms};
-constexpr Avoidance::Options kAvoidance{.min_duration = 20ms, .max_duration = 2s, .repetition_interval = 500ms};
+constexpr PeerBackoff::Options kBackoff{.min_duration = 20ms, .max_duration = 2s, .repetition_interval = 500ms};
 
 }  // namespace
 
@@ -37,12 +37,12 @@ ShardEndpoint::ShardEndpoint(EventLoop& loop, const Identity& identity, const Ha
                               }) > 0;
                      },
                  .owes_reply = [this] { return in_flight_count_ > 0; }}),
-      avoidance_(kAvoidance) {}
+      backoff_(kBackoff) {}
 
 void ShardEndpoint::handle_suspicion_change() {
   if (!is_suspected()) return;
   count_probe("read_replica_suspected");
-  start_avoidance(loop_.get_time());
+  start_backoff(loop_.get_time());
   std::vector<std::uint64_t> ids;
   for (const ReadConnection& connection : connections_) {
     for (const auto& [id, send_time] : connection.send_times) ids.push_back(id);
@@ -76,7 +76,7 @@ void ShardEndpoint::add_connection() {
   };
   handlers.handle_close = [this, &connection](const Error&) {
     // A restarted replica must catch up before it gets reads again.
-    start_avoidance(loop_.get_time());
+    start_backoff(loop_.get_time());
     if (&connection == &connections_.front()) detector_.stop_monitoring();
     report_losses(connection);
   };
@@ -140,15 +140,15 @@ void ShardEndpoint::handle_reply(ReadConnection& connection, proto::ReadReply& r
   latency_ = latency;
   count_probe("read_replica_recovered");
   is_avoided_ = false;
-  avoidance_.record_return(now);
+  backoff_.record_return(now);
 }
 
-void ShardEndpoint::start_avoidance(Instant now) {
-  if (!std::exchange(is_avoided_, true)) avoidance_.record_failure(now);
+void ShardEndpoint::start_backoff(Instant now) {
+  if (!std::exchange(is_avoided_, true)) backoff_.record_failure(now);
 }
 
 void ShardEndpoint::send_probe(const CommitPoint& point, Duration timely_latency, Instant now) {
-  if (!is_avoided_ || !is_open() || now < avoidance_.get_end_time()) return;
+  if (!is_avoided_ || !is_open() || now < backoff_.get_end_time()) return;
   if (!connections_.front().send_times.emplace(kProbeId, now).second) return;
   timely_latency_ = timely_latency;
   proto::Message message;

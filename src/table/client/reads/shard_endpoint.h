@@ -9,8 +9,8 @@
 
 #include "protocol/conversions.h"
 #include "protocol/link.h"
-#include "runtime/avoidance.h"
 #include "runtime/failure_detector.h"
+#include "runtime/peer_backoff.h"
 
 namespace tillerkv {
 
@@ -39,7 +39,7 @@ class ShardEndpoint {
 
   bool is_suspected() const { return detector_.is_suspected(); }
   // Avoids the replica until it answers a probe within the `timely_latency` of send_probe.
-  void start_avoidance(Instant now);
+  void start_backoff(Instant now);
   bool is_avoided() const { return is_avoided_; }
   // Sends an empty read at `point` if the replica is avoided. No other replica is probed without a read in flight.
   void send_probe(const CommitPoint& point, Duration timely_latency, Instant now);
@@ -77,7 +77,7 @@ class ShardEndpoint {
   Instant reply_time_;
   Instant success_time_;  // Of the last successful read, or the first send after it.
   FailureDetector detector_;
-  Avoidance avoidance_;
+  PeerBackoff backoff_;
   bool is_avoided_ = false;
 };
 

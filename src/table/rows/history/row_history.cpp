@@ -188,9 +188,9 @@ bool RowHistory::needs_checkpoint(Version retention_version) const {
   return flush_count >= kFlushesPerCheckpoint || (flush_count > 0 && checkpoint.version <= retention_version);
 }
 
-RowHistory::Files RowHistory::extract_obsolete_files(Version horizon, const RetainedVersions& retained,
+RowHistory::Files RowHistory::extract_obsolete_files(Version gc_watermark, const RetainedVersions& retained,
                                                      Version flushed_version) {
-  const auto first_kept = files_.begin() + find_first_needed_index(horizon, flushed_version);
+  const auto first_kept = files_.begin() + find_first_needed_index(gc_watermark, flushed_version);
   Files obsolete(files_.begin(), first_kept);
   files_.erase(files_.begin(), first_kept);
   if (has_new_checkpoint_) extract_redundant_checkpoints(retained, flushed_version, obsolete);
@@ -219,7 +219,7 @@ void RowHistory::extract_redundant_checkpoints(const RetainedVersions& retained,
   }
 }
 
-Version RowHistory::get_next_collection_horizon(Version flushed_version) const {
+Version RowHistory::get_next_collection_gc_watermark(Version flushed_version) const {
   if (files_.empty()) return kNewestVersion;
   const auto indexes = list_checkpoint_indexes();
   return indexes.size() > 1 ? files_[indexes[1]]->version : flushed_version;

@@ -68,11 +68,11 @@ class RowHistory {
   bool needs_checkpoint(Version retention_version) const;
   // Files are added in order of age, oldest first; the versions file of a flush precedes its rows file.
   void add_file(std::shared_ptr<HistoryFile> file);
-  // Removes and returns the files that no read at or above `horizon` needs, and the checkpoints that shorten few reads
-  // at `retained`, whose retention_version is at least `horizon`.
-  Files extract_obsolete_files(Version horizon, const RetainedVersions& retained, Version flushed_version);
-  // The lowest horizon at which a file becomes obsolete.
-  Version get_next_collection_horizon(Version flushed_version) const;
+  // Removes and returns the files that no read at or above `gc_watermark` needs, and the checkpoints that shorten few
+  // reads at `retained`, whose retention_version is at least `gc_watermark`.
+  Files extract_obsolete_files(Version gc_watermark, const RetainedVersions& retained, Version flushed_version);
+  // The lowest GC watermark at which a file becomes obsolete.
+  Version get_next_collection_gc_watermark(Version flushed_version) const;
 
  private:
   std::vector<std::size_t> list_checkpoint_indexes() const;

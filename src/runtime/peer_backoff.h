@@ -8,16 +8,16 @@ namespace tillerkv {
 
 // The time for which a failed peer is not used again. It doubles while the peer fails soon after each return, because
 // a peer that is only slow passes every probe.
-class Avoidance {
+class PeerBackoff {
  public:
   struct Options {
     Duration min_duration;
     Duration max_duration;
-    // A failure within this time after the end of the previous avoidance is a repeated one.
+    // A failure within this time after the end of the previous backoff is a repeated one.
     Duration repetition_interval;
   };
 
-  explicit Avoidance(const Options& options) : options_(options) {}
+  explicit PeerBackoff(const Options& options) : options_(options) {}
 
   void record_failure(Instant now) {
     const bool is_repeated = now - end_time_ < options_.repetition_interval;

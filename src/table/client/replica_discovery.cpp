@@ -1,4 +1,4 @@
-#include "table/client/log_directory.h"
+#include "table/client/replica_discovery.h"
 
 #include <set>
 
@@ -14,27 +14,27 @@ constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kTickInterval = 1s;
 
 // Requires an unjoined_topology.
-std::uint64_t get_announced_instance_id(const LogDirectory::Replica& replica) {
+std::uint64_t get_announced_instance_id(const ReplicaDiscovery::Replica& replica) {
   return std::max(get_instance_id(*replica.unjoined_topology), replica.link->get_peer().instance_id());
 }
 
 }  // namespace
 
-LogDirectory::LogDirectory(EventLoop& loop, Identity identity, bool is_node,
-                           const std::vector<std::string>& seed_addresses, Handlers handlers)
+ReplicaDiscovery::ReplicaDiscovery(EventLoop& loop, Identity identity, bool is_node,
+                                   const std::vector<std::string>& seed_addresses, Handlers handlers)
     : loop_(loop),
       identity_(std::move(identity)),
       is_node_(is_node),
       handlers_(std::move(handlers)),
       seed_addresses_(seed_addresses),
       introducer_(loop, identity_),
-      seed_probe_(loop, identity_, std::bind_front(&LogDirectory::handle_seed_instance, this)),
+      seed_probe_(loop, identity_, std::bind_front(&ReplicaDiscovery::handle_seed_instance, this)),
       tick_timer_(loop.create_timer([this] { handle_tick(); })) {
   for (const std::string& address : seed_addresses) add_replica(address, /*is_only_seed=*/true);
   tick_timer_->start(kTickInterval);
 }
 
-void LogDirectory::handle_tick() {
+void ReplicaDiscovery::handle_tick() {
   tick_timer_->start(kTickInterval);
   join_instance(/*accepts_minority=*/true);
   update_join_obstacle();
@@ -60,7 +60,7 @@ void LogDirectory::handle_tick() {
   }
 }
 
-bool LogDirectory::is_refused_by_log_quorum() const {
+bool ReplicaDiscovery::is_refused_by_log_quorum() const {
   const auto is_refusing = [this](const std::string& name) {
     const auto entry = replicas_.find(find_address(name));
     return !find_replica(name) && entry != replicas_.end() &&
@@ -69,7 +69,7 @@ bool LogDirectory::is_refused_by_log_quorum() const {
   return std::ranges::count_if(topology_->log_members(), is_refusing) >= get_quorum_size(*topology_);
 }
 
-void LogDirectory::update_seed_links() {
+void ReplicaDiscovery::update_seed_links() {
   const auto renewed_count = std::ranges::count_if(topology_->log_members(), [this](const std::string& name) {
     const Replica* replica = find_replica(name);
     return replica && replica->has_notice && replica->notice.is_member() && !replica->notice.is_vacant();
@@ -92,7 +92,7 @@ void LogDirectory::update_seed_links() {
   }
 }
 
-void LogDirectory::add_replica(const std::string& address, bool is_only_seed) {
+void ReplicaDiscovery::add_replica(const std::string& address, bool is_only_seed) {
   Replica& replica = replicas_[address];
   replica.is_only_seed = is_only_seed && (!replica.link || replica.is_only_seed);
   if (replica.link) return;
@@ -140,7 +140,7 @@ void LogDirectory::add_replica(const std::string& address, bool is_only_seed) {
   replica.link = std::make_unique<Link>(loop_, identity_, address, Service::log, kIdleTimeout, std::move(handlers));
 }
 
-void LogDirectory::handle_notice(Replica& replica, proto::LogNotice& notice) {
+void ReplicaDiscovery::handle_notice(Replica& replica, proto::LogNotice& notice) {
   if (!notice.has_presence()) notice.mutable_presence()->Swap(replica.notice.mutable_presence());
   if (notice.has_topology()) {
     replica.unjoined_topology = std::make_shared<proto::Topology>(std::move(*notice.mutable_topology()));
@@ -151,7 +151,7 @@ void LogDirectory::handle_notice(Replica& replica, proto::LogNotice& notice) {
   topology_ ? adopt_notice(replica) : join_instance(/*accepts_minority=*/false);
 }
 
-bool LogDirectory::may_belong_to_other_cluster(const Replica& replica) const {
+bool ReplicaDiscovery::may_belong_to_other_cluster(const Replica& replica) const {
   const std::uint64_t instance_id = replica.link->get_peer().instance_id();
   const ClusterContext& context = *identity_.context;
   return instance_id != 0 && is_safeguard_enabled("cluster_instance") &&
@@ -161,7 +161,7 @@ bool LogDirectory::may_belong_to_other_cluster(const Replica& replica) const {
 
 // Any cluster with the same cluster ID that knows the address of this process introduces its log members. The seeds say
 // which cluster the operator means.
-Result<void> LogDirectory::check_introduction(const Replica& source) const {
+Result<void> ReplicaDiscovery::check_introduction(const Replica& source) const {
   const proto::Topology& topology = *source.unjoined_topology;
   const std::uint64_t instance_id = get_announced_instance_id(source);
   std::string cause;
@@ -186,7 +186,7 @@ Result<void> LogDirectory::check_introduction(const Replica& source) const {
                     kJoinRefusalPrefix, source.link->get_address(), cause);
 }
 
-void LogDirectory::update_join_obstacle() {
+void ReplicaDiscovery::update_join_obstacle() {
   std::string obstacle;
   for (const auto& [address, replica] : replicas_) {
     if (topology_ || !replica.unjoined_topology) continue;
@@ -197,7 +197,7 @@ void LogDirectory::update_join_obstacle() {
 }
 
 // One seed may be left over from an earlier cluster with the same cluster ID, so the first notice does not decide.
-void LogDirectory::join_instance(bool accepts_minority) {
+void ReplicaDiscovery::join_instance(bool accepts_minority) {
   if (topology_) return;
   ClusterContext& context = *identity_.context;
   std::map<std::uint64_t, int> replica_counts;
@@ -223,7 +223,7 @@ void LogDirectory::join_instance(bool accepts_minority) {
   }
 }
 
-bool LogDirectory::has_seed_of_instance(std::uint64_t instance_id) const {
+bool ReplicaDiscovery::has_seed_of_instance(std::uint64_t instance_id) const {
   return std::ranges::any_of(seed_addresses_, [&](const std::string& address) {
     const auto seed = replicas_.find(address);
     return seed != replicas_.end() && !seed->second.name.empty() &&
@@ -231,14 +231,14 @@ bool LogDirectory::has_seed_of_instance(std::uint64_t instance_id) const {
   });
 }
 
-bool LogDirectory::needs_instance_probe(const std::string& address) const {
+bool ReplicaDiscovery::needs_instance_probe(const std::string& address) const {
   if (!is_node_ || !contains_name(seed_addresses_, address)) return false;
   return is_join_unconfirmed() ||
          (topology_ && !reached_seed_addresses_.contains(address) && !foreign_seed_addresses_.contains(address));
 }
 
 // The seeds now name another cluster, which this node would join after a restart, and which its clients may expect.
-void LogDirectory::handle_seed_instance(const std::string& address, bool is_foreign) {
+void ReplicaDiscovery::handle_seed_instance(const std::string& address, bool is_foreign) {
   if (!is_foreign || identity_.context->has_left_cluster()) return;
   foreign_seed_addresses_.insert(address);
   const bool has_foreign_majority = 2 * foreign_seed_addresses_.size() > seed_addresses_.size();
@@ -252,7 +252,7 @@ void LogDirectory::handle_seed_instance(const std::string& address, bool is_fore
   identity_.context->leave_cluster(address);
 }
 
-void LogDirectory::adopt_notice(Replica& replica) {
+void ReplicaDiscovery::adopt_notice(Replica& replica) {
   ClusterContext& context = *identity_.context;
   if (replica.unjoined_topology) {
     const std::uint64_t instance_id = get_announced_instance_id(replica);
@@ -294,13 +294,13 @@ void LogDirectory::adopt_notice(Replica& replica) {
   if (handlers_.handle_change) handlers_.handle_change();
 }
 
-void LogDirectory::add_known_point(const CommitPoint& point) {
+void ReplicaDiscovery::add_known_point(const CommitPoint& point) {
   const bool is_newer = point.index > known_point_.index;
   merge_point(point);
   if (is_newer) send_history_report();
 }
 
-void LogDirectory::merge_point(const CommitPoint& point) {
+void ReplicaDiscovery::merge_point(const CommitPoint& point) {
   const auto compare_with = [&](const CommitPoint& other) {
     if (are_points_forked(point, other)) record_fork(describe_fork(point, other));
   };
@@ -313,11 +313,11 @@ void LogDirectory::merge_point(const CommitPoint& point) {
   known_point_.advance_to(point);
 }
 
-void LogDirectory::record_fork(const std::string& reason) {
+void ReplicaDiscovery::record_fork(const std::string& reason) {
   if (identity_.context->record_fork(reason)) send_history_report();
 }
 
-void LogDirectory::send_history_report() const {
+void ReplicaDiscovery::send_history_report() const {
   if (known_point_.index == 0) return;
   proto::Message message;
   encode_point(known_point_, *message.mutable_history_report()->mutable_known_point());
@@ -329,7 +329,7 @@ void LogDirectory::send_history_report() const {
   for (const auto& [address, replica] : replicas_) replica.link->send_message(message);
 }
 
-int LogDirectory::rank_replica(const Replica& replica) const {
+int ReplicaDiscovery::rank_replica(const Replica& replica) const {
   const proto::Server* server = topology_ ? find_server(*topology_, replica.name) : nullptr;
   if (!server) return 0;
   const proto::Hello& peer = replica.link->get_peer();
@@ -338,7 +338,7 @@ int LogDirectory::rank_replica(const Replica& replica) const {
                                                                   : 0;
 }
 
-void LogDirectory::select_replicas() {
+void ReplicaDiscovery::select_replicas() {
   const auto previous = selected_replicas_;
   std::erase_if(selected_replicas_, [](const auto& entry) { return entry.second->name.empty(); });
   for (const auto& [address, replica] : replicas_) {
@@ -355,30 +355,30 @@ void LogDirectory::select_replicas() {
   }
 }
 
-void LogDirectory::connect_members(const proto::Topology& topology) {
+void ReplicaDiscovery::connect_members(const proto::Topology& topology) {
   for (const proto::Server& server : topology.servers()) {
     if (is_log_assigned(topology, server.name())) add_replica(resolve_address(server));
   }
 }
 
-void LogDirectory::connect_all_servers(const proto::Topology& topology) {
+void ReplicaDiscovery::connect_all_servers(const proto::Topology& topology) {
   for (const std::string& address : seed_addresses_) add_replica(address, /*is_only_seed=*/true);
   for (const proto::Server& server : topology.servers()) add_replica(resolve_address(server), /*is_only_seed=*/true);
   for (const proto::Server& server : get_present_servers()) add_replica(resolve_address(server), /*is_only_seed=*/true);
 }
 
-const LogDirectory::Replica* LogDirectory::find_replica(std::string_view name) const {
+const ReplicaDiscovery::Replica* ReplicaDiscovery::find_replica(std::string_view name) const {
   const auto entry = selected_replicas_.find(name);
   return entry == selected_replicas_.end() ? nullptr : entry->second;
 }
 
-bool LogDirectory::has_bound_disk(const proto::Server& present_server) const {
+bool ReplicaDiscovery::has_bound_disk(const proto::Server& present_server) const {
   const proto::Server* server = topology_ ? find_server(*topology_, present_server.name()) : nullptr;
   return !server || server->disk_id() == 0 || server->disk_id() == present_server.disk_id();
 }
 
 // Until a process has joined a cluster, it also subscribes to the replicas of others.
-const proto::Presence& LogDirectory::get_presence(const Replica& replica) const {
+const proto::Presence& ReplicaDiscovery::get_presence(const Replica& replica) const {
   if (!replica.has_notice) return proto::Presence::default_instance();
   const bool is_same_cluster =
       topology_ ? are_instances_compatible(replica.link->get_peer().instance_id(), identity_.context->get_instance_id())
@@ -386,7 +386,7 @@ const proto::Presence& LogDirectory::get_presence(const Replica& replica) const 
   return is_same_cluster ? replica.notice.presence() : proto::Presence::default_instance();
 }
 
-const proto::Server* LogDirectory::find_present_server(std::string_view name) const {
+const proto::Server* ReplicaDiscovery::find_present_server(std::string_view name) const {
   const proto::Server* first = nullptr;
   for (const auto& [address, replica] : replicas_) {
     for (const proto::Server& server : get_presence(replica).servers()) {
@@ -400,18 +400,18 @@ const proto::Server* LogDirectory::find_present_server(std::string_view name) co
 
 // A removed replica never receives the record that removes it, so its own claim counts only if it is the newer one.
 // That happens after a restart of all replicas, when little is known to be committed.
-bool LogDirectory::is_log_member(const Replica& replica) const {
+bool ReplicaDiscovery::is_log_member(const Replica& replica) const {
   if (find_replica(replica.name) != &replica) return false;
   if (!topology_) return replica.notice.is_member();
   return contains_name(topology_->log_members(), replica.name) ||
          (replica.notice.is_member() && replica.notice.newest_topology_index() > topology_->index());
 }
 
-void LogDirectory::send_message(std::string_view name, const proto::Message& message) const {
+void ReplicaDiscovery::send_message(std::string_view name, const proto::Message& message) const {
   if (const Replica* replica = find_replica(name)) replica->link->send_message(message);
 }
 
-std::string LogDirectory::find_address(std::string_view name) const {
+std::string ReplicaDiscovery::find_address(std::string_view name) const {
   const Replica* replica = find_replica(name);
   if (replica && has_bound_disk(describe_server(replica->link->get_peer()))) return replica->link->get_address();
   const proto::Server* present = find_present_server(name);
@@ -421,12 +421,12 @@ std::string LogDirectory::find_address(std::string_view name) const {
   return server ? server->address() : "";
 }
 
-std::string LogDirectory::resolve_address(const proto::Server& server) const {
+std::string ReplicaDiscovery::resolve_address(const proto::Server& server) const {
   const std::string address = find_address(server.name());
   return address.empty() ? server.address() : address;
 }
 
-std::uint64_t LogDirectory::get_highest_base_index() const {
+std::uint64_t ReplicaDiscovery::get_highest_base_index() const {
   std::uint64_t index = 0;
   for (const auto& [address, replica] : replicas_) {
     if (replica.has_notice) index = std::max(index, replica.notice.base_index());
@@ -434,7 +434,7 @@ std::uint64_t LogDirectory::get_highest_base_index() const {
   return index;
 }
 
-std::vector<proto::Server> LogDirectory::get_present_servers() const {
+std::vector<proto::Server> ReplicaDiscovery::get_present_servers() const {
   std::map<std::string_view, const proto::Server*> by_name;
   for (const auto& [address, replica] : replicas_) {
     for (const proto::Server& server : get_presence(replica).servers()) {
@@ -450,7 +450,7 @@ std::vector<proto::Server> LogDirectory::get_present_servers() const {
   return servers;
 }
 
-std::vector<proto::Server> LogDirectory::get_ignored_servers() const {
+std::vector<proto::Server> ReplicaDiscovery::get_ignored_servers() const {
   const std::vector<proto::Server> present_servers = get_present_servers();
   std::vector<proto::Server> servers;
   for (const auto& [address, replica] : replicas_) {
@@ -464,7 +464,7 @@ std::vector<proto::Server> LogDirectory::get_ignored_servers() const {
   return servers;
 }
 
-std::vector<std::string> LogDirectory::get_node_addresses() const {
+std::vector<std::string> ReplicaDiscovery::get_node_addresses() const {
   // A node would forward commits to any leader among them.
   if (!topology_) return {};
   std::set<std::string_view> addresses;

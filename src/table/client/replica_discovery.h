@@ -17,7 +17,7 @@ namespace tillerkv {
 
 // A process's view of the table service: links to the log replicas, and what their notices report. It joins the process
 // to a cluster instance, selects one process for each name, and passes evidence of a fork between the replicas.
-class LogDirectory {
+class ReplicaDiscovery {
  public:
   // All are optional.
   struct Handlers {
@@ -41,8 +41,8 @@ class LogDirectory {
 
   // `seed_addresses` are table servers. The other log replicas are found from the topology. While the lease is
   // held, a node closes its links to the seeds that hold no log, whose traffic would grow with nodes times servers.
-  LogDirectory(EventLoop& loop, Identity identity, bool is_node, const std::vector<std::string>& seed_addresses,
-               Handlers handlers);
+  ReplicaDiscovery(EventLoop& loop, Identity identity, bool is_node, const std::vector<std::string>& seed_addresses,
+                   Handlers handlers);
 
   // The newest topology that is known to be committed; null before the first notice that has one.
   const TopologyPtr& get_topology() const { return topology_; }

@@ -8,12 +8,12 @@ namespace tillerkv {
 
 // Reads ahead, from the other log replicas, the committed records that one replica lacks and the lease holder no longer
 // has in memory. It uses a connection of its own, so it delays no acknowledgement, and buffers two follower windows.
-class ReplicaRefill {
+class ReplicaCatchUp {
  public:
   // Calls `handle_input` when records or a base have arrived.
-  ReplicaRefill(EventLoop& loop, const LogDirectory& directory, std::uint64_t next_index,
-                const CommitPoint& commit_point, std::uint64_t catch_up_window_bytes,
-                std::function<void()> handle_input);
+  ReplicaCatchUp(EventLoop& loop, const ReplicaDiscovery& directory, std::uint64_t next_index,
+                 const CommitPoint& commit_point, std::uint64_t catch_up_window_bytes,
+                 std::function<void()> handle_input);
 
   // Returns, once, the base that precedes the buffered records, if it is after `sent_index`. Fails if the records
   // before it are not known to be trimmed; the refill is then unusable. `trim_index` and `commit_index` are the lease
@@ -24,7 +24,7 @@ class ReplicaRefill {
   const LogRecord* find_record(std::uint64_t index);
 
  private:
-  const LogDirectory& directory_;
+  const ReplicaDiscovery& directory_;
   std::function<void()> handle_input_;
   std::optional<proto::LogBase> base_;
   std::deque<LogRecordPtr> records_;

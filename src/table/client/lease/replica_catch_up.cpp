@@ -1,4 +1,4 @@
-#include "table/client/lease/replica_refill.h"
+#include "table/client/lease/replica_catch_up.h"
 
 #include <algorithm>
 #include <limits>
@@ -11,9 +11,9 @@ constexpr std::uint64_t kMinWindowBytes = std::uint64_t{512} << 10;
 
 }  // namespace
 
-ReplicaRefill::ReplicaRefill(EventLoop& loop, const LogDirectory& directory, std::uint64_t next_index,
-                             const CommitPoint& commit_point, std::uint64_t catch_up_window_bytes,
-                             std::function<void()> handle_input)
+ReplicaCatchUp::ReplicaCatchUp(EventLoop& loop, const ReplicaDiscovery& directory, std::uint64_t next_index,
+                               const CommitPoint& commit_point, std::uint64_t catch_up_window_bytes,
+                               std::function<void()> handle_input)
     : directory_(directory),
       handle_input_(std::move(handle_input)),
       follower_(loop, directory,
@@ -38,8 +38,8 @@ ReplicaRefill::ReplicaRefill(EventLoop& loop, const LogDirectory& directory, std
   follower_.add_commit_hint(commit_point);
 }
 
-Result<std::optional<proto::LogBase>> ReplicaRefill::take_base(std::uint64_t sent_index, std::uint64_t trim_index,
-                                                               std::uint64_t commit_index) {
+Result<std::optional<proto::LogBase>> ReplicaCatchUp::take_base(std::uint64_t sent_index, std::uint64_t trim_index,
+                                                                std::uint64_t commit_index) {
   std::optional<proto::LogBase> base = std::exchange(base_, std::nullopt);
   if (!base || base->point().index() <= sent_index) return std::nullopt;
   // A source also skips the records that it cannot read, but only trimmed ones are stored in the shard replicas.
@@ -50,7 +50,7 @@ Result<std::optional<proto::LogBase>> ReplicaRefill::take_base(std::uint64_t sen
                     max_index);
 }
 
-const LogRecord* ReplicaRefill::find_record(std::uint64_t index) {
+const LogRecord* ReplicaCatchUp::find_record(std::uint64_t index) {
   while (!records_.empty() && records_.front()->get_header().index < index) records_.pop_front();
   if (records_.empty()) follower_.set_paused(false);
   return !records_.empty() && records_.front()->get_header().index == index ? records_.front().get() : nullptr;
