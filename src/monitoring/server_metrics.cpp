@@ -94,7 +94,7 @@ std::string format_shard_metrics(const proto::ShardStatus& status) {
   const auto missing_count = std::ranges::count(status.shards(), 0, &proto::ShardReport::readable_from);
   MetricWriter writer;
   writer.add_value("shard_applied_version", "The newest readable version.", applied.version());
-  writer.add_value("shard_horizon_version", "The oldest readable version.", status.horizon());
+  writer.add_value("shard_horizon_version", "The oldest readable version.", status.gc_watermark());
   writer.add_value("shard_apply_lag_versions", "Committed versions that are not applied.",
                    subtract_saturating(status.announced_point().version(), applied.version()));
   writer.add_value("shard_apply_lag_records", "Committed log records that are not applied.", lag_records);

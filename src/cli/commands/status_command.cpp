@@ -67,7 +67,7 @@ Json describe_table(const std::string& name, const TableState& table, const prot
     json.update(
         {{"applied_version", table.shard->applied_point().version()},
          {"flushed_index", table.shard->flushed_index()},
-         {"gc_watermark", table.shard->gc_watermark()},
+         {"horizon", table.shard->gc_watermark()},
          {"copying_shard_count", std::ranges::count(table.shard->shards(), 0U, &proto::ShardReport::readable_from)},
          {"copied_bytes", table.shard->copied_bytes()},
          {"disk_bytes", table.shard->disk_bytes()},
