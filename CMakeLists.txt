@@ -17,6 +17,7 @@ if(TILLERKV_SANITIZERS)
   add_link_options(-fsanitize=${TILLERKV_SANITIZERS})
 endif()
 
+include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)
 find_package(Threads REQUIRED)
 # In dependency order: a directory uses only those before it. A project that embeds this one gets only the client.

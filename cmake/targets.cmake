@@ -4,6 +4,7 @@ function(tillerkv_add_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   add_library(tillerkv_${name} STATIC ${sources})
   target_link_libraries(tillerkv_${name} PUBLIC ${ARGN})
+  tillerkv_use_precompiled_headers(tillerkv_${name} tillerkv_library_headers)
 endfunction()
 
 # Adds the GoogleTest executable <name>_test from every source file below the current directory.
@@ -12,6 +13,7 @@ function(tillerkv_add_test name)
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
+  tillerkv_use_precompiled_headers(${name}_test tillerkv_test_headers)
   add_test(NAME ${name} COMMAND ${name}_test)
 endfunction()
 

@@ -3,6 +3,8 @@
 
 # Checkouts of one commit then share the entries of ccache.
 export CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1
+# For the precompiled headers. The depend mode also saves a preprocessor run for each cache miss.
+export CCACHE_SLOPPINESS=pch_defines,time_macros CCACHE_PCH_EXTSUM=1 CCACHE_DEPEND=1
 
 # Installs the missing packages among those that standard input lists.
 install_packages() {

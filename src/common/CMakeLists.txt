@@ -5,5 +5,5 @@ foreach(name absl_raw_hash_set absl_hashtablez_sampler absl_hash absl_city absl_
 endforeach()
 tillerkv_add_library(common ${abseil_libraries} Threads::Threads)
 target_include_directories(tillerkv_common PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
-target_compile_definitions(tillerkv_common PUBLIC FMT_HEADER_ONLY XXH_INLINE_ALL
+target_compile_definitions(tillerkv_common PUBLIC XXH_INLINE_ALL
                            $<$<BOOL:${TILLERKV_TEST_HOOKS}>:TILLERKV_TEST_HOOKS>)
