@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <expected>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -29,6 +30,8 @@ enum class ErrorCode : std::uint32_t {
   outcome_discarded = 21,
   sequence_reused = 22,
   session_fenced = 23,
+  session_owned = 24,  // Another live owner lease owns the client ID.
+  lease_ended = 25,
 
   invalid_argument = 30,
   too_large = 31,
@@ -51,6 +54,16 @@ enum class ErrorCode : std::uint32_t {
 // Returns the name of the enumerator.
 std::string_view get_error_name(ErrorCode code);
 
+// An owner lease at one version; see OwnerLease.
+struct LeaseRecord {
+  std::uint64_t id = 0;
+  std::string name;
+  std::string value;
+  bool is_live = false;
+
+  bool operator==(const LeaseRecord&) const = default;
+};
+
 struct Error {
   ErrorCode code = ErrorCode::invalid_argument;
   std::string message;
@@ -64,6 +77,8 @@ struct Error {
   // conflict: the read range [conflict_begin, conflict_end) that was overwritten.
   std::string conflict_begin;
   std::string conflict_end;
+  // session_owned: the lease that owns the client ID.
+  std::shared_ptr<const LeaseRecord> owner;
 };
 
 template <typename T>

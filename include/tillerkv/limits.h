@@ -19,5 +19,9 @@ inline constexpr std::size_t kMaxClientIdBytes = 255;
 // Per session; see SessionOptions.
 inline constexpr std::size_t kMaxCacheRangeCount = 64;
 inline constexpr std::size_t kMaxPipelineDepth = 256;
+// Owner leases. The count is that of a cluster's live ones.
+inline constexpr std::size_t kMaxLeaseNameBytes = 255;
+inline constexpr std::size_t kMaxLeaseValueBytes = 4096;
+inline constexpr std::size_t kMaxLeaseCount = 10'000;
 
 }  // namespace tillerkv

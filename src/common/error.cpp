@@ -30,6 +30,10 @@ std::string_view get_error_name(ErrorCode code) {
       return "sequence_reused";
     case ErrorCode::session_fenced:
       return "session_fenced";
+    case ErrorCode::session_owned:
+      return "session_owned";
+    case ErrorCode::lease_ended:
+      return "lease_ended";
     case ErrorCode::invalid_argument:
       return "invalid_argument";
     case ErrorCode::too_large:
