@@ -12,6 +12,7 @@ namespace tillerkv {
 struct NodeOptions {
   std::string cluster_id;
   std::string address;  // At which other processes reach this one.
+  std::string zone;     // Empty: the node is its own failure domain.
   std::vector<std::string> table_addresses;
   StoreOptions store;
   LeaderOptions leader;

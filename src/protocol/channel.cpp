@@ -53,6 +53,7 @@ Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const 
   hello.set_cluster_id(identity.cluster_id);
   hello.set_name(identity.name);
   hello.set_address(identity.address);
+  hello.set_zone(identity.zone);
   hello.set_incarnation(identity.incarnation);
   if (!is_client_) hello.set_server_protocol_version(kServerProtocolVersion);
   hello.set_idle_timeout_ms(to_milliseconds(idle_timeout));

@@ -27,6 +27,7 @@ struct Identity {
   // Whether the first instance must come from a peer without Hello.refusal. False for clients that request a status.
   bool requires_service = false;
   std::shared_ptr<ClusterContext> context = std::make_shared<ClusterContext>();
+  std::string zone;
 };
 
 // The result of a message handler for a message type that it does not accept.

@@ -1,5 +1,6 @@
 #include "protocol/topology.h"
 
+#include <map>
 #include <set>
 
 #include "common/test_hooks.h"
@@ -43,6 +44,7 @@ proto::Server describe_server(const proto::Hello& peer) {
   proto::Server server;
   server.set_name(peer.name());
   server.set_address(peer.address());
+  server.set_zone(peer.zone());
   server.set_disk_id(get_newest_disk_id(peer));
   return server;
 }
@@ -98,10 +100,15 @@ proto::Topology create_initial_topology(std::span<const proto::Server> servers, 
   proto::Topology topology;
   topology.set_index(kGenesisPoint.index);
   proto::Shard& shard = *topology.add_shards();
+  std::map<std::string, int> domain_server_counts;
+  std::multimap<int, std::string> names_by_rank;  // The rank of a server is its index within its failure domain.
   for (const auto& server : servers) {
     *topology.add_servers() = server;
-    if (topology.log_members_size() < log_member_count) topology.add_log_members(server.name());
-    if (shard.replicas_size() < kShardReplicaCount) shard.add_replicas(server.name());
+    names_by_rank.emplace(domain_server_counts[get_failure_domain(server)]++, server.name());
+  }
+  for (const auto& [rank, name] : names_by_rank) {
+    if (topology.log_members_size() < log_member_count) topology.add_log_members(name);
+    if (shard.replicas_size() < kShardReplicaCount) shard.add_replicas(name);
   }
   return topology;
 }

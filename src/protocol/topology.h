@@ -41,6 +41,14 @@ inline bool is_log_assigned(const proto::Topology& topology, std::string_view se
   return contains_name(topology.log_members(), server_name) || topology.log_learner() == server_name;
 }
 
+// Returns the name of the servers that can fail together with `server`: its zone, or without one "server NAME".
+inline std::string get_failure_domain(const proto::Server& server) {
+  return server.zone().empty() ? "server " + server.name() : server.zone();
+}
+
+// Returns whether two processes with these `--zone` values are in one zone. Processes without a zone share none.
+inline bool is_same_zone(std::string_view left, std::string_view right) { return !left.empty() && left == right; }
+
 // Never 0.
 inline std::uint64_t get_instance_id(const proto::Topology& topology) {
   return std::max(topology.instance_id(), kProvisionalInstanceId);
@@ -57,7 +65,7 @@ bool descends_from_bound_disk(const proto::Server& server, const proto::Hello& p
 bool is_disk_admissible(const proto::Topology& topology, const proto::Hello& peer, const proto::LogStatus& status);
 // Returns the ID that only the process that sent `peer` and its verified successors have; 0 if it is no table server.
 std::uint64_t get_newest_disk_id(const proto::Hello& peer);
-// Returns the name, the address and the newest disk ID in `peer`.
+// Returns the name, the address, the zone and the newest disk ID in `peer`.
 proto::Server describe_server(const proto::Hello& peer);
 
 // Returns the epoch and the index of the last record. An election adopts the log with the highest, and its topology.
@@ -74,7 +82,8 @@ int find_shard_index(const proto::Topology& topology, std::string_view key);
 std::string_view get_shard_end(const proto::Topology& topology, int shard_index);
 
 Result<void> validate_topology(const proto::Topology& topology);
-// Returns the topology of a new cluster: the first `log_member_count` servers hold the log, the first three one shard.
+// Returns the topology of a new cluster: `log_member_count` servers hold the log, and three hold one shard. They are
+// the first of `servers` that use the failure domains evenly.
 proto::Topology create_initial_topology(std::span<const proto::Server> servers, int log_member_count);
 
 }  // namespace tillerkv

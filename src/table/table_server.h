@@ -18,6 +18,7 @@ struct TableOptions {
   std::string cluster_id;
   std::string name;     // Unique in the cluster, and the same after a restart.
   std::string address;  // At which other processes reach this one.
+  std::string zone;     // Empty: the server is its own failure domain.
   std::vector<std::string> table_addresses;
   LogOptions log;
   ShardOptions shard;

@@ -15,6 +15,7 @@ std::string serialize_membership(proto::Topology topology) {
   for (proto::Server& server : *topology.mutable_servers()) {
     server.clear_address();
     server.clear_disk_id();
+    server.clear_zone();
   }
   topology.clear_instance_id();
   return topology.SerializeAsString();

@@ -54,6 +54,11 @@ void add_cluster_command(CLI::App& app) {
   command.add_option("--tables", arguments->table_count, "Table server count; by default 3, or as in the last run")
       ->check(CLI::Range(1, 1000))
       ->default_str("");
+  command
+      .add_option("--zones", arguments->zone_count,
+                  "Assign zone-0, zone-1, ... to the servers in turn; by default none, or as in the last run")
+      ->check(CLI::Range(0, 1000))
+      ->default_str("");
   add_log_replicas_option(command, arguments->log_replica_count);
   command.add_option("--data-dir", arguments->directory, "Directory for data and logs; existing data is reused")
       ->check(check_local_path);

@@ -44,6 +44,7 @@ Result<ExitCode> run_node(const CLI::App& command, NodeArguments arguments, bool
   if (!host) return std::unexpected(host.error());
   arguments.options.cluster_id = arguments.server.cluster_id;
   arguments.options.address = *address;
+  arguments.options.zone = arguments.server.zone;
   arguments.options.table_addresses = arguments.server.table_addresses;
   NodeServer server(**host, arguments.options);
   MetricsEndpoint metrics;

@@ -44,6 +44,8 @@ void add_server_options(CLI::App& command, ServerArguments& arguments, Duration&
                      "Address for other processes; by default --listen");
   MetricsEndpoint::add_option(command, arguments.metrics_address);
   add_identifier_option(command, "--cluster-id", arguments.cluster_id, "The same on every server")->required();
+  add_identifier_option(command, "--zone", arguments.zone,
+                        "Failure domain, such as an availability zone; by default the server alone");
   add_addresses_option(command, "--tables", arguments.table_addresses, "Table servers; list all that hold the log")
       ->required();
   add_duration_option(command, "--lease-ms", lease_duration, 1ms, "Time after which a stuck leader is replaced");

@@ -14,6 +14,7 @@ struct ServerArguments {
   std::string advertised_address;  // Empty: listen_address.
   std::string metrics_address;     // Empty: no HTTP endpoint.
   std::string cluster_id;
+  std::string zone;
   std::vector<std::string> table_addresses;
   std::size_t max_client_count = ConnectionLimits().max_client_count;
   std::uint32_t busy_poll_us = 0;  // See HostOptions::busy_poll_duration.

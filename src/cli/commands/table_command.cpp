@@ -96,6 +96,7 @@ Result<ExitCode> run_table(const CLI::App& command, TableArguments arguments, bo
   TableOptions& options = arguments.options;
   options.cluster_id = arguments.server.cluster_id;
   options.address = *address;
+  options.zone = arguments.server.zone;
   options.shard.version_retention = std::max(options.shard.version_retention, kMinVersionRetention);
   options.table_addresses = arguments.server.table_addresses;
   if (options.log.storage.directory.empty()) options.log.storage.directory = arguments.data_directory + "/log";

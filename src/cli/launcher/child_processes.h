@@ -13,6 +13,7 @@ struct ChildProcess {
   std::string role;  // "node" or "table".
   std::string name;
   std::string address;
+  std::string zone;             // Empty if there is none.
   std::string metrics_address;  // Empty if there is none.
   std::string data_directory;   // Empty for a node.
   std::string log_path;         // Receives standard output and standard error.

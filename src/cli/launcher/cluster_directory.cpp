@@ -36,7 +36,8 @@ Result<ClusterRecord> load_cluster_record(const std::string& directory) {
       return make_error(ErrorCode::invalid_argument, "{} has format_version {}, and this program reads {}", path,
                         json.at("format_version").dump(), kFormatVersion);
     }
-    return ClusterRecord{json.at("cluster_id"), json.at("table_count"), json.at("is_initialized")};
+    return ClusterRecord{json.at("cluster_id"), json.at("table_count"), json.at("is_initialized"),
+                         json.value("zone_count", 0)};
   } catch (const Json::exception& error) {
     return make_error(ErrorCode::corruption, "cannot read {}: {}", path, error.what());
   }
@@ -47,6 +48,7 @@ Result<void> save_cluster_record(const std::string& directory, const ClusterReco
                    {{"format_version", kFormatVersion},
                     {"cluster_id", record.cluster_id},
                     {"table_count", record.table_count},
+                    {"zone_count", record.zone_count},
                     {"is_initialized", record.is_initialized}});
 }
 
@@ -56,6 +58,7 @@ Result<void> save_process_list(const std::string& directory, const std::vector<C
     list.push_back({{"role", child.role},
                     {"name", child.name},
                     {"address", child.address},
+                    {"zone", child.zone.empty() ? Json() : Json(child.zone)},
                     {"metrics_address", child.metrics_address.empty() ? Json() : Json(child.metrics_address)},
                     {"pid", child.pid},
                     {"data_dir", child.data_directory.empty() ? Json() : Json(child.data_directory)},

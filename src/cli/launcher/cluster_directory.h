@@ -14,6 +14,7 @@ struct ClusterRecord {
   int table_count = 3;
   // Set before the first node starts. From then on, empty table directories are lost disks, not a new cluster.
   bool is_initialized = false;
+  int zone_count = 0;
 };
 
 // Returns a record with a new cluster ID if `directory` holds no cluster.

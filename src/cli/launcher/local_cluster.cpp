@@ -49,6 +49,7 @@ Result<void> probe_commit_path(const std::string& address) {
 
 LocalCluster::LocalCluster(const ClusterArguments& arguments, ClusterRecord record)
     : arguments_(arguments), record_(std::move(record)) {
+  record_.zone_count = arguments.zone_count.value_or(record_.zone_count);
   int port = arguments.base_port;
   while (std::ssize(node_addresses_) < arguments.node_count)
     node_addresses_.push_back(fmt::format("127.0.0.1:{}", port++));
@@ -97,6 +98,10 @@ Result<void> LocalCluster::start_server(const std::string& role, int index) {
           fmt::format("{}", fmt::join(table_addresses_, ",")),
           "--lease-ms",
           std::to_string(to_milliseconds(arguments_.lease_duration))};
+  if (record_.zone_count > 0) {
+    child.zone = fmt::format("zone-{}", index % record_.zone_count);
+    argv.insert(argv.end(), {"--zone", child.zone});
+  }
   if (arguments_.uses_tls) argv.insert(argv.end(), {"--tls-dir", arguments_.get_tls_directory() + "/server"});
   if (arguments_.has_metrics) {
     child.metrics_address = metrics_addresses_[(is_table ? arguments_.node_count : 0) + index];

@@ -1,6 +1,8 @@
 // A whole cluster on this machine, one process per server.
 #pragma once
 
+#include <optional>
+
 #include "cli/launcher/cluster_directory.h"
 #include "table/client/store_options.h"
 
@@ -8,7 +10,8 @@ namespace tillerkv::cli {
 
 struct ClusterArguments {
   int node_count = 3;
-  int table_count = 0;  // 0: as in the last run.
+  int table_count = 0;            // 0: as in the last run.
+  std::optional<int> zone_count;  // By default as in the last run.
   int log_replica_count = 0;
   int base_port = 7100;
   bool has_metrics = false;

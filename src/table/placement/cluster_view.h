@@ -41,6 +41,8 @@ struct ServerView {
   std::string address;
   // Not 0: the connected process has this newest disk ID, and the topology binds another one.
   std::uint64_t unbound_disk_id = 0;
+  // The zone of the connected process.
+  std::string zone;
 };
 
 struct ShardUsage {

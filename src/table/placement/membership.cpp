@@ -263,10 +263,10 @@ void plan_server_list(const ClusterView& view, proto::Topology& next) {
     server->set_outage_ms(view.get_server(server->name()).recorded_outage_ms);
     server->set_log_outage_ms(view.get_server(server->name()).recorded_log_outage_ms);
     // Only an open connection proves an address: the log replicas may still report an earlier one.
-    if (const ServerView& state = view.get_server(server->name());
-        state.is_connected && state.unbound_disk_id == 0 && state.address != server->address()) {
-      count_probe("server_address_changed");
+    if (const ServerView& state = view.get_server(server->name()); state.is_connected && state.unbound_disk_id == 0) {
+      if (state.address != server->address()) count_probe("server_address_changed");
       server->set_address(state.address);
+      server->set_zone(state.zone);
     }
     ++server;
   }

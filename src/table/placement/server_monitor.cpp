@@ -138,7 +138,8 @@ ServerView ServerMonitor::create_view() const {
           .flushed_index = flushed_index_,
           .status = is_bound ? status_with_shards_ : nullptr,
           .address = status_ ? link_->get_address() : "",
-          .unbound_disk_id = unbound_disk_id};
+          .unbound_disk_id = unbound_disk_id,
+          .zone = status_ ? link_->get_peer().zone() : ""};
 }
 
 }  // namespace tillerkv

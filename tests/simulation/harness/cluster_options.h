@@ -19,6 +19,7 @@ struct ClusterOptions {
   int log_member_count = 3;
   int spare_table_count = 0;
   int node_count = 3;
+  int zone_count = 0;  // Table server i and node i are in "zone-{i % zone_count}". 0: no server has a zone.
   TableOptions table;
   NodeOptions node;
   MemoryRowStoreOptions rows;

@@ -12,15 +12,20 @@ constexpr Duration kRestartDelay = 200ms;
 
 SimulatedCluster::SimulatedCluster(SimulatedNetwork& network, ClusterOptions options)
     : network_(network), scheduler_(network.get_scheduler()), options_(std::move(options)) {
+  const auto get_zone = [this](int index) {
+    return options_.zone_count == 0 ? "" : fmt::format("zone-{}", index % options_.zone_count);
+  };
   std::vector<std::string> table_addresses;
   for (int index = 0; index < options_.table_count + options_.spare_table_count; ++index) {
     Machine& table = tables_.emplace_back(scheduler_, fmt::format("table{}", index), /*is_table=*/true);
     table.disk.get_faults().sync_latency = options_.sync_latency;
+    table.zone = get_zone(index);
     machines_.push_back(&table);
     if (index < options_.table_count) table_addresses.push_back(table.address);
   }
   for (int index = 0; index < options_.node_count; ++index) {
     machines_.push_back(&nodes_.emplace_back(scheduler_, fmt::format("node{}", index), /*is_table=*/false));
+    nodes_.back().zone = get_zone(index);
   }
   for (Machine* machine : machines_) machine->table_addresses = table_addresses;
 }
@@ -34,6 +39,7 @@ Machine& SimulatedCluster::add_duplicate(const Machine& table) {
   Machine& duplicate =
       duplicates_.emplace_back(scheduler_, table.name, /*is_table=*/true, static_cast<int>(duplicates_.size()) + 2);
   duplicate.table_addresses = table.table_addresses;
+  duplicate.zone = table.zone;
   return duplicate;
 }
 
@@ -50,6 +56,7 @@ void SimulatedCluster::start_process(Machine& machine) {
     options.commit_point_hash = std::hash<std::string_view>();
     options.cluster_id = kClusterId;
     options.address = machine.address;
+    options.zone = machine.zone;
     options.table_addresses = machine.table_addresses;
     machine.node_server = std::make_unique<NodeServer>(*machine.host, std::move(options));
     return true;
@@ -61,6 +68,7 @@ bool SimulatedCluster::open_table(Machine& table) {
   options.cluster_id = kClusterId;
   options.name = table.name;
   options.address = table.address;
+  options.zone = table.zone;
   options.table_addresses = table.table_addresses;
   options.log.storage.directory = "/data/log";
   options.log.marker_directory = kVolatileDirectory;
@@ -144,6 +152,12 @@ void SimulatedCluster::replace_disk(Machine& table, const DiskCopy& copy) {
   table.rows = copy.rows;
 }
 
+std::vector<Machine*> SimulatedCluster::list_zone_machines(std::string_view zone) const {
+  std::vector<Machine*> machines = machines_;
+  std::erase_if(machines, [&](const Machine* machine) { return machine->zone != zone; });
+  return machines;
+}
+
 Machine* SimulatedCluster::find_machine(std::string_view name_or_address) const {
   for (Machine* machine : machines_) {
     if (machine->name == name_or_address || machine->address == name_or_address) return machine;
@@ -156,6 +170,7 @@ proto::Topology SimulatedCluster::get_initial_topology() const {
   for (std::size_t index = 0; index < servers.size(); ++index) {
     servers[index].set_name(tables_[index].name);
     servers[index].set_address(tables_[index].address);
+    servers[index].set_zone(tables_[index].zone);
   }
   proto::Topology topology = create_initial_topology(servers, options_.log_member_count);
   topology.set_instance_id(instance_id_);

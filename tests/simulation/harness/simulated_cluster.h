@@ -30,6 +30,7 @@ struct Machine {
   const std::string name;
   const std::string address;
   const bool is_table;
+  std::string zone;  // The --zone of its next process.
   SimulatedFileSystem disk;
   MemoryRowState rows;
   RowFaults row_faults;
@@ -76,6 +77,7 @@ class SimulatedCluster {
   std::deque<Machine>& get_tables() { return tables_; }
   std::deque<Machine>& get_nodes() { return nodes_; }
   const std::vector<Machine*>& get_machines() const { return machines_; }
+  std::vector<Machine*> list_zone_machines(std::string_view zone) const;
   // Accepts a name or an address. Returns null for anything else, such as a client.
   Machine* find_machine(std::string_view name_or_address) const;
   const ClusterOptions& get_options() const { return options_; }
