@@ -114,7 +114,7 @@ class LoadNode {
 };
 
 // Encodes each batch as a log record, and reports it as committed in the next iteration of the loop.
-class EncodingStore final : public Store {
+class EncodingStore final : public FencedLog, public RowReader, public Administration {
  public:
   EncodingStore(EventLoop& loop, std::function<void(const CommitPoint&)> handle_commit)
       : loop_(loop), handle_commit_(std::move(handle_commit)) {}
@@ -123,37 +123,24 @@ class EncodingStore final : public Store {
     LogRecordPtr record = LogRecord::create({kBase.epoch, ++last_index_, last_version, history_time_ms}, entries, {});
     loop_.post([this, record = std::move(record)] { handle_commit_(record->get_header().get_point()); });
   }
-  const std::string& get_throttle_reason() const override { return throttle_reason_; }
-  const proto::RestoreState& get_restore_state() const override { return proto::RestoreState::default_instance(); }
+  RestoreState get_restore_state() const override { return {}; }
 
   // The pipeline calls none of these for commits of cached client IDs.
-  const LeaseView& get_lease_view() const override { std::abort(); }
-  std::vector<std::string> get_node_addresses() const override { std::abort(); }
+  const RecordHeader& get_epoch_start() const override { std::abort(); }
   CommitPoint get_commit_point() const override { std::abort(); }
-  std::uint64_t acquire_lease(bool /*is_successor*/) override { std::abort(); }
-  void release_lease(const std::string& /*successor*/) override { std::abort(); }
   std::uint64_t confirm_lease() override { std::abort(); }
   void set_standbys(std::vector<std::string> /*addresses*/) override { std::abort(); }
-  std::optional<Error> find_write_error() const override { std::abort(); }
-  Result<void> execute_admin(const proto::AdminRequest& /*request*/) override { std::abort(); }
-  void follow_log(std::uint64_t /*next_index*/, std::size_t /*tail_bytes*/) override { std::abort(); }
-  void stop_following() override { std::abort(); }
-  Duration get_latency() const override { std::abort(); }
-  void read_rows(proto::ReadRequest /*request*/, ReadCallback /*callback*/) override { std::abort(); }
+  void read_rows(RowQuery /*query*/, Callback /*callback*/) override { std::abort(); }
   void pin_version(Version /*version*/, std::uint64_t /*holder_id*/) override { std::abort(); }
   void release_pin(Version /*version*/, std::uint64_t /*holder_id*/) override { std::abort(); }
-  Result<std::uint64_t> add_watch(const KeyRange& /*range*/, WatchCallback /*callback*/) override { std::abort(); }
-  std::unique_ptr<SubscriptionSource> create_subscription_source(SubscriptionSource::ReplySender /*sender*/) override {
-    return nullptr;
-  }
-  void cancel_watch(std::uint64_t /*id*/) override { std::abort(); }
-  void describe_store(proto::NodeStatus& /*status*/) const override { std::abort(); }
+  Result<void> append_restore_state(const RestoreState& /*state*/) override { std::abort(); }
+  Result<void> execute_command(std::string_view /*command*/) override { std::abort(); }
+  StoreStatus get_status() const override { std::abort(); }
 
  private:
   EventLoop& loop_;
   std::function<void(const CommitPoint&)> handle_commit_;
   std::uint64_t last_index_ = kBase.index;
-  std::string throttle_reason_;
 };
 
 struct Sample {
@@ -170,8 +157,12 @@ class Leader {
   Leader(Host& host, std::uint32_t client_count)
       : loop_(host.create_loop("lease")),
         resolver_(options_, kBase, make_executor(host.create_loop("index"))),
-        store_(loop_, [this](const CommitPoint& point) { pipeline_.handle_commit(point); }),
-        pipeline_(loop_, store_, options_, resolver_, kBase.get_point(),
+        store_(loop_,
+               [this](const CommitPoint& point) {
+                 commit_point_ = point;
+                 pipeline_.handle_commit();
+               }),
+        pipeline_(loop_, store_, store_, store_, options_, resolver_, commit_point_,
                   [this](OriginId origin, PendingReply& reply) { channels_.send_output(origin, std::move(reply)); }),
         channels_(host, loop_, options_.io_thread_count, Service::peer, {}, kIdleTimeout, Role::server,
                   {.handle_open = [](ChannelId, const proto::Hello&) {},
@@ -215,6 +206,7 @@ class Leader {
   LeaderOptions options_;
   EventLoop& loop_;
   Resolver resolver_;
+  CommitPoint commit_point_ = kBase.get_point();
   EncodingStore store_;
   CommitPipeline pipeline_;
   ChannelHub<PeerCodec> channels_;

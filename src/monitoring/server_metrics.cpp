@@ -41,7 +41,7 @@ void add_topology_metrics(const proto::Topology& topology, MetricWriter& writer)
   writer.add_value("cluster_moving_shards", "Shards that are being copied to a new replica.",
                    std::ranges::count_if(topology.shards(), &proto::Shard::incoming_size));
   writer.add_value("cluster_restore_incomplete", "1 while a restore is running or interrupted.",
-                   is_restore_incomplete(topology.restore()));
+                   decode_restore_state(topology.restore()).is_in_progress());
 }
 
 }  // namespace

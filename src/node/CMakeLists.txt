@@ -1,1 +1,1 @@
-tillerkv_add_library(node tillerkv_leader tillerkv_table_client)
+tillerkv_add_library(node tillerkv_leader)

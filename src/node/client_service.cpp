@@ -1,8 +1,8 @@
 #include "node/client_service.h"
 
 #include "common/test_hooks.h"
+#include "node/read_messages.h"
 #include "protocol/pins.h"
-#include "protocol/restore_state.h"
 #include "protocol/validation.h"
 
 namespace tillerkv {
@@ -18,15 +18,15 @@ constexpr std::uint32_t kMaxReadTimeoutMs = 10'000;
 constexpr std::size_t kMaxDelayedCount = 65'536;
 constexpr std::size_t kMaxDelayedBytes = std::size_t{64} << 20;
 
-Result<void> relay_pins(const proto::Message& message, Store& store) {
+Result<void> relay_pins(const proto::Message& message, RowReader& rows) {
   const proto::PinRequest& request = message.pin_request();
   if (std::cmp_greater(std::max(request.versions_size(), request.releases_size()), kMaxPinsPerClient)) {
     return reject_message(message);
   }
   for (int index = 0; index < request.versions_size(); ++index) {
-    store.pin_version(request.versions(index), get_holder_id(request.holder_ids(), index));
+    rows.pin_version(request.versions(index), get_holder_id(request.holder_ids(), index));
   }
-  for (const auto& release : request.releases()) store.release_pin(release.version(), release.holder_id());
+  for (const auto& release : request.releases()) rows.release_pin(release.version(), release.holder_id());
   return {};
 }
 
@@ -61,7 +61,7 @@ void ClientService::handle_open(Channel& channel) {
   const proto::Hello& peer = channel.get_peer();
   if (peer.instance_id() != 0 && peer.instance_id() == context_.get_instance_id() &&
       authenticator_.is_authentic(peer.known_point())) {
-    store_.add_known_point(decode_point(peer.known_point()));
+    store_.get_log_reader().add_known_point(decode_point(peer.known_point()));
   }
   if (!context_.has_left_cluster()) channel.send_message(node_list_);
 }
@@ -82,7 +82,7 @@ Result<void> ClientService::handle_message(ChannelId id, Channel& channel, proto
     case proto::Message::kSubscriptionRequest:
       return subscriptions_.handle_request(id, message.subscription_request());
     case proto::Message::kPinRequest:
-      return relay_pins(message, store_);
+      return relay_pins(message, store_.get_row_reader());
     case proto::Message::kNodeStatusRequest:
       return statuses_.handle_request(id, message.node_status_request());
     default:
@@ -101,9 +101,9 @@ void ClientService::describe_service(proto::NodeStatus& status) const {
 void ClientService::handle_commit(ChannelId id, Channel& channel, proto::Message& message) {
   Result<void> validation = validate_commit_request(message.commit_request(), channel.get_peer_role());
   // The leader would refuse it too, but the client would then not know that the commit cannot take effect.
-  if (const proto::RestoreState& restore = store_.get_restore_state();
-      is_restore_incomplete(restore) && message.commit_request().kind() != proto::CommitRequest::ADMIN) {
-    validation = std::unexpected(make_restore_refusal(restore));
+  if (const RestoreState restore = administration_.get_restore_state();
+      restore.is_in_progress() && message.commit_request().kind() != proto::CommitRequest::ADMIN) {
+    validation = std::unexpected(restore.make_refusal());
   }
   if (validation) return forwarder_.submit_request(channels_, id, std::move(message));
   proto::Message reply;
@@ -117,13 +117,13 @@ void ClientService::handle_read(ChannelId id, Channel& channel, proto::ReadReque
   if (const Result<void> validation = validate_read_request(request, channel.get_peer_role()); !validation) {
     return refuse_read(id, request, validation.error());
   }
-  const proto::RestoreState& restore = store_.get_restore_state();
-  if (is_restore_incomplete(restore)) return refuse_read(id, request, make_restore_refusal(restore));
-  if (request.version() != 0 && request.version() < restore.first_version()) {
+  const RestoreState restore = administration_.get_restore_state();
+  if (restore.is_in_progress()) return refuse_read(id, request, restore.make_refusal());
+  if (request.version() != 0 && request.version() < restore.first_version) {
     return refuse_read(
         id, request,
         format_error(ErrorCode::transaction_too_old, "version {} is below {}, at which the restore ended",
-                     request.version(), restore.first_version()));
+                     request.version(), restore.first_version));
   }
   if (request.timeout_ms() == 0 || request.timeout_ms() > kMaxReadTimeoutMs) request.set_timeout_ms(kMaxReadTimeoutMs);
   if (!request.starts_transaction() ||
@@ -165,7 +165,7 @@ void ClientService::release_delayed_reads() {
 
 // A point from a client serves only that client's read: the node adopts points from servers alone.
 void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
-  known_point_.advance_to(store_.get_commit_point());
+  known_point_.advance_to(store_.get_log_reader().get_commit_point());
   if (request.known_point().index() <= known_point_.index) {
     encode_point(known_point_, *request.mutable_known_point());
   } else if (!authenticator_.is_authentic(request.known_point())) {
@@ -183,28 +183,30 @@ void ClientService::start_read(ChannelId id, proto::ReadRequest request) {
   const Instant window_end_time = needs_slot ? admission_window_.end_time : Instant::max();
   admission_window_.pending_read_count += needs_slot;
   if (needs_slot) forwarder_.record_transaction_start();
-  const auto send_reply = [this, id, request_id, window_end_time](proto::ReadReply& reply) {
+  const auto send_reply = [this, id, request_id, window_end_time](Result<RowSet>& rows) {
     if (window_end_time == admission_window_.end_time) --admission_window_.pending_read_count;
-    // The node's topology may be absent or obsolete when the read arrives, and the replica's is that of its rows.
-    if (!reply.has_error() &&
-        (reply.is_partial_restore() || is_partially_restored(store_.get_restore_state(), reply.version()))) {
-      reply.Clear();
-      encode_error(format_error(ErrorCode::unavailable, "the shard replica holds an incomplete restore"),
-                   *reply.mutable_error());
+    // The node's restore state may be obsolete when the read arrives.
+    if (rows && (rows->is_partial_restore || administration_.get_restore_state().is_partial_at(rows->version))) {
+      rows = make_error(ErrorCode::unavailable, "the shard replica holds an incomplete restore");
     }
-    read_error_count_ += reply.has_error();
-    if (!reply.has_error()) known_point_.advance_to(decode_point(reply.known_point()));
+    proto::Message message;
+    proto::ReadReply& reply = *message.mutable_read_reply();
+    if (rows) {
+      known_point_.advance_to(rows->known_point);
+      encode_rows(std::move(*rows), reply);
+    } else {
+      ++read_error_count_;
+      encode_error(rows.error(), *reply.mutable_error());
+    }
     authenticator_.encode_tagged_point(known_point_, *reply.mutable_known_point());
     reply.set_id(request_id);
-    proto::Message message;
-    *message.mutable_read_reply() = std::move(reply);
     channels_.send_message(id, message);
   };
-  if (!is_latency_sample(++started_read_count_)) return read_limiter_.read_rows(id, std::move(request), send_reply);
-  read_limiter_.read_rows(id, std::move(request),
-                          [this, send_reply, start_time = loop_.get_time()](proto::ReadReply& reply) {
+  if (!is_latency_sample(++started_read_count_)) return read_limiter_.read_rows(id, take_query(request), send_reply);
+  read_limiter_.read_rows(id, take_query(request),
+                          [this, send_reply, start_time = loop_.get_time()](Result<RowSet>& rows) {
                             read_latency_.add_duration(loop_.get_time() - start_time);
-                            send_reply(reply);
+                            send_reply(rows);
                           });
 }
 
@@ -224,11 +226,11 @@ void ClientService::refuse_read(ChannelId id, const proto::ReadRequest& request,
 void ClientService::update_node_list() {
   if (context_.has_left_cluster()) return;
   node_list_timer_->start(kNodeListInterval);
-  const std::vector<std::string> addresses = store_.get_node_addresses();
+  const std::vector<std::string> addresses = store_.get_node_registry().get_node_addresses();
   auto& listed = *node_list_.mutable_node_list()->mutable_addresses();
   if (addresses.empty() || std::equal(addresses.begin(), addresses.end(), listed.begin(), listed.end())) return;
   // A node without a quorum may see only the nodes on its side of a partition, and its clients need the others.
-  if (!listed.empty() && !store_.get_lease_view().is_reachable) return;
+  if (!listed.empty() && !store_.get_lease().get_view().is_reachable) return;
   listed.Assign(addresses.begin(), addresses.end());
   channels_.broadcast_message(node_list_);
 }

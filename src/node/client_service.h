@@ -42,13 +42,14 @@ class ClientService {
   EventLoop& loop_;
   const ClusterContext& context_;
   Store& store_;
+  const Administration& administration_ = store_.get_administration();
   CommitForwarder& forwarder_;
   CommitPoint& known_point_;
   PointAuthenticator& authenticator_;
   ChannelServer channels_;
   StatusService statuses_;
-  WatchService watches_{loop_, store_, channels_, authenticator_};
-  ReadLimiter read_limiter_{loop_, channels_, std::bind_front(&Store::read_rows, &store_)};
+  WatchService watches_{loop_, store_.get_watch_source(), store_.get_lease(), channels_, authenticator_};
+  ReadLimiter read_limiter_{loop_, channels_, store_.get_row_reader()};
   SubscriptionService subscriptions_{store_, channels_, authenticator_};
   proto::Message node_list_;
   AdmissionQueue delayed_reads_;

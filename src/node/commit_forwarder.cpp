@@ -41,12 +41,12 @@ bool is_deletion(const proto::CommitRequest& request) {
 
 }  // namespace
 
-CommitForwarder::CommitForwarder(EventLoop& loop, Store& store, CommitPoint& known_point,
+CommitForwarder::CommitForwarder(EventLoop& loop, RowReader& rows, CommitPoint& known_point,
                                  PointAuthenticator& authenticator)
     : loop_(loop),
       known_point_(known_point),
       authenticator_(authenticator),
-      outcomes_(store, known_point),
+      outcomes_(rows, known_point),
       send_timer_(loop.create_timer([this] { send_requests(); })),
       batch_timer_(loop.create_timer([this] { send_requests(); })),
       tick_timer_(loop.create_timer([this] { handle_tick(); })) {}

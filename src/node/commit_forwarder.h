@@ -28,7 +28,7 @@ class CommitForwarder {
   using Sender = std::function<void(const proto::Message&)>;
 
   // `known_point` is the node's; replies advance and carry it.
-  CommitForwarder(EventLoop& loop, Store& store, CommitPoint& known_point, PointAuthenticator& authenticator);
+  CommitForwarder(EventLoop& loop, RowReader& rows, CommitPoint& known_point, PointAuthenticator& authenticator);
 
   // Sends one reply to channel `id` of `channels`, within request.timeout_ms or 10 s. `message` is a valid request.
   void submit_request(const ChannelServer& channels, ChannelId id, proto::Message message);

@@ -42,7 +42,7 @@ LeaderLocator::LeaderLocator(EventLoop& loop, const Identity& identity, Store& s
 }
 
 void LeaderLocator::connect_holders_and_standbys() {
-  const LeaseView& view = store_.get_lease_view();
+  const LeaseView& view = store_.get_lease().get_view();
   for (const auto* addresses : {&view.holder_addresses, &view.standbys}) {
     for (const std::string& address : *addresses) connect_peer(address);
   }
@@ -50,7 +50,7 @@ void LeaderLocator::connect_holders_and_standbys() {
 
 void LeaderLocator::handle_view_change() {
   connect_holders_and_standbys();
-  for (const std::string& address : store_.get_lease_view().holder_addresses) {
+  for (const std::string& address : store_.get_lease().get_view().holder_addresses) {
     if (const auto peer = peers_.find(address); peer != peers_.end()) peer->second.link->connect_now();
   }
 }
@@ -85,7 +85,7 @@ void LeaderLocator::connect_peer(const std::string& address, bool is_tunnel) {
 }
 
 void LeaderLocator::connect_tunnel() {
-  std::vector<std::string> addresses = identity_.context->get_log_addresses();
+  std::vector<std::string> addresses = store_.get_node_registry().get_tunnel_addresses();
   // An existing tunnel must expire, because it may lead to an earlier holder.
   std::erase_if(addresses, [this](const std::string& address) { return peers_.contains(address); });
   if (addresses.empty()) return;
@@ -101,7 +101,8 @@ Result<void> LeaderLocator::handle_message(Peer& peer, proto::Message& message) 
   } else if (message.has_announcement()) {
     known_point_.advance_to(decode_point(message.announcement().known_point()));
     if (const std::uint64_t epoch = message.announcement().released_epoch(); epoch != 0) {
-      store_.forward_release(epoch, peer.link->get_peer());
+      const proto::Hello& holder = peer.link->get_peer();
+      store_.get_lease().forward_release(epoch, holder.address(), holder.incarnation());
     }
     if (message.announcement().is_broadcast()) return {};
     peer.announcement = std::move(*message.mutable_announcement());
@@ -150,28 +151,25 @@ void LeaderLocator::handle_tick() {
   connect_holders_and_standbys();
   connect_peer(route_.address);
   const bool has_route = !route_.address.empty() && !peers_.at(route_.address).is_suspected;
-  if (has_route || store_.get_lease_view().is_vacant) routed_time_ = now;
+  if (has_route || store_.get_lease().get_view().is_vacant) routed_time_ = now;
   if (has_route && !peers_.at(route_.address).is_tunnel) relay_search_count_ = 0;
   if (now - routed_time_ >= kRelaySearchInterval) {
     routed_time_ = now;
-    const std::vector<std::string> addresses = store_.get_node_addresses();
+    const std::vector<std::string> addresses = store_.get_node_registry().get_node_addresses();
     if (!addresses.empty()) connect_peer(addresses[loop_.draw_random() % addresses.size()]);
     if (++relay_search_count_ > kRelaySearchesBeforeTunnel) connect_tunnel();
   }
   std::erase_if(peers_, [&](const auto& entry) { return now - entry.second.last_use_time > kUnusedLinkLifetime; });
   update_route();
-  if (store_.get_lease_view().holder_addresses.empty()) publish_known_point();
+  if (store_.get_lease().get_view().holder_addresses.empty()) publish_known_point();
 }
 
 // A leader that died may have told only this node of its last commit. A read carries the point to the store, so that
 // other nodes can read that version even if no election succeeds. The report prevents one by old copies.
 void LeaderLocator::publish_known_point() {
-  if (known_point_.index <= store_.get_commit_point().index) return;
-  store_.add_known_point(known_point_);
-  proto::ReadRequest request;
-  encode_point(known_point_, *request.mutable_known_point());
-  request.set_timeout_ms(to_milliseconds(kTickInterval));
-  store_.read_rows(std::move(request), [](proto::ReadReply&) {});
+  if (known_point_.index <= store_.get_log_reader().get_commit_point().index) return;
+  store_.get_log_reader().add_known_point(known_point_);
+  store_.get_row_reader().read_rows({.known_point = known_point_, .timeout = kTickInterval}, [](Result<RowSet>&) {});
 }
 
 const proto::Announcement& LeaderLocator::get_announcement(const std::string& address) const {

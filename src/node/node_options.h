@@ -1,11 +1,9 @@
 #pragma once
 
 #include <string>
-#include <vector>
 
 #include "leader/leader_options.h"
 #include "node/point_authenticator.h"
-#include "table/client/store_options.h"
 
 namespace tillerkv {
 
@@ -13,8 +11,6 @@ struct NodeOptions {
   std::string cluster_id;
   std::string address;  // At which other processes reach this one.
   std::string zone;     // Empty: the node is its own failure domain.
-  std::vector<std::string> table_addresses;
-  StoreOptions store;
   LeaderOptions leader;
   KeyedHash commit_point_hash;
 };

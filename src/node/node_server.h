@@ -5,13 +5,18 @@
 #include "node/node_options.h"
 #include "protocol/channel.h"
 #include "runtime/host.h"
+#include "store/store.h"
 
 namespace tillerkv {
+
+// Returns a Store that runs on `loop` for the process `identity`. It may do slow work on `background_loop`.
+using StoreFactory =
+    std::function<std::unique_ptr<Store>(EventLoop& loop, EventLoop& background_loop, const Identity& identity)>;
 
 // An engine node: serves reads, forwards commits and stands for election. It has no durable state.
 class NodeServer {
  public:
-  NodeServer(Host& host, NodeOptions options);
+  NodeServer(Host& host, NodeOptions options, const StoreFactory& create_store);
   ~NodeServer();
 
   // Hands over the lease if the node holds it, then calls `handle_done` on one of the node's loops. Thread-safe.

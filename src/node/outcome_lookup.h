@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "client.pb.h"
+#include "common/keys.h"
 #include "leader/outcomes/scoped_reader.h"
 #include "protocol/conversions.h"
 
@@ -15,7 +17,7 @@ class OutcomeLookup {
   using Callback = std::move_only_function<void(proto::CommitReply* reply)>;
 
   // `known_point` is the node's. Reads advance it.
-  OutcomeLookup(Store& store, CommitPoint& known_point) : reader_(store), known_point_(known_point) {}
+  OutcomeLookup(RowReader& rows, CommitPoint& known_point) : reader_(rows), known_point_(known_point) {}
 
   // Calls `callback` once, unless this object is destroyed first. `request` is valid, and lives as long as `callback`.
   void find_outcome(const proto::CommitRequest& request, Callback callback);

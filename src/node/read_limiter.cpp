@@ -1,8 +1,6 @@
 #include "node/read_limiter.h"
 
 #include "common/test_hooks.h"
-#include "protocol/conversions.h"
-#include "table/client/reads/read_router_options.h"
 
 namespace tillerkv {
 namespace {
@@ -24,38 +22,36 @@ constexpr std::size_t kMaxWaitingBytes = std::size_t{128} << 20;
 constexpr std::size_t kWaitingReadOverheadBytes = 256;
 constexpr std::size_t kRangeOverheadBytes = 128;
 
-std::size_t measure_request(const proto::ReadRequest& request) {
-  return request.ByteSizeLong() + kWaitingReadOverheadBytes + kRangeOverheadBytes * request.ranges_size();
-}
-
-std::size_t measure_reply(const proto::ReadReply& reply) {
-  std::size_t bytes = reply.values().size();
-  for (const proto::RangeReply& range : reply.ranges()) bytes += range.rows().size();
+std::size_t measure_query(const RowQuery& query) {
+  std::size_t bytes = query.keys.size() + kWaitingReadOverheadBytes;
+  for (const RowScan& scan : query.scans) bytes += scan.begin.size() + scan.end.size() + kRangeOverheadBytes;
   return bytes;
 }
 
-void refuse_read(Store::ReadCallback& callback, const Error& error) {
+std::size_t measure_rows(const RowSet& rows) {
+  std::size_t bytes = rows.values.size();
+  for (const ScannedRows& scan : rows.scans) bytes += scan.rows.size();
+  return bytes;
+}
+
+void refuse_read(RowReader::Callback& callback, const Error& error) {
   count_probe("client_read_refused_for_memory");
-  proto::ReadReply reply;
-  encode_error(error, *reply.mutable_error());
-  callback(reply);
+  Result<RowSet> refusal = std::unexpected(error);
+  callback(refusal);
 }
 
 }  // namespace
 
-ReadLimiter::ReadLimiter(EventLoop& loop, const ChannelServer& channels, ReadFunction start_read)
-    : loop_(loop),
-      channels_(channels),
-      start_read_(std::move(start_read)),
-      timer_(loop.create_timer([this] { release_reads(); })) {}
+ReadLimiter::ReadLimiter(EventLoop& loop, const ChannelServer& channels, RowReader& rows)
+    : loop_(loop), channels_(channels), rows_(rows), timer_(loop.create_timer([this] { release_reads(); })) {}
 
-void ReadLimiter::read_rows(ChannelId id, proto::ReadRequest request, Store::ReadCallback callback) {
+void ReadLimiter::read_rows(ChannelId id, RowQuery query, RowReader::Callback callback) {
   const Instant now = loop_.get_time();
   Client& client = clients_[id];
   const auto backlog = backlogs_.find(id);
   const std::size_t waiting_count = backlog == backlogs_.end() ? 0 : backlog->second.reads.size();
   if (waiting_count == 0 && can_start_read(id, client, now)) {
-    return start_read(id, client, std::move(request), std::move(callback));
+    return start_read(id, client, std::move(query), std::move(callback));
   }
   if (waiting_count >= kMaxWaitingCount || waiting_bytes_ >= kMaxWaitingBytes ||
       (waiting_count > 0 && backlog->second.request_bytes >= kMaxWaitingBytes / 2)) {
@@ -63,12 +59,12 @@ void ReadLimiter::read_rows(ChannelId id, proto::ReadRequest request, Store::Rea
         callback, format_error(ErrorCode::overloaded, "reads of {} bytes wait for earlier replies", waiting_bytes_));
   }
   count_probe("client_read_delayed");
-  const std::size_t request_bytes = measure_request(request);
-  const Instant deadline = now + std::chrono::milliseconds(request.timeout_ms());
+  const std::size_t request_bytes = measure_query(query);
+  const Instant deadline = now + query.timeout;
   waiting_bytes_ += request_bytes;
   Backlog& updated = update_backlog(id);
   updated.request_bytes += request_bytes;
-  updated.reads.push_back({std::move(request), std::move(callback), deadline, request_bytes});
+  updated.reads.push_back({std::move(query), std::move(callback), deadline, request_bytes});
 }
 
 void ReadLimiter::handle_close(ChannelId id) { clients_.erase(id); }
@@ -77,7 +73,7 @@ bool ReadLimiter::is_backlogged(ChannelId id) const {
   const auto backlog = backlogs_.find(id);
   if (backlog == backlogs_.end() || backlog->second.reads.empty()) return false;
   const WaitingRead& oldest = backlog->second.reads.front();
-  return loop_.get_time() - (oldest.deadline - std::chrono::milliseconds(oldest.request.timeout_ms())) >= kPeriod;
+  return loop_.get_time() - (oldest.deadline - oldest.query.timeout) >= kPeriod;
 }
 
 bool ReadLimiter::can_start_read(ChannelId id, Client& client, Instant now) const {
@@ -98,41 +94,39 @@ bool ReadLimiter::exceeds_share(const Client& client) const {
   const auto exceeds_limit = [this](std::size_t usage, std::size_t total_usage, std::size_t limit) {
     return total_usage >= limit / 4 * 3 && usage * clients_.size() >= limit / 4;
   };
-  static const ReadRouterOptions kStoreLimits;
-  return exceeds_limit(client.request_count, request_count_, kStoreLimits.max_pending_count) ||
-         exceeds_limit(client.request_bytes, request_bytes_, kStoreLimits.max_pending_bytes);
+  return exceeds_limit(client.request_count, request_count_, RowReader::kMaxPendingCount) ||
+         exceeds_limit(client.request_bytes, request_bytes_, RowReader::kMaxPendingBytes);
 }
 
-void ReadLimiter::start_read(ChannelId id, Client& client, proto::ReadRequest&& request,
-                             Store::ReadCallback&& callback) {
+void ReadLimiter::start_read(ChannelId id, Client& client, RowQuery&& query, RowReader::Callback&& callback) {
   ++client.current_count;
-  const std::size_t request_bytes = measure_request(request);
+  const std::size_t request_bytes = measure_query(query);
   ++client.request_count;
   client.request_bytes += request_bytes;
   ++request_count_;
   request_bytes_ += request_bytes;
-  start_read_(std::move(request), [this, id, request_bytes, period_index = client.period_index,
-                                   callback = std::move(callback)](proto::ReadReply& reply) mutable {
+  rows_.read_rows(std::move(query), [this, id, request_bytes, period_index = client.period_index,
+                                     callback = std::move(callback)](Result<RowSet>& rows) mutable {
     --request_count_;
     request_bytes_ -= request_bytes;
     if (const auto entry = clients_.find(id); entry != clients_.end()) {
       --entry->second.request_count;
       entry->second.request_bytes -= request_bytes;
     }
-    handle_reply(id, period_index, reply, callback);
+    handle_reply(id, period_index, rows, callback);
   });
 }
 
-void ReadLimiter::handle_reply(ChannelId id, std::int64_t period_index, proto::ReadReply& reply,
-                               Store::ReadCallback& callback) {
+void ReadLimiter::handle_reply(ChannelId id, std::int64_t period_index, Result<RowSet>& rows,
+                               RowReader::Callback& callback) {
   const auto entry = clients_.find(id);
   const Channel* channel = channels_.find_channel(id);
-  if (entry == clients_.end() || !channel) return callback(reply);
+  if (entry == clients_.end() || !channel) return callback(rows);
   Client& client = entry->second;
   if (period_index == client.period_index) --client.current_count;
   if (period_index + 1 == client.period_index) --client.previous_count;
-  const std::size_t reply_bytes = measure_reply(reply);
-  if (!reply.has_error()) {
+  const std::size_t reply_bytes = rows ? measure_rows(*rows) : 0;
+  if (rows) {
     client.expected_reply_bytes =
         (client.expected_reply_bytes * (kReplySizeSampleCount - 1) + reply_bytes) / kReplySizeSampleCount;
   }
@@ -141,7 +135,7 @@ void ReadLimiter::handle_reply(ChannelId id, std::int64_t period_index, proto::R
   if (unsent_bytes > kMaxUnsentBytes || (is_large && unsent_bytes_ > kMaxTotalUnsentBytes && unsent_bytes > 0)) {
     return refuse_read(callback, format_error(ErrorCode::overloaded, "{} reply bytes are unsent", unsent_bytes));
   }
-  callback(reply);
+  callback(rows);
   if (is_large) update_backlog(id);
   // The reply may have made room for a waiting read.
   if (backlogs_.contains(id)) timer_->start(Duration::zero());
@@ -171,10 +165,10 @@ void ReadLimiter::release_reads() {
       if (is_abandoned) {
         refuse_read(read.callback,
                     format_error(ErrorCode::overloaded, "the read waited for earlier replies for timeout_ms={}",
-                                 read.request.timeout_ms()));
+                                 to_milliseconds(read.query.timeout)));
       } else {
-        read.request.set_timeout_ms(std::max<std::int64_t>(1, to_milliseconds(read.deadline - now)));
-        start_read(id, client->second, std::move(read.request), std::move(read.callback));
+        read.query.timeout = read.deadline - now;
+        start_read(id, client->second, std::move(read.query), std::move(read.callback));
       }
     }
     if (!backlog.reads.empty() || backlog.unsent_bytes >= kMinBacklogBytes) {

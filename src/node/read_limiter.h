@@ -4,7 +4,7 @@
 #include <map>
 
 #include "protocol/channel_server.h"
-#include "store/store.h"
+#include "store/row_reader.h"
 
 namespace tillerkv {
 
@@ -12,13 +12,11 @@ namespace tillerkv {
 // reads of one client then neither fill the node's memory nor queue ahead of other clients' on a table server.
 class ReadLimiter {
  public:
-  using ReadFunction = std::function<void(proto::ReadRequest, Store::ReadCallback)>;
+  ReadLimiter(EventLoop& loop, const ChannelServer& channels, RowReader& rows);
 
-  ReadLimiter(EventLoop& loop, const ChannelServer& channels, ReadFunction start_read);
-
-  // As Store::read_rows, for the client on channel `id`; `callback` sends the reply there. It may be called from inside
-  // this call, with `overloaded`. Requires: request.timeout_ms is not 0.
-  void read_rows(ChannelId id, proto::ReadRequest request, Store::ReadCallback callback);
+  // As RowReader::read_rows, for the client on channel `id`; `callback` sends the reply there. It may be called from
+  // inside this call, with `overloaded`.
+  void read_rows(ChannelId id, RowQuery query, RowReader::Callback callback);
   void handle_close(ChannelId id);
   // Whether the client's reads wait for longer than its first replies take to show that they are small.
   bool is_backlogged(ChannelId id) const;
@@ -27,8 +25,8 @@ class ReadLimiter {
   static constexpr std::size_t kInitialReplyBytes = std::size_t{128} << 10;
 
   struct WaitingRead {
-    proto::ReadRequest request;
-    Store::ReadCallback callback;
+    RowQuery query;
+    RowReader::Callback callback;
     Instant deadline;
     std::size_t request_bytes;
   };
@@ -54,14 +52,14 @@ class ReadLimiter {
 
   bool can_start_read(ChannelId id, Client& client, Instant now) const;
   bool exceeds_share(const Client& client) const;
-  void start_read(ChannelId id, Client& client, proto::ReadRequest&& request, Store::ReadCallback&& callback);
-  void handle_reply(ChannelId id, std::int64_t period_index, proto::ReadReply& reply, Store::ReadCallback& callback);
+  void start_read(ChannelId id, Client& client, RowQuery&& query, RowReader::Callback&& callback);
+  void handle_reply(ChannelId id, std::int64_t period_index, Result<RowSet>& rows, RowReader::Callback& callback);
   Backlog& update_backlog(ChannelId id);
   void release_reads();
 
   EventLoop& loop_;
   const ChannelServer& channels_;
-  ReadFunction start_read_;
+  RowReader& rows_;
   std::map<ChannelId, Client> clients_;
   // Of the clients with waiting reads or many unsent bytes.
   std::map<ChannelId, Backlog> backlogs_;

@@ -31,13 +31,16 @@ Result<void> validate_request(const proto::SubscriptionRequest& request) {
 }  // namespace
 
 SubscriptionService::SubscriptionService(Store& store, const ChannelServer& channels, PointAuthenticator& authenticator)
-    : channels_(channels),
-      authenticator_(authenticator),
-      source_(store.create_subscription_source(std::bind_front(&SubscriptionService::send_reply, this))) {}
+    : channels_(channels), authenticator_(authenticator), source_(store.create_subscription_source(*this)) {}
 
 Result<void> SubscriptionService::handle_request(ChannelId channel_id, const proto::SubscriptionRequest& request) {
   RETURN_IF_ERROR(validate_request(request));
-  source_->handle_request(channel_id, request);
+  if (request.ends_stream()) {
+    source_->end_stream(channel_id, request.stream_id());
+  } else if (!request.cancelled_ids().empty()) {
+    source_->cancel_subscriptions(channel_id, request.stream_id(), request.cancelled_ids());
+  }
+  if (!request.subscriptions().empty()) source_->add_subscriptions(channel_id, request.subscriptions());
   return {};
 }
 
@@ -54,18 +57,46 @@ bool SubscriptionService::is_client_too_slow(ChannelId channel_id, const Channel
   return channel.get_queued_bytes() > kMaxUnsentBytes || total_bytes > kMaxTotalUnsentBytes;
 }
 
-bool SubscriptionService::send_reply(ChannelId channel_id, proto::SubscriptionReply& reply) {
+void SubscriptionService::handle_routes(ChannelId channel_id, SubscriptionRoutes& routes) {
+  proto::Message message;
+  proto::SubscriptionRoutes& output = *message.mutable_subscription_reply()->mutable_routes();
+  for (SubscriptionRoutes::Route& route : routes.routes) {
+    proto::SubscriptionRoutes::Route& encoded = *output.add_routes();
+    encoded.set_stream_id(route.stream_id);
+    encoded.set_ids(std::move(route.ids));
+  }
+  for (SubscriptionRoutes::Split& split : routes.splits) {
+    proto::SubscriptionRoutes::Split& encoded = *output.add_splits();
+    encoded.set_id(split.id);
+    for (std::string& key : split.keys) encoded.add_keys(std::move(key));
+  }
+  channels_.send_message(channel_id, message);
+}
+
+bool SubscriptionService::handle_update(ChannelId channel_id, StreamUpdate& update) {
   Channel* channel = channels_.find_channel(channel_id);
   if (!channel) return false;
-  if (reply.updates_size() > 0 && is_client_too_slow(channel_id, *channel)) {
+  if (is_client_too_slow(channel_id, *channel)) {
     count_probe("subscription_client_too_slow");
     return false;
   }
-  if (reply.has_point()) authenticator_.encode_tagged_point(decode_point(reply.point()), *reply.mutable_point());
   proto::Message message;
-  *message.mutable_subscription_reply() = std::move(reply);
+  proto::SubscriptionReply& reply = *message.mutable_subscription_reply();
+  authenticator_.encode_tagged_point(update.point, *reply.mutable_point());
+  proto::StreamUpdate& encoded = *reply.add_updates();
+  encoded.set_stream_id(update.stream_id);
+  if (!update.ended_ids.empty()) encoded.set_ended_ids(std::move(update.ended_ids));
+  if (!update.writes.empty()) encoded.set_writes(std::move(update.writes));
+  if (!update.resumed_ids.empty()) encoded.set_resumed_ids(std::move(update.resumed_ids));
+  if (!update.started_ids.empty()) encoded.set_started_ids(std::move(update.started_ids));
   channel->send_message(message);
   return true;
+}
+
+void SubscriptionService::handle_stream_end(ChannelId channel_id, std::uint64_t stream_id) {
+  proto::Message message;
+  message.mutable_subscription_reply()->add_ended_stream_ids(stream_id);
+  channels_.send_message(channel_id, message);
 }
 
 }  // namespace tillerkv

@@ -10,7 +10,7 @@
 namespace tillerkv {
 
 // Connects the subscriptions of clients to the store. It validates requests, and ends the streams of a slow client.
-class SubscriptionService {
+class SubscriptionService : private SubscriptionSource::Listener {
  public:
   SubscriptionService(Store& store, const ChannelServer& channels, PointAuthenticator& authenticator);
 
@@ -18,7 +18,9 @@ class SubscriptionService {
   void handle_close(ChannelId channel_id) { source_->remove_client(channel_id); }
 
  private:
-  bool send_reply(ChannelId channel_id, proto::SubscriptionReply& reply);
+  void handle_routes(ChannelId channel_id, SubscriptionRoutes& routes) override;
+  bool handle_update(ChannelId channel_id, StreamUpdate& update) override;
+  void handle_stream_end(ChannelId channel_id, std::uint64_t stream_id) override;
   bool is_client_too_slow(ChannelId channel_id, const Channel& channel);
 
   const ChannelServer& channels_;

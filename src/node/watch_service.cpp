@@ -14,13 +14,14 @@ constexpr std::size_t kMaxRegistrationCount = 1'000'000;
 
 }  // namespace
 
-WatchService::WatchService(EventLoop& loop, Store& store, const ChannelServer& channels,
+WatchService::WatchService(EventLoop& loop, WatchSource& source, const Lease& lease, const ChannelServer& channels,
                            PointAuthenticator& authenticator)
     : loop_(loop),
-      store_(store),
+      source_(source),
+      lease_(lease),
       channels_(channels),
       authenticator_(authenticator),
-      slice_timer_(loop.create_timer([this] { run_slice(); })),
+      slice_timer_(loop.create_timer([this] { process_slice(); })),
       isolation_timer_(loop.create_timer([this] { check_isolation(); })) {}
 
 void WatchService::handle_request(ChannelId channel_id, const proto::WatchRequest& request) {
@@ -28,9 +29,7 @@ void WatchService::handle_request(ChannelId channel_id, const proto::WatchReques
   if (client.watches.contains(request.id())) cancel_watch(client, request.id());
   if (request.is_cancellation()) return;
   if (const Result<void> result = add_watch(channel_id, client, request); !result) {
-    proto::WatchReply reply;
-    encode_error(result.error(), *reply.mutable_error());
-    send_reply(channel_id, request.id(), reply);
+    send_reply(channel_id, request.id(), std::unexpected(result.error()));
   }
 }
 
@@ -48,22 +47,23 @@ Result<void> WatchService::add_watch(ChannelId channel_id, Client& client, const
   RETURN_IF_ERROR(client.quota.check_capacity(bound_bytes));
   RETURN_IF_ERROR(quota_.check_capacity(bound_bytes));
   const KeyRange range{request.begin(), request.end()};
-  const std::size_t shard_count = store_.count_shards(range);
-  if (client.registration_count + shard_count > kMaxRegistrationCount) {
+  const std::size_t registration_count = source_.count_registrations(range);
+  if (client.registration_count + registration_count > kMaxRegistrationCount) {
     return make_error(ErrorCode::overloaded, "the client's watches have {} shard registrations; the limit is {}",
                       client.registration_count, kMaxRegistrationCount);
   }
-  if (!client.limiter.take_tokens(loop_.get_time(), shard_count, bound_bytes)) {
+  if (!client.limiter.take_tokens(loop_.get_time(), registration_count, bound_bytes)) {
     return make_error(ErrorCode::overloaded, "the client exceeds the rate limit of watch registrations");
   }
   const Result<std::uint64_t> store_id =
-      store_.add_watch(range, [this, channel_id, &client, id = request.id()](proto::WatchReply& reply) {
+      source_.add_watch(range, [this, channel_id, &client, id = request.id()](const Result<WatchEvent>& event) {
         if (client.is_closed) return;
-        reply.is_registered() ? send_reply(channel_id, id, reply) : handle_ending(channel_id, client, id, reply);
+        event && event->is_registration ? send_reply(channel_id, id, event)
+                                        : handle_ending(channel_id, client, id, event);
       });
   RETURN_IF_ERROR(store_id);
-  client.watches[request.id()] = {*store_id, bound_bytes, shard_count};
-  client.registration_count += shard_count;
+  client.watches[request.id()] = {*store_id, bound_bytes, registration_count};
+  client.registration_count += registration_count;
   client.quota.add_watch(bound_bytes);
   quota_.add_watch(bound_bytes);
   if (!isolation_timer_->is_pending()) isolation_timer_->start(kIsolationCheckInterval);
@@ -75,25 +75,24 @@ Result<void> WatchService::add_watch(ChannelId channel_id, Client& client, const
 void WatchService::check_isolation() {
   const bool has_watches = quota_.get_count() > 0;
   if (has_watches) isolation_timer_->start(kIsolationCheckInterval);
-  const bool is_isolated = has_watches && !store_.get_lease_view().is_reachable;
+  const bool is_isolated = has_watches && !lease_.get_view().is_reachable;
   if (!std::exchange(was_isolated_, is_isolated) || !is_isolated) return;
-  proto::WatchReply reply;
-  encode_error(format_error(ErrorCode::unavailable, "the node reaches no quorum of the log replicas"),
-               *reply.mutable_error());
+  const Result<WatchEvent> warning =
+      make_error(ErrorCode::unavailable, "the node reaches no quorum of the log replicas");
   for (const auto& [channel_id, client] : clients_) {
-    if (!client.watches.empty()) send_reply(channel_id, /*id=*/0, reply);
+    if (!client.watches.empty()) send_reply(channel_id, /*id=*/0, warning);
   }
 }
 
 void WatchService::handle_ending(ChannelId channel_id, Client& client, std::uint64_t id,
-                                 const proto::WatchReply& reply) {
-  if (reply.has_error()) {
-    Error error = decode_error(reply.error());
+                                 const Result<WatchEvent>& event) {
+  if (!event) {
+    const Error& error = event.error();
     if (!last_error_ || last_error_->code != error.code || last_error_->message != error.message) {
-      last_error_ = std::make_shared<Error>(std::move(error));
+      last_error_ = std::make_shared<Error>(error);
     }
   }
-  client.unsent_endings[id] = {decode_point(reply.point()), reply.has_error() ? last_error_ : nullptr};
+  client.unsent_endings[id] = event ? Ending{.point = event->point} : Ending{.error = last_error_};
   send_endings(channel_id, client);
 }
 
@@ -105,10 +104,9 @@ void WatchService::send_endings(ChannelId channel_id, Client& client) {
   for (; !client.unsent_endings.empty(); ++client.slice_ending_count) {
     if (client.slice_ending_count == kSliceWatchCount) return defer_work(channel_id);
     const auto& [id, ending] = *client.unsent_endings.begin();
-    proto::WatchReply reply;
-    encode_point(ending.point, *reply.mutable_point());
-    if (ending.error) encode_error(*ending.error, *reply.mutable_error());
-    send_reply(channel_id, id, reply);
+    Result<WatchEvent> event = WatchEvent{.point = ending.point};
+    if (ending.error) event = std::unexpected(*ending.error);
+    send_reply(channel_id, id, event);
     remove_watch(client, id);
   }
 }
@@ -118,7 +116,7 @@ void WatchService::defer_work(ChannelId channel_id) {
   if (!slice_timer_->is_pending()) slice_timer_->start(kSliceInterval);
 }
 
-void WatchService::run_slice() {
+void WatchService::process_slice() {
   for (const ChannelId channel_id : std::exchange(deferred_channel_ids_, {})) {
     Client& client = clients_.at(channel_id);
     if (!client.is_closed) {
@@ -137,23 +135,25 @@ void WatchService::run_slice() {
 }
 
 void WatchService::cancel_watch(Client& client, std::uint64_t id) {
-  store_.cancel_watch(client.watches.at(id).store_id);
+  source_.cancel_watch(client.watches.at(id).store_id);
   remove_watch(client, id);
 }
 
 void WatchService::remove_watch(Client& client, std::uint64_t id) {
   client.unsent_endings.erase(id);
   const Watch watch = client.watches.extract(id).mapped();
-  client.registration_count -= watch.shard_count;
+  client.registration_count -= watch.registration_count;
   client.quota.remove_watch(watch.bound_bytes);
   quota_.remove_watch(watch.bound_bytes);
 }
 
-void WatchService::send_reply(ChannelId channel_id, std::uint64_t id, const proto::WatchReply& reply) {
+void WatchService::send_reply(ChannelId channel_id, std::uint64_t id, const Result<WatchEvent>& event) {
   proto::Message message;
-  *message.mutable_watch_reply() = reply;
-  message.mutable_watch_reply()->set_id(id);
-  authenticator_.encode_tagged_point(decode_point(reply.point()), *message.mutable_watch_reply()->mutable_point());
+  proto::WatchReply& reply = *message.mutable_watch_reply();
+  reply.set_id(id);
+  reply.set_is_registered(event && event->is_registration);
+  if (!event) encode_error(event.error(), *reply.mutable_error());
+  authenticator_.encode_tagged_point(event ? event->point : CommitPoint(), *reply.mutable_point());
   channels_.send_message(channel_id, message);
 }
 

@@ -8,7 +8,8 @@
 #include "protocol/channel_server.h"
 #include "protocol/registration_limiter.h"
 #include "protocol/watch_quota.h"
-#include "store/store.h"
+#include "store/lease.h"
+#include "store/watch_source.h"
 
 namespace tillerkv {
 
@@ -17,7 +18,8 @@ namespace tillerkv {
 // connection, and so is their cancellation, because everyone's commits share the loop.
 class WatchService {
  public:
-  WatchService(EventLoop& loop, Store& store, const ChannelServer& channels, PointAuthenticator& authenticator);
+  WatchService(EventLoop& loop, WatchSource& source, const Lease& lease, const ChannelServer& channels,
+               PointAuthenticator& authenticator);
 
   void handle_request(ChannelId channel_id, const proto::WatchRequest& request);
   void handle_close(ChannelId channel_id);
@@ -30,7 +32,7 @@ class WatchService {
   struct Watch {
     std::uint64_t store_id;
     std::size_t bound_bytes;
-    std::size_t shard_count;
+    std::size_t registration_count;
   };
 
   // The last reply of a watch.
@@ -42,7 +44,7 @@ class WatchService {
   struct Client {
     WatchQuota quota = WatchQuota::create_for_client();
     RegistrationLimiter limiter{kRegistrationBurstCount};
-    std::size_t registration_count = 0;              // With replicas: one for each watch and shard.
+    std::size_t registration_count = 0;              // See WatchSource::count_registrations.
     std::map<std::uint64_t, Watch> watches;          // By request ID.
     std::map<std::uint64_t, Ending> unsent_endings;  // Of some of those watches.
     Instant slice_end_time{};
@@ -51,18 +53,19 @@ class WatchService {
   };
 
   Result<void> add_watch(ChannelId channel_id, Client& client, const proto::WatchRequest& request);
-  void handle_ending(ChannelId channel_id, Client& client, std::uint64_t id, const proto::WatchReply& reply);
+  void handle_ending(ChannelId channel_id, Client& client, std::uint64_t id, const Result<WatchEvent>& event);
   // Sends as many as the current slice allows.
   void send_endings(ChannelId channel_id, Client& client);
   void defer_work(ChannelId channel_id);
-  void run_slice();
+  void process_slice();
   void check_isolation();
   void cancel_watch(Client& client, std::uint64_t id);
   void remove_watch(Client& client, std::uint64_t id);
-  void send_reply(ChannelId channel_id, std::uint64_t id, const proto::WatchReply& reply);
+  void send_reply(ChannelId channel_id, std::uint64_t id, const Result<WatchEvent>& event);
 
   EventLoop& loop_;
-  Store& store_;
+  WatchSource& source_;
+  const Lease& lease_;
   const ChannelServer& channels_;
   PointAuthenticator& authenticator_;
   std::map<ChannelId, Client> clients_;

@@ -318,8 +318,9 @@ std::vector<Problem> find_problems(const ClusterState& state) {
   } else {
     add_leader_problems(state, problems);
   }
-  if (is_restore_incomplete(state.topology.restore())) {
-    problems.push_back({ProblemKind::incomplete_restore, "", make_restore_refusal(state.topology.restore()).message});
+  if (decode_restore_state(state.topology.restore()).is_in_progress()) {
+    problems.push_back(
+        {ProblemKind::incomplete_restore, "", decode_restore_state(state.topology.restore()).make_refusal().message});
   }
   const std::optional<Error> refusal = find_table_refusal(state);
   if (refusal) {

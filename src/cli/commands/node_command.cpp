@@ -9,6 +9,7 @@
 #include "cli/support/small_file.h"
 #include "node/node_server.h"
 #include "runtime/keyed_hash.h"
+#include "table/client/quorum_store.h"
 
 namespace tillerkv::cli {
 namespace {
@@ -16,6 +17,7 @@ namespace {
 struct NodeArguments {
   ServerArguments server{.listen_address = "127.0.0.1:7100"};
   NodeOptions options;
+  StoreOptions store;
 };
 
 Result<KeyedHash> load_commit_point_hash(const std::string& cluster_id) {
@@ -45,8 +47,8 @@ Result<ExitCode> run_node(const CLI::App& command, NodeArguments arguments, bool
   arguments.options.cluster_id = arguments.server.cluster_id;
   arguments.options.address = *address;
   arguments.options.zone = arguments.server.zone;
-  arguments.options.table_addresses = arguments.server.table_addresses;
-  NodeServer server(**host, arguments.options);
+  NodeServer server(**host, arguments.options,
+                    std::bind_front(create_quorum_store, arguments.server.table_addresses, arguments.store));
   MetricsEndpoint metrics;
   RETURN_IF_ERROR(metrics.serve_node(arguments.server, server));
 
@@ -64,12 +66,12 @@ void add_node_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("node", "Run one engine node, which has no durable state");
   const auto arguments = std::make_shared<NodeArguments>();
   LeaderOptions& leader = arguments->options.leader;
-  add_server_options(command, arguments->server, arguments->options.store.lease_duration);
+  add_server_options(command, arguments->server, arguments->store.lease_duration);
   add_duration_option(command, "--conflict-retention", leader.conflict_retention, 1s,
                       "Age of the oldest snapshot from which a transaction can commit");
   add_mebibytes_option(command, "--conflict-memory-mib", leader.conflict_memory_bytes,
                        "Memory limit of the conflict index on a leader or standby");
-  ManagementOptions& management = arguments->options.store.management;
+  ManagementOptions& management = arguments->store.management;
   add_duration_option(command, "--dead-server-timeout", management.dead_server_timeout, 1s,
                       "Outage of a table server after which others take over its data");
   add_mebibytes_option(command, "--max-shard-mib", management.max_shard_bytes, "Size above which a shard is split");

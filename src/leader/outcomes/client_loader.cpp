@@ -16,9 +16,9 @@ constexpr Duration kRetryDelay = 20ms;
 
 }  // namespace
 
-ClientLoader::ClientLoader(EventLoop& loop, Store& store, const Resolver& resolver, const CommitPoint& commit_point,
+ClientLoader::ClientLoader(EventLoop& loop, RowReader& rows, const Resolver& resolver, const CommitPoint& commit_point,
                            std::function<void()> handle_loaded)
-    : reader_(store),
+    : reader_(rows),
       resolver_(resolver),
       commit_point_(commit_point),
       handle_loaded_(std::move(handle_loaded)),
@@ -81,14 +81,13 @@ void ClientLoader::start_reads() {
 }
 
 void ClientLoader::read_client_rows(std::vector<std::string> client_ids) {
-  proto::ReadRequest request;
-  for (const std::string& id : client_ids)
-    append_string(*request.mutable_keys(), std::string(kClientRecordPrefix) + id);
-  send_read(std::move(request), [this, client_ids = std::move(client_ids)](proto::ReadReply& reply) {
-    ByteReader values(reply.values());
+  RowQuery query;
+  for (const std::string& id : client_ids) append_string(query.keys, std::string(kClientRecordPrefix) + id);
+  send_read(std::move(query), [this, client_ids = std::move(client_ids)](Result<RowSet>& rows) {
+    ByteReader values(rows ? rows->values : std::string_view());
     for (const std::string& client_id : client_ids) {
-      if (reply.has_error() || values.is_at_end()) {
-        schedule_retry(client_id, reply, std::string(kClientRecordPrefix) + client_id);
+      if (values.is_at_end()) {
+        schedule_retry(client_id, rows, std::string(kClientRecordPrefix) + client_id);
         continue;
       }
       clients_.at(client_id).row = read_optional_value(values).value_or("");
@@ -110,29 +109,26 @@ void ClientLoader::read_overflow_rows(const LoadedClient& client) {
 }
 
 void ClientLoader::read_overflow_ranges(const std::string& client_id, std::map<std::uint64_t, KeyRange> ranges) {
-  proto::ReadRequest request;
+  RowQuery query;
   for (const auto& [sequence, range] : ranges | std::views::take(kMaxRangesPerRead)) {
-    proto::RangeRequest& scan = *request.add_ranges();
-    scan.set_begin(range.begin);
-    scan.set_end(range.end);
-    scan.set_limit(1);
+    query.scans.emplace_back(range.begin, range.end, /*limit=*/1);
   }
-  send_read(std::move(request), [this, client_id, ranges = std::move(ranges)](proto::ReadReply& reply) mutable {
-    if (reply.has_error() || reply.ranges().empty()) {
-      return schedule_retry(client_id, reply, ranges.begin()->second.begin);
+  send_read(std::move(query), [this, client_id, ranges = std::move(ranges)](Result<RowSet>& rows) mutable {
+    if (!rows || rows->scans.empty()) {
+      return schedule_retry(client_id, rows, ranges.begin()->second.begin);
     }
     LoadedClient& client = clients_.at(client_id);
     // The resolver has decoded this row.
     const ClientRecord record = ClientRecord::decode_row(client.row).value();
     auto entry = ranges.begin();
-    for (auto result = reply.ranges().begin(); result != reply.ranges().end() && entry != ranges.end(); ++result) {
+    for (auto result = rows->scans.begin(); result != rows->scans.end() && entry != ranges.end(); ++result) {
       auto& [sequence, range] = *entry;
-      if (result->row_count() == 0 && result->has_resume_key()) {
-        range.begin = result->resume_key();
+      if (result->row_count == 0 && result->resume_key) {
+        range.begin = *result->resume_key;
         ++entry;
         continue;
       }
-      ByteReader row(result->rows());
+      ByteReader row(result->rows);
       row.read_string();
       client.outcomes->insert_or_assign(sequence,
                                         record.get_outcomes(sequence).find_outcome(sequence, row.read_string()));
@@ -144,20 +140,19 @@ void ClientLoader::read_overflow_ranges(const std::string& client_id, std::map<s
 
 // Any version of this epoch from the commit point on gives the same rows, since this leader does not change them while
 // the client is held.
-void ClientLoader::send_read(proto::ReadRequest request, Store::ReadCallback callback) {
-  encode_point(commit_point_, *request.mutable_known_point());
-  request.set_timeout_ms(to_milliseconds(kReadTimeout));
-  reader_.read_rows(std::move(request), [this, callback = std::move(callback)](proto::ReadReply& reply) mutable {
-    if (resolver_.is_from_later_epoch(reply)) {
-      encode_error(format_error(ErrorCode::no_leader, "epoch {} has begun", reply.known_point().epoch()),
-                   *reply.mutable_error());
+void ClientLoader::send_read(RowQuery query, RowReader::Callback callback) {
+  query.known_point = commit_point_;
+  query.timeout = kReadTimeout;
+  reader_.read_rows(std::move(query), [this, callback = std::move(callback)](Result<RowSet>& rows) mutable {
+    if (rows && resolver_.is_from_later_epoch(rows->known_point)) {
+      rows = make_error(ErrorCode::no_leader, "epoch {} has begun", rows->known_point.epoch);
     }
-    callback(reply);
+    callback(rows);
   });
 }
 
-void ClientLoader::schedule_retry(const std::string& client_id, const proto::ReadReply& reply, const std::string& key) {
-  if (unreadable_key_.empty() && reply.has_error() && decode_error(reply.error()).code == ErrorCode::timeout) {
+void ClientLoader::schedule_retry(const std::string& client_id, const Result<RowSet>& rows, const std::string& key) {
+  if (unreadable_key_.empty() && !rows && rows.error().code == ErrorCode::timeout) {
     unreadable_key_ = key;
     unreadable_client_id_ = client_id;
   }

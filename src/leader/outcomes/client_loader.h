@@ -10,6 +10,7 @@
 #include "leader/outcomes/scoped_reader.h"
 #include "leader/pipeline/pending_request.h"
 #include "leader/pipeline/resolver.h"
+#include "runtime/event_loop.h"
 
 namespace tillerkv {
 
@@ -27,7 +28,7 @@ class ClientLoader {
   };
 
   // `commit_point` is the leader's. `handle_loaded` announces that take_loaded_client has a result.
-  ClientLoader(EventLoop& loop, Store& store, const Resolver& resolver, const CommitPoint& commit_point,
+  ClientLoader(EventLoop& loop, RowReader& rows, const Resolver& resolver, const CommitPoint& commit_point,
                std::function<void()> handle_loaded);
 
   // Takes `pending` and returns true if its client is being loaded.
@@ -46,8 +47,8 @@ class ClientLoader {
   void read_overflow_rows(const LoadedClient& client);
   // Reads the first row of each range, by sequence.
   void read_overflow_ranges(const std::string& client_id, std::map<std::uint64_t, KeyRange> ranges);
-  void send_read(proto::ReadRequest request, Store::ReadCallback callback);
-  void schedule_retry(const std::string& client_id, const proto::ReadReply& reply, const std::string& key);
+  void send_read(RowQuery query, RowReader::Callback callback);
+  void schedule_retry(const std::string& client_id, const Result<RowSet>& rows, const std::string& key);
   void finish_client(const std::string& client_id);
 
   ScopedReader reader_;

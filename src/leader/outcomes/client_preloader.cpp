@@ -12,9 +12,9 @@ constexpr Duration kReplayDelay = 10ms;
 
 }  // namespace
 
-ClientPreloader::ClientPreloader(EventLoop& loop, Store& store, const LeaderOptions& options, Resolver& resolver,
+ClientPreloader::ClientPreloader(EventLoop& loop, RowReader& rows, const LeaderOptions& options, Resolver& resolver,
                                  const CommitPoint& base, std::function<bool()> is_replay_behind)
-    : reader_(store),
+    : reader_(rows),
       resolver_(resolver),
       cache_(resolver.get_client_cache()),
       base_(base),
@@ -27,30 +27,25 @@ ClientPreloader::ClientPreloader(EventLoop& loop, Store& store, const LeaderOpti
 
 void ClientPreloader::read_rows() {
   if (is_replay_behind_()) return read_timer_->start(kReplayDelay);
-  proto::ReadRequest request;
-  encode_point(base_, *request.mutable_known_point());
-  proto::RangeRequest& range = *request.add_ranges();
-  range.set_begin(remaining_range_.begin);
-  range.set_end(remaining_range_.end);
-  range.set_limit(kRowsPerRead);
-  reader_.read_rows(std::move(request), [this](const proto::ReadReply& reply) { handle_reply(reply); });
+  RowQuery query{.scans = {{remaining_range_.begin, remaining_range_.end, kRowsPerRead}}, .known_point = base_};
+  reader_.read_rows(std::move(query), [this](const Result<RowSet>& reply) { handle_reply(reply); });
 }
 
-void ClientPreloader::handle_reply(const proto::ReadReply& reply) {
-  if (reply.has_error() || reply.ranges().empty() || resolver_.is_from_later_epoch(reply)) {
+void ClientPreloader::handle_reply(const Result<RowSet>& reply) {
+  if (!reply || reply->scans.empty() || resolver_.is_from_later_epoch(reply->known_point)) {
     return read_timer_->start(kRetryDelay);
   }
-  const proto::RangeReply& result = reply.ranges(0);
+  const ScannedRows& result = reply->scans.front();
   std::string_view key;
-  for (ByteReader rows(result.rows()); !rows.is_at_end();) {
+  for (ByteReader rows(result.rows); !rows.is_at_end();) {
     key = rows.read_string();
     cache_.preload_row(key.substr(kClientRecordPrefix.size()), rows.read_string());
   }
-  if (!result.has_resume_key() && result.row_count() < kRowsPerRead) return cache_.finish_preload();
+  if (!result.resume_key && result.row_count < kRowsPerRead) return cache_.finish_preload();
   // The cache cannot hold the other rows.
-  if (result.row_count() >= remaining_row_count_) return;
-  remaining_row_count_ -= result.row_count();
-  remaining_range_.begin = result.has_resume_key() ? result.resume_key() : get_successor_key(key);
+  if (result.row_count >= remaining_row_count_) return;
+  remaining_row_count_ -= result.row_count;
+  remaining_range_.begin = result.resume_key ? *result.resume_key : get_successor_key(key);
   read_rows();
 }
 

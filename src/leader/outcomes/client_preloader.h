@@ -7,6 +7,7 @@
 #include "leader/outcomes/client_cache.h"
 #include "leader/outcomes/scoped_reader.h"
 #include "leader/pipeline/resolver.h"
+#include "runtime/event_loop.h"
 
 namespace tillerkv {
 
@@ -16,12 +17,12 @@ class ClientPreloader {
  public:
   // `resolver` receives every client row that is written after `base`. The scan waits while `is_replay_behind`,
   // since both use one thread and one link.
-  ClientPreloader(EventLoop& loop, Store& store, const LeaderOptions& options, Resolver& resolver,
+  ClientPreloader(EventLoop& loop, RowReader& rows, const LeaderOptions& options, Resolver& resolver,
                   const CommitPoint& base, std::function<bool()> is_replay_behind);
 
  private:
   void read_rows();
-  void handle_reply(const proto::ReadReply& reply);
+  void handle_reply(const Result<RowSet>& reply);
 
   ScopedReader reader_;
   const Resolver& resolver_;

@@ -2,25 +2,25 @@
 
 #include <memory>
 
-#include "store/store.h"
+#include "store/row_reader.h"
 
 namespace tillerkv {
 
-// Reads from a Store for an owner that its reads may outlive. No callback runs after the reader's destruction.
+// Reads rows for an owner that its reads may outlive. No callback runs after the reader's destruction.
 class ScopedReader {
  public:
-  explicit ScopedReader(Store& store) : store_(store) {}
+  explicit ScopedReader(RowReader& rows) : rows_(rows) {}
   ScopedReader(const ScopedReader&) = delete;
 
-  void read_rows(proto::ReadRequest request, Store::ReadCallback callback) {
-    store_.read_rows(std::move(request), [lifetime = std::weak_ptr(lifetime_),
-                                          callback = std::move(callback)](proto::ReadReply& reply) mutable {
-      if (!lifetime.expired()) callback(reply);
+  void read_rows(RowQuery query, RowReader::Callback callback) {
+    rows_.read_rows(std::move(query), [lifetime = std::weak_ptr(lifetime_),
+                                       callback = std::move(callback)](Result<RowSet>& rows) mutable {
+      if (!lifetime.expired()) callback(rows);
     });
   }
 
  private:
-  Store& store_;
+  RowReader& rows_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 

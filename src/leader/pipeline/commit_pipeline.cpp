@@ -5,7 +5,6 @@
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "leader/pipeline/restore.h"
-#include "protocol/restore_state.h"
 #include "protocol/validation.h"
 
 namespace tillerkv {
@@ -34,20 +33,22 @@ bool is_plain_validation(const RequestView& request) {
 
 }  // namespace
 
-CommitPipeline::CommitPipeline(EventLoop& loop, Store& store, const LeaderOptions& options, Resolver& resolver,
-                               const CommitPoint& commit_point, ReplySender send_reply)
+CommitPipeline::CommitPipeline(EventLoop& loop, FencedLog& log, RowReader& rows, Administration& administration,
+                               const LeaderOptions& options, Resolver& resolver, const CommitPoint& commit_point,
+                               ReplySender send_reply)
     : loop_(loop),
-      store_(store),
+      log_(log),
+      administration_(administration),
       options_(options),
       resolver_(resolver),
       send_reply_(std::move(send_reply)),
       commit_point_(commit_point),
       history_origin_(loop.get_time() - std::chrono::milliseconds(resolver.get_last_replayed().history_time_ms)),
-      loader_(loop, store, resolver, commit_point_, [this] { schedule_batch(); }),
+      loader_(loop, rows, resolver, commit_point_, [this] { schedule_batch(); }),
       batch_timer_(loop.create_timer([this] { form_batches(); })),
       history_timer_(loop.create_timer([this] { advance_history_time(); })) {
   history_timer_->start(kHistoryTimeInterval);
-  resolver.set_session_sequence_floor(store.get_restore_state().session_sequence_floor());
+  resolver.set_session_sequence_floor(administration.get_restore_state().session_sequence_floor);
   const RecordHeader& epoch_start = resolver.get_last_replayed();
   // A reply that changes nothing may repeat an outcome in the adopted records.
   if (commit_point.index < epoch_start.index && is_safeguard_enabled("await_epoch_start")) {
@@ -61,7 +62,7 @@ CommitPipeline::CommitPipeline(EventLoop& loop, Store& store, const LeaderOption
 void CommitPipeline::advance_history_time() {
   if (is_stopped_) return;
   history_timer_->start(kHistoryTimeInterval);
-  if (!store_.needs_history_time()) return;
+  if (!log_.needs_history_time()) return;
   needs_batch_ = true;
   schedule_batch();
 }
@@ -110,11 +111,11 @@ void CommitPipeline::release_checked_requests(std::vector<PendingRequest>& reque
 }
 
 void CommitPipeline::validate_reads(const PendingRequest& pending) {
-  const std::uint64_t round = store_.confirm_lease();
+  const std::uint64_t round = log_.confirm_lease();
   proto::CommitReply reply;
   if (pending.request.reservation_token != 0) update_reservations(pending, reply);
-  if (const proto::RestoreState& restore = store_.get_restore_state(); is_restore_incomplete(restore)) {
-    encode_error(make_restore_refusal(restore), *reply.mutable_error());
+  if (const RestoreState restore = administration_.get_restore_state(); restore.is_in_progress()) {
+    encode_error(restore.make_refusal(), *reply.mutable_error());
   } else if (resolver_.check_reads(pending.request, reply)) {
     reply.set_version(resolver_.get_committed_version());
   }
@@ -140,7 +141,7 @@ void CommitPipeline::form_batches() {
   }
   for (bool has_more = true; has_more && can_form_batch();) {
     // Empty batches are not throttled: they commit membership changes, and let the moves end that relieve a replica.
-    if (!store_.get_throttle_reason().empty()) {
+    if (log_.is_throttled()) {
       count_probe("commits_throttled");
       ++throttle_count_;
       batch_timer_->start(kThrottlePollInterval);
@@ -166,7 +167,7 @@ void CommitPipeline::form_batches() {
       const Instant now = loop_.get_time();
       const std::uint64_t history_time_ms = to_milliseconds(now - history_origin_);
       const Resolver::Batch batch = resolver_.seal_batch(history_time_ms);
-      store_.append_batch(batch.entries, batch.last_version, history_time_ms);
+      log_.append_batch(batch.entries, batch.last_version, history_time_ms);
       batches_.push_back({batch.last_version, std::move(replies), now});
       ++batch_count_;
     } else if (!batches_.empty()) {
@@ -207,8 +208,8 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
   proto::CommitReply reply;
   if (request.kind == Request::ADMIN) {
     execute_admin(request, reply);
-  } else if (const proto::RestoreState& restore = store_.get_restore_state(); is_restore_incomplete(restore)) {
-    encode_error(make_restore_refusal(restore), *reply.mutable_error());
+  } else if (const RestoreState restore = administration_.get_restore_state(); restore.is_in_progress()) {
+    encode_error(restore.make_refusal(), *reply.mutable_error());
   } else if (try_hold_request(pending)) {
     return true;
   } else if (auto missing =
@@ -251,12 +252,12 @@ bool CommitPipeline::try_hold_request(PendingRequest& pending) {
 }
 
 void CommitPipeline::execute_admin(const RequestView& request, proto::CommitReply& reply) {
-  const auto execute_in_store = [&] { return store_.execute_admin(*request.admin); };
   const Result<void> result =
       request.admin->has_restore()
-          ? execute_restore_step(request, store_.get_restore_state(), loader_.is_loading(), resolver_, execute_in_store)
-          : execute_in_store();
-  resolver_.set_session_sequence_floor(store_.get_restore_state().session_sequence_floor());
+          ? execute_restore_step(request, administration_.get_restore_state(), loader_.is_loading(), resolver_,
+                                 std::bind_front(&Administration::append_restore_state, &administration_))
+          : administration_.execute_command(request.admin->SerializeAsString());
+  resolver_.set_session_sequence_floor(administration_.get_restore_state().session_sequence_floor);
   if (!result) encode_error(result.error(), *reply.mutable_error());
   // Also for a rejection, which a deposed leader would derive from an obsolete topology.
   needs_batch_ = true;
@@ -278,8 +279,7 @@ void CommitPipeline::count_outcome(const proto::CommitReply& reply) {
   if (reply.has_conflict_range()) hot_keys_.count_conflict(reply.conflict_range());
 }
 
-void CommitPipeline::handle_commit(const CommitPoint& point) {
-  commit_point_.advance_to(point);
+void CommitPipeline::handle_commit() {
   resolver_.set_committed_version(commit_point_.version);
   while (!batches_.empty() && batches_.front().last_version <= commit_point_.version) {
     const Instant now = loop_.get_time();

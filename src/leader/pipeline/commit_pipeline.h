@@ -11,8 +11,10 @@
 #include "leader/pipeline/request_prefetcher.h"
 #include "leader/pipeline/reservations.h"
 #include "leader/pipeline/resolver.h"
+#include "node.pb.h"
 #include "protocol/latency_histogram.h"
-#include "store/store.h"
+#include "store/administration.h"
+#include "store/commit_log.h"
 
 namespace tillerkv {
 
@@ -23,20 +25,20 @@ class CommitPipeline {
   // May move from `reply`. It must not destroy the pipeline.
   using ReplySender = std::function<void(OriginId origin, PendingReply& reply)>;
 
-  // `resolver` has replayed the log through the `epoch_start` of the lease that `store` holds. `commit_point` may
-  // precede that record; no decision is then released before handle_commit.
-  CommitPipeline(EventLoop& loop, Store& store, const LeaderOptions& options, Resolver& resolver,
-                 const CommitPoint& commit_point, ReplySender send_reply);
+  // `resolver` has replayed `log` through its `epoch_start`. The caller owns `commit_point`, and calls handle_commit
+  // after advancing it. It may precede `epoch_start`; no decision is released until it has reached that record.
+  CommitPipeline(EventLoop& loop, FencedLog& log, RowReader& rows, Administration& administration,
+                 const LeaderOptions& options, Resolver& resolver, const CommitPoint& commit_point,
+                 ReplySender send_reply);
 
   // `pending.request` is valid. Never sends a reply from inside this call, except `overloaded`.
   void submit_request(PendingRequest&& pending);
-  void handle_commit(const CommitPoint& point);
+  void handle_commit();
   void handle_confirmation(std::uint64_t round);
   // Forms no further batch.
   void stop_batches() { is_stopped_ = true; }
 
   bool has_batches_in_flight() const { return !batches_.empty(); }
-  const CommitPoint& get_commit_point() const { return commit_point_; }
   const std::string& get_unreadable_key() const { return loader_.get_unreadable_key(); }
   void describe_pipeline(proto::NodeStatus& status) const;
 
@@ -72,11 +74,12 @@ class CommitPipeline {
   void release_reply(HeldReply& held);
 
   EventLoop& loop_;
-  Store& store_;
+  FencedLog& log_;
+  Administration& administration_;
   const LeaderOptions& options_;
   Resolver& resolver_;
   ReplySender send_reply_;
-  CommitPoint commit_point_;
+  const CommitPoint& commit_point_;
   Instant history_origin_;  // When history time would have been zero.
   bool is_stopped_ = false;
   bool needs_batch_ = false;

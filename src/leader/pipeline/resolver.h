@@ -51,11 +51,9 @@ class Resolver {
   // Undoes the batches and records after `point`, the last committed one. The replay then continues after it.
   void roll_back(const CommitPoint& point);
   const RecordHeader& get_last_replayed() const { return last_replayed_; }
-  // Whether `reply` may hold rows that a later leader has written. Together with the cached rows, or with those of
-  // another replica, they could make a decided sequence look undecided.
-  bool is_from_later_epoch(const proto::ReadReply& reply) const {
-    return reply.known_point().epoch() > last_replayed_.epoch;
-  }
+  // Whether a read that reports `point` may hold rows that a later leader has written. Together with the cached rows,
+  // or with those of another replica, they could make a decided sequence look undecided.
+  bool is_from_later_epoch(const CommitPoint& point) const { return point.epoch > last_replayed_.epoch; }
 
   // Decides `request`, which is valid and has a client ID, into the open batch. `reply` may be released once every
   // batch up to and including the open one is committed. Changes nothing if rows are missing.

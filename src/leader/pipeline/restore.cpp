@@ -1,29 +1,28 @@
 #include "leader/pipeline/restore.h"
 
-#include "protocol/restore_state.h"
-
 namespace tillerkv {
 
-Result<void> execute_restore_step(const RequestView& request, const proto::RestoreState& state, bool is_loading_clients,
-                                  Resolver& resolver, const std::function<Result<void>()>& append_state) {
+Result<void> execute_restore_step(const RequestView& request, const RestoreState& state, bool is_loading_clients,
+                                  Resolver& resolver,
+                                  const std::function<Result<void>(const RestoreState&)>& append_state) {
   using Restore = proto::AdminRequest::Restore;
   const Restore& restore = request.admin->restore();
   if (restore.step() == Restore::ADVANCE_VERSION) {
-    if (is_restore_incomplete(state)) return std::unexpected(make_restore_refusal(state));
+    if (state.is_in_progress()) return std::unexpected(state.make_refusal());
     resolver.advance_version(restore.backup_version());
     return {};
   }
   const bool is_same_backup =
-      state.backup_id() == restore.backup_id() && state.backup_version() == restore.backup_version();
-  if (state.is_complete()) {
+      state.backup_id == restore.backup_id() && state.backup_version == restore.backup_version();
+  if (state.is_complete) {
     if (is_same_backup && restore.step() == Restore::FINISH) return {};
     return make_error(ErrorCode::invalid_argument,
-                      "the cluster is not empty: the restore of backup {:016x} is complete", state.backup_id());
+                      "the cluster is not empty: the restore of backup {:016x} is complete", state.backup_id);
   }
-  if (state.backup_id() != 0 && !is_same_backup) {
+  if (state.backup_id != 0 && !is_same_backup) {
     return make_error(ErrorCode::invalid_argument,
                       "the cluster is not empty: it holds a part of backup {:016x}, not of backup {:016x}",
-                      state.backup_id(), restore.backup_id());
+                      state.backup_id, restore.backup_id());
   }
   if (!is_same_backup) {
     if (restore.step() != Restore::BEGIN) return make_error(ErrorCode::invalid_argument, "no restore has begun");
@@ -31,7 +30,12 @@ Result<void> execute_restore_step(const RequestView& request, const proto::Resto
       return make_error(ErrorCode::conflict, "the cluster has been used after version {}", restore.empty_version());
     }
   }
-  if (!is_same_backup || restore.step() == Restore::FINISH) RETURN_IF_ERROR(append_state());
+  if (!is_same_backup || restore.step() == Restore::FINISH) {
+    RETURN_IF_ERROR(append_state({.backup_id = restore.backup_id(),
+                                  .backup_version = restore.backup_version(),
+                                  .is_complete = restore.step() == Restore::FINISH,
+                                  .session_sequence_floor = restore.session_sequence_floor()}));
+  }
   resolver.advance_version(restore.backup_version());
   if (restore.step() == Restore::WRITE) resolver.restore_rows(request.mutations);
   return {};

@@ -19,56 +19,66 @@ constexpr Duration kHandoverTimeout = 20ms;
 constexpr Duration kHandoverDeferral = 300ms;
 // A standby or a deposed leader keeps its state this long, since a new leader may name it as a standby.
 constexpr Duration kDemotionDelay = 2s;
-// A standby lags if it is behind by this many times replay_tail_bytes. See journal/standby-lag.md.
-constexpr double kMaxLagRatio = 4;
-constexpr double kRecordSampleCount = 64;
 
 }  // namespace
 
 Candidacy::Candidacy(EventLoop& loop, EventLoop& index_loop, std::string address, Store& store,
                      const LeaderOptions& options, Handlers handlers)
     : loop_(loop),
-      index_loop_(index_loop),
       address_(std::move(address)),
       store_(store),
+      lease_(store.get_lease()),
       options_(options),
       handlers_(std::move(handlers)),
-      state_timer_(loop.create_timer([this] { handle_state_timer(); })),
+      state_(loop, index_loop, store.get_log_reader(), store.get_row_reader(), options,
+             [this] { serve_if_recovered(); }),
+      role_timer_(loop.create_timer([this] { handle_role_timer(); })),
       demotion_timer_(loop.create_timer([this] {
-        if (state_ == State::idle) {
-          stop_following();
-          discard_resolver();
-        }
+        if (has_role<Follower>()) state_.discard_state();
         update_following();
-      })) {}
+      })) {
+  lease_.watch_view([this] { handle_view_change(); });
+}
+
+FencedLog* Candidacy::get_log() const {
+  if (const auto* recovering = std::get_if<Recovering>(&role_)) return recovering->log;
+  const auto* leader = std::get_if<Leader>(&role_);
+  return leader ? leader->log : nullptr;
+}
+
+CommitPipeline* Candidacy::get_pipeline() const {
+  const auto* leader = std::get_if<Leader>(&role_);
+  return leader ? leader->pipeline.get() : nullptr;
+}
+
+Version Candidacy::get_conflict_floor() const {
+  return state_.get_resolver() ? state_.get_resolver()->get_conflict_index().get_floor() : 0;
+}
+
+bool Candidacy::is_standby() const { return contains_name(lease_.get_view().standbys, address_); }
+
+bool Candidacy::is_epoch_start_committed() const {
+  return get_commit_point().index >= get_log()->get_epoch_start().index;
+}
 
 void Candidacy::handle_view_change() {
   update_following();
-  if (!store_.get_lease_view().is_vacant) failure_count_ = 0;
-  if (state_ == State::idle) schedule_election();
+  if (!lease_.get_view().is_vacant) failure_count_ = 0;
+  if (has_role<Follower>()) schedule_election();
 }
 
 void Candidacy::update_following() {
-  const bool is_standby = contains_name(store_.get_lease_view().standbys, address_) && !is_withdrawn_;
-  if (pipeline_ || is_standby || state_ == State::recovering) {
+  if (get_log() || (is_standby() && !is_withdrawn_)) {
     demotion_timer_->cancel();
-    if (pipeline_ || std::exchange(is_following_, true)) return;
-    store_.follow_log(resolver_ ? commit_point_.index + 1 : 0, options_.replay_tail_bytes);
-  } else if ((is_following_ || resolver_) && !demotion_timer_->is_pending()) {
+    if (!has_role<Leader>()) state_.start_following();
+  } else if (!state_.is_empty() && !demotion_timer_->is_pending()) {
     demotion_timer_->start(kDemotionDelay);
   }
 }
 
-bool Candidacy::is_lagging(std::uint64_t index) const {
-  if (!resolver_ || index <= resolver_->get_last_replayed().index) return false;
-  const auto record_count = static_cast<double>(index - resolver_->get_last_replayed().index);
-  return record_count * mean_record_bytes_ > kMaxLagRatio * static_cast<double>(options_.replay_tail_bytes);
-}
-
 Duration Candidacy::draw_election_delay() {
-  const std::vector<std::string>& standbys = store_.get_lease_view().standbys;
-  const auto rank =
-      is_lagging(store_.get_commit_point().index) ? standbys.end() : std::ranges::find(standbys, address_);
+  const std::vector<std::string>& standbys = lease_.get_view().standbys;
+  const auto rank = state_.is_lagging() ? standbys.end() : std::ranges::find(standbys, address_);
   Duration delay = kRankDelay * (rank - standbys.begin());
   if (rank == standbys.end()) delay += loop_.draw_jitter(kFollowerJitter);
   if (failure_count_ > 0) {
@@ -79,25 +89,26 @@ Duration Candidacy::draw_election_delay() {
 }
 
 void Candidacy::schedule_election() {
-  if (is_withdrawn_ || !store_.get_lease_view().is_vacant) return state_timer_->cancel();
-  state_timer_->start(draw_election_delay());
+  if (is_withdrawn_ || !lease_.get_view().is_vacant) return role_timer_->cancel();
+  role_timer_->start(draw_election_delay());
 }
 
-void Candidacy::handle_state_timer() {
-  if (state_ == State::idle) return start_election();
-  if (state_ == State::electing) return set_announced_epoch(0);
-  if (state_ == State::recovering) LOG_WARNING("replay through epoch_start of epoch {} timed out", epoch_start_.epoch);
-  end_lease(std::exchange(successor_, {}));
+void Candidacy::handle_role_timer() {
+  if (has_role<Follower>()) return start_election();
+  if (has_role<Candidate>()) return set_announced_epoch(0);
+  if (has_role<Recovering>()) {
+    LOG_WARNING("replay through epoch_start of epoch {} timed out", get_log()->get_epoch_start().epoch);
+  }
+  end_lease();
 }
 
 void Candidacy::start_election() {
-  state_ = State::electing;
+  role_ = Candidate{};
   ++attempt_count_;
   // The pre-vote remains for the other nodes, whose notices are delayed, and after a failed attempt.
-  const bool is_successor =
-      failure_count_ == 0 && resolver_ && contains_name(store_.get_lease_view().standbys, address_);
-  set_announced_epoch(store_.acquire_lease(is_successor));
-  if (announced_epoch_ != 0) state_timer_->start(kAnnouncementTimeout);
+  const bool is_successor = failure_count_ == 0 && state_.get_resolver() && is_standby();
+  set_announced_epoch(lease_.acquire_lease(*this, is_successor));
+  if (announced_epoch_ != 0) role_timer_->start(kAnnouncementTimeout);
 }
 
 void Candidacy::set_announced_epoch(std::uint64_t epoch) {
@@ -107,150 +118,126 @@ void Candidacy::set_announced_epoch(std::uint64_t epoch) {
 }
 
 void Candidacy::submit_request(PendingRequest&& pending) {
-  if (pipeline_) return pipeline_->submit_request(std::move(pending));
+  if (CommitPipeline* pipeline = get_pipeline()) return pipeline->submit_request(std::move(pending));
   if (announced_epoch_ != 0) early_requests_.push_back(std::move(pending));
 }
 
-void Candidacy::handle_lease_acquired(const RecordHeader& epoch_start) {
+void Candidacy::handle_lease_acquired(FencedLog& log) {
+  const RecordHeader& epoch_start = log.get_epoch_start();
   LOG_INFO("acquired the lease of epoch {}", epoch_start.epoch);
-  state_ = State::recovering;
-  epoch_start_ = epoch_start;
-  if (is_lagging(epoch_start.index - 1)) {
+  CHECK(has_role<Candidate>());
+  role_ = Recovering{&log};
+  if (state_.is_lagging(epoch_start.index - 1)) {
     count_probe("takeover_by_lagging_standby");
     LOG_WARNING("replay is at index {} of {}; skipping to the tail of the log, without the conflict history",
-                resolver_->get_last_replayed().index, epoch_start.index);
-    stop_following();
-    discard_resolver();
+                state_.get_resolver()->get_last_replayed().index, epoch_start.index);
+    state_.discard_state();
   }
-  count_probe(resolver_ ? "takeover_by_standby" : "takeover_without_standby");
-  state_timer_->cancel();
+  count_probe(state_.get_resolver() ? "takeover_by_standby" : "takeover_without_standby");
+  role_timer_->cancel();
   update_following();
 }
 
-void Candidacy::handle_log_gap(const RecordHeader& base) {
-  discard_resolver();
-  resolver_ = std::make_unique<Resolver>(options_, base, make_executor(index_loop_));
-  commit_point_ = base.get_point();
-  preloader_.emplace(loop_, store_, options_, *resolver_, base.get_point(),
-                     [this] { return is_following_ && store_.get_commit_point().index > commit_point_.index; });
-  serve_if_recovered();
-}
-
-void Candidacy::handle_log_records(std::span<const LogRecordPtr> records, bool is_committed) {
-  for (const LogRecordPtr& record : records) {
-    resolver_->replay_record(*record, is_committed);
-    if (is_committed) commit_point_ = record->get_header().get_point();
-    mean_record_bytes_ += (static_cast<double>(record->get_bytes().size()) - mean_record_bytes_) / kRecordSampleCount;
-  }
-  advance_index_backlog();
-  serve_if_recovered();
-}
-
-void Candidacy::advance_index_backlog() {
-  if (!resolver_ || !resolver_->get_conflict_index().has_backlog()) return;
-  resolver_->get_conflict_index().advance_backlog();
-  backlog_timer_->start(Duration::zero());
-}
-
 void Candidacy::serve_if_recovered() {
-  if (state_ != State::recovering || !resolver_ || resolver_->get_last_replayed().index < epoch_start_.index) return;
-  if (resolver_->get_last_replayed().epoch != epoch_start_.epoch) return end_lease("");
-  state_ = State::serving;
-  state_timer_->cancel();
-  stop_following();
-  pipeline_ =
-      std::make_unique<CommitPipeline>(loop_, store_, options_, *resolver_, commit_point_, handlers_.send_reply);
-  announced_epoch_ = epoch_start_.epoch;
+  if (!has_role<Recovering>()) return;
+  FencedLog& log = *get_log();
+  Resolver& resolver = *state_.get_resolver();
+  if (resolver.get_last_replayed().index < log.get_epoch_start().index) return;
+  if (resolver.get_last_replayed().epoch != log.get_epoch_start().epoch) return end_lease();
+  role_timer_->cancel();
+  state_.stop_following();
+  role_ = Leader{
+      .log = &log,
+      .pipeline = std::make_unique<CommitPipeline>(loop_, log, store_.get_row_reader(), store_.get_administration(),
+                                                   options_, resolver, get_commit_point(), handlers_.send_reply)};
+  announced_epoch_ = log.get_epoch_start().epoch;
   handlers_.handle_leadership_change();
   if (is_epoch_start_committed()) count_lease();
-  if (store_commit_point_.index > commit_point_.index) handle_commit(store_commit_point_);
-  for (PendingRequest& pending : std::exchange(early_requests_, {})) pipeline_->submit_request(std::move(pending));
+  if (log.get_commit_point().index > get_commit_point().index) handle_commit(log.get_commit_point());
+  for (PendingRequest& pending : std::exchange(early_requests_, {})) submit_request(std::move(pending));
 }
 
 void Candidacy::count_lease() {
-  LOG_INFO("serving as the leader of epoch {} from version {}", epoch_start_.epoch, epoch_start_.last_version);
+  const RecordHeader& epoch_start = get_log()->get_epoch_start();
+  LOG_INFO("serving as the leader of epoch {} from version {}", epoch_start.epoch, epoch_start.last_version);
   failure_count_ = 0;
   ++lease_count_;
 }
 
 void Candidacy::handle_commit(const CommitPoint& point) {
-  if (!pipeline_) {
-    store_commit_point_ = point;
-    if (!state_timer_->is_pending()) state_timer_->start(kRecoveryTimeout);
+  CHECK_EQ(point.epoch, get_log()->get_epoch_start().epoch);
+  const auto* leader = std::get_if<Leader>(&role_);
+  if (!leader) {
+    if (!role_timer_->is_pending()) role_timer_->start(kRecoveryTimeout);
     return;
   }
   if (!is_epoch_start_committed()) count_lease();
-  commit_point_.advance_to(point);
-  pipeline_->handle_commit(point);
-  if (state_ == State::handing_over && !pipeline_->has_batches_in_flight()) state_timer_->start(Duration::zero());
+  state_.advance_commit_point(point);
+  leader->pipeline->handle_commit();
+  if (leader->successor && !leader->pipeline->has_batches_in_flight()) role_timer_->start(Duration::zero());
+}
+
+void Candidacy::handle_confirmation(std::uint64_t round) {
+  if (CommitPipeline* pipeline = get_pipeline()) pipeline->handle_confirmation(round);
 }
 
 void Candidacy::hand_over_lease(std::string successor) {
-  if (state_ != State::serving) return;
+  auto* leader = std::get_if<Leader>(&role_);
+  if (!leader || leader->successor) return;
   count_probe("handover");
-  LOG_INFO("handing epoch {} over to {}", epoch_start_.epoch, successor.empty() ? "any node" : successor);
-  state_ = State::handing_over;
-  successor_ = std::move(successor);
+  LOG_INFO("handing epoch {} over to {}", announced_epoch_, successor.empty() ? "any node" : successor);
+  leader->successor = std::move(successor);
   deferred_until_ = loop_.get_time() + kHandoverDeferral;
-  pipeline_->stop_batches();
-  state_timer_->start(pipeline_->has_batches_in_flight() ? kHandoverTimeout : Duration::zero());
+  leader->pipeline->stop_batches();
+  role_timer_->start(leader->pipeline->has_batches_in_flight() ? kHandoverTimeout : Duration::zero());
 }
 
 void Candidacy::withdraw_candidacy() {
   is_withdrawn_ = true;
-  if (!pipeline_) end_lease("");
+  if (!has_role<Leader>()) end_lease();
 }
 
 void Candidacy::handle_lease_end() {
   ++failure_count_;
-  end_lease("");
+  end_lease();
 }
 
-void Candidacy::end_lease(const std::string& successor) {
-  store_.release_lease(successor);
-  state_ = State::idle;
-  if (pipeline_) {
-    pipeline_.reset();
-    resolver_->roll_back(commit_point_);
-  }
+void Candidacy::end_lease() {
+  const bool was_leader = has_role<Leader>();
+  const std::string successor = was_leader ? std::get<Leader>(role_).successor.value_or("") : "";
+  role_ = Follower{};
+  lease_.release_lease(successor);
+  if (was_leader) state_.roll_back();
   set_announced_epoch(0);
   update_following();
   schedule_election();
 }
 
-void Candidacy::stop_following() {
-  store_.stop_following();
-  is_following_ = false;
-}
-
-void Candidacy::discard_resolver() {
-  preloader_.reset();
-  index_loop_.post([resolver = std::move(resolver_)] {});
-}
-
 void Candidacy::describe_replay(proto::PeerReport& report) const {
-  if (!resolver_ || pipeline_) return;
+  if (!state_.get_resolver() || has_role<Leader>()) return;
   report.set_conflict_floor(get_conflict_floor());
-  report.set_is_lagging(is_lagging(store_.get_commit_point().index));
+  report.set_is_lagging(state_.is_lagging());
 }
 
 void Candidacy::describe_candidacy(proto::NodeStatus& status) const {
-  const LeaseView& view = store_.get_lease_view();
-  const char* idle_role = contains_name(view.standbys, address_) ? "standby" : "follower";
-  const bool is_leader = pipeline_ && is_epoch_start_committed();
-  status.set_role(is_leader ? "leader" : pipeline_ || state_ == State::recovering ? "recovering" : idle_role);
+  const char* idle_role = is_standby() ? "standby" : "follower";
+  const bool is_leader = has_role<Leader>() && is_epoch_start_committed();
+  status.set_role(is_leader ? "leader" : get_log() ? "recovering" : idle_role);
   // A deposed leader may already route to its successor, and must not claim the successor's epoch.
-  if (is_leader) status.set_epoch(epoch_start_.epoch);
-  for (const std::string& address : view.standbys) status.add_standbys(address);
+  if (is_leader) status.set_epoch(announced_epoch_);
+  for (const std::string& address : lease_.get_view().standbys) status.add_standbys(address);
   auto& counters = *status.mutable_counters();
   counters["election_attempts_total"] = attempt_count_;
   counters["elections_won_total"] = lease_count_;
-  if (resolver_) {
-    counters["conflict_index_bytes"] = resolver_->get_conflict_index().get_memory_bytes();
-    counters["conflict_floor_version"] = resolver_->get_conflict_index().get_floor();
-    counters["cached_clients"] = resolver_->get_client_cache().count_entries();
+  if (Resolver* resolver = state_.get_resolver()) {
+    counters["conflict_index_bytes"] = resolver->get_conflict_index().get_memory_bytes();
+    counters["conflict_floor_version"] = resolver->get_conflict_index().get_floor();
+    counters["cached_clients"] = resolver->get_client_cache().count_entries();
   }
-  if (pipeline_) pipeline_->describe_pipeline(status);
+  if (const CommitPipeline* pipeline = get_pipeline()) {
+    pipeline->describe_pipeline(status);
+    encode_point(get_commit_point(), *status.mutable_known_point());
+  }
 }
 
 }  // namespace tillerkv

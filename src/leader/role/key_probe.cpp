@@ -1,5 +1,9 @@
 #include "leader/role/key_probe.h"
 
+#include <utility>
+
+#include "common/bytes.h"
+
 namespace tillerkv {
 namespace {
 
@@ -13,14 +17,12 @@ void KeyProbe::probe_key(const std::string& key, const CommitPoint& point) {
   if (is_reading_) return;
   if (std::exchange(key_, key) != key) success_count_ = 0;
   if (key.empty()) return;
-  proto::ReadRequest request;
-  append_string(*request.mutable_keys(), key);
-  encode_point(point, *request.mutable_known_point());
-  request.set_timeout_ms(to_milliseconds(kReadTimeout));
+  RowQuery query{.known_point = point, .timeout = kReadTimeout};
+  append_string(query.keys, key);
   is_reading_ = true;
-  reader_.read_rows(std::move(request), [this](const proto::ReadReply& reply) {
+  reader_.read_rows(std::move(query), [this](const Result<RowSet>& rows) {
     is_reading_ = false;
-    success_count_ = reply.has_error() ? 0 : std::min(success_count_ + 1, kMinSuccessCount);
+    success_count_ = !rows ? 0 : std::min(success_count_ + 1, kMinSuccessCount);
   });
 }
 

@@ -9,7 +9,7 @@ namespace tillerkv {
 // Tests whether this node can read a key that the leader cannot.
 class KeyProbe {
  public:
-  explicit KeyProbe(Store& store) : reader_(store) {}
+  explicit KeyProbe(RowReader& rows) : reader_(rows) {}
 
   // Call periodically. Reads `key` at `point` or later, unless it is empty or a read is in flight.
   void probe_key(const std::string& key, const CommitPoint& point);

@@ -94,7 +94,7 @@ void PeerService::handle_leadership_change() {
   fitness_.start_lease();
   unwritable_tick_count_ = 0;
   if (candidacy_.get_pipeline()) {
-    succession_.emplace(store_.get_lease_view().list_inherited_standbys(address_), loop_.get_time());
+    succession_.emplace(store_.get_lease().get_view().list_inherited_standbys(address_), loop_.get_time());
     broadcast_timer_->start(options_.broadcast_interval);
   }
   update_announcement();
@@ -113,8 +113,11 @@ proto::Announcement PeerService::describe_leadership() const {
   announcement.set_is_leader(true);
   announcement.set_is_backlogged(fitness_.is_backlogged());
   announcement.set_leader_address(address_);
-  if (const auto error = store_.find_write_error()) encode_error(*error, *announcement.mutable_write_error());
-  announcement.set_accepts_deletions(store_.needs_deletions());
+  const FencedLog* log = candidacy_.get_log();
+  if (const auto failure = log ? log->find_write_failure() : std::nullopt) {
+    encode_error(failure->error, *announcement.mutable_write_error());
+    announcement.set_accepts_deletions(failure->accepts_deletions);
+  }
   if (const CommitPipeline* pipeline = candidacy_.get_pipeline()) {
     announcement.set_unreadable_key(pipeline->get_unreadable_key());
   }
@@ -125,7 +128,7 @@ std::vector<proto::Announcement> PeerService::grant_credits(const proto::Announc
   std::vector<std::size_t> count_demands;
   std::vector<std::size_t> byte_demands;
   // The nodes that are not connected yet keep their shares.
-  const std::size_t node_count = std::max(peers_.size(), store_.get_node_addresses().size());
+  const std::size_t node_count = std::max(peers_.size(), store_.get_node_registry().get_node_addresses().size());
   std::size_t active_count = node_count;
   for (const auto& [id, peer] : peers_) {
     count_demands.push_back(peer.demand.count());
@@ -158,7 +161,7 @@ void PeerService::update_announcement() {
     std::string serialized = message.announcement().SerializeAsString();
     if (peer.sent_announcement == serialized) continue;
     peer.sent_announcement = std::move(serialized);
-    if (pipeline) encode_point(pipeline->get_commit_point(), *message.mutable_announcement()->mutable_known_point());
+    if (pipeline) encode_point(candidacy_.get_commit_point(), *message.mutable_announcement()->mutable_known_point());
     channels_.send_output(id, std::move(message));
   }
 }
@@ -168,7 +171,7 @@ void PeerService::broadcast_version() {
   if (!candidacy_.get_pipeline()) return;
   broadcast_timer_->start(options_.broadcast_interval);
   if (std::exchange(has_new_active_peer_, false)) update_announcement();
-  const CommitPoint& point = candidacy_.get_pipeline()->get_commit_point();
+  const CommitPoint& point = candidacy_.get_commit_point();
   proto::Message message;
   message.mutable_announcement()->set_is_broadcast(true);
   encode_point(point, *message.mutable_announcement()->mutable_known_point());
@@ -183,11 +186,11 @@ void PeerService::broadcast_version() {
 proto::PeerReport PeerService::create_report() const {
   proto::PeerReport report;
   report.set_is_eligible(candidacy_.is_eligible());
-  report.set_has_writable_quorum(store_.get_lease_view().has_writable_quorum);
-  report.set_reached_log_member_mask(store_.get_lease_view().reached_log_member_mask);
+  report.set_has_writable_quorum(store_.get_lease().measure_access().can_write);
+  report.set_reached_log_member_mask(store_.get_lease().measure_access().endpoint_mask);
   report.set_peer_count(peers_.size());
-  report.set_store_latency_us(store_.get_latency() / 1us);
-  report.set_queued_store_latency_us(store_.get_queued_latency() / 1us);
+  report.set_store_latency_us(store_.get_lease().measure_access().latency / 1us);
+  report.set_queued_store_latency_us(store_.get_lease().measure_access().queued_latency / 1us);
   report.set_machine_delay_us(tick_lateness_ / 1us);
   report.set_readable_key(key_probe_.get_readable_key());
   report.set_conflict_retention_ms(to_milliseconds(options_.conflict_retention));
@@ -202,11 +205,12 @@ void PeerService::handle_tick() {
   tick_lateness_ += (lateness - tick_lateness_) / kLatenessSampleCount;
   tick_timer_->start(kTickInterval);
   const CommitPipeline* pipeline = candidacy_.get_pipeline();
-  history_.add_sample(now, (pipeline ? pipeline->get_commit_point() : store_.get_commit_point()).version);
-  key_probe_.probe_key(relay_announcement_.unreadable_key(), store_.get_commit_point());
+  history_.add_sample(now,
+                      (pipeline ? candidacy_.get_commit_point() : store_.get_log_reader().get_commit_point()).version);
+  key_probe_.probe_key(relay_announcement_.unreadable_key(), store_.get_log_reader().get_commit_point());
   // The leader reports to itself too, because its node adds the commits that it holds.
   send_report_(create_report());
-  fitness_.observe_log_members(store_.get_lease_view().reached_log_member_mask, now);
+  fitness_.observe_log_members(store_.get_lease().measure_access().endpoint_mask, now);
   if (!succession_) return fitness_.observe_leader(relay_announcement_, now);
   update_succession();
   check_load();
@@ -245,7 +249,7 @@ void PeerService::update_succession() {
   const Succession::Reports reports = collect_reports();
   succession_->update_standbys(reports, compute_required_floor(options_.conflict_retention), loop_.get_time(),
                                loop_.draw_random());
-  store_.set_standbys(succession_->get_standbys());
+  candidacy_.get_log()->set_standbys(succession_->get_standbys());
   auto successor = succession_->find_better_leader(reports, create_report(), loop_.get_time());
   if (successor && !fitness_.is_overloaded()) hand_over_lease(std::move(*successor));
 }
@@ -267,13 +271,13 @@ void PeerService::announce_release(const Handover& handover) {
 void PeerService::check_load() {
   const Succession::Reports reports = collect_reports();
   const auto successor = find_successor(reports);
-  LeaderFitness::Load load{.version = candidacy_.get_pipeline()->get_commit_point().version};
+  LeaderFitness::Load load{.version = candidacy_.get_commit_point().version};
   for (const auto& [id, peer] : peers_) load.held_count += peer.report ? peer.report->held_count() : 0;
-  if (successor != reports.end() && successor->second && !store_.is_throttled_by_tables()) {
+  if (successor != reports.end() && successor->second && !candidacy_.get_log()->get_apply_state().is_throttling) {
     const std::uint64_t standby_latency_us = successor->second->queued_store_latency_us();
     load.is_leader_limiting =
         standby_latency_us != 0 &&
-        std::cmp_greater_equal(store_.get_queued_latency() / 1us,
+        std::cmp_greater_equal(store_.get_lease().measure_access().queued_latency / 1us,
                                std::max(kMinLimitingLatencyUs, kLimitingLatencyRatio * standby_latency_us));
   }
   if (!fitness_.check_load(load, reports, loop_.get_time())) return;
@@ -283,7 +287,7 @@ void PeerService::check_load() {
 }
 
 void PeerService::check_reach() {
-  std::vector<std::string> silent_addresses = store_.get_node_addresses();
+  std::vector<std::string> silent_addresses = store_.get_node_registry().get_node_addresses();
   LeaderFitness::Reach reach{.node_count = silent_addresses.size()};
   // A tunnel carries no reports, and has the address of its log replica.
   reach.tunnel_count = std::ranges::count_if(peers_, [&](const auto& entry) {
@@ -298,9 +302,8 @@ void PeerService::check_reach() {
   }
   reach.reached_count = reach.node_count - silent_addresses.size();
   // A leader that cannot commit serves none of the nodes that it reaches, and a silent node may be able to commit.
-  const LeaseView& view = store_.get_lease_view();
-  if (!view.has_writable_quorum && view.may_have_writable_quorum)
-    reach = {.node_count = reach.node_count, .has_requests = true};
+  const StoreAccess access = store_.get_lease().measure_access();
+  if (!access.can_write && access.may_other_node_write) reach = {.node_count = reach.node_count, .has_requests = true};
   if (silent_addresses.empty()) reach = {.reached_count = 1, .node_count = 1};
   if (!fitness_.check_reach(reach, loop_.get_time())) return;
   count_probe("leader_isolated");
@@ -324,7 +327,7 @@ void PeerService::check_client_rows() {
 
 // Log replicas renew the lease without their disks.
 void PeerService::check_writable_quorum() {
-  const auto successor = store_.get_lease_view().has_writable_quorum
+  const auto successor = store_.get_lease().measure_access().can_write
                              ? std::nullopt
                              : find_capable_node(&proto::PeerReport::has_writable_quorum);
   unwritable_tick_count_ = successor ? unwritable_tick_count_ + 1 : 0;
@@ -338,14 +341,15 @@ void PeerService::check_writable_quorum() {
 // not know which other servers they reach, so for one of those the successor is a guess. Only an outage justifies the
 // handover, because the successor may be slow.
 void PeerService::check_table_servers() {
-  const Version version = candidacy_.get_pipeline()->get_commit_point().version;
-  const bool is_stalled = std::exchange(last_tick_version_, version) == version && store_.is_throttled_by_tables();
-  const std::uint32_t unreached_mask = ~store_.get_lease_view().reached_log_member_mask;
+  const Version version = candidacy_.get_commit_point().version;
+  const bool is_stalled =
+      std::exchange(last_tick_version_, version) == version && candidacy_.get_log()->get_apply_state().is_throttling;
+  const std::uint32_t unreached_mask = ~store_.get_lease().measure_access().endpoint_mask;
   auto successor = find_capable_node([&](const proto::PeerReport& report) {
     return report.has_writable_quorum() && (report.reached_log_member_mask() & unreached_mask) != 0;
   });
-  if (successor && !is_stalled && !store_.has_unserved_shard()) successor.reset();
-  if (!successor && is_stalled && store_.is_throttled_without_replica()) {
+  if (successor && !is_stalled && !candidacy_.get_log()->get_apply_state().has_stalled_rows) successor.reset();
+  if (!successor && is_stalled && candidacy_.get_log()->get_apply_state().has_unreached_server) {
     successor = find_capable_node(
         [](const auto& report) { return report.has_writable_quorum() && !report.has_blocked_shard(); });
     if (!successor) successor = find_capable_node(&proto::PeerReport::has_writable_quorum);

@@ -88,7 +88,7 @@ class PeerService {
   // For how many ticks another node has had the writable quorum that this leader lacks.
   Version last_tick_version_ = 0;  // Committed, at the previous tick of a lease.
   std::uint64_t unwritable_tick_count_ = 0;
-  KeyProbe key_probe_{store_};
+  KeyProbe key_probe_{store_.get_row_reader()};
   CommitHistory history_;
   LeaderFitness fitness_{history_};
   Instant tick_time_;         // When the next tick is due.

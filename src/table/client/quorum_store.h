@@ -12,8 +12,7 @@ namespace tillerkv {
 
 // Returns the Store that tillerkv's own table servers provide. `seed_addresses` are some of them.
 // `planning_loop` is used only while the store holds the lease.
-std::unique_ptr<Store> create_quorum_store(EventLoop& loop, EventLoop& planning_loop, const Identity& identity,
-                                           const std::vector<std::string>& seed_addresses, const StoreOptions& options,
-                                           Store::Listener& listener);
+std::unique_ptr<Store> create_quorum_store(const std::vector<std::string>& seed_addresses, const StoreOptions& options,
+                                           EventLoop& loop, EventLoop& planning_loop, const Identity& identity);
 
 }  // namespace tillerkv

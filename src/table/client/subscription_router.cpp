@@ -9,44 +9,48 @@ namespace {
 constexpr Duration kPointInterval = 80ms;
 constexpr std::size_t kMaxUnsentBytes = std::size_t{16} << 20;
 // The last part of a range may be split again.
-constexpr int kMaxSplitKeyCount = 64;
+constexpr std::size_t kMaxSplitKeyCount = 64;
 constexpr std::size_t kMaxSplitBytesPerReply = std::size_t{1} << 20;
 // Above the quota of a client, which may have to replace all its subscriptions at once.
 constexpr std::size_t kSubscriptionBurstCount = 1'000'000;
 
+// A mutable accessor would allocate an absent string.
+StreamUpdate take_update(proto::StreamUpdate& source, const CommitPoint& point) {
+  StreamUpdate update{.stream_id = source.stream_id(), .point = point};
+  if (!source.ended_ids().empty()) update.ended_ids = std::move(*source.mutable_ended_ids());
+  if (!source.writes().empty()) update.writes = std::move(*source.mutable_writes());
+  if (!source.resumed_ids().empty()) update.resumed_ids = std::move(*source.mutable_resumed_ids());
+  if (!source.started_ids().empty()) update.started_ids = std::move(*source.mutable_started_ids());
+  return update;
+}
+
 }  // namespace
 
-SubscriptionRouter::SubscriptionRouter(EventLoop& loop, const ReplicaDiscovery& directory, ReplySender send_reply)
+SubscriptionRouter::SubscriptionRouter(EventLoop& loop, const ReplicaDiscovery& directory, Listener& listener)
     : loop_(loop),
       directory_(directory),
-      send_reply_(std::move(send_reply)),
+      listener_(listener),
       pool_(loop, directory,
             {.handle_message = std::bind_front(&SubscriptionRouter::handle_message, this),
              .handle_loss =
                  [this](Replica& replica, const Error& /*cause*/) {
-                   for (const std::uint64_t id : list_streams(replica)) end_stream(id, /*notifies_client=*/true);
+                   for (const std::uint64_t id : list_streams(replica)) remove_stream(id, /*notifies_client=*/true);
                  },
              .has_registrations = [this] { return !streams_.empty(); }}) {}
 
-void SubscriptionRouter::handle_request(std::uint64_t client_id, const proto::SubscriptionRequest& request) {
-  if (request.ends_stream() && request.stream_id() == 0) end_client_streams(client_id);
-  if (client_streams_.contains({client_id, request.stream_id()})) {
-    if (request.ends_stream()) {
-      end_stream(request.stream_id(), /*notifies_client=*/false);
-    } else if (!request.cancelled_ids().empty()) {
-      forward_cancellations(request.stream_id(), request.cancelled_ids());
-    }
-  }
-  if (!request.subscriptions().empty()) route_subscriptions(client_id, request.subscriptions());
+void SubscriptionRouter::end_stream(std::uint64_t client_id, std::uint64_t stream_id) {
+  if (stream_id == 0) end_client_streams(client_id);
+  if (client_streams_.contains({client_id, stream_id})) remove_stream(stream_id, /*notifies_client=*/false);
 }
 
 // A client cancels each subscription at most once, so its limiter also bounds the cancellations.
-void SubscriptionRouter::forward_cancellations(std::uint64_t stream_id, std::string_view ids) {
+void SubscriptionRouter::cancel_subscriptions(std::uint64_t client_id, std::uint64_t stream_id, std::string_view ids) {
+  if (!client_streams_.contains({client_id, stream_id})) return;
   Stream& stream = streams_.at(stream_id);
   std::size_t id_count = 0;
   visit_ids(ids, [&](std::uint64_t /*id*/) { ++id_count; });
   if (id_count > stream.cancellable_count || ids.size() > id_count * kMaxVarintBytes) {
-    return end_stream(stream_id, /*notifies_client=*/true);
+    return remove_stream(stream_id, /*notifies_client=*/true);
   }
   stream.cancellable_count -= id_count;
   proto::Message message;
@@ -63,32 +67,31 @@ void SubscriptionRouter::remove_client(std::uint64_t client_id) {
 void SubscriptionRouter::end_client_streams(std::uint64_t client_id) {
   auto entry = client_streams_.lower_bound({client_id, 0});
   while (entry != client_streams_.end() && entry->first == client_id) {
-    end_stream((entry++)->second, /*notifies_client=*/false);
+    remove_stream((entry++)->second, /*notifies_client=*/false);
   }
 }
 
-void SubscriptionRouter::route_subscriptions(std::uint64_t client_id, std::string_view subscriptions) {
+void SubscriptionRouter::add_subscriptions(std::uint64_t client_id, std::string_view subscriptions) {
   struct Batch {
     std::string ids;
     std::string subscriptions;
     std::size_t count = 0;
   };
   std::map<std::uint64_t, Batch> batches;  // By stream ID.
-  proto::SubscriptionReply reply;
-  proto::SubscriptionRoutes& routes = *reply.mutable_routes();
+  SubscriptionRoutes routes;
   ReplicaSelection selection;
   std::size_t split_bytes = 0;
   RegistrationLimiter& limiter = limiters_.try_emplace(client_id, kSubscriptionBurstCount).first->second;
   const Instant now = loop_.get_time();
   visit_subscriptions(subscriptions, [&](const Subscription& subscription) {
-    proto::SubscriptionRoutes::Split split;
+    SubscriptionRoutes::Split split;
     const bool is_admitted = split_bytes < kMaxSplitBytesPerReply &&
                              limiter.take_tokens(now, 1, subscription.begin.size() + subscription.end.size());
     Replica* replica = is_admitted ? route_range(subscription, selection, split) : nullptr;
-    if (replica && split.keys_size() > 0) {
-      split.set_id(subscription.id);
-      split_bytes += split.ByteSizeLong();
-      *routes.add_splits() = std::move(split);
+    if (replica && !split.keys.empty()) {
+      split.id = subscription.id;
+      for (const std::string& key : split.keys) split_bytes += key.size() + kMaxVarintBytes;
+      routes.splits.push_back(std::move(split));
       return;
     }
     Batch& batch = batches[replica ? open_stream(client_id, *replica) : 0];
@@ -97,9 +100,7 @@ void SubscriptionRouter::route_subscriptions(std::uint64_t client_id, std::strin
     append_subscription(batch.subscriptions, subscription);
   });
   for (auto& [stream_id, batch] : batches) {
-    proto::SubscriptionRoutes::Route& route = *routes.add_routes();
-    route.set_stream_id(stream_id);
-    route.set_ids(std::move(batch.ids));
+    routes.routes.emplace_back(stream_id, std::move(batch.ids));
     if (stream_id == 0) continue;
     streams_.at(stream_id).cancellable_count += batch.count;
     proto::Message message;
@@ -107,7 +108,7 @@ void SubscriptionRouter::route_subscriptions(std::uint64_t client_id, std::strin
     message.mutable_subscription_request()->set_subscriptions(std::move(batch.subscriptions));
     streams_.at(stream_id).replica->channel->send_message(message);
   }
-  send_reply_(client_id, reply);
+  listener_.handle_routes(client_id, routes);
 }
 
 SubscriptionRouter::Replica* SubscriptionRouter::select_replica(int shard_index, ReplicaSelection& selection) {
@@ -121,16 +122,16 @@ SubscriptionRouter::Replica* SubscriptionRouter::select_replica(int shard_index,
 
 SubscriptionRouter::Replica* SubscriptionRouter::route_range(const Subscription& subscription,
                                                              ReplicaSelection& selection,
-                                                             proto::SubscriptionRoutes::Split& split) {
+                                                             SubscriptionRoutes::Split& split) {
   const TopologyPtr& topology = directory_.get_topology();
   if (!topology) return nullptr;
   int index = find_shard_index(*topology, subscription.begin);
   Replica* const first_replica = select_replica(index, selection);
   for (const Replica* replica = first_replica; replica && ++index < topology->shards_size();) {
     const proto::Shard& shard = topology->shards(index);
-    if (shard.begin() >= subscription.end || split.keys_size() == kMaxSplitKeyCount) break;
+    if (shard.begin() >= subscription.end || split.keys.size() == kMaxSplitKeyCount) break;
     if (contains_name(shard.replicas(), replica->name)) continue;
-    split.add_keys(shard.begin());
+    split.keys.push_back(shard.begin());
     replica = select_replica(index, selection);
   }
   return first_replica;
@@ -149,31 +150,27 @@ std::uint64_t SubscriptionRouter::open_stream(std::uint64_t client_id, Replica& 
 Result<void> SubscriptionRouter::handle_message(Replica& replica, proto::Message& message) {
   if (!message.has_subscription_reply()) return reject_message(message);
   proto::SubscriptionReply& reply = *message.mutable_subscription_reply();
+  const CommitPoint point = decode_point(reply.point());
   for (proto::StreamUpdate& update : *reply.mutable_updates()) {
     if (!update.ended_ids().empty()) pool_.avoid_replica(replica);
-    forward_update(update, reply.point());
+    forward_update(take_update(update, point));
   }
   const Instant now = loop_.get_time();
   Instant& point_time = point_times_[replica.name];
   if (now - point_time < kPointInterval || !is_safeguard_enabled("cache_idle_version")) return {};
   point_time = now;
   for (const std::uint64_t stream_id : list_streams(replica)) {
-    if (streams_.at(stream_id).sent_version == reply.point().version()) continue;
-    proto::StreamUpdate update;
-    update.set_stream_id(stream_id);
-    forward_update(update, reply.point());
+    if (streams_.at(stream_id).sent_version == point.version) continue;
+    forward_update({.stream_id = stream_id, .point = point});
   }
   return {};
 }
 
-void SubscriptionRouter::forward_update(proto::StreamUpdate& update, const proto::CommitPoint& point) {
-  const auto entry = streams_.find(update.stream_id());
+void SubscriptionRouter::forward_update(StreamUpdate update) {
+  const auto entry = streams_.find(update.stream_id);
   if (entry == streams_.end()) return;
-  entry->second.sent_version = point.version();
-  proto::SubscriptionReply reply;
-  *reply.add_updates() = std::move(update);
-  *reply.mutable_point() = point;
-  if (!send_reply_(entry->second.client_id, reply)) end_stream(entry->first, /*notifies_client=*/true);
+  entry->second.sent_version = update.point.version;
+  if (!listener_.handle_update(entry->second.client_id, update)) remove_stream(entry->first, /*notifies_client=*/true);
 }
 
 std::vector<std::uint64_t> SubscriptionRouter::list_streams(const Replica& replica) const {
@@ -184,7 +181,7 @@ std::vector<std::uint64_t> SubscriptionRouter::list_streams(const Replica& repli
   return ids;
 }
 
-void SubscriptionRouter::end_stream(std::uint64_t stream_id, bool notifies_client) {
+void SubscriptionRouter::remove_stream(std::uint64_t stream_id, bool notifies_client) {
   const Stream stream = streams_.extract(stream_id).mapped();
   client_streams_.erase({stream.client_id, stream_id});
   if (stream.replica->channel) {
@@ -193,10 +190,7 @@ void SubscriptionRouter::end_stream(std::uint64_t stream_id, bool notifies_clien
     message.mutable_subscription_request()->set_ends_stream(true);
     stream.replica->channel->send_message(message);
   }
-  if (!notifies_client) return;
-  proto::SubscriptionReply reply;
-  reply.add_ended_stream_ids(stream_id);
-  send_reply_(stream.client_id, reply);
+  if (notifies_client) listener_.handle_stream_end(stream.client_id, stream_id);
 }
 
 }  // namespace tillerkv

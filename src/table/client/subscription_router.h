@@ -15,9 +15,11 @@ namespace tillerkv {
 // state for streams only, none for subscriptions, and it never retries: the client does.
 class SubscriptionRouter : public SubscriptionSource {
  public:
-  SubscriptionRouter(EventLoop& loop, const ReplicaDiscovery& directory, ReplySender send_reply);
+  SubscriptionRouter(EventLoop& loop, const ReplicaDiscovery& directory, Listener& listener);
 
-  void handle_request(std::uint64_t client_id, const proto::SubscriptionRequest& request) override;
+  void add_subscriptions(std::uint64_t client_id, std::string_view subscriptions) override;
+  void cancel_subscriptions(std::uint64_t client_id, std::uint64_t stream_id, std::string_view ids) override;
+  void end_stream(std::uint64_t client_id, std::uint64_t stream_id) override;
   void remove_client(std::uint64_t client_id) override;
 
  private:
@@ -34,21 +36,18 @@ class SubscriptionRouter : public SubscriptionSource {
   using ReplicaSelection = std::map<int, Replica*>;
 
   void end_client_streams(std::uint64_t client_id);
-  void forward_cancellations(std::uint64_t stream_id, std::string_view ids);
-  void route_subscriptions(std::uint64_t client_id, std::string_view subscriptions);
   Replica* select_replica(int shard_index, ReplicaSelection& selection);
   // Returns the replica for the beginning of the range, or null. Adds the keys at which another replica must take over.
-  Replica* route_range(const Subscription& subscription, ReplicaSelection& selection,
-                       proto::SubscriptionRoutes::Split& split);
+  Replica* route_range(const Subscription& subscription, ReplicaSelection& selection, SubscriptionRoutes::Split& split);
   std::uint64_t open_stream(std::uint64_t client_id, Replica& replica);
   Result<void> handle_message(Replica& replica, proto::Message& message);
-  void forward_update(proto::StreamUpdate& update, const proto::CommitPoint& point);
+  void forward_update(StreamUpdate update);
   std::vector<std::uint64_t> list_streams(const Replica& replica) const;
-  void end_stream(std::uint64_t stream_id, bool notifies_client);
+  void remove_stream(std::uint64_t stream_id, bool notifies_client);
 
   EventLoop& loop_;
   const ReplicaDiscovery& directory_;
-  ReplySender send_reply_;
+  Listener& listener_;
   NotifierPool pool_;
   std::map<std::uint64_t, Stream> streams_;
   std::set<std::pair<std::uint64_t, std::uint64_t>> client_streams_;  // Client ID, then stream ID.

@@ -16,7 +16,7 @@ WatchRouter::WatchRouter(EventLoop& loop, const ReplicaDiscovery& directory)
              .has_registrations = [this] { return !watches_.empty(); }}),
       loss_timer_(loop.create_timer([this] { report_losses(); })) {}
 
-std::size_t WatchRouter::count_shards(const KeyRange& range) const {
+std::size_t WatchRouter::count_registrations(const KeyRange& range) const {
   const TopologyPtr& topology = directory_.get_topology();
   if (!topology) return 0;
   const int end_index = find_shard_index(*topology, range.end);
@@ -28,7 +28,7 @@ Result<std::uint64_t> WatchRouter::add_watch(const KeyRange& range, Callback cal
   if (!topology) return make_error(ErrorCode::unavailable, "the node has not received the shard map");
   const int first_index = find_shard_index(*topology, range.begin);
   std::vector<Replica*> parts;
-  const int end_index = first_index + static_cast<int>(count_shards(range));
+  const int end_index = first_index + static_cast<int>(count_registrations(range));
   for (int index = first_index; index < end_index; ++index) {
     parts.push_back(pool_.select_replica(topology->shards(index)));
     if (!parts.back()) return make_error(ErrorCode::unavailable, "no replica of shard {} has an address", index);
@@ -53,20 +53,24 @@ void WatchRouter::cancel_watch(std::uint64_t id) {
 
 Result<void> WatchRouter::handle_message(Replica& replica, proto::Message& message) {
   if (!message.has_watch_reply()) return reject_message(message);
-  proto::WatchReply& reply = *message.mutable_watch_reply();
+  const proto::WatchReply& reply = message.watch_reply();
   auto entry = watches_.upper_bound(reply.id());
   if (entry == watches_.begin()) return {};
   Watch& watch = (--entry)->second;
   if (reply.id() - entry->first >= watch.parts.size()) return {};
   if (reply.is_registered()) {
     watch.point.advance_to(decode_point(reply.point()));
-    encode_point(watch.point, *reply.mutable_point());
-    if (++watch.registered_count == watch.parts.size()) watch.callback(reply);
+    if (++watch.registered_count == watch.parts.size())
+      watch.callback(WatchEvent{/*is_registration=*/true, watch.point});
     return {};
   }
-  if (reply.has_error()) pool_.avoid_replica(replica);
   watch.parts[reply.id() - entry->first] = nullptr;
-  watch.callback(reply);
+  if (reply.has_error()) {
+    pool_.avoid_replica(replica);
+    watch.callback(std::unexpected(decode_error(reply.error())));
+  } else {
+    watch.callback(WatchEvent{.point = decode_point(reply.point())});
+  }
   remove_watch(entry);
   return {};
 }
@@ -92,9 +96,7 @@ void WatchRouter::report_losses() {
     }
     loss.next_id = entry->first + 1;
     if (std::ranges::find(entry->second.parts, loss.replica) == entry->second.parts.end()) continue;
-    proto::WatchReply reply;
-    encode_error(loss.error, *reply.mutable_error());
-    entry->second.callback(reply);
+    entry->second.callback(std::unexpected(loss.error));
     remove_watch(entry);
   }
   if (!losses_.empty()) loss_timer_->start(kLossSliceInterval);

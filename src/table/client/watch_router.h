@@ -7,25 +7,21 @@
 #include <string>
 #include <vector>
 
+#include "store/watch_source.h"
 #include "table/client/notifier_pool.h"
 
 namespace tillerkv {
 
 // Registers each watch with one replica of every shard that it overlaps. It does not retry: any failure ends the
 // watch with an error, and later watches prefer other replicas. Needs no leader, and connects only when it is used.
-class WatchRouter {
+class WatchRouter : public WatchSource {
  public:
-  // Receives the replies that proto::WatchReply describes, without their `id`. Must not call the router.
-  using Callback = std::move_only_function<void(proto::WatchReply&)>;
-
   WatchRouter(EventLoop& loop, const ReplicaDiscovery& directory);
 
   // The number of shards that `range` overlaps, or 0 without a shard map.
-  std::size_t count_shards(const KeyRange& range) const;
-  // Returns the ID for cancel_watch. `range` is valid and not empty. Never calls `callback` from inside this call.
-  Result<std::uint64_t> add_watch(const KeyRange& range, Callback callback);
-  // No callback follows. Does nothing if the watch has ended.
-  void cancel_watch(std::uint64_t id);
+  std::size_t count_registrations(const KeyRange& range) const override;
+  Result<std::uint64_t> add_watch(const KeyRange& range, Callback callback) override;
+  void cancel_watch(std::uint64_t id) override;
 
  private:
   using Replica = NotifierPool::Replica;

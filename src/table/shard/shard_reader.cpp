@@ -191,7 +191,8 @@ bool ShardReader::try_read(Channel& channel, const proto::ReadRequest& request) 
       // A topology is published before its point, so only a view that is loaded after applied_point is as new.
       refresh_view();
       const TopologyPtr& topology = view_->layout.topology;
-      reply.set_is_partial_restore(topology && is_partially_restored(topology->restore(), reply.version()));
+      reply.set_is_partial_restore(topology &&
+                                   decode_restore_state(topology->restore()).is_partial_at(reply.version()));
       const bool is_probe = request.keys().empty() && request.ranges().empty();
       reply.set_is_expired(is_probe && is_version_expired(state_, reply.version()));
       reply.set_id(request.id());

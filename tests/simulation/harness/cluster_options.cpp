@@ -58,7 +58,7 @@ void accelerate_sharding(SimulatedRandom& random, ClusterOptions& options) {
   options.fault_duration *= 2;
 }
 
-void vary_node_options(SimulatedRandom& random, NodeOptions& node) {
+void vary_node_options(SimulatedRandom& random, SimulatedNodeOptions& node) {
   vary_management_options(random, node.store.management);
   vary_value(random, node.store.retained_log_bytes, 1, 10'000);
   vary_value(random, node.store.replica_window_bytes, 100, 10'000);

@@ -4,6 +4,7 @@
 
 #include "checker/workload/workload.h"
 #include "node/node_server.h"
+#include "table/client/store_options.h"
 #include "table/table_server.h"
 #include "tests/support/memory_row_store.h"
 #include "tests/support/simulated_scheduler.h"
@@ -13,6 +14,10 @@ namespace tillerkv::simulation {
 inline constexpr std::string_view kClusterId = "simulation";
 inline constexpr std::string_view kClientAddress = "client:1";
 
+struct SimulatedNodeOptions : NodeOptions {
+  StoreOptions store;
+};
+
 // Everything that a run can vary, apart from its faults. The servers' identities and paths are filled in later.
 struct ClusterOptions {
   int table_count = 3;
@@ -21,7 +26,7 @@ struct ClusterOptions {
   int node_count = 3;
   int zone_count = 0;  // Table server i and node i are in "zone-{i % zone_count}". 0: no server has a zone.
   TableOptions table;
-  NodeOptions node;
+  SimulatedNodeOptions node;
   MemoryRowStoreOptions rows;
   double row_flush_probability = 0;  // For each write.
   ConnectOptions client;

@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "protocol/topology.h"
+#include "table/client/quorum_store.h"
 
 namespace tillerkv::simulation {
 namespace {
@@ -52,13 +53,13 @@ void SimulatedCluster::start_process(Machine& machine) {
   machine.host->set_loop_delay(options_.loop_delay);
   machine.host->start_process([this, &machine] {
     if (machine.is_table) return open_table(machine);
-    NodeOptions options = options_.node;
+    SimulatedNodeOptions options = options_.node;
     options.commit_point_hash = std::hash<std::string_view>();
     options.cluster_id = kClusterId;
     options.address = machine.address;
     options.zone = machine.zone;
-    options.table_addresses = machine.table_addresses;
-    machine.node_server = std::make_unique<NodeServer>(*machine.host, std::move(options));
+    machine.node_server = std::make_unique<NodeServer>(
+        *machine.host, options, std::bind_front(create_quorum_store, machine.table_addresses, options.store));
     return true;
   });
 }

@@ -82,7 +82,7 @@ class SimulatedCluster {
   Machine* find_machine(std::string_view name_or_address) const;
   const ClusterOptions& get_options() const { return options_; }
   // For the nodes that start later.
-  NodeOptions& get_node_options() { return options_.node; }
+  SimulatedNodeOptions& get_node_options() { return options_.node; }
   proto::Topology get_initial_topology() const;
 
  private:

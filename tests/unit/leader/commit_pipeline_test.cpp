@@ -9,15 +9,10 @@ namespace {
 class CommitPipelineTest : public LeaderFixture {
  protected:
   std::uint64_t read_applied_count() const {
-    proto::ReadRequest request;
-    append_string(*request.mutable_keys(), "count");
-    proto::ReadReply reply;
-    EXPECT_TRUE(tables.rows->read_rows(request, tables.point.version, reply));
-    ByteReader values(reply.values());
-    return ByteReader(read_optional_value(values).value_or("")).read_fixed64();
+    return ByteReader(database.get_value("count", database.get_commit_point().version).value_or("")).read_fixed64();
   }
 
-  FakeLeader& leader = elect_leader();
+  TestLeader& leader = elect_leader();
   std::mt19937 random{1};
 };
 
@@ -34,7 +29,7 @@ TEST_F(CommitPipelineTest, UnorderedSequencesAndTheirCopiesShareReads) {
     ASSERT_EQ(leader.replies.at(id).version(), leader.replies.at(id - 1).version());
   }
   EXPECT_EQ(read_applied_count(), sequences.size());
-  EXPECT_LT(leader.read_count, sequences.size() / 20);
+  EXPECT_LT(leader.hooks.read_count, sequences.size() / 20);
 }
 
 TEST_F(CommitPipelineTest, ConcurrentRequestsGetTheRepliesOfSequentialOnes) {
@@ -58,12 +53,15 @@ TEST_F(CommitPipelineTest, ConcurrentRequestsGetTheRepliesOfSequentialOnes) {
 
 TEST_F(CommitPipelineTest, NewestVersionIsValidAfterRollbackWithoutWrites) {
   ASSERT_EQ(execute_request(leader, make_request(Request::COMMIT, 1)), "success");
-  ++tables.point.epoch;
+  ++database.epoch;
   ASSERT_EQ(execute_request(leader, make_request(Request::COMMIT, 2)), "no reply");
-  leader.start_epoch();
+  leader.hooks.reports_fencing = true;
+  database.expire_lease();
+  leader.submit_request(make_request(Request::VALIDATE, 0));
+  ASSERT_TRUE(scheduler.run_until([&] { return leader.is_serving(database.epoch); }));
   scheduler.run_for(10ms);
   Request validation = make_request(Request::VALIDATE, 0);
-  validation.set_snapshot_version(tables.point.version);
+  validation.set_snapshot_version(database.get_commit_point().version);
   append_read_range(*validation.mutable_reads(), {"count", ""});
   EXPECT_EQ(execute_request(leader, validation), "success");
 }

@@ -12,15 +12,15 @@ constexpr std::uint64_t kSequence = kSessionSequenceBase + 1;
 class DeposedLeaderTest : public LeaderFixture {
  protected:
   // The outcome of `commit` ends in an overflow row.
-  void commit_and_fence_session(FakeLeader& leader) {
+  void commit_and_fence_session(TestLeader& leader) {
     ASSERT_EQ(execute_request(leader, make_request(Request::OPEN_SESSION, 0)), "success");
     ASSERT_EQ(execute_request(leader, commit), "success");
     ASSERT_EQ(execute_request(leader, make_request(Request::OPEN_SESSION, 0, 1)), "success");
   }
 
   const Request commit = make_request(Request::COMMIT, kSequence, 1);
-  FakeLeader& deposed = elect_leader();
-  const CommitPoint deposed_point = tables.point;
+  TestLeader& deposed = elect_leader();
+  const CommitPoint deposed_point = database.get_commit_point();
 };
 
 TEST_F(DeposedLeaderTest, CachedClientRowIsNotCombinedWithNewerOverflowRows) {
@@ -31,15 +31,15 @@ TEST_F(DeposedLeaderTest, CachedClientRowIsNotCombinedWithNewerOverflowRows) {
 
 TEST_F(DeposedLeaderTest, LoadedClientRowIsNotCombinedWithOlderOverflowRows) {
   commit_and_fence_session(elect_leader());
-  deposed.replica_points = {tables.point, deposed_point};
+  deposed.hooks.read_points = {database.get_commit_point(), deposed_point};
   EXPECT_THAT(execute_request(deposed, commit), AnyOf("no reply", "success"));
 }
 
 TEST_F(DeposedLeaderTest, PreloadedClientRowIsNotCombinedWithOlderOverflowRows) {
   commit_and_fence_session(elect_leader());
   scheduler.run_for(options.client_preload_delay);
-  ASSERT_GT(deposed.read_count, 0);
-  deposed.replica_points.assign(10, deposed_point);
+  ASSERT_GT(deposed.hooks.read_count, 0);
+  deposed.hooks.read_points.assign(10, deposed_point);
   EXPECT_THAT(execute_request(deposed, commit), AnyOf("no reply", "success"));
 }
 

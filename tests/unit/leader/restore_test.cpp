@@ -34,12 +34,11 @@ std::string_view get_result_name(const Result<void>& result) {
 class RestoreTest : public testing::Test {
  protected:
   std::string_view execute_step(const proto::CommitRequest& request, bool is_loading_clients = false) {
-    return get_result_name(execute_restore_step(view_request(request), state, is_loading_clients, leader, [&] {
-      state.set_backup_id(request.admin().restore().backup_id());
-      state.set_backup_version(kBackupVersion);
-      state.set_is_complete(request.admin().restore().step() == Restore::FINISH);
-      return Result<void>();
-    }));
+    return get_result_name(
+        execute_restore_step(view_request(request), state, is_loading_clients, leader, [&](const RestoreState& next) {
+          state = next;
+          return Result<void>();
+        }));
   }
 
   Version commit_batch() {
@@ -52,7 +51,7 @@ class RestoreTest : public testing::Test {
   LeaderOptions options;
   Resolver leader{options, kBase};
   Resolver standby{options, kBase};
-  proto::RestoreState state;
+  RestoreState state;
   std::uint64_t last_index = kBase.index;
 };
 
@@ -63,7 +62,7 @@ TEST_F(RestoreTest, BeginFailsAfterWriteThatEmptinessCheckMissed) {
   commit_batch();
   EXPECT_EQ(execute_step(make_step(Restore::BEGIN)), "conflict");
   EXPECT_TRUE(standby.has_writes_after(kBase.last_version));
-  EXPECT_EQ(state.backup_id(), 0);
+  EXPECT_EQ(state.backup_id, 0);
 }
 
 TEST_F(RestoreTest, WriteAndFinishNeedBegin) {
@@ -101,7 +100,7 @@ TEST_F(RestoreTest, DelayedCopiesChangeNothingAfterFinish) {
   EXPECT_EQ(execute_step(make_step(Restore::BEGIN)), "invalid_argument");
   EXPECT_EQ(execute_step(write), "invalid_argument");
   EXPECT_EQ(leader.get_batch_bytes(), 0);
-  EXPECT_TRUE(state.is_complete());
+  EXPECT_TRUE(state.is_complete);
 }
 
 TEST_F(RestoreTest, AdvanceVersionKeepsConflictHistoryAcrossAnyGap) {
@@ -111,7 +110,7 @@ TEST_F(RestoreTest, AdvanceVersionKeepsConflictHistoryAcrossAnyGap) {
   request.mutable_admin()->mutable_restore()->set_backup_version(kMaxRestoredVersion);
   ASSERT_EQ(execute_step(request), "success");
   EXPECT_GT(commit_batch(), kMaxRestoredVersion);
-  EXPECT_EQ(state.backup_id(), 0);
+  EXPECT_EQ(state.backup_id, 0);
   ASSERT_EQ(execute_step(make_step(Restore::ADVANCE_VERSION)), "success");
   leader.restore_rows(make_step(Restore::WRITE, {"later"}).mutations());
   EXPECT_GT(commit_batch(), kMaxRestoredVersion);

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/time.h"
+#include "store/row_reader.h"
 
 namespace tillerkv {
 
@@ -16,8 +17,8 @@ struct ReadRouterOptions {
   // A table server that gets no reads: the one that owns the router.
   std::string excluded_server;
   // Beyond either limit, a read fails with `overloaded`. The second also applies to the replies of unfinished reads.
-  std::size_t max_pending_count = 65'536;
-  std::size_t max_pending_bytes = std::size_t{256} << 20;
+  std::size_t max_pending_count = RowReader::kMaxPendingCount;
+  std::size_t max_pending_bytes = RowReader::kMaxPendingBytes;
 };
 
 }  // namespace tillerkv

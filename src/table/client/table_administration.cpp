@@ -1,0 +1,110 @@
+#include "table/client/table_administration.h"
+
+#include <xxhash.h>
+
+#include "protocol/join_refusal.h"
+#include "protocol/restore_state.h"
+#include "protocol/sequences.h"
+
+namespace tillerkv {
+namespace {
+
+// The restore of an earlier release stored no floor. This one is in the range from which a first restore draws it, is
+// the same for all leaders, and differs between cluster instances.
+std::uint64_t derive_session_sequence_floor(const proto::Topology& topology) {
+  constexpr std::uint64_t kMinSkippedCount = std::uint64_t{1} << 52;
+  const std::uint64_t instance_id = topology.instance_id();
+  const std::uint64_t hash = XXH3_64bits_withSeed(&instance_id, sizeof(instance_id), topology.restore().backup_id());
+  return kSessionSequenceBase + kMinSkippedCount + hash % (15 * kMinSkippedCount);
+}
+
+}  // namespace
+
+RestoreState TableAdministration::get_restore_state() const {
+  const QuorumLog* log = lease_.get_log();
+  const TopologyPtr& topology = log ? log->get_writer().get_topology() : discovery_.get_topology();
+  if (!topology || !topology->has_restore()) return {};
+  RestoreState state = decode_restore_state(topology->restore());
+  if (state.is_complete && state.session_sequence_floor == 0) {
+    state.session_sequence_floor = derive_session_sequence_floor(*topology);
+  }
+  return state;
+}
+
+Result<void> TableAdministration::append_restore_state(const RestoreState& state) {
+  proto::AdminRequest request;
+  proto::AdminRequest::Restore& restore = *request.mutable_restore();
+  restore.set_step(state.is_complete ? proto::AdminRequest::Restore::FINISH : proto::AdminRequest::Restore::BEGIN);
+  restore.set_backup_id(state.backup_id);
+  restore.set_backup_version(state.backup_version);
+  restore.set_session_sequence_floor(state.session_sequence_floor);
+  return execute_request(request);
+}
+
+Result<void> TableAdministration::execute_command(std::string_view command) {
+  proto::AdminRequest request;
+  if (!request.ParseFromArray(command.data(), static_cast<int>(command.size()))) {
+    return make_error(ErrorCode::invalid_argument, "the command of {} bytes is no AdminRequest", command.size());
+  }
+  return execute_request(request);
+}
+
+Result<void> TableAdministration::execute_request(const proto::AdminRequest& request) {
+  TableManager* manager = lease_.get_log() ? lease_.get_log()->get_manager() : nullptr;
+  if (!manager) return make_error(ErrorCode::overloaded, "epoch_start is being committed");
+  return manager->execute_admin(request);
+}
+
+StoreStatus TableAdministration::get_status() const {
+  StoreStatus status{.election_failure_reason = lease_.get_failure_reason()};
+  status.counters["wrong_suspicions_total"] = lease_.get_wrong_suspicion_count();
+  status.counters["shard_unreachable_seconds"] = rows_.get_unreachable_duration() / 1s;
+  if (const QuorumLog* log = lease_.get_log(); log && log->get_manager()) {
+    status.throttle_reason = lease_.has_writable_quorum()
+                                 ? log->get_throttle_reason()
+                                 : "the leader reaches no quorum of log replicas that can write";
+  }
+  proto::NodeStatus details;
+  describe_servers(status, details);
+  status.details = details.SerializeAsString();
+  return status;
+}
+
+void TableAdministration::describe_servers(StoreStatus& status, proto::NodeStatus& details) const {
+  const TopologyPtr& topology = discovery_.get_topology();
+  if (!topology) {
+    status.election_failure_reason = "no reachable table server holds a log; `tillerkv init` creates a cluster";
+    describe_identity(status, details);
+    if (!discovery_.get_join_obstacle().empty()) status.election_failure_reason = discovery_.get_join_obstacle();
+    for (const proto::Server& server : discovery_.get_present_servers()) *details.add_servers() = server;
+    return;
+  }
+  if (!lease_.get_view().is_reachable)
+    status.election_failure_reason = "this node reaches no quorum of the log replicas";
+  describe_identity(status, details);
+  *details.mutable_topology() = *topology;
+  *details.mutable_servers() = topology->servers();
+  for (proto::Server& server : *details.mutable_servers()) server.set_address(discovery_.find_address(server.name()));
+}
+
+void TableAdministration::describe_identity(StoreStatus& status, proto::NodeStatus& details) const {
+  for (const proto::Server& server : discovery_.get_ignored_servers()) *details.add_ignored_servers() = server;
+  for (const auto& [address, replica] : discovery_.get_replicas()) {
+    if (lease_.get_view().is_reachable || replica.link->is_open() ||
+        replica.link->get_last_error_code() != ErrorCode::wrong_cluster)
+      continue;
+    status.election_failure_reason = fmt::format(
+        "table server {} belongs to another cluster; if the cluster was created again, restart this node", address);
+  }
+  const ClusterContext& context = *discovery_.get_identity().context;
+  if (context.has_left_cluster()) {
+    status.election_failure_reason = fmt::format(
+        "{} {} in --tables: this node had joined another cluster, and has stopped its service; restart it with "
+        "the table servers of the intended cluster in --tables",
+        kJoinRefusalPrefix, context.get_foreign_seed_address());
+  }
+  details.set_fork_reason(context.get_fork_reason());
+  if (!details.fork_reason().empty()) status.election_failure_reason = details.fork_reason();
+}
+
+}  // namespace tillerkv

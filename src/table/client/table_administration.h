@@ -1,0 +1,31 @@
+#pragma once
+
+#include "store/administration.h"
+#include "table/client/quorum_lease.h"
+#include "table/client/table_row_reader.h"
+
+namespace tillerkv {
+
+// A command is an encoded proto::AdminRequest, and the details of a status are an encoded proto::NodeStatus.
+// The restore state is a part of the topology.
+class TableAdministration : public Administration {
+ public:
+  TableAdministration(const ReplicaDiscovery& discovery, const QuorumLease& lease, const TableRowReader& rows)
+      : discovery_(discovery), lease_(lease), rows_(rows) {}
+
+  RestoreState get_restore_state() const override;
+  Result<void> append_restore_state(const RestoreState& state) override;
+  Result<void> execute_command(std::string_view command) override;
+  StoreStatus get_status() const override;
+
+ private:
+  Result<void> execute_request(const proto::AdminRequest& request);
+  void describe_servers(StoreStatus& status, proto::NodeStatus& details) const;
+  void describe_identity(StoreStatus& status, proto::NodeStatus& details) const;
+
+  const ReplicaDiscovery& discovery_;
+  const QuorumLease& lease_;
+  const TableRowReader& rows_;
+};
+
+}  // namespace tillerkv
