@@ -27,5 +27,6 @@ if(PROJECT_IS_TOP_LEVEL)
       <fmt/format.h> <google/protobuf/extension_set.h> <google/protobuf/generated_message_reflection.h>
       <google/protobuf/map_field_inl.h> <google/protobuf/message.h>)
   tillerkv_add_precompiled_headers(tillerkv_library_headers library ${headers})
-  tillerkv_add_precompiled_headers(tillerkv_test_headers executable ${headers} <gmock/gmock.h>)
+  tillerkv_add_precompiled_headers(tillerkv_test_headers executable ${headers} <gmock/gmock.h> <gtest/gtest.h>)
+  target_link_libraries(tillerkv_test_headers PRIVATE GTest::gmock)
 endif()
