@@ -8,17 +8,6 @@
 namespace tillerkv::checker {
 namespace {
 
-// Returns the keys [first, second) that `operation` reads, or writes in the commit at `version`.
-std::pair<std::string, std::string> get_key_range(const Operation& operation, std::uint64_t version) {
-  if (operation.kind != OperationKind::get_range && operation.kind != OperationKind::clear_range) {
-    const std::string key = resolve_key(operation, version);
-    return {key, key + '\0'};
-  }
-  if (operation.limit == 0 || operation.rows.size() < operation.limit) return {operation.key, operation.end};
-  const std::string& last_key = operation.rows.back().first;
-  return operation.is_reverse ? std::pair(last_key, operation.end) : std::pair(operation.key, last_key + '\0');
-}
-
 bool has_overwritten_read(const Commit& winner, const Event& rejected) {
   const std::vector<Operation> reads = rejected.operations.parse_operations();
   return std::ranges::any_of(winner.first_copy->operations.parse_operations(), [&](const Operation& write) {

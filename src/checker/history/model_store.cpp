@@ -3,19 +3,6 @@
 #include <algorithm>
 
 namespace tillerkv::checker {
-namespace {
-
-// A scan that reached its limit covers the keys through its last row.
-bool covers_key(const Operation& operation, const std::string& key) {
-  if (operation.kind != OperationKind::get_range && operation.kind != OperationKind::clear_range) {
-    return key == operation.key;
-  }
-  if (key < operation.key || key >= operation.end) return false;
-  if (operation.limit == 0 || operation.rows.size() < operation.limit) return true;
-  return operation.is_reverse ? key >= operation.rows.back().first : key <= operation.rows.back().first;
-}
-
-}  // namespace
 
 std::int64_t decode_counter(std::string_view value) {
   std::uint64_t counter = 0;
@@ -30,6 +17,16 @@ std::string resolve_key(const Operation& operation, std::uint64_t version) {
   std::string versionstamp = encode_counter(static_cast<std::int64_t>(version));
   std::ranges::reverse(versionstamp);
   return std::string(operation.key).replace(operation.offset, versionstamp.size(), versionstamp);
+}
+
+std::pair<std::string, std::string> get_key_range(const Operation& operation, std::uint64_t version) {
+  if (operation.kind != OperationKind::get_range && operation.kind != OperationKind::clear_range) {
+    const std::string key = resolve_key(operation, version);
+    return {key, key + '\0'};
+  }
+  if (operation.limit == 0 || operation.rows.size() < operation.limit) return {operation.key, operation.end};
+  const std::string& last_key = operation.rows.back().first;
+  return operation.is_reverse ? std::pair(last_key, operation.end) : std::pair(operation.key, last_key + '\0');
 }
 
 std::string encode_counter(std::int64_t value) {
@@ -51,7 +48,7 @@ void ModelStore::apply_write(const Operation& write, std::uint64_t version, Undo
       if (undo_log) {
         undo_log->emplace_back(row->first, row->second);
       } else {
-        removal_versions_[row->first] = last_removal_version_ = version;
+        removals_.record_removal(row->first, version);
       }
     }
     return;
@@ -105,27 +102,23 @@ std::optional<Mismatch> ModelStore::find_mismatch(std::span<const Operation> ope
 std::optional<Mismatch> ModelStore::find_removed_row(const Operation& read,
                                                      std::span<const Operation> earlier_operations,
                                                      std::uint64_t max_write_version) const {
-  if (read.value || last_removal_version_ <= max_write_version) return std::nullopt;
-  for (auto removal = removal_versions_.lower_bound(read.key);
-       removal != removal_versions_.end() && (removal->first == read.key || removal->first < read.end); ++removal) {
-    if (removal->second <= max_write_version) continue;
-    const std::string& key = removal->first;
-    const auto replaces_row = [&](const Operation& operation) {
-      const bool is_blind_write = operation.kind == OperationKind::set || operation.kind == OperationKind::clear ||
-                                  operation.kind == OperationKind::clear_range;
-      return is_blind_write && covers_key(operation, key);
-    };
-    if (covers_key(read, key) && std::ranges::none_of(earlier_operations, replaces_row)) {
-      return Mismatch{.read = &read, .key = key, .write_version = removal->second};
-    }
-  }
-  return std::nullopt;
+  if (read.value) return std::nullopt;
+  const auto [begin, end] = get_key_range(read, 0);
+  const auto* removal = removals_.find_removal(begin, end, max_write_version, [&](const std::string& key) {
+    return !is_uncertain_(key) && std::ranges::none_of(earlier_operations, [&](const Operation& operation) {
+      if (operation.kind == OperationKind::clear_range) return operation.key <= key && key < operation.end;
+      return (operation.kind == OperationKind::set || operation.kind == OperationKind::clear) && operation.key == key;
+    });
+  });
+  if (!removal) return std::nullopt;
+  return Mismatch{.read = &read, .key = removal->first, .write_version = removal->second};
 }
 
 std::optional<Mismatch> ModelStore::compare_cell(const Operation& read, const std::string& key, const Cell* cell,
-                                                 const std::string* observed, std::uint64_t max_write_version) {
+                                                 const std::string* observed, std::uint64_t max_write_version) const {
   if (!cell && !observed) return std::nullopt;
   if (cell && observed && cell->value == *observed && cell->write_version <= max_write_version) return std::nullopt;
+  if (is_uncertain_(key)) return std::nullopt;
   Mismatch mismatch{.read = &read, .key = key};
   if (observed) mismatch.observed = *observed;
   if (cell) {
@@ -145,9 +138,10 @@ std::optional<Mismatch> ModelStore::compare_point(const Operation& read, std::ui
 std::optional<Mismatch> ModelStore::compare_range(const Operation& read, std::uint64_t max_write_version) const {
   auto first = cells_.lower_bound(read.key);
   auto last = read.key < read.end ? cells_.lower_bound(read.end) : first;
-  for (std::size_t index = 0;; ++index) {
+  for (std::size_t index = 0;;) {
     const Cells::value_type* expected = nullptr;
-    if (first != last && (read.limit == 0 || index < read.limit)) expected = read.is_reverse ? &*--last : &*first++;
+    if (first != last && (read.limit == 0 || index < read.limit))
+      expected = &*(read.is_reverse ? std::prev(last) : first);
     const auto* observed = index < read.rows.size() ? &read.rows[index] : nullptr;
     if (!expected && !observed) return std::nullopt;
     if (expected && observed && expected->first != observed->first) {
@@ -163,6 +157,8 @@ std::optional<Mismatch> ModelStore::compare_range(const Operation& read, std::ui
                          observed ? &observed->second : nullptr, max_write_version)) {
       return mismatch;
     }
+    if (expected) read.is_reverse ? --last : ++first;
+    if (observed) ++index;
   }
 }
 

@@ -1,6 +1,7 @@
 // The reference semantics of reads and writes: one ordered map.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "checker/history/history.h"
+#include "checker/history/removal_index.h"
 
 namespace tillerkv::checker {
 
@@ -15,6 +17,9 @@ namespace tillerkv::checker {
 std::int64_t decode_counter(std::string_view value);
 // Returns the key of `operation` in the commit at `version`, with its versionstamp.
 std::string resolve_key(const Operation& operation, std::uint64_t version);
+// Returns the keys [first, second) that `operation` reads, or writes in the commit at `version`. A scan that reached
+// its limit covers the keys through its last row.
+std::pair<std::string, std::string> get_key_range(const Operation& operation, std::uint64_t version);
 std::string encode_counter(std::int64_t value);
 
 // The first key at which a recorded read differs from the model.
@@ -30,6 +35,12 @@ struct Mismatch {
 
 class ModelStore {
  public:
+  using KeyPredicate = std::function<bool(const std::string&)>;
+
+  // A key for which `is_uncertain` holds has no expected value, and is never a mismatch.
+  explicit ModelStore(KeyPredicate is_uncertain = [](const std::string&) { return false; })
+      : is_uncertain_(std::move(is_uncertain)) {}
+
   void apply_writes(std::span<const Operation> operations, std::uint64_t version);
 
   // Executes `operations` with read-your-writes, and leaves the store unchanged. A row that was written after
@@ -52,13 +63,12 @@ class ModelStore {
   // Finds a row that `read` saw as absent, but that was set and cleared again after `max_write_version`.
   std::optional<Mismatch> find_removed_row(const Operation& read, std::span<const Operation> earlier_operations,
                                            std::uint64_t max_write_version) const;
-  static std::optional<Mismatch> compare_cell(const Operation& read, const std::string& key, const Cell* cell,
-                                              const std::string* observed, std::uint64_t max_write_version);
+  std::optional<Mismatch> compare_cell(const Operation& read, const std::string& key, const Cell* cell,
+                                       const std::string* observed, std::uint64_t max_write_version) const;
 
+  KeyPredicate is_uncertain_;
   Cells cells_;
-  // By key, the version of the last commit that removed the row.
-  std::map<std::string, std::uint64_t> removal_versions_;
-  std::uint64_t last_removal_version_ = 0;
+  RemovalIndex removals_;
 };
 
 }  // namespace tillerkv::checker

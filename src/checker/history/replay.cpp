@@ -109,7 +109,7 @@ class Replay {
       if (!operation.is_write()) count_check(report_, Promise::durability);
     }
     const auto mismatch = store_.find_mismatch(operations, kMaxVersion);
-    if (!mismatch || uncertain_keys_.contains_key(mismatch->key)) return;
+    if (!mismatch) return;
     inconsistent_events_.insert(&event);
     const auto [promise, cause] = classify_mismatch(*mismatch, event.snapshot_version);
     add_violation(report_, promise, cause, ": ", describe_mismatch(*mismatch), ", by ", event);
@@ -120,7 +120,7 @@ class Replay {
     if (inconsistent_events_.contains(&event)) return std::nullopt;
     const auto mismatch =
         store_.find_mismatch(operations, event.has_cached_reads ? kMaxVersion : event.snapshot_version);
-    if (!mismatch || uncertain_keys_.contains_key(mismatch->key)) return std::nullopt;
+    if (!mismatch) return std::nullopt;
     return (event.has_cached_reads ? "a cached read was not current: " : "a read was overwritten: ") +
            describe_mismatch(*mismatch);
   }
@@ -170,7 +170,7 @@ class Replay {
   const Decisions& decisions_;
   Report& report_;
   UncertainKeys uncertain_keys_;
-  ModelStore store_;
+  ModelStore store_{[this](const std::string& key) { return uncertain_keys_.contains_key(key); }};
   std::size_t applied_count_ = 0;
   // Their reads are wrong at their snapshot already, which is reported once.
   std::set<const Event*> inconsistent_events_;

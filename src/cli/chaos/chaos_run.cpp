@@ -104,12 +104,16 @@ Result<ChaosResult> run_local_chaos(LocalRunArguments arguments) {
     if (!fs::exists(directory + "/table-0.log")) fs::remove_all(directory);
     return std::unexpected(run.error());
   }
+  print_diagnostic(fmt::format("checking {} events", history.events.size()));
+  unblock_termination_signals();
+  const Instant check_start_time = std::chrono::steady_clock::now();
   // A --node-arg can shorten the conflict history, also through a configuration file.
   const checker::Time min_conflict_history =
       arguments.cluster.node_arguments.empty() ? checker::kDefaultMinConflictHistory : 0;
   result.report = checker::check_history(
       history,
       {.checks_availability = true, .min_outage = kMinOutage.count(), .min_conflict_history = min_conflict_history});
+  result.details["check_ms"] = to_milliseconds(std::chrono::steady_clock::now() - check_start_time);
   if (result.has_passed()) {
     fs::remove_all(directory);
   } else {

@@ -62,6 +62,11 @@ void wait_for_termination_signal() {
   ::sigwait(&signals, &signal);
 }
 
+void unblock_termination_signals() {
+  const sigset_t signals = get_termination_signals();
+  ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
 Result<Descriptor> lock_directory(const std::string& path) {
   RETURN_IF_ERROR(PosixFileSystem().create_directories(path));
   Descriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));

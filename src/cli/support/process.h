@@ -20,6 +20,8 @@ void prepare_process();
 // Returns whether SIGINT or SIGTERM arrived within `timeout`.
 bool wait_for_termination_signal(Duration timeout);
 void wait_for_termination_signal();
+// Lets SIGINT and SIGTERM end the process again, for a calling thread that has nothing left to stop.
+void unblock_termination_signals();
 
 // Both wait briefly for a killed predecessor to release the resource.
 // Creates `path` and locks it against other processes until the result is destroyed.

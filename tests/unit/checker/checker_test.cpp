@@ -547,5 +547,41 @@ TEST_F(CheckerTest, FileRoundTripKeepsEveryFieldAndRejectsTruncation) {
   }
 }
 
+// The parameter is the key that an unresolved transaction writes. The violation concerns both "b" and "c".
+class UncertainKeyTest : public CheckerTest, public testing::WithParamInterface<const char*> {
+ protected:
+  std::uint64_t count_violations(Promise promise) {
+    add_call(EventKind::transaction, Outcome::unknown, 0, {make_set(GetParam(), "unresolved")});
+    return check_history(history, options).get_verdict(promise).violation_count;
+  }
+};
+
+TEST_P(UncertainKeyTest, HidesNoConflictWithRemovedRow) {
+  add_commit(0, 2, {make_set("b", "1"), make_set("c", "1")});
+  add_commit(0, 3, {make_clear_range("b", "d")});
+  add_commit(1, 4, {make_scan({}), make_set("zz", "1")});
+  EXPECT_EQ(count_violations(Promise::serializability), 1);
+}
+
+TEST_P(UncertainKeyTest, HidesNoConflictOfAnotherPointRead) {
+  add_commit(0, 2, {make_set("b", "1"), make_set("c", "1")});
+  add_commit(1, 3, {make_get("b", std::nullopt), make_get("c", std::nullopt), make_set("zz", "1")});
+  EXPECT_EQ(count_violations(Promise::serializability), 1);
+}
+
+TEST_P(UncertainKeyTest, HidesNoLostRowOfSameScan) {
+  add_commit(0, 2, {make_set("b", "1"), make_set("c", "1")});
+  add_snapshot(2, {make_scan({})});
+  EXPECT_EQ(count_violations(Promise::durability), 1);
+}
+
+TEST_P(UncertainKeyTest, AcceptsLimitedScanWithOrWithoutUncertainRow) {
+  add_commit(0, 2, {make_set("d", "1")});
+  add_snapshot(3, {make_scan({{"d", "1"}}, 1), make_scan({{GetParam(), "unresolved"}}, 1)});
+  EXPECT_EQ(count_violations(Promise::durability), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Keys, UncertainKeyTest, testing::Values("b", "c"));
+
 }  // namespace
 }  // namespace tillerkv::checker
