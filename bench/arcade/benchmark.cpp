@@ -5,6 +5,7 @@
 #include <random>
 #include <tuple>
 
+#include "bench/arcade/archive.h"
 #include "bench/arcade/cpu_meter.h"
 #include "bench/arcade/loader.h"
 #include "bench/arcade/long_transactions.h"
@@ -112,6 +113,11 @@ class Benchmark {
     report_["counter_sum"] = totals.get_counter_sum();
     for (std::string& violation : totals.find_violations(expected_counter_sum, expected_checksum_))
       failures_.push_back(std::move(violation));
+    const Result<std::uint64_t> wrong_row_count = count_wrong_archive_rows(clients_, data_set_);
+    RETURN_IF_ERROR(wrong_row_count);
+    if (*wrong_row_count > 0) {
+      failures_.push_back(fmt::format("{} archive rows are missing, changed or unexpected", *wrong_row_count));
+    }
     is_verified_ = failures_.empty();
     return {};
   }

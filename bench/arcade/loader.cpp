@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "bench/arcade/archive.h"
 #include "bench/arcade/parallel.h"
 #include "bench/arcade/random.h"
 #include "common/result.h"
@@ -12,8 +13,6 @@ namespace tillerkv::bench {
 namespace {
 
 constexpr std::string_view kDataSetKey = "arcade/data_set";
-constexpr std::uint64_t kArchiveRowsPerTransaction = 64;
-constexpr auto kLoadTimeout = 300s;
 // 2^32 divided by the golden ratio. Every prefix of the order by this hash is spread evenly over the guilds.
 constexpr std::uint32_t kFibonacciHashFactor = 2'654'435'769;
 
@@ -21,18 +20,6 @@ std::string draw_value(Random& random, std::size_t byte_count) {
   std::string value;
   random.append_bytes(value, byte_count);
   return value;
-}
-
-// Rows are numbered across actors.
-Future<void> write_archive_rows(Transaction transaction, DataSet data_set, std::uint64_t begin, std::uint64_t end) {
-  Random random(~begin);
-  Result<void> result;
-  for (std::uint64_t row = begin; result && row < end; ++row) {
-    result =
-        transaction.set(make_archive_key(row / data_set.archive_rows_per_actor, row % data_set.archive_rows_per_actor),
-                        draw_value(random, kArchiveRowBytes));
-  }
-  co_return result;
 }
 
 Result<void> write_actors(const Transaction& transaction, ActorId begin, ActorId end) {
@@ -79,16 +66,7 @@ Result<std::vector<std::uint32_t>> find_missing_guilds(const Database& client, c
 Future<void> load_guild(Database client, DataSet data_set, std::uint32_t guild) {
   const ActorId begin = guild * kActorsPerGuild;
   const ActorId end = std::min(begin + kActorsPerGuild, data_set.actor_count);
-  const std::uint64_t end_row = std::uint64_t{end} * data_set.archive_rows_per_actor;
-  for (std::uint64_t row = std::uint64_t{begin} * data_set.archive_rows_per_actor; row < end_row;
-       row += kArchiveRowsPerTransaction) {
-    const Result<void> result = co_await client.run(
-        [&](Transaction& transaction) {
-          return write_archive_rows(transaction, data_set, row, std::min(row + kArchiveRowsPerTransaction, end_row));
-        },
-        kLoadTimeout);
-    if (!result) co_return result;
-  }
+  if (Result<void> result = co_await load_archive_rows(client, data_set, guild); !result) co_return result;
   co_return co_await client.run([&](Transaction& transaction) { return write_missing_guild(transaction, begin, end); },
                                 kLoadTimeout);
 }

@@ -7,6 +7,7 @@
 
 namespace tillerkv::bench {
 
+inline constexpr auto kLoadTimeout = 300s;
 // One marker row for each loaded guild, written in the same transaction as the wallets and items of its actors.
 inline constexpr std::string_view kLoadMarkerBegin = "arcade/loaded/";
 inline constexpr std::string_view kLoadMarkerEnd = "arcade/loaded0";

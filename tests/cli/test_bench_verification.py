@@ -39,3 +39,20 @@ def test_wallet_that_is_missing_in_snapshot_fails_run(disposable_cluster, loaded
     arguments = ["--rate", "0.001", "--duration", "1", "--snapshot-rate", "100", "--skip-verification"]
     (failure,) = run_bench(disposable_cluster, *arguments)
     assert "the wallet of actor" in failure
+
+
+def test_each_wrong_archive_row_fails_verification(disposable_cluster):
+    def verify_data():
+        return run_bench(disposable_cluster, "--cold-bytes-per-actor", 5 * 4096, "--verify-only")
+
+    assert run_bench(disposable_cluster, "--cold-bytes-per-actor", 5 * 4096, "--load-only") == []
+    assert verify_data() == []
+    changes = [
+        lambda tx: tx.clear(b"actor/00000013/archive/00000004"),
+        lambda tx: tx.add(b"actor/0000000c/archive/00000004", 1),
+        lambda tx: tx.set(b"actor/00000001/archive/00000005", b""),
+    ]
+    with tillerkv.connect(disposable_cluster.addresses) as database:
+        for wrong_row_count, change in enumerate(changes, 1):
+            database.run(change)
+            assert verify_data() == [f"{wrong_row_count} archive rows are missing, changed or unexpected"]
