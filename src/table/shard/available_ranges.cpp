@@ -109,6 +109,12 @@ std::optional<std::string_view> AvailableRanges::find_readable_end(std::string_v
   return entry->end;
 }
 
+void AvailableRanges::append_readable_bounds(Version version, std::vector<std::string_view>& bounds) const {
+  for (const Entry& entry : entries_) {
+    if (entry.availability.readable_from <= version) bounds.insert(bounds.end(), {entry.begin, entry.end});
+  }
+}
+
 bool AvailableRanges::overlaps_range(const KeyRange& range) const {
   const auto entry = find_entry(range.begin);
   return entry != entries_.end() && entry->begin < range.end;

@@ -41,6 +41,8 @@ class AvailableRanges {
   std::optional<KeyRange> find_missing(std::string_view begin, std::string_view end) const;
   // If `key` is readable at `version`, returns a higher key up to which all keys are.
   std::optional<std::string_view> find_readable_end(std::string_view key, Version version) const;
+  // Appends the bounds of the ranges that are readable at `version`.
+  void append_readable_bounds(Version version, std::vector<std::string_view>& bounds) const;
   bool overlaps_range(const KeyRange& range) const;
   // Ascending, with adjacent ones merged.
   std::vector<KeyRange> get_ranges() const;

@@ -3,6 +3,26 @@
 #include "common/bytes.h"
 
 namespace tillerkv {
+namespace {
+
+constexpr std::size_t kMaxSplitKeyCount = 32;
+
+KeyRange find_enclosing_range(const proto::ReadRequest& request) {
+  KeyRange enclosing{std::string(kKeySpaceEnd), ""};
+  for (ByteReader keys(request.keys()); !keys.is_at_end();) {
+    const std::string_view key = keys.read_string();
+    if (key < enclosing.begin) enclosing.begin = key;
+    if (key >= enclosing.end) enclosing.end = get_successor_key(key);
+  }
+  for (const proto::RangeRequest& range : request.ranges()) {
+    if (range.begin() >= range.end()) continue;
+    if (range.begin() < enclosing.begin) enclosing.begin = range.begin();
+    if (range.end() > enclosing.end) enclosing.end = range.end();
+  }
+  return enclosing;
+}
+
+}  // namespace
 
 std::optional<PastRanges> PastRanges::decode_ranges(std::string_view bytes) {
   ByteReader reader(bytes);
@@ -71,13 +91,40 @@ bool PastRanges::contains_request(const AvailableRanges& available, const proto:
   });
 }
 
+std::vector<std::string_view> PastRanges::find_split_keys(const AvailableRanges& available,
+                                                          const proto::ReadRequest& request, Version version) const {
+  const KeyRange requested = find_enclosing_range(request);
+  std::vector<std::string_view> bounds;
+  available.append_readable_bounds(version, bounds);
+  for (const auto& [versions, ranges] : ranges_) {
+    if (versions.first <= version && version < versions.second) ranges.append_readable_bounds(version, bounds);
+  }
+  std::erase_if(bounds, [&](std::string_view key) { return key <= requested.begin || key >= requested.end; });
+  std::ranges::sort(bounds);
+  std::vector<std::string_view> split_keys;
+  bool is_held = find_readable_end(available, requested.begin, version).has_value();
+  for (const std::string_view key : bounds) {
+    if (find_readable_end(available, key, version).has_value() == is_held) continue;
+    is_held = !is_held;
+    split_keys.push_back(key);
+    if (split_keys.size() == kMaxSplitKeyCount) break;
+  }
+  return split_keys;
+}
+
+std::optional<std::string_view> PastRanges::find_readable_end(const AvailableRanges& available, std::string_view key,
+                                                              Version version) const {
+  std::optional<std::string_view> end = available.find_readable_end(key, version);
+  for (auto entry = ranges_.begin(); !end && entry != ranges_.end() && entry->first.first <= version; ++entry) {
+    if (version < entry->first.second) end = entry->second.find_readable_end(key, version);
+  }
+  return end;
+}
+
 bool PastRanges::contains_range(const AvailableRanges& available, std::string_view begin, std::string_view end,
                                 Version version) const {
   while (begin < end) {
-    std::optional<std::string_view> next = available.find_readable_end(begin, version);
-    for (auto entry = ranges_.begin(); !next && entry != ranges_.end() && entry->first.first <= version; ++entry) {
-      if (version < entry->first.second) next = entry->second.find_readable_end(begin, version);
-    }
+    const std::optional<std::string_view> next = find_readable_end(available, begin, version);
     if (!next) return false;
     begin = *next;
   }

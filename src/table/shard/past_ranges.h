@@ -28,8 +28,15 @@ class PastRanges {
   KeyRange find_uniform_prefix(KeyRange range) const;
   // Whether these ranges and `available` together hold all keys of `request` at `version`.
   bool contains_request(const AvailableRanges& available, const proto::ReadRequest& request, Version version) const;
+  // Returns ascending keys that separate the keys of `request` that are held at `version` from the others. Each has
+  // requested keys on both sides. The count is bounded, so the last part may need another split.
+  std::vector<std::string_view> find_split_keys(const AvailableRanges& available, const proto::ReadRequest& request,
+                                                Version version) const;
 
  private:
+  // If `key` is held at `version`, returns a higher key up to which all keys are.
+  std::optional<std::string_view> find_readable_end(const AvailableRanges& available, std::string_view key,
+                                                    Version version) const;
   bool contains_range(const AvailableRanges& available, std::string_view begin, std::string_view end,
                       Version version) const;
 

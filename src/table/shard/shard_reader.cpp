@@ -260,6 +260,11 @@ void ShardReader::send_error(Channel& channel, const proto::ReadRequest& request
     reply.set_is_before_copy(version >= state_.gc_watermark);
     reply.set_is_expired(is_version_expired(state_, version));
     reply.set_is_revoked(version != 0 && state_.pins.find_revocation_reason(version).has_value());
+    if (version != 0 && reply.is_before_copy()) {
+      for (const std::string_view key : view_->layout.past.find_split_keys(view_->layout.available, request, version)) {
+        reply.add_split_keys(std::string(key));
+      }
+    }
   }
   CommitPoint point = state_.applied_point.load_point();
   point.advance_to(state_.announced_point.load_point());

@@ -318,5 +318,42 @@ TEST(RepeatedCopyTest, CopyAfterLogGapIsNotDelayedByDiscardedChunk) {
   EXPECT_TRUE(cluster.is_durable('d'));
 }
 
+// The parameter tells whether the three shards are merged after their copies.
+class ReadAcrossCopiesTest : public testing::TestWithParam<bool> {};
+
+TEST_P(ReadAcrossCopiesTest, ServesVersionThatEachReplicaLacksForOtherKeys) {
+  ShardCluster cluster({{"", "bcd"}, {"k010", "acd"}, {"k020", "abd"}});
+  const Version version = cluster.commit_rows(30, "first");
+  cluster.commit_rows(30, "second");
+  cluster.stop_server('d');
+  cluster.change_shards({{"", "bcd", "a"}, {"k010", "acd", "b"}, {"k020", "abd", "c"}});
+  for (const char name : {'a', 'b', 'c'}) ASSERT_TRUE(cluster.wait_until_durable(name));
+  cluster.change_shards({{"", "abc"}, {"k010", "abc"}, {"k020", "abc"}});
+  if (GetParam()) cluster.change_shards({{"", "abc"}});
+  const proto::ReadRequest request = request_keys({"k025", "k005", "k010", "k009", "k020"}, version);
+  for (const char name : {'a', 'b', 'c'}) {
+    ASSERT_TRUE(cluster.wait_until_durable(name));
+    ASSERT_EQ(get_error_code(cluster.read_direct(name, request)), ErrorCode::transaction_too_old);
+  }
+
+  EXPECT_EQ(cluster.read_routed(request).error().message(), "");
+  for (const bool is_reverse : {false, true}) {
+    proto::ReadRequest scan = request_range("", "x", version);
+    proto::RangeRequest& range = *scan.mutable_ranges(0);
+    range.set_is_reverse(is_reverse);
+    std::uint32_t row_count = 0;
+    while (true) {
+      const proto::ReadReply reply = cluster.read_routed(scan);
+      ASSERT_EQ(reply.error().message(), "");
+      row_count += reply.ranges(0).row_count();
+      if (!reply.ranges(0).has_resume_key()) break;
+      *(is_reverse ? range.mutable_end() : range.mutable_begin()) = reply.ranges(0).resume_key();
+    }
+    EXPECT_EQ(row_count, 30);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Merges, ReadAcrossCopiesTest, testing::Bool());
+
 }  // namespace
 }  // namespace tillerkv

@@ -279,6 +279,11 @@ class ReadRouter::Implementation {
     }
     count_probe("read_refused");
     const Instant now = loop_.get_time();
+    // Each replica may lack the version for other keys, so that only the parts can be served.
+    if (!reply.split_keys().empty()) {
+      count_probe("read_split_at_copy");
+      return split_read(remove_read(*read), RouteTable(reply.split_keys()), now);
+    }
     Error error = decode_error(reply.error());
     // A replica that is itself copying the rows can get their history only from the others.
     if (error.code == ErrorCode::wrong_shard && read->message.read_request().has_copy_options()) {

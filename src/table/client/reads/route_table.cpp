@@ -20,6 +20,11 @@ RouteTable::RouteTable(const proto::Topology& topology) {
   }
 }
 
+RouteTable::RouteTable(const google::protobuf::RepeatedPtrField<std::string>& split_keys)
+    : groups_(split_keys.size() + 1), segments_{{"", 0}} {
+  for (const std::string& key : split_keys) segments_.push_back({key, segments_.size()});
+}
+
 std::size_t RouteTable::find_segment_index(std::string_view key) const {
   return std::ranges::upper_bound(segments_, key, std::less<>(), &Segment::begin) - segments_.begin() - 1;
 }

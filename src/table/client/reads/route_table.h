@@ -26,6 +26,8 @@ class RouteTable {
   };
 
   explicit RouteTable(const proto::Topology& topology);
+  // One group without servers for each range that the ascending `split_keys` delimit.
+  explicit RouteTable(const google::protobuf::RepeatedPtrField<std::string>& split_keys);
 
   const std::vector<Group>& get_groups() const { return groups_; }
   std::size_t route_key(std::string_view key) const { return segments_[find_segment_index(key)].group_index; }
