@@ -110,6 +110,9 @@ REPLACE_FUNCTION(int, unlinkat, (int parent, const char* path, int flags), (pare
 REPLACE_FUNCTION(void*, opendir, (const char* path), (path), path, nullptr, "opendir")
 REPLACE_FUNCTION(long, write, (int descriptor, const void* bytes, std::size_t size), (descriptor, bytes, size),
                  descriptor, -1, .function = "write", .size = size)
+REPLACE_FUNCTION(long, pwrite, (int descriptor, const void* bytes, std::size_t size, long offset),
+                 (descriptor, bytes, size, offset), descriptor, -1, .function = "pwrite",
+                 .offset = static_cast<std::uint64_t>(offset), .size = size)
 REPLACE_FUNCTION(std::size_t, fread_unlocked, (void* bytes, std::size_t size, std::size_t count, std::FILE* file),
                  (bytes, size, count, file), fileno(file), 0, .function = "fread", .size = size * count)
 

@@ -17,7 +17,7 @@ inline constexpr int kBlockCall = -2;
 struct FileCall {
   std::string_view function;
   std::string path;
-  std::uint64_t offset = 0;  // Only for pread.
+  std::uint64_t offset = 0;  // Only for pread and pwrite.
   std::uint64_t size = 0;    // Only for reads and writes.
   bool is_creation = false;  // The call needs an inode.
 };

@@ -1,5 +1,4 @@
 // A store that has lost its manifest and the mirror opens with every flush, or keeps its tables.
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -249,27 +248,27 @@ TEST_F(FlushReplayTest, UsesSequenceFileOfEarlierRelease) {
   expect_recovered_version(2);
 }
 
-// Known issue: the merged flushes without rows hide whether a table is missing before that of the clear_range.
-TEST_F(FlushReplayTest, ExpectedFailureOpensAfterMergeAndClearWithoutRows) {
+// The merged flushes without rows hide whether a table is missing before that of the clear_range.
+TEST_F(FlushReplayTest, KeepsFilesClosedAfterMergeAndClearWithoutRows) {
   flush_unmerged_versions(2);
   merge_all_tables();
   flush_empty_clear(2, /*keeps_history=*/true);
   ASSERT_TRUE(fs::remove(options_.directory + "/history/3-2.rows"));
   fs::remove_all(options_.directory + "/history/2-2.checkpoint");
   truncate_manifests(0);
-  const bool is_open = open_store().has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
+  const std::set<fs::path> table_paths = list_files(".sst");
+  EXPECT_FALSE(open_store());
+  EXPECT_EQ(list_files(".sst"), table_paths);
 }
 
-// Known issue: only the manifest has the inputs and the level of a merge.
-TEST_F(FlushReplayTest, ExpectedFailureOpensAfterLostMergeWithoutHistory) {
+// Only the manifest has the inputs and the level of a merge.
+TEST_F(FlushReplayTest, KeepsFilesClosedAfterLostMergeWithoutHistory) {
   ASSERT_NO_FATAL_FAILURE(flush_and_merge_versions());
   store_.reset();
   remove_history();
   truncate_manifests(0);
   const std::set<fs::path> table_paths = list_files(".sst");
-  const bool is_open = open_store().has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
+  EXPECT_FALSE(open_store());
   EXPECT_EQ(list_files(".sst"), table_paths);
 }
 

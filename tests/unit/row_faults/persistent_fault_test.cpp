@@ -111,6 +111,41 @@ TEST_F(PersistentFaultTest, ReportsUnreadableSectorThatOnlyMergesReadAndKeepsFlu
   EXPECT_TRUE(read_key("large/160", 3));
 }
 
+// As on ext4, a write of a part of the unreadable block fails too, and a write of all of it ends the fault.
+TEST_F(PersistentFaultTest, RestoresTailWithUnreadableLastBlock) {
+  constexpr std::uint64_t kBlockBytes = 4096;
+  write_large_rows(1, 3);
+  require_success(store_->flush_writes());
+  store_.reset();
+  fs::remove_all(options_.directory + "/history");
+  const fs::path path = find_largest_table();
+  ASSERT_NE(fs::file_size(path) % kBlockBytes, 0);
+  const std::uint64_t offset = fs::file_size(path) / kBlockBytes * kBlockBytes;
+  bool is_repaired = false;
+  const ScopedFileFaults faults(options_.directory, [&](const FileCall& call) {
+    if (call.path != path || call.offset + call.size <= offset) return 0;
+    is_repaired |=
+        call.function == "pwrite" && call.offset <= offset && call.offset + call.size >= offset + kBlockBytes;
+    return is_repaired ? 0 : EIO;
+  });
+  ASSERT_TRUE(open_store());
+  EXPECT_TRUE(read_key("large/102", 1));
+  EXPECT_FALSE(store_->get_damage());
+}
+
+TEST_F(PersistentFaultTest, ReportsDamagedInodeOfTableAsCorruption) {
+  write_large_rows(1, 3);
+  require_success(store_->flush_writes());
+  store_.reset();
+  fs::remove_all(options_.directory + "/history");
+  const fs::path path = find_largest_table();
+  for (const int error_number : {EBADMSG, EUCLEAN}) {
+    const ScopedFileFaults faults(options_.directory,
+                                  [&](const FileCall& call) { return call.path == path ? error_number : 0; });
+    EXPECT_EQ(get_code(open_store()), ErrorCode::corruption);
+  }
+}
+
 TEST_F(PersistentFaultTest, DiskThatFailsEveryReadIsNotDamage) {
   write_large_rows(1, 100);
   require_success(store_->flush_writes());

@@ -192,15 +192,14 @@ TEST_F(DamagedTableTest, HistoryReplacesMergedTableWithoutTail) {
   EXPECT_FALSE(store_->get_damage());
 }
 
-// Known issue: no other file holds the state record, so the version of the remaining rows is unknown.
-TEST_F(DamagedTableTest, ExpectedFailureOpensWithoutTailAndItsCopy) {
+// No other file holds the state record, so the version of the remaining rows is unknown.
+TEST_F(DamagedTableTest, KeepsFilesClosedWithoutTailAndItsCopy) {
   reopen_store();
   store_.reset();
   remove_history();
   overwrite_tail(database_path_ / tables_.back().relative_filename, std::min<std::size_t>(tables_.back().size, 4096));
   remove_files("TAIL-");
-  const bool is_open = make_rocks_row_store_factory(options_)(/*should_erase=*/false).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_open), "is_open");
+  EXPECT_FALSE(make_rocks_row_store_factory(options_)(/*should_erase=*/false));
   for (const auto& table : tables_) EXPECT_EQ(fs::file_size(database_path_ / table.relative_filename), table.size);
 }
 

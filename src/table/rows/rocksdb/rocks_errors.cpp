@@ -10,8 +10,10 @@
 namespace tillerkv {
 namespace {
 
-// What Linux returns for an unreadable sector, and for a failed checksum or invalid metadata of the file system.
-constexpr std::array kMediumErrorNumbers = {EIO, ENODATA, EBADMSG, EUCLEAN};
+// What a read returns for an unreadable sector.
+constexpr std::array kMediumErrorNumbers = {EIO, ENODATA};
+// What any call returns for a missing file, and for a failed checksum or invalid metadata of the file system.
+constexpr std::array kDamagedFileErrorNumbers = {ENOENT, EBADMSG, EUCLEAN};
 // From format_version 6 on, a table's footer has this magic number after its first byte.
 constexpr std::string_view kNewerFooterMagic("\x3e\x00\x7a\x00", 4);
 constexpr std::streamoff kFooterBytes = 53;
@@ -30,7 +32,7 @@ bool is_newer_format(std::string_view text) {
 ErrorCode classify_status(const rocksdb::Status& status, std::string_view text) {
   if (status.IsNoSpace() || mentions_errno(text, kOutOfSpaceErrorNumbers)) return ErrorCode::out_of_space;
   if (is_newer_format(text)) return ErrorCode::invalid_argument;
-  if (status.IsPathNotFound() || mentions_errno(text, std::array{ENOENT})) return ErrorCode::corruption;
+  if (status.IsPathNotFound() || mentions_errno(text, kDamagedFileErrorNumbers)) return ErrorCode::corruption;
   if (is_failed_read_call(text)) {
     return mentions_errno(text, kMediumErrorNumbers) ? ErrorCode::corruption : ErrorCode::io_error;
   }

@@ -20,6 +20,8 @@ constexpr std::uint64_t kTailFormatVersion = 1;
 constexpr std::size_t kHeaderBytes = 16;
 // Covers the block in which the local rows begin, and their encoding.
 constexpr std::uint64_t kMarginBytes = std::uint64_t{8} << 10;
+// The file system reads a block before it overwrites a part of it, which fails for an unreadable sector.
+constexpr std::uint64_t kBlockBytes = 4096;
 
 std::vector<Table> list_tables(rocksdb::DB& database) {
   std::vector<Table> tables;
@@ -56,7 +58,7 @@ Result<std::uint64_t> find_tail_offset(const rocksdb::Options& options, const Ta
   });
   RETURN_IF_ERROR(row_bytes);
   const std::uint64_t data_bytes = std::min(reader.GetTableProperties()->data_size, table.size);
-  return data_bytes - std::min(data_bytes, *row_bytes + kMarginBytes);
+  return (data_bytes - std::min(data_bytes, *row_bytes + kMarginBytes)) / kBlockBytes * kBlockBytes;
 }
 
 Result<std::string> read_copy(const Table& table) {
@@ -92,12 +94,14 @@ Result<void> create_file(const fs::path& path) {
 
 // Writes in place, which also repairs the links in the history.
 Result<void> restore_tail(const Table& table) {
-  const Result<std::string> tail = read_copy(table);
+  Result<std::string> tail = read_copy(table);
   RETURN_IF_ERROR(tail);
+  const std::uint64_t offset = table.size - tail->size();
+  tail->append((kBlockBytes - table.size % kBlockBytes) % kBlockBytes, '\0');
   RETURN_IF_ERROR(create_file(get_marker_path(table)));
   std::unique_ptr<rocksdb::RandomRWFile> file;
   RETURN_IF_ERROR(convert_status(rocksdb::Env::Default()->NewRandomRWFile(get_table_path(table), &file, {})));
-  RETURN_IF_ERROR(convert_status(file->Write(table.size - tail->size(), *tail)));
+  RETURN_IF_ERROR(convert_status(file->Write(offset, *tail)));
   std::error_code error;
   fs::resize_file(get_table_path(table), table.size, error);
   RETURN_IF_ERROR(convert_file_error(error, get_table_path(table)));
