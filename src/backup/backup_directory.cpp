@@ -89,6 +89,8 @@ Result<void> BackupDirectory::create_directory() const {
   RETURN_IF_ERROR(PosixFileSystem().create_directories(path_));
   auto names = PosixFileSystem().list_directory(path_);
   RETURN_IF_ERROR(names);
+  // The root of a new ext4 volume has this directory.
+  std::erase(*names, "lost+found");
   if (names->empty()) return {};
   return make_error(ErrorCode::invalid_argument, "{} is not empty: a backup needs a directory of its own", path_);
 }

@@ -54,6 +54,7 @@ class Planner {
   Result<PrefixRestorePlan> finish_plan() {
     RETURN_IF_ERROR(delete_rows_below(unread_range_.end));
     plan_.transaction_ends.push_back(unread_range_.end);
+    if (!plan_.has_changes()) plan_.transaction_ends.clear();
     return std::move(plan_);
   }
 
@@ -151,6 +152,12 @@ Result<RestoreResult> restore_prefix(const Database& database, const PrefixResto
                                      const TransferOptions& options) {
   RETURN_IF_ERROR(advance_version(client::RawClient(database, options.request_timeout), manifest));
   RestoreResult result;
+  if (!plan.has_changes()) {
+    const Result<Version> version = client::RawClient(database, options.request_timeout).confirm_version().wait();
+    RETURN_IF_ERROR(version);
+    result.version = *version;
+    return result;
+  }
   Transfer transfer(options, "restored", /*expected_bytes=*/0);
   std::string begin = plan.prefix;
   std::vector<KeyValue> rows;

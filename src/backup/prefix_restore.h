@@ -20,8 +20,11 @@ struct PrefixRestorePlan {
   KeySummary deleted;
   KeySummary created;
   KeySummary unchanged;
-  // Each transaction replaces the keys from the end of the previous one, or from the prefix, up to its own end.
+  // Each transaction replaces the keys from the end of the previous one, or from the prefix, up to its own end. There
+  // is none if nothing differs, because a write could undo a concurrent trade.
   std::vector<std::string> transaction_ends;
+
+  bool has_changes() const { return overwritten.key_count + deleted.key_count + created.key_count > 0; }
 };
 
 // Checks the files that overlap `prefix`, and reads the cluster's rows. Changes nothing.

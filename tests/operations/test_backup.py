@@ -242,6 +242,23 @@ def test_backup_refuses_directory_with_files(backup):
     assert require_success(backup.source, "restore", backup.directory, "--verify-only")["rows"] > len(backup.rows)
 
 
+def test_prefix_restore_that_can_undo_half_of_a_trade_needs_force(start_cluster, tmp_path):
+    cluster = start_cluster()
+    # As on a new volume.
+    (tmp_path / "backup/lost+found").mkdir(parents=True)
+    arguments = ("restore", tmp_path / "backup", "--prefix", "alice/", "--yes")
+    with tillerkv.connect(cluster.addresses) as db:
+        write_rows(db, [(b"alice/sword", b"+3")])
+        require_success(cluster, "backup", tmp_path / "backup")
+        assert require_success(cluster, *arguments)["transactions"] == 0
+        db.run(lambda tx: (tx.clear(b"alice/sword"), tx.set(b"bob/sword", b"+3")))
+    message = require_failure(cluster, *arguments)
+    assert "can duplicate" in message and "--force" in message
+    assert read_rows(cluster) == [(b"bob/sword", b"+3")]
+    require_success(cluster, *arguments, "--force")
+    assert read_rows(cluster) == [(b"alice/sword", b"+3"), (b"bob/sword", b"+3")]
+
+
 def test_prefix_restore_replaces_only_its_keys(backup, start_cluster, tmp_path):
     target = start_cluster()
     neighbors = [(b"player/1", b"new"), (b"player/10/0", b"new")]
@@ -253,11 +270,16 @@ def test_prefix_restore_replaces_only_its_keys(backup, start_cluster, tmp_path):
     for path in directory.glob("*.rows"):
         if b"player/1/0" not in path.read_bytes():
             path.unlink()
-    assert require_success(target, "restore", directory, "--prefix", "player/1/", "--yes")["transactions"] == 1
+    assert (
+        require_success(target, "restore", directory, "--prefix", "player/1/", "--yes", "--force")["transactions"] == 1
+    )
     expected_rows = sorted([*neighbors, *((b"player/1/%d" % item, b"old") for item in range(3))])
     assert read_rows(target, b"player/") == expected_rows
 
-    assert require_success(target, "restore", backup.directory, "--prefix", "large/", "--yes")["transactions"] == 2
+    assert (
+        require_success(target, "restore", backup.directory, "--prefix", "large/", "--yes", "--force")["transactions"]
+        == 2
+    )
     assert read_rows(target) == LARGE_ROWS + expected_rows
     for prefix in ("", r"\xff"):
         assert "must have 1 to" in require_failure(target, "restore", backup.directory, "--prefix", prefix)
@@ -268,14 +290,14 @@ def test_prefix_restore_shows_its_changes_and_needs_confirmation(backup, start_c
     live_rows = [(b"guild/1", b"new"), (b"player/1/0", b"old"), (b"player/1/1", b"new"), (b"player/1/9", b"new")]
     with tillerkv.connect(target.addresses) as db:
         write_rows(db, live_rows)
-    command = target.build_command("restore", backup.directory, "--prefix", "player/1/")
+    command = target.build_command("restore", backup.directory, "--prefix", "player/1/", "--force")
 
     process = subprocess.run(command, input="yes\n", capture_output=True, text=True, timeout=300)
     assert process.returncode == 2
     assert "overwrites 1, deletes 1 and creates 1 key(s), and leaves 1 unchanged" in process.stderr
     for change in ('overwrite "player/1/1"', 'delete "player/1/9"', 'create "player/1/2"'):
         assert change in process.stderr
-    message = require_failure(target, "restore", backup.directory, "--prefix", "guild/")
+    message = require_failure(target, "restore", backup.directory, "--prefix", "guild/", "--force")
     assert "the backup has no key with this prefix" in message and "deletes 1" in message
 
     def answer_prompt(answer):
@@ -290,7 +312,10 @@ def test_prefix_restore_shows_its_changes_and_needs_confirmation(backup, start_c
     assert answer_prompt(b"\n") == 2
     assert read_rows(target) == live_rows
     assert answer_prompt(b"yes\n") == 0
-    assert require_success(target, "restore", backup.directory, "--prefix", "guild/", "--yes")["deleted_rows"] == 1
+    assert (
+        require_success(target, "restore", backup.directory, "--prefix", "guild/", "--yes", "--force")["deleted_rows"]
+        == 1
+    )
     assert read_rows(target) == [(b"player/1/%d" % item, b"old") for item in range(3)]
 
 
@@ -304,7 +329,7 @@ def test_rows_appended_after_prefix_restore_follow_restored_rows(start_cluster, 
     source, target = start_cluster(), start_cluster()
     append_rows(source, values[:50])
     require_success(source, "backup", tmp_path / "backup")
-    require_success(target, "restore", tmp_path / "backup", "--prefix", "mail/", "--yes")
+    require_success(target, "restore", tmp_path / "backup", "--prefix", "mail/", "--yes", "--force")
     kill_leader(target)
     append_rows(target, values[50:])
     assert [value for _, value in read_rows(target)] == values
@@ -323,7 +348,7 @@ def test_prefix_restore_bounds_the_keys_that_each_transaction_sets_or_deletes(st
         db.run(lambda transaction: transaction.clear_range(b"p/040000", b"p/050000"))
         for indexes in (range(40_000), range(40_001, 100_000, 2), range(100_000, 125_000)):
             write_keys(db, indexes)
-    result = require_success(cluster, "restore", tmp_path / "backup", "--prefix", "p/", "--yes")
+    result = require_success(cluster, "restore", tmp_path / "backup", "--prefix", "p/", "--yes", "--force")
     assert (result["deleted_rows"], result["created_rows"], result["overwritten_rows"]) == (95_000, 5_000, 0)
     assert result["transactions"] == 7  # 125,000 keys, at most 20,000 in each.
     assert read_rows(cluster) == expected_rows
@@ -355,6 +380,7 @@ def test_only_prefix_restore_works_without_admin_role(start_cluster, tmp_path):
     require_success(source, "backup", tmp_path / "backup", *select_role(source, "admin"))
     assert "admin role" in require_failure(target, "restore", tmp_path / "backup", *select_role(target, "read-write"))
     require_success(target, "restore", tmp_path / "backup", *select_role(target, "admin"))
-    arguments = ("restore", tmp_path / "backup", "--prefix", "player/1/", "--yes")
+    require_success(target, "set", "player/1/gold", 6, *select_role(target, "read-write"))
+    arguments = ("restore", tmp_path / "backup", "--prefix", "player/1/", "--yes", "--force")
     assert "read-write role" in require_failure(target, *arguments, *select_role(target, "read-only"))
     assert require_success(target, *arguments, *select_role(target, "read-write"))["rows"] == 1

@@ -17,6 +17,7 @@ struct RestoreArguments {
   const CLI::Option* prefix_option = nullptr;
   bool is_verification = false;
   bool is_confirmed = false;
+  bool is_forced = false;
 };
 
 std::string describe_plan(const PrefixRestorePlan& plan) {
@@ -74,6 +75,15 @@ Result<ExitCode> run_restore(const RestoreArguments& arguments, bool is_json) {
     RETURN_IF_ERROR(planned);
     plan = std::move(*planned);
     print_preview(*plan);
+    if (plan->has_changes() && !arguments.is_forced) {
+      return make_error(
+          ErrorCode::invalid_argument,
+          "restoring prefix {} can duplicate or destroy an item: a commit after the backup may also have written "
+          "outside the prefix, as a trade does, and only its writes inside would be undone. A backup does not record "
+          "those "
+          "commits. Nothing was changed; to accept that, add --force",
+          quote_key(plan->prefix));
+    }
     if (!arguments.is_confirmed) RETURN_IF_ERROR(ask_for_confirmation(*plan));
   }
   Result<RestoreResult> result = plan ? restore_prefix(*database, *plan, directory, *manifest, options)
@@ -106,6 +116,8 @@ void add_restore_command(CLI::App& app) {
                                          "Replace only the keys that start with this, by ordinary transactions");
   arguments->prefix_option = prefix;
   command.add_flag("--yes", arguments->is_confirmed, "Confirm the changes of --prefix without a prompt")->needs(prefix);
+  command.add_flag("--force", arguments->is_forced, "Restore --prefix although that can undo half of a trade")
+      ->needs(prefix);
   command.add_flag("--verify-only", arguments->is_verification, "Check every file, and contact no cluster")
       ->excludes(prefix);
   set_action(command, [arguments](bool is_json) { return run_restore(*arguments, is_json); });
