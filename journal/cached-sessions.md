@@ -112,4 +112,4 @@ cause is not established. A queued request had grown by 16 bytes; reordering its
 
 - **A discarded function is awaited** before the next one starts, so that functions never overlap. Its reads fail at once. Only a timeout or cancellation lets the session move on.
 - **Read-only calls commit.** A validation would save a small log entry, and stall the pipeline for a round trip.
-- **A full disk** fails a call at once while no copy of its commit has been forwarded; see `bug-cached-call-on-full-disk.md`. The model does not have that rule.
+- **A full disk** fails a call at once while no copy of its commit has been forwarded; see `bugs/cached-call-on-full-disk.md`. The model does not have that rule.

@@ -34,7 +34,7 @@ The figures are the Python thread's time for a `run`, in three alternating runs 
 | Fail whenever the transaction is still referenced | Breaks `return tx` and an actor's `self.tx = tx`. |
 | List the tasks that the attempt created | Misses stored coroutines and timers. |
 | `gc.get_referrers` | Traverses the whole heap for each level of references. |
-| Search the collector's generations, up to the transaction's own, for coroutines and timers that hold it | Used at first. It missed older tasks and broke other threads; bug-heap-search.md describes its replacement. |
+| Search the collector's generations, up to the transaction's own, for coroutines and timers that hold it | Used at first. It missed older tasks and broke other threads; bugs/heap-search.md describes its replacement. |
 
 The search follows an object only if pending work holds all references to it. Otherwise an actor's background task would
 fail every `run` that sets `self.tx`. A dropped coroutine is destroyed before the search, so the wrapper in `warnings` stays.

@@ -27,7 +27,7 @@ includes every write that was decided before the reservation. The next request w
   key. The others follow in arrival order: the first one conflicts and reserves, which makes a FIFO queue.
 - An owner is never held, so there is no deadlock. If it conflicts on another range, it adds that one, up to four.
 - Held commits use their node's credits. At most 256 commits and 1 MiB are held, each for about 2 s at most
-  ([8 s for a slow function](bug-cooldown-starves-slow-calls.md)). A commit
+  ([8 s for a slow function](bugs/cooldown-starves-slow-calls.md)). A commit
   beyond that passes, and ends the reservation if it succeeds.
 - The owner skips its client's backoff and hot-key queue. The head of that queue may be held by its reservation.
 - Without a reservation, a commit costs the leader three tests of a field.
@@ -94,7 +94,7 @@ code. Cells give the failed fast calls, then the slow calls that committed and t
 | Loads with a failed slow call | | 65 | 22 | 23 |
 
 Many of the loads exceed the key's capacity within their timeout. Three had no failure at a08d667, and have some now: the fifth and
-[seventh](bug-reservation-outlasts-writer-timeout.md) above, and functions of 150 ms with a timeout of 5 s behind three of 1.7 s
+[seventh](bugs/reservation-outlasts-writer-timeout.md) above, and functions of 150 ms with a timeout of 5 s behind three of 1.7 s
 (6 of 147 calls; at a08d667 the slowest took 5.0 s). The two loads with failed fast calls have them under all three rules.
 
 One hold deadline of 2 s for all commits was tried. Waiters then miss their turn while their function runs again: the slowest call of
@@ -102,7 +102,7 @@ One hold deadline of 2 s for all commits was tried. Waiters then miss their turn
 
 A tester, which is a model, measured another cost on real processes (model-labelled). Beside 30 clients with a function of 150 ms, four with
 30 ms committed 384 times in 70 s, against 584 at a08d667, before 4e1f5a7: about 35% less. The slow ones committed 336 times, against 299.
-A `run` on [several contended keys](bug-run-on-several-hot-keys.md) also waits longer than at a08d667.
+A `run` on [several contended keys](bugs/run-on-several-hot-keys.md) also waits longer than at a08d667.
 
 ## Limits
 

@@ -37,8 +37,8 @@ starts before its volume is mounted.
 The normal election has no new message and no new sync: the IDs arrive in the handshake. A replica now saves its state when a
 topology is committed.
 
-This design let a disk count under any ID in its list, which lost commits; see [bug-readmitted-disk.md](bug-readmitted-disk.md)
-and [bug-copy-in-recovery-election.md](bug-copy-in-recovery-election.md).
+This design let a disk count under any ID in its list, which lost commits; see [bugs/readmitted-disk.md](bugs/readmitted-disk.md)
+and [bugs/copy-in-recovery-election.md](bugs/copy-in-recovery-election.md).
 
 ### A lease without a commit quorum
 

@@ -44,7 +44,7 @@ manifest twice, and the first edit only reserves a file number.
 | | A range tombstone does not hide the rows of its own table. | `SkipNextDeleted` and `SkipPrevDeleted` compare sequence numbers with `<` |
 | Open | A writable open writes and syncs a new manifest, so what it finds is durable. | `DeleteUnreferencedSstFiles`, `LogAndApplyForRecovery` |
 | Table files | `SstFileWriter::Finish` syncs. `SstFileReader` ignores range tombstones and has no merging iterator. | `sst_file_writer.cc`, `sst_file_reader.cc` |
-| Checkpoints | Built under a temporary name and renamed. The parent is not synced; the flush does that before it ingests. RocksDB syncs the directory itself only after the rename, so the store [syncs it first](bug-checkpoint-renamed-before-sync.md). | `CreateCheckpoint` |
+| Checkpoints | Built under a temporary name and renamed. The parent is not synced; the flush does that before it ingests. RocksDB syncs the directory itself only after the rename, so the store [syncs it first](bugs/checkpoint-renamed-before-sync.md). | `CreateCheckpoint` |
 | Asio | `release` removes the socket from Asio's epoll set, so a loop can take it. | `reactive_socket_service_base.ipp`, `epoll_reactor.ipp` |
 | OpenSSL | `SSL_want_read` is false after a fatal record error, and no bytes are read ahead. | `rec_layer_s3.c` |
 | | `EVP_MAC_init` with a key restarts SipHash. | `siphash_prov.c` |
@@ -113,13 +113,13 @@ a replica that rebuilds a shard waited 5 s for its own refusal when both peers l
 
 ## Merge operands, range tombstones, ingestion and checkpoints
 
-A later model review, after [a point read lost a row's base](bug-add-loses-base.md). It searched the bug fixes and behavior changes in `HISTORY.md` from 7.8.1 to 11.13.0 for these
+A later model review, after [a point read lost a row's base](bugs/add-loses-base.md). It searched the bug fixes and behavior changes in `HISTORY.md` from 7.8.1 to 11.13.0 for these
 subjects and `CompactFiles`. That defect matched no entry, so the list is no substitute for a test.
 
 | Release | Entry | Effect on the store |
 | --- | --- | --- |
-| 10.9.0 | `GetSortedWalFiles` can hang | Affected; see [bug-checkpoint-hang.md](bug-checkpoint-hang.md) |
-| 9.5.0, 9.6.0 | An ingestion races with error recovery; a checkpoint copies a manifest that does not exist | Affected; see [bug-manifest-error-recovery.md](bug-manifest-error-recovery.md) |
+| 10.9.0 | `GetSortedWalFiles` can hang | Affected; see [bugs/checkpoint-hang.md](bugs/checkpoint-hang.md) |
+| 9.5.0, 9.6.0 | An ingestion races with error recovery; a checkpoint copies a manifest that does not exist | Affected; see [bugs/manifest-error-recovery.md](bugs/manifest-error-recovery.md) |
 | 8.7.0, 9.0.0, 9.5.0 | Iterators drop read errors; an ingested file goes below older data; the valid manifest is deleted | Guarded already, as described above |
 | 7.10.0 | Range tombstones past `iterate_upper_bound` are processed | Only speed, and also fixed in 7.8.2 |
 | 7.10.0, 9.2.0 | The order of level 0 after an ingestion; `DeleteRange` with insert hints | These need memtable entries, and the store writes none |

@@ -3,8 +3,8 @@
 All figures are single runs on one 32-core machine that other builds and tests kept busy, so only large differences count.
 "Before" is 05028c2. The figures marked *reported* come from the fault reports and were not measured again.
 
-Later fixes replaced several of these rules: see bug-closed-snapshots-displace-open-one.md, bug-copy-slowed-by-short-snapshots.md,
-bug-snapshot-opened-during-copy.md, bug-expired-pins-displace-snapshots.md and bug-restart-drops-pins.md.
+Later fixes replaced several of these rules: see bugs/closed-snapshots-displace-open-one.md, bugs/copy-slowed-by-short-snapshots.md,
+bugs/snapshot-opened-during-copy.md, bugs/expired-pins-displace-snapshots.md and bugs/restart-drops-pins.md.
 
 ## Problem
 

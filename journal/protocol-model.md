@@ -25,7 +25,7 @@ lack state. The properties: one leader for each epoch; one committed log; and ev
 would give it all committed records. The last one finds Raft's figure 8 with three candidates instead of four.
 
 With `UNREADABLE_BLOCKS`, any number of replicas may instead start with a provisional truncation, whose appends the next restart undoes
-([bug-partial-refill-blocks-election.md](bug-partial-refill-blocks-election.md)).
+([bugs/partial-refill-blocks-election.md](bugs/partial-refill-blocks-election.md)).
 
 Left out: five replicas, membership changes, log trimming, unsynced writes, reads and liveness. The simulator has to cover
 those.

@@ -62,7 +62,7 @@ later tables, also on the last copy.
 | Refuse tables that the manifest does not list | An interrupted flush or merge leaves them too |
 | Compare with the newest file in `history/` | History expires, and one lost flush looks like an interrupted one |
 | Record the manifest's size | It misses zeros and a damaged record length |
-| **Record the sequence number after each ingestion, and compare it in a read-only open** | Chosen. It was [wrongly](bug-read-errors-discard-flush.md) not synced at first |
+| **Record the sequence number after each ingestion, and compare it in a read-only open** | Chosen. It was [wrongly](bugs/read-errors-discard-flush.md) not synced at first |
 
 The store is now damaged, and is rebuilt only while others hold its rows. The price is a second read of the manifest at each
 open, and a whole rebuild where the log might have covered the lost flush.

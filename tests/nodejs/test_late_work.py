@@ -1,4 +1,4 @@
-"""The missing `await` that the Node.js client cannot detect. journal/bug-late-work-half-transfer.md has the reason."""
+"""The missing `await` that the Node.js client cannot detect. journal/bugs/late-work-half-transfer.md has the reason."""
 
 import pathlib
 import subprocess

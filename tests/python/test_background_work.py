@@ -1,4 +1,4 @@
-"""Correct programs that equal a missing `await` until `run` returns; see journal/bug-late-work-half-transfer.md."""
+"""Correct programs that equal a missing `await` until `run` returns; see journal/bugs/late-work-half-transfer.md."""
 
 import asyncio
 import concurrent.futures

@@ -218,7 +218,7 @@ TEST_F(ClusterJoiningTest, NodeStaysWhenMinorityOfSeedsBelongsToAnotherCluster) 
   EXPECT_EQ(read_item(), "first");
 }
 
-// Expected failure. See journal/bug-leftover-seed-captures-node.md.
+// Expected failure. See journal/bugs/leftover-seed-captures-node.md.
 TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterCapturesNodeThroughItsOnlyRunningSeed) {
   restart_with_leftover_seed();
   const std::string value = read_item();
@@ -231,14 +231,14 @@ TEST_F(ClusterJoiningTest, NodeLeavesClusterWhenForeignMajorityIncludesUnrecorde
   EXPECT_THAT(get_node_status(get_node()).election_obstacle(), testing::StartsWith(std::string(kJoinRefusalPrefix)));
 }
 
-// Expected failure. See journal/bug-reused-addresses-keep-node-captured.md.
+// Expected failure. See journal/bugs/reused-addresses-keep-node-captured.md.
 TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterKeepsNodeWhoseForeignSeedsAreAllRecorded) {
   restart_with_reused_seeds({0, 1});
   const std::string value = read_item();
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "first"), "first");
 }
 
-// Expected failure. See journal/bug-earlier-cluster-captures-servers.md.
+// Expected failure. See journal/bugs/earlier-cluster-captures-servers.md.
 TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterCapturesNodeOfClusterThatItNeverReached) {
   drain_table(0);
   for (const int index : {1, 2}) get_network().set_partitioned(get_table(0).address, get_node(index).address, true);
@@ -253,7 +253,7 @@ TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterCapturesNodeOfClusterThatItNe
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "first"), "first");
 }
 
-// Expected failure. See journal/bug-former-seeds-block-joining.md.
+// Expected failure. See journal/bugs/former-seeds-block-joining.md.
 TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterCapturesEmptyServerWithNameAndSeedsOfMember) {
   const proto::Topology topology = configure_cluster({0});
   start_tables({0});
@@ -295,7 +295,7 @@ TEST_F(EmptyMemberSeedTest, TrustRestoresQuorumWithLogMemberAsSeed) {
   EXPECT_EQ(read_item(), "first");
 }
 
-// Expected failure. See journal/bug-trust-before-joining.md.
+// Expected failure. See journal/bugs/trust-before-joining.md.
 TEST_F(EmptyMemberSeedTest, KnownIssueSeedWithoutLogBlocksTrust) {
   trust_empty_member(3);
   const std::string value = read_item();
@@ -329,7 +329,7 @@ TEST_F(ReplacedSeedsTest, KnownIssueEmptyServerAtFormerSeedAddressKeepsNodeOut) 
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(leader_address, ""), "leader_address");
 }
 
-// Expected failure. See journal/bug-former-seeds-block-joining.md. Releases before 0.2.0 recorded no former addresses,
+// Expected failure. See journal/bugs/former-seeds-block-joining.md. Releases before 0.2.0 recorded no former addresses,
 // so the address of table 6, which the topology lacks, represents a seed that left before the upgrade.
 TEST_F(ReplacedSeedsTest, KnownIssueSeedThatLeftBeforeUpgradeKeepsNodeOut) {
   ASSERT_NE(restart_node().leader_address(), "");

@@ -99,7 +99,7 @@ class ManyShardsTest : public ManyConnectionsTest {
   }
 };
 
-// Expected failure. See journal/bug-split-reads-fill-node.md.
+// Expected failure. See journal/bugs/split-reads-fill-node.md.
 TEST_F(ManyShardsTest, UnansweredReadsOfSeveralShardsLeaveSpaceForOtherClient) {
   intercept_frames(FrameAction::drop, [](const SimulatedFrame& frame) {
     return frame.service == Service::shard && frame.payload.contains("unanswered");

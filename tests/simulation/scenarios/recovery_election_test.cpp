@@ -158,7 +158,7 @@ TEST_F(RecoveryElectionTest, SpareWithPromiseOfLosingCandidateBecomesMember) {
   EXPECT_EQ(read_item(), "old");
 }
 
-// Expected failure: the copies receive the same input as after a power loss. See journal/bug-old-copies-serve.md.
+// Expected failure: the copies receive the same input as after a power loss. See journal/bugs/old-copies-serve.md.
 TEST_F(RecoveryElectionTest, KnownIssueOldCopiesOfAllMembersServe) {
   start_with_item(3, 0);
   start_old_copies(3);
@@ -220,7 +220,7 @@ TEST_F(RecoveryElectionTest, ForkIsDetectedByMemberThatLostPowerSoonAfterOnlyCom
   expect_fork_after_start(2);
 }
 
-// Expected failure. See journal/bug-undetected-forks.md.
+// Expected failure. See journal/bugs/undetected-forks.md.
 TEST_F(RecoveryElectionTest, KnownIssueMemberThatSavedNoLaterCommitProvesNoFork) {
   start_with_item(3, 0);
   fork_after_commits(1, /*delay=*/0s);
@@ -277,7 +277,7 @@ TEST_F(RecoveryElectionTest, CopiesWaitForDeadServersThatHaveSinceTakenOverLog) 
   EXPECT_EQ(read_item(), "confirmed");
 }
 
-// Expected failure. See journal/bug-former-addresses-block-recovery.md.
+// Expected failure. See journal/bugs/former-addresses-block-recovery.md.
 TEST_F(RecoveryElectionTest, KnownIssueTwoDeadServersWithoutDrainBlockRecovery) {
   start_with_item(5, 0);
   kill_tables({3, 4});

@@ -49,7 +49,7 @@ TEST_F(StaleAdmissionTest, RecoversAfterFifteenInterruptedElections) {
   EXPECT_EQ(read_after_trust_and_power_loss(15), "confirmed");
 }
 
-// Expected failure. See journal/bug-stale-admission-blocks-recovery.md.
+// Expected failure. See journal/bugs/stale-admission-blocks-recovery.md.
 TEST_F(StaleAdmissionTest, KnownIssueAdmissionsBeyondEpochGapBlockRecovery) {
   const std::string value = read_after_trust_and_power_loss(60);
   ASSERT_TRUE(value == "confirmed" || value == "no_leader") << value;

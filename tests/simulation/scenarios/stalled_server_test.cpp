@@ -331,7 +331,7 @@ TEST_F(UnreplacedServerTest, LogDisksFillOnlyOnce) {
   EXPECT_EQ(probe_counts["log_write_failed"], 0);
 }
 
-// Expected failure. See journal/bug-shared-disk-stays-full.md. The rows can flush once the log has deleted a file.
+// Expected failure. See journal/bugs/shared-disk-stays-full.md. The rows can flush once the log has deleted a file.
 TEST_F(UnreplacedServerTest, KnownIssueTrimmedLogLeavesNoSpaceForRowsOnSharedDisk) {
   const auto count_files = [&](int index) { return get_table(index).disk.list_directory("/data/log").value().size(); };
   const std::array full_counts{count_files(0), count_files(1)};

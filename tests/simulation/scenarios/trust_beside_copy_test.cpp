@@ -108,7 +108,7 @@ TEST_P(ReplacedOriginalTest, IsNotIntactInElectionByAllMembers) {
   EXPECT_EQ(read_item(), "confirmed");
 }
 
-// Expected failure. See journal/bug-trust-outlives-replacement.md.
+// Expected failure. See journal/bugs/trust-outlives-replacement.md.
 TEST_F(TrustBesideCopyTest, KnownIssueOriginalOfTrustedCopyKeepsQuorum) {
   kill_tables({2});
   trust_table(*copy_);

@@ -8,7 +8,7 @@ namespace {
 
 using HistoryReadCostTest = ModelledStoreTest;
 
-// See journal/bug-history-reads-saturate-readers.md. As in a copy with an open snapshot, each flush holds a row at
+// See journal/bugs/history-reads-saturate-readers.md. As in a copy with an open snapshot, each flush holds a row at
 // version 1.
 TEST_F(HistoryReadCostTest, ReadsSkipFlushesOfUnrelatedCopy) {
   constexpr std::size_t kFlushCount = 40;
