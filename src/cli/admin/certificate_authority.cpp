@@ -9,9 +9,9 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "cli/support/small_file.h"
 #include "runtime/descriptor.h"
 #include "runtime/posix_file_system.h"
+#include "runtime/small_file.h"
 #include "runtime/tls_context.h"
 
 namespace tillerkv::cli {

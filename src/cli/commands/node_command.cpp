@@ -6,9 +6,9 @@
 #include "cli/commands/server.h"
 #include "cli/support/config_file.h"
 #include "cli/support/process.h"
-#include "cli/support/small_file.h"
 #include "node/node_server.h"
 #include "runtime/keyed_hash.h"
+#include "runtime/small_file.h"
 #include "table/client/quorum_store.h"
 
 namespace tillerkv::cli {

@@ -10,10 +10,10 @@
 #include "cli/support/local_path.h"
 #include "cli/support/log_location.h"
 #include "cli/support/process.h"
-#include "cli/support/small_file.h"
 #include "common/keys.h"
 #include "common/logging.h"
 #include "protocol/pins.h"
+#include "runtime/small_file.h"
 #include "table/rows/rocks_row_store.h"
 #include "table/table_server.h"
 

@@ -4,8 +4,8 @@
 #include <random>
 
 #include "cli/support/output.h"
-#include "cli/support/small_file.h"
 #include "runtime/posix_file_system.h"
+#include "runtime/small_file.h"
 
 namespace tillerkv::cli {
 namespace {

@@ -4,8 +4,8 @@
 #include <toml++/toml.h>
 
 #include "cli/support/output.h"
-#include "cli/support/small_file.h"
 #include "common/keys.h"
+#include "runtime/small_file.h"
 
 namespace tillerkv::cli {
 namespace {

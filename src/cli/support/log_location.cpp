@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "cli/support/small_file.h"
 #include "common/logging.h"
 #include "runtime/posix_file_system.h"
+#include "runtime/small_file.h"
 
 namespace tillerkv::cli {
 namespace {

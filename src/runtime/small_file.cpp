@@ -1,11 +1,11 @@
-#include "cli/support/small_file.h"
+#include "runtime/small_file.h"
 
 #include <fstream>
 
 #include "runtime/descriptor.h"
 #include "runtime/posix_file_system.h"
 
-namespace tillerkv::cli {
+namespace tillerkv {
 
 Result<std::string> read_small_file(const std::string& path) {
   constexpr std::size_t kMaxFileBytes = std::size_t{1} << 20;
@@ -31,4 +31,4 @@ Result<void> replace_file(const std::string& directory, const std::string& name,
   return file_system.sync_directory(directory);
 }
 
-}  // namespace tillerkv::cli
+}  // namespace tillerkv
