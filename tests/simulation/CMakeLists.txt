@@ -4,6 +4,7 @@ endif()
 
 add_subdirectory(harness)
 add_subdirectory(scenarios)
+add_subdirectory(../contract contract)
 
 add_executable(simulator simulator.cpp)
 target_link_libraries(simulator PRIVATE tillerkv_simulation)

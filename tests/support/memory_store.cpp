@@ -9,6 +9,9 @@
 namespace tillerkv {
 namespace {
 
+constexpr Duration kRenewalInterval = 100ms;
+constexpr int kMaxMissedRenewalCount = 3;
+
 // Calls a task on its loop after MemoryDatabase::notify_stores, and once after its construction.
 class ChangeObserver {
  public:
@@ -66,7 +69,10 @@ class MemoryLease : public Lease, public Administration, private FencedLog {
         hooks_(hooks),
         address_(std::move(address)),
         transaction_timer_(loop.create_timer([this] { epoch_start_ ? commit_batches() : finish_attempt(); })),
-        observer_(database, loop, [this] { update_view(); }) {}
+        renewal_timer_(loop.create_timer([this] { renew_or_expire_lease(); })),
+        observer_(database, loop, [this] { update_view(); }) {
+    renewal_timer_->start(kRenewalInterval);
+  }
 
   const LeaseView& get_view() const override { return view_; }
   void watch_view(std::function<void()> handle_change) override { handle_view_change_ = std::move(handle_change); }
@@ -104,9 +110,9 @@ class MemoryLease : public Lease, public Administration, private FencedLog {
   }
   StoreStatus get_status() const override { return {}; }
 
+ private:
   bool is_current() const { return epoch_start_ && epoch_start_->epoch == database_.epoch; }
 
- private:
   const RecordHeader& get_epoch_start() const override { return *epoch_start_; }
   CommitPoint get_commit_point() const override { return commit_point_; }
   void append_batch(std::string_view entries, Version last_version, std::uint64_t history_time_ms) override {
@@ -124,6 +130,14 @@ class MemoryLease : public Lease, public Administration, private FencedLog {
     database_.notify_stores();
   }
 
+  void renew_or_expire_lease() {
+    renewal_timer_->start(kRenewalInterval);
+    database_.renewal_count += is_current();
+    const bool was_renewed = std::exchange(seen_renewal_count_, database_.renewal_count) != database_.renewal_count;
+    missed_renewal_count_ = was_renewed ? 0 : missed_renewal_count_ + 1;
+    if (missed_renewal_count_ == kMaxMissedRenewalCount) database_.expire_lease();
+  }
+
   void update_view() {
     LeaseView view{.is_reachable = true, .is_vacant = database_.holder_address.empty(), .standbys = database_.standbys};
     if (!view.is_vacant) view.holder_addresses = {database_.holder_address};
@@ -134,6 +148,7 @@ class MemoryLease : public Lease, public Administration, private FencedLog {
   void finish_attempt() {
     if (!database_.holder_address.empty()) return fail_lease();
     database_.holder_address = address_;
+    ++database_.renewal_count;
     std::erase(database_.standbys, address_);
     epoch_start_ = database_.records.back()->get_header();
     epoch_start_->epoch = ++database_.epoch;
@@ -174,7 +189,10 @@ class MemoryLease : public Lease, public Administration, private FencedLog {
   std::uint64_t round_ = 0;
   std::vector<LogRecordPtr> pending_records_;
   std::optional<RestoreState> pending_restore_state_;
+  std::uint64_t seen_renewal_count_ = 0;
+  int missed_renewal_count_ = 0;
   std::unique_ptr<Timer> transaction_timer_;
+  std::unique_ptr<Timer> renewal_timer_;
   ChangeObserver observer_;
 };
 
@@ -403,11 +421,7 @@ class MemoryStore : public Store, private NodeRegistry {
         registration_(database.node_addresses.insert(address)),
         lease_(database, hooks, loop, std::move(address)),
         rows_(database, hooks, loop) {}
-  // The database notices that the connection has closed.
-  ~MemoryStore() override {
-    database_.node_addresses.erase(registration_);
-    if (lease_.is_current()) database_.expire_lease();
-  }
+  ~MemoryStore() override { database_.node_addresses.erase(registration_); }
 
   Lease& get_lease() override { return lease_; }
   LogReader& get_log_reader() override { return log_reader_; }

@@ -29,6 +29,7 @@ struct MemoryDatabase {
   std::uint64_t epoch = kGenesisPoint.epoch;
   std::string holder_address;  // Empty while the lease is vacant.
   std::vector<std::string> standbys;
+  std::uint64_t renewal_count = 0;
 
   // Record i has the index i + 1. All are committed.
   std::vector<LogRecordPtr> records{

@@ -1,1 +1,1 @@
-tillerkv_add_test(node tillerkv_node tillerkv_test_support)
+tillerkv_add_test(node tillerkv_node tillerkv_client tillerkv_test_support)
