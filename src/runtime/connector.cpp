@@ -8,6 +8,7 @@
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 #include <deque>
+#include <filesystem>
 #include <list>
 #include <map>
 
@@ -22,8 +23,46 @@ using asio::ip::tcp;
 
 constexpr Duration kAcceptRetryDelay = 20ms;
 constexpr Duration kWarningInterval = 1s;
+constexpr Duration kTlsReloadInterval = 1s;
 
 Service get_accepting_service(Service service) { return service == Service::admin ? Service::client : service; }
+
+// Servers connect to each other and to themselves, so a server must accept its own certificate in both directions.
+// A handshake in memory applies every rule that a real one does.
+Result<void> connect_to_self(const TlsContext& context) {
+  std::array<TlsSession, 2> sessions{{{context, /*is_accepting=*/false}, {context, /*is_accepting=*/true}}};
+  std::string input;
+  for (std::size_t step = 0;; ++step) {
+    const bool is_accepting = step % 2 == 1;
+    std::string output;
+    const Result<bool> is_complete = sessions.at(step % 2).continue_handshake(input, output);
+    if (!is_complete) {
+      return make_error(ErrorCode::invalid_argument, "as the {} side of a connection to itself: {}",
+                        is_accepting ? "connecting" : "accepting", is_complete.error().message);
+    }
+    if (*is_complete && is_accepting) return {};
+    CHECK(!output.empty());
+    input = std::move(output);
+  }
+}
+
+Result<std::optional<TlsContext>> load_tls_context(const HostOptions& options) {
+  if (options.tls_directory.empty()) return std::nullopt;
+  Result<TlsContext> context = TlsContext::load_directory(options.tls_directory);
+  RETURN_IF_ERROR(context);
+  if (options.listen_address.empty()) return std::move(*context);
+  if (context->get_role() != Role::server) {
+    return make_error(ErrorCode::invalid_argument, "the certificate in {} has role {}, and a server needs role server",
+                      options.tls_directory, get_role_name(context->get_role()));
+  }
+  if (const Result<void> result = connect_to_self(*context); !result) {
+    return make_error(ErrorCode::invalid_argument,
+                      "a server cannot use the certificate in {}, which needs an authority in {} and the key usages "
+                      "serverAuth and clientAuth; it fails {}",
+                      options.tls_directory, kAuthorityFileName, result.error().message);
+  }
+  return std::move(*context);
+}
 
 // Counts the accepted connections of one class.
 class ConnectionQuota {
@@ -43,7 +82,9 @@ class ConnectionQuota {
 class AsioConnector final : public Connector {
  public:
   AsioConnector(HostOptions options, std::optional<TlsContext> tls_context)
-      : options_(std::move(options)), tls_context_(std::move(tls_context)) {}
+      : options_(std::move(options)), tls_context_(std::move(tls_context)) {
+    if (tls_context_) schedule_tls_reload();
+  }
 
   // Throws std::system_error.
   void start_listening(const tcp::endpoint& endpoint) {
@@ -84,6 +125,25 @@ class AsioConnector final : public Connector {
   void request_stop() override { context_.stop(); }
 
  private:
+  void schedule_tls_reload() {
+    reload_timer_.expires_after(kTlsReloadInterval);
+    reload_timer_.async_wait([this](std::error_code) {
+      if (tls_context_->have_files_changed()) reload_tls_context();
+      schedule_tls_reload();
+    });
+  }
+
+  // Only this thread uses the context, and each established session has its own reference to the earlier one.
+  void reload_tls_context() {
+    Result<std::optional<TlsContext>> context = load_tls_context(options_);
+    if (context) {
+      *tls_context_ = std::move(**context);
+      reload_error_.clear();
+    } else if (std::exchange(reload_error_, context.error().message) != context.error().message) {
+      LOG_WARNING("keeping the previous TLS credentials: {}", reload_error_);
+    }
+  }
+
   void accept_next_socket() {
     acceptor_.async_accept(accepted_endpoint_, [this](std::error_code error, tcp::socket socket) {
       if (!error) {
@@ -164,6 +224,8 @@ class AsioConnector final : public Connector {
   NameResolver resolver_{context_};
   tcp::acceptor acceptor_{context_};
   asio::steady_timer retry_timer_{context_};
+  asio::steady_timer reload_timer_{context_};
+  std::string reload_error_;
   tcp::endpoint accepted_endpoint_;
   std::map<Service, std::deque<AcceptHandler>> accept_handlers_;
   std::map<asio::ip::address, std::list<std::shared_ptr<Handshake>>> incoming_handshakes_;  // Oldest first.
@@ -171,43 +233,6 @@ class AsioConnector final : public Connector {
   Instant next_warning_time_;
   std::uint16_t listen_port_ = 0;
 };
-
-// Servers connect to each other and to themselves, so a server must accept its own certificate in both directions.
-// A handshake in memory applies every rule that a real one does.
-Result<void> connect_to_self(const TlsContext& context) {
-  std::array<TlsSession, 2> sessions{{{context, /*is_accepting=*/false}, {context, /*is_accepting=*/true}}};
-  std::string input;
-  for (std::size_t step = 0;; ++step) {
-    const bool is_accepting = step % 2 == 1;
-    std::string output;
-    const Result<bool> is_complete = sessions.at(step % 2).continue_handshake(input, output);
-    if (!is_complete) {
-      return make_error(ErrorCode::invalid_argument, "as the {} side of a connection to itself: {}",
-                        is_accepting ? "connecting" : "accepting", is_complete.error().message);
-    }
-    if (*is_complete && is_accepting) return {};
-    CHECK(!output.empty());
-    input = std::move(output);
-  }
-}
-
-Result<std::optional<TlsContext>> load_tls_context(const HostOptions& options) {
-  if (options.tls_directory.empty()) return std::nullopt;
-  Result<TlsContext> context = TlsContext::load_directory(options.tls_directory);
-  RETURN_IF_ERROR(context);
-  if (options.listen_address.empty()) return std::move(*context);
-  if (context->get_role() != Role::server) {
-    return make_error(ErrorCode::invalid_argument, "the certificate in {} has role {}, and a server needs role server",
-                      options.tls_directory, get_role_name(context->get_role()));
-  }
-  if (const Result<void> result = connect_to_self(*context); !result) {
-    return make_error(ErrorCode::invalid_argument,
-                      "a server cannot use the certificate in {}, which needs an authority in {} and the key usages "
-                      "serverAuth and clientAuth; it fails {}",
-                      options.tls_directory, kAuthorityFileName, result.error().message);
-  }
-  return std::move(*context);
-}
 
 Result<tcp::endpoint> resolve_listen_address(const HostOptions& options) {
   const Result<Address> address = parse_address(options.listen_address);
@@ -235,11 +260,13 @@ Result<void> Connector::validate_options(const HostOptions& options) {
   return {};
 }
 
-Result<std::unique_ptr<Connector>> Connector::create(const HostOptions& options) {
+Result<std::unique_ptr<Connector>> Connector::create(HostOptions options) {
   const std::string& listen_address = options.listen_address;
-  Result<std::optional<TlsContext>> tls_context = load_tls_context(options);
-  RETURN_IF_ERROR(tls_context);
   try {
+    // A reload must not depend on a later working directory.
+    if (!options.tls_directory.empty()) options.tls_directory = std::filesystem::absolute(options.tls_directory);
+    Result<std::optional<TlsContext>> tls_context = load_tls_context(options);
+    RETURN_IF_ERROR(tls_context);
     auto connector = std::make_unique<AsioConnector>(options, std::move(*tls_context));
     if (!listen_address.empty()) {
       const Result<tcp::endpoint> endpoint = resolve_listen_address(options);

@@ -18,7 +18,7 @@ class Connector {
   using PhaseHandler = std::function<void(ConnectPhase)>;
   using ConnectHandler = std::move_only_function<void(Result<Stream>)>;
 
-  static Result<std::unique_ptr<Connector>> create(const HostOptions& options);
+  static Result<std::unique_ptr<Connector>> create(HostOptions options);
   // Checks the credentials and the listening address as `create` does, without listening.
   static Result<void> validate_options(const HostOptions& options);
   virtual ~Connector() = default;

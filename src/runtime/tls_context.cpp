@@ -4,8 +4,10 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <sstream>
 
 #include "common/logging.h"
+#include "runtime/small_file.h"
 
 namespace tillerkv {
 namespace {
@@ -38,8 +40,50 @@ void configure_context(SSL_CTX* context) {
   CHECK(SSL_CTX_set_num_tickets(context, 0) == 1);
   // An idle connection holds no record buffers, and the peer does not have to parse the authority's certificate.
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
-  // An encrypted key is an error, and not a prompt on the terminal.
-  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
+}
+
+// OpenSSL silently skips a block that is indented or follows a byte order mark, so those bytes are removed.
+Result<void> read_pem_file(const std::string& directory, std::string_view name, std::string& text) {
+  const Result<std::string> content = read_small_file(fmt::format("{}/{}", directory, name));
+  if (!content) return make_error(ErrorCode::invalid_argument, "cannot use TLS file: {}", content.error().message);
+  std::istringstream lines(*content);
+  for (std::string line; std::getline(lines, line);)
+    text += line.erase(0, line.find_first_not_of(" \t\xef\xbb\xbf")) + '\n';
+  return {};
+}
+
+BioPointer open_text(const std::string& text) {
+  return BioPointer(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+}
+
+// An encrypted block is an error, and not a prompt on the terminal.
+int refuse_password(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* /*argument*/) { return -1; }
+
+// Returns no certificate, and leaves an OpenSSL error, if any is invalid.
+std::vector<CertificatePointer> parse_certificates(const std::string& text) {
+  const BioPointer input = open_text(text);
+  std::vector<CertificatePointer> certificates;
+  while (X509* certificate = PEM_read_bio_X509_AUX(input.get(), nullptr, refuse_password, nullptr)) {
+    certificates.emplace_back(certificate);
+  }
+  if (certificates.empty() || ERR_GET_REASON(ERR_peek_last_error()) != PEM_R_NO_START_LINE) return {};
+  ERR_clear_error();
+  return certificates;
+}
+
+bool use_certificate_chain(SSL_CTX* context, const std::string& text) {
+  const std::vector<CertificatePointer> chain = parse_certificates(text);
+  return !chain.empty() && SSL_CTX_use_certificate(context, chain.front().get()) == 1 &&
+         std::all_of(chain.begin() + 1, chain.end(), [&](const CertificatePointer& issuer) {
+           return SSL_CTX_add1_chain_cert(context, issuer.get()) == 1;
+         });
+}
+
+bool add_authorities(SSL_CTX* context, const std::string& text) {
+  const std::vector<CertificatePointer> authorities = parse_certificates(text);
+  return !authorities.empty() && std::ranges::all_of(authorities, [&](const CertificatePointer& authority) {
+    return X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) == 1;
+  });
 }
 
 }  // namespace
@@ -64,10 +108,21 @@ Result<Role> get_certificate_role(const X509& certificate) {
                     kRoleUnitPrefix, fmt::join(kRoleNames, ","));
 }
 
+Result<TlsFiles> TlsFiles::read_directory(const std::string& directory) {
+  TlsFiles files{.directory = directory};
+  RETURN_IF_ERROR(read_pem_file(directory, kCertificateFileName, files.certificates));
+  RETURN_IF_ERROR(read_pem_file(directory, kPrivateKeyFileName, files.private_key));
+  RETURN_IF_ERROR(read_pem_file(directory, kAuthorityFileName, files.authorities));
+  return files;
+}
+
 Result<TlsContext> TlsContext::load_directory(const std::string& directory) {
+  const Result<TlsFiles> files = TlsFiles::read_directory(directory);
+  RETURN_IF_ERROR(files);
   const auto lock = lock_openssl();
   ERR_clear_error();
   TlsContext result;
+  result.files_ = *files;
   result.context_.reset(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = result.context_.get();
   if (context == nullptr) return make_error(ErrorCode::io_error, "cannot initialize TLS: {}", take_openssl_error());
@@ -77,15 +132,16 @@ Result<TlsContext> TlsContext::load_directory(const std::string& directory) {
   const auto reject_file = [&](std::string_view name, std::string_view reason) {
     return make_error(ErrorCode::invalid_argument, "cannot use TLS file {}: {}", get_path(name), reason);
   };
-  if (SSL_CTX_use_certificate_chain_file(context, get_path(kCertificateFileName).c_str()) != 1) {
+  if (!use_certificate_chain(context, files->certificates)) {
     return reject_file(kCertificateFileName, take_openssl_error());
   }
   const X509& certificate = *SSL_CTX_get0_certificate(context);
-  if (SSL_CTX_use_PrivateKey_file(context, get_path(kPrivateKeyFileName).c_str(), SSL_FILETYPE_PEM) != 1 ||
+  const KeyPointer key(PEM_read_bio_PrivateKey(open_text(files->private_key).get(), nullptr, refuse_password, nullptr));
+  if (!key || SSL_CTX_use_PrivateKey(context, key.get()) != 1 ||
       X509_check_private_key(&certificate, SSL_CTX_get0_privatekey(context)) != 1) {
     return reject_file(kPrivateKeyFileName, take_openssl_error());
   }
-  if (SSL_CTX_load_verify_file(context, get_path(kAuthorityFileName).c_str()) != 1) {
+  if (!add_authorities(context, files->authorities)) {
     return reject_file(kAuthorityFileName, take_openssl_error());
   }
   if (const Result<void> period = validate_period(certificate); !period) {

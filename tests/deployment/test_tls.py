@@ -2,8 +2,10 @@
 
 import contextlib
 import json
+import os
 import random
 import shutil
+import signal
 import socket
 import socketserver
 import ssl
@@ -375,3 +377,46 @@ def test_non_loopback_address_needs_tls_or_insecure(cluster):
     assert result.returncode == 2 and "is not a loopback address" in result.stderr
     assert run_binary(*arguments, "--check-config", "--insecure").returncode == 0
     assert run_binary(*arguments, "--check-config", "--tls-dir", cluster.tls / "server").returncode == 0
+
+
+@pytest.mark.parametrize(
+    "transform",
+    [
+        lambda text: b"".join(b"  " + line for line in text.splitlines(True)),
+        lambda text: b"\n\xef\xbb\xbf" + text.replace(b"\n", b"\r\n"),
+    ],
+    ids=["indented", "byte_order_mark"],
+)
+def test_appended_authority_is_trusted(cluster, other_authority, tmp_path, transform):
+    credentials = shutil.copytree(cluster.tls / "read-write", tmp_path / "credentials")
+    path = credentials / "ca.crt"
+    path.write_bytes((other_authority / "admin/ca.crt").read_bytes() + transform(path.read_bytes()))
+    assert cluster.run_command(credentials, "set", "appended", "1").returncode == 0
+
+
+def test_servers_and_clients_change_their_authority_without_restart(other_authority, tmp_path):
+    def replace_files(role, *names):
+        for name in names:
+            shutil.copy(other_authority / role / name, cluster.tls / role / name)
+
+    def is_accepted(credentials):
+        return cluster.run_command(credentials, "set", "key", "1", "--timeout", 2).returncode == 0
+
+    with start_two_node_cluster(tmp_path / "data", "--tls") as cluster:
+        old_credentials = shutil.copytree(cluster.tls / "read-write", tmp_path / "old")
+        with tillerkv.connect(cluster.address, tls_directory=cluster.tls / "read-write") as db:
+            db.run(lambda tx: tx.set(b"before", b"1"))
+            replace_files("server", "tls.crt")
+            log_path = tmp_path / "data/node-0.log"
+            wait_until(lambda: "keeping the previous TLS credentials" in log_path.read_text(), "the refused reload")
+            assert is_accepted(old_credentials)
+
+            for role in ("server", "read-write"):
+                replace_files(role, "ca.crt", "tls.crt", "tls.key")
+            wait_until(lambda: is_accepted(other_authority / "read-write"), "the reload")
+            assert not is_accepted(old_credentials)
+
+            # The client then needs a new connection, to the other node.
+            processes = json.loads((tmp_path / "data/processes.json").read_text())
+            os.kill(next(entry["pid"] for entry in processes if entry["address"] == cluster.address), signal.SIGKILL)
+            assert db.run(lambda tx: (tx.set(b"after", b"1"), tx.get(b"before"))[1]) == b"1"
