@@ -19,6 +19,9 @@ class RawClient;
 struct SessionState;
 }  // namespace client
 
+// Returns 1 GiB, or a quarter of the memory of the machine or the control group if that is less.
+std::size_t get_default_cache_memory_bytes();
+
 struct ConnectOptions {
   // Empty: the cluster of the first node that answers.
   std::string cluster_id = {};
@@ -27,7 +30,7 @@ struct ConnectOptions {
   // A directory with ca.crt, tls.crt and tls.key. Empty: the one that TILLERKV_TLS_DIR names, or else plaintext.
   std::string tls_directory = {};
   // The limit for the cached rows of all sessions. A range that does not fit is read from the servers.
-  std::size_t cache_memory_bytes = std::size_t{1} << 30;
+  std::size_t cache_memory_bytes = get_default_cache_memory_bytes();
   // Lets another thread's call on a cached session do the work of the client's thread while that is idle, so that a
   // cached read returns at once; see journal/cached-bindings.md. It is off because any callback of this client may then
   // run inside such a call. Turn it on if callbacks only hand over results, as those of the language bindings do.

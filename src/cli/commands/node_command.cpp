@@ -8,6 +8,7 @@
 #include "cli/support/process.h"
 #include "node/node_server.h"
 #include "runtime/keyed_hash.h"
+#include "runtime/memory_limit.h"
 #include "runtime/small_file.h"
 #include "table/client/quorum_store.h"
 
@@ -69,6 +70,7 @@ void add_node_command(CLI::App& app) {
   add_server_options(command, arguments->server, arguments->store.lease_duration);
   add_duration_option(command, "--conflict-retention", leader.conflict_retention, 1s,
                       "Age of the oldest snapshot from which a transaction can commit");
+  leader.conflict_memory_bytes = std::min(leader.conflict_memory_bytes, read_memory_limit_bytes() / 4);
   add_mebibytes_option(command, "--conflict-memory-mib", leader.conflict_memory_bytes,
                        "Memory limit of the conflict index on a leader or standby");
   ManagementOptions& management = arguments->store.management;

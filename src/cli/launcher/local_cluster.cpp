@@ -9,6 +9,7 @@
 #include "cli/admin/initialization.h"
 #include "cli/support/client_options.h"
 #include "cli/support/process.h"
+#include "runtime/memory_limit.h"
 #include "table/shard/shard_options.h"
 
 namespace tillerkv::cli {
@@ -18,14 +19,13 @@ constexpr Duration kPollInterval = 50ms;
 // How long a cluster that works with some servers waits for the others before it is declared ready.
 constexpr Duration kDegradedStartDelay = 10s;
 
-// Above the defaults of a table server, which cannot know its share of the machine. See journal/read-path.md and
-// journal/aging.md.
+// See journal/read-path.md and journal/aging.md.
 constexpr std::size_t kMaxRowCacheBytes = std::size_t{8} << 30;
 constexpr std::size_t kMaxWriteBufferBytes = std::size_t{1} << 30;
 
 // Divides the machine among `table_count` table servers, and leaves most of its memory to nodes and the page cache.
 std::vector<std::string> get_table_resource_arguments(int table_count) {
-  const std::int64_t memory_mib = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE) >> 20;
+  const std::int64_t memory_mib = read_memory_limit_bytes() >> 20;
   const int core_count = static_cast<int>(std::thread::hardware_concurrency());
   const auto get_share_mib = [&](int divisor, std::size_t max_bytes) {
     return std::clamp<std::int64_t>(memory_mib / divisor / table_count, 16, max_bytes >> 20);

@@ -7,6 +7,7 @@
 
 #include "client/client_core.h"
 #include "common/logging.h"
+#include "runtime/memory_limit.h"
 #include "runtime/posix_host.h"
 
 namespace tillerkv {
@@ -154,6 +155,11 @@ Error detail::make_fork_error() {
 }
 
 bool detail::is_client_thread() { return client::current_thread != nullptr; }
+
+std::size_t get_default_cache_memory_bytes() {
+  static const std::size_t default_bytes = std::min(std::size_t{1} << 30, read_memory_limit_bytes() / 4);
+  return default_bytes;
+}
 
 Result<Database> connect(std::string_view addresses, const ConnectOptions& given_options) {
   ConnectOptions options = given_options;
