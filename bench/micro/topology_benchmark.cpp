@@ -15,12 +15,13 @@ namespace {
 
 constexpr std::uint64_t kShardBytes = std::uint64_t{1} << 30;
 
-// Each shard is on three random servers, and none is on the last `empty_count` servers.
+// Each shard is on a random server of each of three zones, and none is on the last `empty_count` servers.
 proto::Topology create_topology(const benchmark::State& state, int empty_count = 0) {
   std::vector<proto::Server> servers(state.range(1));
   for (std::size_t index = 0; index < servers.size(); ++index) {
     servers[index].set_name(fmt::format("table-{:03}", index));
     servers[index].set_address(servers[index].name() + ":7200");
+    servers[index].set_zone(fmt::format("zone-{}", index % kShardReplicaCount));
   }
   proto::Topology topology = create_initial_topology(servers, 3);
   topology.clear_shards();
@@ -29,8 +30,8 @@ proto::Topology create_topology(const benchmark::State& state, int empty_count =
     proto::Shard& shard = *topology.add_shards();
     if (index > 0) shard.set_begin(fmt::format("actor/{:08x}/archive", index));
     while (shard.replicas_size() < kShardReplicaCount) {
-      const std::string& name = servers[random() % (servers.size() - empty_count)].name();
-      if (!contains_name(shard.replicas(), name)) shard.add_replicas(name);
+      const auto server_index = static_cast<int>(random() % (servers.size() - empty_count));
+      if (server_index % kShardReplicaCount == shard.replicas_size()) shard.add_replicas(servers[server_index].name());
     }
   }
   return topology;
@@ -46,6 +47,7 @@ ClusterView create_view(const proto::Topology& topology) {
       report.set_begin(topology.shards(index).begin());
       report.set_end(std::string(get_shard_end(topology, index)));
       report.set_is_durable(true);
+      report.set_has_full_history(true);
       report.set_is_measured(true);
       report.set_readable_from(1);
       report.set_size_bytes(kShardBytes);
@@ -57,15 +59,29 @@ ClusterView create_view(const proto::Topology& topology) {
                                    .is_healthy = true,
                                    .is_log_current = true,
                                    .status = std::make_shared<proto::ShardStatus>(statuses[server.name()]),
-                                   .address = server.address()};
+                                   .address = server.address(),
+                                   .zone = server.zone()};
+    view.present_servers.push_back(server);
   }
   return view;
 }
 
-// One round on the leader's planning thread, after a server was added.
-void plan_round(benchmark::State& state) {
-  set_log_level(LogLevel::warning);
-  const ClusterView view = create_view(create_topology(state, /*empty_count=*/1));
+enum class Event { server_added, servers_doubled, zone_dead, zones_assigned, zones_removed };
+
+// The first round on the leader's planning thread after `event`.
+void plan_round(benchmark::State& state, Event event) {
+  set_log_level(LogLevel::error);
+  proto::Topology topology =
+      create_topology(state, event == Event::servers_doubled ? static_cast<int>(state.range(1) / 2) : 1);
+  for (int index = 0; index < topology.servers_size(); ++index) {
+    if (event == Event::zones_removed) topology.mutable_servers(index)->clear_zone();
+    if (event == Event::zones_assigned)
+      topology.mutable_servers(index)->set_zone(fmt::format("zone-{}", index / 3 % 3));
+  }
+  ClusterView view = create_view(topology);
+  for (auto& [name, server] : view.servers) {
+    if (event == Event::zone_dead && server.zone == "zone-0") server = {.outage_duration = 1h};
+  }
   while (state.KeepRunning()) {
     benchmark::DoNotOptimize(plan_trim_index(view, 0));
     benchmark::DoNotOptimize(plan_topology(view));
@@ -96,10 +112,19 @@ void receive_topology(benchmark::State& state) {
 
 void add_sizes(benchmark::internal::Benchmark* benchmark) {
   benchmark->ArgNames({"shards", "servers"})->Unit(benchmark::kMillisecond);
-  benchmark->Args({300, 60})->Args({1500, 100})->Args({3000, 100})->Args({30'000, 200});
+  benchmark->Args({300, 60})
+      ->Args({1500, 100})
+      ->Args({3000, 100})
+      ->Args({1800, 450})
+      ->Args({2800, 700})
+      ->Args({30'000, 200});
 }
 
-BENCHMARK(plan_round)->Apply(add_sizes);
+BENCHMARK_CAPTURE(plan_round, server_added, Event::server_added)->Apply(add_sizes);
+BENCHMARK_CAPTURE(plan_round, servers_doubled, Event::servers_doubled)->Apply(add_sizes);
+BENCHMARK_CAPTURE(plan_round, zone_dead, Event::zone_dead)->Apply(add_sizes);
+BENCHMARK_CAPTURE(plan_round, zones_assigned, Event::zones_assigned)->Apply(add_sizes);
+BENCHMARK_CAPTURE(plan_round, zones_removed, Event::zones_removed)->Apply(add_sizes);
 BENCHMARK(append_topology)->Apply(add_sizes);
 BENCHMARK(receive_topology)->Apply(add_sizes);
 

@@ -12,6 +12,8 @@ std::string_view get_error_name(ErrorCode code) {
       return "aborted";
     case ErrorCode::future_version:
       return "future_version";
+    case ErrorCode::range_lost:
+      return "range_lost";
     case ErrorCode::no_leader:
       return "no_leader";
     case ErrorCode::overloaded:

@@ -58,6 +58,19 @@ bool is_table_address(const proto::Topology& topology, const std::string& addres
          std::ranges::count(topology.servers(), address, &proto::Server::address) != 0;
 }
 
+std::string_view choose_log_source(const proto::Topology& topology, std::string_view server_name,
+                                   std::string_view zone) {
+  if (contains_name(topology.log_members(), server_name)) return server_name;
+  std::vector<std::string_view> members;
+  for (const std::string& name : topology.log_members()) {
+    if (is_same_zone(zone, find_server(topology, name)->zone())) members.push_back(name);
+  }
+  const auto server = std::ranges::find(topology.servers(), server_name, &proto::Server::name);
+  if (members.empty() && server == topology.servers().end()) return {};
+  if (members.empty()) members.assign(topology.log_members().begin(), topology.log_members().end());
+  return members[(server - topology.servers().begin()) % members.size()];
+}
+
 int find_shard_index(const proto::Topology& topology, std::string_view key) {
   const auto& shards = topology.shards();
   const auto next = std::upper_bound(shards.begin(), shards.end(), key,
@@ -81,6 +94,11 @@ Result<void> validate_topology(const proto::Topology& topology) {
       return names.contains(name) && std::count(members.begin(), members.end(), name) == 1;
     });
   };
+  const auto has_valid_servers = [&](const proto::Shard& shard) {
+    if (shard.is_lost()) return shard.replicas().empty() && shard.incoming().empty() && shard.outgoing().empty();
+    return are_servers(shard.replicas()) && (shard.incoming().empty() || are_servers(shard.incoming())) &&
+           (shard.outgoing().empty() || are_servers(shard.outgoing()));
+  };
   if (!are_servers(topology.log_members())) {
     return make_error(ErrorCode::invalid_argument, "log_members is empty, repeats a name or names an unknown server");
   }
@@ -89,7 +107,7 @@ Result<void> validate_topology(const proto::Topology& topology) {
   }
   for (int index = 0; index < topology.shards_size(); ++index) {
     const auto& shard = topology.shards(index);
-    if (shard.begin() >= get_shard_end(topology, index) || !are_servers(shard.replicas())) {
+    if (shard.begin() >= get_shard_end(topology, index) || !has_valid_servers(shard)) {
       return make_error(ErrorCode::invalid_argument, "shard {} has an invalid range or replica list", index);
     }
   }

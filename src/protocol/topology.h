@@ -77,6 +77,11 @@ inline int get_quorum_size(const proto::Topology& topology) { return topology.lo
 const proto::Server* find_server(const proto::Topology& topology, std::string_view name);
 // Returns whether a table server of this cluster runs or has run at `address`.
 bool is_table_address(const proto::Topology& topology, const std::string& address);
+// Returns the log member that a process in `zone` should follow, or an empty name for any. A member follows its own
+// log, and the other table servers are divided among the members in their zone, or among all if it has none.
+// `server_name` is empty for a node.
+std::string_view choose_log_source(const proto::Topology& topology, std::string_view server_name,
+                                   std::string_view zone);
 // Returns the index of the shard that holds `key`.
 int find_shard_index(const proto::Topology& topology, std::string_view key);
 std::string_view get_shard_end(const proto::Topology& topology, int shard_index);

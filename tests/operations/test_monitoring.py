@@ -151,16 +151,17 @@ def test_status_and_metrics_explain_throttling(start_cluster):
     cluster = start_cluster("--metrics")
     # A file instead of a directory makes the row store fail while the log still works.
     row_paths = [
+        pathlib.Path(cluster.tables[0].data_dir, "rows"),
         pathlib.Path(cluster.tables[1].data_dir, "rows"),
         pathlib.Path(cluster.tables[2].data_dir, "rows/history"),
     ]
-    for table, path in zip(cluster.tables[1:], row_paths):
+    for table, path in zip(cluster.tables, row_paths):
         wait_for_readiness(table, 200)
         table.stop_process()
         shutil.rmtree(path)
         path.touch()
         table.start_if_stopped()
-    for table in cluster.tables[1:]:
+    for table in cluster.tables:
         wait_until(lambda: "cannot apply records" in wait_for_readiness(table, 503), "the error of the row store")
         assert get_metrics(table)["tillerkv_shard_store_error"] == 1
 
@@ -174,9 +175,9 @@ def test_status_and_metrics_explain_throttling(start_cluster):
 
     with tillerkv.connect(cluster.addresses) as db:
         reason = wait_until(write_and_find_reason, "throttling")
-        assert re.match(r"commits are throttled: table server table-[12] is more than \d+ bytes behind.*rows", reason)
+        assert re.match(r"commits are throttled: table server table-\d is more than \d+ bytes behind.*rows", reason)
         wait_until(lambda: any(get_metrics(node)["tillerkv_node_throttled"] for node in cluster.nodes), "the metric")
-        assert cluster.get_status()["tolerated_failures"]["shard_replicas"] == 0
+        assert cluster.get_status()["tolerated_failures"]["shard_replicas"] == -1
         for path in row_paths:
             path.unlink()
         db.run(lambda transaction: transaction.set(b"key", b"value"), timeout=60)

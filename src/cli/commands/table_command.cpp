@@ -69,6 +69,12 @@ Result<std::string> read_directory_id(const Descriptor& directory, const std::st
   return fmt::format("{}:{}", status.st_dev, status.st_ino);
 }
 
+// A tenth of the disk. A restart reads the whole log, which the upper limit keeps below a minute.
+std::size_t compute_default_log_retention(const std::string& log_directory) {
+  constexpr std::size_t kMaxRetentionBytes = std::size_t{32} << 30;
+  return std::min<std::size_t>(fs::space(log_directory).capacity / 10, kMaxRetentionBytes);
+}
+
 constexpr std::string_view kOwnerPrefix = "owner-";
 
 std::string get_owner_file_name(const TableOptions& options) {
@@ -132,6 +138,8 @@ Result<ExitCode> run_table(const CLI::App& command, TableArguments arguments, bo
     LOG_WARNING("{} holds no log. Unless this server or its disk is new, stop it and check --data-dir and --log-dir",
                 options.log.storage.directory);
   }
+  if (options.log.retention_bytes == 0)
+    options.log.retention_bytes = compute_default_log_retention(options.log.storage.directory);
   options.log.boot_id = read_boot_id();
   const Result<std::string> directory_id = read_directory_id(*log_lock, options.log.storage.directory);
   RETURN_IF_ERROR(directory_id);
@@ -168,6 +176,9 @@ void add_table_command(CLI::App& app) {
       ->default_str("--lease-ms");
   command.add_option("--log-dir", options.log.storage.directory, "Directory for the log, for example on its own disk")
       ->check([](const std::string& path) { return path.empty() ? "" : check_local_path(path); });
+  add_mebibytes_option(command, "--log-retention-mib", options.log.retention_bytes,
+                       "Log that a log member keeps, so that absent servers can replay it")
+      ->default_str("a tenth of its disk, at most 32768");
   command.add_flag("--accept-empty-log", arguments->accepts_empty_log,
                    "Start although --log-dir has changed and holds no log, because the old log is lost");
   command

@@ -31,7 +31,8 @@ std::vector<std::string> get_table_resource_arguments(int table_count) {
     return std::clamp<std::int64_t>(memory_mib / divisor / table_count, 16, max_bytes >> 20);
   };
   return {
-      fmt::format("--row-cache-mib={}", get_share_mib(8, kMaxRowCacheBytes)),
+      // The default is for a disk that holds one log.
+      "--log-retention-mib=256", fmt::format("--row-cache-mib={}", get_share_mib(8, kMaxRowCacheBytes)),
       fmt::format("--write-buffer-mib={}", get_share_mib(32, kMaxWriteBufferBytes)),
       fmt::format("--read-threads={}", std::clamp(core_count / 2 / table_count, 2, ShardOptions().read_thread_count))};
 }

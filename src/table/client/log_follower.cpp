@@ -131,14 +131,10 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     detector_.stop_monitoring();
   }
 
-  // A log member follows its own log, and the other table servers are divided among the members.
   std::string_view get_preferred_name() const {
     const TopologyPtr& topology = directory_.get_topology();
-    if (!topology || contains_name(topology->log_members(), options_.server_name)) return options_.server_name;
-    const auto server = std::ranges::find(topology->servers(), options_.server_name, &proto::Server::name);
-    if (server == topology->servers().end()) return {};
-    const auto index = server - topology->servers().begin();
-    return topology->log_members(static_cast<int>(index % topology->log_members_size()));
+    return topology ? choose_log_source(*topology, options_.server_name, directory_.get_identity().zone)
+                    : options_.server_name;
   }
 
   // Returns to the preferred replica, or leaves a remote one that delivers records but lags.

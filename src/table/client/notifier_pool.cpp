@@ -25,8 +25,9 @@ NotifierPool::NotifierPool(EventLoop& loop, const ReplicaDiscovery& directory, H
 
 NotifierPool::Replica* NotifierPool::select_replica(const proto::Shard& shard) {
   const Instant now = loop_.get_time();
+  const proto::Topology& topology = *directory_.get_topology();
   Replica* selected = nullptr;
-  std::tuple<std::optional<Instant>, bool, std::uint64_t> lowest_rank;
+  std::tuple<std::optional<Instant>, bool, bool, std::uint64_t> lowest_rank;
   for (const std::string& name : shard.replicas()) {
     Replica& replica = replicas_[name];
     replica.name = name;
@@ -34,7 +35,10 @@ NotifierPool::Replica* NotifierPool::select_replica(const proto::Shard& shard) {
       replica.failure_time.reset();
       replica.loss_count = 0;
     }
-    const std::tuple rank(replica.failure_time, contains_name(shard.outgoing(), name),
+    if (std::exchange(replica.zone_topology_index, topology.index()) != topology.index()) {
+      replica.is_local = is_same_zone(find_server(topology, name)->zone(), directory_.get_identity().zone);
+    }
+    const std::tuple rank(replica.failure_time, contains_name(shard.outgoing(), name), !replica.is_local,
                           XXH3_64bits_withSeed(name.data(), name.size(), directory_.get_identity().incarnation));
     if ((selected && rank >= lowest_rank) || (!replica.channel && directory_.find_address(name).empty())) continue;
     selected = &replica;

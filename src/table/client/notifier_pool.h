@@ -22,6 +22,8 @@ class NotifierPool {
     int loss_count = 0;  // Of channels, since the replica last passed a progress check or its backoff expired.
     // The committed index of the log at each of the last progress checks, oldest first.
     std::deque<std::uint64_t> committed_indexes;
+    bool is_local = false;  // It is in the zone of this process, according to the topology with zone_topology_index.
+    std::uint64_t zone_topology_index = 0;
   };
 
   struct Handlers {

@@ -8,6 +8,9 @@
 namespace tillerkv {
 namespace {
 
+// After a disk error, the log keeps only the records that are needed for this long, so that it does not fill the disk
+// again.
+constexpr Duration kRetentionSuspension = 1h;
 constexpr Duration kIdleTimeout = 3s;
 constexpr Duration kTickInterval = 100ms;
 constexpr Duration kObsoleteCheckDelay = 20ms;
@@ -31,6 +34,7 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
     : loop_(loop),
       identity_(identity),
       cache_bytes_(options.cache_bytes),
+      retention_bytes_(options.retention_bytes),
       state_(std::move(log.state)),
       index_(std::move(log.index)),
       commit_index_(recover_commit_index(index_, state_.commit_point())),
@@ -452,7 +456,10 @@ void LogReplica::trim_log() {
   // A failing disk needs their space: it is full, or each failed append retires a whole segment.
   const std::uint64_t max_index =
       std::max(index_.get_first_cached_index() - 1, disk_.get_error() ? durable_commit_index_ : 0);
-  const std::uint64_t index = std::min({trim_index_, commit_index_, max_index});
+  if (disk_.get_error()) retention_start_time_ = loop_.get_time() + kRetentionSuspension;
+  const std::uint64_t retention_bytes = loop_.get_time() >= retention_start_time_ ? retention_bytes_ : 0;
+  const std::uint64_t index = std::min(
+      {trim_index_, commit_index_, max_index, index_.find_tail_start(index_.get_last().index, retention_bytes)});
   if (index <= index_.get_base().index) return;
   count_probe("log_trimmed");
   *state_.mutable_base() = index_.describe_base(index);

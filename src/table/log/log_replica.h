@@ -84,6 +84,7 @@ class LogReplica {
   EventLoop& loop_;
   Identity identity_;
   std::size_t cache_bytes_;
+  std::size_t retention_bytes_;
   proto::LogState state_;
   LogIndex index_;
   std::uint64_t commit_index_;
@@ -91,6 +92,7 @@ class LogReplica {
   std::uint64_t saved_commit_index_;    // Passed to disk_ with the state or with records.
   Instant save_time_;
   Instant append_time_;
+  Instant retention_start_time_;  // LogOptions::retention_bytes applies from then on.
   std::uint64_t trim_index_ = 0;
   std::uint32_t failed_epoch_count_ = 0;
   bool is_verified_;

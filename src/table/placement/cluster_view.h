@@ -1,9 +1,9 @@
 // The input of the planning functions, which are pure: what the lease holder knows about the table servers.
 #pragma once
 
-#include <map>
 #include <memory>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "protocol/topology.h"
@@ -43,6 +43,7 @@ struct ServerView {
   std::uint64_t unbound_disk_id = 0;
   // The zone of the connected process.
   std::string zone;
+  bool is_in_maintenance = false;
 };
 
 struct ShardUsage {
@@ -60,9 +61,13 @@ struct ShardUsage {
 };
 
 struct ClusterView {
+  struct NameHash : std::hash<std::string_view> {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+  };
+
   ManagementOptions options;
   TopologyPtr topology;
-  std::map<std::string, ServerView, std::less<>> servers;
+  std::unordered_map<std::string, ServerView, NameHash, std::equal_to<>> servers;
   // The servers, in the topology or not, that are connected to a log replica.
   std::vector<proto::Server> present_servers;
   std::vector<std::string> node_addresses;  // The same for nodes.
@@ -79,13 +84,18 @@ struct ClusterView {
   std::vector<ShardUsage> compute_shard_usage() const;
 
   bool is_down(std::string_view name) const { return get_server(name).outage_duration >= options.connection_timeout; }
-  bool is_dead(std::string_view name) const { return get_server(name).outage_duration >= options.dead_server_timeout; }
+  bool is_dead(std::string_view name) const {
+    const ServerView& server = get_server(name);
+    return server.outage_duration >= options.dead_server_timeout && !server.is_in_maintenance;
+  }
   bool can_serve_reads(std::string_view name) const { return !is_down(name) || get_server(name).is_disk_full; }
   bool is_draining(std::string_view name) const;
   // True if the server must transfer its shards to others and must not receive any.
   bool is_leaving(std::string_view name) const { return is_dead(name) || is_draining(name); }
   // True if the server can receive a shard or the log now.
-  bool is_eligible(std::string_view name) const { return get_server(name).is_healthy && !is_draining(name); }
+  bool is_eligible(std::string_view name) const {
+    return get_server(name).is_healthy && !get_server(name).is_in_maintenance && !is_draining(name);
+  }
 };
 
 }  // namespace tillerkv

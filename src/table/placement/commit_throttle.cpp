@@ -5,6 +5,12 @@
 #include <utility>
 
 namespace tillerkv {
+namespace {
+
+// At 60,000 commits/s, the default limit on the apply lag is reached after about twice this time.
+constexpr Duration kStallTimeout = 500ms;
+
+}  // namespace
 
 void CommitThrottle::set_topology(const proto::Topology& topology) {
   std::set<std::set<std::string_view>> name_sets;
@@ -18,40 +24,48 @@ void CommitThrottle::set_topology(const proto::Topology& topology) {
 }
 
 void CommitThrottle::record_progress(const std::string& name, std::uint64_t applied_index,
-                                     std::int64_t committed_offset) {
+                                     std::int64_t committed_offset, Instant now) {
   Progress& server = servers_[name];
   const std::int64_t applied_offset = history_.estimate_offset(applied_index);
+  std::optional<Instant> stall_start;
+  if (server.is_connected && applied_index == server.applied_index && applied_offset < committed_offset) {
+    stall_start = server.stall_start.value_or(now);
+  }
   // The backlog of earlier leases does not count, so that a new leader can commit at once.
   const std::int64_t window_limit = std::max<std::int64_t>(applied_offset, 0) + max_lag_bytes_;
   // A server that is far behind, as after a restart, permits half of what it applies. Commits then slow down while it
   // catches up, instead of stopping.
   std::int64_t catch_up_limit = committed_offset;
-  if (server.is_connected) {
+  if (server.is_connected && !server.is_stalled) {
     const std::int64_t applied_bytes = applied_offset - history_.estimate_offset(server.applied_index);
     catch_up_limit =
         std::max(server.limit_offset, committed_offset - max_lag_bytes_) + std::max<std::int64_t>(applied_bytes, 0) / 2;
   } else {
     --catch_up_limit;
   }
-  server = {true, applied_index, std::max(window_limit, std::min(catch_up_limit, committed_offset + max_lag_bytes_))};
+  server = {true, applied_index, std::max(window_limit, std::min(catch_up_limit, committed_offset + max_lag_bytes_)),
+            stall_start, stall_start && now - *stall_start >= kStallTimeout};
 }
 
 void CommitThrottle::remove_server(const std::string& name) { servers_[name].is_connected = false; }
 
 std::optional<CommitThrottle::Limit> CommitThrottle::compute_limit() const {
+  const auto is_better = [](const Progress& left, const Progress& right) {
+    return std::pair(!left.is_stalled, left.limit_offset) > std::pair(!right.is_stalled, right.limit_offset);
+  };
   const Servers::value_type* lowest = nullptr;
   for (const auto& replicas : replica_sets_) {
     const Servers::value_type* best = nullptr;
     const Servers::value_type* second_best = nullptr;
     for (const auto& replica : replicas) {
       if (!replica->second.is_connected) continue;
-      if (!best || replica->second.limit_offset > best->second.limit_offset) {
+      if (!best || is_better(replica->second, best->second)) {
         second_best = std::exchange(best, &*replica);
-      } else if (!second_best || replica->second.limit_offset > second_best->second.limit_offset) {
+      } else if (!second_best || is_better(replica->second, second_best->second)) {
         second_best = &*replica;
       }
     }
-    const Servers::value_type* limiting = second_best ? second_best : best;
+    const Servers::value_type* limiting = second_best && !second_best->second.is_stalled ? second_best : best;
     if (limiting && (!lowest || limiting->second.limit_offset < lowest->second.limit_offset)) lowest = limiting;
   }
   if (!lowest) return std::nullopt;

@@ -7,12 +7,14 @@
 #include <vector>
 
 #include "common.pb.h"
+#include "common/time.h"
 #include "table/placement/log_size_history.h"
 
 namespace tillerkv {
 
 // Flow control from the shard replicas to the leader. Each connected server permits commits up to a log offset, and
-// each shard permits what its second-best connected replica does. Performs no I/O.
+// each shard permits what its second-best connected replica does. A stalled replica does not count while another one
+// applies records, because slower commits would not help it. Performs no I/O.
 class CommitThrottle {
  public:
   struct Limit {
@@ -24,7 +26,8 @@ class CommitThrottle {
       : history_(history), max_lag_bytes_(max_lag_bytes) {}
 
   void set_topology(const proto::Topology& topology);
-  void record_progress(const std::string& name, std::uint64_t applied_index, std::int64_t committed_offset);
+  void record_progress(const std::string& name, std::uint64_t applied_index, std::int64_t committed_offset,
+                       Instant now);
   // For a server whose connection has closed.
   void remove_server(const std::string& name);
 
@@ -36,6 +39,8 @@ class CommitThrottle {
     bool is_connected = false;
     std::uint64_t applied_index = 0;
     std::int64_t limit_offset = 0;
+    std::optional<Instant> stall_start;  // Since then, applied_index has been below the commit index and unchanged.
+    bool is_stalled = false;
   };
   using Servers = std::map<std::string, Progress>;
 

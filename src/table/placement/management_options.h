@@ -43,11 +43,9 @@ struct ManagementOptions {
   double overload_factor = 1.4;
   // Concurrent copies to one server. The replicas of a shard serve about as many each.
   int max_copies_per_server = 4;
-  // No move for balance starts while the whole cluster has this many copies in progress.
-  int max_copies_for_balance = 12;
-  // The same for the shards of draining servers whose replicas are all healthy. Copies to every server at once would
-  // leave no replica of a shard undisturbed.
-  int max_copies_for_drain = 2;
+  // Concurrent copies that drain one server or take shards out of its zone, while all their replicas are healthy.
+  // Copies to every server at once would leave no replica of a shard undisturbed.
+  int max_routine_copies_per_source = 2;
 };
 
 }  // namespace tillerkv

@@ -9,7 +9,8 @@
 namespace tillerkv {
 
 // Completes and cancels the moves of `next`. Then starts moves: first from dead servers, then from draining ones,
-// then for balance. `next` has the shards of view.topology, to which `usage` refers.
+// then out of shared failure domains, then for balance. `next` has the shards of view.topology, to which `usage`
+// refers.
 void plan_shard_placement(const ClusterView& view, std::span<const ShardUsage> usage, proto::Topology& next);
 
 // Cancels one move of each shard that is leaving server `source`. `next` has the shards of view.topology.

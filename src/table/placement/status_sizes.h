@@ -1,8 +1,8 @@
 #pragma once
 
-#include <map>
 #include <string>
 #include <string_view>
+#include <unordered_map>
 
 #include "protocol/topology.h"
 
@@ -31,7 +31,7 @@ class StatusSizes {
   void add_reports(const proto::Shard& shard, std::size_t bound_bytes);
 
   const proto::Topology& topology_;
-  std::map<std::string, Size> sizes_;  // By server name.
+  std::unordered_map<std::string, Size> sizes_;  // By server name.
 };
 
 }  // namespace tillerkv

@@ -297,7 +297,8 @@ class TableManager::Implementation : public std::enable_shared_from_this<Impleme
     if (status && !monitor.is_suspected() && !outage_trackers_.at(monitor.get_name()).lacks_log_source() &&
         !is_behind_trimmed_log(*status)) {
       history_.add_sample(get_commit_sample());
-      throttle_.record_progress(monitor.get_name(), status->applied_point().index(), get_committed_offset());
+      throttle_.record_progress(monitor.get_name(), status->applied_point().index(), get_committed_offset(),
+                                loop_.get_time());
     } else {
       throttle_.remove_server(monitor.get_name());
     }

@@ -97,12 +97,12 @@ TEST_F(MembershipTest, ShardsLeaveFullDisksWithoutOperator) {
   EXPECT_EQ(get_value(database, "item"), "unflushed");
 }
 
-TEST_F(MembershipTest, DrainEndsThrottlingByStalledReplicas) {
+TEST_F(MembershipTest, DrainStartsWhileStalledReplicasThrottleCommits) {
   start_cluster(get_options(), /*has_workload=*/false);
   add_spare_tables();
   const Database database = connect_client(get_follower());
   expect_commit();
-  for (const int index : {0, 1}) get_table(index).row_faults.is_write_stalled = true;
+  for (const int index : {0, 1, 2}) get_table(index).row_faults.is_write_stalled = true;
   std::vector<Future<Version>> commits;
   for (int count = 0; count < 60; ++count, run_for(20ms)) {
     commits.push_back(set_value(database, fmt::format("item{}", count), std::string(10'000, 'x')));
@@ -111,6 +111,9 @@ TEST_F(MembershipTest, DrainEndsThrottlingByStalledReplicas) {
   ASSERT_FALSE(commits.back().await_ready());
 
   ASSERT_TRUE(is_success(drain_table(0)));
+  wait_until([&] { return !contains_name(get_monitor().get_topology().log_members(), get_table(0).name); });
+  ASSERT_NE(get_node_status(get_leader()).throttle_reason(), "");
+  get_table(2).row_faults.is_write_stalled = false;
   wait_for_retirement(0);
 
   expect_commit();

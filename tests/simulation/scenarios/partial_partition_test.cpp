@@ -211,12 +211,21 @@ TEST_F(RackPartitionTest, CommitsWithStalledReplicaAndUnreachedLogMember) {
 TEST_F(RackPartitionTest, CommitsWithStalledReplicaAndUnreachedReplicaWithoutLog) {
   const std::uint64_t epoch = get_monitor().get_leader_epoch();
   EXPECT_TRUE(commit_beyond_apply_lag(get_table(1)));
+  EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
+}
+
+TEST_F(RackPartitionTest, HandsOverIfOnlyUnreachedReplicaApplies) {
+  const std::uint64_t epoch = get_monitor().get_leader_epoch();
+  get_table(2).row_faults.is_write_stalled = true;
+  EXPECT_TRUE(commit_beyond_apply_lag(get_table(1)));
   EXPECT_EQ(get_monitor().get_leader_epoch(), epoch + 1);
 }
 
 TEST_F(RackPartitionTest, LeaderStaysWithStalledReplicaAndDeadReplica) {
   const std::uint64_t epoch = get_monitor().get_leader_epoch();
   get_table(1).host->set_paused(true);
+  EXPECT_TRUE(commit_beyond_apply_lag(get_table(1)));
+  get_table(2).row_faults.is_write_stalled = true;
   EXPECT_FALSE(commit_beyond_apply_lag(get_table(1)));
   EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
 }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/failure_domains.h"
 #include "table/placement/membership.h"
 #include "table/placement/topology_planner.h"
 #include "table/shard/peak_sizes.h"
@@ -34,14 +35,22 @@ class ModelCluster {
     ShardMeasurements measurements;    // Of the last measure_peak_sizes.
   };
 
-  explicit ModelCluster(int server_count, int log_member_count = 3) {
+  // Each character of `zone_names` is the zone of one server.
+  explicit ModelCluster(int server_count, int log_member_count = 3, std::string_view zone_names = "") {
+    assign_zones(zone_names);
     std::vector<proto::Server> members(server_count);
     for (int index = 0; index < server_count; ++index) {
       members[index].set_name("t" + std::to_string(index));
       members[index].set_address(members[index].name() + ":1");
+      members[index].set_zone(zones[members[index].name()]);
       servers[members[index].name()];
     }
     topology = create_initial_topology(members, log_member_count);
+  }
+
+  void assign_zones(std::string_view zone_names) {
+    for (std::size_t index = 0; index < zone_names.size(); ++index)
+      zones["t" + std::to_string(index)] = zone_names[index];
   }
 
   static std::string format_key(int key_index) { return key_index == 0 ? "" : fmt::format("{:04}", key_index); }
@@ -64,6 +73,7 @@ class ModelCluster {
       proto::Server& present = view.present_servers.emplace_back();
       present.set_name(name);
       present.set_address(state.address);
+      if (zones.contains(name)) present.set_zone(state.zone = zones.at(name));
     }
     return view;
   }
@@ -120,6 +130,7 @@ class ModelCluster {
   ManagementOptions options;
   proto::Topology topology;
   std::map<std::string, Server> servers;
+  std::map<std::string, std::string> zones;  // By server name.
   std::vector<std::uint64_t> key_bytes = std::vector<std::uint64_t>(kKeyCount);
   std::vector<std::uint64_t> key_loads = std::vector<std::uint64_t>(kKeyCount);
   Duration shard_age = 1h;

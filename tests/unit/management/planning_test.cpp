@@ -296,7 +296,7 @@ TEST(ShardPlacementTest, LimitsCopiesOfDrainUntilItsServerFails) {
     return std::ranges::count(cluster.topology.shards(), 1, &proto::Shard::incoming_size);
   };
   ASSERT_TRUE(cluster.drain_server("t0"));
-  EXPECT_EQ(count_copies(), cluster.options.max_copies_for_drain);
+  EXPECT_EQ(count_copies(), cluster.options.max_routine_copies_per_source);
   cluster.servers["t0"].outage_duration = 10s;
   EXPECT_GE(count_copies(), 8);
 }

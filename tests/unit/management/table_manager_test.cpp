@@ -169,7 +169,7 @@ TEST_F(TableManagerTest, FollowsRateOfSecondBestReplica) {
 }
 
 TEST_F(TableManagerTest, ThrottlesOnFailingStoresAndNamesTheError) {
-  for (const int index : {1, 2}) {
+  for (const int index : {0, 1, 2}) {
     servers_[index].records_per_step = 0;
     servers_[index].error = Error{ErrorCode::out_of_space, "no space left"};
   }
@@ -177,6 +177,16 @@ TEST_F(TableManagerTest, ThrottlesOnFailingStoresAndNamesTheError) {
   EXPECT_THAT(manager_.get_throttle_reason(), HasSubstr("no space left"));
   servers_[1].records_per_step = 1000;
   EXPECT_GE(run_steps(100), 980);
+}
+
+TEST_F(TableManagerTest, StalledReplicaThrottlesNothingWhileAnotherApplies) {
+  servers_[2].host.crash();
+  servers_[1].has_log_source = true;
+  servers_[1].records_per_step = 0;
+  run_steps(60);
+  EXPECT_EQ(run_steps(300), 3000);
+  servers_[1].records_per_step = 12;
+  EXPECT_NEAR(run_steps(100), 600, 30);
 }
 
 TEST_F(TableManagerTest, KeepsCommittingWhileSecondBestReplicaCatchesUp) {

@@ -1,5 +1,7 @@
 #include "table/client/reads/endpoint_pool.h"
 
+#include <set>
+
 namespace tillerkv {
 namespace {
 
@@ -27,10 +29,20 @@ const RouteTable* EndpointPool::refresh_routes() {
     topology_ = directory_.get_topology();
     routes_.emplace(*topology_);
     groups_.clear();
+    std::set<std::string_view> local_names;
+    for (const proto::Server& server : topology_->servers()) {
+      if (is_same_zone(server.zone(), directory_.get_identity().zone) && server.name() != options_.excluded_server) {
+        local_names.insert(server.name());
+      }
+    }
     for (const RouteTable::Group& names : routes_->get_groups()) {
       Group& group = groups_.emplace_back();
       add_endpoints(names.replicas, group);
       group.replica_count = group.endpoints.size();
+      for (std::size_t index = 0; index < group.replica_count; ++index) {
+        if (local_names.contains(names.replicas[index]))
+          std::swap(group.endpoints[index], group.endpoints[group.local_count++]);
+      }
       add_endpoints(names.incoming, group);
     }
   }
@@ -64,7 +76,9 @@ void EndpointPool::refresh_addresses() {
 ShardEndpoint* EndpointPool::select_endpoint(std::size_t group_index, std::span<ShardEndpoint* const> excluded,
                                              Instant now) const {
   const Group& group = groups_[group_index];
-  const std::size_t preferred_index = (rank_ + group_index) % group.replica_count;
+  if (group.replica_count == 0) return nullptr;
+  const std::size_t preferred_index =
+      (rank_ + group_index) % (group.local_count > 0 ? group.local_count : group.replica_count);
   ShardEndpoint* selected = nullptr;
   Duration lowest_cost = Duration::max();
   for (std::size_t index = 0; index < group.endpoints.size(); ++index) {

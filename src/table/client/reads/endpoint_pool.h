@@ -46,6 +46,7 @@ class EndpointPool {
   struct Group {
     std::vector<ShardEndpoint*> endpoints;  // Replicas, then incoming servers.
     std::size_t replica_count = 0;
+    std::size_t local_count = 0;  // The replicas in this process's zone, which come first.
   };
 
   void add_endpoints(const std::vector<std::string>& names, Group& group);

@@ -1,0 +1,154 @@
+#include "table/placement/move_plan.h"
+
+#include <algorithm>
+
+#include "common/logging.h"
+
+namespace tillerkv {
+namespace {
+
+// Free bytes that a server needs for each byte that it copies: the rows, and their first compaction.
+constexpr std::uint64_t kCopySpaceFactor = 2;
+
+// Compaction and the history need free space of about half of the rows.
+bool has_spare_disk(const ServerView& server) {
+  return !server.status || server.status->free_disk_bytes() == 0 ||
+         server.status->free_disk_bytes() > server.status->disk_bytes() / 2;
+}
+
+// A copy that fills its target's disk would take all of that server's shards out of service.
+bool has_copy_space(const ServerView& server, std::uint64_t copied_bytes) {
+  return !server.status || server.status->free_disk_bytes() == 0 ||
+         server.status->free_disk_bytes() > kCopySpaceFactor * copied_bytes;
+}
+
+// The lower bounds of the totals keep the noise of a nearly empty or idle cluster from causing moves.
+std::vector<Weight> compute_weights(const ClusterView& view, std::span<const ShardUsage> usage) {
+  double total_bytes = 0;
+  double total_load = 0;
+  for (const ShardUsage& shard : usage) {
+    total_bytes += static_cast<double>(shard.peak_size_bytes);
+    total_load += shard.sustained_load;
+  }
+  total_bytes = std::max({total_bytes, static_cast<double>(view.options.min_split_bytes), 1.0});
+  total_load =
+      std::max({total_load, static_cast<double>(view.options.min_split_load * view.topology->servers_size()), 1.0});
+  std::vector<Weight> weights;
+  for (const ShardUsage& shard : usage) {
+    weights.push_back({static_cast<double>(shard.peak_size_bytes) / total_bytes, shard.sustained_load / total_load});
+  }
+  return weights;
+}
+
+}  // namespace
+
+MovePlan::MovePlan(const ClusterView& view, const FailureDomains& domains, std::span<const ShardUsage> usage,
+                   proto::Topology& next)
+    : view_(view),
+      domains_(domains),
+      usage_(usage),
+      next_(next),
+      status_sizes_(next),
+      weights_(compute_weights(view, usage)) {
+  for (const proto::Server& server : view.topology->servers()) {
+    const std::string& name = server.name();
+    const ServerView& state = view.get_server(name);
+    servers_.push_back({.name = name,
+                        .state = state,
+                        .domain = domains.get_domain(name),
+                        .is_eligible = view.is_eligible(name),
+                        .is_down = view.is_down(name),
+                        .is_draining = server.is_draining(),
+                        .is_leaving = server.is_draining() || view.is_dead(name),
+                        .has_spare_disk = has_spare_disk(state)});
+  }
+  for (int index = 0; index < next.shards_size(); ++index) {
+    const proto::Shard& shard = next.shards(index);
+    for (const std::string& name : shard.replicas()) {
+      Server& server = get_mutable_server(name);
+      if (!contains_name(shard.outgoing(), name)) {
+        server.weight = server.weight + weights_[index];
+        server.shard_indexes.push_back(index);
+      } else if (std::ranges::any_of(shard.incoming(), std::bind_front(&MovePlan::is_copying, this, index))) {
+        ++server.outbound_copy_count;
+      }
+    }
+    for (const std::string& name : shard.incoming()) add_incoming(index, name);
+  }
+}
+
+// A complete copy that only waits for its history to fill causes no copy traffic.
+bool MovePlan::is_copying(int index, const std::string& target) const {
+  return !view_.has_durable_copy(target, index) && !get_server(target).is_down;
+}
+
+void MovePlan::add_incoming(int index, const std::string& target) {
+  Server& server = get_mutable_server(target);
+  server.weight = server.weight + weights_[index];
+  if (!is_copying(index, target)) return;
+  ++server.inbound_copy_count;
+  server.inbound_bytes += usage_[index].size_bytes;
+  for (const std::string& replica : get_shard(index).replicas()) ++get_mutable_server(replica).shared_copy_count;
+}
+
+bool MovePlan::can_serve_copy(int index, bool is_rebuild) const {
+  const proto::Shard& shard = get_shard(index);
+  // A copy may lack a snapshot that was opened while it ran. Moves therefore copy a shard in turn, which leaves
+  // the snapshot on two replicas. Redundancy of the newest rows comes first, so rebuilds leave it on one.
+  if (std::ranges::count_if(shard.incoming(), std::bind_front(&MovePlan::is_copying, this, index)) >=
+      (is_rebuild ? kShardReplicaCount - 1 : 1)) {
+    return false;
+  }
+  const int limit = view_.options.max_copies_per_server * kShardReplicaCount;
+  return usage_[index].is_known && std::ranges::all_of(shard.replicas(), [&](const std::string& name) {
+           const Server& server = get_server(name);
+           return server.is_down || server.shared_copy_count < limit;
+         });
+}
+
+// A snapshot can open at a past version after a copy has ended. The last replica with the full history therefore
+// stays until another one has it; its own copy then includes the snapshots opened before. Redundancy comes first if
+// no other replica works.
+bool MovePlan::can_move_replica(int index, const Server& source) const {
+  const proto::Shard& shard = get_shard(index);
+  if (contains_name(shard.outgoing(), source.name) || !can_serve_copy(index, /*is_rebuild=*/false)) return false;
+  bool has_other_replica = false;
+  for (const std::string& name : shard.replicas()) {
+    if (name == source.name || get_server(name).is_down) continue;
+    const proto::ShardReport* report = view_.find_report(name, index);
+    if (report && report->has_full_history() && !contains_name(shard.outgoing(), name)) return true;
+    has_other_replica = true;
+  }
+  return !has_other_replica;
+}
+
+bool MovePlan::can_hold_shard(const Server& target, int index) const {
+  return !target.state.is_disk_full && has_copy_space(target.state, usage_[index].size_bytes) &&
+         !is_shard_assigned(get_shard(index), target.name) && status_sizes_.can_add_shard(target.name, index);
+}
+
+bool MovePlan::can_copy_shard(const Server& target, int index) const {
+  return has_copy_space(target.state, target.inbound_bytes + usage_[index].size_bytes) && can_hold_shard(target, index);
+}
+
+void MovePlan::start_move(int index, const Server* source, const Server& target, std::string_view reason) {
+  proto::Shard& shard = *next_.mutable_shards(index);
+  LOG_INFO("copying shard {} of {} bytes to {}{}, for {}", quote_key(shard.begin()), usage_[index].size_bytes,
+           target.name, source ? " to replace " + source->name : "", reason);
+  shard.add_incoming(target.name);
+  status_sizes_.add_shard(target.name, index);
+  add_incoming(index, target.name);
+  if (!source) return;
+  shard.add_outgoing(source->name);
+  Server& server = get_mutable_server(source->name);
+  server.weight = server.weight - weights_[index];
+  ++server.outbound_copy_count;
+}
+
+void MovePlan::replace_target(int index, const Server& old_target, const Server& new_target) {
+  *std::ranges::find(*next_.mutable_shards(index)->mutable_incoming(), old_target.name) = new_target.name;
+  status_sizes_.add_shard(new_target.name, index);
+  add_incoming(index, new_target.name);
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "protocol/failure_domains.h"
+#include "table/placement/cluster_view.h"
+#include "table/placement/status_sizes.h"
+
+namespace tillerkv {
+
+// Shares of the total size and of the total load. They are balanced separately, so that a server cannot offset
+// a high load with little data.
+struct Weight {
+  double size = 0;
+  double load = 0;
+
+  Weight operator+(Weight other) const { return {size + other.size, load + other.load}; }
+  Weight operator-(Weight other) const { return {size - other.size, load - other.load}; }
+  double get_sum() const { return size + load; }
+};
+
+// Adds moves to a topology, and tracks the servers as they will be when all moves are complete. Every limit on
+// concurrent copies applies to one server or one shard, so the rate of moves grows with the cluster.
+class MovePlan {
+ public:
+  struct Server {
+    const std::string& name;
+    const ServerView& state;
+    int domain = 0;
+    bool is_eligible = false;
+    bool is_down = false;
+    bool is_draining = false;
+    bool is_leaving = false;
+    bool has_spare_disk = false;
+    Weight weight;
+    int inbound_copy_count = 0;
+    std::uint64_t inbound_bytes = 0;
+    int outbound_copy_count = 0;     // Copies of the shards that are leaving this server.
+    int shared_copy_count = 0;       // Copies that this server or another replica of the shard serves.
+    std::vector<int> shard_indexes;  // Of its replicas that were not outgoing.
+  };
+
+  // `next` has the servers and the shard ranges of view.topology, to which `domains` and `usage` refer.
+  MovePlan(const ClusterView& view, const FailureDomains& domains, std::span<const ShardUsage> usage,
+           proto::Topology& next);
+
+  const ClusterView& get_view() const { return view_; }
+  const FailureDomains& get_domains() const { return domains_; }
+  std::span<const ShardUsage> get_usage() const { return usage_; }
+  int get_shard_count() const { return next_.shards_size(); }
+  const proto::Shard& get_shard(int index) const { return next_.shards(index); }
+  Weight get_weight(int index) const { return weights_[index]; }
+  std::span<const Server> get_servers() const { return servers_; }
+  const Server& get_server(std::string_view name) const { return servers_[domains_.get_server_index(name)]; }
+
+  // Whether the replicas of shard `index` can serve a further copy now.
+  bool can_serve_copy(int index, bool is_rebuild) const;
+  // Whether the working replica `source` can start to leave shard `index` now.
+  bool can_move_replica(int index, const Server& source) const;
+  bool can_receive_copy(const Server& target) const {
+    return target.is_eligible && target.inbound_copy_count < view_.options.max_copies_per_server;
+  }
+  // Whether `target` lacks shard `index`, and has space for it.
+  bool can_hold_shard(const Server& target, int index) const;
+  // The same while it receives its other copies.
+  bool can_copy_shard(const Server& target, int index) const;
+
+  // `source` is null for an additional replica. `reason` is logged.
+  void start_move(int index, const Server* source, const Server& target, std::string_view reason);
+  void replace_target(int index, const Server& old_target, const Server& new_target);
+
+ private:
+  Server& get_mutable_server(std::string_view name) { return servers_[domains_.get_server_index(name)]; }
+  bool is_copying(int index, const std::string& target) const;
+  void add_incoming(int index, const std::string& target);
+
+  const ClusterView& view_;
+  const FailureDomains& domains_;
+  std::span<const ShardUsage> usage_;
+  proto::Topology& next_;
+  StatusSizes status_sizes_;
+  std::vector<Weight> weights_;
+  std::vector<Server> servers_;
+};
+
+}  // namespace tillerkv

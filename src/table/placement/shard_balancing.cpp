@@ -1,0 +1,208 @@
+#include "table/placement/shard_balancing.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <queue>
+
+#include "common/test_hooks.h"
+
+namespace tillerkv {
+namespace {
+
+using Server = MovePlan::Server;
+
+// A shard below this fraction of the mean weight is not worth a move for balance.
+constexpr double kMinRelativeWeight = 0.1;
+// A move is the best one to this many of the targets that can take a shard of its source.
+constexpr int kSampledTargetCount = 24;
+
+double compute_dot_product(Weight left, Weight right) { return left.size * right.size + left.load * right.load; }
+
+// Returns a deterministic pseudo-random factor in [1, 1.5). Equally loaded servers would otherwise make equal choices
+// and form fixed groups of three, and a lost server would be rebuilt from only two peers.
+double compute_jitter_factor(int shard_index, std::string_view source, std::string_view target) {
+  const std::uint64_t seed = XXH3_64bits_withSeed(source.data(), source.size(), shard_index);
+  return 1 + static_cast<double>(XXH3_64bits_withSeed(target.data(), target.size(), seed) % 1024) / 2048;
+}
+
+class MeanWeight {
+ public:
+  void add_weight(Weight weight) {
+    total_ = total_ + weight;
+    ++count_;
+    mean_ = {total_.size / count_, total_.load / count_};
+  }
+  Weight get_mean() const { return mean_; }
+
+ private:
+  Weight total_;
+  Weight mean_;
+  int count_ = 0;
+};
+
+class Balancer {
+ public:
+  explicit Balancer(MovePlan& plan)
+      : plan_(plan),
+        options_(plan.get_view().options),
+        domain_weights_(plan.get_domains().get_names().size()),
+        movable_shards_(plan.get_servers().size()),
+        is_moved_(plan.get_shard_count()) {
+    for (int index = 0; index < plan.get_shard_count(); ++index) shard_weight_.add_weight(plan.get_weight(index));
+    // A full server cannot take a shard back, so a move from it uses up a target that a drain may need.
+    const bool has_spare_server = std::ranges::count_if(plan.get_servers(), &Server::is_eligible) > kShardReplicaCount;
+    for (const Server& server : plan.get_servers()) {
+      // A server that lags is no target, but it is a source: it may lag because it holds too much.
+      if (server.is_leaving || !server.state.is_connected || (server.state.is_disk_full && !has_spare_server)) continue;
+      sources_.emplace(server.weight.get_sum(), &server);
+      server_weight_.add_weight(server.weight);
+      domain_weights_[server.domain].add_weight(server.weight);
+      if (server.has_spare_disk && plan.can_receive_copy(server)) targets_.push_back(&server);
+    }
+    std::ranges::stable_sort(targets_, {}, &Server::domain);
+    min_tolerance_ =
+        options_.balance_tolerance * kShardReplicaCount / std::max(1.0, static_cast<double>(sources_.size()));
+  }
+
+  // The heaviest server goes first. One without a move is not considered again in this round.
+  void start_moves() {
+    while (!sources_.empty() && !targets_.empty()) {
+      const Server& source = *sources_.top().second;
+      sources_.pop();
+      const Move move = find_best_move(source);
+      if (!move.target) continue;
+      if (!plan_.can_move_replica(move.shard_index, source)) {
+        movable_shards_[&source - plan_.get_servers().data()].reset();
+        sources_.emplace(source.weight.get_sum(), &source);
+        continue;
+      }
+      is_moved_[move.shard_index] = true;
+      count_probe("shard_move_for_balance");
+      plan_.start_move(move.shard_index, &source, *move.target, move.is_for_size ? "size" : "load");
+      sources_.emplace(source.weight.get_sum(), &source);
+      if (!plan_.can_receive_copy(*move.target)) std::erase(targets_, move.target);
+    }
+  }
+
+ private:
+  struct Move {
+    double score = 0;
+    int shard_index = 0;
+    const Server* target = nullptr;
+    bool is_for_size = false;
+  };
+
+  struct MovableShard {
+    int index = 0;
+    DomainList other_domains;  // Of the replicas that stay.
+  };
+
+  struct Imbalance {
+    Weight difference;  // Between a source and a target.
+    Weight mean;        // Of the servers that they are compared with.
+    double tolerance = 0;
+    bool is_overloaded = false;
+  };
+
+  // Each of three zones holds all shards, however many servers it has, so a move within a zone refers to that zone's
+  // mean.
+  Imbalance compute_imbalance(const Server& source, const Server& target) const {
+    const bool is_within_domain = source.domain == target.domain;
+    const Weight mean = (is_within_domain ? domain_weights_[source.domain] : server_weight_).get_mean();
+    return {.difference = source.weight - target.weight,
+            .mean = mean,
+            .tolerance = std::max(min_tolerance_, options_.balance_tolerance * mean.size),
+            .is_overloaded = source.weight.load > options_.overload_factor * mean.load};
+  }
+
+  std::vector<MovableShard> list_movable_shards(const Server& source) const {
+    std::vector<MovableShard> shards;
+    for (const int index : source.shard_indexes) {
+      const ShardUsage& usage = plan_.get_usage()[index];
+      // The sustained load then understates the shard's weight, as in the first seconds of writes in key order.
+      const bool is_load_rising =
+          usage.load >= options_.min_split_load && static_cast<double>(usage.load) > 2 * usage.sustained_load;
+      const bool is_negligible =
+          plan_.get_weight(index).get_sum() < kMinRelativeWeight * shard_weight_.get_mean().get_sum();
+      if (is_load_rising || is_negligible || usage.is_oversized || !plan_.can_move_replica(index, source)) continue;
+      shards.push_back({index, plan_.get_domains().list_final_domains(plan_.get_shard(index))});
+      shards.back().other_domains.remove_domain(source.domain);
+    }
+    return shards;
+  }
+
+  // Returns a move without a target unless it is useful. A move must not reverse the difference of its servers in the
+  // direction of the shard's weight. It then lowers the sum of the squared weights by its gain, so balancing ends.
+  Move evaluate_move(int index, const Server& source, const Server& target, const Imbalance& imbalance) const {
+    const Weight weight = plan_.get_weight(index);
+    const bool is_for_size = imbalance.difference.size > imbalance.tolerance &&
+                             weight.size < imbalance.difference.size &&
+                             weight.size >= kMinRelativeWeight * shard_weight_.get_mean().size;
+    if (!is_for_size && !imbalance.is_overloaded) return {};
+    const double projection = compute_dot_product(weight, imbalance.difference);
+    const double gain = projection - compute_dot_product(weight, weight);
+    if (gain < projection / 2 || projection <= imbalance.tolerance * weight.get_sum()) return {};
+    // Waiting for a server below the mean avoids moving the shard twice.
+    if (compute_dot_product(weight, target.weight - imbalance.mean) > 0) return {};
+    return {gain * compute_jitter_factor(index, source.name, target.name), index, &target, is_for_size};
+  }
+
+  Move find_best_move(const Server& source) {
+    Move best;
+    auto& shards = movable_shards_[&source - plan_.get_servers().data()];
+    // Of the shards that may move to `domain`.
+    std::vector<int> shard_indexes;
+    int domain = -1;
+    int sample_count = 0;
+    for (std::size_t count = 0; count < targets_.size() && sample_count < kSampledTargetCount; ++count) {
+      if (++target_index_ >= targets_.size()) target_index_ = 0;
+      const Server& target = *targets_[target_index_];
+      const Imbalance imbalance = compute_imbalance(source, target);
+      if (imbalance.difference.size <= imbalance.tolerance && !imbalance.is_overloaded) continue;
+      if (!shards) shards = list_movable_shards(source);
+      if (shards->empty()) break;
+      if (std::exchange(domain, target.domain) != target.domain)
+        select_shards(*shards, source.domain, domain, shard_indexes);
+      bool has_move = false;
+      for (const int index : shard_indexes) {
+        const Move move = evaluate_move(index, source, target, imbalance);
+        if (move.score > best.score && plan_.can_copy_shard(target, index)) best = move;
+        has_move = has_move || move.target != nullptr;
+      }
+      if (has_move && best.target) ++sample_count;
+    }
+    return best;
+  }
+
+  // Sets `indexes` to those of `shards` that lose no domain in a move from `source_domain` to `target_domain`.
+  void select_shards(std::span<const MovableShard> shards, int source_domain, int target_domain,
+                     std::vector<int>& indexes) const {
+    indexes.clear();
+    for (const auto& [index, domains] : shards) {
+      if (!is_moved_[index] && domains.count_servers(target_domain) <= domains.count_servers(source_domain))
+        indexes.push_back(index);
+    }
+  }
+
+  MovePlan& plan_;
+  const ManagementOptions& options_;
+  MeanWeight shard_weight_;
+  MeanWeight server_weight_;
+  std::vector<MeanWeight> domain_weights_;
+  // By server. Later moves can make an entry obsolete, so it is checked again before its move starts.
+  std::vector<std::optional<std::vector<MovableShard>>> movable_shards_;
+  std::vector<bool> is_moved_;  // By shard, in this round.
+  double min_tolerance_ = 0;
+  std::priority_queue<std::pair<double, const Server*>> sources_;
+  std::vector<const Server*> targets_;  // Sorted by domain.
+  std::size_t target_index_ = 0;        // Each search continues after the previous one.
+};
+
+}  // namespace
+
+void start_balancing(MovePlan& plan) {
+  if (std::ranges::all_of(plan.get_usage(), &ShardUsage::is_known)) Balancer(plan).start_moves();
+}
+
+}  // namespace tillerkv
