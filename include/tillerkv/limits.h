@@ -12,10 +12,11 @@ inline constexpr std::size_t kMaxTransactionBytes = std::size_t{10} << 20;
 // Per transaction. A commit is applied as a whole, so these bound the time for which it delays other commits and reads.
 inline constexpr std::size_t kMaxMutationCount = 100'000;
 inline constexpr std::size_t kMaxClearRangeCount = 10'000;
-inline constexpr std::size_t kMaxAddCount = 10'000;
+inline constexpr std::size_t kMaxAddCount = 10'000;  // Includes set_max and set_min.
 // The distinct keys and ranges that a transaction with writes, or one from `begin`, has read.
 inline constexpr std::size_t kMaxReadRangeCount = 500'000;
 inline constexpr std::size_t kMaxClientIdBytes = 255;
+inline constexpr std::size_t kMaxAnnotationBytes = 256;
 // Per session; see SessionOptions.
 inline constexpr std::size_t kMaxCacheRangeCount = 64;
 inline constexpr std::size_t kMaxPipelineDepth = 256;

@@ -47,12 +47,19 @@ class Transaction : public Reader {
   Result<void> clear_range(std::string_view begin, std::string_view end) const;
   // Adds to a little-endian int64 without reading it. An absent key is 0, and overflow wraps.
   Result<void> add(std::string_view key, std::int64_t delta) const;
+  // Replace such an integer by the maximum or minimum of it and `value`, without reading it. An absent key takes
+  // `value`.
+  Result<void> set_max(std::string_view key, std::int64_t value) const;
+  Result<void> set_min(std::string_view key, std::int64_t value) const;
   // Sets `key` with its 8 bytes at `offset` replaced by the big-endian commit version. This transaction's own reads do
   // not see the row.
   Result<void> set_versionstamped_key(std::string_view key, std::uint32_t offset, std::string_view value) const;
   // Sets a versionstamped key: `prefix`, the commit version, and the big-endian 4-byte index of this call in the
   // transaction. The keys under `prefix` then sort in commit order, and concurrent appends never conflict.
   Result<void> append_row(std::string_view prefix, std::string_view value) const;
+  // Logs `annotation`, of at most kMaxAnnotationBytes, with the commit's writes. The last call counts. A transaction
+  // without writes logs nothing.
+  Result<void> set_annotation(std::string_view annotation) const;
 
   // Waits for reads in progress, and fails if their continuations use the transaction. Yields the commit version; for
   // a read-only transaction, a version at which all its reads hold. After unknown_outcome, another call resends the

@@ -60,6 +60,11 @@ class ByteReader {
     return 0;
   }
 
+  std::uint8_t read_byte() {
+    const std::string_view bytes = read_bytes(1);
+    return bytes.empty() ? 0 : bytes.front();
+  }
+
   std::uint64_t read_fixed64() {
     std::uint64_t value = 0;
     const std::string_view bytes = read_bytes(sizeof(value));

@@ -4,14 +4,14 @@
 
 #include <algorithm>
 
-#include "protocol/operations.h"
-#include "protocol/record_compression.h"
+#include "protocol/record_splitter.h"
 #include "protocol/topology.h"
 
 namespace tillerkv {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 2;
+constexpr std::uint64_t kFormatVersion = 3;
+constexpr std::uint64_t kPackedFormatVersion = 2;
 constexpr std::uint64_t kTruncatingAddFormatVersion = 1;
 constexpr std::size_t kChecksumBytes = 8;
 
@@ -24,9 +24,9 @@ void store_checksum(std::string& record_bytes) {
   std::memcpy(record_bytes.data(), &checksum, kChecksumBytes);
 }
 
-// Converts a record of format 1 to the current format, without changing its size or its meaning.
+// Converts a record of format 1 to format 2, without changing its size or its meaning.
 void upgrade_record(std::string& record_bytes, std::size_t entries_offset) {
-  record_bytes[kChecksumBytes] = kFormatVersion;
+  record_bytes[kChecksumBytes] = kPackedFormatVersion;
   for (ByteReader entries(std::string_view(record_bytes).substr(entries_offset)); !entries.is_at_end();) {
     entries.read_varint();
     for (ByteReader mutations(entries.read_string()); !mutations.is_at_end();) {
@@ -42,12 +42,62 @@ void upgrade_record(std::string& record_bytes, std::size_t entries_offset) {
   store_checksum(record_bytes);
 }
 
-void append_if_inside(std::string& output, const Mutation& mutation, std::span<const KeyRange> ranges) {
-  const auto range = std::ranges::upper_bound(ranges, mutation.key, std::less<>(), &KeyRange::end);
-  if (range == ranges.end()) return;
-  if (mutation.type == MutationType::clear_range ? range->begin < mutation.operand : range->begin <= mutation.key) {
-    append_mutation(output, mutation);
+// Returns the bytes that precede the topology, with capacity for `payload_bytes` more.
+std::string encode_header(const RecordHeader& header, std::size_t payload_bytes) {
+  std::string bytes;
+  bytes.reserve(payload_bytes + 64);
+  bytes.resize(kChecksumBytes);
+  for (const auto field : {kFormatVersion, header.epoch, header.index, header.last_version, header.history_time_ms,
+                           header.commit_time_ms}) {
+    append_varint(bytes, field);
   }
+  return bytes;
+}
+
+bool are_entries_well_formed(std::string_view entries) {
+  WriteListDecoder decoder;
+  bool are_writes_well_formed = true;
+  const auto skip_mutation = [](const Mutation& /*mutation*/) {};
+  const auto check_commit = [&](const CommitEntry& commit) {
+    are_writes_well_formed &= decoder.visit_writes(commit.writes, skip_mutation);
+  };
+  return decode_entries(entries, check_commit, skip_mutation) && are_writes_well_formed;
+}
+
+std::string pack_entries(std::string_view entries, Version last_version) {
+  std::string packed;
+  packed.reserve(entries.size() + entries.size() / 3);
+  WriteListDecoder decoder;
+  std::string mutations;
+  std::string system_mutations;
+  decode_entries(
+      entries,
+      [&](const CommitEntry& commit) {
+        mutations.clear();
+        decoder.visit_writes(commit.writes, [&](const Mutation& mutation) { append_mutation(mutations, mutation); });
+        append_varint(packed, commit.version);
+        append_string(packed, mutations);
+      },
+      [&](const Mutation& mutation) { append_mutation(system_mutations, mutation); });
+  if (!system_mutations.empty()) {
+    append_varint(packed, last_version);
+    append_string(packed, system_mutations);
+  }
+  return packed;
+}
+
+std::string unpack_entries(std::string_view packed) {
+  EntryWriter writer;
+  for (ByteReader reader(packed); !reader.is_at_end();) {
+    const Version version = reader.read_varint();
+    std::string user_mutations;
+    visit_mutations(reader.read_string(), [&](const Mutation& mutation) {
+      if (mutation.key.starts_with(kSystemRowPrefix)) return writer.add_system_mutation(mutation);
+      append_mutation(user_mutations, mutation);
+    });
+    if (!user_mutations.empty()) writer.add_commit({.version = version}, user_mutations);
+  }
+  return writer.get_bytes();
 }
 
 }  // namespace
@@ -56,11 +106,8 @@ LogRecordPtr LogRecord::create(const RecordHeader& header, std::string_view entr
   auto record = std::make_shared<LogRecord>();
   record->header_ = header;
   std::string& bytes = record->bytes_;
-  bytes.reserve(entries.size() + 64);
-  bytes.resize(kChecksumBytes);
-  for (const auto field : {kFormatVersion, header.epoch, header.index, header.last_version, header.history_time_ms}) {
-    append_varint(bytes, field);
-  }
+  bytes = encode_header(header, entries.size());
+  record->topology_offset_ = bytes.size();
   append_string(bytes, topology ? topology->SerializeAsString() : "");
   if (topology) record->topology_ = std::make_shared<proto::Topology>(*topology);
   record->entries_offset_ = bytes.size();
@@ -70,19 +117,21 @@ LogRecordPtr LogRecord::create(const RecordHeader& header, std::string_view entr
 }
 
 Result<LogRecordPtr> LogRecord::parse(std::string bytes) {
-  if (is_record_compressed(bytes)) bytes = expand_record(bytes);
   ByteReader reader(bytes);
   const std::uint64_t checksum = reader.read_fixed64();
   if (!reader.is_valid() || checksum != compute_checksum(bytes)) {
     return make_error(ErrorCode::corruption, "log record of {} bytes has an invalid checksum", bytes.size());
   }
-  const std::uint64_t format_version = ByteReader(reader.read_bytes(1)).read_varint();
-  if (format_version != kFormatVersion && format_version != kTruncatingAddFormatVersion) {
-    return make_error(ErrorCode::corruption, "log record has format version {}, expected {} or {}", format_version,
+  const std::uint64_t format_version = reader.read_byte();
+  if (format_version < kTruncatingAddFormatVersion || format_version > kFormatVersion) {
+    return make_error(ErrorCode::corruption, "log record has format version {}, expected {} to {}", format_version,
                       kTruncatingAddFormatVersion, kFormatVersion);
   }
   auto record = std::make_shared<LogRecord>();
   record->header_ = {reader.read_varint(), reader.read_varint(), reader.read_varint(), reader.read_varint()};
+  record->has_packed_entries_ = format_version <= kPackedFormatVersion;
+  if (!record->has_packed_entries_) record->header_.commit_time_ms = reader.read_varint();
+  record->topology_offset_ = bytes.size() - reader.get_remaining().size();
   if (const std::string_view topology_bytes = reader.read_string(); !topology_bytes.empty()) {
     auto topology = std::make_shared<proto::Topology>();
     if (!topology->ParseFromArray(topology_bytes.data(), static_cast<int>(topology_bytes.size())) ||
@@ -92,42 +141,37 @@ Result<LogRecordPtr> LogRecord::parse(std::string bytes) {
     record->topology_ = std::move(topology);
   }
   if (!reader.is_valid()) return make_error(ErrorCode::corruption, "log record has a malformed header");
+  if (!record->has_packed_entries_ && !are_entries_well_formed(reader.get_remaining())) {
+    return make_error(ErrorCode::corruption, "log record {} has malformed entries", record->header_.index);
+  }
   record->entries_offset_ = bytes.size() - reader.get_remaining().size();
   if (format_version == kTruncatingAddFormatVersion) upgrade_record(bytes, record->entries_offset_);
   record->bytes_ = std::move(bytes);
   return record;
 }
 
-std::string LogRecord::compress_bytes() const { return compress_record(bytes_, entries_offset_); }
+std::string_view LogRecord::convert_entries() const {
+  const std::lock_guard lock(conversion_mutex_);
+  if (!converted_entries_) {
+    converted_entries_ = has_packed_entries_ ? unpack_entries(get_stored_entries())
+                                             : pack_entries(get_stored_entries(), header_.last_version);
+  }
+  return *converted_entries_;
+}
+
+std::string LogRecord::encode_with_entries(std::string_view entries) const {
+  const std::size_t topology_bytes = entries_offset_ - topology_offset_;
+  std::string bytes = encode_header(header_, topology_bytes + entries.size());
+  bytes.append(bytes_, topology_offset_, topology_bytes).append(entries);
+  store_checksum(bytes);
+  return bytes;
+}
 
 LogRecordPtr LogRecord::filter_mutations(std::span<const KeyRange> ranges) const {
-  return transform_mutations(
-      [&](std::string& output, const Mutation& mutation) { append_if_inside(output, mutation, ranges); });
-}
-
-LogRecordPtr LogRecord::omit_user_values() const {
-  return transform_mutations([](std::string& output, const Mutation& mutation) {
-    const bool is_needed = mutation.type == MutationType::clear_range || mutation.key.starts_with(kSystemRowPrefix);
-    append_mutation(output, {mutation.type, mutation.key, is_needed ? mutation.operand : ""});
-  });
-}
-
-template <typename Appender>
-LogRecordPtr LogRecord::transform_mutations(Appender&& append) const {
-  // The header and the topology are unchanged, so they are neither serialized nor parsed again.
-  auto record = std::make_shared<LogRecord>();
-  record->header_ = header_;
-  record->topology_ = topology_;
-  record->entries_offset_ = entries_offset_;
-  std::string& bytes = record->bytes_.assign(bytes_, 0, entries_offset_);
-  std::string selected;
-  visit_entries([&](Version version, std::string_view mutations) {
-    selected.clear();
-    visit_mutations(mutations, [&](const Mutation& mutation) { append(selected, mutation); });
-    if (!selected.empty()) append_entry(bytes, version, selected);
-  });
-  store_checksum(bytes);
-  return record;
+  const RecordFilter filter{.ranges = std::vector(ranges.begin(), ranges.end())};
+  RecordSplitter splitter({&filter});
+  const std::vector<RecordSplitter::Part>& parts = splitter.split_entries(get_entries(), /*is_selected=*/{true});
+  return parse(encode_with_entries(parts.empty() ? "" : parts.front().entries)).value();
 }
 
 }  // namespace tillerkv

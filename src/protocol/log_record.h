@@ -1,7 +1,8 @@
-// One record of the commit log. The same bytes are replicated, stored and sent to followers.
+// One record of the commit log. The same bytes are replicated and stored. See docs/log-format.md.
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 #include <string_view>
@@ -11,6 +12,7 @@
 #include "common/result.h"
 #include "log.pb.h"
 #include "protocol/conversions.h"
+#include "protocol/log_entries.h"
 
 namespace tillerkv {
 
@@ -24,19 +26,17 @@ struct RecordHeader {
   Version last_version = 0;
   // Total time for which leaders have served. It stands still during an election, and measures all retention periods.
   std::uint64_t history_time_ms = 0;
+  // The Unix time of the record's commits, by the log members' median clock. It never decreases (I20), and is 0 in
+  // records of formats 1 and 2.
+  std::uint64_t commit_time_ms = 0;
 
   CommitPoint get_point() const { return {last_version, epoch, index}; }
 };
 
 // The header of the record that `base` stands for.
 inline RecordHeader get_base_header(const proto::LogBase& base) {
-  return {base.point().epoch(), base.point().index(), base.point().version(), base.history_time_ms()};
-}
-
-// Appends one entry: the packed mutations of `version`. Versions in a record do not decrease.
-inline void append_entry(std::string& entries, Version version, std::string_view mutations) {
-  append_varint(entries, version);
-  append_string(entries, mutations);
+  return {base.point().epoch(), base.point().index(), base.point().version(), base.history_time_ms(),
+          base.commit_time_ms()};
 }
 
 class LogRecord;
@@ -47,41 +47,45 @@ class LogRecord {
  public:
   // `topology` is null unless the record changes the topology.
   static LogRecordPtr create(const RecordHeader& header, std::string_view entries, const proto::Topology* topology);
-  // Returns `corruption` unless the checksum, the format version and the header are valid. A record of an
-  // earlier format is converted to the current one, and the result of compress_bytes is expanded.
+  // Returns `corruption` unless the checksum, the format version and the structure are valid. Accepts earlier formats.
   static Result<LogRecordPtr> parse(std::string bytes);
 
   const RecordHeader& get_header() const { return header_; }
   const std::string& get_bytes() const { return bytes_; }
-  // Returns a shorter encoding for the network, or an empty string if there is none.
-  std::string compress_bytes() const;
   // Null unless the record changes the topology.
   const std::shared_ptr<const proto::Topology>& get_topology() const { return topology_; }
 
-  // Calls `visit(Version, std::string_view mutations)` for each entry.
+  // The entries in the current format, for decode_entries.
+  std::string_view get_entries() const { return has_packed_entries_ ? convert_entries() : get_stored_entries(); }
+
+  // Calls `visit(Version, std::string_view mutations)` with the packed mutations of each commit, and then with all
+  // system mutations. They live as long as the record.
   template <typename Visitor>
   void visit_entries(Visitor&& visit) const {
-    ByteReader reader(std::string_view(bytes_).substr(entries_offset_));
+    ByteReader reader(has_packed_entries_ ? get_stored_entries() : convert_entries());
     while (!reader.is_at_end()) {
       const Version version = reader.read_varint();
       visit(version, reader.read_string());
     }
   }
 
-  // Returns this record with only the mutations inside `ranges`, which are ascending and disjoint.
-  // A clear_range that overlaps one is kept whole, so the result is never larger than this record.
+  // Returns the bytes of this record with `entries` instead of its own.
+  std::string encode_with_entries(std::string_view entries) const;
+  // Returns this record with only the mutations inside `ranges`; see RecordFilter. A RecordSplitter is faster for many.
   LogRecordPtr filter_mutations(std::span<const KeyRange> ranges) const;
-  // Returns this record with only what a standby needs: the operands of user rows are empty, except in a clear_range.
-  LogRecordPtr omit_user_values() const;
 
  private:
-  // Returns this record with the mutations that `append(std::string& output, const Mutation&)` produces.
-  template <typename Appender>
-  LogRecordPtr transform_mutations(Appender&& append) const;
+  std::string_view get_stored_entries() const { return std::string_view(bytes_).substr(entries_offset_); }
+  // Returns the entries in the form that is not stored. The first call computes them.
+  std::string_view convert_entries() const;
 
   RecordHeader header_;
   std::string bytes_;
+  std::size_t topology_offset_ = 0;
   std::size_t entries_offset_ = 0;
+  bool has_packed_entries_ = false;  // As formats 1 and 2 store them: each is a version and packed mutations.
+  mutable std::mutex conversion_mutex_;
+  mutable std::optional<std::string> converted_entries_;
   std::shared_ptr<const proto::Topology> topology_;
 };
 

@@ -1,6 +1,8 @@
 // The packed lists of a transaction: its mutations and its read ranges.
 #pragma once
 
+#include <algorithm>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -19,7 +21,10 @@ enum class MutationType : std::uint8_t {
   set_versionstamped_key = 4,
   // The `add` of log record format 1, which drops the bytes after the eighth. No client may send it.
   truncating_add = 5,
+  set_max = 6,  // `operand` is a little-endian int64.
+  set_min = 7,
 };
+inline constexpr MutationType kLastMutationType = MutationType::set_min;
 
 struct Mutation {
   MutationType type;
@@ -41,22 +46,37 @@ bool visit_mutations(std::string_view mutations, Visitor&& visit) {
     const std::uint64_t type = reader.read_varint();
     const std::string_view key = reader.read_string();
     const std::string_view operand = reader.read_string();
-    if (!reader.is_valid() || type > static_cast<std::uint64_t>(MutationType::truncating_add)) return false;
+    if (!reader.is_valid() || type > static_cast<std::uint64_t>(kLastMutationType)) return false;
     visit(Mutation{static_cast<MutationType>(type), key, operand});
   }
   return true;
 }
 
-inline bool is_add(MutationType type) { return type == MutationType::add || type == MutationType::truncating_add; }
+// Whether the new value is computed from the old one and an integer operand.
+inline bool is_atomic(MutationType type) {
+  return type == MutationType::add || type == MutationType::truncating_add || type == MutationType::set_max ||
+         type == MutationType::set_min;
+}
 
-// Returns the value after an `add` to its first 8 bytes. A shorter `value` is padded with zeros, and overflow wraps.
-inline std::string apply_add(std::string_view value, std::string_view operand, MutationType type = MutationType::add) {
-  std::uint64_t sum = 0;
-  value.remove_prefix(value.copy(reinterpret_cast<char*>(&sum), sizeof(sum)));
-  std::string result;
-  append_fixed64(result, sum + ByteReader(operand).read_fixed64());
-  if (type == MutationType::add) result += value;
+// Returns the value after an atomic mutation of its first 8 bytes. An absent `value` takes the operand, a shorter one
+// is padded with zeros, and a sum wraps.
+inline std::string apply_atomic(std::optional<std::string_view> value, MutationType type, std::string_view operand) {
+  std::string result(operand);
+  result.resize(sizeof(std::int64_t));
+  if (!value) return result;
+  std::int64_t old_number = 0;
+  value->remove_prefix(value->copy(reinterpret_cast<char*>(&old_number), sizeof(old_number)));
+  const auto number = static_cast<std::int64_t>(ByteReader(result).read_fixed64());
+  result.clear();
+  append_fixed64(result, type == MutationType::set_max   ? std::max(old_number, number)
+                         : type == MutationType::set_min ? std::min(old_number, number)
+                                                         : static_cast<std::uint64_t>(old_number) + number);
+  if (type != MutationType::truncating_add) result += *value;
   return result;
+}
+
+inline std::string apply_add(std::string_view value, std::string_view operand) {
+  return apply_atomic(value, MutationType::add, operand);
 }
 
 // The keys in [begin, end), or the single key `begin` if `end` is empty.

@@ -19,6 +19,8 @@ inline constexpr std::uint64_t kMaxSessionSequence = kSessionSequenceBase + (std
 // A session stays less than this far above the highest of its sequences that it knows the leader has recorded.
 inline constexpr std::uint64_t kSessionSequenceGap = 1'000'000;
 
+// Followed by a client ID, the key of its client row, which holds its session and its newest outcomes.
+inline constexpr std::string_view kClientRecordPrefix = "\xff/c/";
 // Followed by a client ID, the key of a row that holds its newest generation. Unlike the client row, it changes only
 // when a session opens, and any client may read and watch it.
 inline constexpr std::string_view kGenerationRowPrefix = "\xff/g/";

@@ -182,8 +182,10 @@ Result<void> validate_mutation(const Mutation& mutation) {
       RETURN_IF_ERROR(validate_versionstamped_key(mutation.key));
       return validate_size("value", mutation.operand.size(), kMaxValueBytes);
     case MutationType::add:
+    case MutationType::set_max:
+    case MutationType::set_min:
     case MutationType::clear:
-      if (mutation.operand.size() != (mutation.type == MutationType::add ? sizeof(std::int64_t) : 0)) {
+      if (mutation.operand.size() != (is_atomic(mutation.type) ? sizeof(std::int64_t) : 0)) {
         return make_error(ErrorCode::protocol_error, "operand size {} is invalid for mutation type {}",
                           mutation.operand.size(), static_cast<int>(mutation.type));
       }
@@ -202,10 +204,14 @@ Result<void> validate_client_id(std::string_view client_id) {
   return validate_size("client_id", client_id.size(), kMaxClientIdBytes);
 }
 
+Result<void> validate_annotation(std::string_view annotation) {
+  return validate_size("annotation", annotation.size(), kMaxAnnotationBytes);
+}
+
 Result<void> validate_transaction_size(const TransactionSize& size) {
   RETURN_IF_ERROR(validate_size("transaction", size.byte_count, kMaxTransactionBytes));
   RETURN_IF_ERROR(validate_count("clear_range", size.clear_range_count, kMaxClearRangeCount));
-  RETURN_IF_ERROR(validate_count("add", size.add_count, kMaxAddCount));
+  RETURN_IF_ERROR(validate_count("set_max, set_min and add", size.add_count, kMaxAddCount));
   RETURN_IF_ERROR(validate_count("write", size.mutation_count, kMaxMutationCount));
   return validate_count("read range", size.read_range_count, kMaxReadRangeCount);
 }
@@ -239,6 +245,7 @@ Result<void> validate_commit_request(const proto::CommitRequest& request, Role r
     return make_error(ErrorCode::permission_denied, "the request needs the {} role",
                       required_role == Role::admin ? "admin" : "read-write");
   }
+  RETURN_IF_ERROR(validate_annotation(request.annotation()));
   if (request.kind() == Request::ADMIN) {
     const std::size_t row_bytes = request.admin().has_restore() ? request.mutations().size() : 0;
     // A node changes `id`, so the limit must not depend on it: the leader closes a connection for an invalid request.

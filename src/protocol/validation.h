@@ -33,7 +33,7 @@ struct TransactionSize {
     byte_count += std::max<std::size_t>(1, mutation.key.size() + mutation.operand.size());
     ++mutation_count;
     clear_range_count += mutation.type == MutationType::clear_range;
-    add_count += mutation.type == MutationType::add;
+    add_count += is_atomic(mutation.type);
   }
   void add_read_range(const ReadRange& range) {
     byte_count += std::max<std::size_t>(1, range.begin.size() + range.end.size());
@@ -59,6 +59,7 @@ Result<void> validate_range(std::string_view begin, std::string_view end);
 Result<void> validate_watched_range(std::string_view begin, std::string_view end);
 Result<void> validate_mutation(const Mutation& mutation);
 Result<void> validate_client_id(std::string_view client_id);
+Result<void> validate_annotation(std::string_view annotation);
 Result<void> validate_transaction_size(const TransactionSize& size);
 // Accepts user rows and system rows.
 Result<void> validate_restored_row(std::string_view key, std::string_view value);

@@ -28,6 +28,9 @@ class EpollLoop final : public EventLoop {
   EpollLoop(Connector& connector, Duration busy_poll_duration);
 
   Instant get_time() const override { return std::chrono::steady_clock::now(); }
+  std::uint64_t get_unix_time_ms() const override {
+    return to_milliseconds(std::chrono::system_clock::now().time_since_epoch());
+  }
   std::uint64_t draw_random() override { return random_generator_(); }
   void post(Task task) override;
   std::unique_ptr<Timer> create_timer(Task task) override;

@@ -12,7 +12,7 @@
 
 namespace tillerkv {
 
-inline constexpr std::uint16_t kProtocolVersion = 2;
+inline constexpr std::uint16_t kProtocolVersion = 3;
 inline constexpr std::array<char, 4> kPreambleMagic = {'T', 'L', 'K', 'V'};
 // In the last answer, instead of the service: the accepting side is at its connection limit.
 inline constexpr auto kServiceAtLimit = static_cast<Service>(0xff);

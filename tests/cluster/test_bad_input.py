@@ -56,7 +56,7 @@ def pack_mutation(mutation_type, key, operand=b""):
     return bytes([mutation_type]) + pack_strings(key, operand)
 
 
-def pack_preamble(service, magic=b"TLKV", protocol_version=2, transport=0):
+def pack_preamble(service, magic=b"TLKV", protocol_version=3, transport=0):
     return struct.pack("<4sHBB", magic, protocol_version, SERVICES.get(service, service), transport)
 
 
@@ -100,10 +100,10 @@ def open_channel(cluster, service, cluster_id=None, server=None):
 
 @pytest.mark.parametrize("service", SERVICES)
 def test_invalid_preamble_or_handshake_closes_connection(cluster, service):
-    for fields in ({"protocol_version": 1}, {"protocol_version": 3}, {"transport": 200}):
+    for fields in ({"protocol_version": 2}, {"protocol_version": 4}, {"transport": 200}):
         connection = Connection(cluster, service, pack_preamble(service, **fields))
         # The server's own preamble lets the other side name both versions.
-        assert connection.peer_preamble[:6] == b"TLKV\x02\x00"
+        assert connection.peer_preamble[:6] == b"TLKV\x03\x00"
         assert connection.receive_body("hello") is None
     assert Connection(cluster, service, b"GET / HT").receive_body("hello") is None
     assert Connection(cluster, service, pack_preamble(200)).peer_preamble == pack_preamble(0)

@@ -31,7 +31,7 @@ def run_protoc(operation, content):
 
 
 def create_preamble(service):
-    return b"TLKV" + struct.pack("<HBB", 2, service, 1)
+    return b"TLKV" + struct.pack("<HBB", 3, service, 1)
 
 
 class WireClient:

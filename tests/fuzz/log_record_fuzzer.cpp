@@ -1,5 +1,5 @@
-// A log record with a valid checksum and arbitrary content. Filtering must yield a valid record that is no larger,
-// and clipping that record must yield mutations inside the filter.
+// A log record with a valid checksum and arbitrary content. Filtering must yield a valid record, and
+// clipping that record must yield mutations inside the filter.
 #include <xxhash.h>
 
 #include "common/logging.h"
@@ -10,6 +10,16 @@
 #include "tests/fuzz/fuzz_input.h"
 
 using namespace tillerkv;
+
+namespace {
+
+std::string list_mutations(const LogRecord& record) {
+  std::string packed;
+  record.visit_entries([&](Version /*version*/, std::string_view mutations) { packed += mutations; });
+  return packed;
+}
+
+}  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   std::string bytes;
@@ -22,7 +32,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
   const std::vector<KeyRange> filter = {{"b", "d"}, {"f", "x"}};
   const Result<LogRecordPtr> filtered = LogRecord::parse((*record)->filter_mutations(filter)->get_bytes());
-  CHECK_LE(filtered.value()->get_bytes().size(), (*record)->get_bytes().size());
+  // Encoding the mutations again changes none of them.
+  CHECK(list_mutations(*filtered.value()->filter_mutations(filter)) == list_mutations(*filtered.value()));
+  std::ignore = list_mutations(**record);
   ClearRangeClipper clipper(filter);
   filtered.value()->visit_entries([&](Version, std::string_view mutations) {
     CHECK(visit_mutations(clipper.clip_mutations(mutations),

@@ -27,7 +27,9 @@ std::vector<LogRecordPtr> write_log(FuzzedDataProvider& input, FileSystem& disk,
       CHECK(log.storage->save_state(log.state.SerializeAsString()));
     }
     std::string entries;
-    append_entry(entries, index, std::string(input.ConsumeIntegralInRange(0, 20'000), 'v'));
+    std::string mutations;
+    append_mutation(mutations, {MutationType::set, "key", std::string(input.ConsumeIntegralInRange(0, 20'000), 'v')});
+    append_entry(entries, index, mutations);
     records.push_back(
         LogRecord::create({log.state.promised_epoch(), index, index}, entries, index == 1 ? &topology : nullptr));
     CHECK(log.storage->append_records({&records.back(), 1}, {}));

@@ -9,7 +9,7 @@ import pytest
 import tillerkv
 
 MEBIBYTE = 2**20
-PREAMBLE = struct.pack("<4sHBB", b"TLKV", 2, 1, 0)
+PREAMBLE = struct.pack("<4sHBB", b"TLKV", 3, 1, 0)
 HELLO = b"\x82\x01\x04\x28\xe0\xd4\x03"  # With idle_timeout_ms=60000.
 
 

@@ -203,8 +203,8 @@ class MemoryRowStore final : public RowStore {
       }
     } else if (mutation.type == MutationType::clear) {
       write_value(key, version, std::nullopt);
-    } else if (is_add(mutation.type)) {
-      write_value(key, version, apply_add(read_value(key, version).value_or(""), mutation.operand, mutation.type));
+    } else if (is_atomic(mutation.type)) {
+      write_value(key, version, apply_atomic(read_value(key, version), mutation.type, mutation.operand));
     } else {
       CHECK(mutation.type == MutationType::set);
       write_value(key, version, std::string(mutation.operand));

@@ -55,8 +55,8 @@ void commit_record(MemoryDatabase& database, const LogRecordPtr& record) {
     }
     std::optional<std::string> value;
     if (mutation.type == MutationType::set) value = mutation.operand;
-    if (is_add(mutation.type))
-      value = apply_add(database.get_value(mutation.key, version).value_or(""), mutation.operand);
+    if (is_atomic(mutation.type))
+      value = apply_atomic(database.get_value(mutation.key, version), mutation.type, mutation.operand);
     database.rows[std::string(mutation.key)][version] = std::move(value);
   });
   database.notify_stores();

@@ -12,6 +12,8 @@
 
 namespace tillerkv {
 
+inline constexpr Duration kInitialUnixTime = 1'800'000'000s;
+
 enum class CrashMode {
   reset,   // The process dies and the kernel closes its connections.
   silent,  // The machine disappears: peers get no reply until another host is created at the address.
@@ -39,6 +41,7 @@ class SimulatedHost : public Host {
   // `rate` is the clock's speed relative to true time.
   void set_clock_rate(double rate);
   void advance_clock(Duration jump);
+  void set_wall_clock_error(Duration error) { wall_clock_error_ = error; }
   // The delay of a wakeup, and the duration of an iteration. A spike stalls one loop.
   void set_loop_delay(const DelayDistribution& delay) { loop_delay_ = delay; }
 
@@ -59,6 +62,9 @@ class SimulatedHost : public Host {
   bool may_run(const SimulatedLoop& loop) const { return !is_paused_ && (!startup_loop_ || startup_loop_ == &loop); }
   const DelayDistribution& get_loop_delay() const { return loop_delay_; }
   Instant get_clock_time() const;
+  std::uint64_t get_unix_time_ms() const {
+    return to_milliseconds(kInitialUnixTime + get_scheduler().get_time() + wall_clock_error_);
+  }
   // Returns the true time until the clock reaches `deadline`.
   Duration get_true_delay(Instant deadline) const;
 
@@ -77,6 +83,7 @@ class SimulatedHost : public Host {
   Instant clock_base_;
   Duration clock_base_time_;
   double clock_rate_ = 1;
+  Duration wall_clock_error_{};
   bool is_paused_ = false;
   bool is_crashed_ = false;
 };

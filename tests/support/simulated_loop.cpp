@@ -77,6 +77,8 @@ SimulatedLoop* SimulatedLoop::get_running_loop() { return running_loop; }
 
 Instant SimulatedLoop::get_time() const { return host_.get_clock_time(); }
 
+std::uint64_t SimulatedLoop::get_unix_time_ms() const { return host_.get_unix_time_ms(); }
+
 void SimulatedLoop::post(Task task) {
   ready_tasks_.push_back(std::move(task));
   request_iteration();

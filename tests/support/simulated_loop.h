@@ -27,6 +27,7 @@ class SimulatedLoop : public EventLoop, public std::enable_shared_from_this<Simu
   static SimulatedLoop* get_running_loop();
 
   Instant get_time() const override;
+  std::uint64_t get_unix_time_ms() const override;
   std::uint64_t draw_random() override { return scheduler_.get_random().draw_bits(); }
   void post(Task task) override;
   std::unique_ptr<Timer> create_timer(Task task) override;

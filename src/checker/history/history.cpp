@@ -29,6 +29,8 @@ void OperationList::append_operation(const Operation& operation) {
       encode_string(bytes, operation.end);
       break;
     case OperationKind::add:
+    case OperationKind::set_max:
+    case OperationKind::set_min:
       encode_integer(bytes, operation.delta);
       break;
     case OperationKind::set_versionstamped_key:
@@ -42,7 +44,7 @@ std::vector<Operation> OperationList::parse_operations() const {
   std::vector<Operation> operations;
   for (Decoder decoder(bytes); !decoder.is_at_end();) {
     Operation& operation = operations.emplace_back();
-    operation.kind = decoder.decode_enumerator(OperationKind::set_versionstamped_key);
+    operation.kind = decoder.decode_enumerator(OperationKind::set_min);
     operation.key = decoder.decode_string();
     switch (operation.kind) {
       case OperationKind::get:
@@ -64,6 +66,8 @@ std::vector<Operation> OperationList::parse_operations() const {
         operation.end = decoder.decode_string();
         break;
       case OperationKind::add:
+      case OperationKind::set_max:
+      case OperationKind::set_min:
         operation.delta = static_cast<std::int64_t>(decoder.decode_integer());
         break;
       case OperationKind::set_versionstamped_key:

@@ -20,7 +20,17 @@ using Rows = std::vector<std::pair<std::string, std::string>>;
 constexpr bool is_session_sequence(std::uint64_t sequence) { return sequence > std::uint64_t{1} << 63; }
 
 // The numbers of all enumerators in this file are part of the file format.
-enum class OperationKind : std::uint8_t { get, get_range, set, clear, clear_range, add, set_versionstamped_key };
+enum class OperationKind : std::uint8_t {
+  get,
+  get_range,
+  set,
+  clear,
+  clear_range,
+  add,
+  set_versionstamped_key,
+  set_max,
+  set_min
+};
 
 // A write, or a successful read with its result.
 struct Operation {
@@ -28,7 +38,7 @@ struct Operation {
   std::string key;                   // For a range: its begin.
   std::string end;                   // get_range, clear_range.
   std::optional<std::string> value;  // get: the result. set, set_versionstamped_key: the argument.
-  std::int64_t delta = 0;            // add.
+  std::int64_t delta = 0;            // add, set_max, set_min: the operand.
   std::uint32_t offset = 0;          // set_versionstamped_key.
   std::uint32_t limit = 0;           // get_range; 0 for no limit.
   bool is_reverse = false;           // get_range.
@@ -107,6 +117,13 @@ struct Event {
   bool has_cached_reads = false;
   // The leader rejected this copy of a write commit with transaction_too_old, for its reads at `snapshot_version`.
   bool is_too_old = false;
+  std::string annotation;
+};
+
+struct AnnotatedCommit {
+  std::uint64_t version = 0;
+  std::string client_id;
+  std::string annotation;
 };
 
 // A record that a log replica reported as committed. One record may be reported any number of times.
@@ -116,6 +133,8 @@ struct CommittedRecord {
   std::uint64_t index = 0;
   std::uint64_t hash = 0;          // Of the record's bytes.
   std::uint64_t last_version = 0;  // The newest version after the record; 0 in the files of earlier releases.
+  std::uint64_t commit_time_ms = 0;
+  std::vector<AnnotatedCommit> annotated_commits;
 };
 
 // The order of events and of records does not matter.

@@ -26,6 +26,7 @@ std::string encode_event(const Event& event) {
   encode_integer(payload, event.call_index);
   encode_integer(payload, event.has_cached_reads);
   encode_integer(payload, event.is_too_old);
+  encode_string(payload, event.annotation);
   return payload;
 }
 
@@ -45,7 +46,8 @@ Event decode_event(Decoder decoder) {
           .is_fenced = decode_optional_field() != 0,
           .call_index = decode_optional_field(),
           .has_cached_reads = decode_optional_field() != 0,
-          .is_too_old = decode_optional_field() != 0};
+          .is_too_old = decode_optional_field() != 0,
+          .annotation = std::string(decoder.is_at_end() ? "" : decoder.decode_string())};
 }
 
 std::string encode_record(const CommittedRecord& record) {
@@ -55,15 +57,27 @@ std::string encode_record(const CommittedRecord& record) {
   encode_integer(payload, record.index);
   encode_integer(payload, record.hash);
   encode_integer(payload, record.last_version);
+  encode_integer(payload, record.commit_time_ms);
+  for (const AnnotatedCommit& commit : record.annotated_commits) {
+    encode_integer(payload, commit.version);
+    encode_string(payload, commit.client_id);
+    encode_string(payload, commit.annotation);
+  }
   return payload;
 }
 
 CommittedRecord decode_record(Decoder decoder) {
-  return {.replica = std::string(decoder.decode_string()),
-          .epoch = decoder.decode_integer(),
-          .index = decoder.decode_integer(),
-          .hash = decoder.decode_integer(),
-          .last_version = decoder.is_at_end() ? 0 : decoder.decode_integer()};
+  CommittedRecord record{.replica = std::string(decoder.decode_string()),
+                         .epoch = decoder.decode_integer(),
+                         .index = decoder.decode_integer(),
+                         .hash = decoder.decode_integer(),
+                         .last_version = decoder.is_at_end() ? 0 : decoder.decode_integer(),
+                         .commit_time_ms = decoder.is_at_end() ? 0 : decoder.decode_integer()};
+  while (!decoder.is_at_end()) {
+    record.annotated_commits.push_back(
+        {decoder.decode_integer(), std::string(decoder.decode_string()), std::string(decoder.decode_string())});
+  }
+  return record;
 }
 
 void write_frame(std::ostream& output, char type, std::string_view payload) {

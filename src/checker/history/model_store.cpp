@@ -66,10 +66,13 @@ void ModelStore::apply_write(const Operation& write, std::uint64_t version, Undo
     cell = {.value = write.value.value_or(""), .write_version = version};
     return;
   }
-  const std::uint64_t sum = static_cast<std::uint64_t>(decode_counter(cell.value)) + write.delta;
-  const std::string suffix = cell.value.size() > sizeof(sum) ? cell.value.substr(sizeof(sum)) : "";
+  const std::int64_t old_counter = decode_counter(cell.value);
+  auto counter = static_cast<std::int64_t>(static_cast<std::uint64_t>(old_counter) + write.delta);
+  if (!is_new && write.kind == OperationKind::set_max) counter = std::max(old_counter, write.delta);
+  if (!is_new && write.kind == OperationKind::set_min) counter = std::min(old_counter, write.delta);
+  const std::string suffix = cell.value.size() > sizeof(counter) ? cell.value.substr(sizeof(counter)) : "";
   // The result of an uncommitted add still depends on the last committed write.
-  cell = {.value = encode_counter(static_cast<std::int64_t>(sum)) + suffix,
+  cell = {.value = encode_counter(counter) + suffix,
           .write_version = undo_log ? cell.write_version : version,
           .is_counter = true};
 }

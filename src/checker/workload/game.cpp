@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "checker/history/model_store.h"
+#include "tillerkv/limits.h"
 
 namespace tillerkv::checker {
 namespace {
@@ -94,7 +95,8 @@ Operation Game::draw_read(const std::string& player) {
 }
 
 void Game::write_randomly(RecordedTransaction& transaction, const std::string& player) {
-  switch (recorder_.draw_below(9)) {
+  if (recorder_.draw_one_in(4)) transaction.set_annotation(create_unique_value().substr(0, kMaxAnnotationBytes));
+  switch (recorder_.draw_below(10)) {
     case 0:
       return transaction.clear(draw_note_key(player));
     case 1: {
@@ -110,6 +112,11 @@ void Game::write_randomly(RecordedTransaction& transaction, const std::string& p
     case 4:
       if (recorder_.draw_one_in(3)) return transaction.clear_range(player + "mail/", player + "mail/~");
       return transaction.set_versionstamped_key(player + "mail/", create_unique_value());
+    case 5: {
+      std::string key = draw_note_key(player);
+      const auto value = static_cast<std::int64_t>(recorder_.draw_below(UINT64_MAX));
+      return value % 2 == 0 ? transaction.set_max(std::move(key), value) : transaction.set_min(std::move(key), value);
+    }
     default: {
       std::string key = draw_note_key(player);
       return transaction.set(std::move(key), create_unique_value());

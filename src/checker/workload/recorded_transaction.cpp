@@ -74,6 +74,21 @@ void RecordedTransaction::add(std::string key, std::int64_t delta) {
   record_write({.kind = OperationKind::add, .key = std::move(key), .delta = delta});
 }
 
+void RecordedTransaction::set_max(std::string key, std::int64_t value) {
+  std::ignore = transaction_.set_max(key, value);
+  record_write({.kind = OperationKind::set_max, .key = std::move(key), .delta = value});
+}
+
+void RecordedTransaction::set_min(std::string key, std::int64_t value) {
+  std::ignore = transaction_.set_min(key, value);
+  record_write({.kind = OperationKind::set_min, .key = std::move(key), .delta = value});
+}
+
+void RecordedTransaction::set_annotation(std::string annotation) {
+  std::ignore = transaction_.set_annotation(annotation);
+  annotation_ = std::move(annotation);
+}
+
 void RecordedTransaction::set_versionstamped_key(const std::string& prefix, std::string value) {
   const Operation write{.kind = OperationKind::set_versionstamped_key,
                         .key = prefix + std::string(sizeof(Version), '?'),

@@ -100,6 +100,7 @@ void Recorder::note_unexpected_error(const Event& event, std::string_view descri
 void Recorder::finish_transaction_event(Event event, const RecordedTransaction& transaction, Outcome outcome) {
   if (!event.has_cached_reads) event.snapshot_version = transaction.get_transaction().get_snapshot_version();
   event.operations = transaction.get_operations();
+  event.annotation = transaction.get_annotation();
   finish_event(std::move(event), outcome);
 }
 

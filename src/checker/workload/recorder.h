@@ -39,10 +39,14 @@ class RecordedTransaction : public RecordedReader {
   void clear(std::string key);
   void clear_range(std::string begin, std::string end);
   void add(std::string key, std::int64_t delta);
+  void set_max(std::string key, std::int64_t value);
+  void set_min(std::string key, std::int64_t value);
+  void set_annotation(std::string annotation);
   // Sets the key that consists of `prefix` and the commit version.
   void set_versionstamped_key(const std::string& prefix, std::string value);
 
   const Transaction& get_transaction() const { return transaction_; }
+  const std::string& get_annotation() const { return annotation_; }
   bool has_writes() const { return read_prefix_bytes_.has_value(); }
   // Returns the reads that precede the first write.
   OperationList get_initial_reads() const;
@@ -52,6 +56,7 @@ class RecordedTransaction : public RecordedReader {
 
   Transaction transaction_;
   std::optional<std::size_t> read_prefix_bytes_;
+  std::string annotation_;
 };
 
 // Fails with a read's error, or with application_error.

@@ -1,8 +1,6 @@
 #include "cli/chaos/chaos_log_observer.h"
 
-#include <xxhash.h>
-
-#include "protocol/log_record.h"
+#include "checker/workload/committed_record.h"
 
 namespace tillerkv::cli {
 namespace {
@@ -33,11 +31,10 @@ Result<void> LogObserver::handle_message(proto::Message& message) {
   if (!message.has_follow_batch()) return reject_message(message);
   for (std::string& bytes : *message.mutable_follow_batch()->mutable_records()) {
     consumed_bytes_ += bytes.size();
-    const std::uint64_t hash = XXH3_64bits(bytes.data(), bytes.size());
     const Result<LogRecordPtr> record = LogRecord::parse(std::move(bytes));
     RETURN_IF_ERROR(record);
     const RecordHeader& header = (*record)->get_header();
-    history_.records.push_back({link_.get_peer().name(), header.epoch, header.index, hash, header.last_version});
+    history_.records.push_back(checker::describe_committed_record(link_.get_peer().name(), **record));
     last_index_ = std::max(last_index_, header.index);
   }
   proto::Message progress;

@@ -28,7 +28,7 @@ bool is_valid_write(const Mutation& mutation, const KeyRange& bounds) {
   if (mutation.key < bounds.begin || mutation.key >= bounds.end) return false;
   if (mutation.type == MutationType::clear_range)
     return mutation.key < mutation.operand && mutation.operand <= bounds.end;
-  return mutation.type == MutationType::set || mutation.type == MutationType::clear || is_add(mutation.type);
+  return mutation.type == MutationType::set || mutation.type == MutationType::clear || is_atomic(mutation.type);
 }
 
 }  // namespace

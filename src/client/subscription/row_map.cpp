@@ -150,8 +150,8 @@ void RowMap::apply_mutation(const Mutation& mutation) {
     erase_rows(suffix, get_successor_key(suffix));
   } else if (mutation.type == MutationType::clear_range) {
     erase_rows(suffix, mutation.operand.substr(prefix_.size()));
-  } else if (is_add(mutation.type)) {
-    set_value(suffix, apply_add(find_value(mutation.key).value_or(""), mutation.operand, mutation.type));
+  } else if (is_atomic(mutation.type)) {
+    set_value(suffix, apply_atomic(find_value(mutation.key), mutation.type, mutation.operand));
   } else {
     set_value(suffix, mutation.operand);
   }

@@ -149,7 +149,7 @@ template <typename WriteIterator>
 std::optional<std::string_view> RangeScan::merge_rows(std::string_view packed_rows, WriteIterator write,
                                                       const WriteIterator& last_write, const WriteIndex& index) {
   std::optional<std::string_view> first_stored_key;
-  const auto append_write = [&](std::string_view stored_value) {
+  const auto append_write = [&](std::optional<std::string_view> stored_value) {
     rows_.push_back({write->first, write->second.resolve_value(stored_value)});
     ++write;
   };
@@ -158,7 +158,7 @@ std::optional<std::string_view> RangeScan::merge_rows(std::string_view packed_ro
     const std::string_view value = reader.read_string();
     if (index.find_mask(key)) continue;
     while (!is_full() && write != last_write && (is_reverse_ ? write->first > key : write->first < key)) {
-      append_write({});
+      append_write(std::nullopt);
     }
     if (is_full()) break;
     if (!first_stored_key) first_stored_key = key;
@@ -168,7 +168,7 @@ std::optional<std::string_view> RangeScan::merge_rows(std::string_view packed_ro
       rows_.push_back({std::string(key), std::string(value)});
     }
   }
-  while (!is_full() && write != last_write) append_write({});
+  while (!is_full() && write != last_write) append_write(std::nullopt);
   return first_stored_key;
 }
 

@@ -27,8 +27,8 @@ void ReadOperation::start_read(const ReadContext& context) {
   for (std::size_t index = 0; !reader.is_at_end(); ++index) {
     const std::string_view key = reader.read_string();
     const WriteIndex::Write* write = context.writes->find_write(key);
-    if ((write && !write->is_delta) || context.writes->find_mask(key)) {
-      if (write) result_.values[index] = write->resolve_value({});
+    if ((write && !write->needs_stored_value()) || context.writes->find_mask(key)) {
+      if (write) result_.values[index] = write->resolve_value(std::nullopt);
     } else {
       append_string(keys_, key);
       value_indexes_.push_back(index);
@@ -39,7 +39,7 @@ void ReadOperation::start_read(const ReadContext& context) {
 void ReadOperation::set_value(std::size_t value_index, std::string_view key,
                               std::optional<std::string_view> stored_value) {
   if (const WriteIndex::Write* write = context_.writes ? context_.writes->find_write(key) : nullptr) {
-    result_.values[value_index] = write->resolve_value(stored_value.value_or(""));
+    result_.values[value_index] = write->resolve_value(stored_value);
   } else {
     result_.values[value_index] = stored_value;
   }

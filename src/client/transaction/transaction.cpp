@@ -153,9 +153,19 @@ Result<void> Transaction::clear_range(std::string_view begin, std::string_view e
 }
 
 Result<void> Transaction::add(std::string_view key, std::int64_t delta) const {
-  std::string operand;
-  append_fixed64(operand, static_cast<std::uint64_t>(delta));
-  return get_state().add_mutation({MutationType::add, key, operand});
+  return get_state().add_atomic_mutation(MutationType::add, key, delta);
+}
+
+Result<void> Transaction::set_max(std::string_view key, std::int64_t value) const {
+  return get_state().add_atomic_mutation(MutationType::set_max, key, value);
+}
+
+Result<void> Transaction::set_min(std::string_view key, std::int64_t value) const {
+  return get_state().add_atomic_mutation(MutationType::set_min, key, value);
+}
+
+Result<void> Transaction::set_annotation(std::string_view annotation) const {
+  return get_state().set_annotation(annotation);
 }
 
 Result<void> Transaction::set_versionstamped_key(std::string_view key, std::uint32_t offset,

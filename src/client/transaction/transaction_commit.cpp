@@ -196,6 +196,7 @@ void TransactionState::send_commit(std::optional<CommitId> caller_id, Instant de
   if (session_) request.set_generation(session_->entry->generation);
   request.set_snapshot_version(get_snapshot_version());
   if (run_) run_->encode_reservation(request);
+  if (!annotation_.empty()) request.set_annotation(annotation_);
   // The response returns both lists.
   request.mutable_reads()->swap(read_ranges_.get_packed());
   request.mutable_mutations()->swap(mutations_);

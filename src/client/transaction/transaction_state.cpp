@@ -78,6 +78,24 @@ Result<void> TransactionState::add_mutation(const Mutation& mutation) {
   return {};
 }
 
+Result<void> TransactionState::add_atomic_mutation(MutationType type, std::string_view key, std::int64_t number) {
+  std::string operand;
+  append_fixed64(operand, static_cast<std::uint64_t>(number));
+  return add_mutation({type, key, operand});
+}
+
+Result<void> TransactionState::set_annotation(std::string_view annotation) {
+  auto lock = lock_for_call();
+  RETURN_IF_ERROR(lock);
+  Result<void> result = validate_annotation(annotation);
+  if (result) {
+    annotation_ = annotation;
+  } else if (!write_error_) {
+    write_error_ = std::make_unique<Error>(result.error());
+  }
+  return result;
+}
+
 Result<std::size_t> TransactionState::prepare_read(const ReadSet& reads) {
   if (Result<void> valid = ReadOperation::validate_reads(reads); !valid) {
     return std::unexpected(record_invalid_call(std::move(valid.error())));

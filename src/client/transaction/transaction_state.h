@@ -52,6 +52,8 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   SessionPipeline& get_pipeline() const { return *session_->entry->pipeline; }
   Instant compute_deadline(std::optional<Timeout> timeout = std::nullopt) const;
   Result<void> add_mutation(const Mutation& mutation);
+  Result<void> add_atomic_mutation(MutationType type, std::string_view key, std::int64_t number);
+  Result<void> set_annotation(std::string_view annotation);
   std::uint32_t allocate_append_index() { return append_count_++; }
   // Returns the size of the packed mutations that a read starting now must see, or why it cannot start.
   Result<std::size_t> prepare_read(const ReadSet& reads);
@@ -168,6 +170,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   mutable std::mutex mutex_;
   bool is_sealed_ = false;
   std::string mutations_;
+  std::string annotation_;
   TransactionSize mutation_size_;
   std::unique_ptr<Error> write_error_;   // Of the first invalid call.
   std::weak_ptr<void> coroutine_token_;  // The registered coroutines own it.

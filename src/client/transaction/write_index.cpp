@@ -13,16 +13,35 @@ void WriteIndex::apply_mutation(const Mutation& mutation) {
       return clear_range(mutation.key, get_successor_key(mutation.key));
     case MutationType::clear_range:
       return clear_range(mutation.key, mutation.operand);
-    case MutationType::add: {
-      const auto [entry, is_new] = writes_.try_emplace(std::string(mutation.key));
-      if (is_new) entry->second.is_delta = true;
-      entry->second.value = apply_add(entry->second.value, mutation.operand);
-      return;
-    }
+    case MutationType::add:
+    case MutationType::set_max:
+    case MutationType::set_min:
+      return apply_atomic_mutation(mutation);
     case MutationType::set_versionstamped_key:
     case MutationType::truncating_add:
       return;
   }
+}
+
+void WriteIndex::apply_atomic_mutation(const Mutation& mutation) {
+  const auto [entry, is_new] = writes_.try_emplace(std::string(mutation.key));
+  Write& write = entry->second;
+  if (is_new || (write.needs_stored_value() && write.atomic_mutations.back().first != mutation.type)) {
+    write.atomic_mutations.emplace_back(mutation.type, mutation.operand);
+    return;
+  }
+  // Each type is associative, so consecutive operands of one type combine.
+  std::string& target = write.needs_stored_value() ? write.atomic_mutations.back().second : write.value;
+  target = apply_atomic(target, mutation.type, mutation.operand);
+}
+
+std::string WriteIndex::Write::resolve_value(std::optional<std::string_view> stored_value) const {
+  std::string result = value;
+  for (const auto& [type, operand] : atomic_mutations) {
+    result = apply_atomic(stored_value, type, operand);
+    stored_value = result;
+  }
+  return result;
 }
 
 void WriteIndex::add_mask(std::string_view begin, std::string_view end) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/keys.h"
 #include "protocol/operations.h"
@@ -14,12 +15,11 @@ class WriteIndex {
  public:
   struct Write {
     std::string value;
-    // `value` is the operand of an `add` on the stored value.
-    bool is_delta = false;
+    // If there are any, `value` is unused, and these apply to the stored value in order.
+    std::vector<std::pair<MutationType, std::string>> atomic_mutations;
 
-    std::string resolve_value(std::string_view stored_value) const {
-      return is_delta ? apply_add(stored_value, value) : value;
-    }
+    bool needs_stored_value() const { return !atomic_mutations.empty(); }
+    std::string resolve_value(std::optional<std::string_view> stored_value) const;
   };
   using Writes = std::map<std::string, Write, std::less<>>;
   // Disjoint and non-adjacent ranges, from begin to end, whose stored rows need not be read: the transaction cleared
@@ -58,13 +58,14 @@ class WriteIndex {
   template <typename Visitor>
   void visit_unwritten_parts(std::string begin, std::string_view end, Visitor& visit) const {
     for (auto write = writes_.lower_bound(begin); write != writes_.end() && write->first < end; ++write) {
-      if (write->second.is_delta) continue;
+      if (write->second.needs_stored_value()) continue;
       if (begin < write->first) visit(begin, write->first);
       begin = get_successor_key(write->first);
     }
     if (begin < end) visit(begin, end);
   }
 
+  void apply_atomic_mutation(const Mutation& mutation);
   void clear_range(std::string_view begin, std::string_view end);
 
   Writes writes_;

@@ -6,10 +6,9 @@
 #include <string_view>
 
 #include "leader/outcomes/outcome_set.h"
+#include "protocol/sequences.h"
 
 namespace tillerkv {
-
-inline constexpr std::string_view kClientRecordPrefix = "\xff/c/";
 
 // One row holds the session and the newest few outcomes, so that a commit writes one system row in the common case.
 // A modifying method appends the mutations of the overflow rows to `mutations`; the caller then stores encode_row().

@@ -13,7 +13,8 @@ constexpr std::size_t kMaxPackedBytes = kBlockBytes / 4;
 
 // Copies the byte strings of `request` to `target`, and points `request` to them.
 void relocate_fields(RequestView& request, char* target) {
-  for (std::string_view* field : {&request.client_id, &request.reads, &request.mutations, &request.read_groups}) {
+  for (std::string_view* field :
+       {&request.client_id, &request.reads, &request.mutations, &request.read_groups, &request.annotation}) {
     *field = {target, field->copy(target, field->size())};
     target += field->size();
   }
@@ -37,6 +38,7 @@ RequestView view_request(const proto::CommitRequest& request) {
                    .reads = request.reads(),
                    .mutations = request.mutations(),
                    .read_groups = request.read_groups(),
+                   .annotation = request.annotation(),
                    .admin = request.kind() == proto::CommitRequest::ADMIN ? &request.admin() : nullptr,
                    .mutation_hash = XXH3_64bits(request.mutations().data(), request.mutations().size())};
   view.needs_conflict_version = request.needs_conflict_version();
@@ -68,8 +70,8 @@ PendingRequest make_pending_request(proto::CommitRequest request) {
 }
 
 PendingRequest RequestPacker::pack_request(proto::CommitRequest& request) {
-  const std::size_t size =
-      request.client_id().size() + request.reads().size() + request.mutations().size() + request.read_groups().size();
+  const std::size_t size = request.client_id().size() + request.reads().size() + request.mutations().size() +
+                           request.read_groups().size() + request.annotation().size();
   if (request.kind() != proto::CommitRequest::COMMIT || size > kMaxPackedBytes) {
     return make_pending_request(std::move(request));
   }

@@ -38,6 +38,7 @@ struct RequestView {
   std::string_view reads;
   std::string_view mutations;
   std::string_view read_groups;
+  std::string_view annotation;
   const proto::AdminRequest* admin = nullptr;  // Set for the kind ADMIN.
 
   // Derived from `mutations`.
@@ -72,7 +73,7 @@ struct PendingRequest {
   bool is_storage_shared = false;
 
   std::size_t count_bytes() const {
-    return request.reads.size() + request.mutations.size() + request.read_groups.size();
+    return request.reads.size() + request.mutations.size() + request.read_groups.size() + request.annotation.size();
   }
   // Call before holding a request out of arrival order, so that it does not retain the bytes of other requests.
   void unshare_storage();

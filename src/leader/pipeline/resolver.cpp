@@ -132,7 +132,7 @@ void Resolver::restore_rows(std::string_view mutations) {
     system_mutations_ += mutations;
     cache_client_rows(mutations, sealed_version_ + 1);
   } else {
-    commit_mutations(mutations, /*has_versionstamp=*/false);
+    commit_mutations({.mutations = mutations});
   }
 }
 
@@ -168,7 +168,7 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
       }
       if (entry->write_version > sealed_version_ && !is_safeguard_enabled("same_batch_deduplication") &&
           request.sequence == record->get_last_committed_sequence() && request.kind == Request::COMMIT) {
-        reply.set_version(commit_mutations(request.mutations, request.has_versionstamp));
+        reply.set_version(commit_mutations(request));
         break;
       }
       is_changed = decide_sequence(request, loaded, *record, reply);
@@ -257,7 +257,7 @@ bool Resolver::decide_sequence(const RequestView& request, LoadedOutcomes* loade
     set_error(reply, ErrorCode::aborted, "sequence {} of client {} is aborted: {}", request.sequence,
               quote_key(request.client_id), reason);
   } else if (check_reads(request, reply, &record)) {
-    reply.set_version(commit_mutations(request.mutations, request.has_versionstamp));
+    reply.set_version(commit_mutations(request));
   }
   outcome.version = reply.version();
   if (reply.has_error()) outcome.error_code = static_cast<ErrorCode>(reply.error().code());
@@ -373,14 +373,22 @@ bool Resolver::check_read_group(const RequestView& request, const ReadGroup& gro
   return false;
 }
 
-Version Resolver::commit_mutations(std::string_view mutations, bool has_versionstamp) {
+Version Resolver::commit_mutations(const RequestView& request) {
   const Version version = ++assigned_version_;
-  if (mutations.empty()) return version;
-  const std::string stamped = has_versionstamp ? stamp_keys(mutations, version) : std::string();
-  if (has_versionstamp) mutations = stamped;
+  if (request.mutations.empty()) return version;
+  const std::string stamped = request.has_versionstamp ? stamp_keys(request.mutations, version) : std::string();
+  const std::string_view mutations = request.has_versionstamp ? stamped : request.mutations;
   conflict_index_.add_writes(mutations, version);
-  append_entry(entries_, version, mutations);
+  // Each client row then follows its commit, and shares the client ID with it.
+  log_system_mutations();
+  entries_.add_commit({version, request.client_id, request.annotation}, mutations);
   return version;
+}
+
+void Resolver::log_system_mutations() {
+  const std::size_t offset = std::exchange(logged_system_bytes_, system_mutations_.size());
+  visit_mutations(std::string_view(system_mutations_).substr(offset),
+                  [this](const Mutation& mutation) { entries_.add_system_mutation(mutation); });
 }
 
 Resolver::Batch Resolver::seal_batch(std::uint64_t history_time_ms) {
@@ -391,15 +399,16 @@ Resolver::Batch Resolver::seal_batch(std::uint64_t history_time_ms) {
   // The system rows share the version of the batch's last commit.
   sealed_version_ = assigned_version_ = std::max(assigned_version_, sealed_version_ + 1);
   if (const std::size_t bytes = system_mutations_.size(); bytes > 0) {
-    append_entry(entries_, sealed_version_, system_mutations_);
+    log_system_mutations();
+    logged_system_bytes_ = 0;
     uncommitted_rows_.emplace_back(sealed_version_, std::exchange(system_mutations_, {}));
     system_mutations_.reserve(bytes);
   }
-  if (!entries_.empty()) last_write_version_ = sealed_version_;
+  if (!entries_.get_bytes().empty()) last_write_version_ = sealed_version_;
   advance_history(sealed_version_, history_time_ms);
-  sealed_entries_.swap(entries_);
-  entries_.clear();
-  return {sealed_entries_, sealed_version_};
+  std::swap(sealed_entries_, entries_);
+  entries_.clear_entries();
+  return {sealed_entries_.get_bytes(), sealed_version_};
 }
 
 }  // namespace tillerkv

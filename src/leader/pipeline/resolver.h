@@ -78,7 +78,7 @@ class Resolver {
   void set_session_sequence_floor(std::uint64_t sequence) { session_sequence_floor_ = sequence; }
 
   std::size_t get_batch_bytes() const {
-    return entries_.size() + system_mutations_.size() + deferred_client_ids_.size();
+    return entries_.get_bytes().size() + system_mutations_.size() - logged_system_bytes_ + deferred_client_ids_.size();
   }
   // True after a rollback, until a batch has moved the log past the undone versions.
   bool has_unsealed_versions() const { return assigned_version_ > sealed_version_; }
@@ -117,7 +117,8 @@ class Resolver {
   bool check_read_group(const RequestView& request, const ReadGroup& group, proto::CommitReply& reply) const;
   void write_client_row(std::string_view client_id, std::string_view row);
   void acknowledge_outcomes(const RequestView& request, ClientRecord& record, proto::CommitReply& reply);
-  Version commit_mutations(std::string_view mutations, bool has_versionstamp);
+  Version commit_mutations(const RequestView& request);
+  void log_system_mutations();
   void cache_client_rows(std::string_view mutations, Version write_version);
   void advance_history(Version version, std::uint64_t history_time_ms);
 
@@ -133,9 +134,10 @@ class Resolver {
   std::uint64_t session_sequence_floor_ = 0;
   std::deque<UncommittedRows> uncommitted_rows_;
   std::deque<VersionInterval> rolled_back_versions_;  // Ascending by `last`.
-  std::string entries_;
-  std::string sealed_entries_;
+  EntryWriter entries_;
+  EntryWriter sealed_entries_;
   std::string system_mutations_;
+  std::size_t logged_system_bytes_ = 0;  // entries_ holds this prefix of system_mutations_.
   // The open batch writes the rows of these clients when it is sealed: once, however many commits of a pipeline it has.
   std::set<std::string, std::less<>> deferred_client_ids_;
   std::string key_buffer_;

@@ -220,6 +220,7 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     request.set_tail_bytes(options_.tail_bytes);
     request.set_window_bytes(update_window());
     request.set_omits_user_values(options_.omits_user_values);
+    request.set_accepts_watermarks(options_.accepts_watermarks);
     request.set_has_filter(options_.filter.has_value());
     for (const KeyRange& range : options_.filter.value_or(std::vector<KeyRange>())) {
       proto::KeyRange& added = *request.add_filter();
@@ -261,10 +262,11 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
       RETURN_IF_ERROR(record);
       const std::uint64_t index = (*record)->get_header().index;
       if (index < next_index_) continue;
-      if (index > next_index_) {
+      if (index > next_index_ && !(options_.accepts_watermarks && options_.filter)) {
         return make_error(ErrorCode::protocol_error, "received record {}, expected {}", index, next_index_);
       }
-      ++next_index_;
+      if (index > next_index_) count_probe("follower_skipped_records");
+      next_index_ = index + 1;
       pending_bytes_ += size;
       pending_records_.push_back(std::move(*record));
       cost_factor_ = 1;

@@ -19,10 +19,11 @@ class LogFollower {
     std::uint64_t next_index = 0;
     // How far before the end of the log a stream starts at the tail, or after a gap.
     std::uint64_t tail_bytes = 0;
-    // Ascending and disjoint ranges whose mutations are delivered; absent for all. Every record is delivered.
+    // Ascending and disjoint ranges whose mutations are delivered; absent for all.
     std::optional<std::vector<KeyRange>> filter;
     // As in FollowRequest.
     bool omits_user_values = false;
+    bool accepts_watermarks = false;
     // The table server that follows, if it is one. It determines the preferred source.
     std::string server_name;
     // Whether to wait for a member that holds the next index uncommitted, instead of accepting a gap. That member may
@@ -37,7 +38,7 @@ class LogFollower {
   struct Handlers {
     // The stream continues after `base` and not at the expected index, which was 0 or is trimmed on every replica.
     std::function<void(const proto::LogBase& base)> handle_gap;
-    // The consecutive records that arrived in one loop iteration. Flow control releases them when the call returns.
+    // The records that arrived in one loop iteration. Flow control releases them when the call returns.
     std::function<void(std::span<const LogRecordPtr> records)> handle_records;
   };
 

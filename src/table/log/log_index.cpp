@@ -11,6 +11,7 @@ proto::LogBase create_base(const RecordHeader& header, const proto::Topology* to
   proto::LogBase base;
   encode_point(header.get_point(), *base.mutable_point());
   base.set_history_time_ms(header.history_time_ms);
+  base.set_commit_time_ms(header.commit_time_ms);
   if (topology) *base.mutable_topology() = *topology;
   return base;
 }
@@ -41,6 +42,7 @@ void LogIndex::describe_log(proto::LogStatus& status) const {
   status.set_last_index(get_last().index);
   status.set_last_version(get_last().last_version);
   status.set_last_history_time_ms(get_last().history_time_ms);
+  status.set_last_commit_time_ms(get_last().commit_time_ms);
   for (const RecordHeader* first = &base_; first != nullptr;) {
     proto::EpochSpan& span = *status.add_epochs();
     span.set_epoch(first->epoch);

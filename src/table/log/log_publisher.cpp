@@ -1,5 +1,7 @@
 #include "table/log/log_publisher.h"
 
+#include <forward_list>
+
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "protocol/borrowed_strings.h"
@@ -10,6 +12,11 @@ namespace {
 constexpr std::size_t kChunkBytes = std::size_t{1} << 20;
 constexpr std::uint64_t kFollowerWindowBytes = std::uint64_t{8} << 20;
 constexpr Duration kRecheckInterval = 5s;
+// Each message costs a system call, and delays the next publication by this long, so that hundreds of followers leave
+// the thread time for appends. With 150 followers, each then gets one message every 1.5 ms.
+constexpr Duration kMessageInterval = 10us;
+// Unused time accumulates up to this, so that a few followers, or rare commits, never wait.
+constexpr Duration kMaxPublicationCredit = 2ms;
 
 std::uint64_t limit_window(std::uint64_t requested_bytes) {
   return requested_bytes == 0 ? kFollowerWindowBytes : std::min(requested_bytes, kFollowerWindowBytes);
@@ -19,28 +26,33 @@ std::uint64_t limit_window(std::uint64_t requested_bytes) {
 
 LogPublisher::LogPublisher(EventLoop& loop, const ChannelServer& channels, const LogIndex& index, LogDisk& disk,
                            const std::uint64_t& commit_index)
-    : channels_(channels),
+    : loop_(loop),
+      channels_(channels),
       index_(index),
       disk_(disk),
       commit_index_(commit_index),
-      publish_timer_(loop.create_timer([this] {
-        for (auto& [id, follower] : followers_) publish_records(id, follower);
-      })),
+      publish_timer_(loop.create_timer([this] { publish_records(); })),
       recheck_timer_(loop.create_timer([this] { recheck_unreadable_record(); })) {}
 
 Result<void> LogPublisher::add_follower(ChannelId id, const proto::FollowRequest& request) {
   Follower follower{.next_index = request.next_index(),
                     .tail_bytes = request.tail_bytes(),
-                    .omits_user_values = request.omits_user_values()};
+                    .accepts_watermarks = request.accepts_watermarks()};
   follower.window_bytes = limit_window(request.window_bytes());
+  RecordFilter record_filter{.omits_user_values = request.omits_user_values(),
+                             .keeps_commit_metadata = request.keeps_commit_metadata()};
   if (request.has_filter()) {
-    std::vector<KeyRange>& filter = follower.filter.emplace();
+    std::vector<KeyRange>& filter = record_filter.ranges.emplace();
     for (const proto::KeyRange& range : request.filter()) {
       if (range.begin() > range.end() || (!filter.empty() && filter.back().end > range.begin())) {
         return make_error(ErrorCode::protocol_error, "filter ranges are not ascending and disjoint");
       }
       filter.push_back({range.begin(), range.end()});
     }
+  }
+  if (record_filter.ranges || record_filter.omits_user_values) {
+    follower.filter = std::move(record_filter);
+    splitter_.reset();
   }
   if (!followers_.emplace(id, std::move(follower)).second) {
     return make_error(ErrorCode::protocol_error, "the connection already follows the log");
@@ -58,11 +70,28 @@ void LogPublisher::handle_progress(ChannelId id, const proto::FollowProgress& pr
 }
 
 void LogPublisher::schedule_publication() {
-  if (!publish_timer_->is_pending()) publish_timer_->start(Duration::zero());
+  if (publish_timer_->is_pending()) return;
+  publish_timer_->start(std::max(Duration::zero(), next_publication_time_ - loop_.get_time()));
 }
 
-void LogPublisher::publish_records(ChannelId id, Follower& follower) {
-  if (follower.is_loading || commit_index_ == 0) return;
+void LogPublisher::publish_records() {
+  next_publication_time_ = std::max(next_publication_time_, loop_.get_time() - kMaxPublicationCredit);
+  // All current followers have the same next index.
+  std::map<std::uint64_t, std::vector<ChannelId>> groups;
+  for (auto& [id, follower] : followers_) {
+    if (!prepare_follower(id, follower)) continue;
+    follower.is_loading = true;
+    groups[follower.next_index].push_back(id);
+    next_publication_time_ += kMessageInterval;
+  }
+  for (auto& [next_index, ids] : groups) {
+    load_records(next_index, commit_index_,
+                 [this, ids = std::move(ids)](std::span<const LogRecordPtr> records) { send_to_group(ids, records); });
+  }
+}
+
+bool LogPublisher::prepare_follower(ChannelId id, Follower& follower) {
+  if (follower.is_loading || commit_index_ == 0) return false;
   if (follower.next_index <= index_.get_base().index) {
     const std::uint64_t start_index = std::max(index_.find_tail_start(commit_index_, follower.tail_bytes),
                                                std::clamp(unreadable_index_, kGenesisPoint.index, commit_index_));
@@ -71,29 +100,84 @@ void LogPublisher::publish_records(ChannelId id, Follower& follower) {
     channels_.send_message(id, message);
     follower.next_index = start_index + 1;
   }
-  if (follower.next_index > commit_index_ || follower.sent_bytes - follower.consumed_bytes >= follower.window_bytes) {
-    return;
-  }
-  follower.is_loading = true;
-  load_records(follower.next_index, commit_index_,
-               [this, id](std::span<const LogRecordPtr> records) { send_records(id, records); });
+  return follower.next_index <= commit_index_ && follower.sent_bytes - follower.consumed_bytes < follower.window_bytes;
 }
 
-void LogPublisher::send_records(ChannelId id, std::span<const LogRecordPtr> records) {
-  const auto entry = followers_.find(id);
-  if (entry == followers_.end()) return;
-  Follower& follower = entry->second;
-  follower.is_loading = false;
-  // The follower changes its source if the records stay unavailable.
+void LogPublisher::update_splitter() {
+  if (splitter_) return;
+  std::vector<const RecordFilter*> filters;
+  for (auto& [id, follower] : followers_) {
+    follower.destination_index = filters.size();
+    if (follower.filter) filters.push_back(&*follower.filter);
+  }
+  destination_count_ = filters.size();
+  splitter_ = std::make_unique<RecordSplitter>(filters);
+}
+
+std::vector<std::vector<LogPublisher::Part>> LogPublisher::split_records(std::span<const LogRecordPtr> records,
+                                                                         const std::vector<bool>& is_selected) {
+  std::vector<std::vector<Part>> parts(is_selected.size());
+  if (std::ranges::find(is_selected, true) == is_selected.end()) return parts;
+  for (const LogRecordPtr& record : records) {
+    const std::uint64_t index = record->get_header().index;
+    for (const auto& [destination_index, entries] : splitter_->split_entries(record->get_entries(), is_selected)) {
+      parts[destination_index].push_back({index, record->encode_with_entries(entries)});
+    }
+    if (!record->get_topology()) continue;
+    // A topology concerns every follower.
+    for (std::size_t destination_index = 0; destination_index < parts.size(); ++destination_index) {
+      std::vector<Part>& list = parts[destination_index];
+      if (is_selected[destination_index] && (list.empty() || list.back().index != index)) {
+        list.push_back({index, record->encode_with_entries("")});
+      }
+    }
+  }
+  return parts;
+}
+
+void LogPublisher::send_to_group(const std::vector<ChannelId>& ids, std::span<const LogRecordPtr> records) {
+  update_splitter();
+  std::vector<std::pair<const ChannelId, Follower>*> group;
+  std::vector<bool> is_selected(destination_count_);
+  for (const ChannelId id : ids) {
+    const auto entry = followers_.find(id);
+    if (entry == followers_.end()) continue;
+    entry->second.is_loading = false;
+    if (entry->second.filter) is_selected[entry->second.destination_index] = true;
+    group.push_back(&*entry);
+  }
+  // A follower changes its source if the records stay unavailable.
   if (records.empty()) return;
+  std::vector<std::vector<Part>> parts = split_records(records, is_selected);
+  for (auto* entry : group) {
+    auto& [id, follower] = *entry;
+    send_records(id, follower, records, follower.filter ? parts[follower.destination_index] : std::span<Part>());
+  }
+}
+
+void LogPublisher::send_records(ChannelId id, Follower& follower, std::span<const LogRecordPtr> records,
+                                std::span<Part> parts) {
+  const std::uint64_t first_index = records.front()->get_header().index;
+  const std::uint64_t last_index = records.back()->get_header().index;
+  CHECK_EQ(first_index, follower.next_index);
   proto::Message message;
-  std::vector<LogRecordPtr> selected_records(records.begin(), records.end());
+  std::forward_list<std::string> empty_records;
   BorrowedStrings batch(*message.mutable_follow_batch()->mutable_records());
-  for (LogRecordPtr& selected : selected_records) {
-    if (follower.filter) selected = selected->filter_mutations(*follower.filter);
-    if (follower.omits_user_values) selected = selected->omit_user_values();
-    batch.add_string(selected->get_bytes());
-    follower.sent_bytes += selected->get_bytes().size();
+  while (follower.next_index <= last_index) {
+    // The last record is sent even without entries: it is the watermark.
+    if (follower.filter && follower.accepts_watermarks) {
+      follower.next_index = parts.empty() ? last_index : parts.front().index;
+    }
+    const LogRecord& record = *records[follower.next_index - first_index];
+    const std::string* bytes = &record.get_bytes();
+    if (!parts.empty() && parts.front().index == follower.next_index) {
+      bytes = &parts.front().bytes;
+      parts = parts.subspan(1);
+    } else if (follower.filter) {
+      bytes = &empty_records.emplace_front(record.encode_with_entries(""));
+    }
+    batch.add_string(*bytes);
+    follower.sent_bytes += bytes->size();
     ++follower.next_index;
     // The rest of a chunk would be loaded again, so only a window below its size divides it.
     if (follower.window_bytes < kChunkBytes && follower.sent_bytes - follower.consumed_bytes >= follower.window_bytes)

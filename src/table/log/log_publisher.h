@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/channel_server.h"
+#include "protocol/record_splitter.h"
 #include "table/log/log_disk.h"
 #include "table/log/log_index.h"
 
@@ -35,23 +36,42 @@ class LogPublisher {
   struct Follower {
     std::uint64_t next_index = 0;
     std::uint64_t tail_bytes = 0;
-    bool omits_user_values = false;
-    std::optional<std::vector<KeyRange>> filter;
+    std::optional<RecordFilter> filter;  // Absent if it receives the stored bytes.
+    bool accepts_watermarks = false;
+    std::size_t destination_index = 0;  // In splitter_, if it has a filter.
     std::uint64_t sent_bytes = 0;
     std::uint64_t consumed_bytes = 0;
     std::uint64_t window_bytes = 0;
     bool is_loading = false;
   };
 
-  void publish_records(ChannelId id, Follower& follower);
-  void send_records(ChannelId id, std::span<const LogRecordPtr> records);
+  // A record as one follower receives it.
+  struct Part {
+    std::uint64_t index;
+    std::string bytes;
+  };
+
+  void publish_records();
+  // Sends the base if the follower's next record is trimmed. Returns whether it can receive records now.
+  bool prepare_follower(ChannelId id, Follower& follower);
+  // `records` start at the next index of all of these followers.
+  void send_to_group(const std::vector<ChannelId>& ids, std::span<const LogRecordPtr> records);
+  // Returns the parts of each selected destination, by its index, for the records that touch it.
+  std::vector<std::vector<Part>> split_records(std::span<const LogRecordPtr> records,
+                                               const std::vector<bool>& is_selected);
+  void update_splitter();
+  void send_records(ChannelId id, Follower& follower, std::span<const LogRecordPtr> records, std::span<Part> parts);
   void recheck_unreadable_record();
 
+  EventLoop& loop_;
   const ChannelServer& channels_;
   const LogIndex& index_;
   LogDisk& disk_;
   const std::uint64_t& commit_index_;
   std::map<ChannelId, Follower> followers_;
+  std::unique_ptr<RecordSplitter> splitter_;  // Null after a filter was added.
+  std::size_t destination_count_ = 0;
+  Instant next_publication_time_;
   std::unique_ptr<Timer> publish_timer_;
   std::unique_ptr<Timer> recheck_timer_;
   std::uint64_t unreadable_index_ = 0;

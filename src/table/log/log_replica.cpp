@@ -430,6 +430,7 @@ proto::Message LogReplica::create_append_reply(std::uint64_t epoch) const {
   reply.set_epoch(epoch);
   reply.set_promised_epoch(state_.promised_epoch());
   reply.set_durable_index(alignment_.durable_index);
+  reply.set_unix_time_ms(loop_.get_unix_time_ms());
   reply.set_relayed_index(alignment_.relays.get_relayed_index());
   reply.set_is_verified(is_verified_ && !is_trusted());
   reply.set_needs_verification((is_trusted() || (!is_verified_ && !is_verifying_)) && alignment_.verify_index == 0);
@@ -569,6 +570,7 @@ void LogReplica::update_lag() {
 
 void LogReplica::describe_replica(proto::LogStatus& status) const {
   index_.describe_log(status);
+  status.set_unix_time_ms(loop_.get_unix_time_ms());
   status.set_promised_epoch(state_.promised_epoch());
   *status.mutable_holder() = state_.holder();
   status.set_is_verified(is_verified_);

@@ -435,7 +435,7 @@ class RocksRowStore final : public RowStore {
 
   Result<void> apply_mutation(const PendingMutation& mutation) {
     const auto& [type, key, operand, version] = mutation;
-    if (type == MutationType::set || is_add(type)) empty_ranges_.remove_key(key.bytes);
+    if (type == MutationType::set || is_atomic(type)) empty_ranges_.remove_key(key.bytes);
     if (type == MutationType::clear_range) {
       clear_range(key.bytes, std::min(operand, kRowKeyLimit), version);
     } else if (key.bytes >= kRowKeyLimit || type == MutationType::set_versionstamped_key) {
@@ -443,14 +443,15 @@ class RocksRowStore final : public RowStore {
                         static_cast<int>(type), quote_key(key.bytes), version);
     } else if (type == MutationType::add) {
       active_buffer_->add_to_row(key, version, ByteReader(operand).read_fixed64());
-    } else if (type == MutationType::truncating_add) {
+    } else if (is_atomic(type)) {
+      // Unlike sums, these do not combine with a wrapping sum, so they are resolved at once.
       std::string old_value;
       RETURN_IF_ERROR(damage_detector_.repeat_read([&] {
         RowSegment segment;
         return database_.append_value(*get_view(), mutation.key, kNewestVersion, segment, old_value);
       }));
       ByteReader reader(old_value);
-      active_buffer_->write_row(key, {version, apply_add(read_optional_value(reader).value_or(""), operand, type)});
+      active_buffer_->write_row(key, {version, apply_atomic(read_optional_value(reader), type, operand)});
     } else {
       active_buffer_->write_row(key, {version, type == MutationType::set ? std::optional(operand) : std::nullopt});
     }

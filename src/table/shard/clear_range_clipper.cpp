@@ -8,6 +8,19 @@ std::size_t ClearRangeClipper::find_range_index(std::string_view key) const {
   return std::ranges::upper_bound(ranges_, key, std::less<>(), &KeyRange::end) - ranges_.begin();
 }
 
+std::string_view ClearRangeClipper::filter_mutations(std::string_view mutations) {
+  std::string output;
+  visit_mutations(mutations, [&](const Mutation& mutation) {
+    const std::size_t index = find_range_index(mutation.key);
+    if (index == ranges_.size()) return;
+    const std::string& begin = ranges_[index].begin;
+    if (mutation.type == MutationType::clear_range ? begin < mutation.operand : begin <= mutation.key) {
+      append_mutation(output, mutation);
+    }
+  });
+  return output.empty() ? std::string_view() : filtered_mutations_.emplace_back(std::move(output));
+}
+
 bool ClearRangeClipper::needs_clipping(std::string_view mutations) const {
   bool is_outside = false;
   visit_mutations(mutations, [&](const Mutation& mutation) {

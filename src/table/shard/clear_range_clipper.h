@@ -19,6 +19,8 @@ class ClearRangeClipper {
   // `ranges` are ascending and disjoint, and stay unchanged until the last call.
   explicit ClearRangeClipper(std::span<const KeyRange> ranges) : ranges_(ranges) {}
 
+  // Returns the packed `mutations` that touch the ranges. The result lives as long as this object.
+  std::string_view filter_mutations(std::string_view mutations);
   // Requires: every mutation of a single key is inside the ranges, and the results are applied in the order of the
   // calls. The result lives as long as both `mutations` and this object.
   std::string_view clip_mutations(std::string_view mutations);
@@ -34,6 +36,7 @@ class ClearRangeClipper {
   // By index in ranges_: the only part that may hold rows. It is filled with the first output.
   std::map<std::size_t, KeyRange> occupied_ranges_;
   std::list<std::string> outputs_;
+  std::list<std::string> filtered_mutations_;
 };
 
 }  // namespace tillerkv

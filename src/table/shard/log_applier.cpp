@@ -188,6 +188,7 @@ void LogApplier::clear_error() {
 
 void LogApplier::follow_log() {
   LogFollower::Options options{.next_index = writer_->get_position().point.index + 1,
+                               .accepts_watermarks = true,
                                .server_name = directory_.get_identity().name};
   if (!is_whole_key_space(writer_->get_assigned())) options.filter = writer_->get_assigned();
   follower_ = std::make_unique<LogFollower>(

@@ -57,8 +57,10 @@ void ShardWriter::publish_view() {
   state_.revocation_count = view_.revocation_count;
 }
 
-void ShardWriter::add_entries(const LogRecord& record, ClearRangeClipper& clipper) {
+void ShardWriter::add_entries(const LogRecord& record, ClearRangeClipper& clipper, bool should_filter) {
   record.visit_entries([&](Version version, std::string_view mutations) {
+    if (should_filter) mutations = clipper.filter_mutations(mutations);
+    if (mutations.empty()) return;
     entries_.push_back({version, clipper.clip_mutations(mutations)});
     visit_mutations(entries_.back().mutations, [this](const Mutation& mutation) {
       const std::uint64_t operation_count = 1 + mutation.operand.size() / LoadSampler::kBytesPerOperation;
@@ -108,14 +110,10 @@ Result<void> ShardWriter::change_layout(TopologyPtr topology, std::span<const Ke
 }
 
 Result<void> ShardWriter::apply_records(std::span<const LogRecordPtr> records) {
-  CHECK_EQ(records.front()->get_header().index, position_.point.index + 1);
+  CHECK_LT(position_.point.index, records.front()->get_header().index);
   const bool should_filter = has_missing_ranges() && is_safeguard_enabled("skip_unavailable_mutations");
-  std::vector<LogRecordPtr> filtered_records;
   ClearRangeClipper clipper(should_filter ? available_ranges_ : assigned_);
-  for (const LogRecordPtr& record : records) {
-    add_entries(should_filter ? *filtered_records.emplace_back(record->filter_mutations(available_ranges_)) : *record,
-                clipper);
-  }
+  for (const LogRecordPtr& record : records) add_entries(*record, clipper, should_filter);
   const LogRecord& last = *records.back();
   position_.point = last.get_header().get_point();
   position_.history_time_ms = last.get_header().history_time_ms;
@@ -154,11 +152,10 @@ Result<void> ShardWriter::install_chunk(const Chunk& chunk) {
     copied_bytes += mutations.size();
   }
   entries_.push_back({chunk.version, chunk.mutations});
-  std::vector<LogRecordPtr> filtered_records;
   ClearRangeClipper clipper({&chunk.range, 1});
   for (const LogRecordPtr& record : chunk.later_records) {
     if (!is_safeguard_enabled("replay_after_chunk")) break;
-    add_entries(*filtered_records.emplace_back(record->filter_mutations({&chunk.range, 1})), clipper);
+    add_entries(*record, clipper, /*should_filter=*/true);
   }
   AvailableRanges available = view_.layout.available;
   available.add_range(chunk.range, {chunk.version, ++position_.copy_sequence}, shard_begin);

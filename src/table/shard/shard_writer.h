@@ -47,7 +47,8 @@ class ShardWriter {
   // The total size of the mutations that this writer has written.
   std::uint64_t get_written_bytes() const { return written_bytes_; }
 
-  // `records` follow the position and are filtered for the assigned ranges. Only the last may change the topology.
+  // `records` follow the position and are filtered for the assigned ranges. Those without an effect may be missing.
+  // Only the last may change the topology.
   Result<void> apply_records(std::span<const LogRecordPtr> records);
   // Discards all rows and continues after `base`, which is ahead of the position.
   Result<void> skip_to_base(const proto::LogBase& base);
@@ -61,7 +62,7 @@ class ShardWriter {
  private:
   ShardWriter(EventLoop& loop, ShardState& state, std::string server_name, std::function<void()> notify_readers);
 
-  void add_entries(const LogRecord& record, ClearRangeClipper& clipper);
+  void add_entries(const LogRecord& record, ClearRangeClipper& clipper, bool should_filter);
   // Adopts `topology`, clears what is outside `kept` at `drop_version`, and writes both after entries_.
   Result<void> change_layout(TopologyPtr topology, std::span<const KeyRange> kept, Version drop_version);
   Result<void> write_entries();

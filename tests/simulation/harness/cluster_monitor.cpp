@@ -1,11 +1,9 @@
 #include "tests/simulation/harness/cluster_monitor.h"
 
-#include <xxhash.h>
-
 #include <limits>
 
+#include "checker/workload/committed_record.h"
 #include "common/logging.h"
-#include "protocol/log_record.h"
 #include "protocol/topology.h"
 
 namespace tillerkv::simulation {
@@ -132,11 +130,10 @@ void ClusterMonitor::handle_records(const std::string& name, TableView& view, pr
   if (batch.has_base()) adopt_topology(batch.base().topology());
   for (std::string& bytes : *batch.mutable_records()) {
     view.followed_bytes += bytes.size();
-    const std::uint64_t hash = XXH3_64bits(bytes.data(), bytes.size());
     const Result<LogRecordPtr> record = LogRecord::parse(std::move(bytes));
     CHECK(record.has_value());
     const RecordHeader& header = (*record)->get_header();
-    history_.records.push_back({name, header.epoch, header.index, hash, header.last_version});
+    history_.records.push_back(checker::describe_committed_record(name, **record));
     commit_index_ = std::max(commit_index_, header.index);
     if ((*record)->get_topology()) adopt_topology(*(*record)->get_topology());
   }

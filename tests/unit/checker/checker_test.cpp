@@ -117,6 +117,17 @@ TEST_F(CheckerTest, PadsAndWrapsCountersAndKeepsSuffix) {
   expect_no_violation();
 }
 
+TEST_F(CheckerTest, ComparesSignedIntegersAndGivesAbsentKeyTheOperand) {
+  add_commit(0, 10, {make_set("empty", ""), make_set("long", encode_counter(3) + "tail")});
+  add_commit(0, 11,
+             {{.kind = OperationKind::set_max, .key = "empty", .delta = -1},
+              {.kind = OperationKind::set_min, .key = "long", .delta = -1},
+              {.kind = OperationKind::set_max, .key = "absent", .delta = -3}});
+  add_snapshot(11, {make_get("empty", encode_counter(0)), make_get("long", encode_counter(-1) + "tail"),
+                    make_get("absent", encode_counter(-3))});
+  expect_no_violation();
+}
+
 TEST_F(CheckerTest, DetectsMissingAcknowledgedCommit) {
   add_commit(0, 10, {make_set("a", "1")});
   add_commit(0, 11, {make_set("a", "2")});
@@ -439,6 +450,20 @@ TEST_F(CheckerTest, DetectsDivergentReplicas) {
   expect_no_violation();
   history.records.push_back({"third", 2, 7, 999});
   expect_only_violation(Promise::fencing, "one index");
+}
+
+TEST_F(CheckerTest, DetectsDecreasingCommitTime) {
+  history.records = {{.epoch = 2, .index = 7, .commit_time_ms = 50}, {.epoch = 3, .index = 8, .commit_time_ms = 49}};
+  expect_only_violation(Promise::fencing, "commit time");
+}
+
+TEST_F(CheckerTest, DetectsMissingAnnotation) {
+  add_commit(0, 10, {make_set("a", "1")}).annotation = "trade";
+  history.records = {{.index = 7, .last_version = 9},
+                     {.index = 8, .last_version = 10, .annotated_commits = {{10, "client", "trade"}}}};
+  expect_no_violation();
+  history.records.back().annotated_commits.clear();
+  expect_only_violation(Promise::durability, "annotation");
 }
 
 TEST_F(CheckerTest, DetectsRecordOfDeposedEpoch) {

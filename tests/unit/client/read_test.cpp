@@ -77,13 +77,21 @@ TEST_F(ReadTest, MatchesModelInResultsAndReadRangesWithPartialReplies) {
       const std::string key = random.draw_element(keys);
       const std::size_t low = random.draw_index(keys.size());
       const std::size_t high = low + random.draw_index(keys.size() - low);
-      const std::uint64_t operation = random.draw_index(7);
+      const std::uint64_t operation = random.draw_index(9);
       if (operation < 2) {
         ASSERT_TRUE(transaction.set(key, model[key] = "new"));
         overwritten_keys.insert(key);
       } else if (operation == 2) {
         ASSERT_TRUE(transaction.add(key, 1));
         model[key] = apply_add(model[key], std::string("\1\0\0\0\0\0\0\0", 8));
+      } else if (operation >= 7) {
+        const bool is_max = operation == 7;
+        const std::int64_t number = static_cast<std::int64_t>(random.draw_index(120)) - 60;
+        ASSERT_TRUE(is_max ? transaction.set_max(key, number) : transaction.set_min(key, number));
+        const auto [row, is_new] = model.try_emplace(key);
+        row->second.resize(sizeof(number));
+        const auto old_number = static_cast<std::int64_t>(ByteReader(row->second).read_fixed64());
+        if (is_new || (number > old_number) == is_max) std::memcpy(row->second.data(), &number, sizeof(number));
       } else if (operation == 3) {
         ASSERT_TRUE(transaction.clear_range(keys[low], keys[high]));
         model.erase(model.lower_bound(keys[low]), model.lower_bound(keys[high]));

@@ -14,8 +14,9 @@ namespace tillerkv {
 using RecordMap = std::map<std::uint64_t, std::string>;
 
 inline LogRecordPtr create_record(std::uint64_t index, std::size_t payload_bytes = 100, std::uint64_t epoch = 1) {
-  return LogRecord::create({.epoch = epoch, .index = index},
-                           std::string(payload_bytes, static_cast<char>(index + epoch)), nullptr);
+  EntryWriter entries;
+  entries.add_system_mutation({MutationType::set, "", std::string(payload_bytes, static_cast<char>(index + epoch))});
+  return LogRecord::create({.epoch = epoch, .index = index}, entries.get_bytes(), nullptr);
 }
 
 // Applies the replacement rules of LogStorage.

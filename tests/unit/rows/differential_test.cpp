@@ -46,9 +46,12 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
     }
     for (auto count = draw_below(8); count > 0; --count) {
       const std::string key = draw_key(partition);
-      if (const auto choice = draw_below(100); choice < 60) {
+      if (const auto choice = draw_below(100); choice < 54) {
         const std::size_t size = draw_below(2000) == 0 ? 1 << 20 : draw_below(40) == 0 ? 3000 : draw_below(60);
         append_mutation(mutations, {MutationType::set, key, std::string(size, static_cast<char>(random_()))});
+      } else if (choice < 60) {
+        const MutationType type = choice % 2 == 0 ? MutationType::set_max : MutationType::set_min;
+        append_mutation(mutations, {type, key, encode_number(random_())});
       } else if (choice < 80) {
         append_mutation(mutations, {MutationType::add, key, encode_number(random_())});
       } else if (choice < 97) {

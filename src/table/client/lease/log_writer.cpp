@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <forward_list>
 #include <numeric>
 
 #include "common/logging.h"
@@ -40,7 +41,8 @@ LogWriter::LogWriter(EventLoop& loop, ReplicaDiscovery& directory, proto::Holder
       event_timer_(loop.create_timer([this] { report_events(); })),
       tick_timer_(loop.create_timer([this] { handle_tick(); })) {
   const proto::LogStatus& adopted = election.voters.at(election.adopted_name);
-  epoch_start_ = {election.epoch, adopted.last_index() + 1, adopted.last_version(), adopted.last_history_time_ms()};
+  epoch_start_ = {election.epoch, adopted.last_index() + 1, adopted.last_version(), adopted.last_history_time_ms(),
+                  adopted.last_commit_time_ms()};
   epochs_.assign(adopted.epochs().begin(), adopted.epochs().end());
   epochs_.emplace_back().set_epoch(epoch_start_.epoch);
   epochs_.back().set_first_index(epoch_start_.index);
@@ -53,6 +55,7 @@ LogWriter::LogWriter(EventLoop& loop, ReplicaDiscovery& directory, proto::Holder
     ReplicaProgress& progress = replicas_[name];
     progress.align_with(status, epochs_);
     progress.reply_time = loop.get_time();
+    progress.clock.record_reading(status.unix_time_ms(), loop.get_time());
     progress.is_verified = status.is_verified() && !status.is_trusted();
     progress.is_verified_by_election = contains_name(election.admitted_names, name);
     if (election.is_recovery() && (status.is_verified() || has_bound_disk(adopted.topology(), name))) {
@@ -122,7 +125,12 @@ void LogWriter::append_batch(std::string_view entries, Version last_version, std
   const RecordHeader& last = tail_.get_last();
   CHECK_LT(last.last_version, last_version);
   use_time_ = loop_.get_time();
-  append_record(LogRecord::create({last.epoch, last.index + 1, last_version, history_time_ms}, entries, nullptr));
+  // A quorum has reached this time, so no minority of wrong clocks moves it into the future (I20).
+  const std::uint64_t median_time_ms = find_quorum_value(
+      [this](const ReplicaProgress& progress) { return progress.clock.estimate_unix_time_ms(use_time_); });
+  const RecordHeader header{last.epoch, last.index + 1, last_version, history_time_ms,
+                            std::max(last.commit_time_ms, median_time_ms)};
+  append_record(LogRecord::create(header, entries, nullptr));
 }
 
 bool LogWriter::can_change_topology() const { return is_serving() && topology_->index() <= commit_index_; }
@@ -176,7 +184,6 @@ void LogWriter::flush_messages() {
       break;
     }
   }
-  compressed_records_.clear();
 }
 
 proto::AppendRequest& LogWriter::start_request(const ReplicaProgress& progress, proto::Message& message) const {
@@ -209,12 +216,15 @@ bool LogWriter::send_records(const std::string& name, ReplicaProgress& progress)
   while (record || progress.sent_commit_index < std::min(commit_index_, progress.sent_index)) {
     proto::Message message;
     proto::AppendRequest& request = start_request(progress, message);
+    std::forward_list<std::string> copies;
     BorrowedStrings records(*request.mutable_records());
     const std::size_t limit = progress.unacknowledged_bytes + kMaxRequestBytes;
     bool has_large_record = false;
     for (; record && progress.unacknowledged_bytes < limit; record = find_record()) {
       has_large_record |= record->get_bytes().size() > kMaxRequestBytes;
-      records.add_string(encode_record(*record));
+      // A catch-up frees its record when it is asked for the next one.
+      const bool is_in_tail = record->get_header().index >= tail_.get_first_index();
+      records.add_string(is_in_tail ? record->get_bytes() : copies.emplace_front(record->get_bytes()));
       progress.record_send(*record);
       if (is_paced) learner_pacer_.record_send(record->get_bytes().size());
     }
@@ -226,14 +236,6 @@ bool LogWriter::send_records(const std::string& name, ReplicaProgress& progress)
     if (has_large_record) return true;
   }
   return false;
-}
-
-const std::string& LogWriter::encode_record(const LogRecord& record) {
-  const auto [entry, is_new] = compressed_records_.try_emplace(record.get_header().index);
-  if (is_new) entry->second = record.compress_bytes();
-  // A refill frees this record when it is asked for the next one.
-  if (entry->second.empty() && entry->first < tail_.get_first_index()) entry->second = record.get_bytes();
-  return entry->second.empty() ? record.get_bytes() : entry->second;
 }
 
 void LogWriter::send_commit_index(const std::string& name, ReplicaProgress& progress) {

@@ -73,8 +73,6 @@ class LogWriter : public LogControl {
   proto::AppendRequest& start_request(const ReplicaProgress& progress, proto::Message& message) const;
   // Returns true if it stopped after a very large record.
   bool send_records(const std::string& name, ReplicaProgress& progress);
-  // The result is valid until flush_messages returns.
-  const std::string& encode_record(const LogRecord& record);
   void send_commit_index(const std::string& name, ReplicaProgress& progress);
   void update_relay();
   void update_catch_up(const std::string& name, ReplicaProgress& progress);
@@ -118,7 +116,6 @@ class LogWriter : public LogControl {
   CommitPacer pacer_;
   LearnerPacer learner_pacer_;
   RelayPlanner relay_{options_.min_relay_bytes_per_second};
-  std::map<std::uint64_t, std::string> compressed_records_;  // By index, during flush_messages.
 
   std::uint64_t started_round_ = 0;
   std::uint64_t requested_round_ = 0;

@@ -53,6 +53,7 @@ void ReplicaProgress::record_reply(const proto::AppendReply& reply, Instant now,
   }
   acknowledged_round = std::max(acknowledged_round, reply.round());
   relayed_index = reply.relayed_index();
+  clock.record_reading(reply.unix_time_ms(), now);
   reply_time = now;
   reply_tick = tick_count;
   is_verified = reply.is_verified();

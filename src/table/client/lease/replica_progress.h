@@ -8,6 +8,7 @@
 #include "log.pb.h"
 #include "protocol/log_record.h"
 #include "table/client/lease/replica_catch_up.h"
+#include "table/client/lease/replica_clock.h"
 #include "table/client/store_options.h"
 
 namespace tillerkv {
@@ -54,6 +55,7 @@ struct ReplicaProgress {
   bool was_window_full = false;          // Since the last tick.
   std::uint64_t acknowledged_bytes = 0;  // In the present period of the CommitPacer.
   std::uint64_t acknowledged_round = 0;
+  ReplicaClock clock;
   Instant reply_time;
   std::uint64_t reply_tick = 0;  // The writer's tick count at reply_time.
   std::optional<Error> disk_error;

@@ -1,0 +1,96 @@
+// The entries of a log record: commits in version order, and the system mutations that share the record's last version.
+// See docs/log-format.md.
+#pragma once
+
+#include "protocol/sequences.h"
+#include "protocol/write_list.h"
+#include "tillerkv/error.h"
+
+namespace tillerkv {
+
+struct CommitEntry {
+  Version version = 0;
+  std::string_view client_id;  // Empty for restored rows, and in records of formats 1 and 2.
+  std::string_view annotation;
+  WriteList writes;
+};
+
+// The first byte of an entry: its kind, flags for its optional fields, and the type of a system mutation.
+namespace entry_tag {
+inline constexpr unsigned kKindMask = 3;
+inline constexpr unsigned kCommit = 0;
+// Sets the row of the current client. It usually follows that client's commit, so the ID is stored once for both.
+inline constexpr unsigned kClientRow = 1;
+inline constexpr unsigned kSystemMutation = 2;
+// Kind 3 is reserved for the publication of an import.
+inline constexpr unsigned kHasClientId = 4;
+inline constexpr unsigned kHasVersion = 8;
+inline constexpr unsigned kHasAnnotation = 16;
+inline constexpr int kTypeShift = 4;
+}  // namespace entry_tag
+
+// Encodes the entries of one record.
+class EntryWriter {
+ public:
+  // Copies `commit.writes` without decoding them. Versions must not decrease.
+  void add_commit(const CommitEntry& commit);
+  // Encodes the packed `mutations` instead of `commit.writes`.
+  void add_commit(CommitEntry commit, std::string_view mutations);
+  void add_system_mutation(const Mutation& mutation);
+
+  const std::string& get_bytes() const { return bytes_; }
+  // Starts the next record.
+  void clear_entries();
+
+ private:
+  // Appends `tag`, and `client_id` unless it is the current one.
+  void start_entry(unsigned tag, std::string_view client_id);
+
+  std::string bytes_;
+  Version version_ = 0;
+  KeyDecoder client_id_;
+  KeyDecoder system_key_;
+  std::string buffer_;
+};
+
+// Appends the packed `mutations` as a commit. `entries` must name no client.
+void append_entry(std::string& entries, Version version, std::string_view mutations);
+
+// Calls `visit_commit(const CommitEntry&)` and `visit_system(const Mutation&)` in order. Client IDs and system keys are
+// valid only during the call. Returns false at the first malformed entry; it does not decode the writes of commits.
+template <typename CommitVisitor, typename SystemVisitor>
+bool decode_entries(std::string_view entries, CommitVisitor&& visit_commit, SystemVisitor&& visit_system) {
+  using namespace entry_tag;
+  KeyDecoder client_id;
+  KeyDecoder system_key;
+  std::string row_key;
+  Version version = 0;
+  for (ByteReader reader(entries); !reader.is_at_end();) {
+    const unsigned tag = reader.read_byte();
+    if ((tag & kHasClientId) != 0) client_id.read_key(reader);
+    if ((tag & kKindMask) == kCommit) {
+      version = (tag & kHasVersion) != 0 ? reader.read_varint() : version + 1;
+      const CommitEntry commit{.version = version,
+                               .client_id = client_id.get_key(),
+                               .annotation = (tag & kHasAnnotation) != 0 ? reader.read_string() : "",
+                               .writes = {reader.read_string(), reader.read_string()}};
+      if (!reader.is_valid()) return false;
+      visit_commit(commit);
+      continue;
+    }
+    Mutation mutation{static_cast<MutationType>(tag >> kTypeShift), {}, {}};
+    if ((tag & kKindMask) == kClientRow) {
+      mutation.key = row_key.assign(kClientRecordPrefix).append(client_id.get_key());
+    } else if ((tag & kKindMask) == kSystemMutation) {
+      mutation.key = system_key.read_key(reader);
+    } else {
+      return false;
+    }
+    mutation.operand = reader.read_string();
+    if (!reader.is_valid() || mutation.type > kLastMutationType) return false;
+    visit_system(mutation);
+  }
+  return true;
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,66 @@
+// The mutations of one commit, with the keys apart from the values. A client encodes them, and the leader copies both
+// parts into the log unchanged. See docs/wire-format.md.
+#pragma once
+
+#include "protocol/key_encoding.h"
+#include "protocol/operations.h"
+
+namespace tillerkv {
+
+struct WriteList {
+  // For each mutation: its type, its key, and the end of a clear_range.
+  std::string_view keys;
+  // A string for each mutation that has a value. If it is empty, so is every value.
+  std::string_view values;
+};
+
+inline bool has_value(MutationType type) { return type != MutationType::clear && type != MutationType::clear_range; }
+
+// Each encodes one part of the packed `mutations`. The keys of malformed mutations are malformed.
+inline void append_write_keys(std::string& output, std::string_view mutations) {
+  std::string_view previous_key;
+  const bool is_well_formed = visit_mutations(mutations, [&](const Mutation& mutation) {
+    output += static_cast<char>(mutation.type);
+    append_key_delta(output, previous_key, mutation.key);
+    previous_key = mutation.key;
+    if (mutation.type == MutationType::clear_range) append_key_delta(output, mutation.key, mutation.operand);
+  });
+  if (!is_well_formed) output += '\xff';
+}
+
+inline void append_write_values(std::string& output, std::string_view mutations) {
+  visit_mutations(mutations, [&](const Mutation& mutation) {
+    if (has_value(mutation.type)) append_string(output, mutation.operand);
+  });
+}
+
+// It can be reused, which saves its allocations.
+class WriteListDecoder {
+ public:
+  // Calls `visit(const Mutation&)` in order of application. The key and the end of a range are valid only during the
+  // call. Returns false at the first malformed mutation.
+  template <typename Visitor>
+  bool visit_writes(const WriteList& writes, Visitor&& visit) {
+    ByteReader keys(writes.keys);
+    ByteReader values(writes.values);
+    key_.set_key({});
+    while (!keys.is_at_end()) {
+      Mutation mutation{static_cast<MutationType>(keys.read_byte()), key_.read_key(keys), {}};
+      if (mutation.type == MutationType::clear_range) {
+        end_.set_key(mutation.key);
+        mutation.operand = end_.read_key(keys);
+      } else if (has_value(mutation.type) && !writes.values.empty()) {
+        mutation.operand = values.read_string();
+      }
+      if (!keys.is_valid() || !values.is_valid() || mutation.type > kLastMutationType) return false;
+      visit(mutation);
+    }
+    return values.is_at_end();
+  }
+
+ private:
+  KeyDecoder key_;
+  KeyDecoder end_;
+};
+
+}  // namespace tillerkv
