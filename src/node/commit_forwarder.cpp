@@ -2,6 +2,7 @@
 
 #include "common/test_hooks.h"
 #include "node/admission_queue.h"
+#include "protocol/activation.h"
 #include "protocol/operations.h"
 #include "protocol/validation.h"
 
@@ -66,6 +67,11 @@ void CommitForwarder::activate_validation(std::uint64_t id) {
 CommitForwarder::RequestClass CommitForwarder::classify_request(ChannelId id,
                                                                 const proto::CommitRequest& request) const {
   if (is_membership_request(request)) return RequestClass::control;
+  if (request.kind() == proto::CommitRequest::RENEW_LEASE) return RequestClass::control;
+  if (const Activation activation = classify_activation(request.kind(), request.generation() != 0);
+      activation != Activation::none) {
+    return activation == Activation::urgent ? RequestClass::urgent_activation : RequestClass::bulk_activation;
+  }
   if (request.kind() != proto::CommitRequest::VALIDATE || request.generation() != 0) return RequestClass::commit;
   // A probe that waited for a credit would make a backlogged node look as if it were cut off.
   const bool is_probe = request.is_probe() && request.reads().empty() && request.mutations().empty();
@@ -79,7 +85,7 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
   const std::uint64_t original_id = request.id();
   const std::size_t bytes = request.ByteSizeLong();
   const RequestClass request_class = classify_request(id, request);
-  const bool is_write = request.kind() != proto::CommitRequest::VALIDATE && request_class == RequestClass::commit;
+  const bool is_write = request.kind() != proto::CommitRequest::VALIDATE && request_class != RequestClass::control;
   const bool has_reads = !request.reads().empty() && request_class == RequestClass::commit;
   const Instant now = loop_.get_time();
   auto entry =
@@ -143,7 +149,8 @@ void CommitForwarder::send_requests() {
   const Instant now = loop_.get_time();
   bool is_waiting = false;
   bool is_due = can_send_request(RequestClass::control);
-  for (const RequestClass request_class : {RequestClass::validation, RequestClass::commit}) {
+  for (const RequestClass request_class : {RequestClass::validation, RequestClass::commit,
+                                           RequestClass::urgent_activation, RequestClass::bulk_activation}) {
     if (!can_send_request(request_class)) continue;
     is_waiting = true;
     is_due |= get_queue(request_class).window.is_batch_due(now);
@@ -155,7 +162,8 @@ void CommitForwarder::send_requests() {
   batch_timer_->cancel();
   ++batch_count_;
   // The classes that are not due share the packet.
-  for (const RequestClass request_class : {RequestClass::control, RequestClass::validation, RequestClass::commit}) {
+  for (const RequestClass request_class : {RequestClass::control, RequestClass::validation, RequestClass::commit,
+                                           RequestClass::urgent_activation, RequestClass::bulk_activation}) {
     send_batch(request_class, now);
   }
 }

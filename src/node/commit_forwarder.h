@@ -51,9 +51,11 @@ class CommitForwarder {
   // Requests keep their order within a class (validations only within a connection), and wait for no request of another
   // class.
   enum class RequestClass {
-    control,     // Probes and membership changes. They need no credit, and are sent at once.
+    control,     // Probes, renewals of owner leases and membership changes. They need no credit, and are sent at once.
     validation,  // Outside a session.
-    commit,      // All others.
+    urgent_activation,
+    bulk_activation,
+    commit,  // All others.
   };
   struct Usage {
     std::size_t count = 0;
@@ -123,7 +125,7 @@ class CommitForwarder {
   // By ID, from first_id_; null once answered.
   std::deque<std::unique_ptr<Entry>> entries_;
   std::uint64_t first_id_ = 1;
-  std::array<Queue, 3> queues_;  // By RequestClass.
+  std::array<Queue, 5> queues_;  // By RequestClass.
   ValidationScheduler validation_scheduler_{std::bind_front(&CommitForwarder::activate_validation, this)};
   // Other requests never waited for admission, so counting them could starve the transactions that do.
   std::size_t held_with_reads_count_ = 0;

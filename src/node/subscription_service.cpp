@@ -21,7 +21,7 @@ Result<void> validate_request(const proto::SubscriptionRequest& request) {
   }
   Result<void> result;
   if (!visit_subscriptions(request.subscriptions(), [&](const Subscription& subscription) {
-        if (result) result = validate_range(subscription.begin, subscription.end);
+        if (result) result = validate_subscribed_range(subscription.begin, subscription.end);
       })) {
     return make_error(ErrorCode::protocol_error, "the list of subscriptions is malformed, or has an empty range");
   }

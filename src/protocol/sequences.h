@@ -21,16 +21,25 @@ inline constexpr std::uint64_t kSessionSequenceGap = 1'000'000;
 
 // Followed by a client ID, the key of its client row, which holds its session and its newest outcomes.
 inline constexpr std::string_view kClientRecordPrefix = "\xff/c/";
-// Followed by a client ID, the key of a row that holds its newest generation. Unlike the client row, it changes only
-// when a session opens, and any client may read and watch it.
+// Followed by a client ID, the key of a row that holds its newest generation, and the owner lease of that session if it
+// has one. Unlike the client row, it changes only with these, and any client may read and watch it.
 inline constexpr std::string_view kGenerationRowPrefix = "\xff/g/";
 
-inline std::string encode_generation_row(std::uint64_t generation) {
+inline std::string encode_generation_row(std::uint64_t generation, std::uint64_t lease_id = 0) {
   constexpr std::uint64_t kFormatVersion = 1;
   std::string row;
   append_varint(row, kFormatVersion);
   append_varint(row, generation);
+  if (lease_id != 0) append_varint(row, lease_id);
   return row;
+}
+
+// Returns 0 if the session has no owner lease, or `generation_row` is empty.
+inline std::uint64_t decode_owner_id(std::string_view generation_row) {
+  ByteReader reader(generation_row);
+  reader.read_varint();
+  reader.read_varint();
+  return reader.read_varint();
 }
 
 constexpr bool is_session_sequence(std::uint64_t sequence) { return sequence > kSessionSequenceBase; }

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "common/keys.h"
+#include "protocol/ownership_rows.h"
 #include "protocol/read_groups.h"
 #include "protocol/rows.h"
 #include "tillerkv/limits.h"
@@ -171,7 +172,12 @@ Result<void> validate_range(std::string_view begin, std::string_view end) {
 
 Result<void> validate_watched_range(std::string_view begin, std::string_view end) {
   if (is_generation_key(begin) && end == get_successor_key(begin)) return {};
-  return validate_range(begin, end);
+  return validate_range_below(begin, end, is_ownership_range(begin, end) ? kKeySpaceEnd : kSystemKeyBegin);
+}
+
+Result<void> validate_subscribed_range(std::string_view begin, std::string_view end) {
+  const bool is_index = begin.starts_with(kSessionIndexPrefix) && end.starts_with(kSessionIndexPrefix);
+  return validate_range_below(begin, end, is_index ? kKeySpaceEnd : kSystemKeyBegin);
 }
 
 Result<void> validate_mutation(const Mutation& mutation) {
@@ -224,15 +230,18 @@ Result<void> validate_read_request(const proto::ReadRequest& request, Role role)
       return make_error(ErrorCode::too_large, "key count exceeds the limit of {} per request", kMaxKeysPerRead);
     }
     const std::string_view key = keys.read_string();
-    if (!is_generation_key(key)) RETURN_IF_ERROR(validate_key_below(key, limit_key));
+    if (!is_generation_key(key))
+      RETURN_IF_ERROR(validate_key_below(key, key.starts_with(kOwnershipRowPrefix) ? kKeySpaceEnd : limit_key));
   }
   if (!keys.is_valid()) return make_error(ErrorCode::protocol_error, "key list is malformed");
   if (static_cast<std::size_t>(request.ranges_size()) > kMaxRangesPerRead) {
     return make_error(ErrorCode::too_large, "range count {} exceeds the limit of {} per request", request.ranges_size(),
                       kMaxRangesPerRead);
   }
-  for (const auto& range : request.ranges())
-    RETURN_IF_ERROR(validate_range_below(range.begin(), range.end(), limit_key));
+  for (const auto& range : request.ranges()) {
+    const bool is_public = is_ownership_range(range.begin(), range.end());
+    RETURN_IF_ERROR(validate_range_below(range.begin(), range.end(), is_public ? kKeySpaceEnd : limit_key));
+  }
   return {};
 }
 
@@ -246,6 +255,7 @@ Result<void> validate_commit_request(const proto::CommitRequest& request, Role r
                       required_role == Role::admin ? "admin" : "read-write");
   }
   RETURN_IF_ERROR(validate_annotation(request.annotation()));
+  RETURN_IF_ERROR(validate_ownership_request(request));
   if (request.kind() == Request::ADMIN) {
     const std::size_t row_bytes = request.admin().has_restore() ? request.mutations().size() : 0;
     // A node changes `id`, so the limit must not depend on it: the leader closes a connection for an invalid request.
@@ -256,7 +266,8 @@ Result<void> validate_commit_request(const proto::CommitRequest& request, Role r
     return request.admin().has_restore() ? validate_restore(request) : Result<void>();
   }
   if (request.has_admin()) return make_error(ErrorCode::protocol_error, "the field admin requires the kind ADMIN");
-  if (request.kind() != Request::VALIDATE && request.kind() != Request::OPEN_SESSION) {
+  if (is_lease_request(request.kind())) return {};
+  if (request.kind() != Request::VALIDATE && !is_session_opening(request.kind())) {
     RETURN_IF_ERROR(validate_sequences(request));
   }
   if (request.kind() != Request::VALIDATE || !request.client_id().empty() || request.generation() != 0) {

@@ -57,6 +57,8 @@ Result<void> validate_key(std::string_view key);
 Result<void> validate_range(std::string_view begin, std::string_view end);
 // Also accepts the key of one generation row.
 Result<void> validate_watched_range(std::string_view begin, std::string_view end);
+// Also accepts a part of the session index of owner leases.
+Result<void> validate_subscribed_range(std::string_view begin, std::string_view end);
 Result<void> validate_mutation(const Mutation& mutation);
 Result<void> validate_client_id(std::string_view client_id);
 Result<void> validate_annotation(std::string_view annotation);

@@ -21,7 +21,8 @@ ClientPreloader::ClientPreloader(EventLoop& loop, RowReader& rows, const LeaderO
       is_replay_behind_(std::move(is_replay_behind)),
       remaining_row_count_(options.max_cached_clients),
       remaining_range_(get_prefix_range(std::string(kClientRecordPrefix))),
-      read_timer_(loop.create_timer([this] { read_rows(); })) {
+      read_timer_(loop.create_timer([this] { read_rows(); })),
+      lease_loader_(loop, rows, resolver, base, /*handle_loaded=*/{}) {
   read_timer_->start(options.client_preload_delay);
 }
 

@@ -6,6 +6,7 @@
 #include "leader/leader_options.h"
 #include "leader/outcomes/client_cache.h"
 #include "leader/outcomes/scoped_reader.h"
+#include "leader/ownership/lease_loader.h"
 #include "leader/pipeline/resolver.h"
 #include "runtime/event_loop.h"
 
@@ -32,6 +33,7 @@ class ClientPreloader {
   std::size_t remaining_row_count_;
   KeyRange remaining_range_;
   std::unique_ptr<Timer> read_timer_;
+  LeaseLoader lease_loader_;  // The lease table is small, and is read without the delay.
 };
 
 }  // namespace tillerkv

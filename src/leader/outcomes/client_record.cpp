@@ -8,7 +8,10 @@ namespace {
 // The sections that a row contains.
 constexpr std::uint64_t kSessionFlag = 1;
 constexpr std::uint64_t kCallerOutcomesFlag = 2;
-constexpr std::size_t kMaxHeaderBytes = 6 * kMaxVarintBytes;
+constexpr std::uint64_t kOwnerFlag = 4;
+// It has no section.
+constexpr std::uint64_t kReleasedFlag = 8;
+constexpr std::size_t kMaxHeaderBytes = 8 * kMaxVarintBytes;
 
 }  // namespace
 
@@ -24,7 +27,7 @@ Result<ClientRecord> ClientRecord::decode_row(std::string_view row) {
     reader.read_varint();  // The session's first sequence.
     record->caller_outcomes_.read_version_1_fields(reader);
   } else if (const std::uint64_t flags = reader.read_varint();
-             format_version == kClientRowFormatVersion && flags <= (kSessionFlag | kCallerOutcomesFlag)) {
+             format_version == kClientRowFormatVersion && flags < 2 * kReleasedFlag) {
     if ((flags & kSessionFlag) != 0) {
       record->generation_ = reader.read_varint();
       record->session_token_ = reader.read_fixed64();
@@ -33,6 +36,11 @@ Result<ClientRecord> ClientRecord::decode_row(std::string_view row) {
       record->session_outcomes_.read_fields(reader, record->generation_);
     }
     if ((flags & kCallerOutcomesFlag) != 0) record->caller_outcomes_.read_fields(reader, record->generation_);
+    if ((flags & kOwnerFlag) != 0) {
+      record->lease_id_ = reader.read_varint();
+      record->owner_version_ = reader.read_varint();
+    }
+    record->is_released_ = (flags & kReleasedFlag) != 0;
   } else {
     reader.invalidate();
   }
@@ -50,7 +58,8 @@ std::string_view ClientRecord::encode_row(std::string& buffer) const {
   if (buffer.size() < max_size) buffer.resize(max_size);
   const bool has_caller_outcomes = !caller_outcomes_.is_unused();
   char* end = write_varint(buffer.data(), kClientRowFormatVersion);
-  end = write_varint(end, (generation_ != 0 ? kSessionFlag : 0) | (has_caller_outcomes ? kCallerOutcomesFlag : 0));
+  end = write_varint(end, (generation_ != 0 ? kSessionFlag : 0) | (has_caller_outcomes ? kCallerOutcomesFlag : 0) |
+                              (owner_version_ != 0 ? kOwnerFlag : 0) | (is_released_ ? kReleasedFlag : 0));
   if (generation_ != 0) {
     end = write_varint(end, generation_);
     std::memcpy(end, &session_token_, sizeof(session_token_));
@@ -59,6 +68,7 @@ std::string_view ClientRecord::encode_row(std::string& buffer) const {
     end = session_outcomes_.write_fields(end, generation_);
   }
   if (has_caller_outcomes) end = caller_outcomes_.write_fields(end, generation_);
+  if (owner_version_ != 0) end = write_varint(write_varint(end, lease_id_), owner_version_);
   return {buffer.data(), end};
 }
 
@@ -90,6 +100,16 @@ void ClientRecord::open_session(std::string_view client_id, std::uint64_t sessio
       1;
   session_token_ = session_token;
   ++generation_;
+  is_released_ = false;
+}
+
+void ClientRecord::set_owner(std::uint64_t lease_id, Version version) {
+  if (std::exchange(lease_id_, lease_id) != 0 || lease_id != 0) owner_version_ = version;
+}
+
+void ClientRecord::release_session(Version version) {
+  set_owner(0, version);
+  is_released_ = true;
 }
 
 }  // namespace tillerkv

@@ -32,6 +32,10 @@ class ClientRecord {
   // The session starts above `sequence_floor`, which is below kMaxSessionSequence.
   void open_session(std::string_view client_id, std::uint64_t session_token, std::string& mutations,
                     std::uint64_t sequence_floor = 0);
+  // Call after open_session. `lease_id` is 0 for a session without an owner lease, and `version` is in the open batch.
+  void set_owner(std::uint64_t lease_id, Version version);
+  // Removes the owner, and fences the newest session.
+  void release_session(Version version);
   // Keeps later sessions more than kSessionSequenceGap above `sequence`. Requires is_assignable(sequence).
   void record_sequence(std::uint64_t sequence) { recorded_sequence_ = std::max(recorded_sequence_, sequence); }
 
@@ -39,6 +43,11 @@ class ClientRecord {
   bool is_assignable(std::uint64_t sequence) const { return sequence <= get_session_end(); }
   std::uint64_t get_generation() const { return generation_; }
   std::uint64_t get_session_token() const { return session_token_; }
+  // The owner lease of the newest session, which may have ended; 0 if there is none.
+  std::uint64_t get_lease_id() const { return lease_id_; }
+  // In the batch that last claimed the client ID or removed its owner; 0 if it has never had one.
+  Version get_owner_version() const { return owner_version_; }
+  bool is_released() const { return is_released_; }
   // Of the newest session.
   std::uint64_t get_first_sequence() const { return first_sequence_; }
   // The highest of both ranges; 0 if none has committed.
@@ -51,6 +60,9 @@ class ClientRecord {
  private:
   std::uint64_t generation_ = 0;
   std::uint64_t session_token_ = 0;
+  std::uint64_t lease_id_ = 0;
+  Version owner_version_ = 0;
+  bool is_released_ = false;
   // Both are kSessionSequenceBase until a session is opened.
   std::uint64_t first_sequence_ = kSessionSequenceBase;
   std::uint64_t recorded_sequence_ = kSessionSequenceBase;

@@ -45,6 +45,11 @@ CommitPipeline::CommitPipeline(EventLoop& loop, FencedLog& log, RowReader& rows,
       commit_point_(commit_point),
       history_origin_(loop.get_time() - std::chrono::milliseconds(resolver.get_last_replayed().history_time_ms)),
       loader_(loop, rows, resolver, commit_point_, [this] { schedule_batch(); }),
+      lease_loader_(loop, rows, resolver, commit_point,
+                    [this] {
+                      std::vector<PendingRequest> requests = std::exchange(lease_table_requests_, {});
+                      release_checked_requests(requests);
+                    }),
       batch_timer_(loop.create_timer([this] { form_batches(); })),
       history_timer_(loop.create_timer([this] { advance_history_time(); })) {
   history_timer_->start(kHistoryTimeInterval);
@@ -67,7 +72,30 @@ void CommitPipeline::advance_history_time() {
   schedule_batch();
 }
 
+void CommitPipeline::advance_contact_clock(const ContactClock::Step& step) {
+  lease_expiry_.advance_clock(step);
+  if (lease_expiry_.has_expired_leases()) schedule_batch();
+}
+
+void CommitPipeline::end_expired_leases() {
+  while (resolver_.get_batch_bytes() < options_.max_batch_bytes) {
+    const std::optional<std::uint64_t> lease_id = lease_expiry_.take_expired_lease();
+    if (!lease_id) return;
+    const LeaseTable::Lease& lease = *resolver_.get_leases().find_lease(*lease_id);
+    count_probe("owner_lease_expired");
+    LOG_INFO("owner lease {}, named {}, has expired with {} sessions", *lease_id, quote_key(lease.row.name()),
+             lease.session_count);
+    ++expired_lease_count_;
+    resolver_.end_lease(*lease_id);
+  }
+}
+
 void CommitPipeline::submit_request(PendingRequest&& pending) {
+  if (pending.request.kind == Request::RENEW_LEASE) {
+    lease_expiry_.renew_lease(pending.request.ownership->token(), loop_.get_time());
+    HeldReply held{pending.origin, {.id = pending.request.id}};
+    return release_reply(held);
+  }
   ++request_count_;
   const bool is_validation = is_plain_validation(pending.request);
   if (is_validation && !read_checks_.should_hold_request(pending)) return validate_reads(pending);
@@ -91,7 +119,7 @@ void CommitPipeline::submit_request(PendingRequest&& pending) {
   ++waiting_count_;
   waiting_bytes_ += pending.count_bytes();
   if (is_validation) return read_checks_.hold_request(std::move(pending));
-  queue_.push_back(std::move(pending));
+  if (!activations_.try_hold_request(pending)) queue_.push_back(std::move(pending));
   schedule_batch();
 }
 
@@ -155,6 +183,7 @@ void CommitPipeline::form_batches() {
       execute_admin(pending.request, reply);
       replies.emplace_back(pending.origin, make_pending_reply(pending.request, reply));
     }
+    end_expired_leases();
     const conflict::Work work_limit =
         index.get_total_work() + kMaxConflictStepsPerBatch * (options_.conflict_step_duration / 1ns);
     for (std::size_t count = 0;
@@ -163,7 +192,7 @@ void CommitPipeline::form_batches() {
       if (index.has_backlog() || index.get_total_work() >= work_limit) break;
     }
 
-    if (resolver_.get_batch_bytes() > 0 || std::exchange(needs_batch_, false)) {
+    if (std::exchange(needs_batch_, false) || resolver_.get_batch_bytes() > 0) {
       const Instant now = loop_.get_time();
       const std::uint64_t history_time_ms = to_milliseconds(now - history_origin_);
       const Resolver::Batch batch = resolver_.seal_batch(history_time_ms);
@@ -197,6 +226,7 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
     loaded_request_count_ = requests.size();
     loaded_client_ = std::move(*client);
   }
+  if (loaded_request_count_ == 0) activations_.release_requests(queue_);
   if (queue_.empty()) return false;
   if (loaded_request_count_ > 0) --loaded_request_count_;
   prefetcher_.prefetch_requests();
@@ -214,9 +244,13 @@ bool CommitPipeline::decide_next_request(std::vector<HeldReply>& replies) {
     return true;
   } else if (auto missing =
                  resolver_.decide_request(request, has_outcomes ? &*loaded_client_.outcomes : nullptr, reply)) {
-    loader_.load_client(std::move(pending), *missing);
+    missing->is_lease_table ? lease_table_requests_.push_back(std::move(pending))
+                            : loader_.load_client(std::move(pending), *missing);
     return true;
   }
+  // Also for a rejection, which a deposed leader would derive from obsolete leases.
+  needs_batch_ |= request.ownership != nullptr;
+  if (request.kind == Request::OPEN_LEASE) lease_expiry_.renew_lease(request.ownership->token(), loop_.get_time());
 
   if (pending.arrival_time != Instant()) queue_latency_.add_duration(loop_.get_time() - pending.arrival_time);
   --waiting_count_;
@@ -289,7 +323,7 @@ void CommitPipeline::handle_commit() {
     batches_.pop_front();
   }
   loader_.schedule_reads();
-  if (waiting_count_ > 0 || !membership_requests_.empty()) schedule_batch();
+  if (waiting_count_ > 0 || !membership_requests_.empty() || lease_expiry_.has_expired_leases()) schedule_batch();
 }
 
 void CommitPipeline::handle_confirmation(std::uint64_t round) {
@@ -325,6 +359,8 @@ void CommitPipeline::describe_pipeline(proto::NodeStatus& status) const {
   counters["leader_commits_total"] = commit_count_;
   counters["leader_reservations_total"] = reservations_.get_grant_count();
   counters["leader_throttle_waits_total"] = throttle_count_;
+  counters["leader_owner_leases"] = resolver_.get_leases().get_live_ids().size();
+  counters["leader_expired_owner_leases_total"] = expired_lease_count_;
   counters["leader_waiting_requests"] = waiting_count_;
   counters["leader_batches_in_flight"] = batches_.size();
   for (const auto& [code, count] : rejection_counts_) {

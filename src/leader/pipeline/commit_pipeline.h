@@ -5,6 +5,9 @@
 #include <memory>
 
 #include "leader/outcomes/client_loader.h"
+#include "leader/ownership/lease_expiry.h"
+#include "leader/ownership/lease_loader.h"
+#include "leader/pipeline/activation_queue.h"
 #include "leader/pipeline/append_window.h"
 #include "leader/pipeline/hot_keys.h"
 #include "leader/pipeline/read_check_queue.h"
@@ -31,15 +34,19 @@ class CommitPipeline {
                  const LeaderOptions& options, Resolver& resolver, const CommitPoint& commit_point,
                  ReplySender send_reply);
 
-  // `pending.request` is valid. Never sends a reply from inside this call, except `overloaded`.
+  // `pending.request` is valid. Never sends a reply from inside this call, except `overloaded` and that to a renewal.
   void submit_request(PendingRequest&& pending);
   void handle_commit();
   void handle_confirmation(std::uint64_t round);
+  void advance_contact_clock(const ContactClock::Step& step);
   // Forms no further batch.
   void stop_batches() { is_stopped_ = true; }
 
   bool has_batches_in_flight() const { return !batches_.empty(); }
-  const std::string& get_unreadable_key() const { return loader_.get_unreadable_key(); }
+  const std::string& get_unreadable_key() const {
+    return loader_.get_unreadable_key().empty() && !lease_table_requests_.empty() ? lease_loader_.get_unreadable_key()
+                                                                                  : loader_.get_unreadable_key();
+  }
   void describe_pipeline(proto::NodeStatus& status) const;
 
  private:
@@ -61,6 +68,7 @@ class CommitPipeline {
   void form_batches();
   bool can_form_batch() const;
   void advance_history_time();
+  void end_expired_leases();
   // Returns false if no request is waiting.
   bool decide_next_request(std::vector<HeldReply>& replies);
   // Takes `pending` and returns true if it cannot be decided yet.
@@ -86,13 +94,17 @@ class CommitPipeline {
 
   std::deque<PendingRequest> membership_requests_;  // They do not wait behind queue_.
   std::deque<PendingRequest> queue_;
+  ActivationQueue activations_;
   RequestPrefetcher prefetcher_{queue_, resolver_};
-  // Of the requests in the queue, the loader, the reservations and the read checks.
+  // Of the requests in the queues, the loaders, the reservations and the read checks.
   std::size_t waiting_count_ = 0;
   std::size_t waiting_bytes_ = 0;
   ClientLoader loader_;
-  ClientLoader::LoadedClient loaded_client_;  // The last one that was taken; its requests have moved to queue_.
-  std::size_t loaded_request_count_ = 0;      // The next one is taken after this many requests.
+  ClientLoader::LoadedClient loaded_client_;          // The last one that was taken; its requests have moved to queue_.
+  std::size_t loaded_request_count_ = 0;              // The next one is taken after this many requests.
+  std::vector<PendingRequest> lease_table_requests_;  // They wait for lease_loader_.
+  LeaseLoader lease_loader_;
+  LeaseExpiry lease_expiry_{resolver_.get_leases(), loop_.get_time()};
   Reservations reservations_{queue_};
   std::unique_ptr<Timer> reservation_timer_ = loop_.create_timer([this] { expire_reservations(); });
   ReadCheckQueue read_checks_{loop_, resolver_, options_,
@@ -110,6 +122,7 @@ class CommitPipeline {
   std::uint64_t batch_count_ = 0;
   std::uint64_t commit_count_ = 0;
   std::uint64_t throttle_count_ = 0;
+  std::uint64_t expired_lease_count_ = 0;
   std::map<ErrorCode, std::uint64_t> rejection_counts_;
 };
 

@@ -40,6 +40,7 @@ RequestView view_request(const proto::CommitRequest& request) {
                    .read_groups = request.read_groups(),
                    .annotation = request.annotation(),
                    .admin = request.kind() == proto::CommitRequest::ADMIN ? &request.admin() : nullptr,
+                   .ownership = request.has_ownership() ? &request.ownership() : nullptr,
                    .mutation_hash = XXH3_64bits(request.mutations().data(), request.mutations().size())};
   view.needs_conflict_version = request.needs_conflict_version();
   view.is_pipelined = request.is_pipelined();
@@ -87,7 +88,7 @@ PendingRequest RequestPacker::pack_request(proto::CommitRequest& request) {
 
 PendingReply make_pending_reply(const RequestView& request, proto::CommitReply& reply) {
   PendingReply pending{.id = request.id, .version = reply.version()};
-  if (reply.has_error() || reply.generation() != 0) {
+  if (reply.has_error() || reply.generation() != 0 || request.ownership != nullptr) {
     pending.other_fields = std::make_unique<proto::CommitReply>(std::move(reply));
   }
   return pending;

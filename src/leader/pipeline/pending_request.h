@@ -40,6 +40,7 @@ struct RequestView {
   std::string_view read_groups;
   std::string_view annotation;
   const proto::AdminRequest* admin = nullptr;  // Set for the kind ADMIN.
+  const proto::OwnershipRequest* ownership = nullptr;
 
   // Derived from `mutations`.
   std::uint64_t mutation_hash = 0;

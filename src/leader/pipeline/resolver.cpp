@@ -3,6 +3,7 @@
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "leader/outcomes/outcome_reply.h"
+#include "leader/ownership/ownership_rules.h"
 
 namespace tillerkv {
 namespace {
@@ -21,9 +22,13 @@ void set_error(proto::CommitReply& reply, ErrorCode code, fmt::format_string<Arg
   encode_error(format_error(code, format, std::forward<Args>(args)...), *reply.mutable_error());
 }
 
-// Returns false, and sets the error, unless the request belongs to the client's newest session.
-bool check_generation(const RequestView& request, const ClientRecord& record, proto::CommitReply& reply) {
-  if (request.generation == record.get_generation()) return true;
+// Returns false, and sets the error, unless the request belongs to the client's newest session, and nothing has fenced
+// that.
+bool check_generation(const RequestView& request, const ClientRecord& record, const LeaseTable& leases,
+                      proto::CommitReply& reply) {
+  if (request.generation == record.get_generation()) {
+    return record.get_owner_version() == 0 || check_session_owner(request, record, leases, reply);
+  }
   describe_fence(request, record.get_generation(), reply);
   return false;
 }
@@ -81,15 +86,17 @@ void Resolver::replay_record(const LogRecord& record, bool is_committed) {
   record.visit_entries([&](Version version, std::string_view mutations) {
     last_write_version_ = version;
     if (!is_system_entry(mutations)) return conflict_index_.add_writes(mutations, std::max(version, min_index_version));
-    cache_client_rows(mutations, version);
+    cache_system_rows(mutations, version);
     if (!is_committed) uncommitted_rows_.emplace_back(header.last_version, std::string(mutations));
   });
+  leases_.set_committed_version(durable_version_);
   advance_history(header.last_version, header.history_time_ms);
 }
 
 void Resolver::set_committed_version(Version version) {
   durable_version_ = version;
   committed_version_ = std::max(committed_version_, version);
+  leases_.set_committed_version(version);
   while (!uncommitted_rows_.empty() && uncommitted_rows_.front().version <= version) uncommitted_rows_.pop_front();
 }
 
@@ -98,6 +105,7 @@ void Resolver::set_committed_version(Version version) {
 void Resolver::roll_back(const CommitPoint& point) {
   CHECK_EQ(point.version, durable_version_);
   CHECK_EQ(get_batch_bytes(), 0U);
+  leases_.roll_back();
   for (const UncommittedRows& rows : std::exchange(uncommitted_rows_, {})) {
     visit_mutations(rows.system_mutations, [&](const Mutation& mutation) {
       if (!mutation.key.starts_with(kClientRecordPrefix) || !is_safeguard_enabled("roll_back_outcomes")) return;
@@ -120,17 +128,21 @@ bool Resolver::is_rolled_back(Version version) const {
   });
 }
 
-void Resolver::cache_client_rows(std::string_view mutations, Version write_version) {
+void Resolver::cache_system_rows(std::string_view mutations, Version write_version) {
   visit_mutations(mutations, [&](const Mutation& mutation) {
-    if (!mutation.key.starts_with(kClientRecordPrefix)) return;
-    add_client_row(mutation.key.substr(kClientRecordPrefix.size()), {mutation.operand, write_version});
+    if (mutation.key.starts_with(kClientRecordPrefix)) {
+      add_client_row(mutation.key.substr(kClientRecordPrefix.size()), {mutation.operand, write_version});
+    } else if (mutation.key.starts_with(kLeaseTablePrefix)) {
+      leases_.replay_mutation(mutation, write_version);
+    }
   });
 }
 
 void Resolver::restore_rows(std::string_view mutations) {
   if (is_system_entry(mutations)) {
-    system_mutations_ += mutations;
-    cache_client_rows(mutations, sealed_version_ + 1);
+    const std::string restored = end_restored_leases(mutations);
+    system_mutations_ += restored;
+    cache_system_rows(restored, sealed_version_ + 1);
   } else {
     commit_mutations({.mutations = mutations});
   }
@@ -147,6 +159,13 @@ void Resolver::add_client_row(std::string_view client_id, const ClientCache::Ent
 
 std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView& request, LoadedOutcomes* loaded,
                                                               proto::CommitReply& reply) {
+  if (request.ownership != nullptr) {
+    if (!leases_.is_loaded()) return MissingRows{.is_lease_table = true};
+    if (is_lease_request(request.kind)) {
+      decide_lease_change(request, ++assigned_version_, leases_, system_mutations_, reply);
+      return std::nullopt;
+    }
+  }
   const std::string_view client_id = request.client_id;
   const std::optional<ClientCache::Entry> entry = client_cache_.find_entry(client_id);
   if (!entry) return MissingRows{};
@@ -155,6 +174,7 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
     encode_error(record.error(), *reply.mutable_error());
     return std::nullopt;
   }
+  if (record->get_lease_id() != 0 && !leases_.is_loaded()) return MissingRows{.is_lease_table = true};
 
   bool is_changed = false;
   // Only a deposed leader, or a caller's mistake, explains such a request.
@@ -178,10 +198,11 @@ std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView&
       is_changed = true;
       break;
     case Request::OPEN_SESSION:
+    case Request::OPEN_SESSION_IN_BULK:
       is_changed = open_session(request, client_cache_.get_write_version_bound(*entry), *record, reply);
       break;
     default:
-      check_generation(request, *record, reply);
+      check_generation(request, *record, leases_, reply);
       break;
   }
   // The run of discarded sequences may later move to an overflow row.
@@ -230,7 +251,7 @@ bool Resolver::decide_sequence(const RequestView& request, LoadedOutcomes* loade
   }
 
   if (request.kind == Request::COMMIT && (request.generation != 0 || !is_safeguard_enabled("sessionless_abort")) &&
-      !check_generation(request, record, reply)) {
+      !check_generation(request, record, leases_, reply)) {
     return false;
   }
   if (!record.is_assignable(request.sequence) && is_foreign_sequence(request.sequence, record)) {
@@ -280,21 +301,34 @@ void Resolver::acknowledge_outcomes(const RequestView& request, ClientRecord& re
     if (request.generation == record.get_generation() && record.is_assignable(request.sequence)) {
       record.record_sequence(request.sequence);
     }
+    if (request.ownership != nullptr && can_release_session(request, record, leases_)) {
+      count_probe("session_released");
+      record.release_session(sealed_version_ + 1);
+      record_owner_change(request.client_id, request.ownership->lease_id(), record);
+    }
   }
+}
+
+void Resolver::record_owner_change(std::string_view client_id, std::uint64_t old_lease_id, const ClientRecord& record) {
+  append_mutation(system_mutations_, {MutationType::set, key_buffer_.assign(kGenerationRowPrefix) += client_id,
+                                      encode_generation_row(record.get_generation(), record.get_lease_id())});
+  leases_.move_session(client_id, record.get_generation(), old_lease_id, record.get_lease_id(), system_mutations_);
 }
 
 bool Resolver::open_session(const RequestView& request, Version write_version, ClientRecord& record,
                             proto::CommitReply& reply) {
+  const bool is_claim = request.ownership != nullptr;
+  if (is_claim && !check_claim(request, record, leases_, reply)) return false;
   const bool is_repeated =
       record.get_generation() > request.generation && record.get_session_token() == request.session_token;
   // Opening is conditional, so that a delayed copy cannot fence a session that was opened after it.
-  const bool is_opened = !is_repeated && (request.generation == record.get_generation() ||
+  const bool is_opened = !is_repeated && (is_claim || request.generation == record.get_generation() ||
                                           (request.snapshot_version != 0 && write_version <= request.snapshot_version));
   if (is_opened) {
     record.open_session(request.client_id, request.session_token, system_mutations_, session_sequence_floor_);
-    append_mutation(system_mutations_,
-                    {MutationType::set, key_buffer_.assign(kGenerationRowPrefix) += request.client_id,
-                     encode_generation_row(record.get_generation())});
+    const std::uint64_t old_lease_id = record.get_lease_id();
+    record.set_owner(is_claim ? request.ownership->lease_id() : 0, sealed_version_ + 1);
+    record_owner_change(request.client_id, old_lease_id, record);
   }
   if (!is_opened && !is_repeated) {
     set_error(reply, ErrorCode::conflict, "the session generation is {}", record.get_generation());
@@ -396,6 +430,7 @@ Resolver::Batch Resolver::seal_batch(std::uint64_t history_time_ms) {
   for (const std::string& client_id : std::exchange(deferred_client_ids_, {})) {
     write_client_row(client_id, client_cache_.find_entry(client_id)->row);
   }
+  leases_.finish_batch(sealed_version_ + 1, system_mutations_);
   // The system rows share the version of the batch's last commit.
   sealed_version_ = assigned_version_ = std::max(assigned_version_, sealed_version_ + 1);
   if (const std::size_t bytes = system_mutations_.size(); bytes > 0) {

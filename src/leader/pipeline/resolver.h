@@ -13,6 +13,7 @@
 #include "leader/leader_options.h"
 #include "leader/outcomes/client_cache.h"
 #include "leader/outcomes/client_record.h"
+#include "leader/ownership/lease_table.h"
 #include "leader/pipeline/pending_request.h"
 #include "protocol/log_record.h"
 
@@ -27,6 +28,7 @@ class Resolver {
   struct MissingRows {
     // The cached client row, if only the overflow row is missing. Valid until the resolver changes.
     std::optional<ClientCache::Entry> entry;
+    bool is_lease_table = false;  // Only the LeaseTable is missing.
   };
 
   // What the rows of one client ID hold for some of its sequences, as OutcomeSet::find_outcome returns it.
@@ -55,8 +57,8 @@ class Resolver {
   // or with those of another replica, they could make a decided sequence look undecided.
   bool is_from_later_epoch(const CommitPoint& point) const { return point.epoch > last_replayed_.epoch; }
 
-  // Decides `request`, which is valid and has a client ID, into the open batch. `reply` may be released once every
-  // batch up to and including the open one is committed. Changes nothing if rows are missing.
+  // Decides `request`, which is valid and has a client ID or changes an owner lease, into the open batch. `reply` may
+  // be released once every batch up to and including the open one is committed. Changes nothing if rows are missing.
   // `loaded` is null, or has been passed with every request of this client since it was read. It is kept current.
   std::optional<MissingRows> decide_request(const RequestView& request, LoadedOutcomes* loaded,
                                             proto::CommitReply& reply);
@@ -66,6 +68,8 @@ class Resolver {
   // Returns what check_reads would now search for. That is nothing if the client's row is missing, or if a group is
   // rejected without a search.
   ReadGroups resolve_read_groups(const RequestView& request) const;
+  // Ends the live lease `lease_id` in the open batch.
+  void end_lease(std::uint64_t lease_id) { leases_.end_lease(lease_id, ++assigned_version_, system_mutations_); }
   void add_client_row(std::string_view client_id, const ClientCache::Entry& entry);
 
   // True unless it is certain that no row is written after `version`, by the open batch included.
@@ -90,6 +94,7 @@ class Resolver {
 
   ConflictIndex& get_conflict_index() { return conflict_index_; }
   const ConflictIndex& get_conflict_index() const { return conflict_index_; }
+  LeaseTable& get_leases() { return leases_; }
   ClientCache& get_client_cache() { return client_cache_; }
   const ClientCache& get_client_cache() const { return client_cache_; }
 
@@ -113,17 +118,19 @@ class Resolver {
                        proto::CommitReply& reply);
   // The record has not changed after `write_version`.
   bool open_session(const RequestView& request, Version write_version, ClientRecord& record, proto::CommitReply& reply);
+  void record_owner_change(std::string_view client_id, std::uint64_t old_lease_id, const ClientRecord& record);
 
   bool check_read_group(const RequestView& request, const ReadGroup& group, proto::CommitReply& reply) const;
   void write_client_row(std::string_view client_id, std::string_view row);
   void acknowledge_outcomes(const RequestView& request, ClientRecord& record, proto::CommitReply& reply);
   Version commit_mutations(const RequestView& request);
   void log_system_mutations();
-  void cache_client_rows(std::string_view mutations, Version write_version);
+  void cache_system_rows(std::string_view mutations, Version write_version);
   void advance_history(Version version, std::uint64_t history_time_ms);
 
   ConflictIndex conflict_index_;
   ClientCache client_cache_;
+  LeaseTable leases_;
   VersionTimeline timeline_;
   RecordHeader last_replayed_;
   Version committed_version_;

@@ -65,6 +65,10 @@ void PeerService::handle_input(ChannelId id, PeerCodec::Input& input) {
   peer.input_age = 0;
   if (auto* report = std::get_if<proto::PeerReport>(&input)) {
     peer.report = std::move(*report);
+    if (CommitPipeline* pipeline = candidacy_.get_pipeline()) {
+      const auto step = contact_clock_.record_report(peer.address, loop_.get_time());
+      if (step) pipeline->advance_contact_clock(*step);
+    }
   } else if (auto* demand = std::get_if<proto::CreditDemand>(&input)) {
     peer.demand = std::move(*demand);
     peer.demand_age = 0;
@@ -207,6 +211,8 @@ void PeerService::handle_tick() {
   const CommitPipeline* pipeline = candidacy_.get_pipeline();
   history_.add_sample(now,
                       (pipeline ? candidacy_.get_commit_point() : store_.get_log_reader().get_commit_point()).version);
+  contact_clock_.handle_tick(store_.get_node_registry().get_node_addresses().size(),
+                             !pipeline && relay_announcement_.epoch() != 0, now);
   key_probe_.probe_key(relay_announcement_.unreadable_key(), store_.get_log_reader().get_commit_point());
   // The leader reports to itself too, because its node adds the commits that it holds.
   send_report_(create_report());

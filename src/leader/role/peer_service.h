@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "leader/ownership/contact_clock.h"
 #include "leader/pipeline/peer_codec.h"
 #include "leader/role/candidacy.h"
 #include "leader/role/key_probe.h"
@@ -90,6 +91,7 @@ class PeerService {
   std::uint64_t unwritable_tick_count_ = 0;
   KeyProbe key_probe_{store_.get_row_reader()};
   CommitHistory history_;
+  ContactClock contact_clock_;
   LeaderFitness fitness_{history_};
   Instant tick_time_;         // When the next tick is due.
   Duration tick_lateness_{};  // Smoothed.

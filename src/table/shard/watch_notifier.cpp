@@ -3,6 +3,7 @@
 #include <array>
 
 #include "common/test_hooks.h"
+#include "protocol/ownership_rows.h"
 #include "protocol/validation.h"
 
 namespace tillerkv {
@@ -98,7 +99,9 @@ void WatchNotifier::match_write(Version version, const Mutation& mutation, const
   const bool is_range = mutation.type == MutationType::clear_range;
   if (is_range && mutation.key >= mutation.operand) return;
   const std::string_view end = is_range ? mutation.operand : "";
-  if (!mutation.key.starts_with(kSystemKeyBegin)) subscriptions_.add_write(version, mutation, end);
+  if (!mutation.key.starts_with(kSystemKeyBegin) || mutation.key.starts_with(kSessionIndexPrefix)) {
+    subscriptions_.add_write(version, mutation, end);
+  }
   if (!index_.is_empty()) end_watches(mutation.key, end, point);
 }
 

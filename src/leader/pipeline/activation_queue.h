@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+
+#include "leader/pipeline/pending_request.h"
+#include "protocol/activation.h"
+
+namespace tillerkv {
+
+// The requests that open and close sessions and owner leases. They get the capacity that commits leave, and at least a
+// fifth of the decisions.
+class ActivationQueue {
+ public:
+  // Takes `pending` and returns true if it is such a request.
+  bool try_hold_request(PendingRequest& pending) {
+    const Activation activation = classify_activation(pending.request.kind, pending.request.generation != 0);
+    if (activation == Activation::none) return false;
+    (activation == Activation::urgent ? urgent_requests_ : bulk_requests_).push_back(std::move(pending));
+    return true;
+  }
+
+  // Call before each decision. Moves a group of requests to the front of `queue` if it is their turn.
+  void release_requests(std::deque<PendingRequest>& queue) {
+    if (urgent_requests_.empty() && bulk_requests_.empty()) return;
+    if (++decision_count_ < kShareDivisor * kGroupSize && !queue.empty()) return;
+    decision_count_ = 0;
+    std::ptrdiff_t moved_count = 0;
+    for (std::deque<PendingRequest>* requests : {&urgent_requests_, &bulk_requests_}) {
+      const auto end = requests->begin() + std::min(kGroupSize - moved_count, std::ssize(*requests));
+      if (end == requests->begin()) continue;
+      queue.insert(queue.begin() + moved_count, std::move_iterator(requests->begin()), std::move_iterator(end));
+      moved_count += end - requests->begin();
+      requests->erase(requests->begin(), end);
+    }
+  }
+
+ private:
+  // Large enough for RequestPrefetcher to work ahead.
+  static constexpr std::ptrdiff_t kGroupSize = 64;
+  static constexpr std::ptrdiff_t kShareDivisor = 5;
+
+  std::deque<PendingRequest> urgent_requests_;
+  std::deque<PendingRequest> bulk_requests_;
+  std::ptrdiff_t decision_count_ = 0;  // Since the last group was moved.
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,296 @@
+// The leader's rules for owner leases (I16).
+#include <gmock/gmock.h>
+
+#include "leader/pipeline/activation_queue.h"
+#include "protocol/validation.h"
+#include "tests/unit/leader/leader_fixture.h"
+#include "tillerkv/limits.h"
+
+namespace tillerkv {
+namespace {
+
+using Request = proto::CommitRequest;
+
+Request make_lease_opening(std::string name, std::uint64_t token, Version version) {
+  Request request;
+  request.set_kind(Request::OPEN_LEASE);
+  request.set_snapshot_version(version);
+  request.mutable_ownership()->set_name(std::move(name));
+  request.mutable_ownership()->set_token(token);
+  request.mutable_ownership()->set_ttl_ms(500);
+  return request;
+}
+
+class OwnershipTest : public LeaderFixture {
+ protected:
+  Version get_version() const { return database.get_commit_point().version; }
+  std::string_view execute(const Request& request) {
+    EXPECT_TRUE(validate_commit_request(request, Role::read_write));
+    return execute_request(*leader, request);
+  }
+  const proto::CommitReply& get_last_reply() const { return leader->replies.rbegin()->second; }
+  bool has_row(const std::string& key) const { return database.get_value(key, get_version()).has_value(); }
+
+  std::uint64_t open_lease(const Request& request) {
+    EXPECT_EQ(execute(request), "success");
+    return decode_lease_record(get_last_reply().lease_row()).value().id;
+  }
+  std::uint64_t open_lease(const char* name) { return open_lease(make_lease_opening(name, ++token, get_version())); }
+  void end_lease(std::uint64_t lease_id) {
+    Request request;
+    request.set_kind(Request::END_LEASE);
+    request.mutable_ownership()->set_lease_id(lease_id);
+    EXPECT_EQ(execute(request), "success");
+  }
+
+  Request make_claim(std::uint64_t lease_id, std::uint64_t expected_owner_id = 0) {
+    Request request = make_request(Request::OPEN_SESSION, 0);
+    request.set_session_token(++token);
+    request.set_snapshot_version(get_version());
+    request.mutable_ownership()->set_lease_id(lease_id);
+    request.mutable_ownership()->set_expected_owner_id(expected_owner_id);
+    return request;
+  }
+  static Request make_release(std::uint64_t lease_id) {
+    Request request = make_request(Request::ACKNOWLEDGE, kFirstSequence, 1);
+    request.mutable_ownership()->set_lease_id(lease_id);
+    return request;
+  }
+
+  static constexpr std::uint64_t kFirstSequence = kSessionSequenceBase + 1;
+  TestLeader* leader = &elect_leader();
+  std::uint64_t token = 100;
+};
+
+TEST_F(OwnershipTest, EndFencesNewCommitsAndKeepsStoredOutcomesAtColdLeader) {
+  const std::uint64_t lease_id = open_lease("first");
+  ASSERT_EQ(execute(make_claim(lease_id)), "success");
+  ASSERT_EQ(execute(make_request(Request::COMMIT, kFirstSequence, 1)), "success");
+  leader = &elect_leader();
+  ASSERT_EQ(execute(make_request(Request::COMMIT, kFirstSequence + 1, 1)), "success");
+
+  end_lease(lease_id);
+  leader = &elect_leader();
+
+  EXPECT_EQ(execute(make_request(Request::COMMIT, kFirstSequence + 2, 1)), "session_fenced");
+  EXPECT_EQ(execute(make_request(Request::COMMIT, kFirstSequence, 1)), "success");
+  EXPECT_EQ(execute(make_claim(lease_id)), "lease_ended");
+}
+
+TEST_F(OwnershipTest, OneOfTwoClaimsInOneBatchSucceeds) {
+  const std::uint64_t first_id = open_lease("first");
+  const std::uint64_t second_id = open_lease("second");
+
+  const std::uint64_t first_request = leader->submit_request(make_claim(first_id));
+  EXPECT_EQ(execute(make_claim(second_id)), "session_owned");
+
+  EXPECT_EQ(decode_lease_record(get_last_reply().lease_row())->name, "first");
+  EXPECT_EQ(get_reply_name(*leader, first_request), "success");
+  EXPECT_EQ(execute(make_claim(second_id, first_id)), "success");
+  EXPECT_FALSE(has_row(make_session_index_key(first_id, "shop")));
+  EXPECT_TRUE(has_row(make_session_index_key(second_id, "shop")));
+}
+
+TEST_F(OwnershipTest, CopyOfRefusedClaimFailsAfterEndOrReleaseOfOwner) {
+  const std::uint64_t first_id = open_lease("first");
+  const std::uint64_t second_id = open_lease("second");
+  for (const bool is_release : {true, false}) {
+    ASSERT_EQ(execute(make_claim(first_id)), "success");
+    const Request claim = make_claim(second_id);
+    ASSERT_EQ(execute(claim), "session_owned");
+
+    is_release ? static_cast<void>(execute(make_release(first_id))) : end_lease(first_id);
+    leader = &elect_leader();
+
+    EXPECT_EQ(execute(claim), "conflict");
+  }
+}
+
+TEST_F(OwnershipTest, ReleaseFencesItsSession) {
+  const std::uint64_t lease_id = open_lease("first");
+  const Request claim = make_claim(lease_id);
+  ASSERT_EQ(execute(claim), "success");
+
+  ASSERT_EQ(execute(make_release(lease_id)), "success");
+
+  EXPECT_FALSE(has_row(make_session_index_key(lease_id, "shop")));
+  EXPECT_EQ(execute(make_request(Request::COMMIT, kFirstSequence, 1)), "session_fenced");
+  EXPECT_EQ(execute(claim), "conflict");
+}
+
+TEST_F(OwnershipTest, EndedLeaseKeepsItsSessionUntilAnotherOpening) {
+  const std::uint64_t lease_id = open_lease("first");
+  ASSERT_EQ(execute(make_claim(lease_id)), "success");
+  end_lease(lease_id);
+
+  ASSERT_EQ(execute(make_release(lease_id)), "success");
+  EXPECT_TRUE(has_row(make_session_index_key(lease_id, "shop")));
+  EXPECT_TRUE(has_row(make_numbered_key(kLeaseRowPrefix, lease_id)));
+
+  leader = &elect_leader();
+  ASSERT_EQ(execute(make_request(Request::OPEN_SESSION, 0, 1)), "success");
+  EXPECT_FALSE(has_row(make_session_index_key(lease_id, "shop")));
+  EXPECT_FALSE(has_row(make_numbered_key(kLeaseRowPrefix, lease_id)));
+}
+
+TEST_F(OwnershipTest, CopyOfLeaseOpeningReturnsOriginalOrFails) {
+  const Request opening = make_lease_opening("engine", 1, get_version());
+  const std::uint64_t first_id = open_lease(opening);
+  EXPECT_EQ(open_lease(opening), first_id);
+
+  const std::uint64_t second_id = open_lease("engine");
+  EXPECT_GT(second_id, first_id);
+  EXPECT_EQ(execute(make_claim(first_id)), "lease_ended");
+  EXPECT_EQ(execute(opening), "conflict");
+
+  end_lease(second_id);
+  leader = &elect_leader();
+  EXPECT_EQ(execute(opening), "conflict");
+}
+
+TEST_F(OwnershipTest, DeposedLeaderRefusesNoClaim) {
+  const std::uint64_t first_id = open_lease("first");
+  const std::uint64_t second_id = open_lease("second");
+  ASSERT_EQ(execute(make_claim(first_id)), "success");
+  TestLeader& deposed = *std::exchange(leader, &elect_leader());
+  end_lease(first_id);
+
+  EXPECT_EQ(execute_request(deposed, make_claim(second_id)), "no reply");
+}
+
+TEST(OwnershipValidationTest, RefusesInvalidRequests) {
+  const Request opening = make_lease_opening("engine", 1, 0);
+  EXPECT_EQ(validate_commit_request(opening, Role::read_only).error().code, ErrorCode::permission_denied);
+  const auto get_code = [&](const std::function<void(Request&)>& modify) {
+    Request request = opening;
+    modify(request);
+    return validate_commit_request(request, Role::admin).error().code;
+  };
+  EXPECT_EQ(get_code([](Request& request) { request.clear_ownership(); }), ErrorCode::protocol_error);
+  EXPECT_EQ(get_code([](Request& request) { request.set_kind(Request::COMMIT); }), ErrorCode::protocol_error);
+  EXPECT_EQ(get_code([](Request& request) { request.mutable_ownership()->set_ttl_ms(1); }),
+            ErrorCode::invalid_argument);
+  EXPECT_EQ(
+      get_code([](Request& request) { request.mutable_ownership()->mutable_value()->resize(kMaxLeaseValueBytes + 1); }),
+      ErrorCode::too_large);
+}
+
+class LeaseTableTest : public testing::Test {
+ protected:
+  LeaseTableTest() { table.finish_load(); }
+
+  std::uint64_t open_lease(std::uint64_t token, Version version) {
+    return table.open_lease(make_lease_opening(std::to_string(token), token, 0).ownership(), version, mutations)
+        .row.id();
+  }
+  static void replay_mutations(LeaseTable& target, std::string_view packed, Version version) {
+    visit_mutations(packed, [&](const Mutation& mutation) {
+      if (mutation.key.starts_with(kLeaseTablePrefix)) target.replay_mutation(mutation, version);
+    });
+  }
+
+  LeaseTable table;
+  std::string mutations;
+};
+
+TEST_F(LeaseTableTest, RollbackUndoesOnlyUncommittedChanges) {
+  const std::uint64_t first_id = open_lease(1, 10);
+  table.set_committed_version(10);
+  open_lease(2, 11);
+  table.end_lease(first_id, 12, mutations);
+  table.finish_batch(12, mutations);
+
+  table.roll_back();
+
+  EXPECT_THAT(table.get_live_ids(), testing::ElementsAre(first_id));
+}
+
+TEST_F(LeaseTableTest, ReplayedRemovalOverridesOlderStoredRow) {
+  const std::uint64_t lease_id = open_lease(1, 10);
+  const std::string stored_row = table.find_lease(lease_id)->row.SerializeAsString();
+  mutations.clear();
+  table.end_lease(lease_id, 11, mutations);
+  table.finish_batch(11, mutations);
+
+  LeaseTable standby;
+  replay_mutations(standby, mutations, 11);
+  standby.set_committed_version(11);
+  standby.add_stored_row(make_numbered_key(kLeaseRowPrefix, lease_id), stored_row);
+  standby.finish_load();
+
+  EXPECT_EQ(standby.find_lease(lease_id), nullptr);
+}
+
+TEST_F(LeaseTableTest, RestoreEndsLeasesAndSkipsIds) {
+  const std::uint64_t lease_id = open_lease(1, 10);
+  table = LeaseTable();
+  table.finish_load();
+
+  replay_mutations(table, end_restored_leases(mutations), 20);
+
+  EXPECT_FALSE(table.find_lease(lease_id)->is_live());
+  EXPECT_GT(open_lease(2, 21), lease_id + 1'000'000'000);
+}
+
+class LeaseExpiryTest : public LeaseTableTest {
+ protected:
+  // The first `heard_count` of three nodes report. Returns whether the lease has expired.
+  bool run_reports(Duration duration, int heard_count) {
+    for (const Instant end = now + duration; now < end;) {
+      now += ContactClock::kReportInterval;
+      for (int index = 0; index < heard_count; ++index) {
+        if (const auto step = clock.record_report(std::to_string(index), now)) expiry.advance_clock(*step);
+      }
+    }
+    return expiry.take_expired_lease() == lease_id;
+  }
+  void SetUp() override { clock.handle_tick(3, /*reaches_leader=*/true, now); }
+
+  Instant now{48h};
+  const std::uint64_t lease_id = open_lease(1, 10);
+  ContactClock clock;
+  LeaseExpiry expiry{table, now};
+};
+
+TEST_F(LeaseExpiryTest, ExpiresOneTtlAfterLastRenewal) {
+  EXPECT_FALSE(run_reports(400ms, 2));
+  expiry.renew_lease(1, now);
+  EXPECT_FALSE(run_reports(400ms, 2));
+  EXPECT_TRUE(run_reports(100ms, 2));
+}
+
+TEST_F(LeaseExpiryTest, CountsOnlyStartOfShortOutage) {
+  EXPECT_FALSE(run_reports(400ms, 1));
+  EXPECT_FALSE(run_reports(400ms, 3));
+  EXPECT_TRUE(run_reports(100ms, 3));
+}
+
+TEST_F(LeaseExpiryTest, WaitsAfterOutageLongerThanTtl) {
+  EXPECT_FALSE(run_reports(5s, 1));
+  EXPECT_FALSE(run_reports(3s, 3));
+  EXPECT_TRUE(run_reports(100ms, 3));
+}
+
+TEST(ActivationQueueTest, GivesFifthOfDecisionsToBacklogWithUrgentOpeningsFirst) {
+  ActivationQueue activations;
+  std::deque<PendingRequest> queue;
+  for (const auto& [kind, count] : {std::pair(Request::OPEN_SESSION_IN_BULK, 10'000),
+                                    std::pair(Request::COMMIT, 10'000), std::pair(Request::OPEN_SESSION, 10)}) {
+    for (int index = 0; index < count; ++index) {
+      PendingRequest pending{.request = {.kind = kind}};
+      if (!activations.try_hold_request(pending)) queue.push_back(std::move(pending));
+    }
+  }
+
+  std::map<Request::Kind, int> counts;
+  for (int index = 0; index < 10'000; ++index, queue.pop_front()) {
+    activations.release_requests(queue);
+    ++counts[queue.front().request.kind];
+  }
+
+  EXPECT_NEAR(counts[Request::COMMIT], 8000, 64);
+  EXPECT_EQ(counts[Request::OPEN_SESSION], 10);
+}
+
+}  // namespace
+}  // namespace tillerkv
