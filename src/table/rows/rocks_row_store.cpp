@@ -42,7 +42,7 @@ constexpr std::size_t kMinCachePrefetchCount = 8;
 // A flushed buffer stays readable for this long, so that short transactions do not need the history.
 constexpr Duration kBufferRetention = 200ms;
 constexpr Duration kPollInterval = 1s;
-// A merge of overwrites borrows the reserve only this long after the last flush: a writer may soon need it.
+// A compaction of overwrites borrows the reserve only this long after the last flush: a writer may soon need it.
 constexpr Duration kMinIdleDuration = 10s;
 constexpr Duration kErasedLoadInterval = 5s;
 constexpr Duration kMinFullDiskPollInterval = 10ms;
@@ -505,9 +505,9 @@ class RocksRowStore final : public RowStore {
   // Returns early when a step ends.
   void wait_for_full_disk_poll() {
     const Compactor& compactor = database_.get_compactor();
-    const bool is_merging = database_.is_writable() && compactor.has_running_step();
+    const bool is_compacting = database_.is_writable() && compactor.has_running_step();
     const auto deadline = std::chrono::steady_clock::now() + full_disk_poll_interval_;
-    const Duration interval = is_merging ? kCompactionPollInterval : full_disk_poll_interval_;
+    const Duration interval = is_compacting ? kCompactionPollInterval : full_disk_poll_interval_;
     full_disk_poll_interval_ = std::min(2 * full_disk_poll_interval_, kPollInterval);
     std::unique_lock lock(mutex_);
     while (!state_changed_.wait_for(lock, interval, [&] { return is_closing_.load(); })) {
@@ -552,7 +552,8 @@ class RocksRowStore final : public RowStore {
         write_buffer_bytes_, empty_buffer_bytes_ + std::max(space_bytes / kBufferSpaceDivisor, kMinEarlyFlushBytes));
   }
 
-  // While flushes wait for space, a merge may take it only if it discards deleted rows, or no history keeps its inputs.
+  // While flushes wait for space, a compaction may take it only if it discards deleted rows, or no history keeps its
+  // inputs.
   Result<void> advance_compaction() {
     const bool has_history = get_view()->flushed->history.get_oldest_version().has_value();
     const bool should_keep_space = (is_out_of_space_ && has_history) || durable_count_ < reserved_flush_count_;
@@ -724,7 +725,7 @@ class RocksRowStore final : public RowStore {
   std::optional<CachePreloader> preloader_;
   std::chrono::steady_clock::time_point flush_retry_time_;
   Duration full_disk_poll_interval_ = kMinFullDiskPollInterval;
-  bool is_reserve_in_use_ = false;          // Until the flushes and merges that follow its release have ended.
+  bool is_reserve_in_use_ = false;          // Until the flushes and compactions that follow its release have ended.
   RetiredStates retired_states_;            // Likewise.
   Version measured_min_version_ = 0;        // Likewise.
   Instant flush_time_;                      // Likewise.

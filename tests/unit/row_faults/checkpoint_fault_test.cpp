@@ -27,7 +27,8 @@ TEST_F(CheckpointFaultTest, FlushDoesNotWaitForDeletionOfObsoleteFiles) {
   EXPECT_TRUE(flush.get());
 }
 
-// RocksDB's recovery thread writes a new manifest, and fails an assertion if an ingestion or a merge does so first.
+// RocksDB's recovery thread writes a new manifest, and fails an assertion if an ingestion or a compaction does so
+// first.
 TEST_F(CheckpointFaultTest, OnlyReopeningReplacesManifestAfterFullDisk) {
   reopen_store();
   std::atomic<int> new_manifest_count = 0;

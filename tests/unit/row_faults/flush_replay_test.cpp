@@ -33,9 +33,9 @@ class FlushReplayTest : public ModelledStoreTest {
     }
   }
 
-  // Flushes versions 1 to 10. A merge replaces the first tables.
-  void flush_and_merge_versions() {
-    flush_unmerged_versions(1);
+  // Flushes versions 1 to 10. A compaction replaces the first tables.
+  void flush_and_compact_versions() {
+    flush_uncompacted_versions(1);
     const fs::path first_table = *list_files(".sst").begin();
     reopen_store();
     flush_versions(2, 8);
@@ -43,9 +43,9 @@ class FlushReplayTest : public ModelledStoreTest {
     flush_versions(9, 10);
   }
 
-  // Closes the store, and flushes each version and then no rows. Unlike the store, it starts no merge.
+  // Closes the store, and flushes each version and then no rows. Unlike the store, it starts no compaction.
   // Returns the size of the manifest after the first flush.
-  std::uintmax_t flush_unmerged_versions(Version last_version) {
+  std::uintmax_t flush_uncompacted_versions(Version last_version) {
     store_.reset();
     RowDatabase database(options_);
     FlushedState state = database.recover_state(/*is_read_only=*/false).value();
@@ -80,7 +80,7 @@ class FlushReplayTest : public ModelledStoreTest {
     require_success(database.flush_buffer(state, buffer, fmt::format("{} cleared", version), 0, keeps_history));
   }
 
-  void merge_all_tables() const {
+  void compact_all_tables() const {
     const auto database =
         open_database(make_rows_options(1 << 20, 1 << 20), options_.directory + "/newest", /*is_read_only=*/false)
             .value();
@@ -118,8 +118,8 @@ class FlushReplayTest : public ModelledStoreTest {
   }
 };
 
-TEST_F(FlushReplayTest, RecoversMergedFlushesFromHistory) {
-  ASSERT_NO_FATAL_FAILURE(flush_and_merge_versions());
+TEST_F(FlushReplayTest, RecoversCompactedFlushesFromHistory) {
+  ASSERT_NO_FATAL_FAILURE(flush_and_compact_versions());
   save_image();
   const std::uintmax_t manifest_size = get_manifest_size();
   for (std::uintmax_t size = 0; size < manifest_size; size += 67) {
@@ -145,7 +145,7 @@ TEST_F(FlushReplayTest, RecoversFromCheckpointWithRows) {
 }
 
 TEST_F(FlushReplayTest, OpensWithoutHistoryOnlyIfNoFlushIsMissing) {
-  const std::uintmax_t earlier_size = flush_unmerged_versions(4);
+  const std::uintmax_t earlier_size = flush_uncompacted_versions(4);
   remove_history();
   save_image();
   const std::set<fs::path> table_paths = list_files(".sst");
@@ -165,7 +165,7 @@ TEST_F(FlushReplayTest, OpensWithoutHistoryOnlyIfNoFlushIsMissing) {
 }
 
 TEST_F(FlushReplayTest, InterruptedRecoveryLosesNoFlush) {
-  const std::uintmax_t earlier_size = flush_unmerged_versions(2);
+  const std::uintmax_t earlier_size = flush_uncompacted_versions(2);
   remove_history();
   truncate_manifests(earlier_size);
   save_image();
@@ -188,9 +188,9 @@ TEST_F(FlushReplayTest, InterruptedRecoveryLosesNoFlush) {
   }
 }
 
-TEST_F(FlushReplayTest, OpensAfterMergedFlushWithoutRows) {
-  flush_unmerged_versions(2);
-  merge_all_tables();
+TEST_F(FlushReplayTest, OpensAfterCompactedFlushWithoutRows) {
+  flush_uncompacted_versions(2);
+  compact_all_tables();
   truncate_manifests(0);
   ASSERT_NO_FATAL_FAILURE(expect_recovered_version(2));
   EXPECT_EQ(store_->get_durable_metadata(), "2 without rows");
@@ -198,9 +198,9 @@ TEST_F(FlushReplayTest, OpensAfterMergedFlushWithoutRows) {
   expect_recovered_version(3);
 }
 
-TEST_F(FlushReplayTest, MergedStateRecordReplacesNoFlushWithRows) {
-  flush_unmerged_versions(3);
-  merge_all_tables();
+TEST_F(FlushReplayTest, CompactedStateRecordReplacesNoFlushWithRows) {
+  flush_uncompacted_versions(3);
+  compact_all_tables();
   truncate_manifests(0);
   // It holds the rows of generation 1 too.
   ASSERT_GT(fs::remove_all(options_.directory + "/history/1-1.checkpoint"), 0);
@@ -214,7 +214,7 @@ TEST_F(FlushReplayTest, MergedStateRecordReplacesNoFlushWithRows) {
 }
 
 TEST_F(FlushReplayTest, OpensAfterClearWithoutRows) {
-  flush_unmerged_versions(2);
+  flush_uncompacted_versions(2);
   remove_history();
   save_image();
   for (const bool keeps_history : {false, true}) {
@@ -229,7 +229,7 @@ TEST_F(FlushReplayTest, OpensAfterClearWithoutRows) {
 }
 
 TEST_F(FlushReplayTest, InterruptedFlushReplacesNoMissingFlush) {
-  flush_unmerged_versions(2);
+  flush_uncompacted_versions(2);
   const std::set<fs::path> table_paths = list_files(".sst");
   fs::copy_file(options_.directory + "/newest/SEQUENCE", directory_ + "/SEQUENCE");
   flush_empty_clear(2, /*keeps_history=*/true);
@@ -242,16 +242,16 @@ TEST_F(FlushReplayTest, InterruptedFlushReplacesNoMissingFlush) {
 }
 
 TEST_F(FlushReplayTest, UsesSequenceFileOfEarlierRelease) {
-  flush_unmerged_versions(2);
+  flush_uncompacted_versions(2);
   fs::resize_file(options_.directory + "/newest/SEQUENCE", 3 * sizeof(std::uint64_t));
   truncate_manifests(0);
   expect_recovered_version(2);
 }
 
-// The merged flushes without rows hide whether a table is missing before that of the clear_range.
-TEST_F(FlushReplayTest, KeepsFilesClosedAfterMergeAndClearWithoutRows) {
-  flush_unmerged_versions(2);
-  merge_all_tables();
+// The compacted flushes without rows hide whether a table is missing before that of the clear_range.
+TEST_F(FlushReplayTest, KeepsFilesClosedAfterCompactionAndClearWithoutRows) {
+  flush_uncompacted_versions(2);
+  compact_all_tables();
   flush_empty_clear(2, /*keeps_history=*/true);
   ASSERT_TRUE(fs::remove(options_.directory + "/history/3-2.rows"));
   fs::remove_all(options_.directory + "/history/2-2.checkpoint");
@@ -261,9 +261,9 @@ TEST_F(FlushReplayTest, KeepsFilesClosedAfterMergeAndClearWithoutRows) {
   EXPECT_EQ(list_files(".sst"), table_paths);
 }
 
-// Only the manifest has the inputs and the level of a merge.
-TEST_F(FlushReplayTest, KeepsFilesClosedAfterLostMergeWithoutHistory) {
-  ASSERT_NO_FATAL_FAILURE(flush_and_merge_versions());
+// Only the manifest has the inputs and the level of a compaction.
+TEST_F(FlushReplayTest, KeepsFilesClosedAfterLostCompactionWithoutHistory) {
+  ASSERT_NO_FATAL_FAILURE(flush_and_compact_versions());
   store_.reset();
   remove_history();
   truncate_manifests(0);

@@ -100,7 +100,7 @@ TEST_F(PersistentFaultTest, ReportsUnreadableSectorAndServesOtherRows) {
   EXPECT_TRUE(wait_until([&] { return !store_->get_damage(); }));
 }
 
-TEST_F(PersistentFaultTest, ReportsUnreadableSectorThatOnlyMergesReadAndKeepsFlushing) {
+TEST_F(PersistentFaultTest, ReportsUnreadableSectorThatOnlyCompactionsReadAndKeepsFlushing) {
   const ScopedFileFaults faults(options_.directory, create_unreadable_sector());
   reopen_store();
   write_version(2, pack_mutations({{MutationType::clear_range, "large/100", "large/145"}}));
@@ -359,7 +359,7 @@ TEST_F(PersistentFaultTest, KeepsTablesWhenEndOfManifestIsLost) {
   store_.reset();
   remove_files("MIRROR-");
   const std::uintmax_t size = fs::file_size(path);
-  // The store could otherwise ingest the second flush again. This link to its table also outlasts a merge.
+  // The store could otherwise ingest the second flush again. This link to its table also outlasts a compaction.
   const fs::path table_path = options_.directory + "/history/2-2.rows";
   fs::resize_file(table_path, fs::file_size(table_path) + 1);
   const std::set<fs::path> table_paths = list_files("newest", ".sst");
@@ -434,7 +434,7 @@ TEST_F(PersistentFaultTest, ReplacesUnreadableSequenceFileWithoutMirrorIfManifes
   flush_versions(2, 2);
   store_.reset();
   remove_files("MIRROR-");
-  std::ofstream(options_.directory + "/newest/000099.sst") << "output of an interrupted merge";
+  std::ofstream(options_.directory + "/newest/000099.sst") << "output of an interrupted compaction";
   const ScopedFileFaults faults(options_.directory, create_unreadable_sequence_file());
   fs::copy_file(path, directory_ + "/MANIFEST");
   fs::resize_file(path, earlier_size);
@@ -491,7 +491,7 @@ TEST_F(PersistentFaultTest, QuotaAndExhaustedInodesKeepReadsWorkingUntilFlushesR
     flush_versions(version, version);
     {
       const ScopedFileFaults faults(options_.directory, [&](const FileCall& call) {
-        // A failed write of the manifest, by a merge, would require reopening the store.
+        // A failed write of the manifest, by a compaction, would require reopening the store.
         return call.path.contains("/MANIFEST-") || call.path.contains("/MIRROR-") ? 0 : selector(call);
       });
       require_success(apply_version(++version));
@@ -508,20 +508,20 @@ TEST_F(PersistentFaultTest, QuotaAndExhaustedInodesKeepReadsWorkingUntilFlushesR
   for (Version old_version = 1; old_version <= version; ++old_version) EXPECT_TRUE(check_version(old_version));
 }
 
-TEST_F(PersistentFaultTest, FlushesResumeDuringMergeOfDeletion) {
+TEST_F(PersistentFaultTest, FlushesResumeDuringCompactionOfDeletion) {
   write_large_rows(1, 100);
   require_success(store_->flush_writes());
   std::atomic<bool> is_full = false;
-  std::atomic<bool> is_merge_blocked = false;
+  std::atomic<bool> is_compaction_blocked = false;
   const ScopedFileFaults faults(options_.directory, [&](const FileCall& call) {
     if (call.function != "write") return 0;
     if (!call.path.ends_with(".sst")) return is_full && call.path.contains("/history/") ? ENOSPC : 0;
-    is_merge_blocked = true;
+    is_compaction_blocked = true;
     return kBlockCall;
   });
   write_version(2, pack_mutations({{MutationType::clear_range, "large/", "large/140"}}));
   require_success(store_->flush_writes());
-  ASSERT_TRUE(wait_until([&] { return is_merge_blocked.load(); }));
+  ASSERT_TRUE(wait_until([&] { return is_compaction_blocked.load(); }));
   is_full = true;
   write_version(3, pack_mutations({{MutationType::set, "new", "value"}}));
   ASSERT_EQ(get_code(store_->flush_writes()), ErrorCode::out_of_space);

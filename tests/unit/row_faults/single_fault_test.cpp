@@ -48,7 +48,7 @@ class SingleFaultTest : public ModelledStoreTest, public testing::WithParamInter
     flushed_version_ = version;
   }
 
-  // The deletions start a full merge after most flushes.
+  // The deletions start a full compaction after most flushes.
   void run_workload() {
     for (const Version version : {2, 4, 5}) flush_through(version);
     run_operation([&] { return check_version(5); });

@@ -12,7 +12,7 @@ namespace {
 
 class AgingTest : public RowStoreTest {
  protected:
-  // An old run that is too large to be merged during the test, with rows before, inside and after the scanned range.
+  // An old run that is too large to be compacted during the test, with rows before, inside and after the scanned range.
   AgingTest() {
     options_.cache_bytes = 0;
     reopen_store();
@@ -79,7 +79,7 @@ TEST_F(AgingTest, ScansSkipReplacedKeysInBufferAndAfterFlush) {
   EXPECT_LT(sum_table_properties().num_deletions, 100);
 }
 
-TEST_F(AgingTest, MergeAboveOldestRunDropsOnlyTombstonesThatHideNoRow) {
+TEST_F(AgingTest, CompactionAboveOldestRunDropsOnlyTombstonesThatHideNoRow) {
   constexpr int kRowCount = 20'000;
   const auto flush_padding = [&](int run_count) {
     for (int count = 0; count < run_count; ++count) {
@@ -87,7 +87,7 @@ TEST_F(AgingTest, MergeAboveOldestRunDropsOnlyTombstonesThatHideNoRow) {
       require_success(store_->flush_writes());
     }
   };
-  // The first merge moves the old run out of level 0.
+  // The first compaction moves the old run out of level 0.
   flush_padding(7);
   ASSERT_TRUE(wait_until([&] { return sum_table_properties().num_entries == 103; }));
   replace_keys(kRowCount);
@@ -101,7 +101,7 @@ TEST_F(AgingTest, MergeAboveOldestRunDropsOnlyTombstonesThatHideNoRow) {
   flush_padding(5);
   ASSERT_TRUE(wait_until([&] { return sum_table_properties().num_deletions < 100; }));
   reopen_store();
-  EXPECT_GT(sum_table_properties().num_deletions, 0) << "the oldest run was merged";
+  EXPECT_GT(sum_table_properties().num_deletions, 0) << "the oldest run was compacted";
   expect_scans_in_one_request(version_, {});
 }
 

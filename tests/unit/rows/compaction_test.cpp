@@ -8,8 +8,8 @@
 #include <thread>
 
 #include "row_database_fixture.h"
+#include "table/rows/compaction/compaction_planner.h"
 #include "table/rows/compaction/compactor.h"
-#include "table/rows/compaction/merge_planner.h"
 
 namespace tillerkv {
 namespace {
@@ -47,7 +47,7 @@ class CompactionTest : public RowStoreTest {
 TEST_F(CompactionTest, FreesClearedRangeAndKeepsHistoryAndLaterWrites) {
   reopen_store();
   write_rows(/*stride=*/1, 'a');
-  // This many deletions cause a full merge, after which all rows are in files of disjoint ranges.
+  // This many deletions cause a full compaction, after which all rows are in files of disjoint ranges.
   for (int index = kRowCount * 6 / 10; index < kRowCount; ++index) {
     write_version(++version_, pack_mutations({{MutationType::clear, make_row_key(index), ""}}));
   }
@@ -55,7 +55,7 @@ TEST_F(CompactionTest, FreesClearedRangeAndKeepsHistoryAndLaterWrites) {
   ASSERT_TRUE(wait_until([&] { return store_->get_statistics().disk_bytes < kRowsBytes * 63 / 100; }));
   const std::uint64_t written_bytes = store_->get_statistics().written_bytes;
 
-  // The range is a fifth of the rows, which is too little for another full merge.
+  // The range is a fifth of the rows, which is too little for another full compaction.
   const KeyRange range{make_row_key(1000), make_row_key(1480)};
   write_version(++version_, pack_mutations({{MutationType::clear_range, range.begin, range.end},
                                             {MutationType::set, make_row_key(1200), "later"}}));
@@ -139,7 +139,7 @@ class SmallDiskTest : public CompactionTest {
     std::filesystem::resize_file(path, std::filesystem::file_size(path) - free_bytes);
   }
 
-  // Closes the store, and flushes a clear_range of the first `row_count` rows without starting a merge.
+  // Closes the store, and flushes a clear_range of the first `row_count` rows without starting a compaction.
   void flush_clear_offline(int row_count) {
     store_.reset();
     RowDatabase database(options_);
@@ -151,7 +151,8 @@ class SmallDiskTest : public CompactionTest {
     require_success(database.flush_buffer(*state, buffer, "", version_));
   }
 
-  // Flushes a row of `value_bytes` and a deletion whose merge does not fit, on a full disk with a reserve of 4 MiB.
+  // Flushes a row of `value_bytes` and a deletion whose compaction does not fit, on a full disk with a reserve of 4
+  // MiB.
   void flush_deletion_into_reserve(std::size_t value_bytes) {
     open_store_with_large_file();
     store_.reset();
@@ -189,7 +190,7 @@ TEST_F(OverwrittenDiskTest, FlushesResumeWhenHistoryHasExpired) {
   }
 }
 
-TEST_F(OverwrittenDiskTest, MergeBorrowsReserveOnlyTenSecondsAfterLastFlush) {
+TEST_F(OverwrittenDiskTest, CompactionBorrowsReserveOnlyTenSecondsAfterLastFlush) {
   // The reserve is 1/8 of the store, which includes this file.
   std::ofstream(options_.directory + "/newest/padding") << std::string(std::size_t{41} << 20, 'p');
   ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(options_.directory + "/reserve/4"); }));
@@ -206,7 +207,7 @@ TEST_F(OverwrittenDiskTest, MergeBorrowsReserveOnlyTenSecondsAfterLastFlush) {
   EXPECT_GE(std::chrono::steady_clock::now() - start_time, 10s);
 }
 
-// Known issue: the flush waits for a merge that may borrow the reserve only 10 s after the last flush.
+// Known issue: the flush waits for a compaction that may borrow the reserve only 10 s after the last flush.
 TEST_F(OverwrittenDiskTest, ExpectedFailureResumesOverwritesWithoutDelay) {
   // The reserve is 1/8 of the store, which includes the size of this sparse file.
   const std::string padding_path = options_.directory + "/newest/padding";
@@ -307,7 +308,7 @@ TEST_F(SmallDiskTest, ClearOfLessThanHalfOfRowsFreesFileLargerThanFreeSpace) {
   EXPECT_EQ(scan_range(*store_, {"", "z"}, version_).rows.size(), kRowCount * 55 / 100);
 }
 
-TEST_F(SmallDiskTest, MergeOfFlushedDeletionBorrowsReserve) {
+TEST_F(SmallDiskTest, CompactionOfFlushedDeletionBorrowsReserve) {
   open_store_with_large_file();
   flush_clear_offline(kRowCount * 87 / 100);
   RowsDirectory(options_.directory).resize_reserve(std::uint64_t{3} << 20);
@@ -318,7 +319,7 @@ TEST_F(SmallDiskTest, MergeOfFlushedDeletionBorrowsReserve) {
   EXPECT_EQ(scan_range(*store_, {"", "z"}, version_).rows.size(), kRowCount * 13 / 100);
 }
 
-TEST_F(SmallDiskTest, MergesFlushedDeletionWhileLaterFlushFails) {
+TEST_F(SmallDiskTest, CompactsFlushedDeletionWhileLaterFlushFails) {
   open_store_with_large_file();
   flush_clear_offline(kRowCount * 87 / 100);
   fill_disk(/*free_bytes=*/256 << 10);
@@ -326,7 +327,7 @@ TEST_F(SmallDiskTest, MergesFlushedDeletionWhileLaterFlushFails) {
   require_success(store_->raise_gc_watermark(version_));
   write_version(++version_, pack_mutations({{MutationType::set, "key", std::string(std::size_t{1} << 20, 'v')}}));
   ASSERT_FALSE(store_->flush_writes());
-  // The merge fits, and the test write that precedes the next flush does not.
+  // The compaction fits, and the test write that precedes the next flush does not.
   fill_disk(/*free_bytes=*/3 << 20);
   EXPECT_TRUE(wait_until([&] { return store_->flush_writes().has_value(); }));
 }
@@ -407,7 +408,7 @@ TEST_F(SmallDiskTest, SmallWritesShareOneFlush) {
   EXPECT_EQ(store_->get_durable_metadata(), "");
 }
 
-TEST_F(RowDatabaseTest, FreesClearedRowsThatMergeKeptForOpenRead) {
+TEST_F(RowDatabaseTest, FreesClearedRowsThatCompactionKeptForOpenRead) {
   options_.write_buffer_bytes = std::size_t{1} << 20;
   open_row_database();
   for (int index = 0; index < 400; ++index) set_row(make_row_key(index), std::string(kValueBytes, 'v'));
@@ -417,27 +418,27 @@ TEST_F(RowDatabaseTest, FreesClearedRowsThatMergeKeptForOpenRead) {
     const OpenRead read = newest_;
     clear_range({"", make_row_key(390)});
     flush_buffer();
-    run_due_merges();
+    run_due_compactions();
     check_read(read, keys);
   }
   require_success(retired_states_.release_states());
-  run_due_merges();
+  run_due_compactions();
   EXPECT_LT(database_->estimate_size("", "z"), 20 * kValueBytes);
   check_read(newest_, keys);
 }
 
-// Calls `handle_merge` inside the first lookup of a merge operand.
+// Calls `handle_compaction` inside the first lookup of a merge operand.
 struct InterceptingMergeOperator final : rocksdb::MergeOperator {
   const char* Name() const override { return "InterceptingMergeOperator"; }
   bool FullMergeV2(const MergeOperationInput& /*input*/, MergeOperationOutput* /*output*/) const override {
-    if (handle_merge) std::exchange(handle_merge, nullptr)();
+    if (handle_compaction) std::exchange(handle_compaction, nullptr)();
     return true;
   }
 
-  mutable std::function<void()> handle_merge;
+  mutable std::function<void()> handle_compaction;
 };
 
-TEST_F(CompactionTest, DeletesInputsOfMergeThatEndsDuringLookup) {
+TEST_F(CompactionTest, DeletesInputsOfCompactionThatEndsDuringLookup) {
   rocksdb::Options options = make_rows_options(options_.cache_bytes, options_.write_buffer_bytes);
   const auto merge_operator = std::make_shared<InterceptingMergeOperator>();
   options.merge_operator = merge_operator;
@@ -446,19 +447,21 @@ TEST_F(CompactionTest, DeletesInputsOfMergeThatEndsDuringLookup) {
   std::vector<rocksdb::LiveFileMetaData> inputs;
   database->GetLiveFilesMetaData(&inputs);
   Compactor compactor(*database, options_.write_buffer_bytes, /*deleted_bytes=*/kRowsBytes);
-  const auto finish_merges = [&] {
-    require_success(compactor.advance_merges({.free_bytes = kRowsBytes}));
+  const auto finish_compactions = [&] {
+    require_success(compactor.advance_compactions({.free_bytes = kRowsBytes}));
     return !compactor.has_running_step();
   };
-  merge_operator->handle_merge = [&] { EXPECT_TRUE(std::async(std::launch::async, wait_until, finish_merges).get()); };
+  merge_operator->handle_compaction = [&] {
+    EXPECT_TRUE(std::async(std::launch::async, wait_until, finish_compactions).get());
+  };
   std::string value;
   ASSERT_TRUE(database->Get({}, "key", &value).ok());
   ASSERT_EQ(compactor.get_deleted_bytes(), 0);
-  ASSERT_TRUE(finish_merges());
+  ASSERT_TRUE(finish_compactions());
   EXPECT_FALSE(std::filesystem::exists(options_.directory + inputs.at(0).name));
 }
 
-TEST_F(CompactionTest, MergeOfOverwritesBorrowsReserveOnlyWithoutHistory) {
+TEST_F(CompactionTest, CompactionOfOverwritesBorrowsReserveOnlyWithoutHistory) {
   const auto database = open_database(make_rows_options(options_.cache_bytes, options_.write_buffer_bytes),
                                       options_.directory, /*is_read_only=*/false)
                             .value();
@@ -467,22 +470,23 @@ TEST_F(CompactionTest, MergeOfOverwritesBorrowsReserveOnlyWithoutHistory) {
   Compactor compactor(*database, options_.write_buffer_bytes, /*deleted_bytes=*/0);
   for (const bool has_history : {true, false}) {
     std::uint64_t borrowed_bytes = 0;
-    require_success(compactor.advance_merges({.reserve_bytes = kRowsBytes,
-                                              .borrow_reserve = [&](std::uint64_t bytes) { borrowed_bytes += bytes; },
-                                              .protects_reserve = has_history}));
+    require_success(
+        compactor.advance_compactions({.reserve_bytes = kRowsBytes,
+                                       .borrow_reserve = [&](std::uint64_t bytes) { borrowed_bytes += bytes; },
+                                       .protects_reserve = has_history}));
     EXPECT_EQ(compactor.has_running_step(), !has_history);
     EXPECT_EQ(borrowed_bytes > 0, !has_history);
   }
 }
 
-// Like the listener of RowDatabase, keeps the database writable after a failed merge.
+// Like the listener of RowDatabase, keeps the database writable after a failed compaction.
 struct BackgroundErrorSuppressor final : rocksdb::EventListener {
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
     *status = rocksdb::Status::OK();
   }
 };
 
-TEST_F(SmallDiskTest, MergeRetriesEndIfDeletedBytesAreOverestimated) {
+TEST_F(SmallDiskTest, CompactionRetriesEndIfDeletedBytesAreOverestimated) {
   open_store_with_large_file();
   store_.reset();
   {
@@ -494,7 +498,7 @@ TEST_F(SmallDiskTest, MergeRetriesEndIfDeletedBytesAreOverestimated) {
     int failure_count = 0;
     ASSERT_TRUE(wait_until([&] {
       const Result<void> result =
-          compactor.advance_merges({.free_bytes = kRowsBytes * 3 / 4, .wait_for_old_reads = [] { return true; }});
+          compactor.advance_compactions({.free_bytes = kRowsBytes * 3 / 4, .wait_for_old_reads = [] { return true; }});
       EXPECT_TRUE(result || result.error().code == ErrorCode::out_of_space) << result.error().message;
       return result ? !compactor.has_running_step() : ++failure_count > 2;
     }));
@@ -504,7 +508,7 @@ TEST_F(SmallDiskTest, MergeRetriesEndIfDeletedBytesAreOverestimated) {
   EXPECT_EQ(scan_range(*store_, {"", "z"}, version_).rows.size(), kRowCount);
 }
 
-// Known issue: no merge starts if the remaining rows of its input exceed the free space.
+// Known issue: no compaction starts if the remaining rows of its input exceed the free space.
 TEST_F(SmallDiskTest, ExpectedFailureClearOfFewRowsShrinksFileLargerThanFreeSpace) {
   open_store_with_large_file();
   clear_first_rows(kRowCount / 4);
@@ -578,9 +582,9 @@ TEST_F(SmallDiskTest, AsksToRevokePinWhileFlushesStillSucceed) {
   EXPECT_TRUE(wait_until([&] { return store_->get_statistics().pins.bytes == 0; }));
 }
 
-class MergePlannerTest : public testing::Test {
+class CompactionPlannerTest : public testing::Test {
  protected:
-  MergePlannerTest() {
+  CompactionPlannerTest() {
     for (int level = 0; level < 32; ++level) levels_.emplace_back(level, 0, std::vector<rocksdb::SstFileMetaData>());
   }
 
@@ -601,58 +605,63 @@ class MergePlannerTest : public testing::Test {
     levels_ = std::move(levels);
   }
 
-  MergeLimits compute_limits(std::uint64_t spare_bytes) const {
-    return compute_merge_limits(levels_, /*write_buffer_bytes=*/100, spare_bytes);
+  CompactionLimits compute_limits(std::uint64_t spare_bytes) const {
+    return compute_compaction_limits(levels_, /*write_buffer_bytes=*/100, spare_bytes);
   }
 
   Levels levels_;
 };
 
-TEST_F(MergePlannerTest, DividesFullMergeIntoBoundedSteps) {
+TEST_F(CompactionPlannerTest, DividesFullCompactionIntoBoundedSteps) {
   add_run(31, 100'000, 200);
   add_run(30, 50'000, 200);
-  const MergeLimits limits = compute_limits(/*spare_bytes=*/10'000);
-  const Merge merge = pick_merge(levels_, {}, limits, /*is_full_merge_due=*/false).value_or(Merge{});
-  EXPECT_TRUE(merge.is_full);
-  const MergeStep step = plan_step(levels_, merge, limits).value_or(MergeStep{});
+  const CompactionLimits limits = compute_limits(/*spare_bytes=*/10'000);
+  const Compaction compaction =
+      pick_compaction(levels_, {}, limits, /*is_full_compaction_due=*/false).value_or(Compaction{});
+  EXPECT_TRUE(compaction.is_full);
+  const CompactionStep step = plan_step(levels_, compaction, limits).value_or(CompactionStep{});
   EXPECT_THAT(step.input_files, testing::ElementsAre("30/0", "30/1", "30/2", "31/0", "31/1", "31/2"));
   EXPECT_LE(step.input_bytes, limits.spare_bytes / 4);
 }
 
-TEST_F(MergePlannerTest, FileSizeIsSmallFractionOfDisk) {
-  EXPECT_EQ(compute_merge_limits(levels_, /*write_buffer_bytes=*/512 << 20, /*spare_bytes=*/128 << 20).file_bytes,
+TEST_F(CompactionPlannerTest, FileSizeIsSmallFractionOfDisk) {
+  EXPECT_EQ(compute_compaction_limits(levels_, /*write_buffer_bytes=*/512 << 20, /*spare_bytes=*/128 << 20).file_bytes,
             1 << 20);
 }
 
-TEST_F(MergePlannerTest, MergesOverwritesWithoutOldestRun) {
+TEST_F(CompactionPlannerTest, CompactsOverwritesWithoutOldestRun) {
   add_run(31, 100'000, 200);
   for (const int level : {30, 29, 28, 27, 26}) add_run(level, 4000, 200);
-  EXPECT_FALSE(pick_merge(levels_, {}, compute_limits(/*spare_bytes=*/1'000'000), /*is_full_merge_due=*/false));
-  const MergeLimits limits = compute_limits(/*spare_bytes=*/30'000);
-  const Merge merge = pick_merge(levels_, {}, limits, /*is_full_merge_due=*/false).value_or(Merge{});
-  EXPECT_EQ(merge.first_level, 26);
-  EXPECT_EQ(merge.output_level, 30);
-  EXPECT_EQ(plan_step(levels_, merge, limits).value_or(MergeStep{}).boundary_keys.size(), 100'000 / 512);
+  EXPECT_FALSE(
+      pick_compaction(levels_, {}, compute_limits(/*spare_bytes=*/1'000'000), /*is_full_compaction_due=*/false));
+  const CompactionLimits limits = compute_limits(/*spare_bytes=*/30'000);
+  const Compaction compaction =
+      pick_compaction(levels_, {}, limits, /*is_full_compaction_due=*/false).value_or(Compaction{});
+  EXPECT_EQ(compaction.first_level, 26);
+  EXPECT_EQ(compaction.output_level, 30);
+  EXPECT_EQ(plan_step(levels_, compaction, limits).value_or(CompactionStep{}).boundary_keys.size(), 100'000 / 512);
 }
 
-TEST_F(MergePlannerTest, MergesLevel0AboveActiveMerge) {
+TEST_F(CompactionPlannerTest, CompactsLevel0AboveActiveCompaction) {
   add_run(31, 100'000, 200);
   for (int count = 0; count < 8; ++count) add_run(0, 100);
-  const std::vector<Merge> active_merges = {{.first_level = 25, .output_level = 31}};
-  const Merge merge =
-      pick_merge(levels_, active_merges, compute_limits(1'000'000), /*is_full_merge_due=*/true).value_or(Merge{});
-  EXPECT_EQ(merge.level0_file_count, 8);
-  EXPECT_EQ(merge.output_level, 24);
+  const std::vector<Compaction> active_compactions = {{.first_level = 25, .output_level = 31}};
+  const Compaction compaction =
+      pick_compaction(levels_, active_compactions, compute_limits(1'000'000), /*is_full_compaction_due=*/true)
+          .value_or(Compaction{});
+  EXPECT_EQ(compaction.level0_file_count, 8);
+  EXPECT_EQ(compaction.output_level, 24);
 }
 
-TEST_F(MergePlannerTest, FreesLevel1BeforeMergingLevel0) {
+TEST_F(CompactionPlannerTest, FreesLevel1BeforeCompactingLevel0) {
   add_run(31, 100'000, 200);
   add_run(1, 5000, 200);
   for (int count = 0; count < 8; ++count) add_run(0, 100);
-  const Merge merge = pick_merge(levels_, {}, compute_limits(1'000'000), /*is_full_merge_due=*/false).value_or(Merge{});
-  EXPECT_EQ(merge.level0_file_count, 0);
-  EXPECT_EQ(merge.first_level, 1);
-  EXPECT_EQ(merge.output_level, 30);
+  const Compaction compaction =
+      pick_compaction(levels_, {}, compute_limits(1'000'000), /*is_full_compaction_due=*/false).value_or(Compaction{});
+  EXPECT_EQ(compaction.level0_file_count, 0);
+  EXPECT_EQ(compaction.first_level, 1);
+  EXPECT_EQ(compaction.output_level, 30);
 }
 
 }  // namespace

@@ -62,7 +62,7 @@ class DamagedTableTest : public RowStoreTest {
     for (const fs::path& path : list_files(prefix)) fs::remove(path);
   }
 
-  // The history would replace the merged tables.
+  // The history would replace the compacted tables.
   void remove_history() const { fs::remove_all(options_.directory + "/history"); }
 
   const std::string value_ = std::string(1000, 'v');
@@ -125,7 +125,7 @@ TEST_F(DamagedTableTest, CannotReopenFilesWithUnreadableStateRecord) {
   EXPECT_EQ(read_value(*store_, format_key(0), 1), value_);
 }
 
-// After each fault the manifest may lack the record of a merge or a flush.
+// After each fault the manifest may lack the record of a compaction or a flush.
 TEST_F(DamagedTableTest, KeepsUnlistedTableIfListedTableIsMissing) {
   reopen_store();
   store_.reset();
@@ -149,7 +149,7 @@ TEST_F(DamagedTableTest, KeepsUnlistedTableIfListedTableIsMissing) {
   }
 }
 
-// A crash during a merge leaves an unlisted table.
+// A crash during a compaction leaves an unlisted table.
 TEST_P(DamagedTableHistoryTest, OpensWithMissingTableBesideUnlistedTable) {
   if (!GetParam()) remove_history();
   reopen_store();
@@ -175,7 +175,7 @@ TEST_P(DamagedTableHistoryTest, OpensWithMissingTableBesideUnlistedTable) {
 }
 
 TEST_F(DamagedTableTest, OpensWithDamagedFooterOfTableWithStateRecord) {
-  // SetUp has merged the tables outside the store, as an earlier release would.
+  // SetUp has compacted the tables outside the store, as an earlier release would.
   reopen_store();
   store_.reset();
   overwrite_tail(database_path_ / tables_.back().relative_filename, 1);
@@ -183,7 +183,7 @@ TEST_F(DamagedTableTest, OpensWithDamagedFooterOfTableWithStateRecord) {
   EXPECT_EQ(scan_range(*store_, {"", "z"}, 1).rows.size(), kRowCount);
 }
 
-TEST_F(DamagedTableTest, HistoryReplacesMergedTableWithoutTail) {
+TEST_F(DamagedTableTest, HistoryReplacesCompactedTableWithoutTail) {
   overwrite_tail(database_path_ / tables_.back().relative_filename, std::min<std::size_t>(tables_.back().size, 4096));
   remove_files("TAIL-");
   reopen_store();
@@ -262,7 +262,7 @@ class DamagedLevel0Test : public DamagedTableTest, public testing::WithParamInte
       };
       for (int index = table_index; index < 120; index += 4) set_row(format_key(index), 10'000);
       set_row(fmt::format("\xff\xff/local/{}", table_index), kLocalRowBytes);
-      // Enough rows for a range tombstone, and too few for a merge.
+      // Enough rows for a range tombstone, and too few for a compaction.
       if (table_index == GetParam()) {
         write_version(version, pack_mutations({{MutationType::clear_range, format_key(130), "z"}}));
         expected_rows_.erase(expected_rows_.find(format_key(130)), expected_rows_.lower_bound("z"));

@@ -160,7 +160,7 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
 
 TEST_P(DifferentialTest, MatchesReferenceAcrossFlushesCompactionsAndCrashes) { run_random_steps(); }
 
-// Whole pages of the buffer's index are deleted, and flushes and merges drop tombstones.
+// Whole pages of the buffer's index are deleted, and flushes and compactions drop tombstones.
 TEST_P(DifferentialTest, MatchesReferenceWhenMostRowsAreDeleted) {
   has_clear_bursts_ = true;
   run_random_steps();
@@ -170,8 +170,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, DifferentialTest, testing::Range(0, get_seed_cou
 
 class OpenReadsDifferentialTest : public RowDatabaseTest, public testing::WithParamInterface<int> {};
 
-// Each open read holds a RocksDB snapshot, so merges keep several entries of a key, and range tombstones.
-TEST_P(OpenReadsDifferentialTest, MatchesModelWhileReadsSpanFlushesAndMerges) {
+// Each open read holds a RocksDB snapshot, so compactions keep several entries of a key, and range tombstones.
+TEST_P(OpenReadsDifferentialTest, MatchesModelWhileReadsSpanFlushesAndCompactions) {
   std::mt19937_64 random(GetParam());
   options_.write_buffer_bytes = std::size_t{8} << (10 + GetParam() % 4);
   open_row_database();
@@ -192,7 +192,7 @@ TEST_P(OpenReadsDifferentialTest, MatchesModelWhileReadsSpanFlushesAndMerges) {
       if (operation == 3) clear_row(key);
     }
     flush_buffer();
-    random() % 3 == 0 ? require_success(database_->advance_compaction({}, retired_states_)) : run_due_merges();
+    random() % 3 == 0 ? require_success(database_->advance_compaction({}, retired_states_)) : run_due_compactions();
     open_reads.push_back(newest_);
     for (const OpenRead& read : open_reads) check_read(read, keys);
     std::erase_if(open_reads, [&](const OpenRead& /*read*/) { return random() % 3 == 0; });

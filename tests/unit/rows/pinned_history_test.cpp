@@ -13,7 +13,8 @@ namespace fs = std::filesystem;
 using Type = HistoryFile::Type;
 using testing::ElementsAre;
 
-// Flush N holds version 10 * N and takes 100 bytes. Each checkpoint links to 1,000 bytes that merges have replaced.
+// Flush N holds version 10 * N and takes 100 bytes. Each checkpoint links to 1,000 bytes that compactions have
+// replaced.
 class PinnedHistoryTest : public RowStoreTest {
  protected:
   PinnedHistoryTest() {

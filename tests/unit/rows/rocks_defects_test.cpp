@@ -82,7 +82,7 @@ TEST_F(RocksDefectsTest, ScanReportsFileThatCannotBeOpened) {
   expect_corruption(/*is_reverse=*/true);
 }
 
-TEST_F(RocksDefectsTest, LastReadOfMergedFileDoesNotDeleteIt) {
+TEST_F(RocksDefectsTest, LastReadOfCompactedFileDoesNotDeleteIt) {
   struct DeletionListener : rocksdb::EventListener {
     void OnTableFileDeleted(const rocksdb::TableFileDeletionInfo& /*file*/) override {
       thread_id = std::this_thread::get_id();

@@ -8,7 +8,7 @@
 namespace tillerkv {
 
 // Drives a RowDatabase in place of the store's background thread, so that a test decides which reads are in progress
-// during each flush and merge.
+// during each flush and compaction.
 class RowDatabaseTest : public RowStoreTest {
  protected:
   using Model = std::map<std::string, std::string>;
@@ -62,7 +62,7 @@ class RowDatabaseTest : public RowStoreTest {
     require_success(retired_states_.release_states());
   }
 
-  void run_due_merges() {
+  void run_due_compactions() {
     while (true) {
       require_success(database_->advance_compaction({}, retired_states_));
       if (!database_->get_compactor().has_running_step()) return;

@@ -1,4 +1,4 @@
-// A read in progress makes a merge keep a delta and its base as two entries of one key.
+// A read in progress makes a compaction keep a delta and its base as two entries of one key.
 #include "tests/unit/rows/row_database_fixture.h"
 
 namespace tillerkv {
@@ -13,7 +13,7 @@ class SplitKeyTest : public RowDatabaseTest {
 };
 
 // At 7d41fee, this test wrote tests/compatibility/7d41fee_split_keys.
-TEST_F(SplitKeyTest, MergeKeepsDeltaAndBaseInOneFile) {
+TEST_F(SplitKeyTest, CompactionKeepsDeltaAndBaseInOneFile) {
   open_row_database();
   std::vector<OpenRead> open_reads = {newest_};
   for (int index = 100; index < 200; ++index) set_row(fmt::format("player/{}", index), "old");
@@ -25,7 +25,7 @@ TEST_F(SplitKeyTest, MergeKeepsDeltaAndBaseInOneFile) {
   for (const std::string& key : keys_) add_to_row(key, 3);
   flush_buffer();
   const std::uint64_t flushed_bytes = database_->get_written_bytes();
-  run_due_merges();
+  run_due_compactions();
   ASSERT_GT(database_->get_written_bytes(), flushed_bytes);
   check_read(newest_, keys_);
   for (const OpenRead& read : open_reads) check_read(read, keys_);
@@ -39,13 +39,13 @@ TEST_F(SplitKeyTest, ReadsKeysThatEarlierReleaseSplitOverTwoFiles) {
   std::vector<std::string> keys = keys_;
   keys.emplace_back("player/150");
   check_read(newest_, keys);
-  // Newer runs cover the split keys, until a merge rewrites their files.
+  // Newer runs cover the split keys, until a compaction rewrites their files.
   for (int count = 0; count < 12; ++count) {
     add_to_row(keys_[1], 1);
     count % 2 == 0 ? clear_row(keys_[2]) : add_to_row(keys_[2], 1);
     flush_buffer();
     check_read(newest_, keys);
-    if (count >= 2) run_due_merges();
+    if (count >= 2) run_due_compactions();
   }
   check_read(newest_, keys);
 }

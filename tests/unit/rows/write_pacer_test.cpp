@@ -10,7 +10,7 @@
 namespace tillerkv {
 namespace {
 
-TEST(WritePacerTest, FollowsBufferedRateUnlessMergesAreBehind) {
+TEST(WritePacerTest, FollowsBufferedRateUnlessCompactionsAreBehind) {
   constexpr std::int64_t kMebibyte = 1 << 20;
   WritePacer::Clock::time_point now;
   WritePacer pacer(now);
@@ -20,12 +20,12 @@ TEST(WritePacerTest, FollowsBufferedRateUnlessMergesAreBehind) {
   pacer.record_buffered_bytes(20 * kMebibyte, now += 10s);
   EXPECT_EQ(get_rate_mib(), 100);
 
-  pacer.set_merges_behind(true);
+  pacer.set_compactions_behind(true);
   EXPECT_GT(get_rate_mib(), 10'000);
-  pacer.set_merges_behind(false);
+  pacer.set_compactions_behind(false);
   EXPECT_EQ(get_rate_mib(), 100);
   pacer.stop_pacing();
-  pacer.set_merges_behind(false);
+  pacer.set_compactions_behind(false);
   EXPECT_GT(get_rate_mib(), 10'000);
 }
 

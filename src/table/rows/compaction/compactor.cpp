@@ -13,15 +13,15 @@ namespace {
 constexpr std::size_t kMaxJobCount = 4;
 constexpr std::size_t kMaxRunCount = 24;
 constexpr std::size_t kFullSpeedRunCount = 14;
-// Flushes wait for merges while the spare space is below this fraction of the database, or below the size of the runs
-// above the last level. They could otherwise take the space that merges need in order to free more.
+// Flushes wait for compactions while the spare space is below this fraction of the database, or below the size of the
+// runs above the last level. They could otherwise take the space that compactions need in order to free more.
 constexpr std::uint64_t kMinSpareSpaceDivisor = 8;
-// No full merge starts for deleted rows that take less than this fraction of the database.
+// No full compaction starts for deleted rows that take less than this fraction of the database.
 constexpr std::uint64_t kMinDeletionDivisor = 32;
-// Limits the output of a single-step merge, in write buffers, because flushes may wait for it.
+// Limits the output of a single-step compaction, in write buffers, because flushes may wait for it.
 constexpr std::uint64_t kMaxSingleStepBufferCount = 8;
-// A full merge after this time reclaims what no estimate detects, such as large values replaced by small ones.
-constexpr std::chrono::seconds kMaxUnmergedAge = std::chrono::days(7);
+// A full compaction after this time reclaims what no estimate detects, such as large values replaced by small ones.
+constexpr std::chrono::seconds kMaxUncompactedAge = std::chrono::days(7);
 
 std::uint64_t add_space_margin(std::uint64_t output_bytes) { return output_bytes * 5 / 4; }
 
@@ -35,7 +35,7 @@ void Compactor::configure_database(rocksdb::Options& options) {
   // With this style, every ingested file goes to level 0.
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
   options.disable_auto_compactions = true;
-  configure_merge_steps(options);
+  configure_compaction_steps(options);
 }
 
 Compactor::~Compactor() { rocksdb::CancelAllBackgroundWork(&database_, /*wait=*/false); }
@@ -45,7 +45,7 @@ void Compactor::record_deletions(std::uint64_t bytes, std::vector<KeyRange> clea
   cleared_ranges_ = std::move(cleared_ranges);
 }
 
-Result<void> Compactor::advance_merges(const Conditions& conditions) {
+Result<void> Compactor::advance_compactions(const Conditions& conditions) {
   RETURN_IF_ERROR(collect_steps());
   RETURN_IF_ERROR(delete_cleared_files(conditions));
   if (!has_running_step()) {
@@ -53,8 +53,8 @@ Result<void> Compactor::advance_merges(const Conditions& conditions) {
     RETURN_IF_ERROR(convert_status(delete_obsolete_files(database_)));
   }
   const Levels levels = list_levels();
-  const MergeLimits limits =
-      compute_merge_limits(levels, write_buffer_bytes_, conditions.free_bytes + conditions.replaced_bytes);
+  const CompactionLimits limits =
+      compute_compaction_limits(levels, write_buffer_bytes_, conditions.free_bytes + conditions.replaced_bytes);
   const std::uint64_t bytes = sum_level_bytes(levels);
   const std::uint64_t min_spare_bytes = std::max(bytes - levels.back().size, bytes / kMinSpareSpaceDivisor);
   is_backlog_large_ = count_runs(levels) >= kMaxRunCount || limits.spare_bytes < min_spare_bytes;
@@ -64,11 +64,11 @@ Result<void> Compactor::advance_merges(const Conditions& conditions) {
   if (has_running_step() || (conditions.protects_reserve && !has_reclaimable_rows())) return {};
   available_bytes_ += conditions.reserve_bytes;
   start_steps(levels, limits, conditions);
-  if (!has_running_step() && has_reclaimable_rows()) schedule_single_step_merge(levels, limits, conditions);
+  if (!has_running_step() && has_reclaimable_rows()) schedule_single_step_compaction(levels, limits, conditions);
   return {};
 }
 
-void Compactor::start_steps(const Levels& levels, const MergeLimits& limits, const Conditions& conditions) {
+void Compactor::start_steps(const Levels& levels, const CompactionLimits& limits, const Conditions& conditions) {
   for (auto job = jobs_.begin(); job != jobs_.end();) {
     if (job->step_status.valid() || start_step(*job, levels, limits, conditions)) {
       ++job;
@@ -77,16 +77,17 @@ void Compactor::start_steps(const Levels& levels, const MergeLimits& limits, con
       job = jobs_.erase(job);
     }
   }
-  if (deleted_bytes_ > sum_level_bytes(levels) / 2 && schedule_single_step_merge(levels, limits, conditions)) return;
+  if (deleted_bytes_ > sum_level_bytes(levels) / 2 && schedule_single_step_compaction(levels, limits, conditions))
+    return;
   while (jobs_.size() < kMaxJobCount) {
-    std::vector<Merge> merges;
-    merges.reserve(jobs_.size());
-    for (const Job& job : jobs_) merges.push_back(job.merge);
-    const auto merge = pick_merge(levels, merges, limits, is_full_merge_due(levels, limits));
-    if (!merge) break;
-    Job job{.merge = *merge, .deleted_bytes = merge->is_full ? deleted_bytes_ : 0};
+    std::vector<Compaction> compactions;
+    compactions.reserve(jobs_.size());
+    for (const Job& job : jobs_) compactions.push_back(job.compaction);
+    const auto compaction = pick_compaction(levels, compactions, limits, is_full_compaction_due(levels, limits));
+    if (!compaction) break;
+    Job job{.compaction = *compaction, .deleted_bytes = compaction->is_full ? deleted_bytes_ : 0};
     if (!start_step(job, levels, limits, conditions)) deleted_bytes_ -= job.deleted_bytes;
-    // A merge that cannot start is not kept, because a smaller one may be picked when the disk has less space.
+    // A compaction that cannot start is not kept, because a smaller one may be picked when the disk has less space.
     if (!job.step_status.valid()) break;
     jobs_.push_back(std::move(job));
   }
@@ -144,7 +145,7 @@ Result<void> Compactor::delete_cleared_files(const Conditions& conditions) {
       pointers.emplace_back(begin, &bounds.emplace_back(range->end));
     }
   }
-  // A read at an older snapshot needs the files. Unless it ends soon, a merge discards their rows instead.
+  // A read at an older snapshot needs the files. Unless it ends soon, a compaction discards their rows instead.
   if (pointers.empty() || !conditions.wait_for_old_reads()) return {};
   deleted_bytes_ -= std::min(deleted_bytes_, bytes);
   return convert_status(rocksdb::DeleteFilesInRanges(&database_, database_.DefaultColumnFamily(), pointers.data(),
@@ -160,21 +161,22 @@ Result<void> Compactor::collect_steps() {
     // delete_cleared_files took an input before the step began. The step is planned again.
     if (status.IsAborted() || (status.IsInvalidArgument() && status.ToString().contains("does not exist"))) continue;
     if (is_single_step && !status.ok()) {
-      // deleted_bytes_ may be too high. Halving it bounds the retries, and leaves an ordinary full merge due.
+      // deleted_bytes_ may be too high. Halving it bounds the retries, and leaves an ordinary full compaction due.
       if (convert_status(status).error().code == ErrorCode::out_of_space) deleted_bytes_ /= 2;
       jobs_.clear();
       return convert_status(status);
     }
     RETURN_IF_ERROR(convert_status(status));
-    job.merge.level0_file_count = 0;
+    job.compaction.level0_file_count = 0;
   }
   return {};
 }
 
-bool Compactor::is_full_merge_due(const Levels& levels, const MergeLimits& limits) const {
+bool Compactor::is_full_compaction_due(const Levels& levels, const CompactionLimits& limits) const {
   const std::uint64_t bytes = sum_level_bytes(levels);
   if (deleted_bytes_ > std::clamp(limits.spare_bytes / 4, bytes / kMinDeletionDivisor, bytes / 4)) return true;
-  const std::time_t min_time = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() - kMaxUnmergedAge);
+  const std::time_t min_time =
+      std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() - kMaxUncompactedAge);
   return std::ranges::any_of(std::span(levels).first(levels.size() - 1), [&](const rocksdb::LevelMetaData& level) {
     return std::ranges::any_of(level.files, [&](const rocksdb::SstFileMetaData& file) {
       return file.oldest_ancester_time != 0 && std::cmp_less(file.oldest_ancester_time, min_time);
@@ -183,7 +185,8 @@ bool Compactor::is_full_merge_due(const Levels& levels, const MergeLimits& limit
 }
 
 // A step discards deleted rows only if their tombstones are in its input, so a smaller step can need more space.
-bool Compactor::schedule_single_step_merge(const Levels& levels, MergeLimits limits, const Conditions& conditions) {
+bool Compactor::schedule_single_step_compaction(const Levels& levels, CompactionLimits limits,
+                                                const Conditions& conditions) {
   const std::uint64_t bytes = sum_level_bytes(levels);
   const std::uint64_t live_bytes = bytes - std::min(bytes, deleted_bytes_);
   if (add_space_margin(bytes) <= available_bytes_ || add_space_margin(live_bytes) >= available_bytes_ ||
@@ -193,10 +196,10 @@ bool Compactor::schedule_single_step_merge(const Levels& levels, MergeLimits lim
   if (has_running_step()) return true;
   // The output would include the rows that an older snapshot can read.
   if (has_snapshot_below(database_.GetLatestSequenceNumber())) return false;
-  Job job{.merge = {.level0_file_count = levels[0].files.size(),
-                    .first_level = 1,
-                    .output_level = levels.back().level,
-                    .is_full = true},
+  Job job{.compaction = {.level0_file_count = levels[0].files.size(),
+                         .first_level = 1,
+                         .output_level = levels.back().level,
+                         .is_full = true},
           .deleted_bytes = deleted_bytes_,
           .live_bytes = live_bytes};
   limits.step_bytes = bytes;
@@ -207,8 +210,9 @@ bool Compactor::schedule_single_step_merge(const Levels& levels, MergeLimits lim
   return true;
 }
 
-bool Compactor::start_step(Job& job, const Levels& levels, const MergeLimits& limits, const Conditions& conditions) {
-  std::optional<MergeStep> step = plan_step(levels, job.merge, limits);
+bool Compactor::start_step(Job& job, const Levels& levels, const CompactionLimits& limits,
+                           const Conditions& conditions) {
+  std::optional<CompactionStep> step = plan_step(levels, job.compaction, limits);
   // The steps have kept the deleted rows that a read at an older snapshot could need.
   if (const auto& files = levels.back().files;
       !step && !files.empty() && job.deleted_bytes > sum_level_bytes(levels) / kMinDeletionDivisor) {
@@ -221,17 +225,17 @@ bool Compactor::start_step(Job& job, const Levels& levels, const MergeLimits& li
   }
   if (!step) return false;
   const std::uint64_t output_bytes = job.live_bytes.value_or(step->input_bytes);
-  // Replaced files may take half of the spare space. Beyond that, only level 0 is merged until checkpoints expire.
+  // Replaced files may take half of the spare space. Beyond that, only level 0 is compacted until checkpoints expire.
   const std::uint64_t required_bytes = add_space_margin(output_bytes) + sum_step_bytes() +
-                                       (job.merge.level0_file_count > 0 ? 0 : conditions.replaced_bytes);
+                                       (job.compaction.level0_file_count > 0 ? 0 : conditions.replaced_bytes);
   if (required_bytes > available_bytes_ || needs_free_space()) return true;
   if (required_bytes > conditions.free_bytes) {
     conditions.borrow_reserve(required_bytes - conditions.free_bytes);
     is_space_exclusive_ = true;
   }
   job.step_bytes = output_bytes;
-  job.step_status =
-      std::async(std::launch::async, run_merge_step, std::ref(database_), std::move(*step), levels, limits.file_bytes);
+  job.step_status = std::async(std::launch::async, run_compaction_step, std::ref(database_), std::move(*step), levels,
+                               limits.file_bytes);
   return true;
 }
 

@@ -3,12 +3,12 @@
 #include <functional>
 #include <future>
 
-#include "table/rows/compaction/merge_planner.h"
+#include "table/rows/compaction/compaction_planner.h"
 #include "table/rows/rocksdb/rocks_support.h"
 
 namespace tillerkv {
 
-// Runs the merges of merge_planner.h in background threads, as far as the disk has space for them.
+// Runs the compactions of compaction_planner.h in background threads, as far as the disk has space for them.
 // One thread calls all methods.
 class Compactor {
  public:
@@ -18,11 +18,12 @@ class Compactor {
     std::uint64_t replaced_bytes = 0;
     // Waits briefly for the reads that began before the last ingestion. Returns whether they have ended.
     std::function<bool()> wait_for_old_reads;
-    // Further space for a merge that discards deleted rows, if no step fits in free_bytes.
+    // Further space for a compaction that discards deleted rows, if no step fits in free_bytes.
     std::uint64_t reserve_bytes = 0;
     // Frees as much of the reserve as the given number of bytes.
     std::function<void(std::uint64_t)> borrow_reserve;
-    // If false, any merge may borrow from the reserve: the store is idle, and no history keeps the inputs of a step.
+    // If false, any compaction may borrow from the reserve: the store is idle, and no history keeps the inputs of a
+    // step.
     bool protects_reserve = true;
   };
 
@@ -39,7 +40,7 @@ class Compactor {
   void record_deletions(std::uint64_t bytes, std::vector<KeyRange> cleared_ranges);
   // Deletes the files inside cleared ranges, collects finished steps and starts new ones. Does not wait for a step.
   // Requires: every recorded deletion is ingested.
-  Result<void> advance_merges(const Conditions& conditions);
+  Result<void> advance_compactions(const Conditions& conditions);
 
   std::uint64_t get_deleted_bytes() const { return deleted_bytes_; }
   bool has_running_step() const;
@@ -48,7 +49,7 @@ class Compactor {
   std::uint64_t sum_step_bytes() const;
   // True while a running step needs the free space, so that nothing else should take it.
   bool needs_free_space() const { return is_space_exclusive_ && has_running_step(); }
-  // Whether the deleted rows justify a full merge on a nearly full disk.
+  // Whether the deleted rows justify a full compaction on a nearly full disk.
   bool has_reclaimable_rows() const;
   // True while an ingestion should wait for a running step: there are too many sorted runs, or too little free space.
   bool is_behind() const;
@@ -57,36 +58,36 @@ class Compactor {
 
  private:
   struct Job {
-    Merge merge;
-    // The part of deleted_bytes_ that the merge discards.
+    Compaction compaction;
+    // The part of deleted_bytes_ that the compaction discards.
     std::uint64_t deleted_bytes = 0;
     // The running step, if there is one.
     std::future<rocksdb::Status> step_status;
     std::uint64_t step_bytes = 0;
     // The estimated output size. Set only if one step takes all files.
     std::optional<std::uint64_t> live_bytes;
-    // The highest file number of the last level when a full merge had joined all runs.
+    // The highest file number of the last level when a full compaction had joined all runs.
     std::optional<std::uint64_t> max_file_number;
   };
 
   Levels list_levels() const;
   Result<void> delete_cleared_files(const Conditions& conditions);
   Result<void> collect_steps();
-  bool is_full_merge_due(const Levels& levels, const MergeLimits& limits) const;
+  bool is_full_compaction_due(const Levels& levels, const CompactionLimits& limits) const;
   bool has_snapshot_below(rocksdb::SequenceNumber sequence) const;
   // Continues the jobs and adds those that are due, within available_bytes_.
-  void start_steps(const Levels& levels, const MergeLimits& limits, const Conditions& conditions);
+  void start_steps(const Levels& levels, const CompactionLimits& limits, const Conditions& conditions);
   // Replaces all jobs with one step over all files, if only the remaining rows fit in available_bytes_. Returns true
   // if that step has started or waits for running steps.
-  bool schedule_single_step_merge(const Levels& levels, MergeLimits limits, const Conditions& conditions);
-  // Returns false if the merge of `job` is complete.
-  bool start_step(Job& job, const Levels& levels, const MergeLimits& limits, const Conditions& conditions);
+  bool schedule_single_step_compaction(const Levels& levels, CompactionLimits limits, const Conditions& conditions);
+  // Returns false if the compaction of `job` is complete.
+  bool start_step(Job& job, const Levels& levels, const CompactionLimits& limits, const Conditions& conditions);
 
   rocksdb::DB& database_;
   const std::uint64_t write_buffer_bytes_;
   std::uint64_t deleted_bytes_;
   std::vector<KeyRange> cleared_ranges_;
-  // The disk space that steps may take during the current call of advance_merges.
+  // The disk space that steps may take during the current call of advance_compactions.
   std::uint64_t available_bytes_ = 0;
   bool is_space_exclusive_ = false;
   bool is_backlog_large_ = false;

@@ -90,12 +90,12 @@ class BoundaryPartitionerFactory final : public rocksdb::SstPartitionerFactory {
 
 }  // namespace
 
-void configure_merge_steps(rocksdb::Options& options) {
+void configure_compaction_steps(rocksdb::Options& options) {
   options.sst_partitioner_factory = std::make_shared<BoundaryPartitionerFactory>();
 }
 
-rocksdb::Status run_merge_step(rocksdb::DB& database, const MergeStep& step, const Levels& levels,
-                               std::uint64_t file_bytes) {
+rocksdb::Status run_compaction_step(rocksdb::DB& database, const CompactionStep& step, const Levels& levels,
+                                    std::uint64_t file_bytes) {
   pthread_setname_np(pthread_self(), "row-compact");
   std::vector<OlderRun> older_runs(levels.begin() + step.output_level + 1, levels.end());
   const auto find_older_row = [&](std::string_view key) {

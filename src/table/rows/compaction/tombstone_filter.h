@@ -8,7 +8,7 @@
 namespace tillerkv {
 
 // Finds the tombstones of a new sorted run that hide no older row, so that scans do not pay for them until the next
-// full merge. It searches the older runs only where tombstones outnumber rows, and rarely where that finds none to
+// full compaction. It searches the older runs only where tombstones outnumber rows, and rarely where that finds none to
 // drop. See journal/aging.md.
 class TombstoneFilter {
  public:

@@ -21,7 +21,7 @@ class FileCounter {
   absl::flat_hash_set<std::uint64_t> inodes_;
 };
 
-// Pins may take half of the space that would be free without them, and none of what merges and flushes need.
+// Pins may take half of the space that would be free without them, and none of what compactions and flushes need.
 std::uint64_t compute_max_pinned_bytes(std::uint64_t spare_bytes, std::uint64_t database_bytes,
                                        std::uint64_t write_buffer_bytes) {
   const std::uint64_t required_bytes = database_bytes / 4 + std::min(2 * write_buffer_bytes, spare_bytes * 3 / 4);

@@ -6,7 +6,7 @@ namespace tillerkv {
 
 // What the history takes of the disk, beyond the files that the database itself needs.
 struct HistoryUsage {
-  // Files that merges have replaced, and that will be deleted within about two retention periods.
+  // Files that compactions have replaced, and that will be deleted within about two retention periods.
   std::uint64_t expiring_bytes = 0;
   PinUsage pins;
   // The database and the whole history together.

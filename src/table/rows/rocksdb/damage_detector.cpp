@@ -8,14 +8,14 @@ namespace {
 
 constexpr Duration kRecheckInterval = 5s;
 // Beyond this many different failures, the next one counts as a repetition.
-constexpr std::size_t kMaxMergeErrorCount = 16;
+constexpr std::size_t kMaxCompactionErrorCount = 16;
 
 }  // namespace
 
 std::optional<Error> DamageDetector::get_damage() const {
   const std::lock_guard lock(mutex_);
   if (table_damage_) return table_damage_;
-  return read_damage_ ? read_damage_ : merge_damage_;
+  return read_damage_ ? read_damage_ : compaction_damage_;
 }
 
 void DamageDetector::record_table_damage(const Error& error) {
@@ -71,33 +71,33 @@ void DamageDetector::recheck_read_damage(absl::FunctionRef<Result<void>(const pr
   read_recheck_time_ = Clock::now() + kRecheckInterval;
 }
 
-Result<void> DamageDetector::handle_merge_error(const Error& error) {
+Result<void> DamageDetector::handle_compaction_error(const Error& error) {
   if (error.code != ErrorCode::corruption && error.code != ErrorCode::out_of_space) return std::unexpected(error);
-  LOG_WARNING("a merge of the row store failed, and will be repeated: {}", error.message);
+  LOG_WARNING("a compaction of the row store failed, and will be repeated: {}", error.message);
   std::optional<Error> damage;
   if (error.code == ErrorCode::corruption) {
-    if (const std::lock_guard lock(mutex_);
-        merge_error_messages_.size() < kMaxMergeErrorCount && merge_error_messages_.insert(error.message).second) {
+    if (const std::lock_guard lock(mutex_); compaction_error_messages_.size() < kMaxCompactionErrorCount &&
+                                            compaction_error_messages_.insert(error.message).second) {
       return {};
     }
     damage = confirm_damage(error);
     if (damage->code != ErrorCode::corruption) return std::unexpected(*damage);
   }
   const std::lock_guard lock(mutex_);
-  if (damage) merge_damage_ = std::move(damage);
-  merge_resume_time_ = Clock::now() + kRecheckInterval;
+  if (damage) compaction_damage_ = std::move(damage);
+  compaction_resume_time_ = Clock::now() + kRecheckInterval;
   return {};
 }
 
-bool DamageDetector::are_merges_paused() const {
+bool DamageDetector::are_compactions_paused() const {
   const std::lock_guard lock(mutex_);
-  return Clock::now() < merge_resume_time_;
+  return Clock::now() < compaction_resume_time_;
 }
 
-void DamageDetector::handle_merges_finished() {
+void DamageDetector::handle_compactions_finished() {
   const std::lock_guard lock(mutex_);
-  merge_damage_.reset();
-  merge_error_messages_.clear();
+  compaction_damage_.reset();
+  compaction_error_messages_.clear();
 }
 
 }  // namespace tillerkv

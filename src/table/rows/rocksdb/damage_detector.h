@@ -31,11 +31,11 @@ class DamageDetector {
   // Calls `verify_tables`, if that is due.
   void recheck_table_damage(absl::FunctionRef<Result<void>()> verify_tables);
 
-  // Returns `error` unless the database can continue without the failed merge step. The step is then repeated.
-  Result<void> handle_merge_error(const Error& error);
-  bool are_merges_paused() const;
-  // Reports that no merge step is running or due.
-  void handle_merges_finished();
+  // Returns `error` unless the database can continue without the failed compaction step. The step is then repeated.
+  Result<void> handle_compaction_error(const Error& error);
+  bool are_compactions_paused() const;
+  // Reports that no compaction step is running or due.
+  void handle_compactions_finished();
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -50,10 +50,10 @@ class DamageDetector {
   Clock::time_point read_recheck_time_;
   std::optional<Error> table_damage_;
   Clock::time_point table_recheck_time_;
-  std::optional<Error> merge_damage_;
+  std::optional<Error> compaction_damage_;
   // Each names a file and an offset.
-  std::set<std::string> merge_error_messages_;
-  Clock::time_point merge_resume_time_;
+  std::set<std::string> compaction_error_messages_;
+  Clock::time_point compaction_resume_time_;
 };
 
 }  // namespace tillerkv

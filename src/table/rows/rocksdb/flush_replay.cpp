@@ -21,7 +21,7 @@ struct StateTable {
   fs::path path;
   std::uint64_t file_number = 0;  // 0 in the history.
   StateRecord record;
-  bool is_flush = false;  // Otherwise a merge wrote it.
+  bool is_flush = false;  // Otherwise a compaction wrote it.
   bool starts_generation = false;
   bool has_durable_record = false;  // SEQUENCE has the hash of `record`, and no manifest has a later flush.
 };
@@ -69,7 +69,7 @@ Result<std::vector<StateTable>> read_state_tables(const rocksdb::Options& option
     const Result<void> result = append_state_table(options, path, tables);
     if (result) continue;
     const Error& error = result.error();
-    // The output of an interrupted merge has no footer.
+    // The output of an interrupted compaction has no footer.
     if (error.code != ErrorCode::corruption || (!should_skip_read_errors && is_failed_read_call(error.message))) {
       return std::unexpected(error);
     }
@@ -91,7 +91,7 @@ bool is_later_state(const StateTable& table, const StateRecord& record, std::uin
          std::pair(table.record.generation, table.file_number) > std::pair(record.generation, max_file_number);
 }
 
-// The history has no flush without rows, and a merge keeps only the newest state record. If `database` has every
+// The history has no flush without rows, and a compaction keeps only the newest state record. If `database` has every
 // generation, this ingests the durable record once for each flush that it lacks.
 Result<void> restore_empty_flushes(const rocksdb::Options& options, rocksdb::DB& database, std::uint64_t generation,
                                    std::span<const StateTable> tables, std::uint64_t min_sequence) {

@@ -13,7 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// One sync covers at most a record of the flush thread and one of each merge.
+// One sync covers at most a record of the flush thread and one of each compaction.
 constexpr std::size_t kMaxUnsyncedRecordCount = 5;
 
 // The records that RocksDB accepts of a manifest or mirror. A greater one holds more changes.

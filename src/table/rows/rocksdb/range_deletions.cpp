@@ -10,7 +10,7 @@ constexpr std::uint64_t kMaxSmallBytes = std::uint64_t{64} << 10;
 constexpr std::size_t kMaxEnumeratedRows = 500'000;
 constexpr std::uint64_t kMaxEnumeratedBytes = std::uint64_t{8} << 20;
 constexpr std::size_t kMaxKeyMemoryBytes = std::size_t{64} << 20;
-// Added to the deleted bytes, so that a full merge starts before range tombstones take much memory.
+// Added to the deleted bytes, so that a full compaction starts before range tombstones take much memory.
 constexpr std::uint64_t kChargePerRangeTombstone = std::uint64_t{8} << 10;
 
 class DeletionPlanner {

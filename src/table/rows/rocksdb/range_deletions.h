@@ -10,13 +10,13 @@
 namespace tillerkv {
 
 // The tombstones that a flush writes for its cleared ranges. RocksDB keeps each range tombstone in memory until a full
-// merge, so a range of few rows gets point tombstones instead, and an empty one gets none.
+// compaction, so a range of few rows gets point tombstones instead, and an empty one gets none.
 struct RangeDeletions {
-  // Ascending. Includes the first key of each of `ranges`: a merge can end a file only at a key, so a file of range
-  // tombstones could otherwise span all rows.
+  // Ascending. Includes the first key of each of `ranges`: a compaction can end a file only at a key, so a file of
+  // range tombstones could otherwise span all rows.
   std::vector<std::string> keys;
   std::vector<KeyRange> ranges;
-  // Estimates what a full merge would free.
+  // Estimates what a full compaction would free.
   std::uint64_t deleted_bytes = 0;
 };
 

@@ -42,13 +42,13 @@ rocksdb::Status ingest_file(rocksdb::DB& database, const std::filesystem::path& 
 // Creates a checkpoint of the ingested rows of `database` in the new directory `path`.
 rocksdb::Status create_checkpoint(rocksdb::DB& database, const std::filesystem::path& path);
 
-// Deletes the tables that `database` no longer uses. RocksDB searches for them when a merge ends. It then misses the
-// inputs if a lookup or a size estimate is in progress, and the output of a failed merge if another job is.
+// Deletes the tables that `database` no longer uses. RocksDB searches for them when a compaction ends. It then misses
+// the inputs if a lookup or a size estimate is in progress, and the output of a failed compaction if another job is.
 rocksdb::Status delete_obsolete_files(rocksdb::DB& database);
 
 // Returns the keys whose entries may lie in two adjacent files of a level, as those of release 7d41fee can. DB::Get
 // stops at the first file in which a range tombstone covers the key, even if the next holds a newer entry than that
-// tombstone, and so returns a delta without its base. Iterators and merges read both files.
+// tombstone, and so returns a delta without its base. Iterators and compactions read both files.
 std::set<std::string, std::less<>> list_split_keys(rocksdb::DB& database);
 
 inline constexpr std::string_view kSequenceFileName = "SEQUENCE";

@@ -165,7 +165,7 @@ rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t wr
   // A write of a commit log on the same disk waits behind at most this much of each file. See journal/compaction.md.
   options.bytes_per_sync = std::size_t{1} << 20;
   options.strict_bytes_per_sync = true;
-  // Otherwise the last read of a merge's inputs deletes them, which takes seconds for gigabytes.
+  // Otherwise the last read of a compaction's inputs deletes them, which takes seconds for gigabytes.
   options.avoid_unnecessary_blocking_io = true;
   // Opening reads few files, whatever the size of the database.
   options.max_open_files = 4096;
@@ -204,7 +204,8 @@ Result<std::unique_ptr<rocksdb::DB>> open_damaged_database(rocksdb::Options opti
   options.create_if_missing = options.paranoid_checks = false;
   auto database = open_database(options, directory, /*is_read_only=*/true);
   RETURN_IF_ERROR(database);
-  // A manifest that lists a missing table may have lost the record of a merge, whose output a writable open deletes.
+  // A manifest that lists a missing table may have lost the record of a compaction, whose output a writable open
+  // deletes.
   std::vector<rocksdb::LiveFileMetaData> tables;
   (*database)->GetLiveFilesMetaData(&tables);
   for (const rocksdb::LiveFileMetaData& table : tables) {

@@ -62,8 +62,8 @@ class RowDatabase::Listener final : public rocksdb::EventListener {
     if (reason == rocksdb::BackgroundErrorReason::kCompaction) *status = rocksdb::Status::OK();
   }
 
-  // RocksDB's recovery from a failed manifest write fails an assertion if an ingestion or a merge runs beside it. The
-  // store is reopened instead.
+  // RocksDB's recovery from a failed manifest write fails an assertion if an ingestion or a compaction runs beside it.
+  // The store is reopened instead.
   void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status /*error*/,
                             bool* should_recover) override {
     *should_recover = false;
@@ -287,9 +287,9 @@ Result<void> RowDatabase::advance_compaction(const HistoryUsage& usage, const Re
                                              bool can_start_steps, bool protects_reserve) {
   damage_detector_.recheck_table_damage([&] { return verify_restored_tables(*database_); });
   while (true) {
-    const bool is_paused = !can_start_steps || damage_detector_.are_merges_paused();
+    const bool is_paused = !can_start_steps || damage_detector_.are_compactions_paused();
     // No step starts without free space.
-    const Result<void> result = compactor_->advance_merges(
+    const Result<void> result = compactor_->advance_compactions(
         {.free_bytes = is_paused ? 0 : directory_.measure_free_bytes(),
          .replaced_bytes = usage.expiring_bytes,
          .wait_for_old_reads = [&] { return retired_states.wait_for_reads(kOldReadTimeout); },
@@ -297,10 +297,10 @@ Result<void> RowDatabase::advance_compaction(const HistoryUsage& usage, const Re
          .borrow_reserve = [&](std::uint64_t bytes) { directory_.lend_reserve(bytes); },
          .protects_reserve = protects_reserve});
     if (is_writable()) tail_writer_.update_copies(*database_);
-    write_pacer_.set_merges_behind(compactor_->needs_full_speed());
-    if (result && !is_paused && !compactor_->has_running_step()) damage_detector_.handle_merges_finished();
+    write_pacer_.set_compactions_behind(compactor_->needs_full_speed());
+    if (result && !is_paused && !compactor_->has_running_step()) damage_detector_.handle_compactions_finished();
     if (result || !is_writable()) return result;
-    RETURN_IF_ERROR(damage_detector_.handle_merge_error(result.error()));
+    RETURN_IF_ERROR(damage_detector_.handle_compaction_error(result.error()));
   }
 }
 

@@ -88,7 +88,7 @@ class RowDatabase {
   rocksdb::Options rows_options_;
   std::unique_ptr<rocksdb::DB> database_;
   bool is_read_only_ = false;
-  // The result of list_split_keys when the database was opened. No merge adds to it.
+  // The result of list_split_keys when the database was opened. No compaction adds to it.
   std::set<std::string, std::less<>> split_keys_;
   TailWriter tail_writer_;
   CachedRows cached_rows_;

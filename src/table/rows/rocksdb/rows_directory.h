@@ -44,8 +44,8 @@ class RowsDirectory {
   // Creates, syncs, reads and deletes a few files. Unlike the free bytes, this shows quotas and exhausted inodes.
   Result<void> probe_disk() const;
 
-  // The reserve is disk space that only repairs, and flushes and merges of deletions, may use. It grows only into half
-  // of the free space. Errors are ignored, and the next call continues.
+  // The reserve is disk space that only repairs, and flushes and compactions of deletions, may use. It grows only into
+  // half of the free space. Errors are ignored, and the next call continues.
   void resize_reserve(std::uint64_t bytes);
   // Frees at least `bytes` of the reserve. resize_reserve takes them back from any free space.
   void lend_reserve(std::uint64_t bytes);

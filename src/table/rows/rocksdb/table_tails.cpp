@@ -108,8 +108,9 @@ Result<void> restore_tail(const Table& table) {
   return convert_status(file->Fsync());
 }
 
-// A writable open deletes the unlisted tables with `numbers`. They are the output of an interrupted merge or flush,
-// unless the manifest has lost the record of a merge. A link keeps each, in case the mirror has lost that record too.
+// A writable open deletes the unlisted tables with `numbers`. They are the output of an interrupted compaction or
+// flush, unless the manifest has lost the record of a compaction. A link keeps each, in case the mirror has lost that
+// record too.
 Result<void> preserve_unlisted_tables(const fs::path& directory, const std::set<std::uint64_t>& numbers) {
   if (read_sequence_file(directory).value_or(0) == 0 || !is_manifest_mirrored(directory)) {
     return make_error(ErrorCode::corruption, "unlisted table {} may hold the rows of a missing table",

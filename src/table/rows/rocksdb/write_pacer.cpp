@@ -36,7 +36,7 @@ class SleepingRateLimiter final : public rocksdb::RateLimiter {
  private:
   using TimePoint = WritePacer::Clock::time_point;
 
-  // Returns when the write may start. A flush waits only for other flushes, and a merge for both.
+  // Returns when the write may start. A flush waits only for other flushes, and a compaction for both.
   TimePoint reserve_bytes(std::int64_t bytes, bool is_flush) {
     const std::lock_guard lock(mutex_);
     const TimePoint earliest_time = WritePacer::Clock::now() - kBurstDuration;
@@ -70,9 +70,9 @@ void WritePacer::record_buffered_bytes(std::uint64_t bytes, Clock::time_point no
   update_limiter();
 }
 
-void WritePacer::set_merges_behind(bool are_merges_behind) {
+void WritePacer::set_compactions_behind(bool are_compactions_behind) {
   const std::lock_guard lock(mutex_);
-  are_merges_behind_ = are_merges_behind;
+  are_compactions_behind_ = are_compactions_behind;
   update_limiter();
 }
 
@@ -85,7 +85,8 @@ void WritePacer::stop_pacing() {
 void WritePacer::update_limiter() {
   const double rate =
       std::clamp<double>(kRateFactor * buffered_bytes_per_second_, kMinBytesPerSecond, kMaxBytesPerSecond);
-  limiter_->SetBytesPerSecond(are_merges_behind_ || is_stopped_ ? kMaxBytesPerSecond : static_cast<std::int64_t>(rate));
+  limiter_->SetBytesPerSecond(are_compactions_behind_ || is_stopped_ ? kMaxBytesPerSecond
+                                                                     : static_cast<std::int64_t>(rate));
 }
 
 }  // namespace tillerkv

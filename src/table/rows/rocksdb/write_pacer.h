@@ -8,8 +8,9 @@
 
 namespace tillerkv {
 
-// Spreads the writes of flushes and merges over time. At full speed they saturate the disk for seconds, and the syncs
-// of a commit log on it wait. The rate follows that at which the write buffers fill. Thread-safe. See journal/aging.md.
+// Spreads the writes of flushes and compactions over time. At full speed they saturate the disk for seconds, and the
+// syncs of a commit log on it wait. The rate follows that at which the write buffers fill. Thread-safe. See
+// journal/aging.md.
 class WritePacer {
  public:
   using Clock = std::chrono::steady_clock;
@@ -19,8 +20,8 @@ class WritePacer {
   // For rocksdb::Options. Flushes have the higher priority.
   const std::shared_ptr<rocksdb::RateLimiter>& get_limiter() const { return limiter_; }
   void record_buffered_bytes(std::uint64_t bytes, Clock::time_point now);
-  // There is no limit while merges are behind, and none after stop_pacing.
-  void set_merges_behind(bool are_merges_behind);
+  // There is no limit while compactions are behind, and none after stop_pacing.
+  void set_compactions_behind(bool are_compactions_behind);
   void stop_pacing();
 
  private:
@@ -31,7 +32,7 @@ class WritePacer {
   Clock::time_point sample_start_time_;
   std::uint64_t sample_bytes_ = 0;
   double buffered_bytes_per_second_ = 0;
-  bool are_merges_behind_ = false;
+  bool are_compactions_behind_ = false;
   bool is_stopped_ = false;
 };
 
