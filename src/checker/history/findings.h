@@ -18,6 +18,14 @@ std::ostream& operator<<(std::ostream& output, const CommittedRecord& record);
 
 inline void count_check(Report& report, Promise promise) { ++report.get_verdict(promise).check_count; }
 
+inline void add_verdict(const Verdict& part, Verdict& total) {
+  total.check_count += part.check_count;
+  total.violation_count += part.violation_count;
+  for (const std::string& counterexample : part.counterexamples) {
+    if (total.counterexamples.size() < kMaxCounterexamples) total.counterexamples.push_back(counterexample);
+  }
+}
+
 // The counterexample is the concatenation of `parts`.
 template <typename... Parts>
 void add_violation(Report& report, Promise promise, const Parts&... parts) {

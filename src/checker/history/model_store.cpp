@@ -56,7 +56,8 @@ void ModelStore::apply_write(const Operation& write, std::uint64_t version, Undo
   if (write.kind == OperationKind::set_versionstamped_key) {
     // A transaction's own reads do not see the row.
     if (undo_log) return;
-    cells_[resolve_key(write, version)] = {.value = write.value.value_or(""), .write_version = version};
+    cells_.try_emplace(resolve_key(write, version)).first->second = {.value = write.value.value_or(""),
+                                                                     .write_version = version};
     return;
   }
   const auto [row, is_new] = cells_.try_emplace(write.key);
@@ -94,9 +95,9 @@ std::optional<Mismatch> ModelStore::find_mismatch(std::span<const Operation> ope
   }
   for (auto entry = undo_log.rbegin(); entry != undo_log.rend(); ++entry) {
     if (entry->second) {
-      cells_[entry->first] = std::move(*entry->second);
+      cells_.try_emplace(entry->first).first->second = std::move(*entry->second);
     } else {
-      cells_.erase(entry->first);
+      cells_.erase(cells_.lower_bound(entry->first));
     }
   }
   return mismatch;
@@ -133,18 +134,19 @@ std::optional<Mismatch> ModelStore::compare_cell(const Operation& read, const st
 }
 
 std::optional<Mismatch> ModelStore::compare_point(const Operation& read, std::uint64_t max_write_version) const {
-  const auto row = cells_.find(read.key);
-  return compare_cell(read, read.key, row == cells_.end() ? nullptr : &row->second, read.value ? &*read.value : nullptr,
+  return compare_cell(read, read.key, cells_.find_value(read.key), read.value ? &*read.value : nullptr,
                       max_write_version);
 }
 
 std::optional<Mismatch> ModelStore::compare_range(const Operation& read, std::uint64_t max_write_version) const {
-  auto first = cells_.lower_bound(read.key);
-  auto last = read.key < read.end ? cells_.lower_bound(read.end) : first;
+  const Cells::Entries& entries = cells_.get_entries();
+  auto position = entries.lower_bound(read.is_reverse ? read.end : read.key);
   for (std::size_t index = 0;;) {
-    const Cells::value_type* expected = nullptr;
-    if (first != last && (read.limit == 0 || index < read.limit))
-      expected = &*(read.is_reverse ? std::prev(last) : first);
+    const Cells::Entries::value_type* expected = nullptr;
+    if (position != (read.is_reverse ? entries.begin() : entries.end()) && (read.limit == 0 || index < read.limit)) {
+      expected = &*(read.is_reverse ? std::prev(position) : position);
+      if (expected->first < read.key || expected->first >= read.end) expected = nullptr;
+    }
     const auto* observed = index < read.rows.size() ? &read.rows[index] : nullptr;
     if (!expected && !observed) return std::nullopt;
     if (expected && observed && expected->first != observed->first) {
@@ -160,7 +162,7 @@ std::optional<Mismatch> ModelStore::compare_range(const Operation& read, std::ui
                          observed ? &observed->second : nullptr, max_write_version)) {
       return mismatch;
     }
-    if (expected) read.is_reverse ? --last : ++first;
+    if (expected) std::advance(position, read.is_reverse ? -1 : 1);
     if (observed) ++index;
   }
 }

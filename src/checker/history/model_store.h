@@ -2,13 +2,13 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "checker/history/history.h"
+#include "checker/history/indexed_map.h"
 #include "checker/history/removal_index.h"
 
 namespace tillerkv::checker {
@@ -53,7 +53,7 @@ class ModelStore {
     std::uint64_t write_version = 0;
     bool is_counter = false;
   };
-  using Cells = std::map<std::string, Cell>;
+  using Cells = IndexedMap<Cell>;
   using UndoLog = std::vector<std::pair<std::string, std::optional<Cell>>>;
 
   // `undo_log` is null for a committed write.

@@ -1,5 +1,6 @@
 // P1 and P2: replays the commits in version order, and compares every read with the replayed state.
 #include <algorithm>
+#include <future>
 #include <limits>
 #include <set>
 
@@ -13,6 +14,9 @@ namespace {
 constexpr std::uint64_t kMaxVersion = std::numeric_limits<std::uint64_t>::max();
 // Finding the writer of an unexpected value scans the history, so it is done for the first mismatches only.
 constexpr std::size_t kMaxWriterSearches = 8;
+// A long history is checked in concurrent slices. Each has its own model, and repeats the writes of the earlier ones.
+constexpr std::size_t kMinStepsPerSlice = 100'000;
+constexpr std::size_t kMaxSliceCount = 6;
 
 std::string describe_mismatch(const Mismatch& mismatch) {
   const auto describe_value = [&](const std::optional<std::string>& value) -> std::string {
@@ -62,6 +66,15 @@ class Replay {
  public:
   Replay(const History& history, const Decisions& decisions, Report& report)
       : history_(history), decisions_(decisions), report_(report), uncertain_keys_(decisions.unresolved_transactions) {}
+
+  // Applies the commits through `version`, whose reads another replay checks.
+  void skip_to(std::uint64_t version) {
+    const std::vector<Commit>& commits = decisions_.commits;
+    for (; applied_count_ < commits.size() && commits[applied_count_].version <= version; ++applied_count_) {
+      store_.apply_writes(commits[applied_count_].first_copy->operations.parse_operations(),
+                          commits[applied_count_].version);
+    }
+  }
 
   // Applies the commits through `version`, and checks the reads of each against the state just before it.
   void advance_to(std::uint64_t version) {
@@ -178,25 +191,18 @@ class Replay {
   Promise last_promise_ = Promise::durability;
 };
 
-}  // namespace
+struct Step {
+  ReadOnlyPosition position;
+  bool is_snapshot = false;
+};
 
-void check_reads(const History& history, const Decisions& decisions, const std::vector<ReadOnlyPosition>& positions,
-                 Report& report) {
-  struct Step {
-    ReadOnlyPosition position;
-    bool is_snapshot = false;
-  };
-  std::vector<Step> steps;
-  for (const Event& event : history.events) {
-    if (!event.operations.bytes.empty()) steps.push_back({{event.snapshot_version, &event}, true});
-    if (event.kind == EventKind::watch && event.outcome == Outcome::succeeded)
-      steps.push_back({{event.version, &event}, false});
-  }
-  for (const ReadOnlyPosition& position : positions) steps.push_back({position, false});
-  std::ranges::sort(steps, {}, [](const Step& step) { return std::pair(step.position.version, !step.is_snapshot); });
-
+// Checks steps[begin, end), and the commits between them.
+Report check_slice(const History& history, const Decisions& decisions, std::span<const Step> steps, std::size_t begin,
+                   std::size_t end) {
+  Report report;
   Replay replay(history, decisions, report);
-  for (const Step& step : steps) {
+  if (begin > 0) replay.skip_to(steps[begin - 1].position.version);
+  for (const Step& step : steps.subspan(begin, end - begin)) {
     replay.advance_to(step.position.version);
     if (step.is_snapshot) {
       replay.check_snapshot_reads(*step.position.event);
@@ -206,7 +212,37 @@ void check_reads(const History& history, const Decisions& decisions, const std::
       replay.check_read_only_position(step.position);
     }
   }
-  replay.advance_to(kMaxVersion);
+  if (end == steps.size()) replay.advance_to(kMaxVersion);
+  return report;
+}
+
+}  // namespace
+
+void check_reads(const History& history, const Decisions& decisions, const std::vector<ReadOnlyPosition>& positions,
+                 Report& report) {
+  std::vector<Step> steps;
+  for (const Event& event : history.events) {
+    if (!event.operations.bytes.empty()) steps.push_back({{event.snapshot_version, &event}, true});
+    if (event.kind == EventKind::watch && event.outcome == Outcome::succeeded)
+      steps.push_back({{event.version, &event}, false});
+  }
+  for (const ReadOnlyPosition& position : positions) steps.push_back({position, false});
+  std::ranges::sort(steps, {}, [](const Step& step) { return std::pair(step.position.version, !step.is_snapshot); });
+
+  const std::size_t slice_count = std::clamp<std::size_t>(steps.size() / kMinStepsPerSlice, 1, kMaxSliceCount);
+  std::vector<std::future<Report>> slices(slice_count);
+  for (std::size_t index = 0; index < slice_count; ++index) {
+    slices[index] = std::async(index == 0 ? std::launch::deferred : std::launch::async, [&, index] {
+      return check_slice(history, decisions, steps, steps.size() * index / slice_count,
+                         steps.size() * (index + 1) / slice_count);
+    });
+  }
+  for (std::future<Report>& slice : slices) {
+    const Report slice_report = slice.get();
+    report.operation_count += slice_report.operation_count;
+    for (std::size_t index = 0; index < kPromiseCount; ++index)
+      add_verdict(slice_report.verdicts[index], report.verdicts[index]);
+  }
 }
 
 }  // namespace tillerkv::checker

@@ -608,5 +608,20 @@ TEST_P(UncertainKeyTest, AcceptsLimitedScanWithOrWithoutUncertainRow) {
 
 INSTANTIATE_TEST_SUITE_P(Keys, UncertainKeyTest, testing::Values("b", "c"));
 
+// Each odd commit misses a conflict. The history is long enough for three slices.
+TEST_F(CheckerTest, ChecksEachCommitOfLongHistoryOnce) {
+  constexpr std::uint64_t kLastVersion = 300'006;
+  add_commit(0, 2, {make_set("a", "2")});
+  for (std::uint64_t version = 3; version <= kLastVersion; ++version) {
+    const std::uint64_t snapshot_version = version == 3 ? 2 : version - 1 - version % 2;
+    add_commit(snapshot_version, version,
+               {make_get("a", std::to_string(snapshot_version)), make_set("a", std::to_string(version))});
+  }
+  const Report report = check_history(history, options);
+  EXPECT_EQ(report.get_verdict(Promise::serializability).violation_count, (kLastVersion - 4) / 2);
+  EXPECT_EQ(report.get_verdict(Promise::durability).check_count, kLastVersion - 2);
+  EXPECT_EQ(report.get_verdict(Promise::durability).violation_count, 0);
+}
+
 }  // namespace
 }  // namespace tillerkv::checker
