@@ -2,11 +2,12 @@
 #include <pybind11/stl.h>
 
 #include <algorithm>
+#include <cstdio>
+#include <cstdlib>
 #include <limits>
 
 #include "common/result.h"
 #include "operation.h"
-#include "references.h"
 #include "tillerkv/tillerkv.h"
 
 namespace tillerkv::python {
@@ -62,6 +63,11 @@ py::list convert_rows(const std::vector<KeyValue>& rows) {
   py::list list;
   for (const KeyValue& row : rows) list.append(py::make_tuple(py::bytes(row.key), py::bytes(row.value)));
   return list;
+}
+
+py::object convert_commit_id(const std::optional<CommitId>& id) {
+  const GarbageCollectionPause pause;
+  return id ? py::object(py::make_tuple(py::bytes(id->client_id), id->sequence)) : py::none();
 }
 
 template <typename T>
@@ -202,10 +208,19 @@ void define_transaction(py::module_& module) {
       .def("abandon_run", &Transaction::abandon_run)
       .def("invalidate", &Transaction::invalidate)
       .def("get_snapshot_version", &Transaction::get_snapshot_version)
-      .def("get_commit_id", [](const Transaction& transaction) -> py::object {
+      .def("get_commit_id",
+           [](const Transaction& transaction) { return convert_commit_id(transaction.get_commit_id()); });
+}
+
+void define_run_record(py::module_& module) {
+  py::class_<RunRecord>(module, "RunRecord")
+      .def(py::init<>())
+      .def("attach_run",
+           [](const RunRecord& record, const Transaction& attempt) { check_result(record.attach_run(attempt)); })
+      .def("get_outcome", [](const RunRecord& record) {
         const GarbageCollectionPause pause;
-        const std::optional<CommitId> id = transaction.get_commit_id();
-        return id ? py::object(py::make_tuple(py::bytes(id->client_id), id->sequence)) : py::none();
+        const RunOutcome outcome = record.get_outcome();
+        return py::make_tuple(outcome.is_committed, convert_commit_id(outcome.commit_id), outcome.version);
       });
 }
 
@@ -273,11 +288,19 @@ void define_database(py::module_& module) {
              return py::make_tuple(totals.commit_attempt_count, totals.commit_count, totals.abort_count,
                                    totals.unknown_outcome_count, totals.resend_count, totals.connection_count);
            })
-      .def("close", [](const Database& database) { call_without_gil([&database] { database.close(); }); });
+      .def("finish_calls",
+           [](const Database& database, double timeout) {
+             return wrap_future(database.finish_calls(timeout == 0 ? Timeout::zero() : parse_timeout(timeout)));
+           })
+      .def("close",
+           [](const Database& database) { call_without_gil([&database] { database.close(Timeout::zero()); }); });
 
   module.def("connect", [](const std::string& addresses, const std::string& cluster_id,
                            const std::string& tls_directory, py::handle cache_memory_bytes) {
-    ConnectOptions options{.cluster_id = cluster_id, .tls_directory = tls_directory, .allows_inline_calls = true};
+    ConnectOptions options{.cluster_id = cluster_id,
+                           .tls_directory = tls_directory,
+                           .allows_inline_calls = true,
+                           .finishes_calls_at_exit = false};
     if (!cache_memory_bytes.is_none())
       options.cache_memory_bytes = parse_integer<std::size_t>(cache_memory_bytes, "cache_memory_bytes");
     Result<Database> database = connect(addresses, options);
@@ -300,7 +323,17 @@ void define_module(py::module_& module) {
   define_readers(module);
   define_transaction(module);
   define_database(module);
-  define_reference_functions(module);
+  define_run_record(module);
+  // An exit handler of Python cannot change the exit status.
+  module.def("set_failure_exit_status", [] {
+    ::on_exit(
+        [](int status, void*) {
+          if (status != 0) return;
+          std::fflush(nullptr);
+          std::_Exit(1);
+        },
+        nullptr);
+  });
 }
 
 }  // namespace

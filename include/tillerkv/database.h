@@ -35,6 +35,9 @@ struct ConnectOptions {
   // cached read returns at once; see journal/cached-bindings.md. It is off because any callback of this client may then
   // run inside such a call. Turn it on if callbacks only hand over results, as those of the language bindings do.
   bool allows_inline_calls = false;
+  // std::exit waits for the accepted calls. The language bindings turn this off, because their transaction functions
+  // can no longer run by then.
+  bool finishes_calls_at_exit = true;
 };
 
 // The keys in [begin, end).
@@ -107,9 +110,8 @@ class Session : public TransactionSource<Session> {
   // prove that the session is current. Closing the session ends the wait with ErrorCode::closed.
   Future<void> wait_until_fenced(const WatchOptions& options = {}) const;
 
-  // Makes further commits fail with ErrorCode::closed, waits for the pending ones, and acknowledges the outcomes that
-  // the session has delivered. After a timeout that continues in the background. A cached session first waits until
-  // its earlier calls have returned, and frees its cache.
+  // Makes further calls fail with ErrorCode::closed, waits for the earlier ones, acknowledges the outcomes that the
+  // session has delivered, and frees its cache. After a timeout that continues in the background.
   Future<void> close(Timeout timeout = kDefaultTimeout) const;
 
  private:
@@ -152,10 +154,13 @@ class Database : public TransactionSource<Database> {
   Future<void> sleep_for(Timeout delay) const;
 
   ClientStatistics get_statistics() const;
-  // Ends every operation in progress with ErrorCode::closed, or unknown_outcome for a commit that may take effect.
-  // Unless it is called on the client's thread, it first closes the sessions, for at most 1 s, and has released the
-  // client's threads and descriptors when it returns. On that thread, the operations end after the current callback.
-  void close() const;
+  // Makes further calls of `run` and `commit` fail with ErrorCode::closed. Completes once the earlier ones have ended
+  // or exceeded their own timeouts, or after `timeout`.
+  Future<void> finish_calls(Timeout timeout = Timeout::max()) const;
+  // Does finish_calls(timeout), and closes the sessions, for at most 1 s more. Then ends every remaining operation with
+  // ErrorCode::closed, or unknown_outcome for a commit that may take effect, and releases the client's threads and
+  // descriptors. On the client's thread it returns at once, and all this follows the current callback.
+  void close(Timeout timeout = Timeout::max()) const;
 
  private:
   friend TransactionSource;

@@ -35,6 +35,14 @@ Error describe_current_exception();
 extern std::atomic<std::uint32_t> fork_count;
 // Returns the error of an object that was created before a fork.
 Error make_fork_error();
+// Writes a line to standard error.
+void log_discarded_error(const Error& error);
+// Returns `future`, whose error is logged if nobody consumes it.
+template <typename T>
+Future<T> log_unseen_failure(Future<T> future) {
+  future.state_->logs_failure = true;
+  return future;
+}
 // Returns the handle that `run` passes to its function. Its address stays valid during the attempt's reads.
 std::shared_ptr<Transaction> share_attempt(Transaction attempt);
 
@@ -61,6 +69,10 @@ template <typename T>
 struct FutureState {
   enum Stage : int { empty, has_result, has_callback, has_waiter };
 
+  ~FutureState() {
+    if (logs_failure && result && !*result) log_discarded_error(result->error());
+  }
+
   void publish_result() {
     const Stage previous = stage.exchange(has_result, std::memory_order_acq_rel);
     if (previous == has_callback) std::exchange(callback, nullptr)(*result);
@@ -69,6 +81,7 @@ struct FutureState {
 
   // Returns false if the result is already available.
   bool register_consumer(Stage consumer) {
+    logs_failure = false;
     // The producer's thread exists only in the parent process.
     if (initial_fork_count != fork_count && stage != has_result) {
       result.emplace(std::unexpect, make_fork_error());
@@ -80,6 +93,7 @@ struct FutureState {
 
   std::atomic<Stage> stage = empty;
   const std::uint32_t initial_fork_count = fork_count;
+  bool logs_failure = false;
   std::optional<Result<T>> result;
   std::move_only_function<void(Result<T>&)> callback;
 };
@@ -138,7 +152,10 @@ class [[nodiscard]] Future {
   }
 
   bool await_ready() const { return state_->stage.load(std::memory_order_acquire) == State::has_result; }
-  Result<T> await_resume() { return std::move(*state_->result); }
+  Result<T> await_resume() {
+    state_->logs_failure = false;
+    return std::move(*state_->result);
+  }
 
   template <typename AwaitingPromise>
   bool await_suspend(std::coroutine_handle<AwaitingPromise> handle) {
@@ -202,6 +219,7 @@ class [[nodiscard]] Future {
 
  private:
   friend class Promise<T>;
+  friend Future detail::log_unseen_failure<T>(Future future);
   explicit Future(std::shared_ptr<State> state) : state_(std::move(state)) {}
 
   std::shared_ptr<State> state_;

@@ -34,6 +34,31 @@ struct CommitId {
   bool operator==(const CommitId&) const = default;
 };
 
+// What became of one call of `run`.
+struct RunOutcome {
+  // std::nullopt while the call is in progress, or if it ended with its commit pending. Then pass commit_id to
+  // Database::get_outcome.
+  std::optional<bool> is_committed = false;
+  // Set if the call wrote something, and has committed or ended with its commit pending.
+  std::optional<CommitId> commit_id = {};
+  Version version = 0;  // 0 unless committed.
+};
+
+// Receives the outcome of a `run`, however the call ends. A thread-safe handle; copies refer to the same record.
+// Another `run` may use it only while is_committed is false.
+class RunRecord {
+ public:
+  RunRecord();
+
+  RunOutcome get_outcome() const;
+  // For language bindings: records the run of `attempt`, or abandons that run and fails.
+  Result<void> attach_run(const Transaction& attempt) const;
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
 // A read sees the transaction's earlier writes, over a snapshot that the first read chooses. Dropping a
 // transaction without a commit discards it. After a call with an invalid argument, the commit fails with the same
 // error.
@@ -101,6 +126,9 @@ class Transaction : public Reader {
   // an unfinished attempt does the same. A step in progress then completes at once: with the result that it already
   // had, with unknown_outcome and the commit's identity, or with ErrorCode::cancelled.
   void abandon_run() const;
+
+ private:
+  friend RunRecord;
 };
 
 namespace detail {
@@ -111,7 +139,9 @@ template <typename T>
 inline constexpr bool kIsFuture<Future<T>> = true;
 
 template <typename T, typename Function>
-Future<T> run_asynchronously(Transaction transaction, Function function) {
+Future<T> run_asynchronously(Result<Transaction> first_attempt, Function function) {
+  if (!first_attempt) co_return std::unexpected(std::move(first_attempt.error()));
+  Transaction transaction = std::move(*first_attempt);
   if (transaction.is_queued()) {
     Future<void> turn = transaction.wait_for_turn();
     Result<void> started = co_await turn;
@@ -130,7 +160,9 @@ Future<T> run_asynchronously(Transaction transaction, Function function) {
 }
 
 template <typename FunctionResult, typename Function>
-FunctionResult run_synchronously(Transaction transaction, Function& function) {
+FunctionResult run_synchronously(Result<Transaction> first_attempt, Function& function) {
+  if (!first_attempt) return std::unexpected(std::move(first_attempt.error()));
+  Transaction transaction = std::move(*first_attempt);
   if (is_client_thread()) {
     Error error;
     error.message = "the blocking form of run was called on the client's thread: pass a function that returns a Future";
@@ -178,17 +210,14 @@ class TransactionSource {
   // - A function that returns Result<T> runs on the calling thread, and `run` blocks and returns Result<T>.
   template <typename Function>
   auto run(Function&& function, Timeout timeout = kDefaultTimeout) const {
-    using FunctionResult = std::invoke_result_t<Function&, Transaction&>;
-    if constexpr (detail::kIsFuture<FunctionResult>) {
-#if defined(__GNUC__) && !defined(__clang__) && __GNUC__ < 13
-      static_assert(std::is_lvalue_reference_v<Function> || std::is_trivially_destructible_v<Function>,
-                    "g++ 12 destroys a temporary lambda inside co_await twice: store the lambda in a variable");
-#endif
-      return detail::run_asynchronously<typename FunctionResult::ValueType>(begin_run(timeout),
-                                                                            std::forward<Function>(function));
-    } else {
-      return detail::run_synchronously<FunctionResult>(begin_run(timeout), function);
-    }
+    return run_attempts(begin_run(timeout), std::forward<Function>(function));
+  }
+  // Also fills `record`.
+  template <typename Function>
+  auto run(Function&& function, const RunRecord& record, Timeout timeout = kDefaultTimeout) const {
+    Result<Transaction> attempt = begin_run(timeout);
+    if (Result<void> attached = record.attach_run(*attempt); !attached) attempt = std::unexpected(attached.error());
+    return run_attempts(std::move(attempt), std::forward<Function>(function));
   }
 
   // For language bindings: returns the first transaction of a `run`, to be ended by Transaction::finish_attempt.
@@ -199,6 +228,21 @@ class TransactionSource {
  private:
   friend Derived;
   TransactionSource() = default;
+
+  template <typename Function>
+  static auto run_attempts(Result<Transaction> first_attempt, Function&& function) {
+    using FunctionResult = std::invoke_result_t<Function&, Transaction&>;
+    if constexpr (detail::kIsFuture<FunctionResult>) {
+#if defined(__GNUC__) && !defined(__clang__) && __GNUC__ < 13
+      static_assert(std::is_lvalue_reference_v<Function> || std::is_trivially_destructible_v<Function>,
+                    "g++ 12 destroys a temporary lambda inside co_await twice: store the lambda in a variable");
+#endif
+      return detail::log_unseen_failure(detail::run_asynchronously<typename FunctionResult::ValueType>(
+          std::move(first_attempt), std::forward<Function>(function)));
+    } else {
+      return detail::run_synchronously<FunctionResult>(std::move(first_attempt), function);
+    }
+  }
 };
 
 }  // namespace tillerkv

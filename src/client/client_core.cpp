@@ -19,7 +19,7 @@ class EmbeddedOwner : public ClientOwner {
   ~EmbeddedOwner() override { core_->close(); }
 
   const std::shared_ptr<ClientCore>& get_core() override { return core_; }
-  void close() override { core_->close(); }
+  void close(Timeout /*timeout*/) override { core_->close(); }
 
  private:
   std::shared_ptr<ClientCore> core_;
@@ -50,6 +50,16 @@ Error ClientCore::get_closed_error() const {
 Instant ClientCore::compute_deadline(Timeout timeout) const {
   if (!thread_ && is_closed_) return {};
   return (thread_ ? thread_->get_time() : loop_.get_time()) + std::clamp(timeout, Timeout::zero(), kMaxTimeout);
+}
+
+Future<void> ClientCore::finish_calls(Timeout timeout) {
+  if (!is_lost_by_fork()) calls_.refuse_calls();
+  const auto complete = [](const Promise<void>& promise) { promise.set_result({}); };
+  return start_operation<void>(
+      [this, complete, limit = compute_deadline(timeout)](Promise<void> promise) {
+        wait_for_calls(*this, calls_, limit, std::bind_front(complete, std::move(promise)));
+      },
+      complete);
 }
 
 bool ClientCore::post_task(Task task) {
@@ -84,6 +94,7 @@ void LoopUnlocker::operator()(ClientCore* core) const {
 
 void ClientCore::close() {
   if (std::exchange(is_closed_, true)) return;
+  calls_.refuse_calls();
   refuse_operations();
   {
     const std::lock_guard lock(post_mutex_);

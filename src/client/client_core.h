@@ -12,6 +12,7 @@
 #include "client/session/session_registry.h"
 #include "client/subscription/range_cache.h"
 #include "client/subscription/watch_set.h"
+#include "client/transaction/accepted_call.h"
 #include "client/transaction/hot_key_queues.h"
 
 namespace tillerkv::client {
@@ -56,6 +57,9 @@ class ClientCore {
   Error get_closed_error() const;
   Instant compute_deadline(Timeout timeout) const;
   Counters& get_counters() { return counters_; }
+  CallTracker& get_calls() { return calls_; }
+  // See Database::finish_calls.
+  Future<void> finish_calls(Timeout timeout);
   // Returns false, and drops `task`, if the client is closing.
   bool post_task(Task task);
   // Makes post_task fail, and posts `task` after all the tasks that it has accepted. A repetition does nothing.
@@ -136,6 +140,7 @@ class ClientCore {
   std::unique_ptr<ClientThread> thread_;
   bool allows_inline_calls_ = false;
   Counters counters_;
+  CallTracker calls_;
   std::atomic<std::size_t> posted_operation_count_ = 0;
 
   std::mutex post_mutex_;  // Guards this group.
@@ -159,7 +164,7 @@ class ClientOwner {
  public:
   virtual ~ClientOwner() = default;
   virtual const std::shared_ptr<ClientCore>& get_core() = 0;
-  virtual void close() = 0;
+  virtual void close(Timeout timeout) = 0;
 };
 
 // Checks the arguments of `connect`, and returns the parsed addresses.

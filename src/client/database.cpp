@@ -139,6 +139,24 @@ void request_session(SessionOpening opening, proto::Message message) {
   *request_id = dispatcher.submit_request(std::move(message), deadline, std::move(callback));
 }
 
+// Closes `session` once its runs have ended, which may be after `deadline`.
+void close_session(const std::shared_ptr<SessionState>& session, Instant deadline, Promise<void> promise) {
+  ClientCore& core = *session->core;
+  const auto close_entry = [&core, session, deadline](const Promise<void>& closed) {
+    if (core.is_closed()) return closed.set_result(std::unexpected(client::make_closed_error()));
+    core.get_sessions().close_session(session->entry, session->waiting_commits, deadline,
+                                      [closed](Result<void> result) { closed.set_result(std::move(result)); });
+  };
+  client::wait_for_calls(
+      core, session->runs, deadline, [&core, session, deadline, close_entry, promise = std::move(promise)] {
+        if (core.is_closed() || !session->runs.get_last_deadline() || core.get_loop().get_time() < deadline) {
+          return close_entry(promise);
+        }
+        client::wait_for_calls(core, session->runs, Instant::max(), [close_entry] { close_entry({}); });
+        promise.set_result(make_error(ErrorCode::timeout, "the session is closing, but its calls have not ended"));
+      });
+}
+
 }  // namespace
 
 const std::string& Session::get_client_id() const { return state_->entry->client_id; }
@@ -153,11 +171,10 @@ Future<void> Session::wait_until_fenced(const WatchOptions& options) const {
 
 Future<void> Session::close(Timeout timeout) const {
   ClientCore& core = *state_->core;
+  if (!core.is_lost_by_fork()) state_->runs.refuse_calls();
   return core.start_operation<void, Ordering::ordered>(
       [state = state_, deadline = core.compute_deadline(timeout)](Promise<void> promise) {
-        state->core->get_sessions().close_session(
-            state->entry, state->waiting_commits, deadline,
-            [promise = std::move(promise)](Result<void> result) { promise.set_result(std::move(result)); });
+        close_session(state, deadline, std::move(promise));
       });
 }
 
@@ -268,10 +285,12 @@ ClientStatistics Database::get_statistics() const {
           .connection_count = counters.connection_count};
 }
 
-void Database::close() const {
+Future<void> Database::finish_calls(Timeout timeout) const { return owner_->get_core()->finish_calls(timeout); }
+
+void Database::close(Timeout timeout) const {
   // A callback may destroy this handle.
   const std::shared_ptr<client::ClientOwner> owner = owner_;
-  owner->close();
+  owner->close(timeout);
 }
 
 }  // namespace tillerkv

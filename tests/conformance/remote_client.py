@@ -23,6 +23,8 @@ import threading
 
 import tillerkv
 
+# JSON has no infinity.
+MAX_TIMEOUT = 1e9
 TUPLE_CLASS_BY_METHOD = {
     "commit_id": tillerkv.CommitId,
     "get_outcome": tillerkv.Outcome,
@@ -33,6 +35,8 @@ TUPLE_CLASS_BY_METHOD = {
 def encode_value(value):
     if isinstance(value, bytes):
         return {"bytes": value.hex()}
+    if isinstance(value, RemoteObject):
+        return {"object": value._index}
     if type(value) is int:
         return {"int": str(value)}
     if isinstance(value, (list, tuple)):
@@ -124,7 +128,7 @@ class Driver:
         if "ranges" in arguments:
             arguments["ranges"] = [tillerkv.Range(*bounds) for bounds in arguments["ranges"]]
         if arguments.get("timeout") is not None:
-            arguments["timeout"] = float(arguments["timeout"])
+            arguments["timeout"] = min(float(arguments["timeout"]), MAX_TIMEOUT)
         request_id = next(self.request_ids)
         self.reply_queues[request_id] = queue.SimpleQueue()
         encoded_arguments = encode_value(list(arguments.values()))

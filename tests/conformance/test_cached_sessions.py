@@ -326,12 +326,12 @@ def test_close_waits_for_the_earlier_calls_and_refuses_later_ones(db, session):
     session.close()
 
 
-def test_closing_the_database_ends_the_queued_calls(connect, shared_cluster, db, client_id):
+def test_closing_the_database_with_timeout_zero_ends_the_queued_calls(connect, shared_cluster, db, client_id):
     database = connect(shared_cluster.addresses)
     session = database.open_session(client_id, cache_ranges=[CACHED_RANGE])
     call = BlockedCall(session, increment_count)
     queued_future = session.submit(increment_count)
-    database.close()
+    database.close(timeout=0)
     for future in (queued_future, call.release_function()):
         assert isinstance(future.exception(TIMEOUT), tillerkv.ClosedError)
     assert read_count(db) == 0

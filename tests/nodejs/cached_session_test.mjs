@@ -34,7 +34,7 @@ test("checks its options", async () => {
   const session = await db.openSession("options", { cacheRanges: [{ begin: "a", end: "b" }] });
   await assert.rejects(session.run(waitForever, { signal: true }), TypeError);
   const uncachedSession = await db.openSession("options");
-  await assert.rejects(uncachedSession.run(waitForever, { signal: AbortSignal.abort() }), TypeError);
+  await assert.rejects(uncachedSession.run(waitForever, { signal: AbortSignal.abort() }), tillerkv.RunCancelledError);
 });
 
 test("reports the timeout while the function runs", async () => {

@@ -1,4 +1,4 @@
-"""The missing `await` that the Node.js client cannot detect. journal/bugs/late-work-half-transfer.md has the reason."""
+"""Work that a Node.js program does not await."""
 
 import pathlib
 import subprocess
@@ -15,17 +15,28 @@ const creditLater = async (tx) => {
 const call = db.run(async (tx) => {
   await tx.get("debit");
   tx.add("debit", -1);
-  creditLater(tx).catch(() => undefined);
+  creditLater(tx).catch((error) => console.log(error.name));
 }).catch(() => undefined);
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the function has the same state as a correct background function"
+def test_call_after_the_commit_throws_and_the_earlier_writes_stand(db, shared_cluster):
+    command = ["node", "--eval", SCRIPT, PACKAGE_DIRECTORY, shared_cluster.addresses]
+    assert subprocess.check_output(command, text=True, timeout=300) == "InvalidArgumentError\n"
+    assert [key for key, _ in db.snapshot().get_range(b"a", b"z")] == [b"debit"]
+
+
+@pytest.mark.parametrize(
+    "statement, exit_code", [("", 0), ("db.close().then(() => process.exit())", 0), ("process.exit()", 1)]
 )
-def test_late_work_of_an_unawaited_function_writes_nothing(db, shared_cluster):
-    subprocess.run(["node", "--eval", SCRIPT, PACKAGE_DIRECTORY, shared_cluster.addresses], check=True, timeout=300)
-    assert db.snapshot().get(b"debit") is None
+def test_exit_finishes_or_reports_accepted_calls(db, shared_cluster, statement, exit_code):
+    script = f"""const db = require(process.argv[1]).connect(process.argv[2]);
+for (let index = 0; index < 20; ++index) db.run(async (tx) => tx.add("count", (await tx.get("absent")) ?? 1));
+{statement}"""
+    command = ["node", "--eval", script, PACKAGE_DIRECTORY, shared_cluster.addresses]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=300)
+    assert (process.returncode, "20 calls" in process.stderr) == (exit_code, exit_code != 0)
+    assert db.snapshot().get(b"count") == (None if exit_code else (20).to_bytes(8, "little"))
 
 
 def test_unawaited_function_may_read_the_commit_id_after_the_commit(db, shared_cluster):

@@ -1,6 +1,9 @@
 import asyncio
 import contextlib
 import socket
+import subprocess
+import sys
+import unittest.mock
 
 import pytest
 
@@ -114,3 +117,98 @@ def test_function_that_outlasts_the_timeout_of_an_uncached_run_writes_nothing(ru
         run_with_database(lambda database: database.run(write_late, timeout=0.01))
     assert raised.value.is_retryable
     assert db.snapshot().get(b"key") is None
+
+
+async def run_iterations(count):
+    for _ in range(count):
+        await asyncio.sleep(0)
+
+
+async def cancel_current_task(tx=None):
+    asyncio.current_task().cancel()
+    await asyncio.Event().wait()
+
+
+@pytest.mark.parametrize("is_group_exiting", [False, True])
+@pytest.mark.parametrize("is_caller_cancelled", [False, True])
+def test_timeout_after_a_failed_group_does_not_cancel_the_caller(
+    run_with_database, is_group_exiting, is_caller_cancelled
+):
+    async def raise_error():
+        raise LookupError
+
+    async def wait_after_failure(tx):
+        with contextlib.suppress(ExceptionGroup):
+            async with asyncio.TaskGroup() as group:
+                group.create_task(raise_error())
+                if not is_group_exiting:
+                    await asyncio.Event().wait()
+        try:
+            tx._transaction.abandon_run()  # Ends the run as its timeout does.
+            await asyncio.Event().wait()
+        finally:
+            if is_caller_cancelled:
+                await cancel_current_task()
+
+    with pytest.raises(asyncio.CancelledError if is_caller_cancelled else tillerkv.Error):
+        run_with_database(lambda database: database.run(wait_after_failure, 600))
+
+
+def test_client_does_not_change_asyncio(unused_address):
+    script = f"""
+import asyncio, sys
+sys.path = {sys.path!r}
+owners = asyncio.tasks, asyncio.tasks._GatheringFuture, asyncio.TaskGroup
+expected = [dict(vars(owner)) for owner in owners]
+import tillerkv.aio
+tillerkv.aio.connect("{unused_address}")
+assert [dict(vars(owner)) for owner in owners] == expected
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_cancellation_by_a_signal_handler_loses_no_other_completion():
+    class InterruptedFuture(asyncio.Future):
+        def set_result(self, result):
+            self.cancel()
+            super().set_result(result)
+
+    async def wake_futures():
+        waiters = tillerkv.aio._get_waiters(asyncio.get_running_loop())
+        waiters.futures.update({0: InterruptedFuture(), 1: asyncio.Future()})
+        with unittest.mock.patch.object(waiters, "queue", list_tokens=lambda: [0, 1]):
+            waiters.wake_tasks()
+        return waiters.futures[1].done()
+
+    assert asyncio.run(wake_futures())
+
+
+def test_keyboard_interrupt_at_each_instruction_of_wake_tasks_loses_no_completion():
+    def raise_interrupt(frame, event, argument):
+        nonlocal remaining_count
+        if frame.f_code is not tillerkv.aio._Waiters.wake_tasks.__code__:
+            return None
+        frame.f_trace_opcodes = True
+        if event == "opcode" and (remaining_count := remaining_count - 1) == 0:
+            raise KeyboardInterrupt
+        return raise_interrupt
+
+    instruction_count, remaining_count, previous_trace_function = 0, 0, sys.gettrace()
+    while remaining_count == 0:
+        remaining_count = instruction_count = instruction_count + 1
+        with contextlib.closing(asyncio.new_event_loop()) as loop:
+            waiters = tillerkv.aio._get_waiters(loop)
+            waiters.futures.update({0: loop.create_future(), 2: loop.create_future()})
+            callback = waiters.callbacks[1] = unittest.mock.Mock()
+            for token in range(3):
+                waiters.queue.push_token(token)
+            task = loop.create_task(run_iterations(3))
+            sys.settrace(raise_interrupt)
+            try:
+                loop.run_until_complete(task)
+            except KeyboardInterrupt:
+                loop.run_until_complete(task)
+            finally:
+                sys.settrace(previous_trace_function)
+            assert callback.called and all(future.done() for future in waiters.futures.values()), instruction_count
+    assert instruction_count > 20

@@ -27,7 +27,7 @@ def run_script(script):
 
 def test_close_ends_calls_in_progress(unused_address):
     db = tillerkv.connect(unused_address)
-    threading.Timer(0.05, db.close).start()
+    threading.Timer(0.05, db.close, [0]).start()
     for _ in range(2):
         with pytest.raises(tillerkv.ClosedError):
             db.run(increment, timeout=float("inf"))

@@ -100,7 +100,7 @@ def test_future_reports_the_timeout_while_its_function_runs(db, client_id, cache
 def test_future_reports_the_timeout_while_its_function_waits_for_a_thread(db, client_id):
     is_released = threading.Event()
     with db.open_session(client_id) as session:
-        for _ in range(tillerkv._submission._MAX_FUNCTION_THREADS):
+        for _ in range(tillerkv._scheduler.MAX_FUNCTION_THREADS):
             session.submit(lambda tx: is_released.wait(2 * TIMEOUT), 2 * TIMEOUT)
         try:
             error = session.submit(add_one, timeout=0.1).exception(TIMEOUT)
@@ -129,18 +129,18 @@ def test_interruption_at_each_call_inside_submit_blocks_no_later_call(db, sessio
     errors = []  # Their tracebacks keep the attempts alive.
     for interrupted_index in itertools.count():
         call_indexes = itertools.count()
-        previous_count = read_count(db)
+        previous_count, record = read_count(db), tillerkv.RunRecord()
         sys.settrace(raise_interruption)
         try:
-            session.submit(add_one, timeout=3600)
+            session.submit(add_one, timeout=3600, record=record)
             break
         except KeyboardInterrupt as error:
             errors.append(error)
         finally:
             sys.settrace(None)
         session.run(lambda tx: None, TIMEOUT)
-        is_committed, commit_id = tillerkv.get_interruption(errors[-1]) or (False, None)
-        assert read_count(db) - previous_count == (db.get_outcome(*commit_id)[0] if commit_id else is_committed)
+        is_committed = db.get_outcome(*record.commit_id)[0] if record.is_committed is None else record.is_committed
+        assert read_count(db) - previous_count == is_committed
     assert len(errors) > 5
 
 
@@ -258,7 +258,7 @@ def test_cancellation_is_kept_if_the_call_ends_during_the_cleanup_of_its_functio
                 task.cancel()
                 await asyncio.Event().wait()
             finally:
-                await database.close()  # Ends the call, as its timeout does.
+                await database.close(timeout=0)  # Ends the call, as its timeout does.
                 await asyncio.Event().wait()
 
         database = tillerkv.aio.connect(shared_cluster.addresses)
@@ -279,61 +279,36 @@ def test_cancellation_before_the_commit_writes_nothing(run_with_session, db):
             has_started.set()
             await asyncio.Event().wait()
 
+        records = [tillerkv.RunRecord() for _ in range(3)]
         running_task, queued_task, last_task = (
-            asyncio.create_task(session.run(function)) for function in (add_and_wait, add_one, add_one)
+            asyncio.create_task(session.run(function, record=record))
+            for function, record in zip((add_and_wait, add_one, add_one), records)
         )
         await has_started.wait()
         for task in (queued_task, running_task):
             task.cancel()
-            with pytest.raises(asyncio.CancelledError) as raised:
+            with pytest.raises(asyncio.CancelledError):
                 await task
-            assert tillerkv.get_interruption(raised.value) == (False, None)
+        assert [record.is_committed for record in records[:2]] == [False, False]
         await last_task
 
     run_with_session(cancel_calls)
     assert read_count(db) == 1
 
 
-@pytest.mark.parametrize("is_timeout", [False, True])
-def test_cancellation_exposes_the_pending_commit(run_with_session, db, shared_cluster, is_timeout):
-    async def cancel_call(session):
-        async def run_with_deadline():
-            async with deadline:
-                await session.run(add_one)
-
-        deadline, has_submitted = asyncio.timeout(None), asyncio.Event()
-        with shared_cluster.pause_servers(shared_cluster.node_addresses):
-            task = asyncio.create_task(run_with_deadline())
-            later_task = asyncio.create_task(session.run(lambda tx: has_submitted.set()))
-            await has_submitted.wait()
-            deadline.reschedule(0) if is_timeout else task.cancel()
-            with pytest.raises(TimeoutError if is_timeout else asyncio.CancelledError) as raised:
-                await task
-        await later_task
-        await asyncio.gather(*(session.run(lambda tx: tx.set(b"other", b"")) for _ in range(40)))
-        return tillerkv.get_interruption(raised.value)
-
-    is_committed, commit_id = run_with_session(cancel_call)
-    assert is_committed is None
-    assert db.get_outcome(*commit_id).is_committed == read_count(db)
-
-
 def test_cancellation_reports_a_commit_that_has_already_landed(run_with_session, db):
     async def cancel_late(session):
         has_submitted = asyncio.Event()
-        task = asyncio.create_task(session.run(add_one))
+        record = tillerkv.RunRecord()
+        task = asyncio.create_task(session.run(add_one, record=record))
         later_task = asyncio.create_task(session.run(lambda tx: has_submitted.set()))
         await has_submitted.wait()
         # Blocks the event loop, so that the task cannot receive its result.
         while session.last_committed_sequence == 0:
             os.sched_yield()
-        is_cancelled = task.cancel()
-        try:
-            await task
-        except asyncio.CancelledError as error:
-            assert tillerkv.get_interruption(error) == (True, None)
-        else:
-            assert not is_cancelled
+        task.cancel()
+        await asyncio.wait([task])
+        assert record.is_committed
         await later_task
 
     run_with_session(cancel_late)

@@ -53,7 +53,7 @@ def test_cancelled_open_fences_no_newer_session(db, shared_cluster, client_id, l
 
 def test_interrupted_open_fences_no_newer_session(db, shared_cluster, client_id, listener, request):
     def interrupt_open(number, frame):
-        if frame.f_code.co_name == "open_session" and not is_interrupted.is_set():
+        if frame.f_back.f_code.co_name == "open_session" and not is_interrupted.is_set():
             is_interrupted.set()
             raise KeyboardInterrupt
 

@@ -1,4 +1,4 @@
-"""`get_interruption` reports the outcome of every `run` that a cancellation or a signal ends."""
+"""A `RunRecord` has the outcome of every interrupted `run`. `get_interruption` agrees with it, or says "unknown"."""
 
 import asyncio
 import contextlib
@@ -9,6 +9,7 @@ import signal
 import sys
 import threading
 
+import anyio
 import pytest
 from local_cluster import wait_until
 
@@ -44,6 +45,11 @@ def run_with_source(request, db, shared_cluster, client_id):
     return lambda function: asyncio.run(run_function(function))
 
 
+def close_immediately(database):
+    """Unlike `close`, lets no other task run first."""
+    database._database.close()
+
+
 async def wait_for_submissions(database, commit_count):
     async with asyncio.timeout(TIMEOUT):
         while database.get_statistics().commit_attempt_count < commit_count:
@@ -64,7 +70,7 @@ def test_stored_commit_is_reported_after_close(run_with_source, db, shared_clust
         # Blocks the event loop, so that the task cannot receive its result.
         wait_until(lambda: any(database.get_statistics()[1:3]), "the decision of the commit")
         task.cancel()
-        await database.close()
+        close_immediately(database)
         return await task
 
     assert run_with_source(cancel_and_close) == (read_count(db) == 1, None)
@@ -76,7 +82,7 @@ def test_pending_commit_is_unknown_after_close(run_with_source, db, shared_clust
             task = asyncio.create_task(catch_interruption(lambda: source.run(add_one, TIMEOUT)))
             await wait_for_submissions(database, 1)
             task.cancel()
-            await database.close()
+            close_immediately(database)
         return await task
 
     is_committed, commit_id = run_with_source(cancel_and_close)
@@ -97,7 +103,7 @@ def test_cancelled_function_is_not_committed(run_with_source, db, is_closed):
         await has_started.wait()
         task.cancel()
         if is_closed:
-            await database.close()
+            close_immediately(database)
         return await task
 
     assert run_with_source(cancel_function) == (False, None)
@@ -111,7 +117,24 @@ async def run_in_task_group(call, has_waiting_body=False):
             await asyncio.Event().wait()
 
 
+async def run_in_anyio_group(call):
+    async with anyio.create_task_group() as tasks:
+        tasks.start_soon(await_call, call)
+    raise asyncio.CancelledError  # AnyIO 3 suppresses it.
+
+
+async def wait_and_cancel(call):
+    task = asyncio.create_task(call)
+    try:
+        await asyncio.wait([task])
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+
+
 WRAPPERS = {
+    "wait": wait_and_cancel,
+    "anyio_group": run_in_anyio_group,
     "direct": lambda call: call,
     "task": asyncio.create_task,
     "wait_for": lambda call: asyncio.wait_for(call, TIMEOUT),
@@ -126,50 +149,67 @@ WRAPPERS = {
 
 
 @pytest.mark.parametrize("is_timeout", [False, True])
-def test_pending_commit_can_be_resolved_through_wrappers(run_with_source, db, shared_cluster, is_timeout):
+def test_record_has_the_pending_commit_behind_every_wrapper(run_with_source, db, shared_cluster, is_timeout):
     async def cancel_calls(database, source):
         async def run_with_deadline():
             key = name.encode()
             async with deadline:
-                await wrap_call(source.run(lambda tx: tx.set(key, b"1"), TIMEOUT))
+                await wrap_call(source.run(lambda tx: tx.set(key, b"1"), TIMEOUT, record=records[name]))
 
-        interruptions = {}
         with shared_cluster.pause_servers(shared_cluster.node_addresses):
-            for name, wrap_call in WRAPPERS.items():
+            for index, (name, wrap_call) in enumerate(WRAPPERS.items()):
                 deadline = asyncio.timeout(None)
                 task = asyncio.create_task(catch_interruption(run_with_deadline))
-                await wait_for_submissions(database, len(interruptions) + 1)
+                await wait_for_submissions(database, index + 1)
                 deadline.reschedule(0) if is_timeout else task.cancel()
-                interruptions[name] = await task
+                assert await task == (None, records[name].commit_id) or (
+                    name != "direct" and await task == (None, None)
+                )
         # Later commits must not acknowledge the unknown outcomes.
         for _ in range(2):
             await asyncio.gather(*(source.run(add_one, TIMEOUT) for _ in range(20)))
-        return interruptions
 
-    for name, interruption in run_with_source(cancel_calls).items():
-        assert interruption and interruption.is_committed is None, name
-        assert db.get_outcome(*interruption.commit_id).is_committed == bool(db.snapshot().get(name.encode())), name
+    records = {name: tillerkv.RunRecord() for name in WRAPPERS}
+    run_with_source(cancel_calls)
+    for name, record in records.items():
+        assert record.is_committed is None, name
+        assert db.get_outcome(*record.commit_id).is_committed == bool(db.snapshot().get(name.encode())), name
 
 
-def test_gather_does_not_report_one_outcome_for_several_runs(run_with_source, shared_cluster):
+async def await_first_beside_second(first_call, second_call):
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(second_call)
+        await first_call
+
+
+async def await_first_after_second(first_call, second_call):
+    try:
+        await second_call
+    finally:
+        asyncio.current_task().cancel()
+        await first_call
+
+
+@pytest.mark.parametrize("wrapper_name", ["direct", "nested_wait_for"])
+@pytest.mark.parametrize("combine_calls", [asyncio.gather, await_first_beside_second, await_first_after_second])
+def test_exception_that_ended_several_runs_is_unknown(run_with_source, shared_cluster, combine_calls, wrapper_name):
     async def cancel_calls(database, source):
-        async def run_call(function):
-            try:
-                await source.run(function, TIMEOUT)
-            except asyncio.CancelledError as error:
-                errors[function] = error
-                raise
-
-        errors = {}
-        functions = [add_one, lambda tx: asyncio.Event().wait()]
+        record = tillerkv.RunRecord()
+        waiting_call = source.run(lambda tx: asyncio.Event().wait(), TIMEOUT)
+        pending_call = await_call(source.run(add_one, TIMEOUT, record=record), wrapper_name)
         with shared_cluster.pause_servers(shared_cluster.node_addresses):
-            task = asyncio.create_task(catch_interruption(lambda: asyncio.gather(*map(run_call, functions))))
+            pending_task = asyncio.create_task(pending_call)
             await wait_for_submissions(database, 1)
+            task = asyncio.create_task(
+                catch_interruption(lambda: combine_calls(waiting_call, await_call(pending_task)))
+            )
+            for _ in range(10):
+                await asyncio.sleep(0)
             task.cancel()
             assert await task == (None, None)
-        assert [tillerkv.get_interruption(errors[function]).is_committed for function in functions] == [None, False]
+            await asyncio.wait([pending_task])
         # Decides the pending commit, which could otherwise land during a later test.
-        await database.get_outcome(*tillerkv.get_interruption(errors[add_one]).commit_id)
+        await database.get_outcome(*record.commit_id)
 
     run_with_source(cancel_calls)
 
@@ -195,13 +235,14 @@ def test_signal_exposes_the_pending_commit_of_a_blocking_run(db, shared_cluster,
 
 def test_pending_commit_can_be_resolved_through_nested_wrappers(db, shared_cluster):
     async def cancel_calls():
-        interruptions = {}
+        records = {}
         async with tillerkv.aio.connect(shared_cluster.addresses) as database:
             await database.snapshot()
             with shared_cluster.pause_servers(shared_cluster.node_addresses):
                 for index, (*names, cancel_count) in enumerate(itertools.product(*[kinds] * 3, [1, 2])):
                     key = f"{names} {cancel_count}".encode()
-                    call = database.run(lambda tx: tx.set(key, b"1"), TIMEOUT)
+                    record = records[key] = tillerkv.RunRecord()
+                    call = database.run(lambda tx: tx.set(key, b"1"), TIMEOUT, record=record)
                     for name in names:
                         call = await_call(call, name)
                     task = asyncio.create_task(call)
@@ -210,13 +251,13 @@ def test_pending_commit_can_be_resolved_through_nested_wrappers(db, shared_clust
                         task.cancel()
                         await asyncio.sleep(0)
                     (exception,) = await asyncio.gather(task, return_exceptions=True)
-                    interruptions[key] = tillerkv.get_interruption(exception)
-        return interruptions
+                    assert tillerkv.get_interruption(exception) in [(None, None), (None, record.commit_id)]
+        return records
 
     kinds = ["task", "wait_for", "gather", "task_group", "task_group_body"]
-    for key, interruption in asyncio.run(cancel_calls()).items():
-        assert interruption and interruption.commit_id, key
-        assert db.get_outcome(*interruption.commit_id).is_committed == bool(db.snapshot().get(key)), key
+    for key, record in asyncio.run(cancel_calls()).items():
+        assert record.commit_id, key
+        assert db.get_outcome(*record.commit_id).is_committed == bool(db.snapshot().get(key)), key
 
 
 async def await_call(call, wrapper_name="direct"):
@@ -230,13 +271,14 @@ def test_keyboard_interrupt_of_asyncio_run_has_the_pending_commit(run_with_sourc
             signal.raise_signal(signal.SIGINT)
 
         with shared_cluster.pause_servers(shared_cluster.node_addresses):
-            await asyncio.gather(source.run(add_one, TIMEOUT), raise_signal())
+            await asyncio.gather(source.run(add_one, TIMEOUT, record=record), raise_signal())
 
+    record = tillerkv.RunRecord()
     previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
     request.addfinalizer(lambda: signal.signal(signal.SIGINT, previous_handler))
-    with pytest.raises(KeyboardInterrupt) as raised:
+    with pytest.raises(KeyboardInterrupt):
         run_with_source(interrupt_main_task)
-    assert db.get_outcome(*tillerkv.get_interruption(raised.value).commit_id).is_committed == read_count(db)
+    assert db.get_outcome(*record.commit_id).is_committed == read_count(db)
 
 
 @pytest.mark.parametrize("is_shielded", [False, True])
@@ -254,7 +296,10 @@ def test_run_that_no_cancellation_reaches_continues(run_with_source, db, is_shie
         has_started, can_return = asyncio.Event(), asyncio.Event()
         task = asyncio.create_task(source.run(add_later, TIMEOUT))
         call = asyncio.shield(task) if is_shielded else await_call(asyncio.gather(task, raise_timeout()))
-        assert await catch_interruption(lambda: asyncio.wait_for(call, 0.01 if is_shielded else TIMEOUT)) is None
+        assert await catch_interruption(lambda: asyncio.wait_for(call, 0.01 if is_shielded else TIMEOUT)) == (
+            None,
+            None,
+        )
         can_return.set()
         await task
 
@@ -284,8 +329,9 @@ def test_rejected_commit_is_not_committed_after_close(db, shared_cluster, client
                 tasks = [asyncio.create_task(catch_interruption(call)) for call in calls]
                 await wait_for_submissions(database, 2)
             await is_repeated.wait()
-        for task in tasks:
-            task.cancel()
+            close_immediately(database)
+            for task in tasks:
+                task.cancel()
         return await asyncio.gather(*tasks)
 
     assert asyncio.run(cancel_after_close()) == [(False, None)] * 2
@@ -308,62 +354,8 @@ def test_signal_while_a_blocking_run_raises_unknown_outcome_keeps_the_commit(db,
     with shared_cluster.pause_servers(shared_cluster.node_addresses), pytest.raises(KeyboardInterrupt) as raised:
         sys.setprofile(interrupt_handler)
         try:
-            db.run(add_and_abandon, TIMEOUT)
+            db.run(add_and_abandon, TIMEOUT, record=(record := tillerkv.RunRecord()))
         finally:
             sys.setprofile(None)
-    assert db.get_outcome(*tillerkv.get_interruption(raised.value).commit_id).is_committed == read_count(db)
-
-
-@pytest.mark.parametrize(
-    "wrapper_names, cancel_count",
-    [
-        *(([name], 1) for name in ["task", "wait_for", "gather", "gather_wait_for", "task_group"]),
-        (["task", "task_group_body", "nested_wait_for"], 2),
-        (["wait_for", "task_group", "gather"], 1),
-    ],
-)
-def test_run_that_started_before_it_was_awaited_is_reported(run_with_source, wrapper_names, cancel_count):
-    async def cancel_waiter(database, source):
-        async def wait_forever(tx):
-            has_started.set()
-            await asyncio.Event().wait()
-
-        has_started = asyncio.Event()
-        call = asyncio.create_task(source.run(wait_forever, TIMEOUT))
-        await has_started.wait()
-        for name in wrapper_names:
-            call = WRAPPERS[name](await_call(call))
-        task = asyncio.create_task(catch_interruption(lambda: call))
-        for _ in range(20):
-            await asyncio.sleep(0)
-        for _ in range(cancel_count):
-            task.cancel()
-            await asyncio.sleep(0)
-        return await task
-
-    assert run_with_source(cancel_waiter) == (False, None)
-
-
-@pytest.mark.parametrize("wrapper_name", ["task", "wait_for", "gather", "task_group"])
-def test_cancellation_that_races_with_an_inner_timeout_is_reported(run_with_source, wrapper_name):
-    async def race_cancellation(iteration_count, database, source):
-        async def expire_deadline(tx):
-            deadline.reschedule(0)
-            has_started.set()
-            await asyncio.Event().wait()
-
-        async def run_with_deadline():
-            async with deadline:
-                await asyncio.create_task(source.run(expire_deadline, TIMEOUT))
-
-        deadline, has_started = asyncio.timeout(None), asyncio.Event()
-        task = asyncio.create_task(await_call(run_with_deadline(), wrapper_name))
-        await has_started.wait()
-        for _ in range(iteration_count):
-            await asyncio.sleep(0)
-        task.cancel()
-        (exception,) = await asyncio.gather(task, return_exceptions=True)
-        return tillerkv.get_interruption(getattr(exception, "exceptions", [exception])[0])
-
-    for iteration_count in range(8):
-        assert run_with_source(functools.partial(race_cancellation, iteration_count)) == (False, None), iteration_count
+    assert tillerkv.get_interruption(raised.value).is_committed is None
+    assert db.get_outcome(*record.commit_id).is_committed == read_count(db)

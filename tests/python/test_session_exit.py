@@ -27,7 +27,7 @@ def test_pending_commit_can_be_resolved_outside_the_block(db, shared_cluster, cl
             with contextlib.ExitStack() as stack:
                 if cancelled_step == "close":
                     stack.callback(asyncio.current_task().cancel)
-                await session.run(add_one, TIMEOUT)
+                await session.run(add_one, TIMEOUT, record=record)
 
     async def close_database():
         database = tillerkv.aio.connect(shared_cluster.addresses)
@@ -37,11 +37,12 @@ def test_pending_commit_can_be_resolved_outside_the_block(db, shared_cluster, cl
             await wait_for_submissions(database, 1)
             if cancelled_step == "run":
                 task.cancel()
-            await database.close()
+            await database.close(timeout=0)
         with pytest.raises(asyncio.CancelledError if cancelled_step else tillerkv.UnknownOutcomeError) as raised:
             await task
         return raised.value
 
+    record = tillerkv.RunRecord()
     error = asyncio.run(close_database())
-    commit_id = tillerkv.get_interruption(error).commit_id if cancelled_step else (error.client_id, error.sequence)
+    commit_id = record.commit_id if cancelled_step else (error.client_id, error.sequence)
     assert db.get_outcome(*commit_id).is_committed == read_count(db)

@@ -200,6 +200,19 @@ void add_transaction_functions(Exports& exports) {
   });
 }
 
+void add_record_functions(Exports& exports) {
+  using RecordHandle = Napi::External<RunRecord>;
+  exports.add_function("createRecord", [](Arguments arguments) {
+    return RecordHandle::New(arguments.Env(), new RunRecord, [](Napi::Env, RunRecord* record) { delete record; });
+  });
+  exports.add_function("attachRecord", [](Arguments arguments) {
+    check_result(arguments, arguments[1].As<RecordHandle>().Data()->attach_run(get_object<Transaction>(arguments)));
+  });
+  exports.add_function("getRecordOutcome", [](Arguments arguments) {
+    return convert_value(arguments.Env(), arguments[0].As<RecordHandle>().Data()->get_outcome());
+  });
+}
+
 Napi::Value open_session(Arguments arguments) {
   SessionOptions options{.timeout = parse_timeout(arguments[2])};
   const auto ranges = arguments[3].As<Napi::Array>();
@@ -237,7 +250,8 @@ void add_database_functions(Exports& exports) {
   exports.add_function("connect", [](Arguments arguments) {
     ConnectOptions options{.cluster_id = parse_bytes(arguments[1], "clusterId"),
                            .tls_directory = parse_bytes(arguments[2], "tlsDirectory"),
-                           .allows_inline_calls = true};
+                           .allows_inline_calls = true,
+                           .finishes_calls_at_exit = false};
     if (!arguments[3].IsUndefined()) options.cache_memory_bytes = parse_unsigned(arguments[3], "cacheMemoryBytes");
     const Result<Database> database = connect(parse_bytes(arguments[0], "addresses"), options);
     if (!database) throw convert_error(arguments.Env(), database.error());
@@ -262,7 +276,12 @@ void add_database_functions(Exports& exports) {
   exports.add_function("getStatistics", [](Arguments arguments) {
     return convert_value(arguments.Env(), get_database(arguments).get_statistics());
   });
-  exports.add_function("close", [](Arguments arguments) { get_database(arguments).close(); });
+  exports.add_function("finishCalls", [](Arguments arguments) {
+    const bool is_zero = arguments[1].StrictEquals(Napi::Number::New(arguments.Env(), 0));
+    return convert_future(
+        arguments, get_database(arguments).finish_calls(is_zero ? Timeout::zero() : parse_timeout(arguments[1])));
+  });
+  exports.add_function("close", [](Arguments arguments) { get_database(arguments).close(Timeout::zero()); });
 }
 
 Napi::Object initialize_addon(Napi::Env env, Napi::Object object) {
@@ -274,6 +293,7 @@ Napi::Object initialize_addon(Napi::Env env, Napi::Object object) {
   add_reader_functions(exports);
   add_write_functions(exports);
   add_transaction_functions(exports);
+  add_record_functions(exports);
   add_session_functions(exports);
   add_database_functions(exports);
   return object;

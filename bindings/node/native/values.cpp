@@ -140,6 +140,13 @@ Napi::Value convert_value(Napi::Env env, const CommitId& id) {
                        {{"clientId", convert_value(env, id.client_id)}, {"sequence", convert_value(env, id.sequence)}});
 }
 
+Napi::Value convert_value(Napi::Env env, const RunOutcome& outcome) {
+  return create_object(
+      env, {{"isCommitted", outcome.is_committed ? Napi::Boolean::New(env, *outcome.is_committed) : env.Undefined()},
+            {"commitId", convert_value(env, outcome.commit_id)},
+            {"version", convert_version(env, outcome.version)}});
+}
+
 Napi::Value convert_value(Napi::Env env, const ClientStatistics& statistics) {
   const auto convert_count = [env](std::uint64_t count) { return Napi::Number::New(env, static_cast<double>(count)); };
   return create_object(env, {{"commitAttemptCount", convert_count(statistics.commit_attempt_count)},

@@ -30,6 +30,7 @@ Napi::Value convert_value(Napi::Env env, const KeyValue& row);
 Napi::Value convert_value(Napi::Env env, const ReadResult& result);
 Napi::Value convert_value(Napi::Env env, const Outcome& outcome);
 Napi::Value convert_value(Napi::Env env, const CommitId& id);
+Napi::Value convert_value(Napi::Env env, const RunOutcome& outcome);
 Napi::Value convert_value(Napi::Env env, const ClientStatistics& statistics);
 
 template <typename T>

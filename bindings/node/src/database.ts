@@ -2,10 +2,12 @@ import { types } from "node:util";
 
 import { checkArgumentCount, checkOptions, checkSignal, copyList, listenForAbort } from "./arguments";
 import { CachedCall } from "./cached_call";
+import { trackCall } from "./exit_report";
 import { type Handle, native } from "./native";
+import { RunRecord } from "./run_record";
 import { Snapshot, Transaction, type Watch } from "./transaction";
 import type { BeginOptions, Bytes, CacheRange, CancellableOptions, ConnectOptions, Integer, Outcome } from "./types";
-import type { SessionOptions, SnapshotOptions, Statistics, TimeoutOptions } from "./types";
+import type { RunOptions, SessionOptions, SnapshotOptions, Statistics, TimeoutOptions } from "./types";
 
 type TransactionFunction<T> = (tx: Transaction) => T | PromiseLike<T>;
 
@@ -33,7 +35,8 @@ async function callFunction<T>(fn: TransactionFunction<T>, tx: Transaction): Pro
   return value;
 }
 
-async function runAttempts<T>(fn: TransactionFunction<T>, attempt: Handle): Promise<T> {
+async function runAttempts<T>(fn: TransactionFunction<T>, attempt: Handle, isQueued: boolean): Promise<T> {
+  if (isQueued) await native.waitForTurn(attempt);
   const call = new CachedCall(attempt);
   for (;;) {
     const watches: Watch[] = [];
@@ -71,6 +74,8 @@ export abstract class TransactionSource {
   constructor(
     /** @internal */
     protected readonly handle: Handle,
+    /** @internal */
+    private readonly isCached = false,
   ) {}
 
   /** By default, reads include every commit acknowledged before the first of them. `timeoutMs` bounds each call. */
@@ -85,53 +90,42 @@ export abstract class TransactionSource {
    * `fn` throws, nothing is written, and the exception propagates once its reads are known to be current.
    * The call fails if `fn` returns with a read in progress.
    * Only the watches of the call whose result is returned stay active.
+   *
+   * `signal` ends the call as its timeout does: with `UnknownOutcomeError` if its commit is pending, and otherwise with
+   * `RunCancelledError`.
    */
-  async run<T>(fn: TransactionFunction<T>, options: TimeoutOptions = {}): Promise<T> {
+  async run<T>(fn: TransactionFunction<T>, options: RunOptions = {}): Promise<T> {
     checkArgumentCount("run", arguments.length, 2);
-    checkOptions("run", options, ["timeoutMs"]);
-    return await runAttempts(fn, native.begin(this.handle, options.timeoutMs, true));
-  }
-}
-
-/** One generation of a client ID. Its commits fail with `SessionFencedError` once a newer session has been opened. */
-export class Session extends TransactionSource {
-  readonly clientId: Buffer = native.getClientId(this.handle);
-  readonly generation: bigint = native.getGeneration(this.handle);
-
-  /** @internal */
-  constructor(
-    handle: Handle,
-    /** @internal */
-    private readonly isCached: boolean,
-  ) {
-    super(handle);
-  }
-
-  /** The highest sequence committed before the session opened, or by this session since; 0 if none. */
-  get lastCommittedSequence(): bigint {
-    return native.getLastCommittedSequence(this.handle);
-  }
-
-  /**
-   * With `cacheRanges`, concurrent calls execute in call order. Each function starts when the previous one's commit has
-   * been submitted, and sees its writes. Only such a session accepts `signal`, which ends the call as its timeout does:
-   * with `UnknownOutcomeError` if its commit is pending, and otherwise with `RunCancelledError`.
-   */
-  override async run<T>(fn: TransactionFunction<T>, options: CancellableOptions = {}): Promise<T> {
-    checkArgumentCount("run", arguments.length, 2);
-    if (!this.isCached) return await super.run(fn, options);
-    checkOptions("run", options, ["timeoutMs", "signal"]);
+    checkOptions("run", options, ["timeoutMs", "signal", "record"]);
     checkSignal(options.signal);
+    const { record } = options;
+    if (record !== undefined && !(record instanceof RunRecord)) throw new TypeError("record must be a RunRecord");
     const attempt = native.begin(this.handle, options.timeoutMs, true);
+    if (record) native.attachRecord(attempt, record.handle);
     const stopListening = listenForAbort(options.signal, () => {
       native.abandonRun(attempt);
     });
     try {
-      await native.waitForTurn(attempt);
-      return await runAttempts(fn, attempt);
+      return await trackCall(runAttempts(fn, attempt, this.isCached));
     } finally {
       stopListening?.();
     }
+  }
+}
+
+/**
+ * One generation of a client ID. Its commits fail with `SessionFencedError` once a newer session has been opened.
+ *
+ * With `cacheRanges`, concurrent calls of `run` execute in call order. Each function starts when the previous one's
+ * commit has been submitted, and sees its writes.
+ */
+export class Session extends TransactionSource {
+  readonly clientId: Buffer = native.getClientId(this.handle);
+  readonly generation: bigint = native.getGeneration(this.handle);
+
+  /** The highest sequence committed before the session opened, or by this session since; 0 if none. */
+  get lastCommittedSequence(): bigint {
+    return native.getLastCommittedSequence(this.handle);
   }
 
   /**
@@ -153,10 +147,7 @@ export class Session extends TransactionSource {
     }
   }
 
-  /**
-   * Refuses further commits, waits for the pending ones, and acknowledges the delivered outcomes. A session with
-   * `cacheRanges` first waits for its earlier calls, and frees its cache.
-   */
+  /** Refuses further calls, waits for the earlier ones, acknowledges the delivered outcomes, and frees the cache. */
   async close(options: TimeoutOptions = {}): Promise<void> {
     checkArgumentCount("close", arguments.length, 1);
     checkOptions("close", options, ["timeoutMs"]);
@@ -205,11 +196,14 @@ export class Database extends TransactionSource {
   }
 
   /**
-   * Ends calls in progress with `ClosedError`, or `UnknownOutcomeError` for a commit that may take effect. It first
-   * closes the sessions, for at most 1 s.
+   * Refuses further calls of `run` and `commit`, and waits for the earlier ones within their timeouts. After that or
+   * `timeoutMs`, if given, which may be 0, it ends all calls with `ClosedError`, or `UnknownOutcomeError` for a
+   * commit that may take effect.
    */
-  close(): void {
-    checkArgumentCount("close", arguments.length, 0);
+  async close(options: TimeoutOptions = {}): Promise<void> {
+    checkArgumentCount("close", arguments.length, 1);
+    checkOptions("close", options, ["timeoutMs"]);
+    await native.finishCalls(this.handle, options.timeoutMs ?? Infinity);
     native.close(this.handle);
   }
 }

@@ -45,6 +45,10 @@ interface Native {
   getSnapshotVersion(transaction: Handle): bigint;
   getCommitId(transaction: Handle): CommitId | undefined;
 
+  createRecord(): Handle;
+  attachRecord(transaction: Handle, record: Handle): void;
+  getRecordOutcome(record: Handle): { isCommitted?: boolean; commitId?: CommitId; version?: bigint };
+
   openSession(
     database: Handle,
     clientId: Bytes,
@@ -63,6 +67,7 @@ interface Native {
   getOutcome(database: Handle, clientId: Bytes, sequence: Integer, timeoutMs: Timeout): Promise<Outcome>;
   acknowledgeOutcomes(database: Handle, clientId: Bytes, sequence: Integer, timeoutMs: Timeout): Promise<void>;
   getStatistics(database: Handle): Statistics;
+  finishCalls(database: Handle, timeoutMs: number): Promise<void>;
   close(database: Handle): void;
 }
 

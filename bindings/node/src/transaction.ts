@@ -1,4 +1,5 @@
 import { checkArgumentCount, checkOptions, copyList } from "./arguments";
+import { trackCall } from "./exit_report";
 import { type Handle, native, type NativeWatch } from "./native";
 import type { Bytes, CommitId, CommitOptions, Integer, Range, RangeOptions } from "./types";
 import type { ReadResult, Row, TimeoutOptions } from "./types";
@@ -184,7 +185,7 @@ export class Transaction extends Reader {
     return await this.startCall("commit", arguments.length, 1, () => {
       checkOptions("commit", options, ["clientId", "sequence", "timeoutMs"]);
       this.checkReads();
-      return native.commit(this.handle, options.clientId, options.sequence, options.timeoutMs);
+      return trackCall(native.commit(this.handle, options.clientId, options.sequence, options.timeoutMs));
     });
   }
 

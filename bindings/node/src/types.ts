@@ -1,3 +1,5 @@
+import type { RunRecord } from "./run_record";
+
 /** A key, value or client ID. A string is encoded as UTF-8. */
 export type Bytes = Uint8Array | string;
 
@@ -36,6 +38,11 @@ export interface CancellableOptions extends TimeoutOptions {
   signal?: AbortSignal;
 }
 
+export interface RunOptions extends CancellableOptions {
+  /** Receives the outcome, however the call ends. */
+  record?: RunRecord;
+}
+
 /** The keys in [begin, end). `getPrefixRange` returns the first form. */
 export type CacheRange = readonly [begin: Bytes, end: Bytes] | { begin: Bytes; end: Bytes };
 
@@ -71,7 +78,7 @@ export interface ConnectOptions {
   clusterId?: string;
   /** Holds ca.crt, tls.crt and tls.key. Default: the directory that TILLERKV_TLS_DIR names, or else plaintext. */
   tlsDirectory?: string;
-  /** The limit for the cached rows of all sessions. Default: 1 GiB. */
+  /** The limit for the cached rows of all sessions. Default: 1 GiB, or a quarter of the available memory if less. */
   cacheMemoryBytes?: Integer;
 }
 

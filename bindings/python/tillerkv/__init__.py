@@ -25,8 +25,8 @@ from ._errors import (
     WatchCancelledError,
     WrongClusterError,
 )
-from ._interruption import get_interruption
-from ._run_record import Interruption
+from ._interruption import Interruption, get_interruption
+from ._run_record import RunRecord
 
 __all__ = [
     "AbortedError",
@@ -47,6 +47,7 @@ __all__ = [
     "ProtocolError",
     "Range",
     "RequestTimeoutError",
+    "RunRecord",
     "SequenceReusedError",
     "Session",
     "SessionFencedError",

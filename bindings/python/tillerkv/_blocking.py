@@ -1,21 +1,24 @@
 """The blocking interface. Every call releases the GIL while it waits."""
 
 import concurrent.futures
-import os
+import math
 import threading
-import time
 import weakref
 from collections.abc import Callable, Iterable
-from typing import Any, Self, TypeVar
+from typing import Self, TypeVar
 
-from . import _common, _native, _references, _submission
+from . import _common, _native, _reachability, _submission
+from ._call_group import CallGroup, process_calls
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
 from ._errors import Error
-from ._run_record import RunRecord
+from ._interruption import ActiveRun
+from ._run_record import RunRecord, attach_record
+from ._scheduler import wait_for
 
 _T = TypeVar("_T")
 
-_MIN_TIMEOUT = 0.001
+# By thread and first attempt: the source of each blocking `run` that is in progress.
+_running_sources: dict[tuple[int, _native.Transaction], "_TransactionSource"] = {}
 
 
 class Watch(_common.WatchBase):
@@ -25,7 +28,7 @@ class Watch(_common.WatchBase):
 
     def wait(self) -> int:
         """Returns a version at which the watched rows differ. Raises RequestTimeoutError or WatchCancelledError."""
-        return self._watch.operation.wait()
+        return wait_for(self._watch.operation)
 
 
 class _Reader(_common.ReaderBase):
@@ -34,24 +37,24 @@ class _Reader(_common.ReaderBase):
     @_common.invalidate_on_error
     def get(self, key: bytes) -> bytes | None:
         """Returns None for an absent key."""
-        return self._get_reader().get(key).wait()
+        return wait_for(self._get_reader().get(key))
 
     @_common.invalidate_on_error
     def get_many(self, keys: Iterable[bytes]) -> list[bytes | None]:
         """Returns the values in the order of `keys`."""
-        return self._get_reader().get_many(list(keys)).wait()
+        return wait_for(self._get_reader().get_many(list(keys)))
 
     @_common.invalidate_on_error
     def get_range(self, begin: bytes, end: bytes, limit: int = 0, reverse: bool = False) -> Rows:
         """Returns the first `limit` (0: all) (key, value) pairs of [begin, end), descending if `reverse`."""
-        return self._get_reader().get_range(begin, end, limit, reverse).wait()
+        return wait_for(self._get_reader().get_range(begin, end, limit, reverse))
 
     @_common.invalidate_on_error
     def read(
         self, keys: Iterable[bytes] = (), ranges: Iterable[Range | tuple[bytes, bytes]] = ()
     ) -> tuple[list[bytes | None], list[Rows]]:
         """Returns the values of `keys` and the rows of each range, in one round trip."""
-        return self._get_reader().read(list(keys), _common.normalize_ranges(ranges)).wait()
+        return wait_for(self._get_reader().read(list(keys), _common.normalize_ranges(ranges)))
 
     @_common.invalidate_on_error
     def watch(self, key: bytes, timeout: float = DEFAULT_TIMEOUT) -> Watch:
@@ -87,19 +90,19 @@ class Transaction(_Reader, _common.TransactionBase):
 
         The outcome of a caller-owned `client_id` and `sequence` is kept until `acknowledge_outcomes`.
         """
-        return self._start_commit(client_id, sequence, timeout).wait()
+        return wait_for(self._start_commit(client_id, sequence, timeout))
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
         if exception_type is None and not self._was_commit_called:
-            self._check_holders(_references.list_waiting_thread_timers(), is_variable=True)
             self.commit()
 
 
 class _TransactionSource(_common.SourceBase):
     __slots__ = ()
+    _calls: CallGroup
 
     def begin(self, timeout: float = DEFAULT_TIMEOUT, *, allow_stale: bool = False) -> Transaction:
         """`timeout` bounds each call on the transaction, in seconds.
@@ -109,48 +112,65 @@ class _TransactionSource(_common.SourceBase):
         """
         return Transaction(self._database, self._source.begin(timeout, allow_stale))
 
-    def run(self, fn: Callable[[Transaction], _T], timeout: float = DEFAULT_TIMEOUT) -> _T:
+    def run(
+        self, fn: Callable[[Transaction], _T], timeout: float = DEFAULT_TIMEOUT, *, record: RunRecord | None = None
+    ) -> _T:
         """Calls `fn`, commits, and repeats both after a decided rejection. Returns the result of the last call.
 
         The writes of at most one call are applied. If `fn` raises, nothing is written, and the exception propagates
-        once its reads are known to be current.
+        once its reads are known to be current. `record` receives the outcome, however the call ends.
         """
-        record = RunRecord()
+        attempt, key, has_failed, run = None, None, False, ActiveRun()
         try:
-            attempt = record.attempt = self._source.begin_run(timeout)
+            attempt = self._source.begin_run(timeout)
+            key = threading.get_ident(), attempt
+            _running_sources[key] = self
+            if record is not None:
+                attach_record(record, attempt)
             if self._is_cached:
-                attempt.wait_for_turn().wait()
+                wait_for(attempt.wait_for_turn())
             while True:
                 try:
                     result = self._call_function(fn, attempt)
                 except Exception:
-                    record.has_failed = True
-                    next_attempt = attempt.finish_attempt(True).wait()
+                    has_failed = True
+                    next_attempt = wait_for(attempt.finish_attempt(True))
                     if next_attempt is None:
                         raise
                 else:
-                    record.has_failed = False
-                    next_attempt = attempt.finish_attempt(False).wait()
+                    has_failed = False
+                    next_attempt = wait_for(attempt.finish_attempt(False))
                     if next_attempt is None:
                         return result
                 attempt = next_attempt
         except BaseException as error:
-            if record.attempt is not None:
-                record.attempt.abandon_run()
-                # A signal handler may raise any exception.
-                if not isinstance(error, Exception if record.has_failed else Error):
-                    record.record_interruption(error)
+            if attempt is not None:
+                attempt.abandon_run()
+            # A signal handler may raise any exception.
+            if record is not None or not isinstance(error, Exception if has_failed else Error):
+                run.interrupt_run(attempt, error)
             raise
+        finally:
+            run.finish_run()
+            if key is not None:
+                _running_sources.pop(key, None)
 
     def _call_function(self, fn: Callable[[Transaction], _T], attempt: _native.Transaction) -> _T:
         transaction = Transaction(self._database, attempt)
         result = fn(transaction)
+        transaction._has_ended = True
         reference = weakref.ref(transaction)
         del transaction
-        _common.check_function_result(result, reference())
-        if retained_transaction := reference():
-            retained_transaction._check_holders(_references.list_waiting_thread_timers(), is_variable=False)
+        _common.check_function_result(result)
+        if reference() is not None and not _reachability.wait_for_release(reference):
+            _common.refuse_reachable_attempt(attempt, result)
         return result
+
+    def _abandon_enclosing_runs(self) -> None:
+        """A `run` cannot finish while its own function, or a signal handler on its thread, is waiting in `close`."""
+        for (thread_id, attempt), source in _running_sources.copy().items():
+            if thread_id == threading.get_ident() and self._calls in source._calls.lineage:
+                attempt.abandon_run()
 
 
 class Session(_TransactionSource, _common.SessionBase):
@@ -160,69 +180,71 @@ class Session(_TransactionSource, _common.SessionBase):
     previous one's commit has been submitted, and sees its writes. As a context manager, the session closes at the end.
     """
 
-    __slots__ = ("_futures", "_process_id")
+    __slots__ = ("_calls",)
 
-    def __init__(self, database: _native.Database, session: _native.Session, is_cached: bool) -> None:
-        super().__init__(database, session, is_cached)
-        # Those of `submit` that are not done.
-        self._futures: set[concurrent.futures.Future[Any]] = set()
-        self._process_id = os.getpid()
+    def __init__(self, database: "Database", session: _native.Session, is_cached: bool) -> None:
+        super().__init__(database._database, session, is_cached)
+        self._calls = CallGroup(database._calls)
 
     def submit(
-        self, fn: Callable[[Transaction], _T], timeout: float = DEFAULT_TIMEOUT
+        self, fn: Callable[[Transaction], _T], timeout: float = DEFAULT_TIMEOUT, *, record: RunRecord | None = None
     ) -> concurrent.futures.Future[_T]:
-        """Starts `run(fn, timeout)` without waiting. `fn` runs on one of the library's threads.
+        """Starts `run` without waiting. `fn` runs on one of the library's threads.
 
         The future can be cancelled until `fn` starts. Its callbacks must not block.
         """
-        record, call = RunRecord(), None
+        attempt, run = None, ActiveRun()
         try:
-            attempt = record.attempt = self._source.begin_run(timeout)
-            run_end = attempt.wait_for_run_end()
-            call = _submission.SubmittedCall(attempt, record, lambda attempt: self._call_function(fn, attempt))
-            self._futures.add(call.future)
-            call.future.add_done_callback(self._futures.discard)
-            call.start_call(run_end)
-            return call.future
+            attempt = self._source.begin_run(timeout)
+            if record is not None:
+                attach_record(record, attempt)
+            return _submission.SubmittedCall(
+                attempt, self._calls, lambda attempt: self._call_function(fn, attempt)
+            ).start_call()
         except BaseException as error:
-            if record.attempt is not None:
-                record.record_interruption(error)
-            if call is not None:
-                self._futures.discard(call.future)
+            run.interrupt_run(attempt, error)
             raise
+        finally:
+            run.finish_run()
 
     def wait_until_fenced(self, timeout: float = DEFAULT_TIMEOUT) -> None:
         """Returns once a newer session has been opened. RequestTimeoutError does not prove that there is none."""
         watch = self._source.watch_fence(timeout)
         try:
-            watch.operation.wait()
+            wait_for(watch.operation)
         finally:
             watch.cancel()
 
     def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
-        """Refuses further commits, waits for the pending ones, acknowledges their outcomes, and frees the cache.
+        """Refuses further calls, waits for the earlier ones, acknowledges their outcomes, and frees the cache.
 
-        It also waits for the futures of `submit`, and in a cached session for all earlier calls.
+        Logs each failure of `submit` that nobody has retrieved. Raises an ExceptionGroup if its future was discarded.
         """
-        deadline = time.monotonic() + timeout
-        # Without a cache, the C++ client would refuse the commits of the calls that are still running.
-        closing = self._source.close(timeout) if self._is_cached or not timeout > 0 else None
-        if self._futures and self._process_id == os.getpid() and not _submission.is_completion_thread():
-            concurrent.futures.wait(self._futures.copy(), min(timeout, threading.TIMEOUT_MAX))
-        (closing or self._source.close(max(deadline - time.monotonic(), _MIN_TIMEOUT))).wait()
+        self._close(timeout, can_raise=True)
+
+    def _close(self, timeout: float, can_raise: bool) -> None:
+        self._abandon_enclosing_runs()
+        wait_for(self._source.close(timeout))
+        self._calls.wait_for_calls()
+        self._calls.report_failures(can_raise)
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
         with self._suppress_close_error(exception_type):
-            self.close()
+            self._calls.wait_for_calls()  # Their timeouts may exceed that of `close`.
+            self._close(DEFAULT_TIMEOUT, can_raise=exception_type is None)
 
 
 class Database(_TransactionSource, _common.DatabaseBase):
     """A thread-safe client. In a forked child it reconnects under new client IDs."""
 
-    __slots__ = ()
+    __slots__ = ("_calls",)
+
+    def __init__(self, database: _native.Database) -> None:
+        super().__init__(database)
+        self._calls = CallGroup(process_calls)
 
     def snapshot(
         self, version: int | None = None, allow_stale: bool = False, timeout: float = DEFAULT_TIMEOUT
@@ -232,7 +254,7 @@ class Database(_TransactionSource, _common.DatabaseBase):
 
     def get_outcome(self, client_id: bytes, sequence: int, timeout: float = DEFAULT_TIMEOUT) -> Outcome:
         """Returns the final outcome: an undecided sequence is aborted."""
-        version = self._database.get_outcome(client_id, sequence, timeout).wait()
+        version = wait_for(self._database.get_outcome(client_id, sequence, timeout))
         return Outcome(version is not None, version)
 
     def acknowledge_outcomes(self, client_id: bytes, sequence: int, timeout: float = DEFAULT_TIMEOUT) -> None:
@@ -240,7 +262,7 @@ class Database(_TransactionSource, _common.DatabaseBase):
 
         Those sequences can never be committed again. Ignores a sequence above those of the sessions of `client_id`.
         """
-        self._database.acknowledge_outcomes(client_id, sequence, timeout).wait()
+        wait_for(self._database.acknowledge_outcomes(client_id, sequence, timeout))
 
     def open_session(
         self,
@@ -257,23 +279,34 @@ class Database(_TransactionSource, _common.DatabaseBase):
         ranges = _common.normalize_cache_ranges(cache_ranges)
         opening = self._database.open_session(client_id, timeout, ranges, pipeline_depth)
         try:
-            session = opening.operation.wait()
+            session = wait_for(opening.operation)
         finally:
             opening.cancel()
-        return Session(self._database, session, is_cached=bool(ranges))
+        return Session(self, session, is_cached=bool(ranges))
 
-    def close(self) -> None:
-        """Ends calls in progress with ClosedError, or UnknownOutcomeError for a commit that may take effect.
+    def close(self, timeout: float = math.inf) -> None:
+        """Refuses further calls of `run`, `submit` and `commit`, and waits for the earlier ones within their timeouts.
 
-        It first closes the sessions, for at most 1 s.
+        After that or `timeout`, which may be 0, it ends all calls with ClosedError, or UnknownOutcomeError for a commit
+        that may take effect. It reports failures as `Session.close` does.
         """
-        self._database.close()
+        self._close(timeout, can_raise=True)
+
+    def _close(self, timeout: float, can_raise: bool) -> None:
+        self._abandon_enclosing_runs()
+        calls = self._database.finish_calls(timeout)
+        try:
+            wait_for(calls)
+        finally:
+            self._database.close()
+        self._calls.wait_for_calls()
+        self._calls.report_failures(can_raise)
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *exception_info: object) -> None:
-        self.close()
+    def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
+        self._close(math.inf, can_raise=exception_type is None)
 
 
 def connect(
@@ -286,6 +319,6 @@ def connect(
     """Starts a client for "host:port,host:port,...", without waiting for a connection. One live node is enough.
 
     `tls_directory` holds ca.crt, tls.crt and tls.key. Its default is TILLERKV_TLS_DIR; without either, TLS is off.
-    `cache_memory_bytes` limits the cached rows of all sessions; the default is 1 GiB.
+    `cache_memory_bytes` limits the cached rows of all sessions; the default is 1 GiB, at most a quarter of the memory.
     """
     return Database(_common.connect_native(addresses, cluster_id, tls_directory, cache_memory_bytes))

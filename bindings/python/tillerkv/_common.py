@@ -6,15 +6,19 @@ import gc
 import inspect
 import os
 import warnings
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from types import CoroutineType, MethodType
 from typing import Any, NamedTuple, Self, TypeVar, cast
 
-from . import _native, _references
+from . import _native
 from ._errors import ClosedError, Error, InvalidArgumentError
 
 DEFAULT_TIMEOUT = 30.0
-PENDING_WORK_REASON = "an unfinished coroutine, a timer or a callback held the transaction at its commit; await it"
+PENDING_WORK_REASON = (
+    "other code still held the transaction when its function or block ended: await each task, timer, callback and "
+    "thread that uses it, and do not return it or leave it in an attribute, a context variable or a worker's variable. "
+    "Code that must keep a handle can use weakref.proxy(tx)"
+)
 
 PathName = str | os.PathLike[str]
 Rows = list[tuple[bytes, bytes]]
@@ -133,21 +137,18 @@ def call_before_coroutine(hook: Callable[..., None]) -> Callable[[_Method], _Met
     return cast(Callable[..., Any], functools.partial(_CoroutineMethod, hook))
 
 
-def check_function_result(result: object, transaction: "TransactionBase | None") -> None:
-    """Raises TypeError if `result` holds work that would use `transaction` later, which is None if it was destroyed."""
-    if isinstance(result, CoroutineType):
-        lazy_elements = [result]
-    elif transaction is None:
-        return
-    else:
-        lazy_elements = _references.list_deferred_work(result, transaction)
-    for element in lazy_elements:
-        if isinstance(element, CoroutineType):
-            element.close()
-    if lazy_elements:
-        name = type(lazy_elements[0]).__name__
-        advice = "await it in a function of tillerkv.aio" if isinstance(lazy_elements[0], Awaitable) else "use a list"
-        raise TypeError(f"fn returned an object of type {name}, which would run after the commit: {advice}")
+def check_function_result(result: object) -> None:
+    if type(result) is CoroutineType:
+        result.close()
+        raise TypeError("fn returned a coroutine, which would run after the commit: await it, with tillerkv.aio")
+
+
+def refuse_reachable_attempt(attempt: _native.Transaction, result: object) -> None:
+    """Fails the attempt of a function that has returned `result`, and left its transaction reachable."""
+    if isinstance(result, (Iterator, AsyncIterator)):
+        name = type(result).__name__
+        raise TypeError(f"fn returned an object of type {name}, which would run after the commit: use a list")
+    attempt.invalidate(PENDING_WORK_REASON)
 
 
 class WatchBase:
@@ -210,7 +211,7 @@ class TransactionBase(ReaderBase):
         self._database = database
         self._transaction = transaction
         self._was_commit_called = False
-        # asyncio yields to the event loop between the end of the caller's code and the start of the commit.
+        # Other code can run between the end of the caller's code and the start of the commit.
         self._has_ended = False
 
     @property
@@ -267,10 +268,6 @@ class TransactionBase(ReaderBase):
 
     def _get_reader(self) -> _native.Reader:
         return self._start_call()
-
-    def _check_holders(self, pending_work: list[Any], is_variable: bool, frames: Iterable[object] = ()) -> None:
-        if _references.select_held_objects([self], pending_work, is_variable=is_variable, frames=frames):
-            self._transaction.invalidate(PENDING_WORK_REASON)
 
     def _start_call(self) -> _native.Transaction:
         if self._has_ended:

@@ -1,22 +1,96 @@
-"""Reports the outcome of the runs that an exception ended."""
+"""Derives the outcome of a `run` from the exception that ended it, for callers without a `RunRecord`."""
 
-from . import _cancellation
-from ._run_record import UNKNOWN, Interruption
+import asyncio
+import contextlib
+import threading
+import traceback
+from types import CodeType
+from typing import NamedTuple
+
+from . import _native
+from ._common import CommitId
+from ._errors import Error
+from ._run_record import RunRecord, attach_record
+
+_ATTRIBUTE = "_tillerkv_interruption"
 
 
-def get_interruption(exception: BaseException) -> Interruption | None:
-    """Returns what became of the `run` that `exception` ended, or None if it ended no `run` that had started.
+class Interruption(NamedTuple):
+    """What became of an interrupted `run`. Both fields are None if that is unknown.
 
-    `exception` is a CancelledError, a KeyboardInterrupt, or the TimeoutError of `asyncio.wait_for` or `timeout`. If it
-    ended several runs with different outcomes, both fields are None: call this in the coroutine of each run instead.
-    A run that the cancellation is certain to reach ends in this call. If the body of a `TaskGroup` delays the
-    cancellation, the run continues, and both fields are None until it ends.
+    If only `is_committed` is None, the commit was pending: pass `commit_id` to `get_outcome`, and acknowledge it.
     """
-    links = set(_cancellation.iterate_runs(_cancellation.find_exception_links(exception, is_caught=True)))
-    _cancellation.mark_reported(exception)
-    outcomes = {
-        UNKNOWN if record.is_running and (record, True) not in links else record.end_run() for record, _ in links
-    }
-    if len(outcomes) > 1:
-        return UNKNOWN
-    return outcomes.pop() if outcomes else None
+
+    is_committed: bool | None
+    commit_id: CommitId | None
+
+
+_UNKNOWN = Interruption(None, None)
+
+
+class ActiveRun:
+    """One call of `run`, from its start until `finish_run`."""
+
+    _active_runs: set["ActiveRun"] = set()
+    # Set by an interruption.
+    outcome = _UNKNOWN
+    caller_id = 0
+
+    def __init__(self) -> None:
+        self._active_runs.add(self)
+        _sole_run[0] = self
+        if len(self._active_runs) > 1:
+            _sole_run[0] = None
+
+    def finish_run(self) -> None:
+        self._active_runs.discard(self)
+
+    def interrupt_run(self, attempt: _native.Transaction | None, exception: BaseException) -> None:
+        """Abandons the run unless it has ended, and stores its outcome in `exception`. Needs no reply of a server."""
+        record = RunRecord()
+        if attempt is not None:
+            attempt.abandon_run()
+            with contextlib.suppress(Error):
+                attempt.wait_for_run_end().wait()
+            attach_record(record, attempt)
+        self.outcome = Interruption(record.is_committed, None if record.is_committed else record.commit_id)
+        self.caller_id = _get_caller_id()
+        if getattr(exception, _ATTRIBUTE, self).outcome != self.outcome:
+            self.outcome = _UNKNOWN
+        object.__setattr__(exception, _ATTRIBUTE, self)  # An exception may be a frozen dataclass.
+
+
+# The run that started last, unless another was active at that time.
+_sole_run: list[ActiveRun | None] = [None]
+
+
+def _get_caller_id() -> int:
+    try:
+        return id(asyncio.current_task())
+    except RuntimeError:
+        return threading.get_ident()
+
+
+def _list_codes(exception: BaseException) -> list[CodeType]:
+    return [frame.f_code for frame, _ in traceback.walk_tb(exception.__traceback__)]
+
+
+def get_interruption(exception: BaseException) -> Interruption:
+    """Returns what became of the `run` that raised `exception` or its `__cause__`, or else "unknown".
+
+    Prefer the `record` parameter of `run`, which always has the answer. One cancellation can end several runs and keep
+    the exception of any of them. So the answer is also "unknown" if another run overlapped or followed this one, and
+    `exception` has left its task or passed through a task group.
+    """
+    source = exception if hasattr(exception, _ATTRIBUTE) else exception.__cause__
+    # The first releases of Python 3.11 set no cause.
+    if source is None and _list_codes(exception)[-1:] == [asyncio.Timeout.__aexit__.__code__]:
+        source = exception.__context__
+    run: ActiveRun | None = getattr(source, _ATTRIBUTE, None)
+    if source is None or run is None:
+        return _UNKNOWN
+    # `source` may have replaced the interruption of an earlier run, as in a `finally` clause.
+    if source.__context__ is not None and not isinstance(source.__context__, Error):
+        return _UNKNOWN
+    is_direct = run.caller_id == _get_caller_id() and all(code.co_name != "__aexit__" for code in _list_codes(source))
+    return run.outcome if is_direct or run is _sole_run[0] else _UNKNOWN

@@ -1,60 +1,42 @@
-"""The state from which the outcome of one `run` is determined."""
+"""The outcome of one `run`."""
 
-from typing import NamedTuple
+from typing import Any
 
 from . import _native
 from ._common import CommitId
-from ._errors import Error, OutcomeDiscardedError, SequenceReusedError, UnknownOutcomeError
-
-RECORDS_ATTRIBUTE = "_tillerkv_run_records"
-
-
-class Interruption(NamedTuple):
-    """What became of a `run` that was cancelled or interrupted.
-
-    `is_committed` is None if its commit was pending. Then pass `commit_id` to `get_outcome`, and acknowledge it.
-    """
-
-    is_committed: bool | None
-    commit_id: CommitId | None
-
-
-UNKNOWN = Interruption(None, None)
-_NOT_COMMITTED = Interruption(False, None)
 
 
 class RunRecord:
-    # Any attempt of the run. None before its start, and once `_outcome` is final.
-    attempt: _native.Transaction | None = None
-    # The last call of the function raised, so the commit only validates its reads.
-    has_failed = False
-    # True while a task executes the run.
-    is_running = False
-    _outcome = _NOT_COMMITTED
+    """Receives the outcome of the `run` or `submit` that it is passed to, however that call ends.
 
-    def end_run(self) -> Interruption:
-        """Abandons the run unless it has ended, and returns its outcome. Needs no reply from a server."""
-        if (attempt := self.attempt) is not None:
-            attempt.abandon_run()
-            try:
-                attempt.wait_for_run_end().wait()
-                self._outcome = Interruption(not self.has_failed, None)
-            except (UnknownOutcomeError, OutcomeDiscardedError, SequenceReusedError) as error:
-                self._outcome = Interruption(None, CommitId(error.client_id, error.sequence))
-            except Error:  # This includes ClosedError: `close` ends a pending commit with UnknownOutcomeError.
-                self._outcome = _NOT_COMMITTED
-            self.attempt = None
-        return self._outcome
+    Read it once the call has ended. Another call may use it only while `is_committed` is False.
+    """
 
-    def record_interruption(self, exception: BaseException) -> None:
-        self.end_run()
-        get_records(exception).add(self)
+    __slots__ = ("_record",)
+
+    def __init__(self) -> None:
+        self._record = _native.RunRecord()
+
+    @property
+    def is_committed(self) -> bool | None:
+        """None while the call is in progress, or if it ended with its commit pending: then resolve `commit_id`."""
+        return self._record.get_outcome()[0]
+
+    @property
+    def commit_id(self) -> CommitId | None:
+        """Set if the call wrote something, and has committed or ended with its commit pending."""
+        commit_id = self._record.get_outcome()[1]
+        return CommitId(*commit_id) if commit_id else None
+
+    @property
+    def version(self) -> int | None:
+        return self._record.get_outcome()[2] or None
+
+    def __repr__(self) -> str:
+        return f"RunRecord(is_committed={self.is_committed}, commit_id={self.commit_id}, version={self.version})"
 
 
-def get_records(owner: object) -> set[RunRecord]:
-    """Returns the mutable set of the runs that an exception ended, or that a task is executing."""
-    records: set[RunRecord] | None = getattr(owner, RECORDS_ATTRIBUTE, None)
-    if records is None:
-        records = set()
-        object.__setattr__(owner, RECORDS_ATTRIBUTE, records)  # An exception may be a frozen dataclass.
-    return records
+def attach_record(record: Any, attempt: _native.Transaction) -> None:
+    if not isinstance(record, RunRecord):
+        raise TypeError(f"record must be a tillerkv.RunRecord, not {type(record).__name__}")
+    record._record.attach_run(attempt)

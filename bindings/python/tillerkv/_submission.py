@@ -4,92 +4,39 @@ The C++ client orders the calls. One thread receives their steps and completes t
 functions.
 """
 
-import collections
 import concurrent.futures
-import itertools
 import os
-import queue
-import select
 import threading
 from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
 from . import _native
+from ._call_group import CallGroup, Failure
 from ._errors import ClosedError, Error
-from ._run_record import RunRecord
+from ._scheduler import get_scheduler, is_completion_thread
 
 _T = TypeVar("_T")
-_Task = Callable[[], None]
-
-# Further functions wait until one of these threads is idle.
-_MAX_FUNCTION_THREADS = 64
-
-
-class _Scheduler:
-    def __init__(self) -> None:
-        self._completions = _native.CompletionQueue()
-        self._tokens = itertools.count()
-        self._callbacks: dict[int, _Task] = {}
-        self._tasks: queue.SimpleQueue[_Task] = queue.SimpleQueue()
-        # One element for each function thread that is idle.
-        self._idle_markers: collections.deque[None] = collections.deque()
-        self._function_thread_count = 0
-        self.completion_thread = threading.Thread(target=self._run_callbacks, name="tillerkv-completions", daemon=True)
-        self.completion_thread.start()
-
-    def call_when_finished(self, operation: "_native.Operation[Any]", callback: _Task) -> None:
-        """Calls `callback` on the completion thread."""
-        token = next(self._tokens)
-        self._callbacks[token] = callback
-        if not operation.subscribe(self._completions, token):
-            self._completions.push_token(token)
-
-    def start_task(self, task: _Task) -> None:
-        """Calls `task` on a function thread. Only the completion thread may call this."""
-        if self._idle_markers:
-            self._idle_markers.pop()
-        elif self._function_thread_count < _MAX_FUNCTION_THREADS:
-            threading.Thread(target=self._run_tasks, name="tillerkv-function", daemon=True).start()
-            self._function_thread_count += 1
-        self._tasks.put(task)
-
-    def _run_callbacks(self) -> None:
-        poller = select.poll()
-        poller.register(self._completions.get_descriptor(), select.POLLIN)
-        while poller.poll():
-            tokens = self._completions.list_tokens()
-            self._completions.discard_tokens(len(tokens))
-            for token in tokens:
-                self._callbacks.pop(token)()
-
-    def _run_tasks(self) -> None:
-        while True:
-            self._tasks.get()()
-            self._idle_markers.append(None)
-
-
-_schedulers_by_process: dict[int, _Scheduler] = {}
-_locks_by_process: dict[int, threading.Lock] = {}
-
-
-def _get_scheduler() -> _Scheduler:
-    """A forked child gets its own scheduler and lock, because it has none of its parent's threads."""
-    process_id = os.getpid()
-    if process_id not in _schedulers_by_process:
-        with _locks_by_process.setdefault(process_id, threading.Lock()):
-            if process_id not in _schedulers_by_process:
-                _schedulers_by_process[process_id] = _Scheduler()
-    return _schedulers_by_process[process_id]
-
-
-def is_completion_thread() -> bool:
-    scheduler = _schedulers_by_process.get(os.getpid())
-    return scheduler is not None and scheduler.completion_thread is threading.current_thread()
 
 
 class _CallFuture(concurrent.futures.Future[_T]):
     # Set until the function starts. Afterwards, `cancel` fails as for any running future.
     queued_attempt: _native.Transaction | None = None
+    failure: Failure | None = None
+
+    def __del__(self) -> None:
+        if self.failure is not None:
+            self.failure.mark_discarded()
+
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        error = super().exception(timeout)
+        failure, self.failure = self.failure, None
+        if failure is not None:
+            failure.mark_seen()
+        return error
+
+    def result(self, timeout: float | None = None) -> _T:
+        self.exception(timeout)
+        return super().result()
 
     def add_done_callback(self, fn: Callable[[concurrent.futures.Future[_T]], object]) -> None:
         def call_callback(future: concurrent.futures.Future[_T]) -> None:
@@ -132,34 +79,41 @@ class SubmittedCall(Generic[_T]):
     """One `run`, which has started. Only `_run_attempt` runs outside the completion thread."""
 
     def __init__(
-        self, attempt: _native.Transaction, record: RunRecord, call_function: Callable[[_native.Transaction], _T]
+        self, attempt: _native.Transaction, group: CallGroup, call_function: Callable[[_native.Transaction], _T]
     ) -> None:
-        self.future: _CallFuture[_T] = _CallFuture()
-        self.future.queued_attempt = attempt
+        # None once it is done, so that no traceback keeps it alive.
+        self._future: _CallFuture[_T] | None = None
         self._attempt = attempt
         self._call_function = call_function
-        self._record = record
-        self._scheduler = _get_scheduler()
+        self._group = group
+        self._lock = threading.Lock()
+        self._scheduler = get_scheduler()
         self._result: _T
         self._function_error: BaseException | None = None
 
-    def start_call(self, run_end: "_native.Operation[None]") -> None:
+    def start_call(self) -> concurrent.futures.Future[_T]:
+        future = self._future = _CallFuture()
+        future.queued_attempt = self._attempt
+        self._lock.acquire()
         try:
-            # First, because a signal handler that raises in a method of the future can leave its lock held.
-            self.future.add_done_callback(_pending_futures.discard)
-            _pending_futures.add(self.future)
+            _pending_futures.add(future)
+            self._group.add_call(self._lock)
+            run_end = self._attempt.wait_for_run_end()
             self._await_step(self._attempt.wait_for_turn(), self._handle_turn)
             # Reports a timeout while the function waits for a thread, or is still running.
             self._await_step(run_end, lambda _: None)
         except BaseException:
-            _pending_futures.discard(self.future)
+            _pending_futures.discard(future)
+            self._group.remove_call(self._lock)
+            self._future = None
             raise
+        return future
 
     def _await_step(self, step: "_native.Operation[Any]", handle_result: Callable[[Any], None]) -> None:
         def handle_completion() -> None:
             try:
                 handle_result(step.wait())
-            except (Error, RuntimeError) as error:  # RuntimeError: no thread could be started.
+            except Error as error:
                 self._attempt.abandon_run()
                 self._complete_future(error)
 
@@ -167,18 +121,26 @@ class SubmittedCall(Generic[_T]):
 
     def _mark_running(self) -> bool:
         """Returns False if the future is done."""
-        if self.future.queued_attempt is not None:
-            self.future.set_running_or_notify_cancel()
-            self.future.queued_attempt = None
-        return not self.future.done()
+        future = self._future
+        if future is not None and future.queued_attempt is not None:
+            future.set_running_or_notify_cancel()
+            future.queued_attempt = None
+        return future is not None and not future.done()
 
     def _complete_future(self, error: BaseException | None) -> None:
-        if not self._mark_running():
+        is_running = self._mark_running()
+        future, self._future = self._future, None
+        if future is None:
             return
-        if error is None:
-            self.future.set_result(self._result)
-        else:
-            self.future.set_exception(error)
+        if is_running and error is None:
+            future.set_result(self._result)
+        elif is_running and error is not None:
+            future.failure = Failure(error, self._group)
+            future.set_exception(error)
+        _pending_futures.discard(future)
+        del future
+        self._group.remove_call(self._lock)
+        self._lock.release()
 
     def _handle_turn(self, _: None) -> None:
         if self._mark_running():
@@ -187,14 +149,13 @@ class SubmittedCall(Generic[_T]):
             self._attempt.abandon_run()
 
     def _run_attempt(self) -> None:
-        if self.future.done():
+        if self._future is None:
             return
         try:
             self._result, self._function_error = self._call_function(self._attempt), None
         except BaseException as error:
             self._function_error = error
-        self._record.has_failed = self._function_error is not None
-        self._await_step(self._attempt.finish_attempt(self._record.has_failed), self._handle_next_attempt)
+        self._await_step(self._attempt.finish_attempt(self._function_error is not None), self._handle_next_attempt)
 
     def _handle_next_attempt(self, attempt: _native.Transaction | None) -> None:
         if attempt is None:

@@ -1,21 +1,22 @@
 """The asyncio interface. Each name means what it means in `tillerkv`, and calls that wait are awaitable.
 
 Cancellation stops the wait. A commit that has been submitted continues, and is applied at most once; awaiting
-`commit` on the same transaction again returns its result. For `run`, see `tillerkv.get_interruption`.
+`commit` on the same transaction again returns its result. For `run`, pass a `tillerkv.RunRecord`.
 """
 
 import asyncio
 import contextvars
 import inspect
 import itertools
-import sys
+import math
 import weakref
 from collections.abc import Awaitable, Callable, Generator, Iterable
-from types import CoroutineType
-from typing import Any, Self, TypeVar, overload
+from typing import Any, Self, TypeVar, cast, overload
 
-from . import _cancellation, _common, _native, _pending_work
+from . import _common, _native, _reachability
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
+from ._interruption import ActiveRun
+from ._run_record import RunRecord, attach_record
 
 __all__ = ["Database", "Session", "Snapshot", "Transaction", "Watch", "connect"]
 
@@ -24,8 +25,8 @@ _CallerId = tuple[bytes | None, int | None]
 
 # Seconds. Most functions return sooner, and so save the operation that reports the end of their call.
 _RUN_END_DELAY = 0.01
-# The references to a transaction in `__aexit__`: the caller's variable, `self`, and the argument of `getrefcount`.
-_BLOCK_REFERENCE_COUNT = 3
+# A task starts after one iteration of the event loop, and each `gather` or `wait_for` around it adds up to two.
+_TASK_START_ITERATIONS = 8
 
 
 class _Waiters:
@@ -39,7 +40,8 @@ class _Waiters:
         # Those whose functions have started since the last `_subscribe_to_run_ends`, and not returned.
         self.running_calls: set[_CachedCall] = set()
         self._has_timer = False
-        loop.add_reader(self.queue.get_descriptor(), self.wake_tasks)
+        # The reader must not keep the context of the current task, whose variables may hold a transaction.
+        contextvars.Context().run(loop.add_reader, self.queue.get_descriptor(), self.wake_tasks)
 
     def add_running_call(self, loop: asyncio.AbstractEventLoop, call: "_CachedCall") -> None:
         self.running_calls.add(call)
@@ -103,16 +105,30 @@ async def _wait_for(operation: "_native.Operation[_T]", keeps_order: bool = Fals
     return operation.wait()
 
 
+async def _start_created_tasks() -> None:
+    """Lets a task that has just been created start its `run` or `commit`."""
+    for _ in range(_TASK_START_ITERATIONS):
+        await asyncio.sleep(0)
+
+
 class _CachedCall:
     """A `run`. If it ends inside a `with` block, as at its timeout, the block is cancelled."""
 
-    __slots__ = ("_attempt", "_run_end", "_task", "_waiters", "_has_cancelled_task", "_cancel_count")
+    __slots__ = (
+        "_attempt",
+        "_run_end",
+        "_task",
+        "_waiters",
+        "_has_cancelled_task",
+        "_cancel_count",
+        "_was_cancelled_before",
+    )
 
     def __init__(self, attempt: _native.Transaction) -> None:
         self._attempt = attempt
         self._run_end: _native.Operation[None] | None = None
         self._task: asyncio.Task[Any] | None = None
-        self._has_cancelled_task = False
+        self._has_cancelled_task = self._was_cancelled_before = False
 
     def get_run_end(self) -> "_native.Operation[None]":
         if self._run_end is None:
@@ -122,23 +138,31 @@ class _CachedCall:
     def __enter__(self) -> None:
         loop = asyncio.get_running_loop()
         self._task = asyncio.current_task(loop)
-        self._cancel_count = _cancellation.count_cancellations(self._task) if self._task else 0
+        self._cancel_count = self._task.cancelling() if self._task else 0
         self._waiters = _get_waiters(loop)
         self._waiters.add_running_call(loop, self)
 
-    def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
+    def __exit__(self, exception_type: object, exception: BaseException | None, traceback: object) -> None:
         self._waiters.running_calls.discard(self)
         task, self._task = self._task, None
-        if task is not None and self._has_cancelled_task:
-            self._has_cancelled_task = False
-            task.uncancel()
-            is_caller_cancelled = _cancellation.count_cancellations(task) > self._cancel_count
-            if not is_caller_cancelled and exception_type is asyncio.CancelledError:
+        if task is None or not self._has_cancelled_task:
+            return
+        self._has_cancelled_task = False
+        # A cancellation by the caller has either followed this one, or was being handled when this one arrived.
+        if task.uncancel() <= self._cancel_count and isinstance(exception, asyncio.CancelledError):
+            if not (self._was_cancelled_before and isinstance(exception.__context__, asyncio.CancelledError)):
                 self.get_run_end().wait()  # Raises the call's error.
 
     def cancel_task(self) -> None:
-        if self._task is not None and not self._has_cancelled_task:
-            self._has_cancelled_task = self._task.cancel()
+        task = self._task
+        if task is None or self._has_cancelled_task:
+            return
+        if task.cancelling() > self._cancel_count:
+            # The count alone proves nothing: before Python 3.13, a TaskGroup whose child failed leaves it raised.
+            self._cancel_count, self._was_cancelled_before = task.cancelling(), True
+            task.get_loop().call_soon(self.cancel_task)
+        else:
+            self._has_cancelled_task = task.cancel()
 
 
 class _CallOrder:
@@ -209,7 +233,7 @@ class Snapshot(_Reader, _common.SnapshotBase):
 
 
 class Transaction(_Reader, _common.TransactionBase):
-    __slots__ = ("_call_order", "_is_run_attempt", "_pending_read_count", "_block_scopes", "_reader_tasks", "_first_id")
+    __slots__ = ("_call_order", "_is_run_attempt", "_pending_read_count", "_first_id")
 
     def __init__(
         self,
@@ -223,8 +247,6 @@ class Transaction(_Reader, _common.TransactionBase):
         self._is_run_attempt = is_run_attempt
         # Unlike the C++ client's count, this includes the reads whose tasks have yet to receive the result.
         self._pending_read_count = 0
-        self._block_scopes: tuple[_pending_work.WorkScope, ...] = ()
-        self._reader_tasks: set[weakref.ref[Any]] = set()
         # `client_id` and `sequence` of the first call of `commit`, whose coroutine may never start.
         self._first_id: _CallerId | None = None
 
@@ -258,18 +280,15 @@ class Transaction(_Reader, _common.TransactionBase):
         return self._start_commit(client_id, sequence, timeout)
 
     async def __aenter__(self) -> Self:
-        self._block_scopes += (_pending_work.WorkScope(),)
         return self
 
     async def __aexit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
-        scope, self._block_scopes = self._block_scopes[-1], self._block_scopes[:-1]
-        scope.close_scope()
         if exception_type is not None or self._was_commit_called:
             return
-        # A closure shares the caller's variable, and so adds no reference.
-        has_other_references = sys.getrefcount(self) > _BLOCK_REFERENCE_COUNT
-        if has_other_references or sys._getframe(1).f_code.co_cellvars:
-            _pending_work.check_block_work(self, scope, has_other_references)
+        self._has_ended = True
+        self._check_reads()
+        if not await _reachability.await_release(weakref.ref(self), asyncio.current_task()):
+            self._transaction.invalidate(_common.PENDING_WORK_REASON)
         await self.commit()
 
     def _check_reads(self) -> None:
@@ -277,9 +296,6 @@ class Transaction(_Reader, _common.TransactionBase):
             self._transaction.invalidate("a read was in progress at the commit; await every read")
 
     async def _await_read(self, start_read: Callable[[_native.Reader], "_native.Operation[_T]"]) -> _T:
-        if self._is_run_attempt and (task := asyncio.current_task()):
-            self._reader_tasks.add(weakref.ref(task))
-            del task  # The traceback of a failed read would otherwise form a reference cycle.
         self._pending_read_count += 1
         try:
             return await _wait_for(start_read(self._start_call()))
@@ -304,22 +320,36 @@ class _TransactionSource(_common.SourceBase):
         return Transaction(self._database, transaction, self._call_order, is_run_attempt=False)
 
     @overload
-    async def run(self, fn: Callable[[Transaction], Awaitable[_T]], timeout: float = DEFAULT_TIMEOUT) -> _T:
+    async def run(
+        self,
+        fn: Callable[[Transaction], Awaitable[_T]],
+        timeout: float = DEFAULT_TIMEOUT,
+        *,
+        record: RunRecord | None = None,
+    ) -> _T:
         ...
 
     @overload
-    async def run(self, fn: Callable[[Transaction], _T], timeout: float = DEFAULT_TIMEOUT) -> _T:
+    async def run(
+        self, fn: Callable[[Transaction], _T], timeout: float = DEFAULT_TIMEOUT, *, record: RunRecord | None = None
+    ) -> _T:
         ...
 
-    async def run(self, fn: Callable[[Transaction], Awaitable[_T] | _T], timeout: float = DEFAULT_TIMEOUT) -> _T:
+    async def run(
+        self,
+        fn: Callable[[Transaction], Awaitable[_T] | _T],
+        timeout: float = DEFAULT_TIMEOUT,
+        *,
+        record: RunRecord | None = None,
+    ) -> _T:
         """`fn` is an `async def` function, or an ordinary one if it only writes."""
-        attempt = None
-        record = _cancellation.TaskRunRecord()
+        attempt, run = None, ActiveRun()
         try:
             if self._call_order.deferred_call_count:
                 await self._call_order.defer_call()
-            attempt = record.attempt = self._source.begin_run(timeout)
-            record.register_run()
+            attempt = self._source.begin_run(timeout)
+            if record is not None:
+                attach_record(record, attempt)
             call = _CachedCall(attempt)
             if self._is_cached:
                 await _wait_for(attempt.wait_for_turn())
@@ -327,12 +357,10 @@ class _TransactionSource(_common.SourceBase):
                 try:
                     result: _T = await self._call_function(fn, attempt, call)
                 except Exception:
-                    record.has_failed = True
                     next_attempt = await _wait_for(attempt.finish_attempt(True), keeps_order=self._is_cached)
                     if next_attempt is None:
                         raise
                 else:
-                    record.has_failed = False
                     next_attempt = await _wait_for(attempt.finish_attempt(False), keeps_order=self._is_cached)
                     if next_attempt is None:
                         return result
@@ -341,37 +369,27 @@ class _TransactionSource(_common.SourceBase):
             if attempt is not None:
                 attempt.abandon_run()
             if not isinstance(error, (Exception, GeneratorExit)):
-                record.record_interruption(error)
+                run.interrupt_run(attempt, error)
             raise
         finally:
-            record.unregister_run()
+            run.finish_run()
 
     async def _call_function(
         self, fn: Callable[[Transaction], Awaitable[_T] | _T], attempt: _native.Transaction, call: _CachedCall
     ) -> _T:
         transaction = Transaction(self._database, attempt, self._call_order, is_run_attempt=True)
-        scope = _pending_work.WorkScope()
-        try:
-            with call:
-                returned = fn(transaction)
-                frame = returned.cr_frame if isinstance(returned, CoroutineType) else None
-                # A list, because the result may be the transaction, whose references are counted.
-                results: list[_T] = [await returned if inspect.isawaitable(returned) else returned]
-            del returned
-            # The frame outlives the function only if another object refers to it, such as the traceback of an
-            # exception. Its release starts the finalizers of its asynchronous generators, which belong to `scope`.
-            if sys.getrefcount(frame) <= 2:
-                frame = None
-        finally:
-            scope.close_scope()
+        with call:
+            result: Any = fn(transaction)
+            if inspect.isawaitable(result):
+                result = await result
         transaction._has_ended = True
         transaction._check_reads()
-        reference, reader_tasks = weakref.ref(transaction), transaction._reader_tasks
+        reference = weakref.ref(transaction)
         del transaction
-        _common.check_function_result(results[0], reference())
-        if reference() is not None:
-            await _pending_work.check_function_work(reference, scope, [fn, results, frame], reader_tasks)
-        return results[0]
+        _common.check_function_result(result)
+        if reference() is not None and not await _reachability.await_release(reference):
+            _common.refuse_reachable_attempt(attempt, result)
+        return cast(_T, result)
 
 
 class Session(_TransactionSource, _common.SessionBase):
@@ -392,9 +410,7 @@ class Session(_TransactionSource, _common.SessionBase):
 
     async def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
         try:
-            await asyncio.sleep(0)  # Lets a task that has just been created start its `run` or `commit`.
-            if self._call_order.deferred_call_count:
-                await self._call_order.defer_call()
+            await _start_created_tasks()
         finally:
             closing = self._source.close(timeout)
         await _wait_for(closing)
@@ -412,7 +428,6 @@ class Database(_TransactionSource, _common.DatabaseBase):
 
     def __init__(self, database: _native.Database) -> None:
         super().__init__(database)
-        _cancellation.install_hooks()
         self._call_order = _CallOrder()
 
     async def snapshot(
@@ -443,7 +458,14 @@ class Database(_TransactionSource, _common.DatabaseBase):
             opening.cancel()
         return Session(self._database, session, is_cached=bool(ranges))
 
-    async def close(self) -> None:
+    async def close(self, timeout: float = math.inf) -> None:
+        """Cancellation ends the wait for the earlier calls, as `timeout` does."""
+        try:
+            await _start_created_tasks()
+            await _wait_for(self._database.finish_calls(timeout), keeps_order=True)
+        except asyncio.CancelledError:
+            self._database.close()
+            raise
         self._database.close()
 
     def __await__(self) -> Generator[object, None, Self]:

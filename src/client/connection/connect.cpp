@@ -39,6 +39,42 @@ class HostThread : public ClientThread {
   std::uint32_t initial_fork_count_ = fork_count;
 };
 
+// The cores whose calls std::exit waits for.
+class ExitList {
+ public:
+  static void add_core(const std::shared_ptr<ClientCore>& core) {
+    ExitList& list = get_instance();
+    const std::lock_guard lock(list.mutex_);
+    std::erase_if(list.cores_, [](const auto& entry) { return entry.expired(); });
+    list.cores_.push_back(core);
+  }
+
+ private:
+  ExitList() {
+    const auto unlock = [] { get_instance().mutex_.unlock(); };
+    CHECK(::pthread_atfork([] { get_instance().mutex_.lock(); }, unlock, unlock) == 0);
+    CHECK(std::atexit(finish_calls) == 0);
+  }
+
+  static ExitList& get_instance() {
+    static ExitList& list = *new ExitList;
+    return list;
+  }
+
+  static void finish_calls() {
+    std::unique_lock lock(get_instance().mutex_);
+    const std::vector<std::weak_ptr<ClientCore>> cores = get_instance().cores_;
+    lock.unlock();
+    for (const auto& entry : cores) {
+      if (const auto core = entry.lock()) std::ignore = core->finish_calls(Timeout::max()).wait();
+    }
+    flush_log();
+  }
+
+  std::mutex mutex_;
+  std::vector<std::weak_ptr<ClientCore>> cores_;
+};
+
 // A core and the host that runs it.
 class HostedCore {
  public:
@@ -55,26 +91,31 @@ class HostedCore {
       throw;
     }
     shutdown_->host = std::move(host);
+    if (options.finishes_calls_at_exit) ExitList::add_core(core_);
   }
 
-  ~HostedCore() { close(); }
+  ~HostedCore() { close(Timeout::max()); }
 
   const std::shared_ptr<ClientCore>& get_core() const { return core_; }
 
-  // The core closes in a task of its own, because the caller may be a callback of an operation that is half done.
-  void close() {
+  void close(Timeout timeout) {
     const bool is_on_loop = core_->is_on_loop();
-    core_->post_final_task([core = core_, shutdown = shutdown_, is_on_loop] {
-      const auto close_core = [core, shutdown] {
-        core->close();
-        shutdown->is_core_closed = true;
-        shutdown->is_core_closed.notify_all();
-      };
-      if (is_on_loop) return close_core();
-      core->get_sessions().close_all_sessions(core->compute_deadline(kSessionCloseTimeout), close_core);
+    Future<void> calls = core_->finish_calls(timeout);
+    const bool is_immediate = is_on_loop && calls.await_ready();
+    calls.then([core = core_, shutdown = shutdown_, is_immediate](const Result<void>&) {
+      // The core closes in a task of its own, because the caller may be a callback of an operation that is half done.
+      core->post_final_task([core, shutdown, is_immediate] {
+        const auto close_core = [core, shutdown] {
+          core->close();
+          shutdown->is_core_closed = true;
+          shutdown->is_core_closed.notify_all();
+        };
+        if (is_immediate) return close_core();
+        core->get_sessions().close_all_sessions(core->compute_deadline(kSessionCloseTimeout), close_core);
+      });
     });
     if (!is_on_loop) return shutdown_->destroy_host();
-    core_->refuse_operations();
+    if (is_immediate) core_->refuse_operations();
     // A thread cannot join itself.
     try {
       if (!std::exchange(has_shutdown_thread_, true)) std::thread(&Shutdown::destroy_host, shutdown_).detach();
@@ -133,9 +174,9 @@ class ThreadedOwner : public ClientOwner {
     return hosted->get_core();
   }
 
-  void close() override {
+  void close(Timeout timeout) override {
     is_closed_ = true;
-    if (HostedCore* hosted = current_; !hosted->get_core()->is_lost_by_fork()) hosted->close();
+    if (HostedCore* hosted = current_; !hosted->get_core()->is_lost_by_fork()) hosted->close(timeout);
   }
 
  private:

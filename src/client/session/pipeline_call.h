@@ -19,6 +19,7 @@ struct PipelineCall {
   // Keeps the session open until the call has returned.
   std::shared_ptr<SessionState> session;
   RunProgress run;
+  AcceptedCall acceptance;  // Only of a run.
   bool is_run = true;
   Stage stage = Stage::waiting;
   List::iterator position;  // In the pipeline's list for `stage`.

@@ -62,12 +62,22 @@ std::shared_ptr<TransactionState> SessionPipeline::begin_run(std::shared_ptr<Ses
       std::make_shared<TransactionState>(session->core, session, BeginOptions{.allow_stale = true}, call->run);
   attempt->call_ = call;
   call->attempt = attempt;
+  if (Result<void> accepted = call->acceptance.accept_call(session->core, nullptr, call->run.deadline); !accepted) {
+    call->stage = Stage::returned;
+    call->error = std::make_unique<Error>(accepted.error());
+    call->turn_future = make_failed_future<void>(std::move(accepted.error()));
+    return attempt;
+  }
   const ClientCore::LoopLock lock = core.try_lock_loop();
   call->turn_future = core.start_operation<void, Ordering::ordered>(
       [call, session = std::move(session)](Promise<void> promise) mutable {
         call->turn_promise = std::move(promise);
         call->session = std::move(session);
         call->session->entry->pipeline->add_call(call);
+      },
+      [call, &core](const Promise<void>& promise) {
+        call->acceptance.finish_call({});
+        promise.set_result(std::unexpected(core.get_closed_error()));
       });
   return attempt;
 }
@@ -173,6 +183,11 @@ bool SessionPipeline::deliver_result() {
   if (!call->is_run) {
     attempt->finish_commit(call->error ? Result<Version>(std::unexpect, *call->error) : call->version);
     return true;
+  }
+  if (call->error) {
+    call->acceptance.fail_call(*call->error);
+  } else {
+    call->acceptance.finish_call(call->has_function_failed ? RunOutcome{} : attempt->get_committed_outcome());
   }
   if (attempt) {
     attempt->release_watches(/*is_committed=*/!call->error && !call->has_function_failed);

@@ -5,6 +5,7 @@
 
 #include "client/session/commit_queue.h"
 #include "client/session/session_registry.h"
+#include "client/transaction/accepted_call.h"
 
 namespace tillerkv::client {
 
@@ -20,6 +21,7 @@ struct SessionState {
   std::atomic<std::uint64_t> last_committed_sequence;
   const bool is_cached;           // The entry has a pipeline.
   CommitQueue waiting_commits{};  // Used only on the loop.
+  CallTracker runs{};             // Without a cache. The pipeline of a cached session tracks its own.
 };
 
 }  // namespace tillerkv::client

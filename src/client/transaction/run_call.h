@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "client/delay_queue.h"
+#include "client/transaction/accepted_call.h"
 #include "tillerkv/transaction.h"
 
 namespace tillerkv::client {
@@ -13,6 +14,8 @@ struct RunCall {
   using StepPromise = Promise<std::optional<Transaction>>;
 
   std::weak_ptr<TransactionState> attempt;  // The newest one, which the caller may not have received.
+  AcceptedCall acceptance;
+  bool has_function_failed = false;
   // The steps that the caller awaits; see Transaction.
   std::optional<StepPromise> step_promise;
   std::optional<Promise<void>> end_promise;

@@ -21,7 +21,13 @@ std::shared_ptr<TransactionState> RunStep::begin_run(std::shared_ptr<ClientCore>
   auto attempt = std::make_shared<TransactionState>(std::move(core), std::move(session),
                                                     BeginOptions{.allow_stale = true}, std::move(run));
   attempt->run_call_ = std::make_shared<RunCall>();
-  attempt->run_call_->attempt = attempt;
+  RunCall& call = *attempt->run_call_;
+  call.attempt = attempt;
+  if (Result<void> accepted = call.acceptance.accept_call(attempt->core_, attempt->session_, attempt->run_->deadline);
+      !accepted) {
+    attempt->discard_error_ = std::make_unique<Error>(accepted.error());
+    call.result = std::move(accepted);
+  }
   return attempt;
 }
 
@@ -30,6 +36,7 @@ void RunStep::finish_attempt(std::shared_ptr<TransactionState> attempt, bool has
   RunCall& call = *state.run_call_;
   call.step_promise = std::move(promise);
   if (call.result) return deliver_result(call, *call.result);
+  call.has_function_failed = has_function_failed;
   RunStep step(std::move(attempt));
   if (!state.has_pending_reads() || (state.write_error_ && !has_function_failed && state.get_snapshot_version() == 0))
     return step.submit_attempt(has_function_failed);
@@ -84,6 +91,7 @@ void RunStep::interrupt_run(RunCall& call, Error cause) {
 
 void RunStep::deliver_result(RunCall& call, Result<void> result) {
   if (!call.result) call.result = std::move(result);
+  if (!*call.result) call.acceptance.fail_call(call.result->error());
   using StepResult = Result<std::optional<Transaction>>;
   if (const auto promise = std::exchange(call.step_promise, std::nullopt)) {
     promise->set_result(*call.result ? StepResult() : StepResult(std::unexpect, call.result->error()));
@@ -225,8 +233,10 @@ void RunStep::begin_attempt(Version confirmed_version) {
 void RunStep::finish_run(Result<void> result) {
   if (attempt_->run_->ticket.number != 0) attempt_->get_core().get_hot_keys().remove_ticket(attempt_->run_->ticket);
   if (attempt_->run_->is_reserved) attempt_->run_->release_turn(attempt_->core_);
-  attempt_->get_core().get_delays().cancel_task(attempt_->run_call_->end_timeout);
-  deliver_result(*attempt_->run_call_, std::move(result));
+  RunCall& call = *attempt_->run_call_;
+  attempt_->get_core().get_delays().cancel_task(call.end_timeout);
+  if (result) call.acceptance.finish_call(call.has_function_failed ? RunOutcome{} : attempt_->get_committed_outcome());
+  deliver_result(call, std::move(result));
 }
 
 }  // namespace tillerkv::client

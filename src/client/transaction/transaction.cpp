@@ -5,6 +5,7 @@
 
 #include "client/session/session_pipeline.h"
 #include "client/transaction/run_step.h"
+#include "common/logging.h"
 #include "protocol/validation.h"
 
 namespace tillerkv {
@@ -48,7 +49,17 @@ Result<std::optional<CommitId>> parse_caller_id(const CommitOptions& options) {
   return CommitId{std::string(options.client_id), *options.sequence};
 }
 
+client::AcceptedCall& get_acceptance(const TransactionState& attempt) {
+  return attempt.get_call() ? attempt.get_call()->acceptance : attempt.get_run_call()->acceptance;
+}
+
 }  // namespace
+
+void detail::log_discarded_error(const Error& error) {
+  write_log(LogLevel::error,
+            fmt::format("tillerkv: a call of run or commit failed, and its Future was discarded: {}: {}",
+                        get_error_name(error.code), error.message));
+}
 
 Error detail::describe_current_exception() {
   try {
@@ -190,18 +201,25 @@ Future<Version> Transaction::commit(CommitOptions options) const {
   }
   Result<std::optional<CommitId>> caller_id = parse_caller_id(options);
   if (!caller_id) return make_failed_future<Version>(state.record_invalid_call(std::move(caller_id.error())));
-  state.seal_transaction();
-  return state.get_core().start_operation<Version, Ordering::ordered>(
-      [state = state.shared_from_this(), caller_id = *caller_id,
-       deadline = state.compute_deadline(options.timeout)](Promise<Version> promise) mutable {
+  const bool is_first_call = state.seal_transaction();
+  const Instant deadline = state.compute_deadline(options.timeout);
+  const auto refuse = [state = state.shared_from_this(), caller_id = *caller_id](const Promise<Version>& promise) {
+    state->get_core().complete_after_close(promise, [=] { return state->get_result_after_close(caller_id); });
+  };
+  // A repeated call continues while the client is closing, because it may have to report a commit that was sent.
+  auto call = std::make_unique<client::AcceptedCall>();
+  Result<void> accepted = state.accept_commit(*call, deadline);
+  if (!accepted && is_first_call) state.refuse_commit(std::move(accepted.error()));
+  return detail::log_unseen_failure(state.get_core().start_operation<Version, Ordering::ordered>(
+      [state = state.shared_from_this(), caller_id = *caller_id, deadline,
+       call = std::move(call)](Promise<Version> promise) mutable {
         state->start_commit(std::move(caller_id), deadline,
-                            [promise = std::move(promise)](const Result<Version>& result) {
+                            [promise = std::move(promise), call = std::move(call)](const Result<Version>& result) {
+                              call->finish_call({});
                               promise.set_result(Result<Version>(result));
                             });
       },
-      [state = state.shared_from_this(), caller_id = *caller_id](const Promise<Version>& promise) {
-        state->get_core().complete_after_close(promise, [=] { return state->get_result_after_close(caller_id); });
-      });
+      refuse));
 }
 
 void Transaction::invalidate(std::string_view reason) const {
@@ -236,6 +254,7 @@ Future<void> Transaction::wait_for_run_end() const {
       },
       [attempt](const Promise<void>& promise) {
         attempt->get_core().complete_after_close(promise, [attempt] {
+          get_acceptance(*attempt).finish_call({});
           return attempt->get_call() ? client::SessionPipeline::get_result_after_close(*attempt->get_call())
                                      : client::RunStep::get_result_after_close(*attempt->get_run_call());
         });
@@ -259,6 +278,11 @@ Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function
         if (state->get_call())
           return state->get_pipeline().finish_attempt(state, has_function_failed, std::move(promise));
         client::RunStep::finish_attempt(std::move(state), has_function_failed, std::move(promise));
+      },
+      // The operation that is refused owns `state`, unless this runs in the caller.
+      [&state](const client::RunStep::StepPromise& promise) {
+        get_acceptance(state).finish_call({});
+        promise.set_result(std::unexpected(state.get_core().get_closed_error()));
       });
 }
 

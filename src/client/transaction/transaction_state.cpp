@@ -148,6 +148,12 @@ bool TransactionState::seal_transaction() {
   return lock.has_value();
 }
 
+void TransactionState::refuse_commit(Error error) {
+  core_->post_operation([self = shared_from_this(), error = std::make_unique<Error>(std::move(error))]() mutable {
+    if (!self->has_submitted_) self->write_error_ = std::move(error);
+  });
+}
+
 std::optional<CommitId> TransactionState::get_commit_id() const {
   if (core_->is_lost_by_fork()) return std::nullopt;
   const std::lock_guard lock(mutex_);
@@ -158,6 +164,11 @@ std::optional<Result<Version>> TransactionState::get_commit_result() const {
   if (core_->is_lost_by_fork()) return std::nullopt;
   const std::lock_guard lock(mutex_);
   return commit_result_;
+}
+
+RunOutcome TransactionState::get_committed_outcome() const {
+  const std::lock_guard lock(mutex_);
+  return {true, commit_id_, commit_result_ ? commit_result_->value_or(0) : 0};
 }
 
 void TransactionState::start_read(ReadSet reads, std::size_t mutation_offset, Instant deadline, ReadCallback callback) {

@@ -87,9 +87,16 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   void check_coroutines();
   // Refuses further reads and writes. Returns false if they were refused already.
   bool seal_transaction();
+  Result<void> accept_commit(AcceptedCall& call, Instant deadline) const {
+    return call.accept_call(core_, nullptr, deadline);
+  }
+  // Requires seal_transaction(). Makes every later call of start_commit fail with `error`.
+  void refuse_commit(Error error);
   Version get_snapshot_version() const { return snapshot_version_.load(std::memory_order_relaxed); }
   std::optional<CommitId> get_commit_id() const;
   std::optional<Result<Version>> get_commit_result() const;
+  // The outcome of the run that this attempt has ended successfully.
+  RunOutcome get_committed_outcome() const;
   // The result of a call of `commit`, for ClientCore::complete_after_close.
   Result<Version> get_result_after_close(const std::optional<CommitId>& caller_id) const;
 

@@ -6,6 +6,7 @@ import inspect
 import json
 import sys
 import types
+import weakref
 
 import tillerkv.aio
 
@@ -23,12 +24,16 @@ def connect(addresses, cluster_id, tls_directory, cache_memory_bytes):
     )
 
 
-objects = [types.SimpleNamespace(connect=connect, get_prefix_range=tillerkv.get_prefix_range)]
+objects = [
+    types.SimpleNamespace(connect=connect, get_prefix_range=tillerkv.get_prefix_range, RunRecord=tillerkv.RunRecord)
+]
 # By request ID: whether the running transaction function has failed.
 function_results = {}
 
 
 def decode_value(fields):
+    if "object" in fields:
+        return objects[fields["object"]]
     if "bytes" in fields:
         return bytes.fromhex(fields["bytes"])
     return int(fields["int"]) if "int" in fields else fields
@@ -38,7 +43,7 @@ def encode_value(value):
     if isinstance(value, bytes):
         return {"bytes": value.hex()}
     objects.append(value)
-    return {"object": len(objects) - 1, "class": type(value).__name__}
+    return {"object": len(objects) - 1, "class": value.__class__.__name__}
 
 
 def send_reply(reply):
@@ -46,7 +51,7 @@ def send_reply(reply):
 
 
 async def call_function(request_id, tx):
-    send_reply({"id": request_id, "call": tx})
+    send_reply({"id": request_id, "call": weakref.proxy(tx)})
     function_results[request_id] = asyncio.get_running_loop().create_future()
     if await asyncio.shield(function_results[request_id]):
         raise FunctionError
@@ -54,7 +59,7 @@ async def call_function(request_id, tx):
 
 async def call_method(request_id, target, method, arguments):
     if method in ("run", "submit"):
-        return await target.run(functools.partial(call_function, request_id), *arguments)
+        return await target.run(functools.partial(call_function, request_id), arguments[0], record=arguments[1])
     if method == "begin":
         return target.begin(arguments[0], allow_stale=arguments[1])
     if method == "open_session":

@@ -21,7 +21,7 @@ struct Watch {
 };
 
 // std::monostate stands for the module.
-using Object = std::variant<std::monostate, Database, Session, Transaction, Snapshot, Watch>;
+using Object = std::variant<std::monostate, Database, Session, Transaction, Snapshot, Watch, RunRecord>;
 
 // Guards the two containers and standard output.
 std::mutex mutex;
@@ -152,15 +152,20 @@ Json call_reader(const Reader& reader, const std::string& method, const Json& ar
   return encode_result(reader.read(std::move(reads)).wait());
 }
 
+RunRecord parse_record(const Json& value) {
+  return value.is_null() ? RunRecord() : std::get<RunRecord>(get_object(value["object"]));
+}
+
 template <typename Source>
 Json call_source(const Source& source, const std::string& method, const Json& arguments) {
   if (method == "begin")
     return encode_value(source.begin({.allow_stale = arguments[1], .timeout = parse_timeout(arguments[0])}));
   const auto function = [](Transaction& transaction) { return call_function(current_request_id, transaction).wait(); };
-  return encode_result(source.run(function, parse_timeout(arguments.at(0))));
+  return encode_result(source.run(function, parse_record(arguments[1]), parse_timeout(arguments.at(0))));
 }
 
 Json call_method(std::monostate /*module*/, const std::string& method, const Json& arguments) {
+  if (method == "RunRecord") return add_object(RunRecord(), "RunRecord");
   if (method == "get_prefix_range") {
     return Json::array({arguments[0], encode_value(get_prefix_end(parse_bytes(arguments[0])))});
   }
@@ -202,7 +207,7 @@ Json call_method(const Database& database, const std::string& method, const Json
             totals.unknown_outcome_count, totals.resend_count, totals.connection_count};
   }
   if (method != "close") return call_source(database, method, arguments);
-  database.close();
+  database.close(parse_timeout(arguments[0]));
   return {};
 }
 
@@ -240,6 +245,12 @@ Json call_method(const Snapshot& snapshot, const std::string& method, const Json
   return method == "version" ? Json(snapshot.get_version()) : call_reader(snapshot, method, arguments);
 }
 
+Json call_method(const RunRecord& record, const std::string& method, const Json& /*arguments*/) {
+  const RunOutcome outcome = record.get_outcome();
+  if (method == "is_committed") return outcome.is_committed ? Json(*outcome.is_committed) : Json();
+  return method == "version" ? encode_version(outcome.version) : encode_value(outcome.commit_id);
+}
+
 Json call_method(Watch& watch, const std::string& method, const Json& /*arguments*/) {
   if (method == "wait") return encode_result(watch.future.wait());
   watch.stop_source.request_stop();
@@ -260,7 +271,7 @@ void submit_call(const Json& request) {
   const std::uint64_t id = request["id"];
   std::get<Session>(get_object(request["target"]))
       .run([id](Transaction& transaction) { return call_function(id, transaction); },
-           parse_timeout(request["arguments"][0]))
+           parse_record(request["arguments"][1]), parse_timeout(request["arguments"][0]))
       .then([id](const Result<void>& result) {
         send_reply(id, result ? Json{{"result", nullptr}} : encode_error(result.error()));
       });

@@ -3,7 +3,7 @@ import { createInterface } from "node:readline";
 
 import * as tillerkv from "../../../bindings/node/dist/index.js";
 
-const HANDLE_CLASSES = [tillerkv.Database, tillerkv.Session, tillerkv.Snapshot, tillerkv.Transaction, tillerkv.Watch];
+const HANDLE_CLASSES = ["Database", "RunRecord", "Session", "Snapshot", "Transaction", "Watch"];
 const FUNCTION_ERROR = new Error("the transaction function failed");
 // By request ID: takes whether the running transaction function has failed.
 const functionResolvers = new Map();
@@ -35,6 +35,7 @@ const ARGUMENT_CONVERTERS = {
 };
 
 function decodeValue(_name, value) {
+  if (value?.object !== undefined) return objects[value.object];
   if (value?.bytes !== undefined) return Buffer.from(value.bytes, "hex");
   return value?.int === undefined ? (value ?? undefined) : BigInt(value.int);
 }
@@ -42,7 +43,7 @@ function decodeValue(_name, value) {
 function encodeValue(value) {
   if (Buffer.isBuffer(value)) return { bytes: value.toString("hex") };
   if (typeof value === "bigint") return { int: String(value) };
-  if (HANDLE_CLASSES.includes(value?.constructor)) {
+  if (HANDLE_CLASSES.includes(value?.constructor.name)) {
     return { object: objects.push(value) - 1, class: value.constructor.name };
   }
   return typeof value === "object" ? Object.values(value).map(encodeValue) : (value ?? null);
@@ -75,8 +76,10 @@ function callMethod(request) {
   const target = objects[request.target];
   const method = request.method.replace(/_(.)/g, (_match, letter) => letter.toUpperCase());
   if (method === "run" || method === "submit") {
-    return target.run((tx) => callFunction(request.id, tx), convertTimeout(request.arguments[0]));
+    const [timeout, record] = request.arguments;
+    return target.run((tx) => callFunction(request.id, tx), { record, ...convertTimeout(timeout) });
   }
+  if (method === "RunRecord") return new tillerkv.RunRecord();
   if (typeof target[method] !== "function") return target[method];
   return target[method](...(ARGUMENT_CONVERTERS[method]?.(...request.arguments) ?? request.arguments));
 }

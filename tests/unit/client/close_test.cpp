@@ -96,7 +96,7 @@ class SessionClosingOwner : public client::ClientOwner {
   ~SessionClosingOwner() override { core_->close(); }
 
   const std::shared_ptr<client::ClientCore>& get_core() override { return core_; }
-  void close() override {
+  void close(Timeout /*timeout*/) override {
     core_->get_sessions().close_all_sessions(core_->compute_deadline(1s), [this] { core_->close(); });
   }
 

@@ -109,6 +109,36 @@ TEST_F(ThreadTest, ConcurrentClosesReleaseDescriptors) {
   EXPECT_LE(count_descriptors(), initial_count);
 }
 
+// A function that only waits needs no node.
+Future<void> start_slow_run(const Database& database, Result<void> result = {}) {
+  return database.run([sleep = std::make_shared<Future<void>>(database.sleep_for(50ms)),
+                       result = std::move(result)](Transaction&) -> Future<void> {
+    co_await *sleep;
+    co_return result;
+  });
+}
+
+TEST_F(ThreadTest, DestructionFinishesAcceptedRun) {
+  Future<void> run = start_slow_run(*database);
+  database.reset();
+  EXPECT_TRUE(run.wait());
+}
+
+TEST_F(ThreadTest, CloseInCallbackFinishesAcceptedRun) {
+  Future<void> run = start_slow_run(*database);
+  database->post([copy = *database] { copy.close(); });
+  EXPECT_TRUE(run.wait());
+}
+
+TEST_F(ThreadTest, ExitFinishesAcceptedRunAndLogsItsUnseenFailure) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  const auto exit_during_run = [&] {
+    std::ignore = start_slow_run(*database, std::unexpected(Error{.message = "no sword"}));
+    std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+  };
+  EXPECT_EXIT(exit_during_run(), testing::ExitedWithCode(0), "Future was discarded.*no sword");
+}
+
 TEST_F(ThreadTest, PendingFutureFailsInForkedChild) {
   // A sanitizer's allocator is usable in the child only if no other thread is running.
   database->close();

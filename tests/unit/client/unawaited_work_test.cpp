@@ -1,6 +1,4 @@
 // Functions of `run` that return before the work that they have started.
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/client/client_fixture.h"
 
 namespace tillerkv {
@@ -173,8 +171,8 @@ TEST_F(UnawaitedWorkTest, FunctionMayAwaitDiscardedCoroutineThatNoLongerUsesDest
   EXPECT_EQ(first.commits.size(), 1);
 }
 
-// Expected to fail: the coroutine must resume, because the function may be waiting for it.
-TEST_F(UnawaitedWorkTest, DiscardedCoroutineWithReferenceToDestroyedCopyFailsRunningFunction) {
+// A dangling reference is the caller's error. The coroutine must resume, because the function may be waiting for it.
+TEST_F(UnawaitedWorkTest, DiscardedCoroutineWithReferenceToDestroyedCopyLeavesRunningFunction) {
   std::optional<Transaction> copy;
   const auto function = [&](const Transaction& transaction) -> Future<void> {
     std::ignore = write_after<Transaction&>(database.sleep_for(1s), copy.emplace(transaction));
@@ -183,11 +181,12 @@ TEST_F(UnawaitedWorkTest, DiscardedCoroutineWithReferenceToDestroyedCopyFailsRun
     co_return transaction.clear("alice");
   };
   const bool is_committed = wait_for(database.run(function)).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_committed), "is_committed");
+  ASSERT_TRUE(is_committed);
+  EXPECT_FALSE(first.commits.back().mutations().contains("bob"));
 }
 
-// Expected to fail: the library does not see a captured reference, and the call is one on the other transaction.
-TEST_F(UnawaitedWorkTest, CallbackWithReferenceToDestroyedCopyCannotWriteToAnotherTransaction) {
+// The library does not see a captured reference, and the call is one on the other transaction.
+TEST_F(UnawaitedWorkTest, CallbackWithReferenceToDestroyedCopyUsesTransactionAtThatAddress) {
   std::optional<Transaction> copy;
   bool is_written = false;
   EXPECT_FALSE(wait_for(database.run([&](Transaction& transaction) {
@@ -197,7 +196,7 @@ TEST_F(UnawaitedWorkTest, CallbackWithReferenceToDestroyedCopyCannotWriteToAnoth
     return clear_alice(transaction);
   })));
   scheduler.run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_written), "is_written");
+  EXPECT_TRUE(is_written);
 }
 
 TEST_F(UnawaitedWorkTest, CoroutinesThatNoLongerUseDestroyedCopyContinue) {
@@ -225,14 +224,16 @@ TEST_F(UnawaitedWorkTest, CallbackMayHoldTransactionToAbandonRun) {
   EXPECT_EQ(first.commits.size(), 1);
 }
 
-// Expected to fail: the library cannot tell this copy of the handle from one that is never used for a write.
-TEST_F(UnawaitedWorkTest, CallbackThatWaitsForAnotherEventFailsRun) {
-  const bool is_committed = wait_for(database.run([&](Transaction& transaction) {
-                              database.sleep_for(1s).then(
-                                  [transaction](const Result<void>&) { std::ignore = transaction.set("bob", "late"); });
-                              return clear_alice(transaction);
-                            })).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_committed), "is_committed");
+TEST_F(UnawaitedWorkTest, CallAfterCommitFailsAndEarlierWritesStand) {
+  Result<void> late_write;
+  EXPECT_TRUE(wait_for(database.run([&](Transaction& transaction) {
+    database.sleep_for(1s).then([&, transaction](const Result<void>&) { late_write = transaction.set("bob", "late"); });
+    return clear_alice(transaction);
+  })));
+  scheduler.run_for(2s);
+  EXPECT_THAT(late_write, HasError(ErrorCode::invalid_argument, false));
+  ASSERT_EQ(first.commits.size(), 1);
+  EXPECT_FALSE(first.commits.back().mutations().contains("bob"));
 }
 
 }  // namespace

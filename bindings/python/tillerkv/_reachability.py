@@ -1,0 +1,163 @@
+"""Determines whether application code can still reach a transaction after its function or block has ended.
+
+Two kinds of references do not count: the local variables of the task that leaves a block, and the frames of ended
+calls, which a stored exception keeps. Each proof compares reference counts, so a reference that it misses still counts.
+"""
+
+import asyncio
+import collections
+import contextvars
+import gc
+import inspect
+import sys
+import time
+import weakref
+from collections.abc import Iterator
+from types import CoroutineType, FrameType, GeneratorType, ModuleType
+from typing import Any
+
+# By generation: the iterations of the event loop before its collection. Cancelled tasks and generators end in them.
+_ITERATION_COUNTS = (4, 16, 128)
+# Seconds. A thread of a pool releases the arguments of its function only after it has delivered the result.
+_THREAD_DELAYS = (0.001, 0.004, 0.016, 0.064, 0.256)
+# These bound the time of a search. A proof that would exceed them fails.
+_MAX_OBJECT_COUNT = 100_000
+_MAX_QUICK_OBJECT_COUNT = 1000
+_MAX_SEARCH_DEPTH = 24
+_MAX_SEARCH_WIDTH = 64
+_CONTAINER_TYPES = (list, tuple, dict, set, frozenset, collections.deque)
+
+
+def wait_for_release(reference: weakref.ref[Any]) -> bool:
+    """Returns False if the referent of `reference` stays reachable."""
+    for delay in _iterate_delays(reference, None):
+        if delay is None:
+            return False
+        if delay:
+            time.sleep(delay)
+    return True
+
+
+async def await_release(reference: weakref.ref[Any], task: "asyncio.Task[Any] | None" = None) -> bool:
+    """Like `wait_for_release`. `task` is the current task if its local variables do not count."""
+    delays, results = _iterate_delays(reference, task), list[float | None]()
+    while True:
+        # The garbage collector sees the variables of `task` only while it is suspended.
+        asyncio.get_running_loop().call_soon(lambda: results.append(next(delays, -1)), context=contextvars.Context())
+        await asyncio.sleep(0)
+        delay = results.pop() if results else None
+        if delay is None or delay < 0:
+            return delay is not None
+        if delay:
+            await asyncio.sleep(delay)
+
+
+def _iterate_delays(reference: weakref.ref[Any], task: "asyncio.Task[Any] | None") -> Iterator[float | None]:
+    """Tries the proofs in order of their cost until one holds. Yields the delay before the next, and finally None."""
+    for generation, iteration_count in enumerate(_ITERATION_COUNTS):
+        for delay in (0,) * iteration_count + (_THREAD_DELAYS if generation == 2 else _THREAD_DELAYS[:generation]):
+            if _is_owned_by(reference, _list_await_chain(task), _MAX_QUICK_OBJECT_COUNT):
+                return
+            yield delay
+        gc.collect(generation)
+        if generation > 0 and _search_heap(reference, _list_await_chain(task)):
+            return
+    yield None
+
+
+def _search_heap(reference: weakref.ref[Any], roots: list[object]) -> bool:
+    return _has_only_exempt_holders(reference, roots) or _is_owned_by(reference, roots, _MAX_OBJECT_COUNT)
+
+
+def _list_await_chain(task: "asyncio.Task[Any] | None") -> list[object]:
+    chain: list[object] = []
+    awaitable: Any = task and task.get_coro()
+    while awaitable is not None and not isinstance(awaitable, asyncio.Future):
+        chain.append(awaitable)
+        if inspect.iscoroutine(awaitable):
+            awaitable = awaitable.cr_await
+        elif inspect.isasyncgen(awaitable):
+            awaitable = awaitable.ag_await
+        elif isinstance(awaitable, GeneratorType):
+            awaitable = awaitable.gi_yieldfrom
+        elif type(awaitable).__module__ == "builtins":  # Such as the result of `asend`, which wraps its generator.
+            awaitable = next(iter(gc.get_referents(awaitable)), None)
+        else:
+            break
+    return chain
+
+
+def _count_references(objects: dict[int, Any], object_id: int) -> int:
+    """Omits the reference from `objects`."""
+    return sys.getrefcount(objects[object_id]) - 2
+
+
+def _is_unfinished_coroutine(value: object) -> bool:
+    return type(value) is CoroutineType and inspect.getcoroutinestate(value) != inspect.CORO_CLOSED
+
+
+def _is_owned_by(reference: weakref.ref[Any], roots: list[object], max_object_count: int) -> bool:
+    """Searches forward: True if only `roots`, and the objects that only they refer to, refer to the referent."""
+    objects: dict[int, Any] = {id(root): root for root in roots}
+    counts: collections.Counter[int] = collections.Counter()
+    owned_ids, owners = set(objects), roots
+    while owners and len(objects) < max_object_count and reference() is not None:
+        referents = gc.get_referents(*owners)
+        referent_ids = list(map(id, referents))
+        objects.update(zip(referent_ids, referents))
+        counts.update(referent_ids)
+        del referents
+        new_ids = [
+            object_id
+            for object_id in set(referent_ids) - owned_ids
+            if _count_references(objects, object_id) == counts[object_id] or type(objects[object_id]) is FrameType
+        ]
+        if id(reference()) in new_ids:
+            return True
+        owned_ids.update(new_ids)
+        owners = [
+            value
+            for value in map(objects.__getitem__, new_ids)
+            if not _is_unfinished_coroutine(value)
+            and not (issubclass(type(value), _CONTAINER_TYPES) and len(value) > max_object_count)
+        ]
+    return reference() is None
+
+
+def _has_only_exempt_holders(reference: weakref.ref[Any], roots: list[object]) -> bool:
+    """Searches backward, up to `roots` and the frames of ended calls, which it adds to `roots`.
+
+    Each step visits the whole heap. The collector reports a frame as a referrer only after its call has ended.
+    """
+    holders = {id(value): value for value in [reference()]}
+    new_ids = list(holders)
+    for _ in range(_MAX_SEARCH_DEPTH):
+        if reference() is None:
+            return True
+        arguments = tuple([holders[holder_id] for holder_id in new_ids])
+        known_ids = {id(holders), id(arguments), *holders, *map(id, roots)}
+        referrers = [value for value in gc.get_referrers(*arguments) if id(value) not in known_ids]
+        referrers += _list_adjacent_referrers(holders, known_ids | set(map(id, referrers)))
+        roots += [value for value in referrers if type(value) is FrameType]
+        new_holders = {id(value): value for value in referrers if type(value) is not FrameType}
+        if any(map(_is_live_holder, new_holders.values())) or len(holders) > _MAX_OBJECT_COUNT:
+            return False
+        holders.update(new_holders)
+        del arguments, referrers, new_holders
+        counts = collections.Counter(map(id, gc.get_referents(*holders.values(), *roots)))
+        new_ids = [holder_id for holder_id in holders if _count_references(holders, holder_id) != counts[holder_id]]
+        if not new_ids or known_ids.issuperset(holders) and known_ids.issuperset(map(id, roots)):
+            return not new_ids
+        # A visit compares each reference with each argument. The holders of some objects often hold the others too.
+        del new_ids[_MAX_SEARCH_WIDTH:]
+    return False
+
+
+def _list_adjacent_referrers(holders: dict[int, Any], known_ids: set[int]) -> list[object]:
+    """Returns the further objects between two of `holders`, such as the elements of a list, without a heap visit."""
+    candidates = {id(value): value for value in gc.get_referents(*holders.values()) if id(value) not in known_ids}
+    return [value for value in candidates.values() if not holders.keys().isdisjoint(map(id, gc.get_referents(value)))]
+
+
+def _is_live_holder(value: object) -> bool:
+    return _is_unfinished_coroutine(value) or type(value) is ModuleType

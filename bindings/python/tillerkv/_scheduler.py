@@ -1,0 +1,108 @@
+"""The threads that the whole process shares: one receives the completions of operations, and others run functions."""
+
+import collections
+import contextlib
+import itertools
+import os
+import queue
+import select
+import selectors
+import threading
+from collections.abc import Callable
+from types import BuiltinFunctionType
+from typing import Any, TypeVar
+
+from . import _native
+
+_T = TypeVar("_T")
+_Task = Callable[[], None]
+
+# Further functions wait until one of these threads is idle.
+MAX_FUNCTION_THREADS = 64
+
+
+class _Scheduler:
+    def __init__(self) -> None:
+        self._completions = _native.CompletionQueue()
+        self._tokens = itertools.count()
+        self._callbacks: dict[int, _Task] = {}
+        self._tasks: queue.SimpleQueue[_Task] = queue.SimpleQueue()
+        # One element for each function thread that is idle.
+        self._idle_markers: collections.deque[None] = collections.deque()
+        self._function_thread_count = 0
+        self.completion_thread = threading.Thread(target=self._run_callbacks, name="tillerkv-completions", daemon=True)
+        self.completion_thread.start()
+        self._start_function_thread()
+        self._idle_markers.append(None)
+
+    def call_when_finished(self, operation: "_native.Operation[Any]", callback: _Task) -> None:
+        """Calls `callback` on the completion thread."""
+        token = next(self._tokens)
+        self._callbacks[token] = callback
+        if not operation.subscribe(self._completions, token):
+            self._completions.push_token(token)
+
+    def start_task(self, task: _Task) -> None:
+        """Calls `task` on a function thread. Only the completion thread may call this."""
+        if self._idle_markers:
+            self._idle_markers.pop()
+        elif self._function_thread_count < MAX_FUNCTION_THREADS:
+            # Python refuses new threads at exit, and at the limits of the process.
+            with contextlib.suppress(RuntimeError):
+                self._start_function_thread()
+        self._tasks.put(task)
+
+    def _start_function_thread(self) -> None:
+        threading.Thread(target=self._run_tasks, name="tillerkv-function", daemon=True).start()
+        self._function_thread_count += 1
+
+    def _run_callbacks(self) -> None:
+        selector = selectors.DefaultSelector()
+        selector.register(self._completions.get_descriptor(), selectors.EVENT_READ)
+        process_id = os.getpid()
+        while True:
+            selector.select()
+            if process_id != os.getpid():
+                # A greenlet survives a fork. It cannot return, because `threading` has forgotten it.
+                threading.Event().wait()
+            tokens = self._completions.list_tokens()
+            self._completions.discard_tokens(len(tokens))
+            for token in tokens:
+                self._callbacks.pop(token)()
+
+    def _run_tasks(self) -> None:
+        while True:
+            self._tasks.get()()
+            self._idle_markers.append(None)
+
+
+_schedulers_by_process: dict[int, _Scheduler] = {}
+_locks_by_process: dict[int, threading.Lock] = {}
+
+
+def get_scheduler() -> _Scheduler:
+    """A forked child gets its own scheduler and lock, because it has none of its parent's threads."""
+    process_id = os.getpid()
+    if process_id not in _schedulers_by_process:
+        with _locks_by_process.setdefault(process_id, threading.Lock()):
+            if process_id not in _schedulers_by_process:
+                _schedulers_by_process[process_id] = _Scheduler()
+    return _schedulers_by_process[process_id]
+
+
+def is_completion_thread() -> bool:
+    scheduler = _schedulers_by_process.get(os.getpid())
+    return scheduler is not None and scheduler.completion_thread is threading.current_thread()
+
+
+def wait_for(operation: "_native.Operation[_T]") -> _T:
+    """Blocks the calling thread, or only the calling greenlet once gevent or eventlet has patched the library."""
+    if (
+        not isinstance(select.select, BuiltinFunctionType)
+        and not operation.is_finished()
+        and not is_completion_thread()
+    ):
+        has_finished = threading.Event()
+        get_scheduler().call_when_finished(operation, has_finished.set)
+        has_finished.wait()
+    return operation.wait()

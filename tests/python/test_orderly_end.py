@@ -1,0 +1,101 @@
+"""The end of a block, a database or the process finishes accepted calls, and reports the failures that nobody saw."""
+
+import asyncio
+import time
+
+import pytest
+from test_blocking import increment, run_script
+
+import tillerkv
+import tillerkv.aio
+
+SUBMIT_SCRIPT = """
+import multiprocessing, sys, time, tillerkv
+
+def increment(tx):
+    time.sleep(0.005)
+    tx.set(b"count", b"%d" % (int(tx.get(b"count") or 0) + 1))
+
+def submit_calls():
+    session = tillerkv.connect("{addresses}").open_session({client_id!r}, cache_ranges={cache_ranges!r})
+    for _ in range(20):
+        session.submit(increment, timeout=100)
+    return session
+
+{statement}
+"""
+
+parametrize_cache = pytest.mark.parametrize("cache_ranges", [[], [(b"a", b"z")]], ids=["uncached", "cached"])
+
+
+def raise_error(tx):
+    raise LookupError("no sword")
+
+
+@parametrize_cache
+@pytest.mark.parametrize(
+    "statement, exit_code, has_report",
+    [
+        ("submit_calls()", 0, False),
+        ("submit_calls(); sys.exit(3)", 3, False),
+        ("multiprocessing.get_context('fork').Process(target=submit_calls).start()", 0, False),
+        ("submit_calls().submit(lambda tx: 1 / 0).exception()", 0, False),
+        ("submit_calls().submit(lambda tx: 1 / 0)", 1, True),
+        ("future = submit_calls().submit(lambda tx: 1 / 0)", 1, True),
+    ],
+)
+def test_exit_finishes_submitted_calls(db, shared_cluster, client_id, cache_ranges, statement, exit_code, has_report):
+    addresses = shared_cluster.addresses
+    result = run_script(
+        SUBMIT_SCRIPT.format(addresses=addresses, client_id=client_id, cache_ranges=cache_ranges, statement=statement)
+    )
+    assert (result.returncode, result.stderr.count("ZeroDivisionError")) == (exit_code, has_report), result.stderr
+    assert db.snapshot().get(b"count") == b"20"
+
+
+@parametrize_cache
+@pytest.mark.parametrize("closes_session", [False, True])
+def test_block_raises_only_the_failures_of_discarded_futures(
+    shared_cluster, client_id, cache_ranges, closes_session, caplog
+):
+    database = tillerkv.connect(shared_cluster.addresses)
+    session = database.open_session(client_id, cache_ranges=cache_ranges)
+    with pytest.raises(Exception, match="futures were discarded") as raised, session if closes_session else database:
+        session.submit(raise_error).exception()
+        session.submit(raise_error)
+        future = session.submit(raise_error)
+    assert [type(error) for error in (*raised.value.exceptions, future.exception(0))] == [LookupError] * 2
+    assert len(caplog.records) == 2
+    database.close()
+
+
+def test_close_waits_for_a_blocked_function_only_until_its_timeout(shared_cluster, client_id):
+    start_time = time.monotonic()
+    with tillerkv.connect(shared_cluster.addresses) as database:
+        future = database.open_session(client_id).submit(lambda tx: time.sleep(20), timeout=0.2)
+    assert isinstance(future.exception(0), tillerkv.RequestTimeoutError)
+    assert time.monotonic() - start_time < 20
+
+
+def test_close_inside_a_function_does_not_wait_for_its_run(db, shared_cluster):
+    database = tillerkv.connect(shared_cluster.addresses)
+    with pytest.raises(tillerkv.ClosedError):
+        database.run(lambda tx: (increment(tx), database.close()), timeout=3600)
+    assert db.snapshot().get(b"count") is None
+
+
+@pytest.mark.parametrize("cache_ranges", [None, [], [(b"a", b"z")]], ids=["database", "uncached", "cached"])
+def test_asyncio_block_finishes_the_calls_of_its_tasks(db, shared_cluster, client_id, cache_ranges):
+    async def add_slowly(tx):
+        await asyncio.sleep(0.005)
+        tx.add(b"count", 1)
+
+    async def create_tasks():
+        source = tillerkv.aio.connect(shared_cluster.addresses)
+        if cache_ranges is not None:
+            source = await source.open_session(client_id, cache_ranges=cache_ranges)
+        async with source:
+            tasks = [asyncio.create_task(asyncio.wait_for(source.run(add_slowly), 100)) for _ in range(20)]
+        assert db.snapshot().get(b"count") == len(tasks).to_bytes(8, "little")
+
+    asyncio.run(create_tasks())
