@@ -71,7 +71,7 @@ Result<void> ClientService::handle_message(ChannelId id, Channel& channel, proto
     case proto::Message::kReadRequest:
       handle_read(id, channel, *message.mutable_read_request());
       return {};
-    case proto::Message::kCommitRequest:
+    case proto::Message::kEncodedCommit:
       handle_commit(id, channel, message);
       return {};
     case proto::Message::kCreditDemand:  // From a node that relays through this one, whose own demand includes it.
@@ -99,15 +99,16 @@ void ClientService::describe_service(proto::NodeStatus& status) const {
 }
 
 void ClientService::handle_commit(ChannelId id, Channel& channel, proto::Message& message) {
-  Result<void> validation = validate_commit_request(message.commit_request(), channel.get_peer_role());
+  const CommitHeader header = read_commit_header(message.encoded_commit());
+  Result<void> validation = validate_commit_header(message.encoded_commit(), channel.get_peer_role());
   // The leader would refuse it too, but the client would then not know that the commit cannot take effect.
   if (const RestoreState restore = administration_.get_restore_state();
-      restore.is_in_progress() && message.commit_request().kind() != proto::CommitRequest::ADMIN) {
+      restore.is_in_progress() && header.kind != proto::CommitRequest::ADMIN) {
     validation = std::unexpected(restore.make_refusal());
   }
   if (validation) return forwarder_.submit_request(channels_, id, std::move(message));
   proto::Message reply;
-  reply.mutable_commit_reply()->set_id(message.commit_request().id());
+  reply.mutable_commit_reply()->set_id(header.id);
   encode_error(validation.error(), *reply.mutable_commit_reply()->mutable_error());
   channel.send_message(reply);
 }

@@ -3,7 +3,6 @@
 #include "common/test_hooks.h"
 #include "node/admission_queue.h"
 #include "protocol/activation.h"
-#include "protocol/operations.h"
 #include "protocol/validation.h"
 
 namespace tillerkv {
@@ -31,13 +30,8 @@ constexpr std::size_t kElectionBacklogCount = 2048;
 constexpr std::size_t kMaxCommitsPerStart = 8;
 
 // Excludes a commit of a session, which must not overtake the refused ones before it.
-bool is_deletion(const proto::CommitRequest& request) {
-  bool has_other_mutation = false;
-  visit_mutations(request.mutations(), [&](const Mutation& mutation) {
-    has_other_mutation |= mutation.type != MutationType::clear && mutation.type != MutationType::clear_range;
-  });
-  return request.kind() == proto::CommitRequest::COMMIT && request.generation() == 0 && !request.mutations().empty() &&
-         !has_other_mutation;
+bool is_deletion(const CommitHeader& header) {
+  return header.has_flag(CommitHeader::is_deletion) && !header.has_flag(CommitHeader::has_generation);
 }
 
 }  // namespace
@@ -64,42 +58,42 @@ void CommitForwarder::activate_validation(std::uint64_t id) {
   get_queue(RequestClass::validation).unsent_ids.push_back(id);
 }
 
-CommitForwarder::RequestClass CommitForwarder::classify_request(ChannelId id,
-                                                                const proto::CommitRequest& request) const {
-  if (is_membership_request(request)) return RequestClass::control;
-  if (request.kind() == proto::CommitRequest::RENEW_LEASE) return RequestClass::control;
-  if (const Activation activation = classify_activation(request.kind(), request.generation() != 0);
-      activation != Activation::none) {
+CommitForwarder::RequestClass CommitForwarder::classify_request(ChannelId id, const CommitHeader& header) const {
+  const auto kind = static_cast<proto::CommitRequest::Kind>(header.kind);
+  const bool has_generation = header.has_flag(CommitHeader::has_generation);
+  if (header.has_flag(CommitHeader::is_membership_change)) return RequestClass::control;
+  if (kind == proto::CommitRequest::RENEW_LEASE) return RequestClass::control;
+  if (const Activation activation = classify_activation(kind, has_generation); activation != Activation::none) {
     return activation == Activation::urgent ? RequestClass::urgent_activation : RequestClass::bulk_activation;
   }
-  if (request.kind() != proto::CommitRequest::VALIDATE || request.generation() != 0) return RequestClass::commit;
+  if (kind != proto::CommitRequest::VALIDATE || has_generation) return RequestClass::commit;
   // A probe that waited for a credit would make a backlogged node look as if it were cut off.
-  const bool is_probe = request.is_probe() && request.reads().empty() && request.mutations().empty();
+  const bool is_probe = header.has_flag(CommitHeader::is_probe);
   return is_probe && get_usage(RequestClass::control, id).count < kMaxProbeCount ? RequestClass::control
                                                                                  : RequestClass::validation;
 }
 
 void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id, proto::Message message) {
-  const proto::CommitRequest& request = message.commit_request();
-  const Duration timeout = request.timeout_ms() == 0 ? kMaxCommitHold : std::chrono::milliseconds(request.timeout_ms());
-  const std::uint64_t original_id = request.id();
-  const std::size_t bytes = request.ByteSizeLong();
-  const RequestClass request_class = classify_request(id, request);
-  const bool is_write = request.kind() != proto::CommitRequest::VALIDATE && request_class != RequestClass::control;
-  const bool has_reads = !request.reads().empty() && request_class == RequestClass::commit;
+  const CommitHeader header = read_commit_header(message.encoded_commit());
+  const Duration timeout = header.timeout_ms == 0 ? kMaxCommitHold : std::chrono::milliseconds(header.timeout_ms);
+  // Credits bound the leader's memory and time, which follow the decoded size.
+  const std::size_t bytes = std::max<std::size_t>(message.encoded_commit().size(), header.list_bytes);
+  const RequestClass request_class = classify_request(id, header);
+  const bool is_write = header.kind != proto::CommitRequest::VALIDATE && request_class != RequestClass::control;
+  const bool has_reads = header.has_flag(CommitHeader::has_reads) && request_class == RequestClass::commit;
   const Instant now = loop_.get_time();
   auto entry =
-      std::make_unique<Entry>(&channels, id, original_id, std::move(message), bytes, now,
+      std::make_unique<Entry>(&channels, id, header, std::move(message), bytes, now,
                               now + std::min(timeout, kMaxCommitHold), now + kMaxCommitHold, has_reads, request_class);
   ++submitted_count_;
-  if (write_error_ && is_write && !(accepts_deletions_ && is_deletion(entry->message.commit_request()))) {
+  if (write_error_ && is_write && !(accepts_deletions_ && is_deletion(header))) {
     return answer_without_leader(*entry, *write_error_);
   }
   Queue& queue = get_queue(request_class);
   const Usage& usage = get_usage(request_class, id);
   const bool is_full = queue.held_count >= kMaxHeldCount || queue.held_bytes >= kMaxHeldBytes;
   // A commit of a session must not overtake the refused ones before it.
-  const bool is_guaranteed = entry->message.commit_request().generation() == 0 && usage.count < kGuaranteedCount &&
+  const bool is_guaranteed = !header.has_flag(CommitHeader::has_generation) && usage.count < kGuaranteedCount &&
                              usage.bytes + bytes <= ValidationScheduler::kGuaranteedBytes;
   const bool exceeds_share =
       request_class != RequestClass::commit && (usage.count >= kMaxHeldCount / 2 || usage.bytes >= kMaxHeldBytes / 2);
@@ -112,7 +106,7 @@ void CommitForwarder::submit_request(const ChannelServer& channels, ChannelId id
                           std::min(queue_delay, (entry->deadline - now) / kAdmissionTimeoutDivisor));
   }
   const std::uint64_t entry_id = first_id_ + entries_.size();
-  entry->message.mutable_commit_request()->set_id(entry_id);
+  replace_commit_id(*entry->message.mutable_encoded_commit(), entry_id);
   entries_.push_back(std::move(entry));
   if (request_class == RequestClass::validation) {
     validation_scheduler_.add_validation(id, entry_id, bytes);
@@ -193,7 +187,7 @@ void CommitForwarder::send_batch(RequestClass request_class, Instant now) {
 
 void CommitForwarder::send_request(Entry& entry, Instant now) {
   SendWindow& window = get_queue(entry.request_class).window;
-  window.record_send(entry.message.commit_request().id(), entry.bytes, now);
+  window.record_send(read_commit_header(entry.message.encoded_commit()).id, entry.bytes, now);
   entry.is_in_flight = true;
   entry.send_time = now;
   entry.backlog_count = window.get_in_flight_count();
@@ -324,16 +318,21 @@ void CommitForwarder::expire_request(std::uint64_t id, Entry& entry) {
 }
 
 void CommitForwarder::answer_without_leader(const Entry& entry, const Error& error) {
-  const proto::CommitRequest& request = entry.message.commit_request();
-  const bool may_have_outcome = request.kind() == proto::CommitRequest::GET_OUTCOME ||
-                                (request.kind() == proto::CommitRequest::COMMIT && request.is_repeated());
+  const CommitHeader& header = entry.header;
+  const bool may_have_outcome =
+      header.kind == proto::CommitRequest::GET_OUTCOME ||
+      (header.kind == proto::CommitRequest::COMMIT && header.has_flag(CommitHeader::is_repeated));
   if (!may_have_outcome || lookup_count_ >= kMaxLookupCount || lookup_bytes_ >= kMaxHeldBytes) {
     return refuse_request(entry, error);
   }
+  const auto decoder = std::make_shared<CommitDecoder>();
+  Result<void> validation = decoder->decode_request(entry.message.encoded_commit());
+  if (validation) validation = validate_commit_request(decoder->get_request(), static_cast<Role>(header.required_role));
+  if (!validation) return refuse_request(entry, validation.error());
   ++lookup_count_;
   lookup_bytes_ += entry.bytes;
   const auto copy = std::make_shared<const Entry>(entry);
-  outcomes_.find_outcome(copy->message.commit_request(), [this, copy, error](proto::CommitReply* reply) {
+  outcomes_.find_outcome(decoder->get_request(), [this, copy, decoder, error](proto::CommitReply* reply) {
     --lookup_count_;
     lookup_bytes_ -= copy->bytes;
     if (reply == nullptr) return refuse_request(*copy, error);
@@ -354,8 +353,8 @@ void CommitForwarder::refuse_request(const Entry& entry, const Error& error, Dur
 
 void CommitForwarder::send_reply(const Entry& entry, proto::Message& message) {
   proto::CommitReply& reply = *message.mutable_commit_reply();
-  reply.set_id(entry.original_id);
-  reply.set_was_forwarded(entry.was_forwarded);
+  reply.set_id(entry.header.id);
+  reply.set_was_forwarded(entry.was_forwarded && !reply.is_invalid());
   authenticator_.encode_tagged_point(known_point_, *reply.mutable_known_point());
   entry.channels->send_message(entry.channel_id, message);
 }

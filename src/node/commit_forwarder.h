@@ -14,6 +14,7 @@
 #include "node/send_window.h"
 #include "node/validation_scheduler.h"
 #include "protocol/channel_server.h"
+#include "protocol/commit_encoding.h"
 #include "protocol/conversions.h"
 #include "protocol/latency_histogram.h"
 
@@ -23,14 +24,15 @@ namespace tillerkv {
 // election, and resends them, oldest first, when the route changes. There is no per-request retry timer.
 class CommitForwarder {
  public:
-  // Delivers a Message with a commit_request or a credit_demand, without calling back into the forwarder's other
+  // Delivers a Message with an encoded_commit or a credit_demand, without calling back into the forwarder's other
   // methods.
   using Sender = std::function<void(const proto::Message&)>;
 
   // `known_point` is the node's; replies advance and carry it.
   CommitForwarder(EventLoop& loop, RowReader& rows, CommitPoint& known_point, PointAuthenticator& authenticator);
 
-  // Sends one reply to channel `id` of `channels`, within request.timeout_ms or 10 s. `message` is a valid request.
+  // Sends one reply to channel `id` of `channels`, within the request's timeout or 10 s. `message` is an
+  // encoded_commit with a valid header. Its body is passed on unread.
   void submit_request(const ChannelServer& channels, ChannelId id, proto::Message message);
   void handle_reply(proto::CommitReply& reply);
 
@@ -71,7 +73,7 @@ class CommitForwarder {
   struct Entry {
     const ChannelServer* channels;
     ChannelId channel_id;
-    std::uint64_t original_id;
+    CommitHeader header;  // With the sender's ID.
     proto::Message message;
     std::size_t bytes;
     Instant arrival_time;
@@ -87,7 +89,7 @@ class CommitForwarder {
     std::size_t backlog_count = 0;  // In flight at send_time.
   };
 
-  RequestClass classify_request(ChannelId id, const proto::CommitRequest& request) const;
+  RequestClass classify_request(ChannelId id, const CommitHeader& header) const;
   const Usage& get_usage(RequestClass request_class, ChannelId id) const;
   void activate_validation(std::uint64_t id);
   auto& get_queue(this auto& self, RequestClass request_class) {

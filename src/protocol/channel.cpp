@@ -3,8 +3,9 @@
 #include "common/keys.h"
 #include "common/test_hooks.h"
 #include "protocol/client_frame.h"
+#include "protocol/commit_encoding.h"
 #include "protocol/conversions.h"
-#include "tillerkv/limits.h"
+#include "protocol/validation.h"
 
 namespace tillerkv {
 namespace {
@@ -14,8 +15,7 @@ constexpr int kTicksPerIdleTimeout = 8;
 constexpr Duration kMinTickInterval = 5ms;
 constexpr std::size_t kMaxQueuedBytes = 4 * kMaxFrameBytes;
 constexpr std::size_t kMaxHelloBytes = 4096;
-// An operation that counts as 1 byte of a transaction takes up to 4 bytes in the frame.
-constexpr std::size_t kMaxClientFrameBytes = 4 * kMaxTransactionBytes + kMaxHelloBytes;
+constexpr std::size_t kMaxClientFrameBytes = kMaxPackedListBytes + kMaxHelloBytes;
 constexpr std::size_t kMaxClientQueuedBytes = std::size_t{64} << 20;
 // Keepalives, pings and their replies stay far below it.
 constexpr std::uint64_t kMinTransferBytes = 1024;
@@ -74,6 +74,13 @@ Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const 
 Channel::~Channel() { callbacks_->is_channel_destroyed = true; }
 
 void Channel::send_message(const proto::Message& message) {
+  if (!message.has_commit_request()) return send_frame(message);
+  proto::Message encoded;
+  encoded.set_encoded_commit(encode_commit_request(message.commit_request()));
+  send_frame(encoded);
+}
+
+void Channel::send_frame(const proto::Message& message) {
   if (!connection_ || has_overflowed_) return;
   if (connection_->get_queued_bytes() > get_max_queued_bytes()) {
     has_overflowed_ = true;

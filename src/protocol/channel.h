@@ -58,6 +58,7 @@ class Channel : private ConnectionHandler {
   ~Channel() override;
 
   // Does nothing after the channel has closed. A peer that does not read its messages is disconnected.
+  // A commit_request arrives as an encoded_commit.
   void send_message(const proto::Message& message);
 
   bool is_open() const { return peer_.has_value() && connection_; }
@@ -82,6 +83,7 @@ class Channel : private ConnectionHandler {
     bool is_channel_destroyed = false;
   };
 
+  void send_frame(const proto::Message& message);
   void handle_frame(std::string_view payload) override;
   void handle_invalid_frame(const Error& error) override { send_close_reason(error); }
   void handle_close(const Error& error) override;

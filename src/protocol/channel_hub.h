@@ -14,7 +14,8 @@ namespace tillerkv {
 // The owner then spends no time on system calls, parsing or serialization. Each channel's events stay in order.
 //
 // Each I/O loop has one Codec, which converts between messages and the types that the owner works with:
-//   Result<Input> decode_message(proto::Message&);  An error closes the channel.
+//   Result<std::optional<Input>> decode_message(proto::Message&);  An error closes the channel. Without an input,
+//     the codec has replaced the message by its reply.
 //   const proto::Message& encode_message(Output&);  The result is valid until the next call.
 template <typename Codec>
 class ChannelHub {
@@ -73,10 +74,10 @@ class ChannelHub {
     void send_output(ChannelId id, Output&& output) { outbound_.push_item(id, std::move(output)); }
 
    private:
-    Result<void> handle_message(ChannelId id, Channel& /*channel*/, proto::Message& message) {
-      Result<Input> input = codec_.decode_message(message);
+    Result<void> handle_message(ChannelId id, Channel& channel, proto::Message& message) {
+      Result<std::optional<Input>> input = codec_.decode_message(message);
       RETURN_IF_ERROR(input);
-      inbound_.push_item(id, std::move(*input));
+      *input ? inbound_.push_item(id, std::move(**input)) : channel.send_message(message);
       return {};
     }
 

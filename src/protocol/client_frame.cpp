@@ -2,6 +2,7 @@
 
 #include <google/protobuf/wire_format_lite.h>
 
+#include <algorithm>
 #include <bitset>
 
 #include "common/bytes.h"
@@ -80,8 +81,22 @@ Result<void> count_fields(std::string_view bytes, const Descriptor& descriptor, 
 }  // namespace
 
 Result<void> validate_client_frame(std::string_view payload) {
+  return validate_client_message(payload, *proto::Message::descriptor());
+}
+
+Result<void> validate_client_message(std::string_view bytes, const Descriptor& descriptor) {
   FieldCounts counts;
-  return count_fields(payload, *proto::Message::descriptor(), counts);
+  return count_fields(bytes, descriptor, counts);
+}
+
+void append_other_fields(std::string& output, std::string_view message, std::span<const int> omitted_numbers) {
+  for (ByteReader reader(message); !reader.is_at_end(); message = reader.get_remaining()) {
+    const auto tag = static_cast<std::uint32_t>(reader.read_varint());
+    read_value(reader, tag);
+    if (std::ranges::count(omitted_numbers, WireFormatLite::GetTagFieldNumber(tag)) == 0) {
+      output += message.substr(0, message.size() - reader.get_remaining().size());
+    }
+  }
 }
 
 }  // namespace tillerkv

@@ -143,20 +143,6 @@ Result<void> validate_restore(const proto::CommitRequest& request) {
   return validate_count("write", row_count, kMaxMutationCount);
 }
 
-Role get_required_role(const proto::CommitRequest& request) {
-  if (request.kind() == proto::CommitRequest::ADMIN) {
-    const proto::AdminRequest::Restore& restore = request.admin().restore();
-    const bool is_prefix_restore = restore.step() == proto::AdminRequest::Restore::ADVANCE_VERSION;
-    return is_prefix_restore && restore.backup_version() <= kMaxReadWriteRestoredVersion ? Role::read_write
-                                                                                         : Role::admin;
-  }
-  // With these fields, a validation can write a client row, delay that client's commits or end a reservation.
-  const bool is_read_only = request.kind() == proto::CommitRequest::VALIDATE && request.generation() == 0 &&
-                            request.client_id().empty() && request.reservation_token() == 0 &&
-                            request.mutations().empty();
-  return is_read_only ? Role::read_only : Role::read_write;
-}
-
 }  // namespace
 
 Result<void> validate_restored_row(std::string_view key, std::string_view value) {
@@ -245,20 +231,36 @@ Result<void> validate_read_request(const proto::ReadRequest& request, Role role)
   return {};
 }
 
+Role get_required_role(const proto::CommitRequest& request) {
+  if (request.kind() == proto::CommitRequest::ADMIN) {
+    const proto::AdminRequest::Restore& restore = request.admin().restore();
+    const bool is_prefix_restore = restore.step() == proto::AdminRequest::Restore::ADVANCE_VERSION;
+    return is_prefix_restore && restore.backup_version() <= kMaxReadWriteRestoredVersion ? Role::read_write
+                                                                                         : Role::admin;
+  }
+  // With these fields, a validation can write a client row, delay that client's commits or end a reservation.
+  const bool is_read_only = request.kind() == proto::CommitRequest::VALIDATE && request.generation() == 0 &&
+                            request.client_id().empty() && request.reservation_token() == 0 &&
+                            request.mutations().empty();
+  return is_read_only ? Role::read_only : Role::read_write;
+}
+
+Result<void> validate_role(Role role, Role required_role) {
+  if (role >= required_role) return {};
+  return make_error(ErrorCode::permission_denied, "the request needs the {} role",
+                    required_role == Role::read_write ? "read-write" : "admin");
+}
+
 Result<void> validate_commit_request(const proto::CommitRequest& request, Role role) {
   using Request = proto::CommitRequest;
   if (!Request::Kind_IsValid(request.kind())) {
     return make_error(ErrorCode::protocol_error, "request kind {} is unknown", static_cast<int>(request.kind()));
   }
-  if (const Role required_role = get_required_role(request); role < required_role) {
-    return make_error(ErrorCode::permission_denied, "the request needs the {} role",
-                      required_role == Role::admin ? "admin" : "read-write");
-  }
+  RETURN_IF_ERROR(validate_role(role, get_required_role(request)));
   RETURN_IF_ERROR(validate_annotation(request.annotation()));
   RETURN_IF_ERROR(validate_ownership_request(request));
   if (request.kind() == Request::ADMIN) {
     const std::size_t row_bytes = request.admin().has_restore() ? request.mutations().size() : 0;
-    // A node changes `id`, so the limit must not depend on it: the leader closes a connection for an invalid request.
     RETURN_IF_ERROR(validate_size("admin request",
                                   request.admin().ByteSizeLong() + request.client_id().size() + request.reads().size() +
                                       request.read_groups().size() + request.mutations().size() - row_bytes,

@@ -1,4 +1,4 @@
-// Checks of user input. The client library applies them for an early error, and nodes apply them to every request.
+// Checks of user input. The client library applies them for an early error, and servers to every request.
 #pragma once
 
 #include <algorithm>
@@ -10,6 +10,7 @@
 #include "protocol/operations.h"
 #include "protocol/sequences.h"
 #include "runtime/event_loop.h"
+#include "tillerkv/limits.h"
 
 namespace tillerkv {
 
@@ -26,6 +27,9 @@ inline constexpr Version kMaxBackupVersion = Version{3} << 61;
 // A request with more read ranges lists them distinct and ascending by (begin, end), within each group, so that the
 // leader can search them.
 inline constexpr std::size_t kMaxUnsortedReadRangeCount = 32;
+
+// An operation that counts as 1 byte of a transaction takes up to 4 bytes in the packed lists.
+inline constexpr std::size_t kMaxPackedListBytes = 4 * kMaxTransactionBytes;
 
 // What the limits of a transaction count.
 struct TransactionSize {
@@ -75,6 +79,8 @@ inline bool is_membership_request(const proto::CommitRequest& request) {
 
 // System rows other than generation rows are readable only with Role::admin.
 Result<void> validate_read_request(const proto::ReadRequest& request, Role role);
+Role get_required_role(const proto::CommitRequest& request);
+Result<void> validate_role(Role role, Role required_role);
 Result<void> validate_commit_request(const proto::CommitRequest& request, Role role);
 
 }  // namespace tillerkv

@@ -56,6 +56,26 @@ def pack_mutation(mutation_type, key, operand=b""):
     return bytes([mutation_type]) + pack_strings(key, operand)
 
 
+def encode_keys(*keys):
+    """Shares no prefixes."""
+    return b"".join(b"\0" + pack_strings(key) for key in keys)
+
+
+def encode_commit(mutations=(), reads=(), kind=0, malformed_keys=b"", **fields):
+    """`mutations` are (type, key, operand), and `reads` are (begin, end). See docs/wire-format.md."""
+    keys, values = b"", b""
+    for mutation_type, key, operand in mutations:
+        keys += bytes([mutation_type]) + encode_keys(key) + encode_keys(operand) * (mutation_type == CLEAR_RANGE)
+        values += pack_strings(operand) * (mutation_type not in (CLEAR, CLEAR_RANGE))
+    bounds = [bound for read in reads for bound in read]
+    list_bytes = sum(len(pack_mutation(*mutation)) for mutation in mutations) + len(pack_strings(*bounds))
+    is_admin = kind == 5
+    flags = bool(reads) + 2 * bool(fields.get("generation")) + 4 * bool(keys and not values) + 32 * is_admin
+    header = struct.pack("<QIHHBB", 0, list_bytes, 0, flags, kind, 1 + is_admin)
+    request = importlib.import_module("client_pb2").CommitRequest(**fields)
+    return header + pack_strings(request.SerializeToString(), keys + malformed_keys, encode_keys(*bounds)) + values
+
+
 def pack_preamble(service, magic=b"TLKV", protocol_version=3, transport=0):
     return struct.pack("<4sHBB", magic, protocol_version, SERVICES.get(service, service), transport)
 
@@ -139,17 +159,18 @@ def test_invalid_frame_gets_close_reason(cluster, service):
 
 
 INVALID_COMMITS = [
-    ({"mutations": pack_mutation(SET, b"k" * 10_001)}, TOO_LARGE, "10001"),
-    ({"mutations": pack_mutation(SET, b"k", bytes(MEBIBYTE + 1))}, TOO_LARGE, str(MEBIBYTE + 1)),
-    ({"mutations": pack_mutation(SET, b"k", bytes(MEBIBYTE)) * 11}, TOO_LARGE, "transaction size"),
-    ({"mutations": pack_mutation(CLEAR_RANGE, b"z", b"a")}, INVALID_ARGUMENT, "inverted"),
-    ({"reads": pack_strings(b"z", b"a")}, INVALID_ARGUMENT, "inverted"),
-    ({"mutations": pack_mutation(SET, b"\xff/c/client")}, INVALID_ARGUMENT, "system key"),
-    ({"mutations": pack_mutation(CLEAR_RANGE, b"", b"\xff\xff")}, INVALID_ARGUMENT, "system keys"),
-    ({"mutations": pack_mutation(SET_VERSIONSTAMPED_KEY, bytes(8) + b"\xff" * 4)}, INVALID_ARGUMENT, "offset"),
-    ({"mutations": pack_mutation(ADD, b"k", b"1")}, PROTOCOL_ERROR, "operand size"),
-    ({"mutations": pack_mutation(CLEAR_RANGE, b"", b"\xff") + b"\x09"}, PROTOCOL_ERROR, "malformed"),
-    ({"mutations": b"\x00" + b"\xff" * 9 + b"\x01"}, PROTOCOL_ERROR, "malformed"),
+    ({"mutations": [(SET, b"k" * 10_001, b"")]}, TOO_LARGE, "10001"),
+    ({"mutations": [(SET, b"k", bytes(MEBIBYTE + 1))]}, TOO_LARGE, str(MEBIBYTE + 1)),
+    ({"mutations": [(SET, b"k", bytes(MEBIBYTE))] * 11}, TOO_LARGE, "transaction size"),
+    ({"mutations": [(CLEAR_RANGE, b"z", b"a")]}, INVALID_ARGUMENT, "inverted"),
+    ({"reads": [(b"z", b"a")]}, INVALID_ARGUMENT, "inverted"),
+    ({"mutations": [(SET, b"\xff/c/client", b"")]}, INVALID_ARGUMENT, "system key"),
+    ({"mutations": [(CLEAR_RANGE, b"", b"\xff\xff")]}, INVALID_ARGUMENT, "system keys"),
+    ({"mutations": [(SET_VERSIONSTAMPED_KEY, bytes(8) + b"\xff" * 4, b"")]}, INVALID_ARGUMENT, "offset"),
+    ({"mutations": [(ADD, b"k", b"1")]}, PROTOCOL_ERROR, "operand size"),
+    ({"mutations": [(CLEAR_RANGE, b"", b"\xff")], "malformed_keys": b"\x09"}, PROTOCOL_ERROR, "malformed"),
+    ({"malformed_keys": b"\x00\x00" + b"\xff" * 9 + b"\x01"}, PROTOCOL_ERROR, "malformed"),
+    ({"annotation": bytes(257)}, TOO_LARGE, "annotation size 257"),
     ({"sequence": 0}, INVALID_ARGUMENT, "sequence 0"),
     ({"sequence": MAX_UINT64}, INVALID_ARGUMENT, "sequence"),
     ({"delivered_first": 1, "delivered_last": MAX_UINT64}, PROTOCOL_ERROR, "delivered"),
@@ -163,12 +184,12 @@ def test_invalid_commit_is_rejected_by_node_and_by_leader(cluster):
     client = open_channel(cluster, "client")
     for fields, code, text in INVALID_COMMITS:
         request = {"client_id": b"invalid", "sequence": 1, **fields}
-        client.send_message(commit_request=request)
+        client.send_message(encoded_commit=encode_commit(**request))
         error = client.receive_body("commit_reply").error
         assert error.code == code and text.encode() in error.message, error
         peer = open_channel(cluster, "peer")
-        peer.send_message(commit_request=request)
-        peer.check_close_reason(code, text)
+        peer.send_message(encoded_commit=encode_commit(**request))
+        assert peer.receive_body("commit_reply").error == error
 
 
 @pytest.mark.parametrize("service", ["client", "shard"])
@@ -196,11 +217,11 @@ def test_extreme_client_fields_affect_only_their_request(cluster):
         reply = connection.receive_body("read_reply")
         assert reply.error.code in (FUTURE_VERSION, TIMED_OUT) and reply.known_point.version < 2**32, reply
 
-    operations = {"reads": pack_strings(b"extreme", b""), "mutations": pack_mutation(ADD, b"extreme", bytes(8))}
+    operations = {"reads": [(b"extreme", b"")], "mutations": [(ADD, b"extreme", bytes(8))]}
     for kind, sequence, generation, version in itertools.product(range(6), (1, 2**63 - 1), *[EXTREME_VALUES] * 2):
         request = {"kind": kind, "sequence": sequence, "generation": generation, "snapshot_version": version}
         client_id = b"%d/%d/%d" % (sequence, generation, version)
-        connection.send_message(commit_request={**request, **operations, "client_id": client_id})
+        connection.send_message(encoded_commit=encode_commit(**request, **operations, client_id=client_id))
         reply = connection.receive_body("commit_reply")
         assert reply.known_point.version < 2**32 and reply.version < 2**32, reply
         assert reply.error.code or kind > 1 or 0 < version < 2**32, request

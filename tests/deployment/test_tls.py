@@ -198,7 +198,13 @@ def test_system_rows_and_topology_need_admin_role(cluster):
     for text in (r'read_request { keys: "\002\377a" }', r'read_request { ranges { begin: "a" end: "\377z" } }'):
         assert INVALID_ARGUMENT in send_request("read-write", text)
         assert "error" not in send_request("admin", text)
-    assert PERMISSION_DENIED in send_request("read-write", 'commit_request { kind: ADMIN admin { drain_server: "x" } }')
+
+    def send_drain(flags, required_role):
+        request = struct.pack("<QIHHBB", 0, 0, 0, flags, 5, required_role) + b"\x05\x72\x03\x0a\x01x\0\0"
+        return send_request("read-write", 'encoded_commit: "' + "".join(f"\\{byte:03o}" for byte in request) + '"')
+
+    assert PERMISSION_DENIED in send_drain(flags=32, required_role=2)
+    assert "required_role=1, but the request has 0, 32 and 2" in send_drain(flags=0, required_role=1)
 
 
 def test_node_refuses_commit_point_without_valid_tag(cluster):

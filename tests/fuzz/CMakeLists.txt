@@ -15,6 +15,7 @@ function(add_fuzzer name run_count)
 endfunction()
 
 add_fuzzer(client_record 100000 tillerkv_leader)
+add_fuzzer(commit_request 100000 tillerkv_leader)
 add_fuzzer(log_record 100000 tillerkv_shard)
 add_fuzzer(log_recovery 200 tillerkv_table tillerkv_test_support)
 add_fuzzer(row_files 200 tillerkv_rows)

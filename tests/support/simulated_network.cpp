@@ -6,6 +6,7 @@
 
 #include "common/bytes.h"
 #include "common/logging.h"
+#include "protocol/commit_encoding.h"
 #include "tests/support/simulated_host.h"
 
 namespace tillerkv {
@@ -126,12 +127,20 @@ class SimulatedNetwork::SimulatedConnection : public Connection {
 };
 
 proto::Message::BodyCase SimulatedFrame::get_type() const {
-  return static_cast<proto::Message::BodyCase>(ByteReader(payload).read_varint() >> 3);
+  const auto type = static_cast<proto::Message::BodyCase>(ByteReader(payload).read_varint() >> 3);
+  return type == proto::Message::kEncodedCommit ? proto::Message::kCommitRequest : type;
+}
+
+void restore_commit_request(proto::Message& message) {
+  if (!message.has_encoded_commit()) return;
+  CommitDecoder decoder;
+  if (decoder.decode_request(message.encoded_commit())) message.mutable_commit_request()->Swap(&decoder.get_request());
 }
 
 proto::Message SimulatedFrame::decode_message() const {
   proto::Message message;
   CHECK(message.ParseFromArray(payload.data(), static_cast<int>(payload.size())));
+  restore_commit_request(message);
   return message;
 }
 

@@ -29,6 +29,9 @@ struct SimulatedFrame {
   proto::Message decode_message() const;
 };
 
+// Turns a well-formed encoded_commit into the commit_request that was sent. SimulatedFrame reports it in that form.
+void restore_commit_request(proto::Message& message);
+
 enum class FrameAction {
   deliver,
   hold,      // It and all later frames of its direction wait, until retry_held_frames or set_filter.

@@ -4,21 +4,25 @@
 
 #include "common/result.h"
 #include "leader/pipeline/pending_request.h"
+#include "protocol/commit_encoding.h"
 #include "wire.pb.h"
 
 namespace tillerkv {
 
-// The codec of the ChannelHub that serves the nodes. It validates each request.
+// The codec of the ChannelHub that serves the nodes. It validates each request, and answers an invalid one itself.
 class PeerCodec {
  public:
   // The origin of a request is unset.
   using Input = std::variant<PendingRequest, proto::PeerReport, proto::CreditDemand>;
   using Output = std::variant<PendingReply, proto::Message>;
 
-  Result<Input> decode_message(proto::Message& message);
+  Result<std::optional<Input>> decode_message(proto::Message& message);
   const proto::Message& encode_message(Output& output);
 
  private:
+  Result<PendingRequest> decode_request(std::string_view encoded);
+
+  CommitDecoder decoder_;
   RequestPacker packer_;
   // Reused for the replies without other fields, which then allocate nothing.
   proto::Message plain_reply_;

@@ -13,8 +13,8 @@ constexpr std::size_t kMaxPackedBytes = kBlockBytes / 4;
 
 // Copies the byte strings of `request` to `target`, and points `request` to them.
 void relocate_fields(RequestView& request, char* target) {
-  for (std::string_view* field :
-       {&request.client_id, &request.reads, &request.mutations, &request.read_groups, &request.annotation}) {
+  for (std::string_view* field : {&request.client_id, &request.reads, &request.mutations, &request.read_groups,
+                                  &request.annotation, &request.writes.keys, &request.writes.values}) {
     *field = {target, field->copy(target, field->size())};
     target += field->size();
   }
@@ -70,20 +70,28 @@ PendingRequest make_pending_request(proto::CommitRequest request) {
   return {.request = view_request(*storage), .storage = storage};
 }
 
-PendingRequest RequestPacker::pack_request(proto::CommitRequest& request) {
-  const std::size_t size = request.client_id().size() + request.reads().size() + request.mutations().size() +
-                           request.read_groups().size() + request.annotation().size();
-  if (request.kind() != proto::CommitRequest::COMMIT || size > kMaxPackedBytes) {
-    return make_pending_request(std::move(request));
+PendingRequest RequestPacker::pack_request(proto::CommitRequest& request, const WriteList& writes) {
+  if (request.kind() != proto::CommitRequest::COMMIT) return make_pending_request(std::move(request));
+  PendingRequest pending{.request = view_request(request), .is_storage_shared = true};
+  written_keys_.clear();
+  visit_mutations(request.mutations(), [this](const Mutation& mutation) {
+    append_mutation(written_keys_, {mutation.type, mutation.key, has_value(mutation.type) ? "" : mutation.operand});
+  });
+  pending.request.mutations = written_keys_;
+  pending.request.writes = writes;
+  const std::size_t size = request.client_id().size() + pending.count_bytes();
+  if (size > kMaxPackedBytes) {
+    pending.unshare_storage();
+    return pending;
   }
-  RequestView view = view_request(request);
   if (!block_ || used_bytes_ + size > kBlockBytes) {
     block_ = std::make_shared_for_overwrite<char[]>(kBlockBytes);
     used_bytes_ = 0;
   }
-  relocate_fields(view, block_.get() + used_bytes_);
+  relocate_fields(pending.request, block_.get() + used_bytes_);
   used_bytes_ += size;
-  return {.request = view, .storage = block_, .is_storage_shared = true};
+  pending.storage = block_;
+  return pending;
 }
 
 PendingReply make_pending_reply(const RequestView& request, proto::CommitReply& reply) {

@@ -11,6 +11,7 @@
 #include "common/time.h"
 #include "protocol/conversions.h"
 #include "protocol/read_groups.h"
+#include "protocol/write_list.h"
 
 namespace tillerkv {
 
@@ -36,7 +37,8 @@ struct RequestView {
   proto::CommitRequest::Kind kind = proto::CommitRequest::COMMIT;
   std::string_view client_id;
   std::string_view reads;
-  std::string_view mutations;
+  std::string_view mutations;  // Packed. They lack their values if `writes` is set.
+  WriteList writes;            // The same mutations, as the log stores them.
   std::string_view read_groups;
   std::string_view annotation;
   const proto::AdminRequest* admin = nullptr;  // Set for the kind ADMIN.
@@ -74,7 +76,8 @@ struct PendingRequest {
   bool is_storage_shared = false;
 
   std::size_t count_bytes() const {
-    return request.reads.size() + request.mutations.size() + request.read_groups.size() + request.annotation.size();
+    return request.reads.size() + request.mutations.size() + request.read_groups.size() + request.annotation.size() +
+           request.writes.keys.size() + request.writes.values.size();
   }
   // Call before holding a request out of arrival order, so that it does not retain the bytes of other requests.
   void unshare_storage();
@@ -85,12 +88,13 @@ PendingRequest make_pending_request(proto::CommitRequest request);
 // Stores consecutive small commits in shared blocks, which another thread can read sequentially.
 class RequestPacker {
  public:
-  // May move from `request`.
-  PendingRequest pack_request(proto::CommitRequest& request);
+  // May move from `request`. `writes` encodes its mutations.
+  PendingRequest pack_request(proto::CommitRequest& request, const WriteList& writes);
 
  private:
   std::shared_ptr<char[]> block_;
   std::size_t used_bytes_ = 0;
+  std::string written_keys_;
 };
 
 // A proto::CommitReply. Most have only these three fields.

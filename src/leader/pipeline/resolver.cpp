@@ -415,7 +415,17 @@ Version Resolver::commit_mutations(const RequestView& request) {
   conflict_index_.add_writes(mutations, version);
   // Each client row then follows its commit, and shares the client ID with it.
   log_system_mutations();
-  entries_.add_commit({version, request.client_id, request.annotation}, mutations);
+  CommitEntry entry{version, request.client_id, request.annotation, request.writes};
+  if (entry.writes.keys.empty()) {
+    entries_.add_commit(entry, mutations);
+    return version;
+  }
+  if (request.has_versionstamp) {
+    key_buffer_.clear();
+    append_write_keys(key_buffer_, mutations);
+    entry.writes.keys = key_buffer_;
+  }
+  entries_.add_commit(entry);
   return version;
 }
 

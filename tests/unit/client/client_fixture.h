@@ -58,6 +58,7 @@ class ScriptedNode {
 
  private:
   Result<void> handle_message(ChannelId id, Channel& channel, proto::Message& message) {
+    restore_commit_request(message);
     proto::Message reply;
     if (message.has_subscription_request()) return {};
     if (message.has_pin_request()) {

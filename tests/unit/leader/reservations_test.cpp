@@ -15,7 +15,7 @@ class ReservationsTest : public testing::Test {
     request.set_reservation_token(token);
     request.set_reservation_ms(token == 0 ? 0 : 60'000);
     append_mutation(*request.mutable_mutations(), mutation);
-    return RequestPacker().pack_request(request);
+    return RequestPacker().pack_request(request, {});
   }
 
   // Reports a conflict of `token`, and returns whether the range was reserved.
@@ -65,7 +65,7 @@ TEST_F(ReservationsTest, HoldsLargeCommitWhoseLastWriteOverlaps) {
     for (int count = 0; count < 50'000; ++count)
       append_mutation(*request.mutable_mutations(), {MutationType::set, "a", ""});
     append_mutation(*request.mutable_mutations(), {MutationType::set, last_key, ""});
-    PendingRequest pending = RequestPacker().pack_request(request);
+    PendingRequest pending = RequestPacker().pack_request(request, {});
     EXPECT_EQ(reservations_.try_hold_request(pending, now_), last_key != "z") << last_key;
   }
 }

@@ -375,13 +375,13 @@ TEST_F(LogStorageTest, QuarantinesBoundedNumberOfSegmentsWhenBothManifestsAreLos
 
 TEST_F(LogStorageTest, RefusesUnknownFormatVersion) {
   edit_image([](auto& image) {
-    const std::string body = "\x03";
+    const std::string body = "\x04";
     std::string bytes;
     append_fixed64(bytes, XXH3_64bits(body.data(), body.size()));
     append_string(bytes, body);
     image.at("/log/manifest-0").replace(0, bytes.size(), bytes);
   });
-  EXPECT_EQ(open_log(disk_, options_).error().message, "/log/manifest-0 has log format version 3, expected 1 to 2");
+  EXPECT_EQ(open_log(disk_, options_).error().message, "/log/manifest-0 has log format version 4, expected 1 to 3");
 }
 
 TEST_F(LogStorageTest, RecyclesSegmentsWithoutRecoveringTheirOldRecords) {

@@ -12,8 +12,8 @@ namespace tillerkv {
 namespace {
 
 // It rises with the format of the records too, so that an earlier release refuses the directory instead of discarding
-// the records as damaged. Versions 1 and 2 have the same layout.
-constexpr std::uint64_t kFormatVersion = 2;
+// the records as damaged. All versions have the same layout.
+constexpr std::uint64_t kFormatVersion = 3;
 constexpr std::array<std::string_view, 2> kSlotNames = {"manifest-0", "manifest-1"};
 constexpr std::string_view kTemporaryName = "manifest.tmp";
 // Holds a state blob of 1 MiB and several thousand segments.

@@ -1,0 +1,71 @@
+// A proto::CommitRequest on the wire: a fixed header, which is all that a node reads, and a body that only the leader
+// decodes. See docs/wire-format.md and journal/commit-request-format.md.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "client.pb.h"
+#include "common/result.h"
+#include "protocol/write_list.h"
+#include "runtime/event_loop.h"
+
+namespace tillerkv {
+
+// The sender derives it from the request. A node may act on it unchecked, because the leader rejects a request whose
+// header differs from its body.
+struct CommitHeader {
+  enum Flag : std::uint16_t {
+    has_reads = 1,
+    has_generation = 2,
+    is_deletion = 4,  // A COMMIT whose mutations are all `clear` or `clear_range`.
+    is_probe = 8,     // And has no reads or mutations.
+    is_repeated = 16,
+    is_membership_change = 32,
+  };
+  static constexpr std::size_t kBytes = 18;
+
+  // A node replaces `id`, and leaves all other bytes unchanged.
+  std::uint64_t id = 0;
+  std::uint32_t list_bytes = 0;  // The size of the packed reads and mutations.
+  std::uint16_t timeout_ms = 0;
+  std::uint16_t flags = 0;
+  std::uint8_t kind = 0;           // A proto::CommitRequest::Kind.
+  std::uint8_t required_role = 0;  // A Role.
+
+  bool has_flag(Flag flag) const { return (flags & flag) != 0; }
+  bool operator==(const CommitHeader&) const = default;
+};
+
+// Accepts invalid requests too.
+std::string encode_commit_request(const proto::CommitRequest& request);
+
+// The fields beyond the end of `encoded` are 0.
+CommitHeader read_commit_header(std::string_view encoded);
+// Checks the size of `encoded` against its header, and that `role` may send it.
+Result<void> validate_commit_header(std::string_view encoded, Role role);
+// Requires a valid header.
+void replace_commit_id(std::string& encoded, std::uint64_t id);
+
+// It can be reused, which saves its allocations.
+class CommitDecoder {
+ public:
+  // Fails unless `encoded` is well-formed and agrees with its header. validate_commit_request checks the content.
+  Result<void> decode_request(std::string_view encoded);
+
+  proto::CommitRequest& get_request() { return request_; }
+  // The mutations of the request, inside `encoded`.
+  const WriteList& get_writes() const { return writes_; }
+
+ private:
+  // Stops at `max_bytes` of packed lists.
+  bool decode_lists(std::string_view reads, std::size_t max_bytes);
+
+  proto::CommitRequest request_;
+  WriteList writes_;
+  WriteListDecoder write_decoder_;
+  KeyDecoder begin_;
+  KeyDecoder end_;
+};
+
+}  // namespace tillerkv
