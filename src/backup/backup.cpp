@@ -6,6 +6,7 @@
 
 #include "client/raw_client.h"
 #include "common/keys.h"
+#include "protocol/lost_ranges.h"
 
 namespace tillerkv {
 namespace {
@@ -51,6 +52,15 @@ class BackupWriter {
     return {};
   }
 
+  // The same with one empty file.
+  Result<void> skip_range(const KeyRange& range, std::vector<proto::BackupFile>& files) {
+    proto::BackupFile& file = files.emplace_back();
+    file.set_number(++file_count_);
+    file.set_begin(range.begin);
+    file.set_end(range.end);
+    return directory_.write_rows("", file);
+  }
+
  private:
   const client::RawClient& client_;
   Version version_;
@@ -76,7 +86,7 @@ Result<proto::BackupManifest> write_backup(const Database& database, const std::
   if (!system_page && system_page.error().code == ErrorCode::invalid_argument) {
     return make_error(ErrorCode::permission_denied, "a backup needs the admin role, to read outcomes and sessions");
   }
-  RETURN_IF_ERROR(system_page);
+  if (!system_page && system_page.error().code != ErrorCode::range_lost) return std::unexpected(system_page.error());
 
   proto::BackupManifest manifest;
   std::random_device random;
@@ -84,16 +94,31 @@ Result<proto::BackupManifest> write_backup(const Database& database, const std::
   manifest.set_cluster_id(cluster_id);
   manifest.set_version(*version);
   manifest.set_start_time_seconds(std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()));
+  for (const KeyRange& range : list_lost_ranges(topology)) {
+    proto::KeyRange& lost_range = *manifest.add_lost_ranges();
+    lost_range.set_begin(range.begin);
+    lost_range.set_end(range.end);
+  }
 
   const std::vector<KeyRange> ranges = split_key_space(topology);
   std::vector<std::vector<proto::BackupFile>> files_by_range(ranges.size());
   Transfer transfer(options, "copied", /*expected_bytes=*/0);
   BackupWriter writer(client, *version, directory, transfer);
-  RETURN_IF_ERROR(transfer.run_tasks(
-      ranges.size(), [&](std::size_t index) { return writer.copy_range(ranges[index], files_by_range[index]); }));
+  RETURN_IF_ERROR(transfer.run_tasks(ranges.size(), [&](std::size_t index) {
+    const KeyRange& range = ranges[index];
+    return find_lost_range(manifest, range) ? writer.skip_range(range, files_by_range[index])
+                                            : writer.copy_range(range, files_by_range[index]);
+  }));
   for (const auto& files : files_by_range) manifest.mutable_files()->Add(files.begin(), files.end());
   RETURN_IF_ERROR(directory.write_manifest(manifest));
   return manifest;
+}
+
+std::optional<KeyRange> find_lost_range(const proto::BackupManifest& manifest, const KeyRange& range) {
+  for (const proto::KeyRange& lost : manifest.lost_ranges()) {
+    if (lost.begin() < range.end && range.begin < lost.end()) return KeyRange{lost.begin(), lost.end()};
+  }
+  return std::nullopt;
 }
 
 TransferTotals get_manifest_totals(const proto::BackupManifest& manifest) {

@@ -3,16 +3,20 @@
 #include "backup/backup_directory.h"
 #include "backup/transfer.h"
 #include "common.pb.h"
+#include "common/keys.h"
 #include "tillerkv/database.h"
 
 namespace tillerkv {
 
 // Writes every user row and system row, at one version that includes all commits acknowledged before the call.
-// `topology` decides only how the work is divided, so it may be stale or empty. Needs the admin role.
+// `topology` decides how the work is divided, and which ranges are left out as lost. It may be stale or empty: a lost
+// range that it lacks fails the backup. Needs the admin role.
 Result<proto::BackupManifest> write_backup(const Database& database, const std::string& cluster_id,
                                            const proto::Topology& topology, const BackupDirectory& directory,
                                            const TransferOptions& options);
 
+// Returns the first of the ranges that the backup lacks which overlaps `range`.
+std::optional<KeyRange> find_lost_range(const proto::BackupManifest& manifest, const KeyRange& range);
 TransferTotals get_manifest_totals(const proto::BackupManifest& manifest);
 
 }  // namespace tillerkv

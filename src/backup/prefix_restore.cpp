@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "backup/backup.h"
 #include "client/raw_client.h"
 #include "common/bytes.h"
 #include "common/keys.h"
@@ -141,6 +142,11 @@ Result<PrefixRestorePlan> plan_prefix_restore(const Database& database, const st
   if (prefix.empty() || prefix >= kSystemKeyBegin || prefix.size() > kMaxKeyBytes) {
     return make_error(ErrorCode::invalid_argument, "prefix {} must have 1 to {} bytes and not start with byte 0xff",
                       quote_key(prefix), kMaxKeyBytes);
+  }
+  if (const std::optional<KeyRange> lost_range = find_lost_range(manifest, get_prefix_range(prefix))) {
+    return make_error(ErrorCode::invalid_argument,
+                      "prefix {} overlaps {}, which was lost before this backup; use an earlier backup",
+                      quote_key(prefix), quote_range(*lost_range));
   }
   Planner planner(database, prefix, options);
   RETURN_IF_ERROR(read_backup_rows(directory, manifest, prefix, std::bind_front(&Planner::add_backup_row, &planner)));

@@ -5,10 +5,15 @@
 
 namespace tillerkv::client {
 
-// The transaction did not take effect and never will.
-inline bool is_decided_rejection(ErrorCode code) {
+// The transaction did not take effect and never will, and another attempt may succeed.
+inline bool is_retryable_rejection(ErrorCode code) {
   return code == ErrorCode::conflict || code == ErrorCode::transaction_too_old || code == ErrorCode::aborted ||
          code == ErrorCode::future_version;
+}
+
+// The transaction did not take effect and never will.
+inline bool is_decided_rejection(ErrorCode code) {
+  return is_retryable_rejection(code) || code == ErrorCode::range_lost;
 }
 
 // Every further copy of the commit gets the same kind of answer, and running the transaction again is not safe.
@@ -30,7 +35,7 @@ inline bool is_request_error(ErrorCode code) {
 
 // Sets is_retryable for the error of an operation that has written nothing and cannot write.
 inline Error classify_unapplied_error(Error error) {
-  error.is_retryable = is_decided_rejection(error.code) || is_refusal(error.code);
+  error.is_retryable = is_retryable_rejection(error.code) || is_refusal(error.code);
   return error;
 }
 

@@ -52,4 +52,8 @@ inline std::string quote_key(std::string_view key) {
   return fmt::format("\"{}\"{}", escape_bytes(key.substr(0, kMaxBytes)), key.size() > kMaxBytes ? "..." : "");
 }
 
+inline std::string quote_range(const KeyRange& range) {
+  return fmt::format("[{}, {})", quote_key(range.begin), quote_key(range.end));
+}
+
 }  // namespace tillerkv

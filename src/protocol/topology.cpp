@@ -58,6 +58,14 @@ bool is_table_address(const proto::Topology& topology, const std::string& addres
          std::ranges::count(topology.servers(), address, &proto::Server::address) != 0;
 }
 
+std::vector<std::string> list_named_servers(const proto::Topology& topology, std::string_view name) {
+  std::vector<std::string> names;
+  for (const proto::Server& server : topology.servers()) {
+    if (server.name() == name || is_same_zone(server.zone(), name)) names.push_back(server.name());
+  }
+  return names;
+}
+
 std::string_view choose_log_source(const proto::Topology& topology, std::string_view server_name,
                                    std::string_view zone) {
   if (contains_name(topology.log_members(), server_name)) return server_name;
@@ -80,6 +88,10 @@ int find_shard_index(const proto::Topology& topology, std::string_view key) {
 
 std::string_view get_shard_end(const proto::Topology& topology, int shard_index) {
   return shard_index + 1 < topology.shards_size() ? topology.shards(shard_index + 1).begin() : kKeySpaceEnd;
+}
+
+KeyRange get_shard_range(const proto::Topology& topology, int shard_index) {
+  return {topology.shards(shard_index).begin(), std::string(get_shard_end(topology, shard_index))};
 }
 
 Result<void> validate_topology(const proto::Topology& topology) {

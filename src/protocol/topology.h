@@ -77,6 +77,8 @@ inline int get_quorum_size(const proto::Topology& topology) { return topology.lo
 const proto::Server* find_server(const proto::Topology& topology, std::string_view name);
 // Returns whether a table server of this cluster runs or has run at `address`.
 bool is_table_address(const proto::Topology& topology, const std::string& address);
+// Returns the names of the servers whose name or zone is `name`.
+std::vector<std::string> list_named_servers(const proto::Topology& topology, std::string_view name);
 // Returns the log member that a process in `zone` should follow, or an empty name for any. A member follows its own
 // log, and the other table servers are divided among the members in their zone, or among all if it has none.
 // `server_name` is empty for a node.
@@ -85,6 +87,7 @@ std::string_view choose_log_source(const proto::Topology& topology, std::string_
 // Returns the index of the shard that holds `key`.
 int find_shard_index(const proto::Topology& topology, std::string_view key);
 std::string_view get_shard_end(const proto::Topology& topology, int shard_index);
+KeyRange get_shard_range(const proto::Topology& topology, int shard_index);
 
 Result<void> validate_topology(const proto::Topology& topology);
 // Returns the topology of a new cluster: `log_member_count` servers hold the log, and three hold one shard. They are

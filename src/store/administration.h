@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/blocked_ranges.h"
 #include "common/restore_state.h"
 
 namespace tillerkv {
@@ -28,6 +29,9 @@ class Administration {
   virtual RestoreState get_restore_state() const = 0;
   // The store sets `first_version` of a complete state to the committed version.
   virtual Result<void> append_restore_state(const RestoreState& state) = 0;
+  // The ranges that the next batch must not write, by the newest state in the log. Requires a FencedLog. It is called
+  // for each batch.
+  virtual BlockedRangesPtr get_blocked_ranges() { return nullptr; }
   // Starts a command of the store's own tools, such as the removal of a server. Fails with `invalid_argument` if the
   // store does not know it.
   virtual Result<void> execute_command(std::string_view command) = 0;

@@ -24,6 +24,9 @@ export class AbortedError extends TillerKvError {}
 /** The version has not been committed. */
 export class FutureVersionError extends TillerKvError {}
 
+/** An operator has declared every replica of a key that is read or written lost. */
+export class RangeLostError extends TillerKvError {}
+
 /** No leader was elected within the timeout. */
 export class NoLeaderError extends TillerKvError {}
 
@@ -80,6 +83,7 @@ const CLASS_BY_CODE: Partial<Record<string, typeof TillerKvError>> = {
   transaction_too_old: TransactionTooOldError,
   aborted: AbortedError,
   future_version: FutureVersionError,
+  range_lost: RangeLostError,
   no_leader: NoLeaderError,
   overloaded: OverloadedError,
   out_of_space: OutOfSpaceError,

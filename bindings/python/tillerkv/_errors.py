@@ -39,6 +39,12 @@ class FutureVersionError(Error):
     code = "future_version"
 
 
+class RangeLostError(Error):
+    """An operator has declared every replica of a key that is read or written lost."""
+
+    code = "range_lost"
+
+
 class NoLeaderError(Error):
     """No leader was elected within the timeout."""
 

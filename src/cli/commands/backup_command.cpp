@@ -19,6 +19,7 @@ Result<ExitCode> run_backup(const TransferArguments& arguments, bool is_json) {
   auto manifest = write_backup(*database, state.cluster_id, state.topology, BackupDirectory(arguments.directory),
                                get_transfer_options(arguments));
   RETURN_IF_ERROR(manifest);
+  print_lost_ranges(*manifest);
   const TransferTotals totals = get_manifest_totals(*manifest);
   print_result(is_json, describe_transfer(*manifest, totals, start_time),
                fmt::format("wrote backup {:016x} at version {}: {} rows, {} bytes", manifest->backup_id(),

@@ -58,6 +58,7 @@ Result<ExitCode> run_restore(const RestoreArguments& arguments, bool is_json) {
   const BackupDirectory directory(arguments.transfer.directory);
   Result<proto::BackupManifest> manifest = directory.read_manifest();
   RETURN_IF_ERROR(manifest);
+  print_lost_ranges(*manifest);
   if (arguments.is_verification) {
     RETURN_IF_ERROR(verify_backup(directory, *manifest, options));
     const TransferTotals totals = get_manifest_totals(*manifest);

@@ -3,6 +3,8 @@
 #include <fmt/chrono.h>
 
 #include "cli/support/local_path.h"
+#include "cli/support/text.h"
+#include "common/keys.h"
 
 namespace tillerkv::cli {
 
@@ -21,11 +23,23 @@ TransferOptions get_transfer_options(const TransferArguments& arguments) {
           .report_progress = print_diagnostic};
 }
 
+void print_lost_ranges(const proto::BackupManifest& manifest) {
+  for (const proto::KeyRange& range : manifest.lost_ranges()) {
+    print_diagnostic(fmt::format("the backup lacks the rows in {}, which its cluster had lost",
+                                 quote_range({range.begin(), range.end()})));
+  }
+}
+
 Json describe_transfer(const proto::BackupManifest& manifest, const TransferTotals& totals, Instant start_time) {
+  Json lost_ranges = Json::array();
+  for (const proto::KeyRange& range : manifest.lost_ranges()) {
+    lost_ranges.push_back({{"begin", encode_text(range.begin())}, {"end", encode_text(range.end())}});
+  }
   return {{"backup_id", fmt::format("{:016x}", manifest.backup_id())},
           {"backup_cluster_id", manifest.cluster_id()},
           {"backup_version", manifest.version()},
           {"backup_time", fmt::format("{:%FT%TZ}", fmt::gmtime(manifest.start_time_seconds()))},
+          {"lost_ranges", lost_ranges},
           {"rows", totals.row_count},
           {"bytes", totals.byte_count},
           {"seconds", to_seconds(std::chrono::steady_clock::now() - start_time)}};

@@ -16,6 +16,7 @@ struct TransferArguments {
 
 void add_transfer_options(CLI::App& command, TransferArguments& arguments, const std::string& directory_description);
 TransferOptions get_transfer_options(const TransferArguments& arguments);
+void print_lost_ranges(const proto::BackupManifest& manifest);
 Json describe_transfer(const proto::BackupManifest& manifest, const TransferTotals& totals, Instant start_time);
 
 }  // namespace tillerkv::cli

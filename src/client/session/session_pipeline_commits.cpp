@@ -36,7 +36,7 @@ void SessionPipeline::submit_attempt(const CallPointer& call) {
   }
   // Whatever the function made of a failed read, it did not see the data that it asked for.
   if (const Error* error = attempt.read_error_.get()) {
-    return is_decided_rejection(error->code) ? retry_call(call, *error) : return_call(call, std::unexpected(*error));
+    return is_retryable_rejection(error->code) ? retry_call(call, *error) : return_call(call, std::unexpected(*error));
   }
 
   // An invalid call or an excessive size may result from outdated reads, so it too is reported only after their commit.
@@ -257,7 +257,7 @@ void SessionPipeline::reject_commits(PendingCommit& rejected) {
     return;
   }
   call->run.is_reserved = rejected.is_reserved;
-  if (!call->is_run || !is_rejection) return return_call(call, *rejected.result);
+  if (!call->is_run || !is_retryable_rejection(error.code)) return return_call(call, *rejected.result);
   if (rejected.has_mutations || (error.code != ErrorCode::conflict && error.code != ErrorCode::transaction_too_old)) {
     return retry_call(call, error, rejected.hot_key);
   }

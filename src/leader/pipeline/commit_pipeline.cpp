@@ -183,6 +183,7 @@ void CommitPipeline::form_batches() {
       execute_admin(pending.request, reply);
       replies.emplace_back(pending.origin, make_pending_reply(pending.request, reply));
     }
+    resolver_.set_blocked_ranges(administration_.get_blocked_ranges());
     end_expired_leases();
     const conflict::Work work_limit =
         index.get_total_work() + kMaxConflictStepsPerBatch * (options_.conflict_step_duration / 1ns);

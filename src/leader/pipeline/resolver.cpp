@@ -159,6 +159,12 @@ void Resolver::add_client_row(std::string_view client_id, const ClientCache::Ent
 
 std::optional<Resolver::MissingRows> Resolver::decide_request(const RequestView& request, LoadedOutcomes* loaded,
                                                               proto::CommitReply& reply) {
+  // This is a refusal and no rejection, because an earlier copy of the request may have committed.
+  if (const auto* blocked = blocked_ranges_ ? blocked_ranges_->find_overlap(kSystemKeyBegin, kKeySpaceEnd) : nullptr) {
+    set_error(reply, ErrorCode::unavailable, "commits need the stored outcomes and sessions, and {}",
+              blocked->rejection.message);
+    return std::nullopt;
+  }
   if (request.ownership != nullptr) {
     if (!leases_.is_loaded()) return MissingRows{.is_lease_table = true};
     if (is_lease_request(request.kind)) {
@@ -277,7 +283,7 @@ bool Resolver::decide_sequence(const RequestView& request, LoadedOutcomes* loade
   } else if (const std::string_view reason = find_abort_reason(request, record); !reason.empty()) {
     set_error(reply, ErrorCode::aborted, "sequence {} of client {} is aborted: {}", request.sequence,
               quote_key(request.client_id), reason);
-  } else if (check_reads(request, reply, &record)) {
+  } else if (check_writes(request, reply) && check_reads(request, reply, &record)) {
     reply.set_version(commit_mutations(request));
   }
   outcome.version = reply.version();
@@ -405,6 +411,19 @@ bool Resolver::check_read_group(const RequestView& request, const ReadGroup& gro
   set_error(reply, ErrorCode::conflict, "{} was written at version {}, after snapshot version {}", subject,
             conflict->version, snapshot_version);
   return false;
+}
+
+bool Resolver::check_writes(const RequestView& request, proto::CommitReply& reply) const {
+  if (!blocked_ranges_) return true;
+  const std::string stamped = request.has_versionstamp ? stamp_keys(request.mutations, assigned_version_ + 1) : "";
+  const BlockedRanges::Entry* blocked = nullptr;
+  visit_mutations(request.has_versionstamp ? stamped : request.mutations, [&](const Mutation& mutation) {
+    const bool is_range = mutation.type == MutationType::clear_range;
+    if (blocked || (is_range && mutation.key >= mutation.operand)) return;
+    blocked = blocked_ranges_->find_overlap(mutation.key, is_range ? mutation.operand : "");
+  });
+  if (blocked) encode_error(blocked->rejection, *reply.mutable_error());
+  return blocked == nullptr;
 }
 
 Version Resolver::commit_mutations(const RequestView& request) {

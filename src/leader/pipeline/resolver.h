@@ -8,6 +8,7 @@
 #include <string>
 
 #include "client.pb.h"
+#include "common/blocked_ranges.h"
 #include "common/version_timeline.h"
 #include "leader/conflict/conflict_index.h"
 #include "leader/leader_options.h"
@@ -78,6 +79,8 @@ class Resolver {
   void advance_version(Version version) { assigned_version_ = std::max(assigned_version_, version + 1); }
   // Adds `mutations`, which set either user rows or system rows, to the open batch.
   void restore_rows(std::string_view mutations);
+  // Commits that write to `ranges` are rejected from now on. If those include system rows, every request is refused.
+  void set_blocked_ranges(BlockedRangesPtr ranges) { blocked_ranges_ = std::move(ranges); }
   // See proto::RestoreState.
   void set_session_sequence_floor(std::uint64_t sequence) { session_sequence_floor_ = sequence; }
 
@@ -121,6 +124,8 @@ class Resolver {
   void record_owner_change(std::string_view client_id, std::uint64_t old_lease_id, const ClientRecord& record);
 
   bool check_read_group(const RequestView& request, const ReadGroup& group, proto::CommitReply& reply) const;
+  // Sets the error of `reply` and returns false if `request`, as the next commit, would write to a blocked range.
+  bool check_writes(const RequestView& request, proto::CommitReply& reply) const;
   void write_client_row(std::string_view client_id, std::string_view row);
   void acknowledge_outcomes(const RequestView& request, ClientRecord& record, proto::CommitReply& reply);
   Version commit_mutations(const RequestView& request);
@@ -139,6 +144,7 @@ class Resolver {
   Version assigned_version_;
   Version last_write_version_;  // No sealed batch above it has an entry.
   std::uint64_t session_sequence_floor_ = 0;
+  BlockedRangesPtr blocked_ranges_;
   std::deque<UncommittedRows> uncommitted_rows_;
   std::deque<VersionInterval> rolled_back_versions_;  // Ascending by `last`.
   EntryWriter entries_;

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "protocol/join_refusal.h"
+#include "protocol/lost_ranges.h"
 #include "protocol/restore_state.h"
 #include "protocol/sequences.h"
 
@@ -39,6 +40,15 @@ Result<void> TableAdministration::append_restore_state(const RestoreState& state
   restore.set_backup_version(state.backup_version);
   restore.set_session_sequence_floor(state.session_sequence_floor);
   return execute_request(request);
+}
+
+BlockedRangesPtr TableAdministration::get_blocked_ranges() {
+  if (const TopologyPtr& topology = lease_.get_log()->get_writer().get_topology();
+      topology != blocked_ranges_topology_) {
+    blocked_ranges_topology_ = topology;
+    blocked_ranges_ = create_blocked_ranges(*topology);
+  }
+  return blocked_ranges_;
 }
 
 Result<void> TableAdministration::execute_command(std::string_view command) {

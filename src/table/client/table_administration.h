@@ -15,6 +15,7 @@ class TableAdministration : public Administration {
 
   RestoreState get_restore_state() const override;
   Result<void> append_restore_state(const RestoreState& state) override;
+  BlockedRangesPtr get_blocked_ranges() override;
   Result<void> execute_command(std::string_view command) override;
   StoreStatus get_status() const override;
 
@@ -26,6 +27,8 @@ class TableAdministration : public Administration {
   const ReplicaDiscovery& discovery_;
   const QuorumLease& lease_;
   const TableRowReader& rows_;
+  TopologyPtr blocked_ranges_topology_;
+  BlockedRangesPtr blocked_ranges_;
 };
 
 }  // namespace tillerkv

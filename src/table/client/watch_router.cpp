@@ -1,5 +1,7 @@
 #include "table/client/watch_router.h"
 
+#include "protocol/lost_ranges.h"
+
 namespace tillerkv {
 namespace {
 
@@ -30,6 +32,8 @@ Result<std::uint64_t> WatchRouter::add_watch(const KeyRange& range, Callback cal
   std::vector<Replica*> parts;
   const int end_index = first_index + static_cast<int>(count_registrations(range));
   for (int index = first_index; index < end_index; ++index) {
+    if (topology->shards(index).is_lost())
+      return std::unexpected(make_lost_range_error(get_shard_range(*topology, index)));
     parts.push_back(pool_.select_replica(topology->shards(index)));
     if (!parts.back()) return make_error(ErrorCode::unavailable, "no replica of shard {} has an address", index);
   }

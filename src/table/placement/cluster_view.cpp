@@ -62,8 +62,8 @@ std::vector<ShardUsage> ClusterView::compute_shard_usage() const {
         usage.load_split_key = report->load_split_key();
       }
     }
+    usage.is_known = !sizes.empty() || topology->shards(index).is_lost();
     if (sizes.empty()) continue;
-    usage.is_known = true;
     usage.size_bytes = compute_median(sizes);
     usage.peak_size_bytes = compute_median(peak_sizes);
     usage.load /= sizes.size();

@@ -47,7 +47,7 @@ struct ServerView {
 };
 
 struct ShardUsage {
-  bool is_known = false;  // Some replica holds the whole shard and has measured it.
+  bool is_known = false;  // Some replica holds the whole shard and has measured it, or the shard is lost.
   // The median of the replicas, whose sizes differ by what their compactions have not yet removed.
   std::uint64_t size_bytes = 0;
   // The same for their recent maxima. It follows growth at once, but not the cycles of overwrites and compactions.
@@ -75,6 +75,7 @@ struct ClusterView {
   std::vector<Duration> shard_ages;
   // No log replica is known to have discarded a record after this one.
   std::uint64_t trim_index = 0;
+  std::uint64_t unix_time_ms = 0;
 
   // Returns a disconnected server for an unknown `name`.
   const ServerView& get_server(std::string_view name) const;

@@ -12,6 +12,7 @@ constexpr int kMinFlushedCopies = 2;
 
 std::uint64_t compute_safe_index(const ClusterView& view, int shard_index, bool counts_outgoing = true) {
   const proto::Shard& shard = view.topology->shards(shard_index);
+  if (shard.is_lost()) return std::numeric_limits<std::uint64_t>::max();
   std::vector<std::uint64_t> flushed_indexes;
   for (const std::string& name : shard.replicas()) {
     const bool is_durable =
@@ -43,7 +44,9 @@ std::uint64_t plan_trim_index(const ClusterView& view, std::uint64_t retention_i
 
 std::uint64_t plan_full_log_trim_index(const ClusterView& view) {
   const auto is_absent = [&](const std::string& name) {
-    return view.is_dead(name) && !view.get_server(name).is_connected;
+    // Maintenance does not keep a log that prevents commits.
+    const ServerView& server = view.get_server(name);
+    return server.outage_duration >= view.options.dead_server_timeout && !server.is_connected;
   };
   std::uint64_t retention_index = std::numeric_limits<std::uint64_t>::max();
   for (int index = 0; index < view.topology->shards_size(); ++index) {

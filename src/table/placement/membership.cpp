@@ -6,6 +6,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "table/placement/lost_shards.h"
 #include "table/placement/name_list.h"
 #include "table/placement/shard_placement.h"
 
@@ -173,12 +174,22 @@ Result<void> plan_drain(const ClusterView& view, const std::string& name, proto:
   return {};
 }
 
+Result<void> plan_forced_drain(const ClusterView& view, const std::string& name, proto::Topology& next) {
+  const Result<std::vector<int>> shard_indexes = list_shards_without_copy(view, name);
+  RETURN_IF_ERROR(shard_indexes);
+  if (shard_indexes->empty()) RETURN_IF_ERROR(plan_drain(view, name, next));
+  if (find_server(next, name)) declare_disk_lost(name, *shard_indexes, next);
+  return {};
+}
+
 Result<void> plan_drain_cancellation(const ClusterView& view, const std::string& name, proto::Topology& next) {
   if (!find_server(next, name)) return reject_unknown_server(view, name);
   if (!view.is_draining(name)) return {};
   count_probe("drain_canceled");
   LOG_INFO("canceling the drain of table server {}", name);
-  std::ranges::find(*next.mutable_servers(), name, &proto::Server::name)->set_is_draining(false);
+  proto::Server& server = *std::ranges::find(*next.mutable_servers(), name, &proto::Server::name);
+  server.set_is_draining(false);
+  server.set_is_disk_lost(false);
   // A server that is down may need its replacements, whether it drains or not.
   if (view.is_down(name)) return {};
   cancel_moves_from(view, name, next);
@@ -314,6 +325,10 @@ Result<void> plan_admin_request(const ClusterView& view, const proto::AdminReque
   if (request.operation_case() == proto::AdminRequest::kCancelDrain) {
     RETURN_IF_ERROR(advance_admin_sequence(request, request.cancel_drain(), next));
     return plan_drain_cancellation(view, request.cancel_drain(), next);
+  }
+  if (request.operation_case() == proto::AdminRequest::kForceDrain) {
+    RETURN_IF_ERROR(advance_admin_sequence(request, request.force_drain(), next));
+    return plan_forced_drain(view, request.force_drain(), next);
   }
   if (request.has_replace_log()) {
     RETURN_IF_ERROR(advance_admin_sequence(request, request.replace_log().old_name(), next));

@@ -158,8 +158,10 @@ class Balancer {
     for (std::size_t count = 0; count < targets_.size() && sample_count < kSampledTargetCount; ++count) {
       if (++target_index_ >= targets_.size()) target_index_ = 0;
       const Server& target = *targets_[target_index_];
+      if (target.domain == domain && shard_indexes.empty()) continue;
       const Imbalance imbalance = compute_imbalance(source, target);
       if (imbalance.difference.size <= imbalance.tolerance && !imbalance.is_overloaded) continue;
+      if (target.weight.size > imbalance.mean.size && target.weight.load >= imbalance.mean.load) continue;
       if (!shards) shards = list_movable_shards(source);
       if (shards->empty()) break;
       if (std::exchange(domain, target.domain) != target.domain)

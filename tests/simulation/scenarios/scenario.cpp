@@ -94,6 +94,16 @@ proto::NodeStatus Scenario::get_node_status(const Machine& node) {
   return require_value(wait_for(send_request(node, std::move(request)))).node_status();
 }
 
+Result<void> Scenario::execute_admin(const proto::AdminRequest& request) {
+  for (const Duration deadline = get_time() + 10s;; run_for(100ms)) {
+    const Promise<void> promise;
+    get_monitor().send_admin_request(get_leader(), request,
+                                     [promise](Result<void> result) { promise.set_result(std::move(result)); });
+    Result<void> result = wait_for(promise.get_future());
+    if (result || result.error().code != ErrorCode::overloaded || get_time() >= deadline) return result;
+  }
+}
+
 void Scenario::start_log_replacement(const Machine& old_table, const Machine& new_table) {
   proto::AdminRequest request;
   request.mutable_replace_log()->set_old_name(old_table.name);

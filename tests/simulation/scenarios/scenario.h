@@ -70,6 +70,8 @@ class Scenario : public testing::Test {
   Future<proto::Message> request_confirmation(const Machine& node);
   void expect_no_older_confirmation(Future<proto::Message> confirmation, Version acknowledged_version);
   proto::NodeStatus get_node_status(const Machine& node);
+  // Sends `request` to the leader, and repeats it while the reply is `overloaded`.
+  Result<void> execute_admin(const proto::AdminRequest& request);
   // Asks the leader to move the log from `old_table` to `new_table`, and expects a success when the reply arrives.
   void start_log_replacement(const Machine& old_table, const Machine& new_table);
   // The same, and returns when `old_table` is no longer a log member.

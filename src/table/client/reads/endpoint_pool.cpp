@@ -108,7 +108,8 @@ bool EndpointPool::contains_all_replicas(std::size_t group_index, std::span<Shar
 
 bool EndpointPool::reaches_all_shards() const {
   return std::ranges::all_of(groups_, [](const Group& group) {
-    return std::ranges::any_of(std::span(group.endpoints).first(group.replica_count), &ShardEndpoint::is_open);
+    return group.replica_count == 0 ||
+           std::ranges::any_of(std::span(group.endpoints).first(group.replica_count), &ShardEndpoint::is_open);
   });
 }
 

@@ -6,6 +6,7 @@
 #include <queue>
 
 #include "common/test_hooks.h"
+#include "protocol/lost_ranges.h"
 #include "table/client/reads/endpoint_pool.h"
 #include "table/client/reads/pin_relay.h"
 #include "table/client/reads/split_read.h"
@@ -296,6 +297,7 @@ class ReadRouter::Implementation {
       if (reply.is_revoked()) read->revocation = std::make_unique<Error>(error);
       if (read->revocation) error = *read->revocation;
       if (!route_read(*read, now)) return;
+      if (pool_.get_replica_count(read->group_index) == 0) return check_read(*read, now);
       if (pool_.contains_all_replicas(read->group_index, read->without_version)) return fail_read(*read, error);
       if (!is_expired_or_revoked(*read)) return replace_attempt(*read, source, now);
     }
@@ -362,6 +364,9 @@ class ReadRouter::Implementation {
                                     read.refusal ? read.refusal->message : ""));
     }
     if (!route_read(read, now)) return;
+    if (const int index = pool_.refresh_routes()->get_groups()[read.group_index].lost_shard_index; index >= 0) {
+      return fail_read(read, make_lost_range_error(get_shard_range(*directory_.get_topology(), index)));
+    }
     if (!read.awaited.empty()) {
       // Every replica delays a version that is not known to exist.
       if (is_version_committed(read)) read.awaited.back()->start_backoff(now);

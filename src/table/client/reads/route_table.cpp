@@ -9,8 +9,10 @@ namespace tillerkv {
 
 RouteTable::RouteTable(const proto::Topology& topology) {
   std::map<Group, std::size_t> group_indexes;
-  for (const proto::Shard& shard : topology.shards()) {
+  for (int index = 0; index < topology.shards_size(); ++index) {
+    const proto::Shard& shard = topology.shards(index);
     Group group{{shard.replicas().begin(), shard.replicas().end()}, {shard.incoming().begin(), shard.incoming().end()}};
+    if (shard.is_lost()) group.lost_shard_index = index;
     std::ranges::sort(group.replicas);
     const auto [entry, is_new] = group_indexes.emplace(group, groups_.size());
     if (is_new) groups_.push_back(std::move(group));
@@ -18,6 +20,7 @@ RouteTable::RouteTable(const proto::Topology& topology) {
       segments_.push_back({shard.begin(), entry->second});
     }
   }
+  default_group_index_ = (std::ranges::find(groups_, -1, &Group::lost_shard_index) - groups_.begin()) % groups_.size();
 }
 
 RouteTable::RouteTable(const google::protobuf::RepeatedPtrField<std::string>& split_keys)
@@ -51,7 +54,7 @@ std::optional<std::size_t> RouteTable::find_single_group(const proto::ReadReques
     const RangeRoute route = route_range(range);
     if (route.boundary || !is_same_group(route.group_index)) return std::nullopt;
   }
-  return group_index.value_or(0);
+  return group_index.value_or(default_group_index_);
 }
 
 }  // namespace tillerkv

@@ -15,6 +15,7 @@ class RouteTable {
   struct Group {
     std::vector<std::string> replicas;  // Sorted.
     std::vector<std::string> incoming;
+    int lost_shard_index = -1;  // Each lost shard is a group without servers.
 
     auto operator<=>(const Group&) const = default;
   };
@@ -45,6 +46,7 @@ class RouteTable {
 
   std::vector<Group> groups_;
   std::vector<Segment> segments_;
+  std::size_t default_group_index_ = 0;  // For a request without keys.
 };
 
 }  // namespace tillerkv

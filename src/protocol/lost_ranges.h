@@ -1,0 +1,19 @@
+// The key ranges of the shards with Shard.is_lost.
+#pragma once
+
+#include <vector>
+
+#include "common/blocked_ranges.h"
+#include "protocol/topology.h"
+
+namespace tillerkv {
+
+// Ascending, with adjacent ones merged.
+std::vector<KeyRange> list_lost_ranges(const proto::Topology& topology);
+
+// Returns the `range_lost` error for a read or a write in `range`.
+Error make_lost_range_error(const KeyRange& range);
+
+BlockedRangesPtr create_blocked_ranges(const proto::Topology& topology);
+
+}  // namespace tillerkv

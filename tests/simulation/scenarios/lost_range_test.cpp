@@ -1,0 +1,182 @@
+#include "common/test_hooks.h"
+#include "protocol/lost_ranges.h"
+#include "tests/simulation/scenarios/scenario.h"
+
+namespace tillerkv::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+class LostRangeTest : public Scenario {
+ protected:
+  static constexpr int kRowCount = 200;
+
+  static std::string format_key(int index) { return fmt::format("row/{:03}", index); }
+
+  void SetUp() override {
+    ClusterOptions options = get_default_options();
+    options.table_count = 9;
+    options.table.shard.version_retention = 500ms;
+    options.table.shard.pin_duration = 1s;
+    options.table.log.cache_bytes = 1;
+    options.node.store.management.min_split_bytes = 500;
+    options.node.store.management.shards_per_server = 3;
+    options.node.store.management.dead_server_timeout = 5s;
+    start_cluster(options, /*has_workload=*/false);
+    skip_final_checks();
+    database_ = connect_client(get_follower());
+    for (int index = 0; index < kRowCount; ++index)
+      require_value(wait_for(set_value(*database_, format_key(index), value_)));
+    run_for(20s);
+    ASSERT_GE(get_topology().shards_size(), 6);
+  }
+
+  const proto::Topology& get_topology() { return get_monitor().get_topology(); }
+
+  // Moves the log off the replicas of the shard that holds `key`, and kills them.
+  void kill_replicas(std::string_view key) {
+    const proto::Shard shard = get_topology().shards(find_shard_index(get_topology(), key));
+    for (const std::string& name : shard.replicas()) {
+      replicas_.push_back(get_cluster().find_machine(name));
+      if (!contains_name(get_topology().log_members(), name)) continue;
+      replace_log_member(*replicas_.back(),
+                         *std::ranges::find_if(get_cluster().get_tables(), [&](const Machine& table) {
+                           return !is_log_assigned(get_topology(), table.name) && !is_shard_assigned(shard, table.name);
+                         }));
+      run_for(500ms);
+    }
+    for (Machine* table : replicas_) get_cluster().kill_process(*table);
+    run_for(3s);
+  }
+
+  void drain_table(const Machine& table, bool is_forced) {
+    proto::AdminRequest request;
+    is_forced ? request.set_force_drain(table.name) : request.set_drain_server(table.name);
+    require_value(execute_admin(request));
+  }
+
+  void declare_replicas_lost() {
+    for (const Machine* table : replicas_) drain_table(*table, /*is_forced=*/true);
+    wait_until([&] { return !list_lost_ranges(get_topology()).empty(); });
+    run_for(200ms);
+  }
+
+  bool is_lost(std::string_view key) { return get_topology().shards(find_shard_index(get_topology(), key)).is_lost(); }
+
+  Result<std::optional<std::string>> read_value(std::string_view key) {
+    return wait_for(require_value(wait_for(database_->snapshot())).get(key));
+  }
+
+  Result<Version> commit_with_id(std::string_view key, std::uint64_t sequence) {
+    const Transaction transaction = database_->begin(2s);
+    require_value(transaction.set(key, value_));
+    return wait_for(transaction.commit({"caller", sequence}));
+  }
+
+  void expect_other_rows() {
+    for (int index = 0; index < kRowCount; ++index) {
+      const auto value = read_value(format_key(index));
+      ASSERT_EQ(get_result_name(value), is_lost(format_key(index)) ? "range_lost" : "success");
+      if (value) EXPECT_EQ(*value, value_);
+    }
+  }
+
+  const std::string value_ = std::string(100, 'x');
+  std::optional<Database> database_;
+  std::vector<Machine*> replicas_;
+};
+
+TEST_F(LostRangeTest, NeitherTimeoutNorPartialDeclarationLosesShard) {
+  kill_replicas(format_key(0));
+  drain_table(*replicas_[0], /*is_forced=*/true);
+  drain_table(*replicas_[1], /*is_forced=*/true);
+  run_for(20s);
+  get_cluster().start_process(*replicas_[2]);
+  run_for(2s);
+  // A working copy outweighs the declaration.
+  drain_table(*replicas_[2], /*is_forced=*/true);
+  wait_until([&] { return get_topology().retired_names_size() == 3; }, 30s);
+  EXPECT_EQ(probe_counts["shard_lost"], 0);
+  expect_other_rows();
+}
+
+TEST_F(LostRangeTest, WriteIsStoredRejectionAndEarlierCommitKeepsItsOutcome) {
+  const std::string key = format_key(0);
+  kill_replicas(key);
+  const Version version = require_value(commit_with_id(key, 1));
+  declare_replicas_lost();
+
+  const Result<Version> rejection = commit_with_id(key, 2);
+  ASSERT_EQ(get_result_name(rejection), "range_lost");
+  EXPECT_THAT(rejection.error().message, HasSubstr(quote_range(list_lost_ranges(get_topology()).front())));
+  get_cluster().kill_process(get_leader());
+  EXPECT_EQ(require_value(commit_with_id(key, 1)), version);
+  EXPECT_EQ(get_result_name(commit_with_id(key, 2)), "range_lost");
+  EXPECT_EQ(get_result_name(commit_with_id(format_key(kRowCount - 1), 2)), "sequence_reused");
+  EXPECT_FALSE(require_value(wait_for(database_->get_outcome("caller", 2))).is_committed);
+  EXPECT_EQ(get_result_name(commit_with_id(key, 3)), "range_lost");
+  expect_other_rows();
+}
+
+TEST_F(LostRangeTest, RunRejectsEveryKindOfWriteWholeAndWithoutRetry) {
+  kill_replicas(format_key(100));
+  declare_replicas_lost();
+  const KeyRange range = list_lost_ranges(get_topology()).front();
+  const std::vector<std::function<Result<void>(Transaction&)>> writes{
+      [&](Transaction& transaction) { return transaction.add(range.begin, 1); },
+      [&](Transaction& transaction) { return transaction.clear(range.begin); },
+      [&](Transaction& transaction) { return transaction.clear_range("", "z"); },
+      [&](Transaction& transaction) {
+        return transaction.set_versionstamped_key(range.begin + "12345678", range.begin.size(), "");
+      }};
+  for (const auto& write : writes) {
+    int attempt_count = 0;
+    const Result<void> result = wait_for(database_->run([&](Transaction& transaction) -> Future<void> {
+      ++attempt_count;
+      require_value(transaction.set("witness", ""));
+      co_return write(transaction);
+    }));
+    ASSERT_EQ(get_result_name(result), "range_lost");
+    EXPECT_FALSE(result.error().is_retryable);
+    EXPECT_EQ(attempt_count, 1);
+  }
+  EXPECT_EQ(get_value(*database_, "witness"), std::nullopt);
+  const Transaction transaction = database_->begin(2s);
+  require_value(transaction.clear_range("", range.begin));
+  require_value(transaction.set(range.end, value_));
+  EXPECT_TRUE(is_success(wait_for(transaction.commit())));
+}
+
+TEST_F(LostRangeTest, ErasedServersRetireAndRestOfClusterDrainsAndTrims) {
+  kill_replicas(format_key(0));
+  for (Machine* table : replicas_) {
+    get_cluster().replace_disk(*table, {});
+    get_cluster().start_process(*table);
+  }
+  run_for(3s);
+  declare_replicas_lost();
+  wait_until([&] { return get_topology().retired_names_size() == 3; }, 30s);
+  const std::uint64_t commit_index = get_monitor().get_commit_index();
+  drain_table(*get_cluster().find_machine(get_topology().servers(0).name()), /*is_forced=*/false);
+  wait_until([&] { return get_topology().retired_names_size() == 4; }, 30s);
+  const Machine& member = *get_cluster().find_machine(get_topology().log_members(0));
+  wait_until([&] { return get_monitor().get_log_status(member).base_index() > commit_index; });
+  expect_other_rows();
+}
+
+TEST_F(LostRangeTest, LostSystemRowsStopCommitsWithoutRejectingEarlierOne) {
+  require_value(commit_with_id(format_key(0), 1));
+  kill_replicas(kSystemRowPrefix);
+  declare_replicas_lost();
+  ASSERT_FALSE(is_lost(format_key(0)));
+  for (const std::uint64_t sequence : {1, 2}) {
+    const Result<Version> result = commit_with_id(format_key(0), sequence);
+    ASSERT_EQ(get_result_name(result), "unknown_outcome");
+    EXPECT_THAT(result.error().message, HasSubstr("are lost"));
+  }
+  EXPECT_FALSE(wait_for(set_value(*database_, format_key(0), "other")));
+  expect_other_rows();
+}
+
+}  // namespace
+}  // namespace tillerkv::simulation
