@@ -41,7 +41,9 @@ void OperationList::append_operation(const Operation& operation) {
 }
 
 std::vector<Operation> OperationList::parse_operations() const {
+  constexpr std::size_t kTypicalOperationCount = 8;
   std::vector<Operation> operations;
+  operations.reserve(kTypicalOperationCount);
   for (Decoder decoder(bytes); !decoder.is_at_end();) {
     Operation& operation = operations.emplace_back();
     operation.kind = decoder.decode_enumerator(OperationKind::set_min);

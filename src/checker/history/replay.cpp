@@ -15,8 +15,8 @@ constexpr std::uint64_t kMaxVersion = std::numeric_limits<std::uint64_t>::max();
 // Finding the writer of an unexpected value scans the history, so it is done for the first mismatches only.
 constexpr std::size_t kMaxWriterSearches = 8;
 // A long history is checked in concurrent slices. Each has its own model, and repeats the writes of the earlier ones.
-constexpr std::size_t kMinStepsPerSlice = 100'000;
-constexpr std::size_t kMaxSliceCount = 6;
+constexpr std::size_t kMinCommitsPerSlice = 50'000;
+constexpr std::size_t kMaxSliceCount = 8;
 
 std::string describe_mismatch(const Mismatch& mismatch) {
   const auto describe_value = [&](const std::optional<std::string>& value) -> std::string {
@@ -229,12 +229,20 @@ void check_reads(const History& history, const Decisions& decisions, const std::
   for (const ReadOnlyPosition& position : positions) steps.push_back({position, false});
   std::ranges::sort(steps, {}, [](const Step& step) { return std::pair(step.position.version, !step.is_snapshot); });
 
-  const std::size_t slice_count = std::clamp<std::size_t>(steps.size() / kMinStepsPerSlice, 1, kMaxSliceCount);
+  const std::size_t slice_count =
+      std::clamp<std::size_t>(decisions.commits.size() / kMinCommitsPerSlice, 1, kMaxSliceCount);
+  // Steps without a version cost little, so the slices have equal numbers of commits.
+  const auto get_first_step = [&](std::size_t index) -> std::size_t {
+    if (index == slice_count) return steps.size();
+    if (index == 0) return 0;
+    const std::uint64_t version = decisions.commits[decisions.commits.size() * index / slice_count].version;
+    return std::ranges::lower_bound(steps, version, {}, [](const Step& step) { return step.position.version; }) -
+           steps.begin();
+  };
   std::vector<std::future<Report>> slices(slice_count);
   for (std::size_t index = 0; index < slice_count; ++index) {
     slices[index] = std::async(index == 0 ? std::launch::deferred : std::launch::async, [&, index] {
-      return check_slice(history, decisions, steps, steps.size() * index / slice_count,
-                         steps.size() * (index + 1) / slice_count);
+      return check_slice(history, decisions, steps, get_first_step(index), get_first_step(index + 1));
     });
   }
   for (std::future<Report>& slice : slices) {

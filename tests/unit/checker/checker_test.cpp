@@ -608,7 +608,7 @@ TEST_P(UncertainKeyTest, AcceptsLimitedScanWithOrWithoutUncertainRow) {
 
 INSTANTIATE_TEST_SUITE_P(Keys, UncertainKeyTest, testing::Values("b", "c"));
 
-// Each odd commit misses a conflict. The history is long enough for three slices.
+// Each odd commit misses a conflict. The history is long enough for several slices.
 TEST_F(CheckerTest, ChecksEachCommitOfLongHistoryOnce) {
   constexpr std::uint64_t kLastVersion = 300'006;
   add_commit(0, 2, {make_set("a", "2")});
