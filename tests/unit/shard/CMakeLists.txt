@@ -1,1 +1,2 @@
 tillerkv_add_test(shard tillerkv_shard tillerkv_test_support)
+tillerkv_shard_test(shard 8)
