@@ -9,6 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include "tillerkv/owner_lease.h"
+#include "tillerkv/stream.h"
 #include "tillerkv/transaction.h"
 
 namespace tillerkv {
@@ -53,8 +55,19 @@ struct SessionOptions {
   // The number of commits that a cached session may have pending: 1 to kMaxPipelineDepth. Its rate is at most this
   // number divided by the commit latency.
   std::size_t pipeline_depth = 16;
-  // Bounds open_session.
+  // Bounds open_session, or all of open_sessions.
   Timeout timeout = kDefaultTimeout;
+  // Claims the client ID for this lease of the same Database. Fails with session_owned if another live lease owns the
+  // ID, and with lease_ended.
+  detail::OptionMember<std::optional<OwnerLease>> lease = {};
+  // The claim also succeeds if the live lease with this ID is the owner.
+  std::uint64_t expected_owner = 0;
+};
+
+// One session of Database::open_sessions.
+struct SessionRequest {
+  std::string client_id;
+  std::vector<CacheRange> cache_ranges = {};  // In addition to those of the SessionOptions.
 };
 
 struct SnapshotOptions {
@@ -81,7 +94,8 @@ struct ClientStatistics {
   std::uint64_t connection_count = 0;
 };
 
-// One generation of a client ID. Its commits fail with session_fenced once a newer session has been opened.
+// One generation of a client ID. Its commits fail with session_fenced once a newer session has been opened, or its
+// owner lease has ended.
 // A thread-safe handle. Commits may be concurrent: they take effect in the order of their submission, or are aborted.
 // Destroying its last copy and its transactions closes it in the background.
 //
@@ -102,6 +116,7 @@ class Session : public TransactionSource<Session> {
 
   const std::string& get_client_id() const;
   std::uint64_t get_generation() const;
+  bool has_cache_ranges() const;
   // The highest sequence that the client ID had committed when the session opened, or that this session has committed
   // since; 0 if none.
   std::uint64_t get_last_committed_sequence() const;
@@ -111,7 +126,8 @@ class Session : public TransactionSource<Session> {
   Future<void> wait_until_fenced(const WatchOptions& options = {}) const;
 
   // Makes further calls fail with ErrorCode::closed, waits for the earlier ones, acknowledges the outcomes that the
-  // session has delivered, and frees its cache. After a timeout that continues in the background.
+  // session has delivered, frees its cache, and releases the client ID from a live owner lease. After a timeout that
+  // continues in the background.
   Future<void> close(Timeout timeout = kDefaultTimeout) const;
 
  private:
@@ -119,6 +135,21 @@ class Session : public TransactionSource<Session> {
   Transaction create_transaction(const BeginOptions& options, bool is_run) const;
 
   std::shared_ptr<client::SessionState> state_;
+};
+
+struct SessionResult {
+  std::string client_id;
+  Result<Session> session;
+};
+
+struct SessionEvent {
+  enum class Kind : std::uint8_t {
+    fenced,
+    written,  // Another client may have written to the loaded cache_ranges. The cache includes that write.
+  };
+
+  Session session;
+  Kind kind;
 };
 
 // A thread-safe handle to a client; copies share it. Destroying the last copy closes the client: transactions,
@@ -148,6 +179,27 @@ class Database : public TransactionSource<Database> {
     return open_session(client_id, SessionOptions{.timeout = timeout});
   }
 
+  // Opens many sessions with the capacity that commits and open_session leave, and yields one result for each, as they
+  // finish. Closing the stream starts no further opening, and closes the sessions that have not been read.
+  Stream<SessionResult> open_sessions(std::vector<SessionRequest> requests, const SessionOptions& options = {}) const;
+  // Yields the events of all open sessions, also those from before the call. Each goes to only one stream, and unread
+  // ones of the same kind and session coalesce.
+  Stream<SessionEvent> read_session_events() const;
+
+  // Ends an older lease with the same `name`. After an error it may have done so.
+  Future<OwnerLease> open_lease(std::string_view name, const LeaseOptions& options = {}) const;
+  // Ends the lease, if it is live.
+  Future<void> revoke_lease(std::uint64_t lease_id, Timeout timeout = kDefaultTimeout) const;
+  // Each of the next four reads at one version, which includes everything that was acknowledged before the call.
+  // Yields the live leases, and the ended ones that still own sessions, by ascending ID.
+  Future<std::vector<LeaseRecord>> list_leases(Timeout timeout = kDefaultTimeout) const;
+  // Yields the records of list_leases, and then one for each later opening and end of a lease.
+  Stream<LeaseRecord> watch_leases() const;
+  // Yields nothing unless a live lease owns `client_id`.
+  Future<std::optional<LeaseRecord>> get_owner(std::string_view client_id, Timeout timeout = kDefaultTimeout) const;
+  // Yields the client IDs that the live or ended lease owns, in ascending order.
+  Future<std::vector<std::string>> list_sessions(std::uint64_t lease_id, const ListSessionsOptions& options = {}) const;
+
   // Runs `task` later on the client's thread, where calls need no cross-thread hop. Drops it if the client is closed.
   void post(std::move_only_function<void()> task) const;
   // Completes on the client's thread after `delay`.
@@ -157,9 +209,10 @@ class Database : public TransactionSource<Database> {
   // Makes further calls of `run` and `commit` fail with ErrorCode::closed. Completes once the earlier ones have ended
   // or exceeded their own timeouts, or after `timeout`.
   Future<void> finish_calls(Timeout timeout = Timeout::max()) const;
-  // Does finish_calls(timeout), and closes the sessions, for at most 1 s more. Then ends every remaining operation with
-  // ErrorCode::closed, or unknown_outcome for a commit that may take effect, and releases the client's threads and
-  // descriptors. On the client's thread it returns at once, and all this follows the current callback.
+  // Does finish_calls(timeout), then closes the sessions without releasing them and ends the owner leases, for at
+  // most 1.5 s more. Then ends every remaining operation with ErrorCode::closed, or unknown_outcome for a commit that
+  // may take effect, and releases the client's threads and descriptors. On the client's thread it returns at once, and
+  // all this follows the current callback.
   void close(Timeout timeout = Timeout::max()) const;
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/client_factory.h"
+#include "client/session/session_services.h"
 
 namespace tillerkv {
 namespace client {
@@ -40,6 +41,7 @@ std::shared_ptr<ClientCore> ClientCore::create_core(EventLoop& loop, std::unique
   core->client_ids_.emplace(loop);
   core->sessions_.emplace(loop, core, *core->dispatcher_, *core->delays_);
   core->hot_keys_.emplace(loop, *core->delays_);
+  core->session_services_ = std::make_shared<SessionServices>(core);
   return core;
 }
 
@@ -101,6 +103,7 @@ void ClientCore::close() {
     is_accepting_tasks_ = false;
   }
   sessions_->stop_acknowledgements();
+  session_services_->close();
   hot_keys_->close();
   range_cache_->close();
   watches_->close();

@@ -34,6 +34,7 @@ class ClientThread {
 enum class Ordering : std::uint8_t { unordered, ordered };
 
 class ClientCore;
+struct SessionServices;
 
 struct LoopUnlocker {
   void operator()(ClientCore* core) const;
@@ -120,6 +121,7 @@ class ClientCore {
   DelayQueue& get_delays() { return *delays_; }
   ClientIdPool& get_client_ids() { return *client_ids_; }
   SessionRegistry& get_sessions() { return *sessions_; }
+  SessionServices& get_session_services() { return *session_services_; }
   HotKeyQueues& get_hot_keys() { return *hot_keys_; }
   WatchSet& get_watches() { return *watches_; }
   RangeCache& get_range_cache() { return *range_cache_; }
@@ -157,6 +159,7 @@ class ClientCore {
   std::optional<ClientIdPool> client_ids_;
   std::optional<SessionRegistry> sessions_;
   std::optional<HotKeyQueues> hot_keys_;
+  std::shared_ptr<SessionServices> session_services_;
 };
 
 // What the copies of a Database share. Its destruction closes the core.

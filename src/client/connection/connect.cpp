@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "client/client_core.h"
+#include "client/session/session_services.h"
 #include "common/logging.h"
 #include "runtime/memory_limit.h"
 #include "runtime/posix_host.h"
@@ -111,7 +112,9 @@ class HostedCore {
           shutdown->is_core_closed.notify_all();
         };
         if (is_immediate) return close_core();
-        core->get_sessions().close_all_sessions(core->compute_deadline(kSessionCloseTimeout), close_core);
+        core->get_sessions().close_all_sessions(core->compute_deadline(kSessionCloseTimeout), [core, close_core] {
+          core->get_session_services().leases.end_all_leases(close_core);
+        });
       });
     });
     if (!is_on_loop) return shutdown_->destroy_host();

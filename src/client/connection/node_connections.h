@@ -56,6 +56,9 @@ class NodeConnections {
   // Sends `cancellation` on connection `id`, if it is open, and finishes one request.
   void cancel_request(ConnectionId id, const proto::Message& cancellation);
 
+  // For a channel of the caller's own.
+  const Identity& get_identity() const { return identity_; }
+  const std::vector<std::string>& get_addresses() const { return addresses_; }
   std::size_t get_address_count() const { return addresses_.size(); }
   const std::string& get_first_address() const { return addresses_.front(); }
   // Returns the addresses in turn, without the active one.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/test_hooks.h"
+#include "tillerkv/limits.h"
 
 namespace tillerkv::client {
 namespace {
@@ -61,6 +62,7 @@ const CachedRange* SessionCache::find_range_below(std::string_view end) const {
 
 void SessionCache::mark_landed(std::uint64_t sequence, Version version) {
   overlay_.mark_landed(sequence, version);
+  std::erase(unexplained_versions_, version);
   min_server_version_ = std::max(min_server_version_, version);
 }
 
@@ -68,6 +70,19 @@ void SessionCache::raise_min_version(Version version) {
   min_server_version_ = std::max(min_server_version_, version);
   if (!is_safeguard_enabled("read_after_rejection")) return;
   for (Range& range : ranges_) range.min_version = min_server_version_;
+}
+
+void SessionCache::record_write(Version version) {
+  if (!unexplained_versions_.empty() && unexplained_versions_.back() == version) return;
+  if (!overlay_.has_landed_commit(version)) unexplained_versions_.push_back(version);
+}
+
+bool SessionCache::take_foreign_write(bool has_pending_commits) {
+  if (unexplained_versions_.empty()) return false;
+  const bool may_be_own = has_pending_commits && unexplained_versions_.size() <= kMaxPipelineDepth &&
+                          std::ranges::min(unexplained_versions_) > min_server_version_;
+  if (!may_be_own) unexplained_versions_.clear();
+  return !may_be_own;
 }
 
 void SessionCache::prune_overlay() {

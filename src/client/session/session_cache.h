@@ -33,6 +33,11 @@ class SessionCache {
   // Removes the landed commits that the cached ranges include. Call it between attempts, whose reads may name them.
   void prune_overlay();
 
+  // A write at `version` has been applied to a range.
+  void record_write(Version version);
+  // Returns true once for the recorded writes that no commit of the session can explain.
+  bool take_foreign_write(bool has_pending_commits);
+
  private:
   struct Range {
     bool is_readable() const { return rows->is_usable() && rows->get_version() >= min_version; }
@@ -44,6 +49,7 @@ class SessionCache {
   std::vector<Range> ranges_;  // Disjoint and ascending.
   WriteOverlay overlay_;
   Version min_server_version_ = 0;
+  std::vector<Version> unexplained_versions_;  // Of writes. The reply to a commit may arrive after its writes.
 };
 
 }  // namespace tillerkv::client

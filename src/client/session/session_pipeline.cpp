@@ -1,6 +1,7 @@
 // The calls of a cached session: their order, attempts, timeouts and results.
 #include "client/session/session_pipeline.h"
 
+#include "client/session/session_services.h"
 #include "client/transaction/transaction_state.h"
 #include "common/test_hooks.h"
 
@@ -47,7 +48,12 @@ void SessionPipeline::free_cache() {
   if (loaded_task_ && !core_.is_closed()) schedule_load_timeout(core_.get_loop().get_time());
 }
 
+void SessionPipeline::report_foreign_write() {
+  if (!session_.expired()) core_.get_session_services().events.add_event(*entry_, SessionEvent::Kind::written);
+}
+
 void SessionPipeline::handle_range_change(CachedRange& /*range*/) {
+  if (cache_.take_foreign_write(!pending_commits_.empty())) report_foreign_write();
   if (!running_call_) cache_.prune_overlay();
   if (!loaded_task_ || cache_.is_loading()) return;
   core_.get_delays().cancel_task(load_timeout_);
@@ -167,6 +173,7 @@ void SessionPipeline::advance() {
          start_attempt()) {
   }
   is_advancing_ = false;
+  if (cache_.take_foreign_write(!pending_commits_.empty())) report_foreign_write();
   if (!running_call_) cache_.prune_overlay();
   if (is_stopped_) return;
   if (is_closing_ && std::ranges::all_of(calls_, &PipelineCall::List::empty)) stop_pipeline();

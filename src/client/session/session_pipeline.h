@@ -72,6 +72,9 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
 
   // session_pipeline.cpp: the calls.
   void handle_range_change(CachedRange& range) override;
+  void handle_range_write(Version version, std::string_view /*key*/) override { cache_.record_write(version); }
+  void handle_range_load() override { report_foreign_write(); }
+  void report_foreign_write();
   void schedule_load_timeout(Instant time);
   void add_call(const CallPointer& call);
   // Each of these steps returns false if it has nothing to do.

@@ -35,15 +35,40 @@ SessionRegistry::Handle SessionRegistry::add_session(std::string client_id, std:
   const auto session =
       other_entries_.emplace(other_entries_.end(), std::move(client_id), generation, SequenceTracker(first_sequence));
   const auto previous = newest_sessions_.extract(session->client_id);
-  newest_sessions_.emplace(session->client_id, session);
-  if (!previous || previous.mapped()->generation >= generation) return session;
-  if (acknowledging_count_ < kMaxReopeningAcknowledgements) {
-    mark_fenced(previous.mapped());
-  } else if (set_fenced(previous.mapped())) {
-    previous.mapped()->is_deferred = true;
-    queue_session(previous.mapped());
-  }
+  // The replies to two openings may arrive in either order.
+  const bool is_newest = !previous || previous.mapped()->generation <= generation;
+  const Handle newest = is_newest ? session : previous.mapped();
+  newest_sessions_.emplace(newest->client_id, newest);
+  if (previous && previous.mapped()->generation != generation) mark_replaced(is_newest ? previous.mapped() : session);
   return session;
+}
+
+void SessionRegistry::mark_replaced(Handle session) {
+  if (acknowledging_count_ < kMaxReopeningAcknowledgements) {
+    mark_fenced(session);
+  } else if (set_fenced(session)) {
+    session->is_deferred = true;
+    queue_session(session);
+  }
+}
+
+void SessionRegistry::fence_session(Handle session) {
+  const std::shared_ptr<SessionPipeline> pipeline = session->pipeline;
+  mark_replaced(session);
+  if (pipeline) pipeline->advance();
+}
+
+std::shared_ptr<SessionState> SessionRegistry::find_session(std::string_view client_id) const {
+  const auto newest = newest_sessions_.find(client_id);
+  return newest == newest_sessions_.end() ? nullptr : newest->second->state.lock();
+}
+
+std::vector<std::shared_ptr<SessionState>> SessionRegistry::list_sessions() const {
+  std::vector<std::shared_ptr<SessionState>> sessions;
+  for (const auto& [client_id, entry] : newest_sessions_) {
+    if (auto session = entry->state.lock()) sessions.push_back(std::move(session));
+  }
+  return sessions;
 }
 
 void SessionRegistry::remove_session(Handle session) {
@@ -60,8 +85,9 @@ void SessionRegistry::remove_session(Handle session) {
 
 Result<void> SessionRegistry::check_session(Handle session) {
   if (session->is_fenced) {
-    return make_error(ErrorCode::session_fenced, "client {} has a newer session than generation {}",
-                      quote_key(session->client_id), session->generation);
+    return make_error(ErrorCode::session_fenced, "client {} has a newer session than generation {}{}",
+                      quote_key(session->client_id), session->generation,
+                      session->lease_id != 0 ? ", or the lease of that session has ended" : "");
   }
   if (session->is_closed) return make_error(ErrorCode::closed, "the session is closed");
   return {};
@@ -86,7 +112,10 @@ void SessionRegistry::finish_sequence(Handle session, std::uint64_t sequence, bo
 
 bool SessionRegistry::set_fenced(Handle session) {
   if (session->pipeline) session->pipeline->free_cache();
-  return !std::exchange(session->is_fenced, true);
+  if (std::exchange(session->is_fenced, true)) return false;
+  session->closing_source.request_stop();
+  if (fence_handler_) fence_handler_(*session);
+  return true;
 }
 
 void SessionRegistry::mark_fenced(Handle session) {
@@ -126,6 +155,9 @@ void SessionRegistry::acknowledge_outcomes(Handle session) {
   request.set_kind(proto::CommitRequest::ACKNOWLEDGE);
   request.set_client_id(session->client_id);
   request.set_generation(session->generation);
+  if (session->lease_id != 0 && has_ended(*session) && !session->is_fenced && is_releasing_sessions_) {
+    request.mutable_ownership()->set_lease_id(session->lease_id);
+  }
   count_probe("session_acknowledges_outcomes");
   session->is_acknowledging = true;
   ++acknowledging_count_;
@@ -188,6 +220,7 @@ void SessionRegistry::end_session(Handle session) {
 
 void SessionRegistry::close_all_sessions(Instant deadline, Task task) {
   if (is_stopped_ || all_closed_task_) return task();
+  is_releasing_sessions_ = false;
   // A disconnected client would wait for the whole timeout.
   if (dispatcher_.get_connections().get_active_id() != 0) {
     std::vector<Handle> sessions;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <list>
 #include <memory>
@@ -15,6 +16,7 @@
 namespace tillerkv::client {
 
 class SessionPipeline;
+struct SessionState;
 
 // The sessions of a client. It acknowledges the delivered outcomes that no later commit does: those of idle sessions,
 // and of sessions that have ended. An ended session also gives up its unused sequences, and then leaves nothing stored.
@@ -38,6 +40,11 @@ class SessionRegistry {
     std::vector<Task> close_tasks;                      // Run when it has ended, and its outcomes are acknowledged.
     std::shared_ptr<SessionPipeline> pipeline;          // Only in a cached session.
     std::stop_source closing_source{std::nostopstate};  // Created by the first wait for a fence.
+    std::weak_ptr<SessionState> state;
+    std::uint64_t lease_id = 0;       // Of the owner lease that has claimed it.
+    Version open_version = 0;         // Includes its opening.
+    bool is_delivered = false;        // The application has it.
+    std::array<bool, 2> has_event{};  // An unread one, by SessionEvent::Kind.
   };
   using Handle = std::list<Entry>::iterator;
 
@@ -54,6 +61,13 @@ class SessionRegistry {
   Result<void> assign_sequence(Handle session, proto::CommitRequest& request);
   void finish_sequence(Handle session, std::uint64_t sequence, bool is_delivered, bool is_recorded);
   void mark_fenced(Handle session);
+  // The same for a fence that none of the session's commits has reported. Also fails its waiting calls.
+  void fence_session(Handle session);
+  // `handler` must not call the registry.
+  void set_fence_handler(std::function<void(Entry&)> handler) { fence_handler_ = std::move(handler); }
+  // These two consider only the newest session of each client ID, and only if it has a handle.
+  std::shared_ptr<SessionState> find_session(std::string_view client_id) const;
+  std::vector<std::shared_ptr<SessionState>> list_sessions() const;
 
   // Refuses further commits, waits for the pending ones, and acknowledges their outcomes. If `deadline` passes first,
   // `callback` gets `timeout`, and the rest continues.
@@ -70,7 +84,9 @@ class SessionRegistry {
     return (entry.is_fenced || entry.is_closed) && !entry.sequences.has_pending_sequences();
   }
   // Returns false if it was fenced already.
-  static bool set_fenced(Handle session);
+  bool set_fenced(Handle session);
+  // Like mark_fenced, for one of possibly many sessions.
+  void mark_replaced(Handle session);
   void queue_session(Handle session);
   void acknowledge_queued_sessions();
   // Sends the session's next acknowledgement. Without one, finishes an ended session, and may erase it.
@@ -87,13 +103,15 @@ class SessionRegistry {
   // The sessions that may have something to acknowledge, ascending by activity_time, and all others.
   std::list<Entry> queued_entries_;
   std::list<Entry> other_entries_;
-  std::unordered_map<std::string_view, Handle> newest_sessions_;  // The last one added, by client ID.
+  std::unordered_map<std::string_view, Handle> newest_sessions_;  // By client ID.
   std::size_t pending_sequence_count_ = 0;
   std::size_t acknowledging_count_ = 0;
   bool has_recent_commit_ = false;
+  bool is_releasing_sessions_ = true;  // O5: closing the client releases no session.
   bool is_stopped_ = false;
   std::unique_ptr<Timer> idle_timer_;
   Task all_closed_task_;
+  std::function<void(Entry&)> fence_handler_;
 };
 
 }  // namespace tillerkv::client

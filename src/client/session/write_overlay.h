@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <list>
 #include <map>
 #include <memory>
@@ -69,6 +70,9 @@ class WriteOverlay {
   // Null if no landed commit is left.
   const Commit* get_oldest_landed() const { return landed_commits_.empty() ? nullptr : &landed_commits_.front(); }
   void remove_oldest_landed();
+  bool has_landed_commit(Version version) const {
+    return std::ranges::find(landed_commits_, version, &Commit::version) != landed_commits_.end();
+  }
   std::size_t get_landed_bytes() const { return landed_bytes_; }
 
   // Returns the version of the commit that `origin` names if that has landed, otherwise `origin`.

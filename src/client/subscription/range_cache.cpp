@@ -121,11 +121,16 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
     if (std::exchange(range.state, state) != state) queue_change(range);
   }
 
+  void apply_write(RangeState& range, const SubscribedWrite& write) {
+    range.rows.apply_mutation(write.mutation);
+    range.listener.handle_range_write(write.version, write.mutation.key);
+    queue_change(range);
+  }
+
   void handle_write(RangeState& range, const SubscribedWrite& write) override {
     if (write.version <= range.base_version) return;
     if (range.is_usable() && range.subscriptions.size() == 1 && range.is_confirmed()) {
-      range.rows.apply_mutation(write.mutation);
-      queue_change(range);
+      apply_write(range, write);
     } else if (range.is_usable() || is_safeguard_enabled("cache_writes_during_load")) {
       append_subscribed_write(range.buffered_writes, write);
       if (range.is_usable()) buffering_ids_.insert(range.attempt_id);
@@ -140,8 +145,7 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
     visit_subscribed_writes(range.buffered_writes, [&](const SubscribedWrite& write) {
       if (write.version <= range.base_version) return;
       if (write.version > version) return append_subscribed_write(later_writes, write);
-      range.rows.apply_mutation(write.mutation);
-      queue_change(range);
+      apply_write(range, write);
     });
     range.buffered_writes.swap(later_writes);
     if (!range.buffered_writes.empty()) buffering_ids_.insert(range.attempt_id);
@@ -169,6 +173,7 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
     range.base_version = version;
     range.failure_count = range.stalled_resume_count = range.slow_load_count = 0;
     set_state(range, State::usable);
+    range.listener.handle_range_load();
     apply_buffered_writes(range);
     // A range without rows is charged from here on.
     enforce_limit(range);
@@ -238,6 +243,8 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
     update_charge(range);
     const std::size_t limit = range.is_usable() ? limit_bytes_ : get_load_limit();
     if (used_bytes_ <= limit || range.charged_bytes <= old_bytes) return true;
+    // The library's own ranges have no other way to be read.
+    if (range.bounds.begin >= kSystemKeyBegin) return true;
     count_probe("cached_range_evicted");
     range.evicted_bytes = range.charged_bytes;
     set_state(range, State::uncached);

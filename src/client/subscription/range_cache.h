@@ -29,6 +29,10 @@ class CachedRange {
     // The state of `range` has changed, or writes were applied to it. Not called if only its version advances. It may
     // add and remove ranges.
     virtual void handle_range_change(CachedRange& range) = 0;
+    // These two precede handle_range_change, and must not call the cache. A write is applied to a usable range.
+    virtual void handle_range_write(Version /*version*/, std::string_view /*key*/) {}
+    // A range has become usable, with rows that it has read.
+    virtual void handle_range_load() {}
 
    protected:
     ~Listener() = default;

@@ -83,7 +83,8 @@ std::uint64_t WatchSet::create_watch(KeyRange range, bool is_single_key, const W
   return id;
 }
 
-Future<Version> WatchSet::watch_value(const std::string& key, std::string value, const WatchOptions& options) {
+Future<Version> WatchSet::watch_value(const std::string& key, std::optional<std::string> value,
+                                      const WatchOptions& options) {
   const Promise<Version> promise;
   if (const std::uint64_t id = create_watch({key, get_successor_key(key)}, /*is_single_key=*/true, options, promise)) {
     watches_.at(id).digest = compute_digest({.values = {std::move(value)}});

@@ -31,7 +31,7 @@ class WatchSet {
                                      WatchOptions options);
 
   // Yields a version at which `key` does not have `value`. It had that value at a version that this client has seen.
-  Future<Version> watch_value(const std::string& key, std::string value, const WatchOptions& options);
+  Future<Version> watch_value(const std::string& key, std::optional<std::string> value, const WatchOptions& options);
 
   void handle_reply(ConnectionId connection_id, const proto::WatchReply& reply);
   void handle_loss(ConnectionId connection_id) { recover_registrations(connection_id, /*first_id=*/0); }

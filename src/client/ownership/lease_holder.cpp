@@ -1,0 +1,104 @@
+#include "client/ownership/lease_holder.h"
+
+#include "client/ownership/lease_queries.h"
+#include "client/session/session_services.h"
+#include "protocol/ownership_rows.h"
+
+namespace tillerkv::client {
+namespace {
+
+constexpr Duration kFinalEndTimeout = 500ms;
+constexpr Duration kWatchRetryDelay = 200ms;
+
+}  // namespace
+
+LeaseHolder::LeaseHolder(const std::shared_ptr<ClientCore>& core)
+    : core_(*core), owner_(core), renewer_(core->get_loop(), core->get_dispatcher().get_connections()) {}
+
+Future<OwnerLease> LeaseHolder::open_lease(std::string name, LeaseOptions options, Instant deadline) {
+  const std::shared_ptr<ClientCore> core = owner_.lock();
+  const std::uint64_t token = core_.get_loop().draw_random() | 1;
+  proto::Message message;
+  proto::CommitRequest& request = *message.mutable_commit_request();
+  request.set_kind(proto::CommitRequest::OPEN_LEASE);
+  request.mutable_ownership()->set_token(token);
+  request.mutable_ownership()->set_name(std::move(name));
+  request.mutable_ownership()->set_value(static_cast<const std::string&>(options.value));
+  request.mutable_ownership()->set_ttl_ms(to_milliseconds(options.ttl));
+  // The TTL starts with the decision, however long its reply takes.
+  renewer_.add_lease(token, options.ttl);
+  Result<proto::Message> reply = make_error(ErrorCode::conflict, "");
+  while (!reply && reply.error().code == ErrorCode::conflict) {
+    request.set_snapshot_version(core_.get_dispatcher().get_known_version());
+    reply = co_await send_request(core, message, deadline);
+  }
+  if (core_.is_closed()) co_return std::unexpected(make_closed_error());
+  Result<LeaseRecord> record =
+      reply ? decode_lease_record(reply->commit_reply().lease_row()) : std::unexpected(reply.error());
+  if (!record) {
+    // A lease that the request may have opened expires.
+    renewer_.remove_lease(token);
+    co_return std::unexpected(std::move(record.error()));
+  }
+  const auto lease = std::make_shared<LeaseState>(core, token, std::move(*record));
+  leases_.emplace(lease->record.id, lease);
+  if (options.renew == LeaseRenewal::manual) renewer_.require_calls(token, lease->renew_call_count);
+  lease->record.is_live ? watch_for_end(lease, reply->commit_reply().lease_row()) : handle_lease_end(lease->record.id);
+  co_return OwnerLease(lease);
+}
+
+void LeaseHolder::watch_for_end(const std::shared_ptr<LeaseState>& lease, const std::string& row) {
+  if (core_.is_closed() || lease->is_ended) return;
+  core_.get_watches()
+      .watch_value(make_numbered_key(kLeaseRowPrefix, lease->record.id), row,
+                   {.timeout = Timeout::max(), .stop_token = lease->watch_source.get_token()})
+      .then([this, lease, row](const Result<Version>& change) {
+        if (core_.is_closed()) return;
+        if (change) return handle_lease_end(lease->record.id);
+        core_.get_delays().schedule_task(core_.compute_deadline(kWatchRetryDelay),
+                                         [this, lease, row] { watch_for_end(lease, row); });
+      });
+}
+
+Future<void> LeaseHolder::end_lease(std::uint64_t lease_id, Instant deadline) {
+  if (const auto held = leases_.find(lease_id); held != leases_.end()) renewer_.remove_lease(held->second->token);
+  proto::Message message;
+  message.mutable_commit_request()->set_kind(proto::CommitRequest::END_LEASE);
+  message.mutable_commit_request()->mutable_ownership()->set_lease_id(lease_id);
+  const std::shared_ptr<ClientCore> core = owner_.lock();
+  Result<proto::Message> reply = co_await send_request(core, std::move(message), deadline);
+  if (!reply) co_return std::unexpected(std::move(reply.error()));
+  handle_lease_end(lease_id);
+  co_return {};
+}
+
+void LeaseHolder::end_all_leases(Task task) {
+  if (leases_.empty() || core_.get_dispatcher().get_connections().get_active_id() == 0) return task();
+  const auto remaining = std::make_shared<std::pair<std::size_t, Task>>(leases_.size(), std::move(task));
+  for (const auto& [lease_id, lease] : std::map(leases_)) {
+    end_lease(lease_id, core_.compute_deadline(kFinalEndTimeout)).then([remaining](const Result<void>& /*result*/) {
+      if (--remaining->first == 0) remaining->second();
+    });
+  }
+}
+
+void LeaseHolder::handle_lease_end(std::uint64_t lease_id) {
+  const auto held = leases_.extract(lease_id);
+  if (!held) return;
+  LeaseState& lease = *held.mapped();
+  lease.is_ended = true;
+  lease.watch_source.request_stop();
+  renewer_.remove_lease(lease.token);
+  core_.get_session_services().events.handle_lease_end(lease_id);
+  for (const std::shared_ptr<SessionState>& session : core_.get_sessions().list_sessions()) {
+    if (session->entry->lease_id == lease_id) core_.get_sessions().fence_session(session->entry);
+  }
+  while (!lease.end_waiters.is_empty()) lease.end_waiters.complete_oldest(core_, {});
+}
+
+void LeaseHolder::close() {
+  renewer_.close();
+  for (const auto& [lease_id, lease] : std::exchange(leases_, {})) lease->is_abandoned = true;
+}
+
+}  // namespace tillerkv::client

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+
+#include "client/loop_stream.h"
+#include "client/ownership/lease_renewer.h"
+
+namespace tillerkv::client {
+
+// What the copies of an OwnerLease share.
+struct LeaseState {
+  static const std::shared_ptr<LeaseState>& get_state(const OwnerLease& lease) { return lease.state_; }
+  Error make_end_error() const { return format_error(ErrorCode::lease_ended, "lease {} has ended", record.id); }
+
+  const std::shared_ptr<ClientCore> core;
+  const std::uint64_t token;
+  const LeaseRecord record;
+  std::atomic<std::uint64_t> renew_call_count = 0;
+  std::atomic<bool> is_ended = false;
+  std::atomic<bool> is_abandoned = false;  // The client has closed.
+  // Used only on the loop.
+  WaiterQueue<void> end_waiters{};
+  std::stop_source watch_source{};
+};
+
+// The owner leases that a client has opened, until it knows that they have ended. Use it only on the loop.
+class LeaseHolder {
+ public:
+  explicit LeaseHolder(const std::shared_ptr<ClientCore>& core);
+
+  // The arguments are valid.
+  Future<OwnerLease> open_lease(std::string name, LeaseOptions options, Instant deadline);
+  // Ends a lease of this or another client.
+  Future<void> end_lease(std::uint64_t lease_id, Instant deadline);
+  // Ends every held lease, and then runs `task`. A disconnected client runs it at once, and its leases expire.
+  void end_all_leases(Task task);
+  // Stops renewing, and fences the sessions of the lease. Does nothing unless it is held.
+  void handle_lease_end(std::uint64_t lease_id);
+  void close();
+
+ private:
+  // `row` is the stored row of the live lease.
+  void watch_for_end(const std::shared_ptr<LeaseState>& lease, const std::string& row);
+
+  ClientCore& core_;
+  std::weak_ptr<ClientCore> owner_;
+  LeaseRenewer renewer_;
+  std::map<std::uint64_t, std::shared_ptr<LeaseState>> leases_;  // By ID.
+};
+
+}  // namespace tillerkv::client

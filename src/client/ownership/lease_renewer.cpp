@@ -1,0 +1,137 @@
+#include "client/ownership/lease_renewer.h"
+
+#include <algorithm>
+
+#include "common/test_hooks.h"
+
+namespace tillerkv::client {
+namespace {
+
+constexpr int kRoundsPerTtl = 5;
+constexpr std::size_t kWorkingPathCount = 2;
+// A TTL passes only while the leader hears most nodes, so few rounds of this many random ones find one of those.
+constexpr std::size_t kSearchPathCount = 4;
+constexpr std::size_t kMaxPathCount = 14;
+// Also how long a path is kept before it may give way to another one.
+constexpr Duration kIdleTimeout = 1s;
+
+}  // namespace
+
+LeaseRenewer::LeaseRenewer(EventLoop& loop, NodeConnections& connections)
+    : loop_(loop), connections_(connections), round_timer_(loop.create_timer([this] { start_round(); })) {}
+
+void LeaseRenewer::add_lease(std::uint64_t token, Duration ttl) {
+  leases_.try_emplace(token, ttl);
+  if (loop_.get_time() + ttl / kRoundsPerTtl < round_time_) start_round();
+}
+
+void LeaseRenewer::require_calls(std::uint64_t token, const std::atomic<std::uint64_t>& call_count) {
+  leases_.at(token).call_count = &call_count;
+}
+
+void LeaseRenewer::remove_lease(std::uint64_t token) {
+  if (leases_.erase(token) == 0 || !leases_.empty()) return;
+  paths_.clear();
+  round_timer_->cancel();
+  round_time_ = Instant::max();
+}
+
+void LeaseRenewer::close() {
+  leases_.clear();
+  paths_.clear();
+  round_timer_.reset();
+}
+
+void LeaseRenewer::start_round() {
+  const bool is_first_round = round_time_ == Instant::max();
+  const std::size_t working_count = select_paths();
+  if (is_first_round || is_safeguard_enabled("lease_path_search")) {
+    open_paths(working_count == 0 && !is_first_round ? kSearchPathCount : kWorkingPathCount - working_count);
+  }
+  Duration min_ttl = Duration::max();
+  for (auto& [token, lease] : leases_) {
+    min_ttl = std::min(min_ttl, lease.ttl);
+    for (Path& path : paths_) send_renewal(path, token, lease);
+  }
+  round_time_ = loop_.get_time() + min_ttl / kRoundsPerTtl;
+  round_timer_->start(min_ttl / kRoundsPerTtl);
+}
+
+std::size_t LeaseRenewer::select_paths() {
+  // By incarnation, because one node may have several addresses.
+  std::map<std::uint64_t, const Path*> selected;
+  for (const Path& path : paths_) {
+    if (path.is_working() && selected.size() < kWorkingPathCount) {
+      selected.emplace(path.channel->get_peer().incarnation(), &path);
+    }
+  }
+  if (selected.size() == kWorkingPathCount) {
+    std::erase_if(paths_, [&](const Path& path) {
+      return std::ranges::none_of(selected, [&](const auto& entry) { return entry.second == &path; });
+    });
+  }
+  return selected.size();
+}
+
+void LeaseRenewer::open_paths(std::size_t count) {
+  if (count == 0) return;
+  std::vector<std::string> addresses = connections_.get_addresses();
+  for (const Path& path : paths_) std::erase(addresses, path.address);
+  for (; count > 0 && !addresses.empty(); --count) {
+    if (paths_.size() >= kMaxPathCount) {
+      const auto oldest = std::ranges::find(paths_, false, &Path::is_working);
+      if (oldest == paths_.end() || loop_.get_time() - oldest->start_time < kIdleTimeout) return;
+      paths_.erase(oldest);
+    }
+    // The client's own node comes first, because it is known to be reachable.
+    auto address = std::ranges::find(addresses, connections_.get_active_id() != 0 ? connections_.get_active_address()
+                                                                                  : connections_.get_first_address());
+    if (address == addresses.end()) {
+      address = addresses.begin() + static_cast<std::ptrdiff_t>(loop_.draw_random() % addresses.size());
+    }
+    open_path(*address);
+    addresses.erase(address);
+  }
+}
+
+void LeaseRenewer::open_path(const std::string& address) {
+  const auto path = paths_.emplace(paths_.end(), address, loop_.get_time());
+  path->channel = std::make_unique<Channel>(
+      loop_, loop_.connect(address, Service::client), connections_.get_identity(), kIdleTimeout, Role::server,
+      Channel::Handlers{.handle_open =
+                            [this, path] {
+                              for (auto& [token, lease] : leases_) send_renewal(*path, token, lease);
+                            },
+                        .handle_message =
+                            [this, path](const proto::Message& message) {
+                              if (message.has_commit_reply()) handle_reply(*path, message.commit_reply());
+                              return Result<void>();
+                            },
+                        .handle_close = [this, path](const Error& /*error*/) { paths_.erase(path); }});
+}
+
+void LeaseRenewer::send_renewal(Path& path, std::uint64_t token, Lease& lease) {
+  if (!path.channel->is_open()) return;
+  if (lease.call_count != nullptr) {
+    lease.sent_call_count = *lease.call_count;
+    if (lease.sent_call_count == lease.confirmed_call_count) return;
+  }
+  proto::Message message;
+  proto::CommitRequest& request = *message.mutable_commit_request();
+  request.set_id(token);
+  request.set_kind(proto::CommitRequest::RENEW_LEASE);
+  request.set_timeout_ms(to_milliseconds(lease.ttl));
+  request.mutable_ownership()->set_token(token);
+  path.is_awaiting_confirmation = true;
+  path.channel->send_message(message);
+}
+
+void LeaseRenewer::handle_reply(Path& path, const proto::CommitReply& reply) {
+  if (reply.has_error()) return;
+  path.is_awaiting_confirmation = false;
+  if (const auto lease = leases_.find(reply.id()); lease != leases_.end()) {
+    lease->second.confirmed_call_count = lease->second.sent_call_count;
+  }
+}
+
+}  // namespace tillerkv::client

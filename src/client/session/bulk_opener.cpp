@@ -1,0 +1,116 @@
+#include "client/session/bulk_opener.h"
+
+#include <deque>
+
+#include "client/session/session_opening.h"
+#include "client/session/session_services.h"
+
+namespace tillerkv::client {
+namespace {
+
+// See journal/activation.md. A step takes the client's thread about 0.5 ms, and its requests share one packet.
+constexpr std::size_t kOpeningsPerStep = 256;
+constexpr Duration kStepInterval = 1ms;
+constexpr std::size_t kMaxOpeningCount = 2048;
+
+}  // namespace
+
+class BulkOpener::Call final : public LoopStream<SessionResult> {
+ public:
+  Call(const std::shared_ptr<ClientCore>& core, std::vector<SessionRequest> requests, const SessionOptions& options)
+      : LoopStream(core),
+        requests_(std::move(requests)),
+        options_(options),
+        deadline_(core->compute_deadline(options.timeout)) {}
+
+  Instant get_deadline() const { return deadline_; }
+  bool has_unstarted_requests() const { return !is_closed() && started_count_ < requests_.size(); }
+
+  void start_opening(BulkOpener& opener) {
+    SessionRequest& request = requests_[started_count_++];
+    request.cache_ranges.insert(request.cache_ranges.end(), options_.cache_ranges.begin(), options_.cache_ranges.end());
+    Result<void> valid = validate_session_arguments(*get_core(), request.client_id, request.cache_ranges, options_);
+    if (valid && get_core()->get_loop().get_time() >= deadline_) {
+      valid = make_error(ErrorCode::timeout, "the timeout of open_sessions expired before this opening started");
+    }
+    if (!valid) return add_result(request, std::unexpected(classify_unapplied_error(std::move(valid.error()))));
+    ++opener.opening_count_;
+    auto finish_opening = [this, self = shared_from_this(), &opener, &request](Result<Session> result) {
+      --opener.opening_count_;
+      opener.schedule_step();
+      add_result(request, std::move(result));
+    };
+    open_session({.core = get_core(), .deadline = deadline_, .callback = std::move(finish_opening), .is_in_bulk = true},
+                 request.client_id, std::move(request.cache_ranges), options_);
+  }
+
+ private:
+  void add_result(SessionRequest& request, Result<Session> result) {
+    ++finished_count_;
+    if (!is_closed()) results_.push_back({std::move(request.client_id), std::move(result)});
+    notify_readers();
+  }
+
+  std::optional<Result<Batch>> take_batch() override {
+    if (results_.empty() && finished_count_ < requests_.size()) return std::nullopt;
+    const auto end = results_.begin() + static_cast<std::ptrdiff_t>(std::min(results_.size(), kMaxBatchSize));
+    Batch batch(std::move_iterator(results_.begin()), std::move_iterator{end});
+    results_.erase(results_.begin(), end);
+    return batch;
+  }
+
+  // Destroying a session closes it.
+  void handle_close() override { results_.clear(); }
+
+  std::vector<SessionRequest> requests_;
+  const SessionOptions options_;
+  const Instant deadline_;
+  std::size_t started_count_ = 0;
+  std::size_t finished_count_ = 0;
+  std::deque<SessionResult> results_;
+};
+
+void BulkOpener::add_call(std::shared_ptr<Call> call) {
+  core_.get_delays().schedule_task(call->get_deadline(), [this] { schedule_step(); });
+  calls_.push_back(std::move(call));
+  schedule_step();
+}
+
+void BulkOpener::schedule_step() {
+  if (calls_.empty() || std::exchange(is_step_scheduled_, true)) return;
+  core_.get_delays().schedule_task(std::max(core_.get_loop().get_time(), step_time_ + kStepInterval), [this] {
+    is_step_scheduled_ = false;
+    if (!core_.is_closed()) start_openings();
+  });
+}
+
+void BulkOpener::start_openings() {
+  step_time_ = core_.get_loop().get_time();
+  std::size_t started_count = 0;
+  for (auto position = calls_.begin(); position != calls_.end();) {
+    Call& call = **position;
+    while (call.has_unstarted_requests() && (opening_count_ < kMaxOpeningCount || call.get_deadline() <= step_time_)) {
+      if (++started_count > kOpeningsPerStep) return schedule_step();
+      call.start_opening(*this);
+    }
+    position = call.has_unstarted_requests() ? std::next(position) : calls_.erase(position);
+  }
+}
+
+}  // namespace tillerkv::client
+
+namespace tillerkv {
+
+Stream<SessionResult> Database::open_sessions(std::vector<SessionRequest> requests,
+                                              const SessionOptions& options) const {
+  const std::shared_ptr<client::ClientCore>& core = owner_->get_core();
+  const auto call = std::make_shared<client::BulkOpener::Call>(core, std::move(requests), options);
+  // If the client is closed, so is every read of the stream.
+  (void)core->start_operation<void, client::Ordering::ordered>([core, call](const Promise<void>& promise) {
+    core->get_session_services().bulk_opener.add_call(call);
+    promise.set_result({});
+  });
+  return Stream<SessionResult>(call);
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "client/client_core.h"
+
+namespace tillerkv::client {
+
+// Runs the calls of Database::open_sessions, oldest first. It starts few openings at a time and limits those in
+// progress, so that neither a commit nor an open_session waits behind many of them. Use it only on the loop.
+class BulkOpener {
+ public:
+  class Call;
+
+  explicit BulkOpener(const std::shared_ptr<ClientCore>& core) : core_(*core) {}
+
+  void add_call(std::shared_ptr<Call> call);
+  void close() { calls_.clear(); }
+
+ private:
+  void schedule_step();
+  void start_openings();
+
+  ClientCore& core_;
+  std::list<std::shared_ptr<Call>> calls_;  // They have requests that have not started.
+  std::size_t opening_count_ = 0;           // Until their caches are loaded.
+  Instant step_time_{};
+  bool is_step_scheduled_ = false;
+};
+
+}  // namespace tillerkv::client

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "client/ownership/lease_holder.h"
+#include "client/session/bulk_opener.h"
+#include "client/session/session_events.h"
+
+namespace tillerkv::client {
+
+// The parts of a ClientCore that are built on all of its others.
+struct SessionServices {
+  explicit SessionServices(const std::shared_ptr<ClientCore>& core) : leases(core), bulk_opener(core), events(core) {}
+
+  void close() {
+    leases.close();
+    bulk_opener.close();
+    events.close();
+  }
+
+  LeaseHolder leases;
+  BulkOpener bulk_opener;
+  SessionEvents events;
+};
+
+}  // namespace tillerkv::client
