@@ -31,6 +31,8 @@ struct CheckOptions {
   Time min_outage = 20'000'000;
   // A leader keeps the conflict history of its own epoch for at least this long. 0 accepts every transaction_too_old.
   Time min_conflict_history = 0;
+  // No owner lease may end while its holder renews it. That requires that no client is paused or cut off.
+  bool expects_healthy_leases = false;
 };
 
 struct Verdict {

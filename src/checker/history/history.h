@@ -118,6 +118,26 @@ struct Event {
   // The leader rejected this copy of a write commit with transaction_too_old, for its reads at `snapshot_version`.
   bool is_too_old = false;
   std::string annotation;
+  // open_session: its options, and the generation that it has opened.
+  std::uint64_t lease_id = 0;
+  std::uint64_t expected_owner_id = 0;
+  std::uint64_t generation = 0;
+};
+
+// What a call has shown of an owner lease, or may do to it.
+struct LeaseFact {
+  enum class Kind : std::uint8_t {
+    is_live,      // At some time after `time`.
+    has_ended,    // By `time`.
+    may_end,      // From `time` on, a call may end it, or its holder does not renew it.
+    may_release,  // From `time` on, the session `session_id` is closing.
+  };
+
+  Kind kind = Kind::is_live;
+  Time time = 0;
+  std::uint64_t lease_id = 0;
+  std::uint64_t session_id = 0;
+  std::string label;
 };
 
 struct AnnotatedCommit {
@@ -141,6 +161,7 @@ struct CommittedRecord {
 struct History {
   std::deque<Event> events;
   std::deque<CommittedRecord> records;
+  std::deque<LeaseFact> lease_facts;
   // Failures of the recording, after which evidence such as the final read may be missing.
   std::vector<std::string> errors;
   // The largest difference between the clocks of two recorders.

@@ -27,6 +27,9 @@ std::string encode_event(const Event& event) {
   encode_integer(payload, event.has_cached_reads);
   encode_integer(payload, event.is_too_old);
   encode_string(payload, event.annotation);
+  encode_integer(payload, event.lease_id);
+  encode_integer(payload, event.expected_owner_id);
+  encode_integer(payload, event.generation);
   return payload;
 }
 
@@ -47,7 +50,10 @@ Event decode_event(Decoder decoder) {
           .call_index = decode_optional_field(),
           .has_cached_reads = decode_optional_field() != 0,
           .is_too_old = decode_optional_field() != 0,
-          .annotation = std::string(decoder.is_at_end() ? "" : decoder.decode_string())};
+          .annotation = std::string(decoder.is_at_end() ? "" : decoder.decode_string()),
+          .lease_id = decode_optional_field(),
+          .expected_owner_id = decode_optional_field(),
+          .generation = decode_optional_field()};
 }
 
 std::string encode_record(const CommittedRecord& record) {
@@ -80,6 +86,24 @@ CommittedRecord decode_record(Decoder decoder) {
   return record;
 }
 
+std::string encode_lease_fact(const LeaseFact& fact) {
+  std::string payload;
+  encode_integer(payload, std::to_underlying(fact.kind));
+  encode_integer(payload, fact.time);
+  encode_integer(payload, fact.lease_id);
+  encode_integer(payload, fact.session_id);
+  encode_string(payload, fact.label);
+  return payload;
+}
+
+LeaseFact decode_lease_fact(Decoder decoder) {
+  return {.kind = decoder.decode_enumerator(LeaseFact::Kind::may_release),
+          .time = static_cast<Time>(decoder.decode_integer()),
+          .lease_id = decoder.decode_integer(),
+          .session_id = decoder.decode_integer(),
+          .label = std::string(decoder.decode_string())};
+}
+
 void write_frame(std::ostream& output, char type, std::string_view payload) {
   std::string frame(1, type);
   encode_string(frame, payload);
@@ -92,6 +116,7 @@ void write_history(const History& history, std::ostream& output) {
   output << kFileHeader;
   for (const Event& event : history.events) write_frame(output, 'E', encode_event(event));
   for (const CommittedRecord& record : history.records) write_frame(output, 'R', encode_record(record));
+  for (const LeaseFact& fact : history.lease_facts) write_frame(output, 'L', encode_lease_fact(fact));
   for (const std::string& error : history.errors) write_frame(output, 'F', error);
   write_frame(output, 'Z', "");
 }
@@ -110,6 +135,8 @@ void merge_history(std::istream& input, History& history) {
       history.events.push_back(decode_event(Decoder(payload)));
     } else if (type == 'R') {
       history.records.push_back(decode_record(Decoder(payload)));
+    } else if (type == 'L') {
+      history.lease_facts.push_back(decode_lease_fact(Decoder(payload)));
     } else if (type == 'F') {
       history.errors.emplace_back(payload);
     } else if (type == 'Z' && decoder.is_at_end()) {

@@ -32,7 +32,7 @@ struct ClientSessions {
   }
 };
 
-void check_fence_reports(const History& history, Report& report) {
+void check_fence_reports(const History& history, const std::set<const Event*>& explained_fences, Report& report) {
   // The openings that may have taken effect, by client ID.
   std::map<std::string_view, std::vector<const Event*>> openings;
   for (const Event& event : history.events) {
@@ -40,7 +40,7 @@ void check_fence_reports(const History& history, Report& report) {
     openings[event.client_id].push_back(&event);
   }
   for (const Event& event : history.events) {
-    if (!event.is_fenced) continue;
+    if (!event.is_fenced || explained_fences.contains(&event)) continue;
     count_check(report, Promise::exactly_once);
     const std::vector<const Event*>& candidates = openings[event.client_id];
     const auto own = std::ranges::find(candidates, event.session_id, &Event::session_id);
@@ -101,8 +101,9 @@ void check_call_order(const Decisions& decisions, Report& report) {
 
 }  // namespace
 
-void check_sessions(const History& history, const Decisions& decisions, Report& report) {
-  check_fence_reports(history, report);
+void check_sessions(const History& history, const Decisions& decisions, const std::set<const Event*>& explained_fences,
+                    Report& report) {
+  check_fence_reports(history, explained_fences, report);
   check_commit_order(decisions, report);
   check_call_order(decisions, report);
   std::map<std::string_view, ClientSessions> clients;

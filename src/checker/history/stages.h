@@ -1,6 +1,7 @@
 // The stages of check_history.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "checker/history/checker.h"
@@ -32,7 +33,11 @@ struct ReadOnlyPosition {
 
 // Derives one outcome per commit from all events that concern it.
 Decisions check_outcomes(const History& history, Report& report);
-void check_sessions(const History& history, const Decisions& decisions, Report& report);
+// Returns the events whose session_fenced a release or the end of a lease explains.
+std::set<const Event*> check_ownership(const History& history, const Decisions& decisions, const CheckOptions& options,
+                                       Report& report);
+void check_sessions(const History& history, const Decisions& decisions, const std::set<const Event*>& explained_fences,
+                    Report& report);
 std::vector<ReadOnlyPosition> check_real_time_order(const History& history, const Decisions& decisions, Report& report);
 void check_reads(const History& history, const Decisions& decisions, const std::vector<ReadOnlyPosition>& positions,
                  Report& report);

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "checker/workload/actor.h"
+#include "checker/workload/engines.h"
 
 namespace tillerkv::checker {
 namespace {
@@ -12,6 +13,9 @@ constexpr std::uint64_t kSequencesPerClientId = 32;
 }  // namespace
 
 Future<void> Actions::execute_random_action() {
+  if (options_.engine_percent != 0 && recorder_.draw_below(100) < options_.engine_percent) {
+    return run_engines(recorder_, game_, options_, create_client_id());
+  }
   if (recorder_.draw_below(100) < options_.actor_percent)
     return run_actor(recorder_, game_, options_, create_client_id());
   if (options_.watch_percent != 0 && recorder_.draw_below(100) < options_.watch_percent) return watch_counter();

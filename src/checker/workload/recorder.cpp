@@ -319,13 +319,16 @@ Future<Outcome> Recorder::acknowledge_outcomes(CommitId id) {
   co_return finish_event(std::move(event), result ? Outcome::succeeded : Outcome::unknown);
 }
 
-Future<Source> Recorder::open_session(std::string client_id, SessionOptions options) {
-  Source source = draw_source();
+Future<Source> Recorder::open_session(std::string client_id, SessionOptions options,
+                                      std::optional<std::size_t> database_index) {
+  Source source = database_index ? Source{*database_index} : draw_source();
   source.is_cached = !options.cache_ranges.empty();
   options.timeout = draw_commit_timeout();
   source.session_id = loop_.draw_random() | 1;
   Event event = start_event(EventKind::open_session, "open_session", {client_id, 0});
   event.session_id = source.session_id;
+  event.lease_id = options.lease ? options.lease->get_id() : 0;
+  event.expected_owner_id = options.expected_owner;
   const Result<Session> session =
       co_await databases_[source.database_index].open_session(client_id, std::move(options));
   if (!session) {
@@ -334,6 +337,7 @@ Future<Source> Recorder::open_session(std::string client_id, SessionOptions opti
     co_return std::unexpected(session.error());
   }
   event.sequence = session->get_last_committed_sequence();
+  event.generation = session->get_generation();
   finish_event(std::move(event), Outcome::succeeded);
   source.session = *session;
   co_return source;

@@ -103,7 +103,8 @@ class Recorder {
   Future<void> resolve_outcome(CommitId id);
   Future<Outcome> acknowledge_outcomes(CommitId id);
   // Fails if the call does.
-  Future<Source> open_session(std::string client_id, SessionOptions options = {});
+  Future<Source> open_session(std::string client_id, SessionOptions options = {},
+                              std::optional<std::size_t> database_index = {});
   // Repeats the call until it succeeds or the deadline has passed. Requires that a newer session has been opened.
   Future<void> wait_until_fenced(Source source);
   // Fails if `snapshot` or `body` does.
@@ -117,9 +118,14 @@ class Recorder {
   // Returns a recent commit version that the source's database has received.
   std::optional<Version> draw_recent_version(const Source& source);
   void set_deadline(Instant deadline) { deadline_ = deadline; }
+  // True once no further fault is injected.
+  bool is_finishing() const { return deadline_ != Instant::max(); }
   // True after the deadline, or once a database is closed.
   bool is_expired() const { return is_closed_ || loop_.get_time() >= deadline_; }
   std::uint64_t get_commit_count() const { return commit_count_; }
+  const Database& get_database(std::size_t index) const { return databases_[index]; }
+  void add_lease_fact(LeaseFact fact) { history_.lease_facts.push_back(std::move(fact)); }
+  void report_violation(const Error& error) { unexpected_error_ = unexpected_error_.value_or(error); }
   // The first error that no fault explains.
   const std::optional<Error>& get_unexpected_error() const { return unexpected_error_; }
 

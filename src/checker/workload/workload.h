@@ -25,6 +25,8 @@ struct WorkloadOptions {
   std::uint64_t actor_percent = 0;
   // The share of the other actions that watch a key and then change it.
   std::uint64_t watch_percent = 0;
+  // The share of actions that run several engines with owner leases.
+  std::uint64_t engine_percent = 0;
   // An action that arrives while this many are in progress is skipped.
   std::size_t max_concurrency = 256;
   // Stale and explicit snapshots have their own rate and concurrency, so that they continue during an election.

@@ -54,8 +54,10 @@ ClusterOptions draw_availability_options(SimulatedRandom& random) {
 }
 
 checker::CheckOptions get_availability_checks() {
-  return {
-      .checks_availability = true, .max_outage = kMaxOutage / 1ns, .max_snapshot_duration = kMaxSnapshotDuration / 1ns};
+  return {.checks_availability = true,
+          .max_outage = kMaxOutage / 1ns,
+          .max_snapshot_duration = kMaxSnapshotDuration / 1ns,
+          .expects_healthy_leases = true};
 }
 
 Result<void> run_tolerated_faults(Simulation& simulation) {
