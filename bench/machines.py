@@ -47,7 +47,7 @@ class Machine:
         self.options = options
         self.is_node = options.host in options.nodes
         self.state_path: Path = options.directory / "server.json"
-        self.cluster_options = ["--cluster-id", "benchmark", "--tables", join_addresses(options.tables)]
+        self.cluster_options = ["--cluster-id", options.cluster_id, "--tables", join_addresses(options.tables)]
         state = json.loads(self.state_path.read_text()) if self.state_path.exists() else {"pid": -2, "argv": []}
         role, log_path = "node" if self.is_node else "table", options.output_directory / "server.log"
         self.server = Server(
@@ -181,6 +181,7 @@ def main() -> None:
     parser.add_argument("--label", default="run", help="names the results of one `run`")
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--directory", type=Path, default=Path("data"), help="for the server's data")
+    parser.add_argument("--cluster-id", help="for `start`: the output of one `tillerkv create-cluster-id NAME`")
     parser.add_argument("--host", help="this machine, as it is named in --tables or --nodes")
     parser.add_argument("--tables", type=parse_hosts, help="HOST,...")
     parser.add_argument("--nodes", type=parse_hosts, help="HOST,...; each runs a node and its actors")
@@ -193,6 +194,8 @@ def main() -> None:
     options = parser.parse_args()
     if options.step == "summarize":
         return summarize_run(options.output_directory, options.label)
+    if options.step == "start" and not options.cluster_id:
+        parser.error("`start` requires --cluster-id")
     os.makedirs(options.directory, exist_ok=True)
     machine = Machine(options)
     steps = {"start": machine.start_server, "load": machine.load_data, "run": machine.run_load}

@@ -63,7 +63,7 @@ void ClientService::handle_open(Channel& channel) {
       authenticator_.is_authentic(peer.known_point())) {
     store_.get_log_reader().add_known_point(decode_point(peer.known_point()));
   }
-  if (!context_.has_left_cluster()) channel.send_message(node_list_);
+  channel.send_message(node_list_);
 }
 
 Result<void> ClientService::handle_message(ChannelId id, Channel& channel, proto::Message& message) {
@@ -225,7 +225,6 @@ void ClientService::refuse_read(ChannelId id, const proto::ReadRequest& request,
 }
 
 void ClientService::update_node_list() {
-  if (context_.has_left_cluster()) return;
   node_list_timer_->start(kNodeListInterval);
   const std::vector<std::string> addresses = store_.get_node_registry().get_node_addresses();
   auto& listed = *node_list_.mutable_node_list()->mutable_addresses();

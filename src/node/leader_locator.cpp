@@ -251,7 +251,6 @@ void LeaderLocator::update_route() {
 void LeaderLocator::describe_route(proto::NodeStatus& status) const {
   // A leader reports the epoch of its own lease. The route and the known point can be older or newer.
   if (status.role() != "leader") status.set_epoch(route_.epoch);
-  if (identity_.context->has_left_cluster()) return;
   status.set_leader_address(get_announcement(route_.address).leader_address());
   status.set_is_relayed(is_route_indirect());
 }

@@ -3,6 +3,7 @@
 #include "common/keys.h"
 #include "common/test_hooks.h"
 #include "protocol/client_frame.h"
+#include "protocol/cluster_id.h"
 #include "protocol/commit_encoding.h"
 #include "protocol/conversions.h"
 #include "protocol/validation.h"
@@ -40,7 +41,6 @@ Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const 
       cluster_id_(identity.cluster_id),
       context_(identity.context),
       is_client_(identity.address.empty()),
-      requires_service_(identity.requires_service),
       sent_instance_id_(context_->get_instance_id()),
       required_role_(required_role),
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
@@ -154,7 +154,7 @@ void Channel::handle_frame(std::string_view payload) {
 Result<void> Channel::handle_hello(proto::Message& message) {
   if (!message.has_hello()) return reject_message(message);
   const proto::Hello& hello = message.hello();
-  if (!cluster_id_.empty() && !hello.cluster_id().empty() && hello.cluster_id() != cluster_id_) {
+  if (!are_cluster_ids_compatible(hello.cluster_id(), cluster_id_) && is_safeguard_enabled("cluster_id")) {
     return make_error(ErrorCode::wrong_cluster, "cluster ID {} differs from cluster ID {}",
                       quote_key(hello.cluster_id()), quote_key(cluster_id_));
   }
@@ -168,7 +168,7 @@ Result<void> Channel::handle_hello(proto::Message& message) {
                       "server protocol versions {} and {} differ; stop all servers, and start them with one release",
                       hello.server_protocol_version(), kServerProtocolVersion);
   }
-  if (requires_service_ && hello.has_refusal() && context_->get_instance_id() == 0) {
+  if (is_client_ && hello.has_refusal() && context_->get_instance_id() == 0) {
     return std::unexpected(decode_error(hello.refusal()));
   }
   RETURN_IF_ERROR(accept_instance(hello.instance_id()));

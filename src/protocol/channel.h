@@ -24,8 +24,6 @@ struct Identity {
   std::uint64_t incarnation = 0;
   std::vector<std::uint64_t> disk_ids;
   proto::CommitPoint known_point;
-  // Whether the first instance must come from a peer without Hello.refusal. False for clients that request a status.
-  bool requires_service = false;
   std::shared_ptr<ClusterContext> context = std::make_shared<ClusterContext>();
   std::string zone;
 };
@@ -102,7 +100,6 @@ class Channel : private ConnectionHandler {
   std::string cluster_id_;
   std::shared_ptr<ClusterContext> context_;
   bool is_client_;
-  bool requires_service_;
   std::uint64_t sent_instance_id_;
   std::uint64_t peer_instance_id_ = 0;
   Role required_role_;

@@ -21,11 +21,6 @@ bool ClusterContext::bind_instance(std::uint64_t instance_id) {
 }
 
 Result<void> ClusterContext::check_membership(const std::string& address) const {
-  if (has_left_cluster()) {
-    return make_error(ErrorCode::wrong_cluster,
-                      "--tables of node {} now names another cluster; check that option, and restart that node",
-                      address);
-  }
   if (is_superseded()) {
     return make_error(ErrorCode::wrong_cluster,
                       "the log members of node {} now belong to another cluster; restart that node", address);
@@ -41,17 +36,6 @@ std::uint64_t ClusterContext::get_topology_index() const {
 void ClusterContext::advance_topology_index(std::uint64_t index) {
   const std::lock_guard lock(mutex_);
   topology_index_ = std::max(topology_index_, index);
-}
-
-std::string ClusterContext::get_foreign_seed_address() const {
-  const std::scoped_lock lock(mutex_);
-  return foreign_seed_address_;
-}
-
-void ClusterContext::leave_cluster(const std::string& foreign_seed_address) {
-  const std::scoped_lock lock(mutex_);
-  foreign_seed_address_ = foreign_seed_address;
-  has_left_cluster_ = true;
 }
 
 std::string ClusterContext::get_fork_reason() const {

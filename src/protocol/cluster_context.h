@@ -28,12 +28,7 @@ class ClusterContext {
   bool is_superseded() const { return is_superseded_.load(std::memory_order_relaxed); }
   void set_superseded(bool is_superseded) { is_superseded_ = is_superseded; }
 
-  // Whether the seeds of this node have turned out to name another cluster, which ends the service of this process.
-  bool has_left_cluster() const { return has_left_cluster_.load(std::memory_order_relaxed); }
-  // The seed that belongs to the other cluster. Empty unless has_left_cluster().
-  std::string get_foreign_seed_address() const;
-  void leave_cluster(const std::string& foreign_seed_address);
-  // Returns wrong_cluster if has_left_cluster() or is_superseded(). `address` names this process in the message.
+  // Returns wrong_cluster if is_superseded(). `address` names this process in the message.
   Result<void> check_membership(const std::string& address) const;
 
   bool has_fork() const { return has_fork_.load(std::memory_order_acquire); }
@@ -57,11 +52,9 @@ class ClusterContext {
  private:
   std::atomic<std::uint64_t> instance_id_ = 0;
   std::atomic<bool> is_superseded_ = false;
-  std::atomic<bool> has_left_cluster_ = false;
   std::atomic<bool> has_fork_ = false;
   mutable std::mutex mutex_;
   std::string fork_reason_;
-  std::string foreign_seed_address_;
   std::uint64_t topology_index_ = 0;
   std::vector<std::string> log_addresses_;
   std::vector<std::string> received_log_addresses_;

@@ -1,4 +1,5 @@
-// The ID of a cluster instance. 0 means that a process has joined none.
+// Each `tillerkv init` creates an instance with a random ID, which a process takes from its first topology; until then
+// it has 0. It stops the clients and nodes of an erased cluster if an operator reuses the cluster ID for a new one.
 #pragma once
 
 #include <algorithm>

@@ -76,6 +76,10 @@ class FaultCluster(LocalCluster):
     def run_command(self, subcommand, *arguments):
         return subprocess.run(self.build_command(subcommand, *arguments), capture_output=True, text=True, timeout=120)
 
+    def create_other_cluster_id(self):
+        """Returns a new ID with the name of this cluster."""
+        return subprocess.check_output([BINARY, "create-cluster-id", self.cluster_id.split(":")[0]], text=True).strip()
+
     def trust_table(self, table, *arguments):
         return subprocess.run([BINARY, "trust", table.address, *arguments], capture_output=True, timeout=TIMEOUT)
 

@@ -128,7 +128,9 @@ def test_invalid_preamble_or_handshake_closes_connection(cluster, service):
     assert Connection(cluster, service, b"GET / HT").receive_body("hello") is None
     assert Connection(cluster, service, pack_preamble(200)).peer_preamble == pack_preamble(0)
 
-    open_channel(cluster, service, "another-cluster").check_close_reason(WRONG_CLUSTER, "another-cluster")
+    open_channel(cluster, service, cluster.create_other_cluster_id()).check_close_reason(
+        WRONG_CLUSTER, cluster.create_other_cluster_id()
+    )
     connection = Connection(cluster, service)
     connection.send_message(ping={})
     connection.check_close_reason(PROTOCOL_ERROR, "not valid on this connection")
@@ -299,7 +301,7 @@ def test_reads_of_client_that_does_not_read_wait_until_their_timeout(cluster):
 def test_servers_of_another_cluster_do_not_join(cluster):
     for template in (cluster.nodes[0], cluster.tables[0]):
         server = cluster.create_server(template, f"foreign-{template.role}")
-        set_option(server, "--cluster-id", "another-cluster")
+        set_option(server, "--cluster-id", cluster.create_other_cluster_id())
         server.start_if_stopped()
         try:
             wait_until(lambda: "differs from cluster ID" in server.log_path.read_text(), "the error message")
@@ -322,10 +324,10 @@ def test_table_refuses_directory_of_another_server_or_cluster(cluster):
     check_refusal("another process uses it")
     table.stop_process()
     check_refusal("belongs to server")
-    check_refusal("belongs to server", name="table-0", cluster_id="another-cluster")
+    check_refusal("belongs to server", name="table-0", cluster_id=cluster.create_other_cluster_id())
     # Each of the two directories is refused without the other.
     for absent, present in (("log", "rows"), ("rows", "log")):
         data_directory = cluster.directory / f"without-{absent}"
         shutil.copytree(Path(table.data_dir, present), data_directory / present)
-        check_refusal("belongs to server", name="table-0", cluster_id="another-cluster", data_dir=data_directory)
+        check_refusal("belongs to server", name="table-0", cluster_id="other:5f1c9a7e3b2d4c68", data_dir=data_directory)
     table.start_if_stopped()

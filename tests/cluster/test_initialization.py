@@ -8,6 +8,8 @@ import time
 import pytest
 from cluster_harness import BINARY, TIMEOUT, reserve_ports
 
+CLUSTER_ID = "game:5f1c9a7e3b2d4c68"
+
 
 @pytest.mark.parametrize("attempt", range(4))
 def test_concurrent_commands_create_one_cluster(tmp_path, attempt):
@@ -15,7 +17,7 @@ def test_concurrent_commands_create_one_cluster(tmp_path, attempt):
         *table_addresses, node_address = (f"127.0.0.1:{base_port + offset}" for offset in range(4))
 
         def start_process(*arguments):
-            command = [BINARY, *map(str, arguments), "--cluster-id", "game", "--tables", ",".join(table_addresses)]
+            command = [BINARY, *map(str, arguments), "--cluster-id", CLUSTER_ID, "--tables", ",".join(table_addresses)]
             process = processes.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
             processes.callback(process.kill)
             return process

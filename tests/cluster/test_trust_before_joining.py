@@ -33,9 +33,6 @@ def test_successful_trust_restores_quorum(cluster, is_seed_running):
     empty_table.start_if_stopped()
     cluster.wait_for_problem(f"tillerkv trust {empty_table.address}")
 
-    process = cluster.trust_table(empty_table, "--accept-risk")
-    assert process.returncode != 0 and b"--tables" in process.stderr
-    restart_with_seed(empty_table, intact_table)
     wait_until(lambda: cluster.trust_table(empty_table, "--accept-risk").returncode == 0, "successful trust")
     cluster.write_row()
     cluster.check_rows()

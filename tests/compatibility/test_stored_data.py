@@ -77,11 +77,34 @@ def test_data_directory_opens_and_reopens(expected, tmp_path):
             check_outcomes(db, phase)
 
 
+def read_cluster_id(data_directory):
+    return subprocess.check_output([BINARY, "create-cluster-id", "--data-dir", data_directory], text=True).strip()
+
+
+def test_every_disk_has_one_cluster_id_before_and_after_upgrade(expected, tmp_path):
+    directories = [path for path in (tmp_path / "cluster").glob("table-*") if path.is_dir()]
+    (cluster_id,) = {read_cluster_id(directory) for directory in directories}
+    with open_cluster(tmp_path, find_base_port()) as cluster:
+        assert cluster.wait_until_healthy()["cluster_id"] == cluster_id
+    assert {read_cluster_id(directory) for directory in directories} == {cluster_id}
+
+
+def test_data_directory_refuses_new_cluster_id(expected, tmp_path):
+    stored_id = read_cluster_id(tmp_path / "cluster/table-0")
+    new_id = subprocess.check_output([BINARY, "create-cluster-id", stored_id.split(":")[0]], text=True).strip()
+    address = f"127.0.0.1:{find_base_port()}"
+    command = [BINARY, "table", "--cluster-id", new_id, "--listen", address, "--tables", address, "--name", "table-0"]
+    command += ["--data-dir", tmp_path / "cluster/table-0", "--marker-dir", tmp_path]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert result.returncode != 0 and stored_id in result.stderr
+    assert read_cluster_id(tmp_path / "cluster/table-0") == stored_id
+
+
 def test_row_files_open_without_peers(expected, tmp_path):
     """A whole cluster would hide unreadable row files, by replaying its log."""
     base_port = find_base_port()
     node_address, table_address = (f"127.0.0.1:{base_port + offset}" for offset in range(2))
-    cluster_id = json.loads((tmp_path / "cluster/cluster.json").read_text())["cluster_id"]
+    cluster_id = read_cluster_id(tmp_path / "cluster/table-0")
     table_options = ["--name", "table-0", "--data-dir", tmp_path / "cluster/table-0", "--marker-dir", tmp_path]
     with contextlib.ExitStack() as servers, tillerkv.connect(node_address) as db:
         for arguments in (["table", "--listen", table_address, *table_options], ["node", "--listen", node_address]):

@@ -36,7 +36,16 @@ def test_server_checks_its_certificate(authorities, tmp_path, authority, extensi
     command += [extension, "-CA", issuer / "ca.crt", "-CAkey", issuer / "ca.key", "-subj", "/OU=tillerkv-server/CN=a"]
     subprocess.run(command, cwd=credentials, check=True, capture_output=True)
     address = f"127.0.0.1:{find_base_port()}"
-    options = ["--cluster-id", "game", "--tables", address, "--listen", address, "--tls-dir", credentials]
+    options = [
+        "--cluster-id",
+        "game:5f1c9a7e3b2d4c68",
+        "--tables",
+        address,
+        "--listen",
+        address,
+        "--tls-dir",
+        credentials,
+    ]
     for arguments in (["node", *options], ["table", *options, "--name", "a", "--data-dir", tmp_path / "data"]):
         if expected_error is None:
             assert run_binary(*arguments, "--check-config").returncode == 0

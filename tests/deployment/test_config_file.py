@@ -5,8 +5,14 @@ import json
 import pytest
 from process_support import run_binary
 
-CONFIG = 'cluster-id = "game"\ntables = ["127.0.0.1:11001", "127.0.0.1:11002"]\nlease-ms = 450\nverbose = true\n'
-OPTIONS = {"cluster-id": "game", "tables": "127.0.0.1:11001,127.0.0.1:11002", "lease-ms": "450", "verbose": "true"}
+CONFIG = 'cluster-id = "game:5f1c9a7e3b2d4c68"\ntables = ["127.0.0.1:11001", "127.0.0.1:11002"]\n'
+CONFIG += "lease-ms = 450\nverbose = true\n"
+OPTIONS = {
+    "cluster-id": "game:5f1c9a7e3b2d4c68",
+    "tables": "127.0.0.1:11001,127.0.0.1:11002",
+    "lease-ms": "450",
+    "verbose": "true",
+}
 
 
 @pytest.fixture

@@ -10,7 +10,16 @@ from process_support import BINARY, find_base_port, run_binary
 @pytest.fixture
 def arguments(tmp_path):
     address = f"127.0.0.1:{find_base_port()}"
-    options = ["--listen", address, "--tables", address, "--cluster-id", "test", "--marker-dir", tmp_path]
+    options = [
+        "--listen",
+        address,
+        "--tables",
+        address,
+        "--cluster-id",
+        "test:5f1c9a7e3b2d4c68",
+        "--marker-dir",
+        tmp_path,
+    ]
     return ["table", "--name", "a", *options, "--data-dir", tmp_path / "data"]
 
 

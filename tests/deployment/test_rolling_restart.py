@@ -15,8 +15,9 @@ BENCH_SECONDS = 5
 class Service:
     """Runs the ExecStart command of one unit, with the machine's paths below `directory`."""
 
-    def __init__(self, role, name, directory, base_port):
+    def __init__(self, role, name, directory, base_port, cluster_id):
         def relocate(text):
+            text = text.replace("NAME:RANDOM_ID", cluster_id)
             text = text.replace("/etc/tillerkv/tls", f"{directory}/tls/server").replace(
                 "/usr/bin/tillerkv", str(BINARY)
             )
@@ -50,14 +51,15 @@ def test_rolling_restart_causes_no_client_error(tmp_path):
         assert result.returncode == 0, result.stderr
         return result.stdout
 
+    cluster_id = run_command("create-cluster-id", "game").strip()
     run_command("certificates", tmp_path / "tls")
     with contextlib.ExitStack() as stack:
         services = []
         for name in HOSTS:
             for role in ("table", "node"):
-                services.append(Service(role, name, tmp_path, base_port))
+                services.append(Service(role, name, tmp_path, base_port, cluster_id))
                 stack.callback(services[-1].stop_process)
-        run_command("init", "--cluster-id", "game", "--tables", tables)
+        run_command("init", "--cluster-id", cluster_id, "--tables", tables)
         run_command("wait")
         run_command("bench", "--actors", 2000, "--load-only")
 

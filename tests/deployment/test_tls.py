@@ -22,6 +22,7 @@ from process_support import BINARY, ROOT, TIMEOUT_SECONDS, find_base_port, run_b
 
 CLIENT_SERVICE, PEER_SERVICE, LOG_SERVICE, SHARD_SERVICE = 1, 2, 3, 4
 PERMISSION_DENIED, INVALID_ARGUMENT, UNAVAILABLE = "code: 32", "code: 30", "code: 13"
+CLUSTER_ID = "x:5f1c9a7e3b2d4c68"
 MAX_CONNECTIONS = 16
 
 
@@ -225,7 +226,8 @@ def test_node_refuses_commit_point_without_valid_tag(cluster):
 
 def test_client_certificate_cannot_act_as_server(cluster, tmp_path):
     port = find_base_port()
-    arguments = ["--cluster-id", "x", "--tables", f"127.0.0.1:{cluster.table_port}", "--listen", f"127.0.0.1:{port}"]
+    arguments = ["--cluster-id", CLUSTER_ID, "--tables", f"127.0.0.1:{cluster.table_port}"]
+    arguments += ["--listen", f"127.0.0.1:{port}"]
     assert "a server needs role server" in run_binary("node", *arguments, "--tls-dir", cluster.tls / "admin").stderr
 
     # The role decides, even if the certificate's extended key usage permits a server.
@@ -377,7 +379,7 @@ def test_clients_at_their_limit_do_not_lock_out_servers_or_admins(tmp_path):
 
 def test_non_loopback_address_needs_tls_or_insecure(cluster):
     port = find_base_port()
-    arguments = ["node", "--cluster-id", "x", "--tables", f"127.0.0.1:{cluster.table_port}"]
+    arguments = ["node", "--cluster-id", CLUSTER_ID, "--tables", f"127.0.0.1:{cluster.table_port}"]
     arguments += ["--listen", f"0.0.0.0:{port}", "--advertise", f"127.0.0.1:{port}"]
     result = run_binary(*arguments)
     assert result.returncode == 2 and "is not a loopback address" in result.stderr

@@ -192,10 +192,29 @@ bool query_lagging_tables(QuerySet& queries, ClusterState& state, bool is_final)
   return has_query;
 }
 
+// The first reply selects the cluster. If it came from a node that has outlived its table servers, the requested nodes
+// of another cluster get priority.
+ClusterState collect_running_cluster(QuerySet& queries, const StateRequest& request) {
+  ClusterState state = StateCollector(queries, request).collect_state();
+  if (std::ranges::any_of(state.tables,
+                          [](const auto& entry) { return entry.second.log && entry.second.log->last_index() != 0; }))
+    return state;
+  StateRequest other_request{.discovers_nodes = false};
+  for (const auto& [address, node] : state.nodes) {
+    if (!node && node.error().code == ErrorCode::wrong_cluster && contains_name(request.node_addresses, address)) {
+      other_request.node_addresses.push_back(address);
+    }
+  }
+  if (other_request.node_addresses.empty()) return state;
+  queries.forget_cluster();
+  StateCollector(queries, other_request).collect_state();
+  return StateCollector(queries, request).collect_state();
+}
+
 }  // namespace
 
 ClusterState collect_cluster_state(QuerySet& queries, const StateRequest& request) {
-  ClusterState state = StateCollector(queries, request).collect_state();
+  ClusterState state = collect_running_cluster(queries, request);
   // Not from the nodes: without a leader, a commit that only they know reaches the table servers with the first read.
   for (const auto& [name, table] : state.tables) {
     state.committed_index = std::max({state.committed_index, table.log ? table.log->commit_index() : 0,

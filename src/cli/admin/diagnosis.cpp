@@ -7,7 +7,6 @@
 
 #include "cli/support/text.h"
 #include "protocol/conversions.h"
-#include "protocol/join_refusal.h"
 #include "protocol/restore_state.h"
 #include "protocol/topology.h"
 
@@ -93,7 +92,7 @@ void add_log_problems(const ClusterState& state, const TableState& table, const 
                                    log.has_lost_state() ? " (its disk is empty, old or damaged)" : ""));
   } else if (!table.is_disk_bound) {
     output.add_problem(ProblemKind::unverified,
-                       "has a disk that counts for nothing: it is new or was replaced, and no leader has admitted it");
+                       "has a disk that counts for nothing: it is new or was replaced, and no leader has bound it");
   }
   if (log.lag_ms() >= kMaxLogLagMs || (table.is_log_behind && log.is_verified())) {
     output.add_problem(
@@ -219,10 +218,6 @@ bool is_leader_reached(const ClusterState& state) {
                              [](const auto& entry) { return entry.second && !entry.second->leader_address().empty(); });
 }
 
-bool is_refusing_introduction(const Result<proto::NodeStatus>& node) {
-  return node && node->election_obstacle().starts_with(kJoinRefusalPrefix);
-}
-
 bool has_unreachable_shard(const proto::NodeStatus& node) {
   const auto counter = node.counters().find("shard_unreachable_seconds");
   return counter != node.counters().end() && counter->second > 0;
@@ -290,7 +285,7 @@ bool counts_in_quorum(const ClusterState& state, const std::string& name) {
 
 FailureTolerance get_failure_tolerance(const ClusterState& state) {
   const auto node_count = std::ranges::count_if(state.nodes, [](const auto& entry) {
-    return entry.second ? !is_refusing_introduction(entry.second) : entry.second.error().code == ErrorCode::overloaded;
+    return entry.second || entry.second.error().code == ErrorCode::overloaded;
   });
   const auto log_replica_count =
       std::ranges::count_if(state.topology.log_members(), std::bind_front(counts_in_quorum, std::cref(state)));
@@ -331,8 +326,7 @@ std::vector<Problem> find_problems(const ClusterState& state) {
   } else if (state.topology.index() != 0) {
     // The remedies for a missing quorum could destroy one of two histories, or override a member of another release.
     if (fork_reason.empty() && has_one_release) add_replication_problems(state, problems);
-  } else if (!state.cluster_id.empty() &&
-             std::ranges::none_of(state.nodes | std::views::values, is_refusing_introduction)) {
+  } else if (!state.cluster_id.empty()) {
     problems.push_back({ProblemKind::no_log_quorum, "",
                         "no table server that replied holds a log. For a new cluster, run `tillerkv init`"});
   }
@@ -346,9 +340,7 @@ std::vector<Problem> find_problems(const ClusterState& state) {
     if (!node) {
       output.add_query_failure(node.error());
     } else if (has_leader && node->leader_address().empty()) {
-      const bool is_refusing = is_refusing_introduction(node);
-      output.add_problem(ProblemKind::failing,
-                         "does not reach the leader" + (is_refusing ? ": " + node->election_obstacle() : ""));
+      output.add_problem(ProblemKind::failing, "does not reach the leader");
     } else if (are_shards_readable && has_unreachable_shard(*node)) {
       output.add_problem(ProblemKind::failing, "has no connection to any replica of some shard");
     }

@@ -73,7 +73,7 @@ HealthObserver::HealthObserver(std::string cluster_id, ObservedServer server, st
       const ClusterState state = collect_cluster_state(queries_, request);
       monitor.set_health_report(create_health_report(state, server));
       // A server of an earlier cluster with the same ID may have replied before this one had joined its own.
-      if (std::ranges::any_of(state.tables | std::views::values, is_own_table_refused)) queries_.forget_instance();
+      if (std::ranges::any_of(state.tables | std::views::values, is_own_table_refused)) queries_.forget_cluster();
       // An open connection outlives its certificates, so only a new one shows that the server accepts connections.
       queries_.close_channels(server.address);
       condition.wait_for(lock, stop_token, kObservationInterval, [] { return false; });

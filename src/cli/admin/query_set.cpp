@@ -28,7 +28,8 @@ Query make_shard_status_query(const std::string& address) {
 QuerySet::QuerySet(std::string cluster_id, Duration timeout)
     : host_(create_host()),
       loop_(host_->create_loop("queries")),
-      identity_{.cluster_id = std::move(cluster_id)},
+      cluster_id_(std::move(cluster_id)),
+      identity_{.cluster_id = cluster_id_},
       timeout_(timeout) {
   host_->start();
 }
@@ -50,10 +51,10 @@ void QuerySet::run_queries() {
   completion.wait();
 }
 
-void QuerySet::forget_instance() {
+void QuerySet::forget_cluster() {
   loop_.post([this] {
     peers_.clear();
-    identity_ = {.cluster_id = identity_.cluster_id};
+    identity_ = {.cluster_id = cluster_id_};
   });
 }
 

@@ -43,8 +43,9 @@ class QuerySet {
   void add_query(Query query, Handler handler);
   // Blocks until the handler of every added query has returned.
   void run_queries();
-  // Closes the connections, and lets the next reply decide which instance of the cluster is queried.
-  void forget_instance();
+  // Closes the connections, and lets the next reply decide which cluster is queried, within the constructor's
+  // `cluster_id`.
+  void forget_cluster();
   // The next query to `address` needs a new connection.
   void close_channels(std::string address);
 
@@ -64,6 +65,7 @@ class QuerySet {
 
   std::unique_ptr<PosixHost> host_;
   EventLoop& loop_;
+  std::string cluster_id_;
   Identity identity_;
   Duration timeout_;
   std::vector<std::pair<Query, Handler>> unstarted_queries_;

@@ -20,10 +20,9 @@ Result<std::uint64_t> send_request(const std::string& address, const proto::Admi
   const auto status = run_query("", {address, Service::admin, message, proto::Message::kNodeStatus}, kAttemptTimeout);
   RETURN_IF_ERROR(status);
   const proto::NodeStatus& node = status->message.node_status();
-  // Such a node answers the request with wrong_cluster and the cause.
-  const bool has_stopped_service = !node.fork_reason().empty() || status->peer.has_refusal();
   // Until the first election after a power loss, the topology can lack committed increments of admin_sequence.
-  if (node.leader_address().empty() && !has_stopped_service) {
+  // After a fork, the node answers the request with wrong_cluster and the cause.
+  if (node.leader_address().empty() && node.fork_reason().empty()) {
     return make_error(ErrorCode::no_leader, "node {} reaches no leader", address);
   }
   const proto::Server* server = find_server(node.topology(), server_name);
@@ -37,7 +36,8 @@ Result<std::uint64_t> send_request(const std::string& address, const proto::Admi
   request.set_timeout_ms(to_milliseconds(kAttemptTimeout));
   *request.mutable_admin() = admin;
   request.mutable_admin()->set_admin_sequence(sequence);
-  const auto reply = run_query("", {address, Service::admin, message, proto::Message::kCommitReply}, kAttemptTimeout);
+  const auto reply = run_query(status->peer.cluster_id(),
+                               {address, Service::admin, message, proto::Message::kCommitReply}, kAttemptTimeout);
   if (!reply || decode_error(reply->message.commit_reply().error()).code != ErrorCode::conflict) {
     unresolved_sequence = std::max(unresolved_sequence, server ? sequence : 0);
   }
@@ -51,14 +51,17 @@ Result<std::uint64_t> submit_request(const ChangeArguments& arguments, const pro
                                      const std::string& server_name) {
   const Instant deadline = std::chrono::steady_clock::now() + arguments.timeout;
   std::uint64_t unresolved_sequence = 0;
+  std::size_t refusal_count = 0;  // Of consecutive nodes, each of which may have outlived its cluster.
   for (std::size_t attempt = 0;; ++attempt) {
     const std::string& address = arguments.node_addresses[attempt % arguments.node_addresses.size()];
     Result<std::uint64_t> index = send_request(address, admin, server_name, unresolved_sequence);
     if (index) return index;
     const ErrorCode code = index.error().code;
+    refusal_count = code == ErrorCode::wrong_cluster ? refusal_count + 1 : 0;
     const bool is_transient = code == ErrorCode::no_leader || code == ErrorCode::overloaded ||
                               code == ErrorCode::unavailable || code == ErrorCode::timeout ||
-                              code == ErrorCode::conflict;
+                              code == ErrorCode::conflict ||
+                              (refusal_count > 0 && refusal_count < arguments.node_addresses.size());
     if (!is_transient || std::chrono::steady_clock::now() >= deadline) return index;
     std::this_thread::sleep_for(100ms);
   }

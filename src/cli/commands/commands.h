@@ -8,6 +8,7 @@ namespace tillerkv::cli {
 void add_cluster_command(CLI::App& app);
 void add_node_command(CLI::App& app);
 void add_table_command(CLI::App& app);
+void add_create_cluster_id_command(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_certificates_command(CLI::App& app);
 void add_wait_command(CLI::App& app);

@@ -39,7 +39,7 @@ Result<ExitCode> run_init(const InitArguments& arguments, bool is_json) {
 void add_init_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("init", "Create a cluster on running, empty table servers");
   const auto arguments = std::make_shared<InitArguments>();
-  add_identifier_option(command, "--cluster-id", arguments->cluster_id, "As given to the servers")->required();
+  add_cluster_id_option(command, arguments->cluster_id);
   add_addresses_option(command, "--tables", arguments->table_addresses, "Every table server; the first hold the log")
       ->required();
   add_log_replicas_option(command, arguments->log_replica_count);

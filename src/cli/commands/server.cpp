@@ -43,7 +43,7 @@ void add_server_options(CLI::App& command, ServerArguments& arguments, Duration&
   add_address_option(command, "--advertise", arguments.advertised_address,
                      "Address for other processes; by default --listen");
   MetricsEndpoint::add_option(command, arguments.metrics_address);
-  add_identifier_option(command, "--cluster-id", arguments.cluster_id, "The same on every server")->required();
+  add_cluster_id_option(command, arguments.cluster_id);
   add_identifier_option(command, "--zone", arguments.zone,
                         "Failure domain, such as an availability zone; by default the server alone");
   add_addresses_option(command, "--tables", arguments.table_addresses, "Table servers; list all that hold the log")

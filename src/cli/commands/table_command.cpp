@@ -12,6 +12,7 @@
 #include "cli/support/process.h"
 #include "common/keys.h"
 #include "common/logging.h"
+#include "protocol/cluster_id.h"
 #include "protocol/pins.h"
 #include "runtime/memory_limit.h"
 #include "runtime/small_file.h"
@@ -78,7 +79,7 @@ std::size_t compute_default_log_retention(const std::string& log_directory) {
 constexpr std::string_view kOwnerPrefix = "owner-";
 
 std::string get_owner_file_name(const TableOptions& options) {
-  return fmt::format("{}{}@{}", kOwnerPrefix, options.name, options.cluster_id);
+  return fmt::format("{}{}@{}", kOwnerPrefix, options.name, get_cluster_name(options.cluster_id));
 }
 
 // The rows do not name their owner as the log does, and they can outlive it or be paired with another --log-dir.
@@ -91,7 +92,7 @@ Result<void> claim_rows_directory(FileSystem& file_system, const std::string& di
   for (const std::string& name : *names) {
     if (!name.starts_with(kOwnerPrefix) || name == owner) continue;
     return make_error(ErrorCode::wrong_cluster, "{} belongs to server {}, not to server {}@{}", directory,
-                      quote_key(name.substr(kOwnerPrefix.size())), options.name, options.cluster_id);
+                      quote_key(name.substr(kOwnerPrefix.size())), options.name, get_cluster_name(options.cluster_id));
   }
   RETURN_IF_ERROR(file_system.open_file(directory + "/" + owner, /*is_direct=*/false));
   return file_system.sync_directory(directory);

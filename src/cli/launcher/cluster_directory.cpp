@@ -3,7 +3,10 @@
 #include <fstream>
 #include <random>
 
+#include "cli/support/cluster_ids.h"
+#include "cli/support/log_location.h"
 #include "cli/support/output.h"
+#include "protocol/cluster_id.h"
 #include "runtime/posix_file_system.h"
 #include "runtime/small_file.h"
 
@@ -17,6 +20,22 @@ Result<void> save_json(const std::string& directory, const std::string& name, co
   return replace_file(directory, name, json.dump(2) + "\n");
 }
 
+// Releases before 0.3.0 stored only the name of the cluster.
+Result<ClusterRecord> upgrade_record(const std::string& directory, ClusterRecord record) {
+  if (parse_random_id(record.cluster_id)) return record;
+  for (int index = 0; index < record.table_count; ++index) {
+    // The lowest ID is the provisional one, which a server keeps if it was down while the others replaced it.
+    const Result<std::string> stored_id =
+        read_cluster_id(find_log_directory(fmt::format("{}/table-{}", directory, index)));
+    record.cluster_id = std::max(record.cluster_id, stored_id.value_or(""));
+  }
+  if (parse_random_id(record.cluster_id)) return record;
+  if (record.is_initialized)
+    return make_error(ErrorCode::corruption, "no table server in {} has a readable log", directory);
+  record.cluster_id = generate_cluster_id(record.cluster_id);
+  return record;
+}
+
 }  // namespace
 
 Result<ClusterRecord> load_cluster_record(const std::string& directory) {
@@ -27,8 +46,9 @@ Result<ClusterRecord> load_cluster_record(const std::string& directory) {
     if (std::ranges::any_of(*names, [](const std::string& name) { return name.starts_with("table-"); })) {
       return make_error(ErrorCode::invalid_argument, "{} holds table data, but {} is missing", directory, path);
     }
+    // The name selects the restart markers, which all clusters of a machine keep in one directory.
     std::random_device random;
-    return ClusterRecord{.cluster_id = fmt::format("{:08x}{:08x}", random(), random())};
+    return ClusterRecord{.cluster_id = generate_cluster_id(fmt::format("local-{:08x}", random()))};
   }
   try {
     const Json json = Json::parse(std::ifstream(path));
@@ -36,8 +56,8 @@ Result<ClusterRecord> load_cluster_record(const std::string& directory) {
       return make_error(ErrorCode::invalid_argument, "{} has format_version {}, and this program reads {}", path,
                         json.at("format_version").dump(), kFormatVersion);
     }
-    return ClusterRecord{json.at("cluster_id"), json.at("table_count"), json.at("is_initialized"),
-                         json.value("zone_count", 0)};
+    return upgrade_record(directory, {json.at("cluster_id"), json.at("table_count"), json.at("is_initialized"),
+                                      json.value("zone_count", 0)});
   } catch (const Json::exception& error) {
     return make_error(ErrorCode::corruption, "cannot read {}: {}", path, error.what());
   }

@@ -61,4 +61,9 @@ std::string LogLocation::encode_record() const {
 
 std::string LogLocation::read_record() const { return read_small_file(data_directory_ / kFileName).value_or(""); }
 
+std::string find_log_directory(const fs::path& data_directory) {
+  const std::string record = read_small_file(data_directory / kFileName).value_or("");
+  return data_directory / (record.starts_with(kVersionLine) ? record.substr(kVersionLine.size()) : "log");
+}
+
 }  // namespace tillerkv::cli

@@ -28,4 +28,7 @@ class LogLocation {
   std::filesystem::path log_directory_;
 };
 
+// Returns the log directory that `data_directory` records, or else the default one.
+std::string find_log_directory(const std::filesystem::path& data_directory);
+
 }  // namespace tillerkv::cli

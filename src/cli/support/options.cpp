@@ -6,6 +6,7 @@
 
 #include "cli/support/text.h"
 #include "common/keys.h"
+#include "protocol/cluster_id.h"
 #include "runtime/address.h"
 #include "runtime/descriptor.h"
 #include "runtime/host_options.h"
@@ -31,6 +32,23 @@ Result<Number> parse_number(std::string_view text, Number minimum, Number maximu
   const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
   if (error == std::errc() && end == text.end() && number >= minimum && number <= maximum) return number;
   return make_error(ErrorCode::invalid_argument, "{} is not a number from {} to {}", quote_key(text), minimum, maximum);
+}
+
+Result<std::string> parse_identifier(std::string_view text) {
+  const auto is_allowed = [](unsigned char byte) {
+    return std::isalnum(byte) || std::string_view("-_.").contains(byte);
+  };
+  if (!text.empty() && text.size() <= 64 && std::ranges::all_of(text, is_allowed)) return std::string(text);
+  return make_error(ErrorCode::invalid_argument, "{} is not 1 to 64 letters, digits, '-', '_' or '.'", quote_key(text));
+}
+
+Result<std::string> parse_cluster_id(const std::string& text) {
+  const Result<std::string> name = parse_identifier(get_cluster_name(text));
+  if (name && parse_random_id(text)) return text;
+  return make_error(ErrorCode::invalid_argument,
+                    "{} is not NAME:RANDOM_ID. For a new cluster, `tillerkv create-cluster-id {}` prints one. For an "
+                    "existing cluster, run `tillerkv create-cluster-id --data-dir DIRECTORY` on a table server",
+                    quote_key(text), name.value_or("NAME"));
 }
 
 // Another command that omitted these options could reach a different cluster.
@@ -120,15 +138,14 @@ CLI::Option* add_positive_option(CLI::App& command, const std::string& name, std
 
 CLI::Option* add_identifier_option(CLI::App& command, const std::string& name, std::string& identifier,
                                    const std::string& description) {
-  const auto parse = [](const std::string& text) -> Result<std::string> {
-    const auto is_allowed = [](unsigned char byte) {
-      return std::isalnum(byte) || std::string_view("-_.").contains(byte);
-    };
-    if (!text.empty() && text.size() <= 64 && std::ranges::all_of(text, is_allowed)) return text;
-    return make_error(ErrorCode::invalid_argument, "{} is not 1 to 64 letters, digits, '-', '_' or '.'",
-                      quote_key(text));
-  };
-  return add_parsed_option(command, name, identifier, parse, description)->type_name("NAME");
+  return add_parsed_option(command, name, identifier, parse_identifier, description)->type_name("NAME");
+}
+
+void add_cluster_id_option(CLI::App& command, std::string& cluster_id) {
+  add_parsed_option(command, "--cluster-id", cluster_id, parse_cluster_id,
+                    "From `tillerkv create-cluster-id`; the same on every server")
+      ->type_name("NAME:RANDOM_ID")
+      ->required();
 }
 
 CLI::Option* add_log_replicas_option(CLI::App& command, int& log_replica_count) {
@@ -156,7 +173,8 @@ void add_tls_options(CLI::App& app) {
   };
   for (CLI::App* command : app.get_subcommands([](const CLI::App*) { return true; })) {
     add_tls_options(*command);
-    const bool is_offline = command->get_name() == "certificates" || command->get_name() == "check";
+    const bool is_offline = command->get_name() == "certificates" || command->get_name() == "check" ||
+                            command->get_name() == "create-cluster-id";
     if (is_offline || command->get_option_no_throw("--tls") != nullptr) continue;
     command
         ->add_option_function<std::string>(

@@ -29,9 +29,11 @@ CLI::Option* add_bytes_option(CLI::App& command, const std::string& name, std::s
 // An integer from 1 to `maximum`.
 CLI::Option* add_positive_option(CLI::App& command, const std::string& name, std::uint64_t& value,
                                  const std::string& description, std::uint64_t maximum = INT64_MAX);
-// A cluster ID or a server name. These appear in file names and logs, so their characters are restricted.
+// The name of a cluster or a server. These appear in file names and logs, so their characters are restricted.
 CLI::Option* add_identifier_option(CLI::App& command, const std::string& name, std::string& identifier,
                                    const std::string& description);
+// Adds the required --cluster-id NAME:RANDOM_ID.
+void add_cluster_id_option(CLI::App& command, std::string& cluster_id);
 CLI::Option* add_log_replicas_option(CLI::App& command, int& log_replica_count);
 CLI::Option* add_address_option(CLI::App& command, const std::string& name, std::string& address,
                                 const std::string& description);

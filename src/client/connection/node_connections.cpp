@@ -55,7 +55,6 @@ NodeConnections::NodeConnections(EventLoop& loop, std::weak_ptr<void> owner, std
       given_address_count_(addresses_.size()),
       reconnect_timer_(loop.create_timer([this] { open_candidate(); })),
       search_timer_(loop.create_timer([this] { widen_search(); })) {
-  identity_.requires_service = true;
   cluster_id_.set_value(parent ? parent->cluster_id_.get_value() : options.cluster_id);
   if (parent) {
     identity_.context->bind_instance(parent->identity_.context->get_instance_id());
@@ -233,7 +232,7 @@ void NodeConnections::activate_connection(ConnectionId id) {
   active_ = &entries_.at(id);
   active_->is_spare = false;
   last_errors_.erase(active_->address);
-  if (cluster_id_.get_value().empty()) cluster_id_.set_value(active_->channel->get_peer().cluster_id());
+  cluster_id_.set_value(active_->channel->get_peer().cluster_id());
   handlers_.handle_activation();
 }
 

@@ -5,7 +5,6 @@
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "protocol/fork_detection.h"
-#include "protocol/join_refusal.h"
 
 namespace tillerkv {
 namespace {
@@ -13,9 +12,8 @@ namespace {
 constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kTickInterval = 1s;
 
-// Requires an unjoined_topology.
-std::uint64_t get_announced_instance_id(const ReplicaDiscovery::Replica& replica) {
-  return std::max(get_instance_id(*replica.unjoined_topology), replica.link->get_peer().instance_id());
+const proto::Presence& get_presence(const ReplicaDiscovery::Replica& replica) {
+  return replica.has_notice ? replica.notice.presence() : proto::Presence::default_instance();
 }
 
 }  // namespace
@@ -28,7 +26,6 @@ ReplicaDiscovery::ReplicaDiscovery(EventLoop& loop, Identity identity, bool is_n
       handlers_(std::move(handlers)),
       seed_addresses_(seed_addresses),
       introducer_(loop, identity_),
-      seed_probe_(loop, identity_, std::bind_front(&ReplicaDiscovery::handle_seed_instance, this)),
       tick_timer_(loop.create_timer([this] { handle_tick(); })) {
   for (const std::string& address : seed_addresses) add_replica(address, /*is_only_seed=*/true);
   tick_timer_->start(kTickInterval);
@@ -36,8 +33,6 @@ ReplicaDiscovery::ReplicaDiscovery(EventLoop& loop, Identity identity, bool is_n
 
 void ReplicaDiscovery::handle_tick() {
   tick_timer_->start(kTickInterval);
-  join_instance(/*accepts_minority=*/true);
-  update_join_obstacle();
   send_history_report();
   // The configured servers may all have been replaced. Any server that has connected to this one knows the new ones.
   const bool has_source = topology_ && std::ranges::any_of(selected_replicas_, [](const auto& entry) {
@@ -98,7 +93,6 @@ void ReplicaDiscovery::add_replica(const std::string& address, bool is_only_seed
   if (replica.link) return;
   Channel::Handlers handlers;
   handlers.handle_open = [this, &replica] {
-    if (identity_.context->has_left_cluster()) return;
     replica.name = replica.link->get_peer().name();
     proto::Message message;
     message.mutable_notice_request()->set_is_node(is_node_);
@@ -108,12 +102,10 @@ void ReplicaDiscovery::add_replica(const std::string& address, bool is_only_seed
     send_history_report();
   };
   handlers.handle_message = [this, &replica](proto::Message& message) -> Result<void> {
-    if (identity_.context->has_left_cluster()) return make_error(ErrorCode::closed, "the node has left the cluster");
     if (message.has_log_notice()) {
       handle_notice(replica, *message.mutable_log_notice());
       // A server without a log names the log members only in a handshake, and may not have known them in the last one.
-      const bool needs_handshake = !topology_ && !replica.unjoined_topology &&
-                                   replica.link->get_peer().instance_id() != 0 &&
+      const bool needs_handshake = !topology_ && replica.link->get_peer().instance_id() != 0 &&
                                    loop_.get_time() - replica.open_time >= kTickInterval;
       if (needs_handshake)
         return make_error(ErrorCode::unavailable, "reconnecting for the addresses of the log members");
@@ -124,14 +116,9 @@ void ReplicaDiscovery::add_replica(const std::string& address, bool is_only_seed
     if (find_replica(replica.name) != &replica) return {};
     return handlers_.handle_message(replica.name, message);
   };
-  handlers.handle_close = [this, &replica, address](const Error& error) {
-    // A server with another cluster ID causes the same error.
-    if (error.code == ErrorCode::wrong_cluster && needs_instance_probe(address)) {
-      seed_probe_.probe_address(address);
-    }
+  handlers.handle_close = [this, &replica](const Error&) {
     if (replica.name.empty()) return;
     replica.name.clear();
-    replica.unjoined_topology.reset();
     replica.has_notice = false;
     replica.notice.Clear();
     select_replicas();
@@ -142,16 +129,15 @@ void ReplicaDiscovery::add_replica(const std::string& address, bool is_only_seed
 
 void ReplicaDiscovery::handle_notice(Replica& replica, proto::LogNotice& notice) {
   if (!notice.has_presence()) notice.mutable_presence()->Swap(replica.notice.mutable_presence());
-  if (notice.has_topology()) {
-    replica.unjoined_topology = std::make_shared<proto::Topology>(std::move(*notice.mutable_topology()));
-  }
-  notice.clear_topology();
+  const TopologyPtr topology(notice.release_topology());
   replica.notice = std::move(notice);
-  replica.has_notice = true;
-  topology_ ? adopt_notice(replica) : join_instance(/*accepts_minority=*/false);
+  replica.has_notice = topology ? identity_.context->bind_instance(
+                                      std::max(get_instance_id(*topology), replica.link->get_peer().instance_id()))
+                                : !may_belong_to_other_instance(replica);
+  if (replica.has_notice) adopt_notice(replica, topology);
 }
 
-bool ReplicaDiscovery::may_belong_to_other_cluster(const Replica& replica) const {
+bool ReplicaDiscovery::may_belong_to_other_instance(const Replica& replica) const {
   const std::uint64_t instance_id = replica.link->get_peer().instance_id();
   const ClusterContext& context = *identity_.context;
   return instance_id != 0 && is_safeguard_enabled("cluster_instance") &&
@@ -159,116 +145,14 @@ bool ReplicaDiscovery::may_belong_to_other_cluster(const Replica& replica) const
           !are_instances_compatible(instance_id, context.get_instance_id()));
 }
 
-// Any cluster with the same cluster ID that knows the address of this process introduces its log members. The seeds say
-// which cluster the operator means.
-Result<void> ReplicaDiscovery::check_introduction(const Replica& source) const {
-  const proto::Topology& topology = *source.unjoined_topology;
-  const std::uint64_t instance_id = get_announced_instance_id(source);
-  std::string cause;
-  for (const std::string& address : seed_addresses_) {
-    if (!is_table_address(topology, address)) {
-      cause = fmt::format("that cluster has no record of the address {} in --tables", address);
-    } else if (contains_name(topology.foreign_addresses(), address)) {
-      cause = fmt::format("another cluster has used the address {} in --tables", address);
-    }
-    const auto seed = replicas_.find(address);
-    if (seed == replicas_.end() || seed->second.name.empty()) continue;
-    const std::uint64_t seed_instance_id = seed->second.link->get_peer().instance_id();
-    if (&seed->second == &source || seed_instance_id == instance_id) return {};
-    // A node waits for a seed without an instance. Table servers, such as erased ones, must not wait for each other.
-    if (is_node_ || seed_instance_id > kProvisionalInstanceId) {
-      cause = fmt::format("{} in --tables belongs to {} cluster", address, seed_instance_id == 0 ? "no" : "another");
-    }
-  }
-  if (!is_node_ && !find_server(topology, identity_.name)) cause = "no server in --tables answers for that cluster";
-  if (cause.empty()) return {};
-  return make_error(ErrorCode::unavailable, "{0} {1}: {2}; to join it, restart with {1} in --tables",
-                    kJoinRefusalPrefix, source.link->get_address(), cause);
-}
-
-void ReplicaDiscovery::update_join_obstacle() {
-  std::string obstacle;
-  for (const auto& [address, replica] : replicas_) {
-    if (topology_ || !replica.unjoined_topology) continue;
-    if (const Result<void> result = check_introduction(replica); !result) obstacle = result.error().message;
-  }
-  if (!obstacle.empty() && obstacle != join_obstacle_) LOG_WARNING("{}", obstacle);
-  join_obstacle_ = std::move(obstacle);
-}
-
-// One seed may be left over from an earlier cluster with the same cluster ID, so the first notice does not decide.
-void ReplicaDiscovery::join_instance(bool accepts_minority) {
-  if (topology_) return;
+void ReplicaDiscovery::adopt_notice(Replica& replica, const TopologyPtr& topology) {
+  if (!topology && !topology_) return;
   ClusterContext& context = *identity_.context;
-  std::map<std::uint64_t, int> replica_counts;
-  std::pair<int, std::uint64_t> best_minority;
-  for (const auto& [address, replica] : replicas_) {
-    if (!replica.unjoined_topology || !check_introduction(replica)) continue;
-    const std::uint64_t instance_id = get_announced_instance_id(replica);
-    const int count = ++replica_counts[instance_id];
-    if (count >= get_quorum_size(*replica.unjoined_topology) || !replica.notice.is_vacant()) {
-      if (context.get_instance_id() == 0) was_introduced_ = !has_seed_of_instance(instance_id);
-      context.bind_instance(instance_id);
-    }
-    if (contains_name(seed_addresses_, address)) best_minority = std::max(best_minority, {count, instance_id});
-  }
-  if (accepts_minority) context.bind_instance(best_minority.second);
-  if (context.get_instance_id() == 0) return;
-  // The handlers that the first adoption calls must see no notice of another cluster.
-  for (auto& [address, replica] : replicas_) {
-    replica.has_notice = replica.has_notice && !may_belong_to_other_cluster(replica);
-  }
-  for (auto& [address, replica] : replicas_) {
-    if (replica.unjoined_topology) adopt_notice(replica);
-  }
-}
-
-bool ReplicaDiscovery::has_seed_of_instance(std::uint64_t instance_id) const {
-  return std::ranges::any_of(seed_addresses_, [&](const std::string& address) {
-    const auto seed = replicas_.find(address);
-    return seed != replicas_.end() && !seed->second.name.empty() &&
-           seed->second.link->get_peer().instance_id() == instance_id;
-  });
-}
-
-bool ReplicaDiscovery::needs_instance_probe(const std::string& address) const {
-  if (!is_node_ || !contains_name(seed_addresses_, address)) return false;
-  return is_join_unconfirmed() ||
-         (topology_ && !reached_seed_addresses_.contains(address) && !foreign_seed_addresses_.contains(address));
-}
-
-// The seeds now name another cluster, which this node would join after a restart, and which its clients may expect.
-void ReplicaDiscovery::handle_seed_instance(const std::string& address, bool is_foreign) {
-  if (!is_foreign || identity_.context->has_left_cluster()) return;
-  foreign_seed_addresses_.insert(address);
-  const bool has_foreign_majority = 2 * foreign_seed_addresses_.size() > seed_addresses_.size();
-  // Another cluster may reuse the addresses of drained servers, so those alone do not stop this node.
-  const bool has_unrecorded_seed = std::ranges::any_of(foreign_seed_addresses_, [this](const std::string& seed) {
-    return topology_ && !is_table_address(*topology_, seed);
-  });
-  if (!is_join_unconfirmed() && !(has_foreign_majority && has_unrecorded_seed)) return;
-  LOG_ERROR("service has stopped: {} in --tables belongs to another cluster; check --tables, and restart this node",
-            address);
-  identity_.context->leave_cluster(address);
-}
-
-void ReplicaDiscovery::adopt_notice(Replica& replica) {
-  ClusterContext& context = *identity_.context;
-  if (replica.unjoined_topology) {
-    const std::uint64_t instance_id = get_announced_instance_id(replica);
-    const bool can_bind = !context.is_instance_pending(instance_id) || check_introduction(replica).has_value();
-    replica.has_notice = can_bind && context.bind_instance(instance_id);
-  } else {
-    replica.has_notice = !may_belong_to_other_cluster(replica);
-  }
-  if (!replica.has_notice) return;
-  const TopologyPtr topology = std::exchange(replica.unjoined_topology, nullptr);
   const proto::LogNotice& notice = replica.notice;
   context.advance_topology_index(notice.newest_topology_index());
   const std::string& address = replica.link->get_address();
   if (replica.link->get_peer().instance_id() != 0 && contains_name(seed_addresses_, address)) {
     reached_seed_addresses_.insert(address);
-    foreign_seed_addresses_.erase(address);
   }
   reported_seed_addresses_.insert(notice.history().seed_addresses().begin(), notice.history().seed_addresses().end());
   if (topology && topology_) {
@@ -342,7 +226,7 @@ void ReplicaDiscovery::select_replicas() {
   const auto previous = selected_replicas_;
   std::erase_if(selected_replicas_, [](const auto& entry) { return entry.second->name.empty(); });
   for (const auto& [address, replica] : replicas_) {
-    if (replica.name.empty() || may_belong_to_other_cluster(replica)) continue;
+    if (replica.name.empty() || may_belong_to_other_instance(replica)) continue;
     const Replica*& selected = selected_replicas_[replica.name];
     if (!selected || (selected != &replica && rank_replica(replica) > rank_replica(*selected))) selected = &replica;
   }
@@ -375,15 +259,6 @@ const ReplicaDiscovery::Replica* ReplicaDiscovery::find_replica(std::string_view
 bool ReplicaDiscovery::has_bound_disk(const proto::Server& present_server) const {
   const proto::Server* server = topology_ ? find_server(*topology_, present_server.name()) : nullptr;
   return !server || server->disk_id() == 0 || server->disk_id() == present_server.disk_id();
-}
-
-// Until a process has joined a cluster, it also subscribes to the replicas of others.
-const proto::Presence& ReplicaDiscovery::get_presence(const Replica& replica) const {
-  if (!replica.has_notice) return proto::Presence::default_instance();
-  const bool is_same_cluster =
-      topology_ ? are_instances_compatible(replica.link->get_peer().instance_id(), identity_.context->get_instance_id())
-                : contains_name(seed_addresses_, replica.link->get_address());
-  return is_same_cluster ? replica.notice.presence() : proto::Presence::default_instance();
 }
 
 const proto::Server* ReplicaDiscovery::find_present_server(std::string_view name) const {

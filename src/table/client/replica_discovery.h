@@ -10,13 +10,12 @@
 #include "protocol/conversions.h"
 #include "protocol/link.h"
 #include "protocol/topology.h"
-#include "table/client/instance_probe.h"
 #include "table/client/node_introducer.h"
 
 namespace tillerkv {
 
-// A process's view of the table service: links to the log replicas, and what their notices report. It joins the process
-// to a cluster instance, selects one process for each name, and passes evidence of a fork between the replicas.
+// A process's view of the table service: links to the log replicas, and what their notices report. It selects one
+// process for each name, and passes evidence of a fork between the replicas.
 class ReplicaDiscovery {
  public:
   // All are optional.
@@ -33,10 +32,9 @@ class ReplicaDiscovery {
     std::unique_ptr<Link> link;
     std::string name;  // Empty while the link is closed.
     Instant open_time;
-    TopologyPtr unjoined_topology;  // From a notice that arrived before the process joined its cluster instance.
-    bool has_notice = false;        // False while the link is closed, or may lead to another cluster.
-    proto::LogNotice notice;        // Without topology; with the latest presence.
-    bool is_only_seed = false;      // No topology or election has asked for this link.
+    bool has_notice = false;    // False while the link is closed, or may lead to another instance.
+    proto::LogNotice notice;    // Without topology; with the latest presence.
+    bool is_only_seed = false;  // No topology or election has asked for this link.
   };
 
   // `seed_addresses` are table servers. The other log replicas are found from the topology. While the lease is
@@ -46,8 +44,6 @@ class ReplicaDiscovery {
 
   // The newest topology that is known to be committed; null before the first notice that has one.
   const TopologyPtr& get_topology() const { return topology_; }
-  // Why this process refuses the cluster that has introduced itself, and the remedy. Empty if it refuses none.
-  const std::string& get_join_obstacle() const { return join_obstacle_; }
   const CommitPoint& get_commit_point() const { return commit_point_; }
   // The newest committed point that any process has reported, which the reachable log replicas may lack.
   const CommitPoint& get_known_point() const { return known_point_; }
@@ -94,22 +90,11 @@ class ReplicaDiscovery {
   bool is_refused_by_log_quorum() const;
   void update_seed_links();
   void handle_notice(Replica& replica, proto::LogNotice& notice);
-  void adopt_notice(Replica& replica);
-  bool may_belong_to_other_cluster(const Replica& replica) const;
-  // Requires an unjoined_topology.
-  Result<void> check_introduction(const Replica& source) const;
-  void update_join_obstacle();
-  void join_instance(bool accepts_minority);
-  bool has_seed_of_instance(std::uint64_t instance_id) const;
-  // Whether this node has joined its cluster by an introduction, and no seed has answered for that cluster since.
-  bool is_join_unconfirmed() const { return is_node_ && was_introduced_ && reached_seed_addresses_.empty(); }
-  bool needs_instance_probe(const std::string& address) const;
-  void handle_seed_instance(const std::string& address, bool is_foreign);
+  void adopt_notice(Replica& replica, const TopologyPtr& topology);
+  bool may_belong_to_other_instance(const Replica& replica) const;
   void select_replicas();
   // Returns a higher rank for a process that the topology identifies more exactly.
   int rank_replica(const Replica& replica) const;
-  // Returns the subscribers of `replica`, or none if they may belong to another cluster.
-  const proto::Presence& get_presence(const Replica& replica) const;
   // Returns the present server with `name`, preferably with the bound disk, or null.
   const proto::Server* find_present_server(std::string_view name) const;
   bool has_bound_disk(const proto::Server& present_server) const;
@@ -127,13 +112,9 @@ class ReplicaDiscovery {
   CommitPoint known_point_;
   std::vector<std::string> seed_addresses_;
   std::set<std::string> reached_seed_addresses_;
-  std::set<std::string> foreign_seed_addresses_;  // They have answered only for another instance.
   std::set<std::string> reported_seed_addresses_;
-  std::string join_obstacle_;
-  bool was_introduced_ = false;
   bool was_lease_held_ = true;  // At the last update_seed_links.
   NodeIntroducer introducer_;
-  InstanceProbe seed_probe_;
   std::unique_ptr<Timer> tick_timer_;
 };
 

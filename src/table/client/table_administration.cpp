@@ -2,7 +2,6 @@
 
 #include <xxhash.h>
 
-#include "protocol/join_refusal.h"
 #include "protocol/lost_ranges.h"
 #include "protocol/restore_state.h"
 #include "protocol/sequences.h"
@@ -85,7 +84,6 @@ void TableAdministration::describe_servers(StoreStatus& status, proto::NodeStatu
   if (!topology) {
     status.election_failure_reason = "no reachable table server holds a log; `tillerkv init` creates a cluster";
     describe_identity(status, details);
-    if (!discovery_.get_join_obstacle().empty()) status.election_failure_reason = discovery_.get_join_obstacle();
     for (const proto::Server& server : discovery_.get_present_servers()) *details.add_servers() = server;
     return;
   }
@@ -107,12 +105,6 @@ void TableAdministration::describe_identity(StoreStatus& status, proto::NodeStat
         "table server {} belongs to another cluster; if the cluster was created again, restart this node", address);
   }
   const ClusterContext& context = *discovery_.get_identity().context;
-  if (context.has_left_cluster()) {
-    status.election_failure_reason = fmt::format(
-        "{} {} in --tables: this node had joined another cluster, and has stopped its service; restart it with "
-        "the table servers of the intended cluster in --tables",
-        kJoinRefusalPrefix, context.get_foreign_seed_address());
-  }
   details.set_fork_reason(context.get_fork_reason());
   if (!details.fork_reason().empty()) status.election_failure_reason = details.fork_reason();
 }

@@ -4,6 +4,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/cluster_id.h"
 
 namespace tillerkv {
 namespace {
@@ -54,16 +55,23 @@ bool apply_saved_base(LogIndex& index, proto::LogState& state) {
   return is_complete;
 }
 
+// A server that was down while a leader of 0.2.0 replaced the provisional instance ID still has that one.
+bool belongs_to_cluster(const std::string& stored_id, const std::string& configured_id) {
+  return are_cluster_ids_compatible(stored_id, configured_id) ||
+         (stored_id == format_cluster_id(get_cluster_name(configured_id), kProvisionalInstanceId) &&
+          parse_random_id(configured_id) < kMinInitialInstanceId);
+}
+
 Result<void> parse_state(const std::string& bytes, const Identity& identity, const std::string& directory,
                          proto::LogState& state) {
   if (!state.ParseFromString(bytes) || state.format_version() == 0 || state.format_version() > kStateFormatVersion) {
     return make_error(ErrorCode::corruption, "log state in {} has format version {}, expected 1 to {}", directory,
                       state.format_version(), kStateFormatVersion);
   }
-  if (state.cluster_id() != identity.cluster_id || state.name() != identity.name) {
+  const std::string cluster_id = get_stored_cluster_id(state);
+  if (!belongs_to_cluster(cluster_id, identity.cluster_id) || state.name() != identity.name) {
     return make_error(ErrorCode::wrong_cluster, "{} belongs to server {} of cluster {}, not to server {} of cluster {}",
-                      directory, quote_key(state.name()), quote_key(state.cluster_id()), quote_key(identity.name),
-                      quote_key(identity.cluster_id));
+                      directory, quote_key(state.name()), cluster_id, quote_key(identity.name), identity.cluster_id);
   }
   return {};
 }
@@ -92,6 +100,12 @@ void restore_identity(RecoveredLog& log, Identity& identity) {
 
 }  // namespace
 
+std::string get_stored_cluster_id(const proto::LogState& state) {
+  const std::uint64_t instance_id = state.format_version() == 1 ? kProvisionalInstanceId : state.instance_id();
+  if (parse_random_id(state.cluster_id()) || instance_id == 0) return state.cluster_id();
+  return format_cluster_id(state.cluster_id(), instance_id);
+}
+
 LogRecordPtr create_base_record(const proto::LogBase& base) {
   std::string entries;
   append_entry(entries, kBaseRecordVersion, "");
@@ -117,8 +131,8 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, Identity& identity, co
   }
 
   const std::string marker_scope = options.boot_id + ":" + options.storage.directory;
-  auto marker =
-      RestartMarker::open(file_system, options.marker_directory, marker_scope, identity.cluster_id, identity.name);
+  auto marker = RestartMarker::open(file_system, options.marker_directory, marker_scope,
+                                    get_cluster_name(identity.cluster_id), identity.name);
   RETURN_IF_ERROR(marker);
   log.marker = std::move(*marker);
   const auto content = log.marker.read_content();
@@ -131,7 +145,8 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, Identity& identity, co
   state.set_expected_write_count(is_provisional ? expected_write_count : 0);
   if (is_provisional) {
     LOG_ERROR(
-        "the log is unreadable after index {}; if no leader refills it, restart this server once the disk is "
+        "the log is unreadable after index {}; unless it catches up from a leader, restart this server once the disk "
+        "is "
         "readable",
         log.index.get_last().index);
   }

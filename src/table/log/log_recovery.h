@@ -22,6 +22,10 @@ struct RecoveredLog {
 // context of `identity`.
 Result<RecoveredLog> recover_log(FileSystem& file_system, Identity& identity, const LogOptions& options);
 
+// Returns the ID of the cluster that wrote `state`. Releases before 0.3.0 stored only its name, and the instance ID
+// then serves as RANDOM_ID. The result is a bare name if such a server had joined no cluster.
+std::string get_stored_cluster_id(const proto::LogState& state);
+
 // Returns a stored record that represents `base`: it replaces the whole log in one atomic write.
 LogRecordPtr create_base_record(const proto::LogBase& base);
 

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kIdleTimeout = 3s;
 
-Identity get_operator_identity() { return {.cluster_id = std::string(kClusterId)}; }
+Identity get_operator_identity() { return {.cluster_id = std::string(kClusterName)}; }
 
 }  // namespace
 

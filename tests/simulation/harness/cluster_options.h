@@ -11,7 +11,8 @@
 
 namespace tillerkv::simulation {
 
-inline constexpr std::string_view kClusterId = "simulation";
+inline constexpr std::string_view kClusterName = "simulation";
+inline constexpr std::string_view kClusterId = "simulation:5f1c9a7e3b2d4c68";
 inline constexpr std::string_view kClientAddress = "client:1";
 
 struct SimulatedNodeOptions : NodeOptions {

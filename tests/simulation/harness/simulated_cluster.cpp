@@ -40,6 +40,7 @@ Machine& SimulatedCluster::add_duplicate(const Machine& table) {
   Machine& duplicate =
       duplicates_.emplace_back(scheduler_, table.name, /*is_table=*/true, static_cast<int>(duplicates_.size()) + 2);
   duplicate.table_addresses = table.table_addresses;
+  duplicate.cluster_id = table.cluster_id;
   duplicate.zone = table.zone;
   return duplicate;
 }
@@ -55,7 +56,7 @@ void SimulatedCluster::start_process(Machine& machine) {
     if (machine.is_table) return open_table(machine);
     SimulatedNodeOptions options = options_.node;
     options.commit_point_hash = std::hash<std::string_view>();
-    options.cluster_id = kClusterId;
+    options.cluster_id = machine.cluster_id;
     options.address = machine.address;
     options.zone = machine.zone;
     machine.node_server = std::make_unique<NodeServer>(
@@ -66,7 +67,7 @@ void SimulatedCluster::start_process(Machine& machine) {
 
 bool SimulatedCluster::open_table(Machine& table) {
   TableOptions options = options_.table;
-  options.cluster_id = kClusterId;
+  options.cluster_id = table.cluster_id;
   options.name = table.name;
   options.address = table.address;
   options.zone = table.zone;

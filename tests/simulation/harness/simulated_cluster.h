@@ -30,6 +30,7 @@ struct Machine {
   const std::string name;
   const std::string address;
   const bool is_table;
+  std::string cluster_id{kClusterId};
   std::string zone;  // The --zone of its next process.
   SimulatedFileSystem disk;
   MemoryRowState rows;

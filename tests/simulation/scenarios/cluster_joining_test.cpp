@@ -1,7 +1,5 @@
-// A process joins one cluster, although others have the same cluster ID and know its address.
-#include <gtest/gtest-spi.h>
-
-#include "protocol/join_refusal.h"
+// A process joins only the cluster with its ID, although others have the same name and know its address.
+#include "protocol/cluster_id.h"
 #include "tests/simulation/scenarios/identity_fixture.h"
 
 namespace tillerkv::simulation {
@@ -28,10 +26,12 @@ class ClusterJoiningTest : public IdentityTest {
     return read_item(connect_client(get_node(1)));
   }
 
-  // Stops node 0, and gives it and the tables with `indexes` only those as seeds. Returns their first topology.
+  // Stops node 0, and gives it and the tables with `indexes` a new cluster ID, and only those as seeds. Returns their
+  // first topology.
   proto::Topology configure_cluster(std::initializer_list<int> indexes, std::uint64_t instance_id = kSecondInstanceId) {
     get_cluster().kill_process(get_node());
     get_node().table_addresses.clear();
+    get_node().cluster_id = format_cluster_id(kClusterName, std::max(instance_id, kProvisionalInstanceId));
     std::vector<proto::Server> servers;
     for (const int index : indexes) {
       servers.emplace_back().set_name(get_table(index).name);
@@ -41,6 +41,7 @@ class ClusterJoiningTest : public IdentityTest {
       get_cluster().cut_power(get_table(index));
       get_cluster().replace_disk(get_table(index), {});
       get_table(index).table_addresses = get_node().table_addresses;
+      get_table(index).cluster_id = get_node().cluster_id;
     }
     proto::Topology topology = create_initial_topology(servers, static_cast<int>(servers.size()));
     topology.set_instance_id(instance_id);
@@ -139,61 +140,29 @@ TEST_F(ClusterJoiningTest, EarlierClusterCapturesNoNodeWhoseSilentSeedsWereAllIt
   EXPECT_EQ(read_first_cluster(), "first");
 }
 
-TEST_F(ClusterJoiningTest, IntroducedNodeLeavesEarlierClusterWhenItsSeedJoinsAnother) {
+TEST_F(ClusterJoiningTest, NodeIgnoresIntroductionByEarlierCluster) {
   drain_table(0);
   const proto::Topology topology = configure_cluster({0});
   kill_nodes();
   get_cluster().start_process(get_node());
   run_for(5s);
-  ASSERT_EQ(get_node_status(get_node()).leader_address(), get_node().address);
+  EXPECT_EQ(get_node_status(get_node()).leader_address(), "");
   get_cluster().start_process(get_node(1));
   start_tables({0});
   run_for(50ms);
   require_value(wait_for(initialize_table(get_table(0).name, topology)));
-  run_for(300ms);
-
-  proto::Message request;
-  request.mutable_read_request();
-  EXPECT_EQ(get_result_name(wait_for(send_request(get_node(), request))), "wrong_cluster");
-  EXPECT_NE(read_item(), "first");
-  EXPECT_EQ(get_node_status(get_node(1)).leader_address(), get_node(1).address);
-  const proto::NodeStatus status = get_node_status(get_node());
-  EXPECT_EQ(status.leader_address(), "");
-  EXPECT_THAT(status.election_obstacle(),
-              testing::StartsWith(fmt::format("{} {}", kJoinRefusalPrefix, get_table(0).address)));
-  get_cluster().kill_process(get_node());
-  get_cluster().start_process(get_node());
   EXPECT_EQ(read_item(), "absent");
+  EXPECT_EQ(read_first_cluster(), "first");
 }
 
-TEST_F(ClusterJoiningTest, NodeLeavesClusterWhenMostSeedsBelongToAnother) {
+TEST_F(ClusterJoiningTest, EarlierClusterCapturesNoNodeThroughItsOnlyRunningSeed) {
   restart_with_leftover_seed();
+  EXPECT_EQ(read_item(), "no_leader");
   start_tables({4, 5, 6});
-  run_for(3s);
-  proto::Message request;
-  request.mutable_read_request();
-  EXPECT_EQ(get_result_name(wait_for(send_request(get_node(), request))), "wrong_cluster");
-  get_network().heal_partitions();
-  EXPECT_EQ(read_item(connect_client(get_node(), /*has_one_address=*/true)), "wrong_cluster");
+  EXPECT_EQ(read_item(), "second");
 }
 
-TEST_F(ClusterJoiningTest, OnlyNewClientSkipsNodeThatHasLeftCluster) {
-  restart_with_leftover_seed();
-  const Database earlier_client = connect_client(get_node());
-  ASSERT_EQ(read_item(earlier_client), "first");
-  start_tables({4, 5, 6});
-  for (const int index : {1, 2}) {
-    get_cluster().kill_process(get_node(index));
-    get_node(index).table_addresses = get_table(4).table_addresses;
-    get_cluster().start_process(get_node(index));
-  }
-  run_for(3s);
-  get_network().heal_partitions();
-  EXPECT_EQ(read_item(connect_client(get_node())), "second");
-  EXPECT_EQ(read_item(earlier_client), "wrong_cluster");
-}
-
-TEST_F(ClusterJoiningTest, NodeLeavesClusterWhenMostSeedsAreInitializedAsAnother) {
+TEST_F(ClusterJoiningTest, NodeWithLeftoverSeedWaitsForInitialization) {
   const proto::Topology topology = configure_cluster({4, 5, 6});
   start_tables({4, 5, 6});
   run_for(1s);
@@ -201,11 +170,10 @@ TEST_F(ClusterJoiningTest, NodeLeavesClusterWhenMostSeedsAreInitializedAsAnother
   get_cluster().start_process(get_node());
   run_for(5s);
   for (const std::string& name : topology.log_members()) require_value(wait_for(initialize_table(name, topology)));
-  run_for(5s);
-  EXPECT_NE(read_item(), "first");
+  EXPECT_EQ(read_item(), "absent");
 }
 
-TEST_F(ClusterJoiningTest, NodeStaysWhenMinorityOfSeedsBelongsToAnotherCluster) {
+TEST_F(ClusterJoiningTest, NodeJoinsItsClusterThroughMinorityOfSeeds) {
   create_cluster({4});
   write_item("second");
   kill_tables({4});
@@ -214,32 +182,20 @@ TEST_F(ClusterJoiningTest, NodeStaysWhenMinorityOfSeedsBelongsToAnotherCluster) 
   get_cluster().start_process(get_node());
   run_for(5s);
   start_tables({4});
-  run_for(5s);
-  EXPECT_EQ(read_item(), "first");
+  EXPECT_EQ(read_item(), "second");
 }
 
-// Expected failure. See journal/bugs/leftover-seed-captures-node.md.
-TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterCapturesNodeThroughItsOnlyRunningSeed) {
-  restart_with_leftover_seed();
-  const std::string value = read_item();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "first"), "first");
-}
-
-TEST_F(ClusterJoiningTest, NodeLeavesClusterWhenForeignMajorityIncludesUnrecordedSeed) {
+TEST_F(ClusterJoiningTest, EarlierClusterCapturesNoNodeWithSomeOfItsFormerAddresses) {
   restart_with_reused_seeds({0, 1, 5});
-  EXPECT_NE(read_item(), "first");
-  EXPECT_THAT(get_node_status(get_node()).election_obstacle(), testing::StartsWith(std::string(kJoinRefusalPrefix)));
+  EXPECT_EQ(read_item(), "second");
 }
 
-// Expected failure. See journal/bugs/reused-addresses-keep-node-captured.md.
-TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterKeepsNodeWhoseForeignSeedsAreAllRecorded) {
+TEST_F(ClusterJoiningTest, EarlierClusterCapturesNoNodeWithOnlyItsFormerAddresses) {
   restart_with_reused_seeds({0, 1});
-  const std::string value = read_item();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "first"), "first");
+  EXPECT_EQ(read_item(), "second");
 }
 
-// Expected failure. See journal/bugs/earlier-cluster-captures-servers.md.
-TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterCapturesNodeOfClusterThatItNeverReached) {
+TEST_F(ClusterJoiningTest, EarlierClusterCapturesNoNodeOfClusterThatItNeverReached) {
   drain_table(0);
   for (const int index : {1, 2}) get_network().set_partitioned(get_table(0).address, get_node(index).address, true);
   for (const int index : {1, 2, 3}) get_network().set_partitioned(get_table(0).address, get_table(index).address, true);
@@ -249,18 +205,16 @@ TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterCapturesNodeOfClusterThatItNe
   get_cluster().kill_process(get_node());
   get_cluster().start_process(get_node());
   run_for(5s);
-  const std::string value = read_item();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "first"), "first");
+  EXPECT_EQ(read_item(), "no_leader");
 }
 
-// Expected failure. See journal/bugs/former-seeds-block-joining.md.
-TEST_F(ClusterJoiningTest, KnownIssueEarlierClusterCapturesEmptyServerWithNameAndSeedsOfMember) {
+TEST_F(ClusterJoiningTest, EarlierClusterCapturesNoEmptyServerWithNameAndSeedsOfMember) {
   const proto::Topology topology = configure_cluster({0});
   start_tables({0});
   run_for(5s);
   const Result<proto::Message> reply = wait_for(initialize_table(get_table(0).name, topology));
   const bool is_initialized = reply && reply->log_status().is_granted();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_initialized), "is_initialized");
+  EXPECT_TRUE(is_initialized);
 }
 
 // Tables 0 to 2 hold the log, and table 3 is a running server without a log.
@@ -295,11 +249,9 @@ TEST_F(EmptyMemberSeedTest, TrustRestoresQuorumWithLogMemberAsSeed) {
   EXPECT_EQ(read_item(), "first");
 }
 
-// Expected failure. See journal/bugs/trust-before-joining.md.
-TEST_F(EmptyMemberSeedTest, KnownIssueSeedWithoutLogBlocksTrust) {
+TEST_F(EmptyMemberSeedTest, TrustRestoresQuorumWithSeedWithoutLog) {
   trust_empty_member(3);
-  const std::string value = read_item();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "first"), "no_leader");
+  EXPECT_EQ(read_item(), "first");
 }
 
 // Tables 3 to 5 have replaced all seeds.
@@ -321,45 +273,16 @@ class ReplacedSeedsTest : public IdentityTest {
   }
 };
 
-TEST_F(ReplacedSeedsTest, KnownIssueEmptyServerAtFormerSeedAddressKeepsNodeOut) {
+TEST_F(ReplacedSeedsTest, NodeJoinsDespiteEmptyServerAtFormerSeedAddress) {
   get_cluster().replace_disk(get_table(0), {});
   start_tables({0});
   run_for(3s);
-  const std::string leader_address = restart_node().leader_address();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(leader_address, ""), "leader_address");
+  EXPECT_NE(restart_node().leader_address(), "");
 }
 
-// Expected failure. See journal/bugs/former-seeds-block-joining.md. Releases before 0.2.0 recorded no former addresses,
-// so the address of table 6, which the topology lacks, represents a seed that left before the upgrade.
-TEST_F(ReplacedSeedsTest, KnownIssueSeedThatLeftBeforeUpgradeKeepsNodeOut) {
+TEST_F(ReplacedSeedsTest, NodeJoinsDespiteUnrecordedSeed) {
   ASSERT_NE(restart_node().leader_address(), "");
   get_node().table_addresses.front() = get_table(6).address;
-  const std::string leader_address = restart_node().leader_address();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(leader_address, ""), "leader_address");
-}
-
-TEST_F(ReplacedSeedsTest, NodeRejoinsOnceReusedSeedAddressHasReturnedToCluster) {
-  Machine& table = get_table(0);
-  const DiskCopy drained_disk = SimulatedCluster::copy_disk(table);
-  get_cluster().replace_disk(table, {});
-  start_tables({0});
-  run_for(1s);
-  proto::Server server;
-  server.set_name(table.name);
-  server.set_address(table.address);
-  proto::Message request;
-  proto::Topology& topology = *request.mutable_initialize_request()->mutable_topology();
-  topology = create_initial_topology({&server, 1}, 1);
-  topology.set_instance_id(kSecondInstanceId);
-  require_value(wait_for(send_request(table, request)));
-  run_for(3s);
-  kill_tables({0});
-  EXPECT_THAT(restart_node().election_obstacle(), testing::HasSubstr("another cluster has used the address"));
-
-  get_cluster().replace_disk(table, drained_disk);
-  start_tables({0});
-  run_for(3s);
-  kill_tables({0});
   EXPECT_NE(restart_node().leader_address(), "");
 }
 
@@ -372,6 +295,7 @@ TEST_F(ReplacedSeedsTest, NodeStaysWhenMostOfItsDrainedSeedsAreReused) {
     servers.back().set_address(get_table(index).address);
     get_cluster().replace_disk(get_table(index), {});
     get_table(index).table_addresses = {get_table(0).address, get_table(1).address};
+    get_table(index).cluster_id = format_cluster_id(kClusterName, kSecondInstanceId);
   }
   start_tables({0, 1});
   run_for(50ms);
@@ -382,18 +306,11 @@ TEST_F(ReplacedSeedsTest, NodeStaysWhenMostOfItsDrainedSeedsAreReused) {
   for (const int index : {0, 1}) require_value(wait_for(send_request(get_table(index), request)));
   run_for(8s);
   EXPECT_EQ(read_item(connect_client(get_node(), /*has_one_address=*/true)), "absent");
-  EXPECT_EQ(get_node_status(get_node()).election_obstacle(), "");
-}
-
-TEST_F(ReplacedSeedsTest, NodeWithUnrecordedSeedReportsCauseAndRemedy) {
-  get_node().table_addresses = {get_table(6).address};
-  EXPECT_THAT(restart_node().election_obstacle(),
-              testing::HasSubstr(fmt::format("no record of the address {} in --tables; to join it, restart with",
-                                             get_table(6).address)));
+  EXPECT_NE(restart_node().leader_address(), "");
 }
 
 TEST_F(ClusterJoiningTest, ProcessesJoinThroughSeedWithoutLogThatJoinsLater) {
-  configure_cluster({5});
+  get_cluster().kill_process(get_node());
   get_node().table_addresses = get_table(5).table_addresses = {get_table(4).address};
   for (const int index : {0, 1, 2, 3})
     get_network().set_partitioned(get_table(4).address, get_table(index).address, true);

@@ -194,7 +194,8 @@ TEST_F(ClusterIdentityTest, NodeAndTableServerOfEarlierClusterStayOut) {
   const proto::NodeStatus status = get_node_status(get_node(0));
   EXPECT_EQ(status.topology().servers_size(), 3);
   EXPECT_THAT(status.node_addresses(), testing::ElementsAre(get_node(0).address));
-  EXPECT_THAT(get_node_status(get_node(1)).election_obstacle(), HasSubstr("belongs to another cluster"));
+  EXPECT_THAT([&] { get_node_status(get_node(1)); },
+              testing::ThrowsMessage<std::exception>(HasSubstr("belong to another cluster")));
 }
 
 TEST_F(ClusterIdentityTest, RowsOfEarlierClusterAreNeitherServedNorErased) {

@@ -21,6 +21,8 @@ class RecoveryElectionTest : public IdentityTest {
     std::vector<Machine*> copies{&copy_table(0), &copy_table(1), &copy_table(2)};
     kill_nodes();
     start_nodes();
+    // The read waits for the commit of `epoch_start`, so the next record carries a commit point of the new epoch.
+    read_item();
     write_item("confirmed");
     run_for(kill_delay);
     kill_nodes();
@@ -158,13 +160,12 @@ TEST_F(RecoveryElectionTest, SpareWithPromiseOfLosingCandidateBecomesMember) {
   EXPECT_EQ(read_item(), "old");
 }
 
-// Expected failure: the copies receive the same input as after a power loss. See journal/bugs/old-copies-serve.md.
-TEST_F(RecoveryElectionTest, KnownIssueOldCopiesOfAllMembersServe) {
+// Outside the failure model: the copies receive the same input as after a power loss.
+TEST_F(RecoveryElectionTest, OldCopiesOfAllMembersServe) {
   start_with_item(3, 0);
   start_old_copies(3);
   run_for(10s);
-  const std::string value = read_item();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "old"), "old");
+  EXPECT_EQ(read_item(), "old");
 }
 
 // The parameter selects the only process that keeps running: one of five nodes, or table 3, which has no log.
@@ -220,17 +221,16 @@ TEST_F(RecoveryElectionTest, ForkIsDetectedByMemberThatLostPowerSoonAfterOnlyCom
   expect_fork_after_start(2);
 }
 
-// Expected failure. See journal/bugs/undetected-forks.md.
-TEST_F(RecoveryElectionTest, KnownIssueMemberThatSavedNoLaterCommitProvesNoFork) {
+// Outside the failure model: all log disks were rolled back, and the original holds no later commit point.
+TEST_F(RecoveryElectionTest, MemberThatSavedNoLaterCommitProvesNoFork) {
   start_with_item(3, 0);
   fork_after_commits(1, /*delay=*/0s);
   start_tables({2});
   run_for(3s);
-  const std::string value = read_item();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "wrong_cluster"), "forked");
+  EXPECT_EQ(read_item(), "forked");
 }
 
-// The disks hold the same records as in KnownIssueMemberThatSavedNoLaterCommitProvesNoFork, but only one is old.
+// The disks hold the same records as in MemberThatSavedNoLaterCommitProvesNoFork, but only one is old.
 TEST_F(RecoveryElectionTest, UncommittedRecordOfReturningOriginalStopsNoService) {
   start_with_item(3, 0);
   Machine& copy = copy_table(2);

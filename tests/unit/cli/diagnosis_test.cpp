@@ -4,7 +4,6 @@
 #include <gtest/gtest-spi.h>
 
 #include "cli/admin/health_observer.h"
-#include "protocol/join_refusal.h"
 #include "protocol/topology.h"
 
 namespace tillerkv::cli {
@@ -56,13 +55,6 @@ TEST(DiagnosisTest, ReportsNodeThatDoesNotReachReadableShard) {
   EXPECT_THAT(list_problems(state), testing::ElementsAre(HasSubstr("node node:1 has no connection to any replica")));
   for (auto& [name, table] : state.tables) table.are_rows_behind = true;
   EXPECT_THAT(list_problems(state), testing::Not(Contains(HasSubstr("node node:1"))));
-}
-
-TEST(DiagnosisTest, DoesNotCountNodeThatRefusesToJoin) {
-  ClusterState state = make_healthy_state();
-  state.nodes["node:2"]->set_election_obstacle(fmt::format("{} a:1", kJoinRefusalPrefix));
-  EXPECT_THAT(list_problems(state), testing::ElementsAre(AllOf(HasSubstr("node node:2"), HasSubstr("a:1"))));
-  EXPECT_EQ(get_failure_tolerance(state).node_count, 0);
 }
 
 TEST(DiagnosisTest, ReportsStalledFlush) {

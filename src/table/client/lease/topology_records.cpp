@@ -2,7 +2,6 @@
 
 #include "common/logging.h"
 #include "protocol/fork_detection.h"
-#include "table/placement/name_list.h"
 
 namespace tillerkv {
 namespace {
@@ -34,7 +33,6 @@ void record_table_addresses(const ReplicaDiscovery& directory, proto::Topology& 
   std::ranges::for_each(directory.get_reached_seed_addresses(), add_address);
   std::ranges::for_each(directory.get_reported_seed_addresses(), add_address);
   while (addresses.size() > topology.servers_size() + kMaxFormerAddressCount) {
-    remove_name(*topology.mutable_foreign_addresses(), addresses[0]);
     addresses.DeleteSubrange(0, 1);
   }
 }

@@ -79,6 +79,24 @@ Result<std::optional<Manifest>> decode_manifest(std::string_view bytes, const st
 
 bool is_manifest_name(std::string_view file_name) { return std::ranges::count(kSlotNames, file_name) != 0; }
 
+Result<Manifest> inspect_manifest(const std::string& directory,
+                                  const std::function<Result<std::unique_ptr<File>>(const std::string&)>& open_file) {
+  const auto read_slot = [&](std::string_view name) -> Result<Manifest> {
+    const std::string path = fmt::format("{}/{}", directory, name);
+    const auto file = open_file(path);
+    RETURN_IF_ERROR(file);
+    const auto content = BlockBuffer::read_file(**file);
+    RETURN_IF_ERROR(content);
+    auto copy = decode_manifest(content->get_bytes(), path);
+    RETURN_IF_ERROR(copy);
+    if (!*copy) return make_error(ErrorCode::corruption, "{} has an invalid checksum", path);
+    return std::move(**copy);
+  };
+  const Result<Manifest> first = read_slot(kSlotNames[0]);
+  const Result<Manifest> second = read_slot(kSlotNames[1]);
+  return second && (!first || second->generation > first->generation) ? second : first;
+}
+
 Result<std::optional<Manifest>> ManifestSlots::read_manifest(const std::vector<std::string>& file_names) {
   std::array<std::optional<Manifest>, 2> copies;
   bool has_unreadable_block = false;

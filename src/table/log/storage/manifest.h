@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -57,6 +58,11 @@ class ManifestSlots {
   // The slot that is written first. The other one is valid and durable meanwhile.
   std::size_t first_slot_ = 0;
 };
+
+// Returns the newest valid manifest in `directory` without writing, so a server may be using the directory. `open_file`
+// opens an existing file.
+Result<Manifest> inspect_manifest(const std::string& directory,
+                                  const std::function<Result<std::unique_ptr<File>>(const std::string&)>& open_file);
 
 // True for the files whose presence shows that a manifest was written.
 bool is_manifest_name(std::string_view file_name);
