@@ -47,6 +47,7 @@ class CommitForwarder {
   // Counts transactions that will need credits, but have no commit yet, in the next report of this node's demand.
   void report_waiting_transactions(std::size_t count);
   std::size_t get_held_count() const;
+  std::size_t get_waiting_transaction_count() const { return waiting_transaction_count_; }
   void describe_forwarder(proto::NodeStatus& status) const;
 
  private:

@@ -138,7 +138,7 @@ void LeaderLocator::send_report(const proto::PeerReport& report) {
   const bool is_silent = std::exchange(received_bytes_at_report_, received_bytes) == received_bytes;
   silent_report_count_ = is_silent ? silent_report_count_ + 1 : 0;
   copy.set_is_leader_silent((is_silent && detector_.is_suspected()) || silent_report_count_ >= kMinSilentReportCount);
-  copy.set_held_count(forwarder_.get_held_count());
+  copy.set_held_count(forwarder_.get_held_count() + forwarder_.get_waiting_transaction_count());
   copy.set_machine_delay_us(report.machine_delay_us() + detector_.get_round_trip() / 1us);
   peer->second.link->send_message(message);
   // Otherwise a node without commits would look like the fastest machine.

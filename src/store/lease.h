@@ -32,10 +32,10 @@ struct StoreAccess {
   bool may_other_node_write = false;  // That is not ruled out for every node.
   // One bit for each of the store's write endpoints that this node reaches. All nodes number them alike.
   std::uint32_t endpoint_mask = 0;
-  // The recent round trip to the store, with this process's own delays. It is measured while the node follows the log
-  // or holds the lease, and is zero until then.
+  // The round trip to the store over the last seconds, without the time that requests wait for this loop or behind this
+  // node's own appends. It is measured while the node follows the log or holds the lease, and is zero until then.
   Duration latency{};
-  // The same for the last few round trips, including the time behind this process's own appends.
+  // The last few round trips, including the time behind those appends.
   Duration queued_latency{};
 
   bool operator==(const StoreAccess&) const = default;

@@ -198,7 +198,7 @@ void CommitPipeline::form_batches() {
       const std::uint64_t history_time_ms = to_milliseconds(now - history_origin_);
       const Resolver::Batch batch = resolver_.seal_batch(history_time_ms);
       log_.append_batch(batch.entries, batch.last_version, history_time_ms);
-      batches_.push_back({batch.last_version, std::move(replies), now});
+      batches_.push_back({batch.last_version, std::move(replies), now, batch.entries.size()});
       ++batch_count_;
     } else if (!batches_.empty()) {
       // These replies changed nothing, but may repeat outcomes that are still in flight.
@@ -321,6 +321,7 @@ void CommitPipeline::handle_commit() {
     replication_latency_.add_duration(now - batches_.front().append_time);
     append_window_.add_sample(now - batches_.front().append_time, now);
     for (HeldReply& held : batches_.front().replies) release_reply(held);
+    committed_bytes_ += batches_.front().bytes;
     batches_.pop_front();
   }
   loader_.schedule_reads();
@@ -343,6 +344,7 @@ void CommitPipeline::handle_confirmation(std::uint64_t round) {
 }
 
 void CommitPipeline::release_reply(HeldReply& held) {
+  ++reply_count_;
   held.reply.known_point = commit_point_;
   send_reply_(held.origin, held.reply);
 }

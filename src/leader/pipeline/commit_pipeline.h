@@ -42,6 +42,8 @@ class CommitPipeline {
   // Forms no further batch.
   void stop_batches() { is_stopped_ = true; }
 
+  std::uint64_t get_reply_count() const { return reply_count_; }
+  std::uint64_t get_committed_bytes() const { return committed_bytes_; }
   bool has_batches_in_flight() const { return !batches_.empty(); }
   const std::string& get_unreadable_key() const {
     return loader_.get_unreadable_key().empty() && !lease_table_requests_.empty() ? lease_loader_.get_unreadable_key()
@@ -58,6 +60,7 @@ class CommitPipeline {
     Version last_version;
     std::vector<HeldReply> replies;
     Instant append_time;
+    std::size_t bytes = 0;
   };
   struct Validation {
     std::uint64_t round;
@@ -119,6 +122,8 @@ class CommitPipeline {
   LatencyHistogram queue_latency_;
   LatencyHistogram replication_latency_;
   std::uint64_t request_count_ = 0;
+  std::uint64_t reply_count_ = 0;
+  std::uint64_t committed_bytes_ = 0;
   std::uint64_t batch_count_ = 0;
   std::uint64_t commit_count_ = 0;
   std::uint64_t throttle_count_ = 0;

@@ -16,6 +16,7 @@ constexpr Duration kRecoveryTimeout = 5s;
 // A candidate that can receive but not send must not keep the nodes from a leader that it has wrongly suspected.
 constexpr Duration kAnnouncementTimeout = 100ms;
 constexpr Duration kHandoverTimeout = 20ms;
+// After a handover, the other nodes start their elections first.
 constexpr Duration kHandoverDeferral = 300ms;
 // A standby or a deposed leader keeps its state this long, since a new leader may name it as a standby.
 constexpr Duration kDemotionDelay = 2s;
@@ -187,9 +188,16 @@ void Candidacy::hand_over_lease(std::string successor) {
   count_probe("handover");
   LOG_INFO("handing epoch {} over to {}", announced_epoch_, successor.empty() ? "any node" : successor);
   leader->successor = std::move(successor);
-  deferred_until_ = loop_.get_time() + kHandoverDeferral;
+  defer_election(kHandoverDeferral);
   leader->pipeline->stop_batches();
   role_timer_->start(leader->pipeline->has_batches_in_flight() ? kHandoverTimeout : Duration::zero());
+}
+
+bool Candidacy::is_handing_over() const { return has_role<Leader>() && std::get<Leader>(role_).successor; }
+
+void Candidacy::defer_election(Duration delay) {
+  deferred_until_ = std::max(deferred_until_, loop_.get_time() + delay);
+  if (has_role<Follower>()) schedule_election();
 }
 
 void Candidacy::withdraw_candidacy() {

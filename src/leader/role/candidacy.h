@@ -28,6 +28,9 @@ class Candidacy : private Lease::Holder {
 
   // Releases the lease to `successor` once the batches in flight are committed, or after a short timeout.
   void hand_over_lease(std::string successor);
+  bool is_handing_over() const;
+  // The node starts no election within `delay`.
+  void defer_election(Duration delay);
   // The node starts no further election.
   void withdraw_candidacy();
 
@@ -97,7 +100,7 @@ class Candidacy : private Lease::Holder {
   std::unique_ptr<Timer> demotion_timer_;
   bool is_withdrawn_ = false;
   int failure_count_ = 0;
-  Instant deferred_until_;  // After a handover, the other nodes start their elections first.
+  Instant deferred_until_;
   std::uint64_t announced_epoch_ = 0;
   std::vector<PendingRequest> early_requests_;  // They arrived before the pipeline existed.
   std::uint64_t attempt_count_ = 0;

@@ -7,19 +7,13 @@
 
 namespace tillerkv {
 
-// The cluster's committed version over the last minute, as one node has observed it under any leader.
-// Rates are in versions per second.
+// The cluster's commits over the last minute, as one node has observed them under any leader.
 class CommitHistory {
  public:
   // Expects about ten calls per second.
-  void add_sample(Instant now, Version version);
+  void add_sample(Instant now, Version version, std::uint64_t log_bytes_per_second);
 
-  // The median of the last second.
-  double get_rate() const;
-  // The highest such median.
-  double get_peak_rate() const;
-  // Returns how many more versions would exist if an earlier rate of at most `max_rate` had continued.
-  double compute_deficit(double max_rate) const;
+  std::uint64_t get_peak_bytes_per_second() const;
   // Returns a version that was committed by `time`; 0 if no sample is that old.
   Version find_version(Instant time) const;
   // Returns a time by which `version` was committed, or that of the newest sample.
@@ -29,8 +23,7 @@ class CommitHistory {
   struct Sample {
     Instant time;
     Version version;
-    double rate;  // Since the previous sample.
-    double median_rate = 0;
+    std::uint64_t log_bytes_per_second;
   };
 
   std::deque<Sample> samples_;

@@ -25,6 +25,7 @@ class QuorumLog : public FencedLog {
   }
   std::uint64_t confirm_lease() override { return writer_->request_round(); }
   void set_standbys(std::vector<std::string> addresses) override { writer_->set_standbys(std::move(addresses)); }
+  void set_scheduling_delay(Duration delay) override { writer_->set_scheduling_delay(delay); }
   bool is_throttled() const override;
   ApplyState get_apply_state() const override;
   bool needs_history_time() const override { return manager_ && manager_->needs_history_time(); }

@@ -11,6 +11,8 @@ constexpr int kChecksPerLease = 8;
 constexpr std::uint64_t kMinTransferBytes = 4096;
 // The grant writes two manifest slots, and the first batch one frame.
 constexpr int kSyncsPerTakeover = 3;
+// A slow holder hands over by itself, unless it leads for a reason that matters more. A suspicion would ignore that.
+constexpr int kToleratedHolderDelays = 4;
 
 }  // namespace
 
@@ -25,7 +27,11 @@ LeaseState::LeaseState(EventLoop& loop, const ChannelServer& channels, const Log
                 {.send_probe = std::bind_front(&LeaseState::send_probe, this),
                  .handle_change = handlers_.handle_change,
                  .is_receiving = [this] { return detect_transfer(); },
-                 .get_fixed_cost = [this] { return kSyncsPerTakeover * handlers_.get_sync_duration(); }}) {}
+                 .get_fixed_cost =
+                     [this] {
+                       return kSyncsPerTakeover * handlers_.get_sync_duration() +
+                              kToleratedHolderDelays * holder_delay_;
+                     }}) {}
 
 void LeaseState::start_epoch() {
   is_released_ = false;

@@ -36,6 +36,7 @@ class LeaseState {
 
   void start_epoch();
   void set_holder_duration(Duration duration) { duration_ = std::max(min_duration_, duration); }
+  void set_holder_delay(Duration delay) { holder_delay_ = delay; }
   // `silence` is for how long the holder has received no reply from a quorum.
   void renew_lease(ChannelId channel_id, Duration silence = {});
   // Call after renew_lease, for a message that the holder sends only while it hears from the replicas.
@@ -60,6 +61,7 @@ class LeaseState {
   const ChannelServer& channels_;
   Duration min_duration_;
   Duration duration_;
+  Duration holder_delay_{};  // The scheduling delay of the holder's machine.
   Handlers handlers_;
   Instant expiry_;
   Instant renewal_time_;

@@ -222,7 +222,10 @@ Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& reque
   if (epoch > state_.promised_epoch() || (request.has_holder() && !is_granted_to(epoch, request.holder()))) {
     promise_epoch(epoch, request.holder());
   }
-  if (request.has_holder()) lease_.set_holder_duration(std::chrono::milliseconds(request.lease_ms()));
+  if (request.has_holder()) {
+    lease_.set_holder_duration(std::chrono::milliseconds(request.lease_ms()));
+    lease_.set_holder_delay(std::chrono::microseconds(request.scheduling_delay_us()));
+  }
   lease_.renew_lease(id, std::chrono::milliseconds(request.silence_ms()));
   // Heartbeats continue in a one-way partition, and records do not.
   if (!request.records().empty()) lease_.record_progress();

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "common/test_hooks.h"
 #include "tests/simulation/scenarios/scenario.h"
 
@@ -247,17 +245,16 @@ TEST_F(RackPartitionTest, HandoversToSlowNodeThatReachesMoreLogMembersBackOff) {
   isolate_shard(list_other_nodes(slow_node));
   slow_node.host->set_loop_delay({30ms, 40ms});
   run_for(300s);
-  EXPECT_THAT(probe_counts["leader_misses_table_server"], testing::AllOf(testing::Gt(1), testing::Le(20)));
+  EXPECT_THAT(probe_counts["leader_misses_table_server"], testing::AllOf(testing::Ge(1), testing::Le(20)));
+  EXPECT_EQ(&get_leader(), &slow_node);
 }
 
-// Expected to fail: the other nodes win the election before the slow successor, or suspect it.
 TEST_F(RackPartitionTest, SlowNodeLeadsIfOnlyItReachesShard) {
   const Machine& slow_node = get_follower();
   isolate_shard(list_other_nodes(slow_node));
   slow_node.host->set_loop_delay({30ms, 40ms});
   run_for(30s);
-  const bool is_slow_node_leader = &get_leader() == &slow_node;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_slow_node_leader), "is_slow_node_leader");
+  EXPECT_EQ(&get_leader(), &slow_node);
 }
 
 TEST_F(RackPartitionTest, SlowReplicaKeepsCommitRate) {
@@ -266,12 +263,10 @@ TEST_F(RackPartitionTest, SlowReplicaKeepsCommitRate) {
   limit_log_bandwidth(0, 0);
 }
 
-// Expected to fail: only a throttle that stops all commits causes a handover.
 TEST_F(RackPartitionTest, SlowAndUnreachedReplicasKeepCommitRate) {
   limit_log_bandwidth(0, 200'000);
   get_network().set_partitioned(get_leader().address, get_table(1).address, true);
-  const double duration_seconds = to_seconds(measure_commit_duration());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration_seconds, 15), "duration_seconds");
+  EXPECT_LT(to_seconds(measure_commit_duration()), 15);
   limit_log_bandwidth(0, 0);
 }
 

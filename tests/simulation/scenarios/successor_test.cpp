@@ -143,6 +143,53 @@ TEST_F(SuccessorTest, OverloadedClusterHandsOverAtMostThreeTimes) {
   for (const Machine& node : get_cluster().get_nodes()) limit_bandwidth(node, 0);
 }
 
+// Every leader's thread is occupied in long iterations, as it is while very many sessions open.
+TEST_F(SuccessorTest, BusyLeaderKeepsLease) {
+  start_nodes(5);
+  run_load(1500ms, 60);
+  const std::uint64_t epoch = get_epoch();
+  for (int step = 0; step < 150; ++step, run_for(30ms)) {
+    for (int index = 0; index < 500; ++index) {
+      database_->open_session(fmt::format("actor/{}/{}", step, index)).then([](const auto& /*session*/) {});
+    }
+    for (const auto& loop : get_leader().host->get_loops()) {
+      if (loop->get_name() == "lease") loop->post([] { block_running_loop(29ms); });
+    }
+  }
+  EXPECT_EQ(get_epoch(), epoch);
+}
+
+TEST_F(SuccessorTest, LeaderWithModerateLatencyIsReplacedWithinThreeSeconds) {
+  ClusterOptions options = get_default_options();
+  // Otherwise the log replicas suspect the leader first.
+  options.table.log.min_suspicion = 200ms;
+  start_cluster(options, /*has_workload=*/false);
+  run_for(3s);
+  const Machine& slow_node = get_leader();
+  slow_node.host->set_loop_delay({15ms, 20ms});
+  run_for(3s);
+  EXPECT_NE(&get_leader(), &slow_node);
+  EXPECT_EQ(probe_counts["leader_fell_behind"], 1);
+}
+
+TEST_F(SuccessorTest, LeaderAndStandbysAreInThreeZonesAfterEachFailover) {
+  ClusterOptions options = get_default_options();
+  options.node_count = 9;
+  options.zone_count = 3;
+  start_cluster(options);
+  for (int round = 0; round < 6; ++round) {
+    run_for(1s);
+    std::set<std::string> zones{get_leader().zone};
+    const proto::NodeStatus status = get_node_status(get_leader());
+    for (const std::string& address : status.standbys()) zones.insert(get_cluster().find_machine(address)->zone);
+    EXPECT_EQ(zones.size(), 3) << round;
+    Machine& leader = get_leader();
+    get_cluster().kill_process(leader);
+    expect_commit();
+    get_cluster().start_process(leader);
+  }
+}
+
 TEST_F(SuccessorTest, BacklogBehindFrozenDisksCausesNoHandover) {
   start_nodes(3);
   run_load(1500ms);

@@ -49,7 +49,8 @@ void LatencyProbe::handle_timer() {
   }
   is_holding_batches_ = false;
   if (!is_loaded) unloaded_time_ = now;
-  pending_.push_back({++last_id_, now, now - due_time_, is_loaded});
+  pending_.push_back({++last_id_, now, is_loaded});
+  timer_delays_[last_id_ % timer_delays_.size()] = now - due_time_;
   if (pending_.size() > kSampleCount) {
     if (!pending_.front().is_answered) add_sample(now - pending_.front().send_time);
     pending_.pop_front();
@@ -68,12 +69,15 @@ void LatencyProbe::handle_reply(const proto::Ping& ping) {
   const auto pending = std::ranges::find(pending_, ping.id(), &PendingPing::id);
   if (pending == pending_.end() || ++pending->reply_count != get_quorum_size(*directory_.get_topology())) return;
   pending->is_answered = true;
-  last_round_trip_ = loop_.get_time() - pending->send_time;
-  queued_latencies_ = {pending->send_delay + last_round_trip_, queued_latencies_[0], queued_latencies_[1]};
+  last_round_trip_ = measure_network_time(pending->send_time);
+  queued_latencies_ = {last_round_trip_, queued_latencies_[0], queued_latencies_[1]};
   if (!pending->is_loaded) unloaded_round_trips_ = {last_round_trip_, unloaded_round_trips_[0]};
   const bool is_queued = pending->is_loaded && last_round_trip_ < kMaxQueueDuration;
-  add_sample(pending->send_delay +
-             (is_queued ? std::min(last_round_trip_, get_unloaded_round_trip()) : last_round_trip_));
+  add_sample(is_queued ? std::min(last_round_trip_, get_unloaded_round_trip()) : last_round_trip_);
+}
+
+Duration LatencyProbe::measure_network_time(Instant send_time) const {
+  return std::max(Duration::zero(), loop_.get_time() - send_time - 2 * std::ranges::max(timer_delays_));
 }
 
 void LatencyProbe::add_sample(Duration latency) {
@@ -86,7 +90,7 @@ Duration LatencyProbe::get_queued_latency() const {
   std::ranges::sort(sorted);
   Duration latency = sorted[1];
   for (auto ping = pending_.rbegin(); ping != pending_.rend() && !ping->is_answered; ++ping) {
-    latency = std::max(latency, loop_.get_time() - ping->send_time);
+    latency = std::max(latency, measure_network_time(ping->send_time));
   }
   return latency;
 }

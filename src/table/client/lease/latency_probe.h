@@ -8,9 +8,8 @@
 
 namespace tillerkv {
 
-// Measures the round trip to a quorum of log members from the time at which each ping was due, so that a process
-// that is short of CPU shows the same symptom as a slow network. The time that a ping waits behind the lease holder's
-// own appends is excluded, since any other holder would have it too. See journal/false-elections.md.
+// Measures the network's round trip to a quorum of log members. It excludes the time that a ping waits for this loop or
+// behind the lease holder's own appends, since any other holder would have it too. See journal/handover-rule.md.
 class LatencyProbe {
  public:
   LatencyProbe(EventLoop& loop, const ReplicaDiscovery& directory,
@@ -27,6 +26,8 @@ class LatencyProbe {
 
  private:
   void handle_timer();
+  // The time since `send_time`, without what this loop may have added in both directions.
+  Duration measure_network_time(Instant send_time) const;
   void add_sample(Duration latency);
   bool needs_unloaded_sample(Instant now) const;
   Duration get_unloaded_round_trip() const { return std::ranges::min(unloaded_round_trips_); }
@@ -34,7 +35,6 @@ class LatencyProbe {
   struct PendingPing {
     std::uint64_t id;
     Instant send_time;
-    Duration send_delay;
     bool is_loaded;
     int reply_count = 0;
     bool is_answered = false;  // By a quorum.
@@ -48,6 +48,7 @@ class LatencyProbe {
   std::uint64_t last_id_;
   std::deque<PendingPing> pending_;
   std::deque<Duration> samples_;
+  std::array<Duration, 8> timer_delays_{};  // Of the newest pings, by ID.
   Duration last_round_trip_{};
   std::array<Duration, 3> queued_latencies_{};      // The newest first.
   std::array<Duration, 2> unloaded_round_trips_{};  // The newest two.

@@ -363,6 +363,7 @@ void LogWriter::send_heartbeat(const std::string& name, ReplicaProgress& progres
   request.set_round(started_round_);
   request.set_lease_ms(to_milliseconds(options_.lease_duration));
   request.set_is_idle(loop_.get_time() - use_time_ > kIdleDelay);
+  request.set_scheduling_delay_us(scheduling_delay_ / 1us);
   request.set_trim_index(trim_index_);
   request.set_needs_status(!progress.is_aligned);
   for (const std::string& address : standbys_) request.add_standbys(address);

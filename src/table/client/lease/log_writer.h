@@ -38,6 +38,7 @@ class LogWriter : public LogControl {
   // Returns the number of a round that starts after this call.
   std::uint64_t request_round();
   void set_standbys(std::vector<std::string> addresses) { standbys_ = std::move(addresses); }
+  void set_scheduling_delay(Duration delay) { scheduling_delay_ = delay; }
 
   const RecordHeader& get_epoch_start() const { return epoch_start_; }
   std::uint64_t get_confirmed_round() const { return confirmed_round_; }
@@ -102,6 +103,7 @@ class LogWriter : public LogControl {
   std::set<std::string> awaited_names_;
   TopologyPtr topology_;
   std::vector<std::string> standbys_;
+  Duration scheduling_delay_{};
   std::map<std::string, ReplicaProgress, std::less<>> replicas_;  // The members and the learner.
 
   LogTail tail_;  // Never empty. Holds every uncommitted record of this epoch.

@@ -1,0 +1,104 @@
+#include "leader/role/announcer.h"
+
+#include "leader/role/peer_credits.h"
+
+namespace tillerkv {
+
+Announcer::Announcer(EventLoop& loop, std::string address, const LeaderOptions& options, const NodeRegistry& nodes,
+                     const Candidacy& candidacy, PeerService& peers)
+    : address_(std::move(address)),
+      options_(options),
+      nodes_(nodes),
+      candidacy_(candidacy),
+      peers_(peers),
+      broadcast_timer_(loop.create_timer([this] { broadcast_version(); })) {}
+
+void Announcer::handle_leadership_change() {
+  if (!leader_fields_.successor_address().empty()) announce_release();
+  leader_fields_.Clear();
+  leader_fields_.set_epoch(candidacy_.get_announced_epoch());
+  if (candidacy_.get_pipeline()) broadcast_timer_->start(options_.broadcast_interval);
+  update_announcements();
+}
+
+void Announcer::handle_request(const PeerService::Peer& peer) { has_new_active_peer_ |= !is_active_peer(peer); }
+
+void Announcer::send_reply(OriginId origin, PendingReply& reply) {
+  const auto recipient = recipients_.find(origin);
+  if (recipient == recipients_.end()) return;
+  recipient->second.sent_index = reply.known_point.index;
+  peers_.send_reply(origin, std::move(reply));
+}
+
+void Announcer::set_relay_announcement(proto::Announcement announcement) {
+  // This node's own announcement returns here after a delay, possibly after the lease has ended.
+  relay_announcement_ = announcement.leader_address() == address_ ? proto::Announcement() : std::move(announcement);
+  relay_announcement_.set_is_leader(false);
+  update_announcements();
+}
+
+void Announcer::announce_handover(const std::string& successor, Duration head_start) {
+  leader_fields_.set_successor_address(successor);
+  leader_fields_.set_successor_head_start_ms(to_milliseconds(head_start));
+  update_announcements();
+}
+
+void Announcer::announce_release() {
+  proto::Announcement announcement;
+  announcement.set_is_broadcast(true);
+  announcement.set_released_epoch(leader_fields_.epoch());
+  for (const auto& [id, peer] : peers_.get_peers()) {
+    if (peer.address == leader_fields_.successor_address()) peers_.send_announcement(id, announcement);
+  }
+}
+
+proto::Announcement Announcer::describe_leadership() const {
+  proto::Announcement announcement = leader_fields_;
+  announcement.set_is_leader(true);
+  announcement.set_leader_address(address_);
+  const FencedLog* log = candidacy_.get_log();
+  if (const auto failure = log ? log->find_write_failure() : std::nullopt) {
+    encode_error(failure->error, *announcement.mutable_write_error());
+    announcement.set_accepts_deletions(failure->accepts_deletions);
+  }
+  if (const CommitPipeline* pipeline = candidacy_.get_pipeline()) {
+    announcement.set_unreadable_key(pipeline->get_unreadable_key());
+  }
+  return announcement;
+}
+
+void Announcer::update_announcements() {
+  std::vector<proto::Announcement> announcements =
+      candidacy_.get_announced_epoch() != 0
+          ? grant_credits(describe_leadership(), peers_, nodes_.get_node_addresses().size(), options_)
+          : std::vector(peers_.get_peers().size(), relay_announcement_);
+  std::size_t index = 0;
+  for (const auto& [id, peer] : peers_.get_peers()) {
+    proto::Announcement& announcement = announcements[index++];
+    std::optional<std::string>& sent = recipients_[id].sent_announcement;
+    std::string serialized = announcement.SerializeAsString();
+    if (sent == serialized) continue;
+    sent = std::move(serialized);
+    if (candidacy_.get_pipeline()) encode_point(candidacy_.get_commit_point(), *announcement.mutable_known_point());
+    peers_.send_announcement(id, std::move(announcement));
+  }
+}
+
+// Only the nodes that got no reply since the last broadcast need one.
+void Announcer::broadcast_version() {
+  if (!candidacy_.get_pipeline()) return;
+  broadcast_timer_->start(options_.broadcast_interval);
+  if (std::exchange(has_new_active_peer_, false)) update_announcements();
+  const CommitPoint& point = candidacy_.get_commit_point();
+  proto::Announcement announcement;
+  announcement.set_is_broadcast(true);
+  encode_point(point, *announcement.mutable_known_point());
+  for (auto& [id, recipient] : recipients_) {
+    if (recipient.sent_index > broadcast_index_ || recipient.sent_index >= point.index) continue;
+    recipient.sent_index = point.index;
+    peers_.send_announcement(id, announcement);
+  }
+  broadcast_index_ = point.index;
+}
+
+}  // namespace tillerkv

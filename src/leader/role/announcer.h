@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "leader/role/candidacy.h"
+#include "leader/role/peer_service.h"
+
+namespace tillerkv {
+
+// Tells the connected nodes who leads. On the leader it also sends their credits and the committed version; on another
+// node it announces whether that node can relay.
+class Announcer {
+ public:
+  Announcer(EventLoop& loop, std::string address, const LeaderOptions& options, const NodeRegistry& nodes,
+            const Candidacy& candidacy, PeerService& peers);
+
+  // Sends each peer its announcement if that has changed.
+  void update_announcements();
+  void handle_leadership_change();
+  void handle_request(const PeerService::Peer& peer);
+  void handle_close(ChannelId id) { recipients_.erase(id); }
+  // A reply carries the committed version too.
+  void send_reply(OriginId origin, PendingReply& reply);
+
+  // What the node announces while it does not lead: the leader that it reaches directly.
+  const proto::Announcement& get_relay_announcement() const { return relay_announcement_; }
+  void set_relay_announcement(proto::Announcement announcement);
+  void set_log_bytes_per_second(std::uint64_t rate) { leader_fields_.set_log_bytes_per_second(rate); }
+  // `successor` is also told when the lease has ended.
+  void announce_handover(const std::string& successor, Duration head_start);
+
+ private:
+  struct Recipient {
+    std::uint64_t sent_index = 0;                  // Of the newest commit point that the peer was sent.
+    std::optional<std::string> sent_announcement;  // Serialized, without its point.
+  };
+
+  proto::Announcement describe_leadership() const;
+  void announce_release();
+  void broadcast_version();
+
+  std::string address_;
+  const LeaderOptions& options_;
+  const NodeRegistry& nodes_;
+  const Candidacy& candidacy_;
+  PeerService& peers_;
+  std::map<ChannelId, Recipient> recipients_;
+  proto::Announcement relay_announcement_;
+  proto::Announcement leader_fields_;  // Those that were set during this lease.
+  std::uint64_t broadcast_index_ = 0;
+  bool has_new_active_peer_ = false;
+  std::unique_ptr<Timer> broadcast_timer_;
+};
+
+}  // namespace tillerkv

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "leader/role/peer_reports.h"
+#include "store/commit_log.h"
+
+namespace tillerkv {
+
+// What a leader knows of its own health.
+struct LeaderHealth {
+  proto::PeerReport report;  // As it would report it to another leader.
+  bool may_other_node_write = false;
+  std::string unreadable_key;  // Of a client row; empty if there is none.
+  ApplyState apply_state;
+
+  // The nodes that the store lists, but that this leader does not reach in both directions; and the number of the
+  // others.
+  std::vector<std::string> silent_addresses;
+  std::size_t reached_count = 0;
+  std::size_t tunnel_count = 0;  // Silent nodes that reach it through the store.
+  bool has_requests = false;
+
+  // Over the last few ticks.
+  double replies_per_second = 0;
+  double bytes_per_second = 0;
+  double peak_bytes_per_second = 0;  // Of any leader in the last minute.
+  std::uint64_t held_count = 0;      // Requests and transactions that wait at all nodes.
+};
+
+// The one rule for giving up a lease: hand over when another node would do measurably better.
+//
+// A node is better if it wins the most important proto::Handover::Criterion in which it differs clearly from the
+// leader. No criterion measures the leader's own work, which a successor would inherit. The advantage must last for a
+// time that depends on its certainty. A successor that is no better off needs four times as long as its predecessor
+// did. Performs no I/O. See journal/handover-rule.md.
+class HandoverRule {
+ public:
+  struct Decision {
+    std::string successor;
+    proto::Handover handover;
+  };
+
+  explicit HandoverRule(std::uint64_t epoch) : epoch_(epoch) {}
+
+  // Call once in each kReportInterval. Of equal nodes it prefers `standbys`, and then the first silent address.
+  std::optional<Decision> evaluate_nodes(const LeaderHealth& leader, const PeerReports& reports,
+                                         const std::vector<std::string>& standbys);
+
+ private:
+  // For one criterion.
+  struct Evidence {
+    Duration confirmed_duration{};  // For which some node has been better.
+    Duration absent_duration{};     // Since that was last so.
+  };
+
+  void adopt_previous_handover(const proto::PeerReport& report);
+
+  std::uint64_t epoch_;
+  proto::Handover previous_handover_;  // The newest that any node has reported. Its backoff is 0 once it has helped.
+  std::array<Evidence, proto::Handover::Criterion_ARRAYSIZE> evidence_;
+};
+
+// Completes the sentence "This leader ...".
+std::string describe_deficit(proto::Handover::Criterion criterion, const LeaderHealth& leader);
+
+}  // namespace tillerkv
