@@ -27,6 +27,15 @@ class LogQuorum {
     return static_cast<int>(std::ranges::count_if(topology_.log_members(), is_counted)) - get_quorum_size(topology_);
   }
 
+  // Returns the highest value that `get_value` reaches on a quorum.
+  template <typename Function>
+  std::uint64_t find_value(const Function& get_value) const {
+    absl::InlinedVector<std::uint64_t, 8> values;
+    for (const std::string& name : topology_.log_members()) values.push_back(get_value(name));
+    std::ranges::sort(values, std::greater<>());
+    return values[values.size() / 2];
+  }
+
  private:
   const proto::Topology& topology_;
 };

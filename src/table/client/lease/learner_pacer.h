@@ -7,8 +7,8 @@
 
 namespace tillerkv {
 
-// A token bucket that limits the refill of a log learner to kBaseBytesPerSecond plus twice the rate of the log. At full
-// speed, the refill would compete with commits for the lease holder's thread and for the members' disks.
+// A token bucket that limits the catch-up of a log learner to kBaseBytesPerSecond plus twice the rate of the log. At
+// full speed, the catch-up would compete with commits for the lease holder's thread and for the members' disks.
 class LearnerPacer {
  public:
   void record_append(std::size_t bytes) { add_credit(2 * static_cast<std::int64_t>(bytes)); }

@@ -16,7 +16,7 @@ class ReplicaCatchUp {
                  std::function<void()> handle_input);
 
   // Returns, once, the base that precedes the buffered records, if it is after `sent_index`. Fails if the records
-  // before it are not known to be trimmed; the refill is then unusable. `trim_index` and `commit_index` are the lease
+  // before it are not known to be trimmed; the catch-up is then unusable. `trim_index` and `commit_index` are the lease
   // holder's.
   Result<std::optional<proto::LogBase>> take_base(std::uint64_t sent_index, std::uint64_t trim_index,
                                                   std::uint64_t commit_index);

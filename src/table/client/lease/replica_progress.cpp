@@ -10,13 +10,13 @@ constexpr double kWindowGrowthPerTick = 1.05;
 
 }  // namespace
 
-void ReplicaProgress::align_with(const proto::LogStatus& status, std::span<const proto::EpochSpan> epochs) {
-  is_aligned = true;
+void ReplicaProgress::match_log(const proto::LogStatus& status, std::span<const proto::EpochSpan> epochs) {
+  is_matched = true;
   unacknowledged.clear();
   unacknowledged_bytes = 0;
   sent_commit_index = 0;
   fetch_id = 0;
-  refill.reset();
+  catch_up.reset();
   // A committed prefix always matches, and a replica ignores the epoch that accompanies it.
   sent_index = status.commit_index();
   sent_epoch = 0;
@@ -34,7 +34,7 @@ void ReplicaProgress::align_with(const proto::LogStatus& status, std::span<const
     }
     replica_end = span->first_index() - 1;
   }
-  aligned_index = sent_index;
+  matched_index = sent_index;
 }
 
 void ReplicaProgress::record_send(const LogRecord& record) {

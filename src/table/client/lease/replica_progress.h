@@ -21,7 +21,7 @@ struct ReplicaProgress {
   };
 
   // Sets the sent position to the end of the prefix that the replica's log shares with the log of `epochs`.
-  void align_with(const proto::LogStatus& status, std::span<const proto::EpochSpan> epochs);
+  void match_log(const proto::LogStatus& status, std::span<const proto::EpochSpan> epochs);
   // Counts `record`, which follows the sent position, as sent.
   void record_send(const LogRecord& record);
   // `tick_count` is the writer's.
@@ -39,10 +39,10 @@ struct ReplicaProgress {
   bool is_voter() const { return is_counted() || (is_bound && is_verified_by_election); }
   bool is_counted() const { return is_verified && is_bound; }
   // The replica's log is known to match through this index.
-  std::uint64_t get_held_index() const { return std::max(aligned_index, durable_index); }
+  std::uint64_t get_held_index() const { return std::max(matched_index, durable_index); }
 
-  bool is_aligned = false;
-  std::uint64_t aligned_index = 0;
+  bool is_matched = false;
+  std::uint64_t matched_index = 0;
   // The replica's log matches through this position once it has received what was sent.
   std::uint64_t sent_index = 0;
   std::uint64_t sent_epoch = 0;
@@ -67,9 +67,9 @@ struct ReplicaProgress {
   bool is_verified_by_election = false;
   std::uint64_t verify_index = 0;
 
-  // Until `epoch_start` is committed, the records that this replica lacks may be uncommitted, and are fetched from an
-  // aligned replica. After that, they are streamed.
-  std::unique_ptr<ReplicaCatchUp> refill;
+  // Until `epoch_start` is committed, the records that this replica lacks may be uncommitted, and are fetched from a
+  // matched replica. After that, they are streamed.
+  std::unique_ptr<ReplicaCatchUp> catch_up;
   // 0 if no fetch is outstanding.
   std::uint64_t fetch_id = 0;
   std::uint64_t fetch_last_index = 0;

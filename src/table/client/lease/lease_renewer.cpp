@@ -1,0 +1,90 @@
+#include "table/client/lease/lease_renewer.h"
+
+#include "common/logging.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr int kHeartbeatsPerLease = 8;
+// Replicas that run let the lease expire after one duration. If they were all paused, no other node can win either.
+constexpr std::uint64_t kMaxTicksWithoutQuorum = 2 * std::uint64_t{kHeartbeatsPerLease};
+constexpr Duration kIdleDelay = 10s;
+
+}  // namespace
+
+Duration LeaseRenewer::get_tick_interval() const { return options_.lease_duration / kHeartbeatsPerLease; }
+
+bool LeaseRenewer::count_tick() { return ++tick_count_ - contact_tick_ <= kMaxTicksWithoutQuorum; }
+
+bool LeaseRenewer::has_run_for_lease_duration() const { return tick_count_ >= kHeartbeatsPerLease; }
+
+std::uint64_t LeaseRenewer::request_round() {
+  record_use();
+  requested_round_ = started_round_ + 1;
+  return requested_round_;
+}
+
+void LeaseRenewer::start_requested_round() {
+  if (requested_round_ > started_round_ && answered_round_ == started_round_) start_round();
+}
+
+void LeaseRenewer::start_periodic_round() {
+  start_round();
+  if (answered_round_ < timed_round_) return;
+  timed_round_ = started_round_;
+  renewal_time_ = std::exchange(timed_round_start_, loop_.get_time());
+}
+
+void LeaseRenewer::start_round() {
+  ++started_round_;
+  for (const auto& [name, progress] : membership_.get_replicas()) send_heartbeat(name, progress);
+}
+
+proto::AppendRequest& LeaseRenewer::start_request(const ReplicaProgress& progress, proto::Message& message) const {
+  proto::AppendRequest& request = *message.mutable_append_request();
+  request.set_epoch(log_.get_epoch());
+  request.set_previous_index(progress.sent_index);
+  request.set_previous_epoch(progress.sent_epoch);
+  request.set_commit_index(log_.get_commit_index());
+  const int missed_round_count = std::max(0, static_cast<int>(tick_count_ - contact_tick_) - 1);
+  request.set_silence_ms(to_milliseconds(missed_round_count * get_tick_interval()));
+  return request;
+}
+
+void LeaseRenewer::send_heartbeat(const std::string& name, const ReplicaProgress& progress) const {
+  const ReplicaDiscovery::Replica* replica = discovery_.find_replica(name);
+  if (!replica) return;
+  proto::Message message;
+  proto::AppendRequest& request = start_request(progress, message);
+  *request.mutable_holder() = holder_;
+  request.set_round(started_round_);
+  request.set_lease_ms(to_milliseconds(options_.lease_duration));
+  request.set_is_idle(loop_.get_time() - use_time_ > kIdleDelay);
+  request.set_scheduling_delay_us(scheduling_delay_ / 1us);
+  request.set_trim_index(log_.get_trim_index());
+  request.set_needs_status(!progress.is_matched);
+  for (const std::string& address : standbys_) request.add_standbys(address);
+  if (progress.verify_index != 0) {
+    request.set_verify_incarnation(replica->link->get_peer().incarnation());
+    request.set_verify_index(progress.verify_index);
+  }
+  replica->link->send_message(message);
+}
+
+bool LeaseRenewer::update_confirmation() {
+  const std::uint64_t answered_round = membership_.find_quorum_value(
+      [](const ReplicaProgress& progress) { return progress.is_voter() ? progress.acknowledged_round : 0; });
+  answered_round_ = std::max(answered_round_, answered_round);
+  // Any reply counts: a heartbeat can wait behind a whole window of appends.
+  contact_tick_ = std::max(contact_tick_, membership_.find_quorum_value([](const ReplicaProgress& progress) {
+    return progress.is_voter() ? progress.reply_tick : 0;
+  }));
+  const std::uint64_t confirmed_round = membership_.find_quorum_value(
+      [](const ReplicaProgress& progress) { return progress.is_counted() ? progress.acknowledged_round : 0; });
+  CHECK_LE(confirmed_round, started_round_);
+  if (confirmed_round <= confirmed_round_) return false;
+  confirmed_round_ = confirmed_round;
+  return true;
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,207 @@
+#include "table/client/lease/log_replicator.h"
+
+#include <forward_list>
+#include <numeric>
+
+#include "common/logging.h"
+#include "common/test_hooks.h"
+#include "protocol/borrowed_strings.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr std::size_t kMaxRequestBytes = std::size_t{1} << 20;
+constexpr Duration kFetchTimeout = 1s;
+
+}  // namespace
+
+void LogReplicator::record_append(std::size_t bytes) { has_new_large_record_ |= bytes > kMaxRequestBytes; }
+
+void LogReplicator::flush_records() {
+  // Each copy of a very large record takes milliseconds, so each gets its own iteration of the loop.
+  if (std::exchange(has_new_large_record_, false)) return schedule_flush_();
+  for (auto& [name, progress] : membership_.get_replicas()) {
+    if (!progress.is_matched || !discovery_.find_replica(name)) continue;
+    if (relay_.is_relayed(name)) {
+      send_commit_index(name, progress);
+    } else if (send_records(name, progress)) {
+      schedule_flush_();
+      break;
+    }
+  }
+}
+
+bool LogReplicator::send_records(const std::string& name, ReplicaProgress& progress) {
+  if (log_.is_established()) {
+    update_catch_up(name, progress);
+  } else if (progress.sent_index + 1 < log_.get_first_index()) {
+    if (progress.unacknowledged_bytes < options_.replica_window_bytes && progress.fetch_id == 0 &&
+        is_needed_for_epoch_start(progress)) {
+      request_fetch(name, progress);
+    }
+    return false;
+  }
+  LearnerPacer* const pacer = pacer_.find_learner_pacer(name);
+  const auto find_record = [&] { return pacer && !pacer->has_credit() ? nullptr : find_next_record(progress); };
+  const LogRecord* record = find_record();
+  while (record || progress.sent_commit_index < std::min(log_.get_commit_index(), progress.sent_index)) {
+    proto::Message message;
+    proto::AppendRequest& request = renewer_.start_request(progress, message);
+    std::forward_list<std::string> copies;
+    BorrowedStrings records(*request.mutable_records());
+    const std::size_t limit = progress.unacknowledged_bytes + kMaxRequestBytes;
+    bool has_large_record = false;
+    for (; record && progress.unacknowledged_bytes < limit; record = find_record()) {
+      has_large_record |= record->get_bytes().size() > kMaxRequestBytes;
+      // A catch-up frees its record when it is asked for the next one.
+      const bool is_in_tail = record->get_header().index >= log_.get_first_index();
+      records.add_string(is_in_tail ? record->get_bytes() : copies.emplace_front(record->get_bytes()));
+      progress.record_send(*record);
+      if (pacer) pacer->record_send(record->get_bytes().size());
+    }
+    progress.sent_commit_index = std::min(log_.get_commit_index(), progress.sent_index);
+    if (!request.records().empty()) {
+      for (std::string& address : relay_.list_target_addresses(name)) request.add_relay_addresses(std::move(address));
+    }
+    discovery_.send_message(name, message);
+    if (has_large_record) return true;
+  }
+  return false;
+}
+
+void LogReplicator::send_commit_index(const std::string& name, ReplicaProgress& progress) {
+  if (progress.sent_commit_index >= log_.get_commit_index()) return;
+  proto::Message message;
+  renewer_.start_request(progress, message);
+  progress.sent_commit_index = log_.get_commit_index();
+  discovery_.send_message(name, message);
+}
+
+void LogReplicator::update_relay() {
+  std::vector<RelayPlanner::Member> members;
+  for (const std::string& name : membership_.get_topology()->log_members()) {
+    const ReplicaDiscovery::Replica* replica = discovery_.find_replica(name);
+    const ReplicaProgress& progress = membership_.get_replicas().at(name);
+    if (!replica || !progress.is_matched || progress.catch_up || !membership_.is_replica_current(name))
+      return relay_.stop_relay();
+    members.push_back({name, replica->link->get_address(), progress.durable_index, progress.relayed_index});
+  }
+  relay_.update_plan(std::move(members), log_.get_last().index, loop_.get_time());
+}
+
+const LogRecord* LogReplicator::find_next_record(ReplicaProgress& progress) const {
+  const std::uint64_t index = progress.sent_index + 1;
+  if (index > log_.get_last().index) return nullptr;
+  // Until `epoch_start` is committed, every record that a replica lacks may be uncommitted.
+  const std::size_t uncommitted_bytes =
+      log_.is_established() ? log_.get_uncommitted_bytes() : options_.replica_window_bytes;
+  if (!progress.check_window(uncommitted_bytes, options_)) return nullptr;
+  if (index >= log_.get_first_index()) return &log_.get_record(index);
+  return progress.catch_up ? progress.catch_up->find_record(index) : nullptr;
+}
+
+void LogReplicator::update_catch_up(const std::string& name, ReplicaProgress& progress) {
+  const std::uint64_t next_index = progress.sent_index + 1;
+  if (next_index >= log_.get_first_index()) {
+    // A replica at the start of the tail may leave it again.
+    if (next_index >= std::midpoint(log_.get_first_index(), log_.get_commit_index())) progress.catch_up.reset();
+  } else if (!progress.catch_up) {
+    count_probe("log_catch_up_started");
+    progress.fetch_id = 0;
+    progress.catch_up = std::make_unique<ReplicaCatchUp>(loop_, discovery_, next_index, log_.get_commit_point(),
+                                                         options_.catch_up_window_bytes, schedule_flush_);
+  }
+  if (!progress.catch_up) return;
+  auto base = progress.catch_up->take_base(progress.sent_index, log_.get_trim_index(), log_.get_commit_index());
+  if (!base) return progress.catch_up.reset();
+  if (*base) send_base(name, progress, std::move(**base));
+}
+
+void LogReplicator::send_base(const std::string& name, ReplicaProgress& progress, proto::LogBase base) {
+  progress.sent_index = base.point().index();
+  progress.sent_epoch = base.point().epoch();
+  proto::Message message;
+  *renewer_.start_request(progress, message).mutable_base() = std::move(base);
+  discovery_.send_message(name, message);
+}
+
+// A fetch delays the source's other replies on the same connection, so that the source may suspect this writer. Any
+// other lagging replica waits for its catch-up.
+bool LogReplicator::is_needed_for_epoch_start(const ReplicaProgress& lagging) const {
+  const auto needs_no_fetch = [&](const ReplicaProgress& progress) {
+    return progress.is_voter() && progress.is_matched && progress.sent_index + 1 >= log_.get_first_index();
+  };
+  return renewer_.has_run_for_lease_duration() || lagging.is_verified_by_election ||
+         (lagging.is_voter() && membership_.find_quorum_value(needs_no_fetch) == 0);
+}
+
+void LogReplicator::request_fetch(const std::string& name, ReplicaProgress& progress) {
+  std::vector<const std::string*> sources;
+  for (const auto& [source_name, source] : membership_.get_replicas()) {
+    if (source_name != name && source.is_matched && source.get_held_index() > progress.sent_index &&
+        source.is_responsive(options_, loop_.get_time())) {
+      sources.push_back(&source_name);
+    }
+  }
+  if (sources.empty()) return;
+  count_probe("log_fetch_for_lagging_replica");
+  progress.fetch_id = ++last_fetch_id_;
+  progress.fetch_time = loop_.get_time();
+  proto::Message message;
+  message.mutable_fetch_request()->set_request_id(progress.fetch_id);
+  message.mutable_fetch_request()->set_first_index(progress.sent_index + 1);
+  const std::string& source_name = *sources[loop_.draw_random() % sources.size()];
+  // Beyond this index, the source may hold records that are not in this log.
+  progress.fetch_last_index = membership_.get_replicas().at(source_name).get_held_index();
+  discovery_.send_message(source_name, message);
+}
+
+Result<void> LogReplicator::handle_fetch_reply(proto::FetchReply& reply) {
+  const auto entry = std::ranges::find(membership_.get_replicas(), reply.request_id(),
+                                       [](const auto& replica) { return replica.second.fetch_id; });
+  // After an empty reply, the timeout selects a source again.
+  if (entry == membership_.get_replicas().end() || reply.promised_epoch() != log_.get_epoch() ||
+      (reply.records().empty() && !reply.has_base())) {
+    return {};
+  }
+  auto& [name, progress] = *entry;
+  progress.fetch_id = 0;
+  if (reply.has_base()) send_base(name, progress, std::move(*reply.mutable_base()));
+  proto::Message message;
+  proto::AppendRequest& request = renewer_.start_request(progress, message);
+  for (std::string& bytes : *reply.mutable_records()) {
+    if (progress.sent_index >= progress.fetch_last_index) break;
+    const Result<LogRecordPtr> record = LogRecord::parse(std::move(bytes));
+    RETURN_IF_ERROR(record);
+    CHECK_EQ((*record)->get_header().index, progress.sent_index + 1);
+    request.add_records((*record)->get_bytes());
+    progress.record_send(**record);
+  }
+  discovery_.send_message(name, message);
+  schedule_flush_();
+  return {};
+}
+
+void LogReplicator::cancel_fetches() {
+  for (auto& [name, progress] : membership_.get_replicas()) progress.fetch_id = 0;
+}
+
+void LogReplicator::skip_relayed_records(ReplicaProgress& progress) const {
+  if (progress.is_matched && !progress.catch_up && progress.durable_index > progress.sent_index &&
+      progress.durable_index >= log_.get_first_index() && progress.durable_index <= log_.get_last().index) {
+    progress.sent_index = progress.durable_index;
+    progress.sent_epoch = log_.get_record(progress.sent_index).get_header().epoch;
+  }
+}
+
+void LogReplicator::handle_tick() {
+  const Instant now = loop_.get_time();
+  for (auto& [name, progress] : membership_.get_replicas()) {
+    if (now - progress.fetch_time > kFetchTimeout) progress.fetch_id = 0;
+    progress.resize_window(options_, now);
+  }
+  relay_.update_load(log_.get_appended_bytes(), now);
+  update_relay();
+}
+
+}  // namespace tillerkv
