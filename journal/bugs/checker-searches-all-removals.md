@@ -6,3 +6,4 @@
 - **Fix:** The removals are indexed by key.
 - **Test:** `ChecksOldReadsWithoutVisitingUnrelatedRemovals`: 11.7 s before, 0.06 s after.
 - **Cost:** A scan visits every key that was ever removed from its range, such as one player's former mail.
+- **That fix was wrong:** its cost was quadratic on a queue, and made the check slower at high rates. See [the replacement](../history-check-speed.md).

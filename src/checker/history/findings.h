@@ -18,8 +18,7 @@ std::ostream& operator<<(std::ostream& output, const CommittedRecord& record);
 
 inline void count_check(Report& report, Promise promise) { ++report.get_verdict(promise).check_count; }
 
-inline void add_verdict(const Verdict& part, Verdict& total) {
-  total.check_count += part.check_count;
+inline void add_violations(const Verdict& part, Verdict& total) {
   total.violation_count += part.violation_count;
   for (const std::string& counterexample : part.counterexamples) {
     if (total.counterexamples.size() < kMaxCounterexamples) total.counterexamples.push_back(counterexample);

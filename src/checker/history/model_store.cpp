@@ -55,11 +55,12 @@ void ModelStore::apply_write(const Operation& write, std::uint64_t version, Undo
   }
   if (write.kind == OperationKind::set_versionstamped_key) {
     // A transaction's own reads do not see the row.
-    if (undo_log) return;
+    if (undo_log || !partition_.contains_key(resolve_key(write, version))) return;
     cells_.try_emplace(resolve_key(write, version)).first->second = {.value = write.value.value_or(""),
                                                                      .write_version = version};
     return;
   }
+  if (!partition_.contains_key(write.key)) return;
   const auto [row, is_new] = cells_.try_emplace(write.key);
   Cell& cell = row->second;
   if (undo_log) undo_log->emplace_back(write.key, is_new ? std::nullopt : std::optional(cell));
@@ -122,7 +123,7 @@ std::optional<Mismatch> ModelStore::compare_cell(const Operation& read, const st
                                                  const std::string* observed, std::uint64_t max_write_version) const {
   if (!cell && !observed) return std::nullopt;
   if (cell && observed && cell->value == *observed && cell->write_version <= max_write_version) return std::nullopt;
-  if (is_uncertain_(key)) return std::nullopt;
+  if (!partition_.contains_key(key) || is_uncertain_(key)) return std::nullopt;
   Mismatch mismatch{.read = &read, .key = key};
   if (observed) mismatch.observed = *observed;
   if (cell) {

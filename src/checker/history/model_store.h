@@ -33,13 +33,22 @@ struct Mismatch {
   bool is_counter = false;
 };
 
+struct KeyPartition {
+  std::string begin;
+  std::optional<std::string> end;
+
+  bool contains_key(std::string_view key) const { return key >= begin && (!end || key < *end); }
+};
+
 class ModelStore {
  public:
   using KeyPredicate = std::function<bool(const std::string&)>;
 
-  // A key for which `is_uncertain` holds has no expected value, and is never a mismatch.
-  explicit ModelStore(KeyPredicate is_uncertain = [](const std::string&) { return false; })
-      : is_uncertain_(std::move(is_uncertain)) {}
+  // A key for which `is_uncertain` holds has no expected value, and is never a mismatch. Nor is one outside
+  // `partition`.
+  explicit ModelStore(
+      KeyPredicate is_uncertain = [](const std::string&) { return false; }, KeyPartition partition = {})
+      : is_uncertain_(std::move(is_uncertain)), partition_(std::move(partition)) {}
 
   void apply_writes(std::span<const Operation> operations, std::uint64_t version);
 
@@ -67,6 +76,7 @@ class ModelStore {
                                        const std::string* observed, std::uint64_t max_write_version) const;
 
   KeyPredicate is_uncertain_;
+  KeyPartition partition_;
   Cells cells_;
   RemovalIndex removals_;
 };

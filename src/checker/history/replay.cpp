@@ -14,9 +14,10 @@ namespace {
 constexpr std::uint64_t kMaxVersion = std::numeric_limits<std::uint64_t>::max();
 // Finding the writer of an unexpected value scans the history, so it is done for the first mismatches only.
 constexpr std::size_t kMaxWriterSearches = 8;
-// A long history is checked in concurrent slices. Each has its own model, and repeats the writes of the earlier ones.
-constexpr std::size_t kMinCommitsPerSlice = 50'000;
-constexpr std::size_t kMaxSliceCount = 8;
+// The keys of a long history are divided into partitions, which are replayed concurrently.
+constexpr std::size_t kMinCommitsPerPartition = 50'000;
+constexpr std::size_t kMaxPartitionCount = 8;
+constexpr std::size_t kCommitsPerKeySample = 97;
 
 std::string describe_mismatch(const Mismatch& mismatch) {
   const auto describe_value = [&](const std::optional<std::string>& value) -> std::string {
@@ -62,19 +63,19 @@ class UncertainKeys {
   std::set<std::pair<std::string, std::string>> ranges_;
 };
 
+// By the index of a commit and of one of its copies: why that copy cannot have taken effect.
+using CopyFailures = std::map<std::size_t, std::map<std::size_t, std::string>>;
+
 class Replay {
  public:
-  Replay(const History& history, const Decisions& decisions, Report& report)
-      : history_(history), decisions_(decisions), report_(report), uncertain_keys_(decisions.unresolved_transactions) {}
-
-  // Applies the commits through `version`, whose reads another replay checks.
-  void skip_to(std::uint64_t version) {
-    const std::vector<Commit>& commits = decisions_.commits;
-    for (; applied_count_ < commits.size() && commits[applied_count_].version <= version; ++applied_count_) {
-      store_.apply_writes(commits[applied_count_].first_copy->operations.parse_operations(),
-                          commits[applied_count_].version);
-    }
-  }
+  Replay(const History& history, const Decisions& decisions, const KeyPartition& partition, Report& report,
+         CopyFailures& failures)
+      : history_(history),
+        decisions_(decisions),
+        partition_(partition),
+        report_(report),
+        failures_(failures),
+        uncertain_keys_(decisions.unresolved_transactions) {}
 
   // Applies the commits through `version`, and checks the reads of each against the state just before it.
   void advance_to(std::uint64_t version) {
@@ -83,16 +84,13 @@ class Replay {
       if (commit.version > version) break;
       count_check(report_, Promise::serializability);
       std::vector<Operation> operations;
-      std::optional<std::string> failure;
-      for (const Event* copy : commit.copies) {
-        operations = copy->operations.parse_operations();
-        failure = copy->snapshot_version >= commit.version ? "its snapshot does not precede its commit"
-                                                           : find_overwritten_read(*copy, operations);
-        if (!failure) break;
-      }
-      if (failure) {
-        add_violation(report_, Promise::serializability, *commit.copies.back(), " committed at version ",
-                      commit.version, ", but ", *failure);
+      for (std::size_t index = 0; index < commit.copies.size(); ++index) {
+        const Event& copy = *commit.copies[index];
+        operations = copy.operations.parse_operations();
+        const std::optional<std::string> failure = copy.snapshot_version >= commit.version
+                                                       ? "its snapshot does not precede its commit"
+                                                       : find_overwritten_read(copy, operations);
+        if (failure) failures_[applied_count_][index] = *failure;
       }
       store_.apply_writes(operations, commit.version);
     }
@@ -109,6 +107,7 @@ class Replay {
   void check_watch(const Event& watch) {
     count_check(report_, Promise::serializability);
     const std::vector<Operation> operations = watch.operations.parse_operations();
+    if (!partition_.contains_key(operations.empty() ? "" : operations.front().key)) return;
     if (store_.find_mismatch(operations, kMaxVersion)) return;
     if (!operations.empty() && uncertain_keys_.contains_key(operations.front().key)) return;
     add_violation(report_, Promise::serializability, "the value has not changed at the version of ", watch);
@@ -181,9 +180,11 @@ class Replay {
 
   const History& history_;
   const Decisions& decisions_;
+  const KeyPartition& partition_;
   Report& report_;
+  CopyFailures& failures_;
   UncertainKeys uncertain_keys_;
-  ModelStore store_{[this](const std::string& key) { return uncertain_keys_.contains_key(key); }};
+  ModelStore store_{[this](const std::string& key) { return uncertain_keys_.contains_key(key); }, partition_};
   std::size_t applied_count_ = 0;
   // Their reads are wrong at their snapshot already, which is reported once.
   std::set<const Event*> inconsistent_events_;
@@ -196,13 +197,16 @@ struct Step {
   bool is_snapshot = false;
 };
 
-// Checks steps[begin, end), and the commits between them.
-Report check_slice(const History& history, const Decisions& decisions, std::span<const Step> steps, std::size_t begin,
-                   std::size_t end) {
+struct PartitionResult {
   Report report;
-  Replay replay(history, decisions, report);
-  if (begin > 0) replay.skip_to(steps[begin - 1].position.version);
-  for (const Step& step : steps.subspan(begin, end - begin)) {
+  CopyFailures failures;
+};
+
+PartitionResult check_partition(const History& history, const Decisions& decisions, std::span<const Step> steps,
+                                const KeyPartition& partition) {
+  PartitionResult result;
+  Replay replay(history, decisions, partition, result.report, result.failures);
+  for (const Step& step : steps) {
     replay.advance_to(step.position.version);
     if (step.is_snapshot) {
       replay.check_snapshot_reads(*step.position.event);
@@ -212,8 +216,25 @@ Report check_slice(const History& history, const Decisions& decisions, std::span
       replay.check_read_only_position(step.position);
     }
   }
-  if (end == steps.size()) replay.advance_to(kMaxVersion);
-  return report;
+  replay.advance_to(kMaxVersion);
+  return result;
+}
+
+std::vector<KeyPartition> divide_keys(const std::vector<Commit>& commits) {
+  const std::size_t partition_count = std::min(commits.size() / kMinCommitsPerPartition, kMaxPartitionCount);
+  std::vector<std::string> keys;
+  for (std::size_t index = 0; partition_count > 1 && index < commits.size(); index += kCommitsPerKeySample) {
+    for (Operation& operation : commits[index].first_copy->operations.parse_operations())
+      keys.push_back(std::move(operation.key));
+  }
+  std::ranges::sort(keys);
+  std::vector<KeyPartition> partitions(1);
+  for (std::size_t index = 1; index < partition_count; ++index) {
+    const std::string& key = keys[keys.size() * index / partition_count];
+    partitions.back().end = key;
+    partitions.push_back({.begin = key});
+  }
+  return partitions;
 }
 
 }  // namespace
@@ -229,27 +250,27 @@ void check_reads(const History& history, const Decisions& decisions, const std::
   for (const ReadOnlyPosition& position : positions) steps.push_back({position, false});
   std::ranges::sort(steps, {}, [](const Step& step) { return std::pair(step.position.version, !step.is_snapshot); });
 
-  const std::size_t slice_count =
-      std::clamp<std::size_t>(decisions.commits.size() / kMinCommitsPerSlice, 1, kMaxSliceCount);
-  // Steps without a version cost little, so the slices have equal numbers of commits.
-  const auto get_first_step = [&](std::size_t index) -> std::size_t {
-    if (index == slice_count) return steps.size();
-    if (index == 0) return 0;
-    const std::uint64_t version = decisions.commits[decisions.commits.size() * index / slice_count].version;
-    return std::ranges::lower_bound(steps, version, {}, [](const Step& step) { return step.position.version; }) -
-           steps.begin();
-  };
-  std::vector<std::future<Report>> slices(slice_count);
-  for (std::size_t index = 0; index < slice_count; ++index) {
-    slices[index] = std::async(index == 0 ? std::launch::deferred : std::launch::async, [&, index] {
-      return check_slice(history, decisions, steps, get_first_step(index), get_first_step(index + 1));
-    });
+  std::vector<std::future<PartitionResult>> results;
+  for (const KeyPartition& partition : divide_keys(decisions.commits)) {
+    results.push_back(std::async(results.empty() ? std::launch::deferred : std::launch::async,
+                                 [&, partition] { return check_partition(history, decisions, steps, partition); }));
   }
-  for (std::future<Report>& slice : slices) {
-    const Report slice_report = slice.get();
-    report.operation_count += slice_report.operation_count;
-    for (std::size_t index = 0; index < kPromiseCount; ++index)
-      add_verdict(slice_report.verdicts[index], report.verdicts[index]);
+  CopyFailures failures;
+  for (std::future<PartitionResult>& future : results) {
+    PartitionResult result = future.get();
+    for (auto& [commit_index, copies] : result.failures) failures[commit_index].merge(copies);
+    // Each partition has counted every check.
+    report.operation_count = result.report.operation_count;
+    for (std::size_t index = 0; index < kPromiseCount; ++index) {
+      if (&future == &results.front()) report.verdicts[index].check_count += result.report.verdicts[index].check_count;
+      add_violations(result.report.verdicts[index], report.verdicts[index]);
+    }
+  }
+  for (const auto& [commit_index, copies] : failures) {
+    const Commit& commit = decisions.commits[commit_index];
+    if (copies.size() < commit.copies.size()) continue;
+    add_violation(report, Promise::serializability, *commit.copies.back(), " committed at version ", commit.version,
+                  ", but ", copies.rbegin()->second);
   }
 }
 

@@ -608,19 +608,33 @@ TEST_P(UncertainKeyTest, AcceptsLimitedScanWithOrWithoutUncertainRow) {
 
 INSTANTIATE_TEST_SUITE_P(Keys, UncertainKeyTest, testing::Values("b", "c"));
 
-// Each odd commit misses a conflict. The history is long enough for several slices.
+// Each odd commit misses a conflict. The history is long enough for several partitions.
 TEST_F(CheckerTest, ChecksEachCommitOfLongHistoryOnce) {
   constexpr std::uint64_t kLastVersion = 300'006;
   add_commit(0, 2, {make_set("a", "2")});
   for (std::uint64_t version = 3; version <= kLastVersion; ++version) {
     const std::uint64_t snapshot_version = version == 3 ? 2 : version - 1 - version % 2;
     add_commit(snapshot_version, version,
-               {make_get("a", std::to_string(snapshot_version)), make_set("a", std::to_string(version))});
+               {make_get("a", std::to_string(snapshot_version)), make_set("a", std::to_string(version)),
+                make_set("b" + std::to_string(version), "")});
   }
   const Report report = check_history(history, options);
   EXPECT_EQ(report.get_verdict(Promise::serializability).violation_count, (kLastVersion - 4) / 2);
   EXPECT_EQ(report.get_verdict(Promise::durability).check_count, kLastVersion - 2);
   EXPECT_EQ(report.get_verdict(Promise::durability).violation_count, 0);
+}
+
+TEST_F(CheckerTest, ChecksScansAcrossPartitionsOfLongHistory) {
+  constexpr std::uint64_t kRowCount = 200'000;
+  Rows rows;
+  for (std::uint64_t version = 1; version <= kRowCount; ++version) {
+    add_commit(0, version, {make_set(rows.emplace_back("b" + std::to_string(kRowCount + version), "").first, "")});
+  }
+  add_snapshot(kRowCount, {make_scan(rows), make_scan({rows.front()}, 1), make_scan({rows.back()}, 1, true)});
+  expect_no_violation();
+  rows.erase(rows.begin() + kRowCount * 3 / 5);
+  add_snapshot(kRowCount, {make_scan(rows)});
+  expect_only_violation(Promise::durability, "b320001");
 }
 
 }  // namespace
