@@ -229,7 +229,7 @@ bool SessionPipeline::start_attempt() {
   if (running_call_ || waiting_calls.empty() || pending_commits_.size() >= depth_) return false;
   const CallPointer call = waiting_calls.front();
   if (call->is_in_hot_key_queue || (call->needs_empty_pipeline && !pending_commits_.empty())) return false;
-  if (!call->turn_promise) {
+  if (!call->turn_promise || shared_token_ != 0) {
     call->run.attempt_start_time = core_.get_loop().get_time();
     if (call->run.attempt_start_time < call->backoff_end) return false;
   }

@@ -101,6 +101,7 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   // Returns true if the attempt would overtake the runs that wait for a key. The call then runs again.
   bool defer_to_hot_key_queue(const CallPointer& call);
   void submit_commit(const CallPointer& call, bool has_reads, bool has_mutations);
+  void share_reservation(PipelineCall& call, proto::CommitRequest& request);
   void send_commit(PendingCommit& commit, proto::Message message);
   PendingCommit* find_commit(std::uint64_t sequence);
   void handle_response(Response& response);
@@ -119,6 +120,9 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   // The waiting call whose function is running, or whose reads are ending. Its attempt may have been discarded.
   CallPointer running_call_;
   std::list<PendingCommit> pending_commits_;  // With consecutive sequences.
+  // Until contention_end_, the commits request one reservation with this token (C8).
+  std::uint64_t shared_token_ = 0;
+  Instant contention_end_{};
   Task loaded_task_;
   DelayQueue::Handle load_timeout_;
   bool has_unblocked_reads_ = false;

@@ -12,6 +12,10 @@ using Stage = PipelineCall::Stage;
 
 // For the refusals after which the dispatcher does not resend by itself.
 constexpr Duration kResendDelay = 100ms;
+// A session counts as contended for this long after a conflict has delayed its later calls.
+constexpr Duration kContentionDuration = 200ms;
+// A slower function reserves only after repeated conflicts, because other writers wait for it.
+constexpr Duration kMaxSharedAttemptDuration = 20ms;
 
 }  // namespace
 
@@ -117,6 +121,7 @@ void SessionPipeline::submit_commit(const CallPointer& call, bool has_reads, boo
     const std::lock_guard lock(attempt.mutex_);
     attempt.commit_id_ = {entry_->client_id, request.sequence()};
   }
+  if (shared_token_ != 0) share_reservation(*call, request);
   call->run.encode_reservation(request);
   // The decision of this commit ends or renews the reservation.
   call->run.is_reserved = false;
@@ -129,6 +134,16 @@ void SessionPipeline::submit_commit(const CallPointer& call, bool has_reads, boo
                               .transaction = call->sealed_attempt,
                               .reservation_token = request.reservation_token()});
   send_commit(pending_commits_.back(), std::move(message));
+}
+
+// C8. A conflict costs the session a round trip. With one for each call, its backlog would grow without bound.
+void SessionPipeline::share_reservation(PipelineCall& call, proto::CommitRequest& request) {
+  const Instant now = core_.get_loop().get_time();
+  if (now >= contention_end_) shared_token_ = 0;
+  if (shared_token_ == 0 || !call.is_run || now - call.run.attempt_start_time > kMaxSharedAttemptDuration) return;
+  call.run.reservation_token = shared_token_;
+  call.run.reservation_duration = std::max<Duration>(call.run.reservation_duration, kReservationMargin);
+  request.set_keeps_reservation(calls_[std::to_underlying(Stage::waiting)].size() > 1);
 }
 
 // A commit is resent for as long as it is pending, whatever the deadline of its call (T2).
@@ -258,7 +273,12 @@ void SessionPipeline::reject_commits(PendingCommit& rejected) {
   }
   call->run.is_reserved = rejected.is_reserved;
   if (!call->is_run || !is_retryable_rejection(error.code)) return return_call(call, *rejected.result);
-  if (rejected.has_mutations || (error.code != ErrorCode::conflict && error.code != ErrorCode::transaction_too_old)) {
+  if (error.code == ErrorCode::conflict && !calls_[std::to_underlying(Stage::waiting)].empty()) {
+    shared_token_ = rejected.reservation_token != 0 ? rejected.reservation_token : core_.get_loop().draw_random();
+    contention_end_ = core_.get_loop().get_time() + kContentionDuration;
+  }
+  if (rejected.has_mutations || rejected.is_reserved ||
+      (error.code != ErrorCode::conflict && error.code != ErrorCode::transaction_too_old)) {
     return retry_call(call, error, rejected.hot_key);
   }
   // C5.

@@ -32,6 +32,7 @@ RequestView view_request(const proto::CommitRequest& request) {
                    .session_token = request.session_token(),
                    .reservation_token = request.reservation_token(),
                    .reservation_ms = request.reservation_ms(),
+                   .keeps_reservation = request.keeps_reservation(),
                    .timeout_ms = request.timeout_ms(),
                    .kind = request.kind(),
                    .client_id = request.client_id(),

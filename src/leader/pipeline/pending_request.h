@@ -33,6 +33,7 @@ struct RequestView {
   std::uint64_t session_token = 0;
   std::uint64_t reservation_token = 0;
   std::uint32_t reservation_ms = 0;
+  bool keeps_reservation = false;
   std::uint32_t timeout_ms = 0;
   proto::CommitRequest::Kind kind = proto::CommitRequest::COMMIT;
   std::string_view client_id;

@@ -145,6 +145,11 @@ void Reservations::handle_decision(const PendingRequest& pending, proto::CommitR
   } else if (request.kind == proto::CommitRequest::COMMIT && request.reservation_ms != 0 && !is_expired &&
              reply.has_conflict_range() && try_reserve_range(request, reply.conflict_range(), now)) {
     reply.set_is_reserved(true);
+  } else if (request.is_pipelined && reply.error().code() == std::to_underlying(ErrorCode::aborted)) {
+    // It was sent before the conflict of its predecessor, which may have reserved with the same token.
+  } else if (const auto entry = reservations_.find(request.reservation_token);
+             entry != reservations_.end() && request.keeps_reservation && !reply.has_error()) {
+    entry->second.expiry_time = std::min(entry->second.expiry_time, now + kMaxKeptDuration);
   } else {
     positions_.erase(request.reservation_token);
     end_reservation(request.reservation_token, now);

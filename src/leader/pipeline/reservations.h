@@ -25,6 +25,8 @@ class Reservations {
   static constexpr Duration kMaxDuration = 2s;
   // A longer reservation also releases a commit in time for its timeout.
   static constexpr Duration kMaxShortDuration = 500ms;
+  // A session that has further calls waiting keeps its reservation for this long after the first commit.
+  static constexpr Duration kMaxKeptDuration = 15ms;
   static constexpr Duration kMaxHoldDuration = 2s;  // A renewal restarts it.
   // Replaces it for a reservation request of a slow function, unless its session has another held commit.
   // Once released, such a commit usually conflicts, and its function runs again. Below kMaxCommitHold.

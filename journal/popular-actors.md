@@ -1,0 +1,25 @@
+# A popular actor keeps its reservation for its backlog
+
+**Problem.** Cached sessions to which many other players write fell behind until their calls timed out, without any fault.
+
+**Cause.** The first guess was the backoff after a discarded pipeline. The larger cost is arithmetic: each call that read a busy row
+conflicted three times before it got a reservation, and that reservation ended with its commit. At 100 such calls a second, four round
+trips for each exceed a second once a commit takes 2.5 ms. Reserving at the first conflict alone would still cost two round trips for each call.
+
+**Choice (C8).** After a conflict that delays later calls, all commits of the session share one token for 200 ms, and request a
+reservation at their first conflict. While more calls wait, the reservation outlasts each commit, for at most 15 ms after the first.
+One conflict then serves the whole backlog. Functions that take over 20 ms keep the earlier rule, because other writers wait for them.
+
+**Figures.** `PopularActorTest`, in simulated time: 1,000 calls/s for 2 s, of which a tenth read the busy rows. Each cell is the p99 in ms
+of the actor / of the other writers, before and after.
+
+| Other writers | Round trip 0.3 ms | 1.3 ms | 2.5 ms |
+| --- | --- | --- | --- |
+| 1,000 `add`s a second | 10 / 3, then 4 / 4 | 1,209 / 11, then 14 / 14 | 1,554 / 20, then 28 / 34 |
+| The same, read by calls without writes | 4 / 3, then 4 / 4 | 21 / 6, then 15 / 16 | 726 / 9, then 27 / 34 |
+| 1,000 inserts and deletes a second in a scanned range | 10 / 3, then 4 / 4 | 1,209 / 11, then 14 / 14 | 1,554 / 20, then 28 / 34 |
+| 40 read-modify-writes a second of a row that the actor also updates | 3 / 4, then 2 / 5 | 19 / 39, then 13 / 23 | 581 / 588, then 31 / 1,239 |
+
+**Cost, and what is missed.** The other writers wait for the actor's turns, so their p99 rises to about the actor's. In the last cell
+neither design holds the load: each foreign update needs its own turn, and the backlog now falls on them alone. Turns for a whole
+hot-key queue, or one order of all reservations, are untried.
