@@ -12,4 +12,5 @@ endforeach()
 # The allocator of the servers, because threads free each other's memory.
 if(NOT TILLERKV_SANITIZERS)
   target_link_libraries(leader_pipeline_benchmark PRIVATE jemalloc)
+  target_link_libraries(fan_out_benchmark PRIVATE jemalloc)
 endif()

@@ -124,13 +124,14 @@ class EncodingStore final : public FencedLog, public RowReader, public Administr
     loop_.post([this, record = std::move(record)] { handle_commit_(record->get_header().get_point()); });
   }
   RestoreState get_restore_state() const override { return {}; }
+  // Only the owner leases are read, and no commit waits for them.
+  void read_rows(RowQuery /*query*/, Callback /*callback*/) override {}
 
   // The pipeline calls none of these for commits of cached client IDs.
   const RecordHeader& get_epoch_start() const override { std::abort(); }
   CommitPoint get_commit_point() const override { std::abort(); }
   std::uint64_t confirm_lease() override { std::abort(); }
   void set_standbys(std::vector<std::string> /*addresses*/) override { std::abort(); }
-  void read_rows(RowQuery /*query*/, Callback /*callback*/) override { std::abort(); }
   void pin_version(Version /*version*/, std::uint64_t /*holder_id*/) override { std::abort(); }
   void release_pin(Version /*version*/, std::uint64_t /*holder_id*/) override { std::abort(); }
   Result<void> append_restore_state(const RestoreState& /*state*/) override { std::abort(); }

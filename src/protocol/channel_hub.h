@@ -14,6 +14,7 @@ namespace tillerkv {
 // The owner then spends no time on system calls, parsing or serialization. Each channel's events stay in order.
 //
 // Each I/O loop has one Codec, which converts between messages and the types that the owner works with:
+//   static constexpr std::string_view kLoopName;
 //   Result<std::optional<Input>> decode_message(proto::Message&);  An error closes the channel. Without an input,
 //     the codec has replaced the message by its reply.
 //   const proto::Message& encode_message(Output&);  The result is valid until the next call.
@@ -60,7 +61,7 @@ class ChannelHub {
    public:
     Gateway(ChannelHub& hub, std::size_t index, Host& host, EventLoop& owner_loop, Service service,
             const Identity& identity, Duration idle_timeout, Role required_role)
-        : loop_(host.create_loop(fmt::format("peer-io-{}", index))),
+        : loop_(host.create_loop(fmt::format("{}-{}", Codec::kLoopName, index))),
           inbound_(loop_, owner_loop, [&hub, index](InboundEvent& event) { hub.deliver_event(index, event); }),
           outbound_(
               owner_loop, loop_,

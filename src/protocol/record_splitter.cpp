@@ -99,14 +99,20 @@ void RecordSplitter::split_commit(const CommitEntry& commit) {
   decoder_.visit_writes(commit.writes, [&](const Mutation& mutation) {
     visit_destinations(mutation, user_interval_index_, [&](std::size_t index) {
       Destination& destination = destinations_[index];
-      if (destination.mutations.empty()) commit_destination_indexes_.push_back(index);
-      const bool omits_operand = destination.omits_user_values && has_value(mutation.type);
-      append_mutation(destination.mutations, {mutation.type, mutation.key, omits_operand ? "" : mutation.operand});
+      if (destination.keys.empty()) commit_destination_indexes_.push_back(index);
+      append_write_key(destination.keys, destination.keys.empty() ? "" : destination.last_key.get_key(), mutation);
+      destination.last_key.set_key(mutation.key);
+      if (has_value(mutation.type) && !destination.omits_user_values)
+        append_string(destination.values, mutation.operand);
     });
   });
   for (const std::size_t index : commit_destination_indexes_) {
-    get_writer(index).add_commit(select_fields(destinations_[index]), destinations_[index].mutations);
-    destinations_[index].mutations.clear();
+    Destination& destination = destinations_[index];
+    CommitEntry entry = select_fields(destination);
+    entry.writes = {destination.keys, destination.values};
+    get_writer(index).add_commit(entry);
+    destination.keys.clear();
+    destination.values.clear();
   }
   commit_destination_indexes_.clear();
 }

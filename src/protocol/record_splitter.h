@@ -43,8 +43,11 @@ class RecordSplitter {
     bool omits_user_values = false;
     bool keeps_commit_metadata = false;
     EntryWriter writer;
-    std::string mutations;  // Packed: its share of the current commit.
     std::uint64_t visit_number = 0;
+    // Its share of the current commit.
+    std::string keys;
+    std::string values;
+    KeyDecoder last_key;
   };
 
   bool contains_key(std::size_t interval_index, std::string_view key) const;

@@ -16,14 +16,18 @@ struct WriteList {
 
 inline bool has_value(MutationType type) { return type != MutationType::clear && type != MutationType::clear_range; }
 
+inline void append_write_key(std::string& output, std::string_view previous_key, const Mutation& mutation) {
+  output += static_cast<char>(mutation.type);
+  append_key_delta(output, previous_key, mutation.key);
+  if (mutation.type == MutationType::clear_range) append_key_delta(output, mutation.key, mutation.operand);
+}
+
 // Each encodes one part of the packed `mutations`. The keys of malformed mutations are malformed.
 inline void append_write_keys(std::string& output, std::string_view mutations) {
   std::string_view previous_key;
   const bool is_well_formed = visit_mutations(mutations, [&](const Mutation& mutation) {
-    output += static_cast<char>(mutation.type);
-    append_key_delta(output, previous_key, mutation.key);
+    append_write_key(output, previous_key, mutation);
     previous_key = mutation.key;
-    if (mutation.type == MutationType::clear_range) append_key_delta(output, mutation.key, mutation.operand);
   });
   if (!is_well_formed) output += '\xff';
 }

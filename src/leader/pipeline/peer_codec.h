@@ -12,6 +12,7 @@ namespace tillerkv {
 // The codec of the ChannelHub that serves the nodes. It validates each request, and answers an invalid one itself.
 class PeerCodec {
  public:
+  static constexpr std::string_view kLoopName = "peer-io";
   // The origin of a request is unset.
   using Input = std::variant<PendingRequest, proto::PeerReport, proto::CreditDemand>;
   using Output = std::variant<PendingReply, proto::Message>;

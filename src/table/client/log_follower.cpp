@@ -25,6 +25,8 @@ constexpr Duration kHintLifetime = 1s;
 constexpr std::uint64_t kProgressIntervalBytes = std::uint64_t{1} << 20;
 constexpr Duration kWindowDoublingInterval = 500ms;
 constexpr std::int64_t kMaxWindowDoublings = 16;
+// With fewer table servers, waking the threads of a FollowerHub would cost a source as much as sending the records.
+constexpr int kMinServerCountForHub = 18;
 // Of a source that has trimmed the next record.
 constexpr int kGapScore = 2;
 
@@ -207,7 +209,10 @@ class LogFollower::Implementation : public std::enable_shared_from_this<Implemen
     source_name_ = replica.name;
     close_channel();
     consumed_bytes_ = reported_bytes_ = pending_bytes_ = 0;
-    channel_ = std::make_unique<Channel>(loop_, loop_.connect(replica.link->get_address(), Service::log),
+    const bool uses_hub =
+        options_.filter && !is_source_local() && directory_.get_topology()->servers_size() >= kMinServerCountForHub;
+    const Service service = uses_hub ? Service::follower : Service::log;
+    channel_ = std::make_unique<Channel>(loop_, loop_.connect(replica.link->get_address(), service),
                                          directory_.get_identity(), kIdleTimeout, Role::server,
                                          Channel::Handlers{
                                              .handle_open = [this] { detector_.record_arrival(); },

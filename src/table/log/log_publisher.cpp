@@ -12,8 +12,8 @@ namespace {
 constexpr std::size_t kChunkBytes = std::size_t{1} << 20;
 constexpr std::uint64_t kFollowerWindowBytes = std::uint64_t{8} << 20;
 constexpr Duration kRecheckInterval = 5s;
-// Each message costs a system call, and delays the next publication by this long, so that hundreds of followers leave
-// the thread time for appends. With 150 followers, each then gets one message every 1.5 ms.
+// Each message costs a system call on both sides. It delays the next publication by this long, which bounds that cost
+// for any number of followers and records. With 150 followers, each gets at most one message in 1.5 ms.
 constexpr Duration kMessageInterval = 10us;
 // Unused time accumulates up to this, so that a few followers, or rare commits, never wait.
 constexpr Duration kMaxPublicationCredit = 2ms;
@@ -24,10 +24,20 @@ std::uint64_t limit_window(std::uint64_t requested_bytes) {
 
 }  // namespace
 
-LogPublisher::LogPublisher(EventLoop& loop, const ChannelServer& channels, const LogIndex& index, LogDisk& disk,
+Result<void> validate_follow_request(const proto::FollowRequest& request) {
+  std::string_view previous_end;
+  for (const proto::KeyRange& range : request.filter()) {
+    if (range.begin() > range.end() || std::exchange(previous_end, range.end()) > range.begin()) {
+      return make_error(ErrorCode::protocol_error, "filter ranges are not ascending and disjoint");
+    }
+  }
+  return {};
+}
+
+LogPublisher::LogPublisher(EventLoop& loop, Sender send_message, const LogIndex& index, LogDisk& disk,
                            const std::uint64_t& commit_index)
     : loop_(loop),
-      channels_(channels),
+      send_message_(std::move(send_message)),
       index_(index),
       disk_(disk),
       commit_index_(commit_index),
@@ -35,6 +45,7 @@ LogPublisher::LogPublisher(EventLoop& loop, const ChannelServer& channels, const
       recheck_timer_(loop.create_timer([this] { recheck_unreadable_record(); })) {}
 
 Result<void> LogPublisher::add_follower(ChannelId id, const proto::FollowRequest& request) {
+  RETURN_IF_ERROR(validate_follow_request(request));
   Follower follower{.next_index = request.next_index(),
                     .tail_bytes = request.tail_bytes(),
                     .accepts_watermarks = request.accepts_watermarks()};
@@ -42,13 +53,8 @@ Result<void> LogPublisher::add_follower(ChannelId id, const proto::FollowRequest
   RecordFilter record_filter{.omits_user_values = request.omits_user_values(),
                              .keeps_commit_metadata = request.keeps_commit_metadata()};
   if (request.has_filter()) {
-    std::vector<KeyRange>& filter = record_filter.ranges.emplace();
-    for (const proto::KeyRange& range : request.filter()) {
-      if (range.begin() > range.end() || (!filter.empty() && filter.back().end > range.begin())) {
-        return make_error(ErrorCode::protocol_error, "filter ranges are not ascending and disjoint");
-      }
-      filter.push_back({range.begin(), range.end()});
-    }
+    record_filter.ranges.emplace();
+    for (const proto::KeyRange& range : request.filter()) record_filter.ranges->push_back({range.begin(), range.end()});
   }
   if (record_filter.ranges || record_filter.omits_user_values) {
     follower.filter = std::move(record_filter);
@@ -97,7 +103,7 @@ bool LogPublisher::prepare_follower(ChannelId id, Follower& follower) {
                                                std::clamp(unreadable_index_, kGenesisPoint.index, commit_index_));
     proto::Message message;
     *message.mutable_follow_batch()->mutable_base() = index_.describe_base(start_index);
-    channels_.send_message(id, message);
+    send_message_(id, message);
     follower.next_index = start_index + 1;
   }
   return follower.next_index <= commit_index_ && follower.sent_bytes - follower.consumed_bytes < follower.window_bytes;
@@ -183,7 +189,7 @@ void LogPublisher::send_records(ChannelId id, Follower& follower, std::span<cons
     if (follower.window_bytes < kChunkBytes && follower.sent_bytes - follower.consumed_bytes >= follower.window_bytes)
       break;
   }
-  channels_.send_message(id, message);
+  send_message_(id, message);
   if (follower.next_index <= commit_index_) schedule_publication();
 }
 

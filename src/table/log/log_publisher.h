@@ -11,13 +11,16 @@
 
 namespace tillerkv {
 
+Result<void> validate_follow_request(const proto::FollowRequest& request);
+
 // Sends a replica's records to others: committed ones to followers, and any to a lease holder that aligns a replica.
 class LogPublisher {
  public:
   using RecordsCallback = std::move_only_function<void(std::span<const LogRecordPtr>)>;
+  using Sender = std::function<void(ChannelId, const proto::Message&)>;
 
   // `commit_index` must stay within `index`.
-  LogPublisher(EventLoop& loop, const ChannelServer& channels, const LogIndex& index, LogDisk& disk,
+  LogPublisher(EventLoop& loop, Sender send_message, const LogIndex& index, LogDisk& disk,
                const std::uint64_t& commit_index);
 
   Result<void> add_follower(ChannelId id, const proto::FollowRequest& request);
@@ -64,7 +67,7 @@ class LogPublisher {
   void recheck_unreadable_record();
 
   EventLoop& loop_;
-  const ChannelServer& channels_;
+  Sender send_message_;
   const LogIndex& index_;
   LogDisk& disk_;
   const std::uint64_t& commit_index_;

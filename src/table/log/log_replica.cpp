@@ -46,7 +46,24 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
       channels_(host, loop, Service::log, identity, kIdleTimeout, Role::admin,
                 {.handle_message = std::bind_front(&LogReplica::handle_message, this),
                  .handle_close = std::bind_front(&LogReplica::handle_close, this)}),
-      publisher_(loop, channels_, index_, disk_, commit_index_),
+      follower_hub_(
+          host, loop, identity, kIdleTimeout,
+          // A repeated request changes nothing.
+          {.handle_request = [this](ChannelId id,
+                                    const auto& request) { std::ignore = publisher_.add_follower(id, request); },
+           .handle_progress =
+               [this](ChannelId id, const proto::FollowProgress& progress) {
+                 handle_commit_hint(progress.commit_hint());
+                 publisher_.handle_progress(id, progress);
+               },
+           .handle_close = [this](ChannelId id) { publisher_.remove_follower(id); }}),
+      publisher_(
+          loop,
+          [this](ChannelId id, const proto::Message& message) {
+            FollowerHub::is_hub_channel(id) ? follower_hub_.send_message(id, message)
+                                            : channels_.send_message(id, message);
+          },
+          index_, disk_, commit_index_),
       tick_timer_(loop.create_timer([this] { handle_tick(); })),
       lease_(loop, channels_, options,
              {.handle_change = [this] { broadcaster_.schedule_notice(); },

@@ -5,6 +5,7 @@
 
 #include "protocol/channel_server.h"
 #include "table/log/append_relay.h"
+#include "table/log/follower_hub.h"
 #include "table/log/leader_tunnels.h"
 #include "table/log/lease_state.h"
 #include "table/log/log_disk.h"
@@ -107,6 +108,7 @@ class LogReplica {
 
   LogDisk disk_;
   ChannelServer channels_;
+  FollowerHub follower_hub_;
   LogPublisher publisher_;
   RelaySender relay_sender_{loop_, identity_};
   LeaderTunnels tunnels_{loop_, identity_, channels_};
