@@ -18,6 +18,7 @@
 namespace tillerkv {
 
 namespace client {
+class RangePager;
 class ReadOperation;
 class TransactionState;
 }  // namespace client
@@ -55,6 +56,11 @@ struct KeyValue {
   bool operator==(const KeyValue&) const = default;
 };
 
+struct ReadOptions {
+  // The read adds no conflict range, so the transaction commits even if the rows have changed since its snapshot.
+  bool snapshot = false;
+};
+
 // Keys and ranges to read in one round trip.
 class ReadSet {
  public:
@@ -65,18 +71,22 @@ class ReadSet {
   ReadSet& add_range(std::string_view begin, std::string_view end, std::uint32_t limit = 0, bool reverse = false);
 
  private:
+  friend class client::RangePager;
   friend class client::ReadOperation;
+  friend class Reader;
 
   struct Range {
     std::string begin;
     std::string end;
     std::uint32_t limit;
     bool is_reverse;
+    std::size_t max_bytes = SIZE_MAX;  // The scan ends after the row that reaches this size.
   };
 
   std::string packed_keys_;
   std::size_t key_count_ = 0;
   std::vector<Range> ranges_;
+  bool is_snapshot_ = false;
 };
 
 // One element for each key and each range of the ReadSet, in the order in which they were added.
@@ -95,18 +105,36 @@ struct WatchOptions {
 // Returns the lowest key above all keys that start with `prefix`: the `end` for a range that begins at `prefix`.
 std::string get_prefix_end(std::string_view prefix);
 
+// Reads a range in pages of about 1 MiB at most, with one page of read-ahead. A handle; copies share the position.
+class RangeIterator {
+ public:
+  explicit RangeIterator(std::shared_ptr<client::RangePager> pager) : pager_(std::move(pager)) {}
+
+  // False once read_page has yielded the last page.
+  bool has_next_page() const;
+  // Yields the next rows. Only the last page can be empty. Await each call before the next; an error is final.
+  Future<std::vector<KeyValue>> read_page() const;
+
+ private:
+  std::shared_ptr<client::RangePager> pager_;
+};
+
 // A thread-safe handle; copies refer to the same object. Arguments are copied before a call returns.
 // Reads may be concurrent, and all use one snapshot.
 class Reader {
  public:
   // Yields std::nullopt for an absent key.
-  Future<std::optional<std::string>> get(std::string_view key) const;
-  Future<std::vector<std::optional<std::string>>> get_many(std::span<const std::string> keys) const;
+  Future<std::optional<std::string>> get(std::string_view key, ReadOptions options = {}) const;
+  Future<std::vector<std::optional<std::string>>> get_many(std::span<const std::string> keys,
+                                                           ReadOptions options = {}) const;
   // Yields the first `limit` rows (0: all) of [begin, end), in descending order if `reverse`.
   // The maximum `end` is "\xff".
   Future<std::vector<KeyValue>> get_range(std::string_view begin, std::string_view end, std::uint32_t limit = 0,
-                                          bool reverse = false) const;
-  Future<ReadResult> read(ReadSet reads) const;
+                                          bool reverse = false, ReadOptions options = {}) const;
+  Future<ReadResult> read(ReadSet reads, ReadOptions options = {}) const;
+  // A transaction conflicts on each page that is fetched. Rows may lack its writes that follow this call.
+  RangeIterator iterate_range(std::string_view begin, std::string_view end, bool reverse = false,
+                              ReadOptions options = {}) const;
 
   // Reads `key`, and yields a version at which its value differs from what this reader saw; later reads of the
   // database are at least that new. A change that is undone at once may be missed. The watch outlives the reader.

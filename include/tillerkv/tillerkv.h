@@ -7,3 +7,4 @@
 #include "tillerkv/limits.h"
 #include "tillerkv/reader.h"
 #include "tillerkv/transaction.h"
+#include "tillerkv/tuple.h"

@@ -85,6 +85,8 @@ class Transaction : public Reader {
   // Logs `annotation`, of at most kMaxAnnotationBytes, with the commit's writes. The last call counts. A transaction
   // without writes logs nothing.
   Result<void> set_annotation(std::string_view annotation) const;
+  // Makes the transaction conflict as if it had read [begin, end) at its snapshot, which only a read chooses.
+  Result<void> add_read_conflict_range(std::string_view begin, std::string_view end) const;
 
   // Waits for reads in progress, and fails if their continuations use the transaction. Yields the commit version; for
   // a read-only transaction, a version at which all its reads hold. After unknown_outcome, another call resends the

@@ -13,7 +13,18 @@ ReadRanges& CachedReads::get_group(const ReadOrigin& origin) {
   return group != groups_.end() ? group->ranges : groups_.emplace_back(origin).ranges;
 }
 
-ReadDependency CachedReads::read_key(std::string_view key, std::optional<std::string_view>& value) {
+ReadRanges* CachedReads::record_origin(const ReadOrigin& origin, bool is_snapshot) {
+  std::uint64_t& oldest = oldest_origins_[origin.is_sequence ? 1 : 0];
+  if (oldest == 0 || origin.number < oldest) oldest = origin.number;
+  return is_snapshot ? nullptr : &get_group(origin);
+}
+
+void CachedReads::add_conflict_range(const ReadRange& range) {
+  if (oldest_origins_[0] != 0) get_group({oldest_origins_[0]}).add_range(range);
+  if (oldest_origins_[1] != 0) get_group({oldest_origins_[1], /*is_sequence=*/true}).add_range(range);
+}
+
+ReadDependency CachedReads::read_key(std::string_view key, bool is_snapshot, std::optional<std::string_view>& value) {
   using Kind = WriteOverlay::Write::Kind;
   const CachedRange* range = cache_.find_range(key);
   const Version row_version = range != nullptr ? range->get_version() : std::numeric_limits<Version>::max();
@@ -22,14 +33,15 @@ ReadDependency CachedReads::read_key(std::string_view key, std::optional<std::st
     if (write->kind == Kind::opaque)
       return write->is_pending() ? ReadDependency::pending_commit : ReadDependency::servers;
     value = write->kind == Kind::set ? std::optional(write->value) : std::nullopt;
-    get_group(write->get_origin()).add_range({key});
+    if (ReadRanges* ranges = record_origin(write->get_origin(), is_snapshot)) ranges->add_range({key});
     return ReadDependency::none;
   }
   if (range == nullptr) return ReadDependency::servers;
   value = range->find_value(key);
   // Without the safeguard, the read names the session's last commit, as if the cache could not be behind.
   const bool is_exact = is_safeguard_enabled("cached_read_version");
-  get_group({is_exact ? row_version : std::max(row_version, cache_.get_min_server_version())}).add_range({key});
+  const ReadOrigin origin{is_exact ? row_version : std::max(row_version, cache_.get_min_server_version())};
+  if (ReadRanges* ranges = record_origin(origin, is_snapshot)) ranges->add_range({key});
   return ReadDependency::none;
 }
 

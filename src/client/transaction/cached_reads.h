@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -17,10 +18,12 @@ class CachedReads {
   explicit CachedReads(SessionCache& cache) : cache_(cache) {}
 
   SessionCache& get_cache() const { return cache_; }
-  // The result is valid until the next call.
-  ReadRanges& get_group(const ReadOrigin& origin);
+  // Returns where a read at `origin` records its ranges, until the next call. Null for a snapshot read.
+  ReadRanges* record_origin(const ReadOrigin& origin, bool is_snapshot);
   // Unless the result is a dependency, records the read, and sets `value` until the current task ends.
-  ReadDependency read_key(std::string_view key, std::optional<std::string_view>& value);
+  ReadDependency read_key(std::string_view key, bool is_snapshot, std::optional<std::string_view>& value);
+  // Makes `range` conflict with every write that any read so far may have missed.
+  void add_conflict_range(const ReadRange& range);
 
   // Returns the packed ranges of all groups.
   std::string concatenate_groups();
@@ -35,7 +38,11 @@ class CachedReads {
     ReadRanges ranges;
   };
 
+  ReadRanges& get_group(const ReadOrigin& origin);
+
   SessionCache& cache_;
+  // The lowest version and the lowest sequence that a read has named, or 0.
+  std::array<std::uint64_t, 2> oldest_origins_{};
   std::vector<Group> groups_;
 };
 

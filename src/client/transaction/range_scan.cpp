@@ -13,7 +13,7 @@ constexpr std::uint32_t kMaxGrownRequestLimit = 1 << 16;
 
 // Returns the context in which the reads of a cached session name `origin`.
 ReadContext name_origin(const ReadContext& context, const ReadOrigin& origin) {
-  return {.writes = context.writes, .read_ranges = &context.cached_reads->get_group(origin)};
+  return {.writes = context.writes, .read_ranges = context.cached_reads->record_origin(origin, context.is_snapshot)};
 }
 
 }  // namespace
@@ -79,7 +79,8 @@ void RangeScan::scan_cached_rows(const CachedRange& range, const std::string& bo
   range.scan_rows(is_reverse_ ? bound : begin_, is_reverse_ ? end_ : bound, is_reverse_,
                   [this, &segment](std::string_view key, std::string_view value) {
                     append_row(segment.packed_rows, key, value);
-                    if (--segment.remaining_count == 0) segment.bound = get_bound_after(key);
+                    if (--segment.remaining_count == 0 || segment.packed_rows.size() >= max_bytes_)
+                      segment.bound = get_bound_after(key);
                     return !segment.bound;
                   });
   scan_segment(segment.packed_rows, std::move(segment.bound).value_or(bound),
@@ -150,7 +151,7 @@ std::optional<std::string_view> RangeScan::merge_rows(std::string_view packed_ro
                                                       const WriteIterator& last_write, const WriteIndex& index) {
   std::optional<std::string_view> first_stored_key;
   const auto append_write = [&](std::optional<std::string_view> stored_value) {
-    rows_.push_back({write->first, write->second.resolve_value(stored_value)});
+    add_row({write->first, write->second.resolve_value(stored_value)});
     ++write;
   };
   for (ByteReader reader(packed_rows); !reader.is_at_end();) {
@@ -165,7 +166,7 @@ std::optional<std::string_view> RangeScan::merge_rows(std::string_view packed_ro
     if (write != last_write && write->first == key) {
       append_write(value);
     } else {
-      rows_.push_back({std::string(key), std::string(value)});
+      add_row({std::string(key), std::string(value)});
     }
   }
   while (!is_full() && write != last_write) append_write(std::nullopt);
@@ -194,10 +195,10 @@ void RangeScan::scan_segment(std::string_view packed_rows, std::string bound, co
   }
 
   // Masking the gap before the first row joins it to adjacent clears. A loop that reads and clears the first row then
-  // skips all the rows that it has cleared in one step.
-  if (context.writes && is_reverse_) {
+  // skips all the rows that it has cleared in one step. A later read adds no conflict range for a masked gap.
+  if (context.writes && context.read_ranges && is_reverse_) {
     context.writes->add_mask(first_stored_key ? get_successor_key(*first_stored_key) : begin, end);
-  } else if (context.writes) {
+  } else if (context.writes && context.read_ranges) {
     context.writes->add_mask(begin, first_stored_key.value_or(end));
   }
   (is_reverse_ ? end_ : begin_) = std::move(bound);

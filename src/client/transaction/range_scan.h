@@ -14,15 +14,16 @@ namespace tillerkv::client {
 // What a read consults and updates in its transaction.
 struct ReadContext {
   WriteIndex* writes = nullptr;         // Null if nothing has been written.
-  ReadRanges* read_ranges = nullptr;    // Null for a snapshot.
+  ReadRanges* read_ranges = nullptr;    // Null for a snapshot, and for a snapshot read.
   CachedReads* cached_reads = nullptr;  // Set in a cached session, where it replaces read_ranges.
+  bool is_snapshot = false;             // See ReadOptions.
 };
 
 // One range read: merges stored rows with the transaction's writes, and records exactly the scanned part.
 class RangeScan {
  public:
-  RangeScan(std::string begin, std::string end, std::uint32_t limit, bool is_reverse)
-      : begin_(std::move(begin)), end_(std::move(end)), limit_(limit), is_reverse_(is_reverse) {}
+  RangeScan(std::string begin, std::string end, std::uint32_t limit, bool is_reverse, std::size_t max_bytes)
+      : begin_(std::move(begin)), end_(std::move(end)), limit_(limit), is_reverse_(is_reverse), max_bytes_(max_bytes) {}
 
   // Scans as far as possible without stored rows. Returns true if a request is needed.
   bool advance_locally(const ReadContext& context);
@@ -34,7 +35,11 @@ class RangeScan {
   std::vector<KeyValue> take_rows() { return std::move(rows_); }
 
  private:
-  bool is_full() const { return limit_ != 0 && rows_.size() >= limit_; }
+  bool is_full() const { return (limit_ != 0 && rows_.size() >= limit_) || byte_count_ >= max_bytes_; }
+  void add_row(KeyValue row) {
+    byte_count_ += row.key.size() + row.value.size();
+    rows_.push_back(std::move(row));
+  }
   // Returns the bound between `key` and the keys that follow it in scan order.
   std::string get_bound_after(std::string_view key) const;
   // Scans up to `bound`, given all the stored rows up to there.
@@ -58,6 +63,8 @@ class RangeScan {
   std::string end_;
   std::uint32_t limit_;
   bool is_reverse_;
+  std::size_t max_bytes_;
+  std::size_t byte_count_ = 0;
   std::uint32_t request_limit_ = 0;
   std::vector<KeyValue> rows_;
 };

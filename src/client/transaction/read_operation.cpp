@@ -12,15 +12,17 @@ Result<void> ReadOperation::validate_reads(const ReadSet& reads) {
 }
 
 ReadOperation::ReadOperation(ReadSet reads) : keys_(std::move(reads.packed_keys_)) {
+  context_.is_snapshot = reads.is_snapshot_;
   result_.values.resize(reads.key_count_);
   scans_.reserve(reads.ranges_.size());
   for (ReadSet::Range& range : reads.ranges_) {
-    scans_.emplace_back(std::move(range.begin), std::move(range.end), range.limit, range.is_reverse);
+    scans_.emplace_back(std::move(range.begin), std::move(range.end), range.limit, range.is_reverse, range.max_bytes);
   }
 }
 
 void ReadOperation::start_read(const ReadContext& context) {
-  context_ = context;
+  const bool is_snapshot = context_.is_snapshot;
+  context_ = {context.writes, is_snapshot ? nullptr : context.read_ranges, context.cached_reads, is_snapshot};
   if (!context.writes) return;
   const std::string all_keys = std::exchange(keys_, {});
   ByteReader reader(all_keys);
@@ -54,7 +56,7 @@ ReadDependency ReadOperation::read_keys_from_cache() {
   for (std::size_t index = 0; !reader.is_at_end(); ++index) {
     const std::string_view key = reader.read_string();
     std::optional<std::string_view> value;
-    const ReadDependency dependency = context_.cached_reads->read_key(key, value);
+    const ReadDependency dependency = context_.cached_reads->read_key(key, context_.is_snapshot, value);
     strongest = std::max(strongest, dependency);
     if (dependency == ReadDependency::none) {
       set_value(get_value_index(index), key, value);
@@ -107,11 +109,10 @@ Result<void> ReadOperation::merge_reply(const proto::ReadReply& reply) {
   for (; !values.is_at_end() && !keys.is_at_end(); ++answered_key_count_) {
     const std::string_view key = keys.read_string();
     set_value(get_value_index(answered_key_count_), key, read_optional_value(values));
-    if (context_.cached_reads) {
-      context_.cached_reads->get_group({reply.version()}).add_range({key});
-    } else if (context_.read_ranges) {
-      context_.read_ranges->add_range({key});
-    }
+    ReadRanges* ranges = context_.cached_reads
+                             ? context_.cached_reads->record_origin({reply.version()}, context_.is_snapshot)
+                             : context_.read_ranges;
+    if (ranges != nullptr) ranges->add_range({key});
   }
   answered_key_bytes_ = keys_.size() - keys.get_remaining().size();
 

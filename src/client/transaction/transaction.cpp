@@ -115,25 +115,32 @@ ReadSet& ReadSet::add_range(std::string_view begin, std::string_view end, std::u
   return *this;
 }
 
-Future<std::optional<std::string>> Reader::get(std::string_view key) const {
-  return start_read<std::optional<std::string>>(*state_, std::move(ReadSet().add_key(key)),
+Future<std::optional<std::string>> Reader::get(std::string_view key, ReadOptions options) const {
+  ReadSet reads;
+  reads.add_key(key).is_snapshot_ = options.snapshot;
+  return start_read<std::optional<std::string>>(*state_, std::move(reads),
                                                 [](ReadResult& result) { return std::move(result.values.front()); });
 }
 
-Future<std::vector<std::optional<std::string>>> Reader::get_many(std::span<const std::string> keys) const {
+Future<std::vector<std::optional<std::string>>> Reader::get_many(std::span<const std::string> keys,
+                                                                 ReadOptions options) const {
   ReadSet reads;
+  reads.is_snapshot_ = options.snapshot;
   for (const std::string& key : keys) reads.add_key(key);
   return start_read<std::vector<std::optional<std::string>>>(
       *state_, std::move(reads), [](ReadResult& result) { return std::move(result.values); });
 }
 
 Future<std::vector<KeyValue>> Reader::get_range(std::string_view begin, std::string_view end, std::uint32_t limit,
-                                                bool reverse) const {
-  return start_read<std::vector<KeyValue>>(*state_, std::move(ReadSet().add_range(begin, end, limit, reverse)),
+                                                bool reverse, ReadOptions options) const {
+  ReadSet reads;
+  reads.add_range(begin, end, limit, reverse).is_snapshot_ = options.snapshot;
+  return start_read<std::vector<KeyValue>>(*state_, std::move(reads),
                                            [](ReadResult& result) { return std::move(result.ranges.front()); });
 }
 
-Future<ReadResult> Reader::read(ReadSet reads) const {
+Future<ReadResult> Reader::read(ReadSet reads, ReadOptions options) const {
+  reads.is_snapshot_ = options.snapshot;
   return start_read<ReadResult>(*state_, std::move(reads), [](ReadResult& result) { return std::move(result); });
 }
 
@@ -191,6 +198,10 @@ Result<void> Transaction::append_row(std::string_view prefix, std::string_view v
   std::string key(prefix);
   key.append(sizeof(Version), '\0').append(reinterpret_cast<const char*>(&index), sizeof(index));
   return set_versionstamped_key(key, prefix.size(), value);
+}
+
+Result<void> Transaction::add_read_conflict_range(std::string_view begin, std::string_view end) const {
+  return get_state().add_conflict_range(begin, end);
 }
 
 Future<Version> Transaction::commit(CommitOptions options) const {
@@ -275,6 +286,7 @@ Future<std::optional<Transaction>> Transaction::finish_attempt(bool has_function
   const auto lock = try_lock_loop(state);
   return state.get_core().start_operation<std::optional<Transaction>, Ordering::ordered>(
       [state = state.shared_from_this(), has_function_failed](client::RunStep::StepPromise promise) mutable {
+        state->merge_conflict_ranges();
         if (state->get_call())
           return state->get_pipeline().finish_attempt(state, has_function_failed, std::move(promise));
         client::RunStep::finish_attempt(std::move(state), has_function_failed, std::move(promise));

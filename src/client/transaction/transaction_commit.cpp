@@ -141,6 +141,7 @@ void TransactionState::join_commit(Instant deadline, CommitCallback callback) {
 }
 
 Result<void> TransactionState::check_size(const TransactionSize& mutation_size) {
+  merge_conflict_ranges();
   read_ranges_.normalize_ranges();
   if ((mutation_size + read_ranges_.get_size()).byte_count > kMaxTransactionBytes) read_ranges_.remove_duplicates();
   if (writes_ && !validate_transaction_size(mutation_size + read_ranges_.get_size())) {

@@ -96,6 +96,25 @@ Result<void> TransactionState::set_annotation(std::string_view annotation) {
   return result;
 }
 
+Result<void> TransactionState::add_conflict_range(std::string_view begin, std::string_view end) {
+  if (Result<void> valid = validate_range(begin, end); !valid) {
+    return std::unexpected(record_invalid_call(std::move(valid.error())));
+  }
+  auto lock = lock_for_call();
+  RETURN_IF_ERROR(lock);
+  if (!conflict_ranges_) conflict_ranges_ = std::make_unique<ReadRanges>();
+  if (begin < end) conflict_ranges_->add_range({begin, end});
+  return {};
+}
+
+void TransactionState::merge_conflict_ranges() {
+  const std::unique_ptr<ReadRanges> ranges = std::move(conflict_ranges_);
+  if (!ranges || (!cached_reads_ && get_snapshot_version() == 0)) return;
+  visit_read_ranges(ranges->get_packed(), [this](const ReadRange& range) {
+    cached_reads_ ? cached_reads_->add_conflict_range(range) : read_ranges_.add_range(range);
+  });
+}
+
 Result<std::size_t> TransactionState::prepare_read(const ReadSet& reads) {
   if (Result<void> valid = ReadOperation::validate_reads(reads); !valid) {
     return std::unexpected(record_invalid_call(std::move(valid.error())));

@@ -54,6 +54,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   Result<void> add_mutation(const Mutation& mutation);
   Result<void> add_atomic_mutation(MutationType type, std::string_view key, std::int64_t number);
   Result<void> set_annotation(std::string_view annotation);
+  Result<void> add_conflict_range(std::string_view begin, std::string_view end);
   std::uint32_t allocate_append_index() { return append_count_++; }
   // Returns the size of the packed mutations that a read starting now must see, or why it cannot start.
   Result<std::size_t> prepare_read(const ReadSet& reads);
@@ -105,6 +106,9 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   void start_read(ReadSet reads, std::size_t mutation_offset, Instant deadline, ReadCallback callback);
   // Requires seal_transaction(). `caller_id` has been validated.
   void start_commit(std::optional<CommitId> caller_id, Instant deadline, CommitCallback callback);
+  // Requires seal_transaction(). Makes the ranges of add_conflict_range count as reads, if any read has chosen a
+  // version.
+  void merge_conflict_ranges();
   // True if the reads may see pending writes of the session, which no stored version has yet.
   bool has_cached_reads() const { return cached_reads_.has_value(); }
   // Passes the result of the commit to WatchSet::handle_commit_result.
@@ -179,6 +183,7 @@ class TransactionState : public std::enable_shared_from_this<TransactionState> {
   std::string mutations_;
   std::string annotation_;
   TransactionSize mutation_size_;
+  std::unique_ptr<ReadRanges> conflict_ranges_;
   std::unique_ptr<Error> write_error_;   // Of the first invalid call.
   std::weak_ptr<void> coroutine_token_;  // The registered coroutines own it.
   std::optional<CommitId> commit_id_;
