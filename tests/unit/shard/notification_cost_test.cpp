@@ -10,6 +10,27 @@
 namespace tillerkv {
 namespace {
 
+struct SubscriptionCounter : SubscriptionSource::Listener {
+  void handle_routes(std::uint64_t client_id, SubscriptionRoutes& routes) override {
+    for (const SubscriptionRoutes::Route& route : routes.routes) {
+      refusal_counts[client_id] += route.stream_id == 0;
+      last_stream_id = route.stream_id;
+    }
+  }
+  bool handle_update(std::uint64_t /*client_id*/, StreamUpdate& update) override {
+    visit_ids(update.resumed_ids + update.started_ids, [&](auto) { ++confirmed_count; });
+    visit_ids(update.ended_ids, [&](auto) { ++ended_count; });
+    return true;
+  }
+  void handle_stream_end(std::uint64_t /*client_id*/, std::uint64_t /*stream_id*/) override { ++ended_stream_count; }
+
+  std::map<std::uint64_t, int> refusal_counts;  // By client ID.
+  std::uint64_t last_stream_id = 0;
+  int confirmed_count = 0;
+  int ended_count = 0;
+  int ended_stream_count = 0;
+};
+
 constexpr int kRangeCount = 30'000;
 constexpr int kWriteCount = 100'000;
 // Of the CPU time with and without overlap, which is independent of the build type and of the machine's load.
@@ -57,24 +78,17 @@ TEST(NotificationCostTest, ResumeChecksThatStartAfterTheWrites) {
 int run_write_burst(std::string_view key, Version version) {
   ShardCluster cluster({ShardSpec{"", "abc", ""}});
   cluster.run_commits(100ms);
-  int confirmed_count = 0;
-  int ended_count = 0;
-  SubscriptionRouter router(cluster.node.loop, cluster.node.directory, [&](auto, proto::SubscriptionReply& reply) {
-    for (const proto::StreamUpdate& update : reply.updates()) {
-      visit_ids(update.resumed_ids() + update.started_ids(), [&](auto) { ++confirmed_count; });
-      visit_ids(update.ended_ids(), [&](auto) { ++ended_count; });
-    }
-    return true;
-  });
-  proto::SubscriptionRequest request;
+  SubscriptionCounter counter;
+  SubscriptionRouter router(cluster.node.loop, cluster.node.directory, counter);
+  std::string subscriptions;
   for (std::uint64_t id = 1; id <= kRangeCount; ++id) {
-    append_subscription(*request.mutable_subscriptions(), {id, version, "b", "c"});
+    append_subscription(subscriptions, {id, version, "b", "c"});
   }
-  router.handle_request(1, request);
-  EXPECT_TRUE(cluster.scheduler.run_until([&] { return confirmed_count == kRangeCount; }));
+  router.add_subscriptions(1, subscriptions);
+  EXPECT_TRUE(cluster.scheduler.run_until([&] { return counter.confirmed_count == kRangeCount; }));
   cluster.commit_mutations(std::vector<Mutation>(kWriteCount, {MutationType::set, key, "value"}));
   cluster.scheduler.run_for(500ms);
-  return ended_count;
+  return counter.ended_count;
 }
 
 void expect_linear_write_cost(Version version) {
@@ -88,46 +102,39 @@ TEST(NotificationCostTest, WriteBurstToSubscriptionsAtFutureVersion) { expect_li
 
 TEST(NotificationCostTest, RouterLimitsSubscriptionRateOfEachClient) {
   ShardCluster cluster({ShardSpec{"", "abc", ""}});
-  std::map<std::uint64_t, int> refusal_counts;
-  SubscriptionRouter router(cluster.node.loop, cluster.node.directory, [&](auto client_id, auto& reply) {
-    for (const auto& route : reply.routes().routes()) refusal_counts[client_id] += route.stream_id() == 0;
-    return true;
-  });
+  SubscriptionCounter counter;
+  SubscriptionRouter router(cluster.node.loop, cluster.node.directory, counter);
   // Each request ends the earlier subscriptions, so the client stays below its quota.
-  proto::SubscriptionRequest request;
-  request.set_ends_stream(true);
+  std::string subscriptions;
   for (std::uint64_t id = 1; id <= 100; ++id) {
-    append_subscription(*request.mutable_subscriptions(), {id, 0, std::string(4'000, 'b'), std::string(4'000, 'c')});
+    append_subscription(subscriptions, {id, 0, std::string(4'000, 'b'), std::string(4'000, 'c')});
   }
   for (int count = 0; count < 200; ++count) {
-    router.handle_request(1, request);
+    router.end_stream(1, /*stream_id=*/0);
+    router.add_subscriptions(1, subscriptions);
     cluster.scheduler.run_for(1ms);
   }
-  router.handle_request(2, request);
-  EXPECT_GT(std::exchange(refusal_counts[1], 0), 0);
-  EXPECT_EQ(refusal_counts[2], 0);
+  router.add_subscriptions(2, subscriptions);
+  EXPECT_GT(std::exchange(counter.refusal_counts[1], 0), 0);
+  EXPECT_EQ(counter.refusal_counts[2], 0);
   cluster.scheduler.run_for(1s);
-  router.handle_request(1, request);
-  EXPECT_EQ(refusal_counts[1], 0);
+  router.add_subscriptions(1, subscriptions);
+  EXPECT_EQ(counter.refusal_counts[1], 0);
 }
 
 TEST(NotificationCostTest, RouterEndsStreamWithMoreCancellationsThanSubscriptions) {
   ShardCluster cluster({ShardSpec{"", "abc", ""}});
-  proto::SubscriptionReply last_reply;
-  SubscriptionRouter router(cluster.node.loop, cluster.node.directory, [&](auto, auto& reply) {
-    last_reply = reply;
-    return true;
-  });
-  proto::SubscriptionRequest request;
-  append_subscription(*request.mutable_subscriptions(), {1, 0, "b", "c"});
-  router.handle_request(1, request);
-  request.Clear();
-  request.set_stream_id(last_reply.routes().routes(0).stream_id());
-  append_varint(*request.mutable_cancelled_ids(), 1);
-  router.handle_request(1, request);
-  EXPECT_EQ(last_reply.ended_stream_ids_size(), 0);
-  router.handle_request(1, request);
-  EXPECT_EQ(last_reply.ended_stream_ids_size(), 1);
+  SubscriptionCounter counter;
+  SubscriptionRouter router(cluster.node.loop, cluster.node.directory, counter);
+  std::string subscriptions;
+  append_subscription(subscriptions, {1, 0, "b", "c"});
+  router.add_subscriptions(1, subscriptions);
+  std::string ids;
+  append_varint(ids, 1);
+  router.cancel_subscriptions(1, counter.last_stream_id, ids);
+  EXPECT_EQ(counter.ended_stream_count, 0);
+  router.cancel_subscriptions(1, counter.last_stream_id, ids);
+  EXPECT_EQ(counter.ended_stream_count, 1);
 }
 
 }  // namespace
