@@ -18,14 +18,14 @@ class NodeServer::Implementation {
                   .address = options_.address,
                   .incarnation = loop_.draw_random() | 1,
                   .zone = options_.zone},
-        store_(create_store(loop_, loop_, identity_)),
+        store_(create_store(host, loop_, identity_, StoreUse::clients)),
         authenticator_(options_.commit_point_hash, *identity_.context),
         forwarder_(loop_, store_->get_row_reader(), known_point_, authenticator_),
         locator_(loop_, identity_, *store_, forwarder_, known_point_,
                  std::bind_front(&Implementation::publish_route, this)),
         clients_(host, loop_, identity_, *store_, forwarder_, known_point_, authenticator_,
                  std::bind_front(&Implementation::collect_status, this)),
-        lease_store_(create_store(lease_loop_, host.create_loop("planner"), identity_)),
+        lease_store_(create_store(host, lease_loop_, identity_, StoreUse::lease)),
         lease_host_(
             host, lease_loop_, identity_, options_.leader, *lease_store_,
             [this](const proto::PeerReport& report) { loop_.post([this, report] { locator_.send_report(report); }); }) {

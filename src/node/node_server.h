@@ -9,9 +9,9 @@
 
 namespace tillerkv {
 
-// Returns a Store that runs on `loop` for the process `identity`. It may do slow work on `background_loop`.
+// Returns a Store that runs on `loop` for the process `identity`. It may create further loops on `host`.
 using StoreFactory =
-    std::function<std::unique_ptr<Store>(EventLoop& loop, EventLoop& background_loop, const Identity& identity)>;
+    std::function<std::unique_ptr<Store>(Host& host, EventLoop& loop, const Identity& identity, StoreUse use)>;
 
 // An engine node: serves reads, forwards commits and stands for election. It has no durable state.
 class NodeServer {

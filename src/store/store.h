@@ -12,14 +12,20 @@
 
 namespace tillerkv {
 
+// A node has one store for each, so that its clients and the cluster's commits do not wait for each other.
+enum class StoreUse {
+  clients,  // It neither acquires the lease nor follows the log.
+  lease,
+};
+
 // One event loop's access to the database that holds a cluster's durable state: a lease, a log of commits, and the
-// multi-version rows that result from that log. A node has two, one for its clients and one for its role in the
-// cluster.
+// multi-version rows that result from that log.
 //
 // These rules hold for all the interfaces, and tests/contract checks an implementation against them:
 // - All calls and callbacks run on that loop. No method blocks.
 // - No method calls a listener or a callback from inside itself, unless its comment says so.
-// - Destruction of the store discards the pending callbacks, and releases no lease.
+// - The store is destroyed after its host's loops have stopped. That discards the pending callbacks, and releases no
+// lease.
 // - A getter answers from local state, which may be stale.
 class Store {
  public:

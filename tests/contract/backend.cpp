@@ -32,8 +32,8 @@ class TableBackend : public Backend {
     const Identity identity{.cluster_id = std::string(simulation::kClusterId),
                             .address = host.get_address(),
                             .incarnation = loop.draw_random() | 1};
-    return create_quorum_store(cluster.get_tables().front().table_addresses, cluster.get_options().node.store, loop,
-                               loop, identity);
+    return create_quorum_store(cluster.get_tables().front().table_addresses, cluster.get_options().node.store, host,
+                               loop, identity, StoreUse::lease);
   }
 
  private:

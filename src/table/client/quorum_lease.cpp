@@ -50,10 +50,10 @@ proto::Holder describe_process(const std::string& address, std::uint64_t incarna
 
 }  // namespace
 
-QuorumLease::QuorumLease(EventLoop& loop, EventLoop& planning_loop, ReplicaDiscovery& discovery,
+QuorumLease::QuorumLease(EventLoop& loop, PlacementThreads* placement, ReplicaDiscovery& discovery,
                          QuorumLogReader& reader, const StoreOptions& options)
     : loop_(loop),
-      planning_loop_(planning_loop),
+      placement_(placement),
       discovery_(discovery),
       reader_(reader),
       options_(options),
@@ -92,7 +92,7 @@ void QuorumLease::update_probe() {
 }
 
 std::uint64_t QuorumLease::acquire_lease(Holder& holder, bool is_successor) {
-  CHECK(!election_ && !log_);
+  CHECK(placement_ && !election_ && !log_);
   holder_ = &holder;
   election_ = std::make_unique<Election>(loop_, discovery_, process_, options_, is_successor,
                                          std::bind_front(&QuorumLease::handle_election_result, this));
@@ -124,9 +124,10 @@ void QuorumLease::deliver_tail() {
 // Each call of the holder may release the lease.
 void QuorumLease::handle_writer_progress() {
   if (!log_->get_manager()) {
-    log_->start_management(planning_loop_, discovery_, options_.management, shard_ages_);
+    log_->start_management(*placement_, discovery_, options_.management, shard_ages_);
     reader_.add_commit_hint(log_->get_commit_point());
   }
+  log_->get_manager()->handle_commit();
   discovery_.merge_point(log_->get_commit_point());
   if (log_) holder_->handle_commit(log_->get_commit_point());
   if (log_) holder_->handle_confirmation(log_->get_writer().get_confirmed_round());

@@ -12,7 +12,8 @@ namespace tillerkv {
 // The lease as a quorum of log replicas grants it. An attempt is an Election, and its success a QuorumLog.
 class QuorumLease : public Lease {
  public:
-  QuorumLease(EventLoop& loop, EventLoop& planning_loop, ReplicaDiscovery& discovery, QuorumLogReader& reader,
+  // Without `placement`, the lease can only be watched.
+  QuorumLease(EventLoop& loop, PlacementThreads* placement, ReplicaDiscovery& discovery, QuorumLogReader& reader,
               const StoreOptions& options);
 
   const LeaseView& get_view() const override { return view_; }
@@ -47,7 +48,7 @@ class QuorumLease : public Lease {
   void fail_lease(std::string reason);
 
   EventLoop& loop_;
-  EventLoop& planning_loop_;
+  PlacementThreads* placement_;
   ReplicaDiscovery& discovery_;
   QuorumLogReader& reader_;
   const StoreOptions& options_;

@@ -28,16 +28,16 @@ class QuorumLog : public FencedLog {
   void set_scheduling_delay(Duration delay) override { writer_->set_scheduling_delay(delay); }
   bool is_throttled() const override;
   ApplyState get_apply_state() const override;
-  bool needs_history_time() const override { return manager_ && manager_->needs_history_time(); }
+  bool needs_history_time() const override { return manager_ && manager_->get_summary()->needs_history_time; }
   std::optional<WriteFailure> find_write_failure() const override;
 
   // Requires: `epoch_start` is committed, and get_manager() is null.
-  void start_management(EventLoop& planning_loop, const ReplicaDiscovery& discovery, const ManagementOptions& options,
+  void start_management(PlacementThreads& threads, const ReplicaDiscovery& discovery, const ManagementOptions& options,
                         const ShardAgeTracker& shard_ages);
   LogWriter& get_writer() const { return *writer_; }
   TableManager* get_manager() const { return manager_.get(); }
   // Empty unless a table server limits the commits.
-  const std::string& get_throttle_reason() const;
+  std::string get_throttle_reason() const;
 
  private:
   EventLoop& loop_;

@@ -11,8 +11,8 @@ namespace {
 // Owns the implementations of the interfaces, which share one set of links to the log replicas.
 class QuorumStore : public Store, private NodeRegistry {
  public:
-  QuorumStore(const std::vector<std::string>& seed_addresses, const StoreOptions& options, EventLoop& loop,
-              EventLoop& planning_loop, const Identity& identity)
+  QuorumStore(const std::vector<std::string>& seed_addresses, const StoreOptions& options, Host& host, EventLoop& loop,
+              const Identity& identity, StoreUse use)
       : loop_(loop),
         options_(options),
         discovery_(
@@ -21,7 +21,8 @@ class QuorumStore : public Store, private NodeRegistry {
              .handle_link_reset = [this](const std::string& name) { lease_.handle_link_reset(name); },
              .handle_message = [this](const std::string& name,
                                       proto::Message& message) { return lease_.handle_message(name, message); }}),
-        lease_(loop, planning_loop, discovery_, log_reader_, options_) {}
+        placement_(use == StoreUse::lease ? std::make_unique<PlacementThreads>(host) : nullptr),
+        lease_(loop, placement_.get(), discovery_, log_reader_, options_) {}
 
   Lease& get_lease() override { return lease_; }
   LogReader& get_log_reader() override { return log_reader_; }
@@ -63,6 +64,7 @@ class QuorumStore : public Store, private NodeRegistry {
   TableRowReader rows_{loop_, discovery_};
   WatchRouter watches_{loop_, discovery_};
   QuorumLogReader log_reader_{loop_, discovery_, rows_, [this] { lease_.update_probe(); }};
+  std::unique_ptr<PlacementThreads> placement_;
   QuorumLease lease_;
   TableAdministration administration_{discovery_, lease_, rows_};
   std::optional<FullLogTrimmer> trimmer_;
@@ -71,8 +73,8 @@ class QuorumStore : public Store, private NodeRegistry {
 }  // namespace
 
 std::unique_ptr<Store> create_quorum_store(const std::vector<std::string>& seed_addresses, const StoreOptions& options,
-                                           EventLoop& loop, EventLoop& planning_loop, const Identity& identity) {
-  return std::make_unique<QuorumStore>(seed_addresses, options, loop, planning_loop, identity);
+                                           Host& host, EventLoop& loop, const Identity& identity, StoreUse use) {
+  return std::make_unique<QuorumStore>(seed_addresses, options, host, loop, identity, use);
 }
 
 }  // namespace tillerkv

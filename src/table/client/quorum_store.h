@@ -5,14 +5,14 @@
 #include <vector>
 
 #include "protocol/channel.h"
+#include "runtime/host.h"
 #include "store/store.h"
 #include "table/client/store_options.h"
 
 namespace tillerkv {
 
 // Returns the Store that tillerkv's own table servers provide. `seed_addresses` are some of them.
-// `planning_loop` is used only while the store holds the lease.
 std::unique_ptr<Store> create_quorum_store(const std::vector<std::string>& seed_addresses, const StoreOptions& options,
-                                           EventLoop& loop, EventLoop& planning_loop, const Identity& identity);
+                                           Host& host, EventLoop& loop, const Identity& identity, StoreUse use);
 
 }  // namespace tillerkv

@@ -7,30 +7,13 @@
 #include <mutex>
 #include <optional>
 
+#include "common/guarded.h"
 #include "shard.pb.h"
 #include "table/shard/load_sampler.h"
 #include "table/shard/pin_set.h"
 #include "table/shard/shard_format.h"
 
 namespace tillerkv {
-
-// A value that is copied under a mutex.
-template <typename T>
-class Guarded {
- public:
-  T get_value() const {
-    const std::lock_guard lock(mutex_);
-    return value_;
-  }
-  void set_value(T value) {
-    const std::lock_guard lock(mutex_);
-    std::swap(value_, value);
-  }
-
- private:
-  mutable std::mutex mutex_;
-  T value_{};
-};
 
 // A commit point that one thread stores and others load without a lock.
 class AtomicPoint {

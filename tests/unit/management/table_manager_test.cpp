@@ -96,6 +96,7 @@ class TableManagerTest : public testing::Test {
     for (int step = 0; step < step_count; ++step) {
       for (int count = 0; count < 10 && manager_.get_throttle_reason().empty(); ++count) {
         ++log_.commit_index;
+        manager_.handle_commit();
         ++committed_count;
       }
       for (FakeShardServer& server : servers_) {
@@ -113,8 +114,9 @@ class TableManagerTest : public testing::Test {
   SimulatedHost host_{network_, "node:1"};
   EventLoop& loop_ = host_.create_loop("leader");
   ReplicaDiscovery directory_{loop_, {"cluster", "node"}, /*is_node=*/true, {}, {}};
+  PlacementThreads threads_{host_};
   TableManager manager_{loop_,
-                        host_.create_loop("planner"),
+                        threads_,
                         directory_,
                         log_,
                         {.max_apply_lag_bytes = 100 * kRecordBytes, .max_retained_log_bytes = 2000 * kRecordBytes}};
@@ -135,10 +137,16 @@ TEST_F(TableManagerTest, NeverTrimsPastWorkingServerThatHasNoReasonToFlush) {
 TEST_F(TableManagerTest, NeedsHistoryTimeUntilRebuiltReplicasHaveFullHistory) {
   servers_[0].has_full_history = servers_[1].has_full_history = false;
   run_steps(50);
-  EXPECT_TRUE(manager_.needs_history_time());
+  EXPECT_TRUE(manager_.get_summary()->needs_history_time);
   servers_[0].has_full_history = servers_[1].has_full_history = true;
   run_steps(50);
-  EXPECT_FALSE(manager_.needs_history_time());
+  EXPECT_FALSE(manager_.get_summary()->needs_history_time);
+}
+
+TEST_F(TableManagerTest, ReportsLiftThrottleWithoutLeaseThread) {
+  run_steps(50);
+  host_.get_loops().front()->stall_for(2s);
+  EXPECT_EQ(run_steps(100), 1000);
 }
 
 TEST_F(TableManagerTest, NeitherThrottlesNorTrimsBeforeFirstReport) {

@@ -24,8 +24,8 @@ class NodeServerTest : public testing::Test {
   };
 
   NodeServerTest() {
-    const StoreFactory create_store = [this](EventLoop& loop, EventLoop& /*background_loop*/,
-                                             const Identity& identity) {
+    const StoreFactory create_store = [this](Host& /*host*/, EventLoop& loop, const Identity& identity,
+                                             StoreUse /*use*/) {
       return create_memory_store(memory, hooks, loop, identity.address);
     };
     for (const char* address : {"a:1", "b:1", "c:1"}) nodes.emplace_back(network, address, create_store);
