@@ -81,8 +81,40 @@ groups:
           summary: "A shard has only one readable replica"
           runbook: docs/operations.md#tillerkvshardredundancylost
 
+      - alert: TillerkvRangeLost
+        expr: max by (job) (tillerkv_health_problems{kind="lost_range"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A key range is lost, so reads and writes of its keys fail"
+          runbook: docs/operations.md#tillerkvrangelost
+
+      - alert: TillerkvPlacementViolation
+        expr: max by (job) (tillerkv_health_problems{kind="misplaced"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replicas of a shard or of the log share a zone"
+          runbook: docs/operations.md#tillerkvplacementviolation
+
+      - alert: TillerkvZoneLossNotTolerated
+        expr: max by (job) (tillerkv_health_tolerates_zone_loss) == 0 and max by (job) (tillerkv_health_zones) >= 3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of one more zone can stop the cluster"
+          runbook: docs/operations.md#tillerkvzonelossnottolerated
+
+      - alert: TillerkvHighCrossZoneTraffic
+        expr: rate(tillerkv_cross_zone_received_bytes_total[5m]) > 250e6
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} receives over 250 MB/s from other zones"
+          runbook: docs/operations.md#tillerkvhighcrosszonetraffic
+
       - alert: TillerkvProblem
-        expr: max by (job, kind) (tillerkv_health_problems{kind!="copying"}) > 0
+        expr: max by (job, kind) (tillerkv_health_problems{kind!~"copying|degraded"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

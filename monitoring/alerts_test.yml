@@ -467,3 +467,67 @@ tests:
               ALERTS{alertname="TillerkvLogQuorumLost",alertstate="firing",job="tillerkv-without-tables",
               severity="critical"}
             value: 1
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_health_problems{job="tillerkv-healthy",instance="a",kind="lost_range"}'
+        values: 0x120
+      - series: 'tillerkv_health_problems{job="tillerkv",instance="a",kind="lost_range"}'
+        values: 1x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvRangeLost
+        exp_alerts:
+          - exp_labels: {job: tillerkv, severity: critical}
+            exp_annotations:
+              summary: A key range is lost, so reads and writes of its keys fail
+              runbook: docs/operations.md#tillerkvrangelost
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_health_problems{job="tillerkv-healthy",instance="a",kind="misplaced"}'
+        values: 0x120
+      - series: 'tillerkv_health_problems{job="tillerkv",instance="a",kind="misplaced"}'
+        values: 1x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvPlacementViolation
+        exp_alerts:
+          - exp_labels: {job: tillerkv, severity: warning}
+            exp_annotations:
+              summary: Replicas of a shard or of the log share a zone
+              runbook: docs/operations.md#tillerkvplacementviolation
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_health_tolerates_zone_loss{job="tillerkv-healthy",instance="a"}'
+        values: 0x120
+      - series: 'tillerkv_health_tolerates_zone_loss{job="tillerkv",instance="a"}'
+        values: 0x120
+      - series: 'tillerkv_health_zones{job="tillerkv-healthy",instance="a"}'
+        values: 0x120
+      - series: 'tillerkv_health_zones{job="tillerkv",instance="a"}'
+        values: 3x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvZoneLossNotTolerated
+        exp_alerts:
+          - exp_labels: {job: tillerkv, severity: warning}
+            exp_annotations:
+              summary: The loss of one more zone can stop the cluster
+              runbook: docs/operations.md#tillerkvzonelossnottolerated
+
+  - interval: 10s
+    input_series:
+      - series: 'tillerkv_cross_zone_received_bytes_total{job="tillerkv-healthy",instance="a"}'
+        values: 0+1000000000x120
+      - series: 'tillerkv_cross_zone_received_bytes_total{job="tillerkv",instance="a"}'
+        values: 0+3000000000x120
+    alert_rule_test:
+      - eval_time: 18m
+        alertname: TillerkvHighCrossZoneTraffic
+        exp_alerts:
+          - exp_labels: {job: tillerkv, instance: a, severity: warning}
+            exp_annotations:
+              summary: a receives over 250 MB/s from other zones
+              runbook: docs/operations.md#tillerkvhighcrosszonetraffic

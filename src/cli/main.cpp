@@ -24,6 +24,7 @@ int main(int argc, char** argv) {
                                  add_table_command,   add_create_cluster_id_command,
                                  add_init_command,    add_certificates_command,
                                  add_wait_command,    add_trust_command,
+                                 add_shards_command,  add_maintenance_command,
                                  add_drain_command,   add_replace_log_command,
                                  add_backup_command,  add_restore_command,
                                  add_chaos_command,   tillerkv::add_bench_command}) {

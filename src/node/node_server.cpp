@@ -74,6 +74,7 @@ class NodeServer::Implementation {
   }
 
   void describe_node(proto::NodeStatus& status) {
+    status.set_zone(options_.zone);
     known_point_.advance_to(store_->get_log_reader().get_commit_point());
     known_point_.advance_to(decode_point(status.known_point()));
     encode_point(known_point_, *status.mutable_known_point());

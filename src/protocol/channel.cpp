@@ -21,7 +21,11 @@ constexpr std::size_t kMaxClientQueuedBytes = std::size_t{64} << 20;
 // Keepalives, pings and their replies stay far below it.
 constexpr std::uint64_t kMinTransferBytes = 1024;
 
+std::atomic<std::uint64_t> cross_zone_received_bytes = 0;
+
 }  // namespace
+
+std::uint64_t get_cross_zone_received_bytes() { return cross_zone_received_bytes; }
 
 std::unexpected<Error> reject_message(const proto::Message& message) {
   return make_error(ErrorCode::protocol_error, "message type {} is not valid on this connection",
@@ -39,6 +43,7 @@ Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const 
     : connection_(std::move(connection)),
       callbacks_(std::make_shared<Callbacks>(std::move(handlers))),
       cluster_id_(identity.cluster_id),
+      zone_(identity.zone),
       context_(identity.context),
       is_client_(identity.address.empty()),
       sent_instance_id_(context_->get_instance_id()),
@@ -196,6 +201,9 @@ void Channel::handle_tick() {
     return handle_close(format_error(ErrorCode::overloaded, "more than {} bytes are unsent", get_max_queued_bytes()));
   }
   const std::uint64_t received_bytes = connection_->get_received_bytes();
+  if (peer_ && !zone_.empty() && !peer_->zone().empty() && peer_->zone() != zone_) {
+    cross_zone_received_bytes += received_bytes - received_bytes_at_tick_;
+  }
   // Only a complete Hello counts as activity, which bounds the duration of the handshake.
   const bool is_active = std::exchange(received_bytes_at_tick_, received_bytes) != received_bytes && peer_;
   // Abandoning the handshakes of a server that is busy with many would discard its work, and start more of them.

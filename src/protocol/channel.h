@@ -31,6 +31,9 @@ struct Identity {
 // The result of a message handler for a message type that it does not accept.
 std::unexpected<Error> reject_message(const proto::Message& message);
 
+// The bytes that the channels of this process have received from peers in other zones, as of each channel's last tick.
+std::uint64_t get_cross_zone_received_bytes();
+
 // Every channel answers it.
 proto::Message create_ping(std::uint64_t id);
 
@@ -98,6 +101,7 @@ class Channel : private ConnectionHandler {
   std::unique_ptr<Connection> connection_;
   std::shared_ptr<Callbacks> callbacks_;
   std::string cluster_id_;
+  std::string zone_;
   std::shared_ptr<ClusterContext> context_;
   bool is_client_;
   std::uint64_t sent_instance_id_;

@@ -66,6 +66,11 @@ std::vector<std::string> list_named_servers(const proto::Topology& topology, std
   return names;
 }
 
+std::string find_first_named_server(const proto::Topology& topology, std::string_view name) {
+  const std::vector<std::string> names = list_named_servers(topology, name);
+  return names.empty() ? "" : names.front();
+}
+
 std::string_view choose_log_source(const proto::Topology& topology, std::string_view server_name,
                                    std::string_view zone) {
   if (contains_name(topology.log_members(), server_name)) return server_name;

@@ -79,6 +79,8 @@ const proto::Server* find_server(const proto::Topology& topology, std::string_vi
 bool is_table_address(const proto::Topology& topology, const std::string& address);
 // Returns the names of the servers whose name or zone is `name`.
 std::vector<std::string> list_named_servers(const proto::Topology& topology, std::string_view name);
+// Returns the first of them, or an empty name.
+std::string find_first_named_server(const proto::Topology& topology, std::string_view name);
 // Returns the log member that a process in `zone` should follow, or an empty name for any. A member follows its own
 // log, and the other table servers are divided among the members in their zone, or among all if it has none.
 // `server_name` is empty for a node.

@@ -46,6 +46,12 @@ def test_promises_hold_across_rebuilds_on_other_servers(tmp_path):
     assert run_chaos(tmp_path, *faults, "--tables", 5, *LOAD_ARGUMENTS)["completed_drains"] > 0
 
 
+def test_promises_hold_across_zone_faults(tmp_path):
+    faults = ["--faults", "kill-zone,pause-zone,wipe-zone", "--seed", 5, "--duration", 12]
+    report = run_chaos(tmp_path, *faults, "--zones", 3, "--tables", 6, *LOAD_ARGUMENTS)
+    assert report["faults"]
+
+
 def test_merged_recordings_pass_and_a_partial_history_fails(tmp_path):
     cluster = Cluster(tmp_path / "cluster")
     cluster.start_servers()

@@ -16,6 +16,8 @@ else()
 endif()
 
 add_test(NAME simulation_seeds COMMAND simulator --count ${seed_count})
+math(EXPR zone_seed_count "${seed_count} / 10")
+add_test(NAME simulation_zone_seeds COMMAND simulator --zones --count ${zone_seed_count})
 # Two processes have different addresses and hash seeds, and they run different seeds before the compared ones.
 add_test(NAME simulation_replay COMMAND bash -c "
   set -euo pipefail

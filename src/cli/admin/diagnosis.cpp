@@ -5,6 +5,8 @@
 #include <ranges>
 #include <set>
 
+#include "cli/admin/shard_health.h"
+#include "cli/admin/zone_health.h"
 #include "cli/support/text.h"
 #include "protocol/conversions.h"
 #include "protocol/restore_state.h"
@@ -14,43 +16,6 @@ namespace tillerkv::cli {
 namespace {
 
 constexpr std::uint64_t kStalledSyncMs = 1000;
-
-// Returns whether `status` holds every key of the shard. Its reports may divide the keys differently.
-bool holds_shard(const proto::ShardStatus& status, const proto::Topology& topology, int shard_index) {
-  std::string_view missing_key = topology.shards(shard_index).begin();
-  auto report = std::partition_point(status.shards().begin(), status.shards().end(),
-                                     [&](const proto::ShardReport& entry) { return entry.end() <= missing_key; });
-  for (; report != status.shards().end() && report->begin() <= missing_key && report->readable_from() != 0; ++report) {
-    missing_key = report->end();
-    if (missing_key >= get_shard_end(topology, shard_index)) return true;
-  }
-  return false;
-}
-
-bool serves_current_reads(const TableState& table) {
-  if (!table.shard || table.are_rows_behind || !table.is_disk_bound) return false;
-  if (table.log && !table.log->fork_reason().empty()) return false;
-  // A replica with a full disk applies records in memory, and serves reads for as long as they fit.
-  return !table.shard->has_error() || decode_error(table.shard->error()).code == ErrorCode::out_of_space;
-}
-
-int count_readable_replicas(const ClusterState& state, int shard_index) {
-  return static_cast<int>(
-      std::ranges::count_if(state.topology.shards(shard_index).replicas(), [&](const std::string& name) {
-        const TableState& table = state.tables.at(name);
-        return serves_current_reads(table) && holds_shard(*table.shard, state.topology, shard_index);
-      }));
-}
-
-std::string describe_unreadable_shards(const ClusterState& state) {
-  std::vector<const proto::Shard*> shards;
-  for (int index = 0; index < state.topology.shards_size(); ++index) {
-    if (count_readable_replicas(state, index) == 0) shards.push_back(&state.topology.shards(index));
-  }
-  if (shards.empty()) return "the topology has no shard";
-  return fmt::format("a shard has no readable replica: {} on {} ({} such shard(s) in all)",
-                     quote_key(shards.front()->begin()), fmt::join(shards.front()->replicas(), ", "), shards.size());
-}
 
 std::string describe_error(const proto::Error& error) {
   return fmt::format("{}: {}", get_error_name(decode_error(error).code), error.message());
@@ -183,9 +148,8 @@ void add_replication_problems(const ClusterState& state, std::vector<Problem>& p
   if (tolerance.log_replica_count < 0) {
     problems.push_back({ProblemKind::no_log_quorum, "", describe_missing_quorum(state, -tolerance.log_replica_count)});
   }
-  if (tolerance.shard_replica_count < 0) {
-    problems.push_back({ProblemKind::unreadable_shard, "", describe_unreadable_shards(state)});
-  }
+  add_range_problems(state, problems);
+  add_placement_problems(state, problems);
   const auto server_count = std::ranges::count(topology.servers(), false, &proto::Server::is_draining);
   if (server_count >= kMinLogReplicaCount && topology.log_members_size() < kMinLogReplicaCount &&
       !topology.is_log_size_fixed()) {
@@ -194,8 +158,9 @@ void add_replication_problems(const ClusterState& state, std::vector<Problem>& p
                                     topology.log_members_size(), kMinLogReplicaCount, kMinLogReplicaCount)});
   }
   const auto expected_count = std::min<std::ptrdiff_t>(server_count, kShardReplicaCount);
-  const auto shard_count = std::ranges::count_if(
-      topology.shards(), [&](const proto::Shard& shard) { return shard.replicas_size() < expected_count; });
+  const auto shard_count = std::ranges::count_if(topology.shards(), [&](const proto::Shard& shard) {
+    return !shard.is_lost() && shard.replicas_size() < expected_count;
+  });
   if (shard_count > 0) {
     problems.push_back({ProblemKind::under_replicated, "",
                         fmt::format("{} shard(s) have fewer than {} replicas", shard_count, expected_count)});
@@ -289,11 +254,14 @@ FailureTolerance get_failure_tolerance(const ClusterState& state) {
   });
   const auto log_replica_count =
       std::ranges::count_if(state.topology.log_members(), std::bind_front(counts_in_quorum, std::cref(state)));
-  FailureTolerance tolerance{.node_count = static_cast<int>(node_count) - 1,
-                             .log_replica_count = static_cast<int>(log_replica_count) - get_quorum_size(state.topology),
-                             .shard_replica_count = state.topology.shards().empty() ? -1 : INT_MAX};
+  FailureTolerance tolerance{
+      .node_count = static_cast<int>(node_count) - 1,
+      .log_replica_count = static_cast<int>(log_replica_count) - get_quorum_size(state.topology),
+      .shard_replica_count = std::ranges::all_of(state.topology.shards(), &proto::Shard::is_lost) ? -1 : INT_MAX};
   for (int index = 0; index < state.topology.shards_size(); ++index) {
-    tolerance.shard_replica_count = std::min(tolerance.shard_replica_count, count_readable_replicas(state, index) - 1);
+    if (state.topology.shards(index).is_lost()) continue;
+    const auto readable_count = static_cast<int>(list_readable_replicas(state, index).size());
+    tolerance.shard_replica_count = std::min(tolerance.shard_replica_count, readable_count - 1);
   }
   return tolerance;
 }

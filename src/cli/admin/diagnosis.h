@@ -19,6 +19,9 @@ enum class ProblemKind {
   unreadable_shard,
   incomplete_restore,
   // Other problems of the cluster.
+  lost_range,
+  degraded,
+  misplaced,
   throttled,
   under_replicated,
   // Problems of one server, the most severe first.
@@ -34,23 +37,11 @@ enum class ProblemKind {
 };
 
 // Indexed by ProblemKind.
-inline constexpr std::array<std::string_view, 17> kProblemKindNames = {"forked",
-                                                                       "unobservable",
-                                                                       "no_leader",
-                                                                       "no_log_quorum",
-                                                                       "unreadable_shard",
-                                                                       "incomplete_restore",
-                                                                       "throttled",
-                                                                       "under_replicated",
-                                                                       "unreachable",
-                                                                       "unknown",
-                                                                       "duplicate",
-                                                                       "failing",
-                                                                       "unverified",
-                                                                       "lagging",
-                                                                       "joining",
-                                                                       "copying",
-                                                                       "slow"};
+inline constexpr std::array<std::string_view, 20> kProblemKindNames = {
+    "forked",     "unobservable", "no_leader", "no_log_quorum", "unreadable_shard", "incomplete_restore",
+    "lost_range", "degraded",     "misplaced", "throttled",     "under_replicated", "unreachable",
+    "unknown",    "duplicate",    "failing",   "unverified",    "lagging",          "joining",
+    "copying",    "slow"};
 static_assert(kProblemKindNames.size() == static_cast<std::size_t>(ProblemKind::slow) + 1);
 
 inline std::string_view get_kind_name(ProblemKind kind) { return kProblemKindNames.at(static_cast<std::size_t>(kind)); }

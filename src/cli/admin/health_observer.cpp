@@ -4,7 +4,9 @@
 #include <ranges>
 
 #include "cli/admin/diagnosis.h"
+#include "cli/admin/zone_health.h"
 #include "monitoring/metric_writer.h"
+#include "protocol/channel.h"
 #include "protocol/topology.h"
 
 namespace tillerkv::cli {
@@ -27,7 +29,16 @@ std::string format_health_metrics(const ClusterState& state, const std::vector<P
                      tolerance.log_replica_count);
     writer.add_value("health_tolerated_shard_failures", "Replicas of any shard that can fail; -1 if one is unreadable.",
                      tolerance.shard_replica_count);
+    const std::vector<ZoneHealth> zones = assess_zones(state);
+    writer.add_value("health_zones", "Zones with table servers.",
+                     std::ranges::count_if(zones, &ZoneHealth::table_count));
+    writer.add_value("health_tolerates_zone_loss", "1 if the table servers of any one zone can fail.",
+                     tolerates_zone_loss(state, zones));
+    writer.add_value("health_misplaced_shards", "Shards that are in fewer zones than they could be.",
+                     count_misplaced_shards(state.topology));
   }
+  writer.add_value("cross_zone_received_bytes_total", "Bytes received from servers in other zones.",
+                   get_cross_zone_received_bytes());
   if (!server.table_name.empty()) {
     writer.add_value("log_counts_in_quorum", "1 for a verified, current member whose disk works.",
                      counts_in_quorum(state, server.table_name));

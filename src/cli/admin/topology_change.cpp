@@ -25,7 +25,8 @@ Result<std::uint64_t> send_request(const std::string& address, const proto::Admi
   if (node.leader_address().empty() && node.fork_reason().empty()) {
     return make_error(ErrorCode::no_leader, "node {} reaches no leader", address);
   }
-  const proto::Server* server = find_server(node.topology(), server_name);
+  const proto::Server* server = find_server(
+      node.topology(), admin.has_maintenance() ? find_first_named_server(node.topology(), server_name) : server_name);
   const std::uint64_t sequence = server ? server->admin_sequence() + 1 : 1;
   if (unresolved_sequence != 0 && sequence > unresolved_sequence + 1) {
     return make_error(ErrorCode::aborted, "a later request for {} has superseded this one", server_name);
@@ -69,9 +70,13 @@ Result<std::uint64_t> submit_request(const ChangeArguments& arguments, const pro
 
 }  // namespace
 
-void add_change_options(CLI::App& command, ChangeArguments& arguments) {
+void add_request_options(CLI::App& command, ChangeArguments& arguments) {
   add_node_addresses_option(command, arguments.node_addresses);
   add_duration_option(command, "--timeout", arguments.timeout, 1s, "How long to wait for the request to be accepted");
+}
+
+void add_change_options(CLI::App& command, ChangeArguments& arguments) {
+  add_request_options(command, arguments);
   command.add_flag("--no-wait", arguments.skips_waiting, "Exit once the request is accepted");
 }
 

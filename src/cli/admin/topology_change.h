@@ -1,4 +1,4 @@
-// What the `drain` and `replace-log` commands share.
+// What the `drain`, `maintenance` and `replace-log` commands share.
 #pragma once
 
 #include <functional>
@@ -15,6 +15,8 @@ struct ChangeArguments {
   bool skips_waiting = false;
 };
 
+void add_request_options(CLI::App& command, ChangeArguments& arguments);
+// The same, and --no-wait.
 void add_change_options(CLI::App& command, ChangeArguments& arguments);
 
 // Describes the work that remains, or returns std::nullopt if the change is complete. The request took effect at or
@@ -22,8 +24,8 @@ void add_change_options(CLI::App& command, ChangeArguments& arguments);
 using Progress = Result<std::optional<std::string>>;
 using ProgressFunction = std::function<Progress(const ClusterState& state, std::uint64_t request_index)>;
 
-// Submits `request` for the table server `server_name`, then prints its progress until it is complete, and returns
-// whether it is. The cluster continues the change if this process ends.
+// Submits `request` for the table server or zone `server_name`, then prints its progress until it is complete, and
+// returns whether it is. The cluster continues the change if this process ends.
 Result<bool> change_topology(const ChangeArguments& arguments, const proto::AdminRequest& request,
                              const std::string& server_name, const ProgressFunction& describe_progress);
 

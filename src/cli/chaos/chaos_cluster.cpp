@@ -6,6 +6,7 @@
 
 #include "cli/admin/diagnosis.h"
 #include "cli/admin/query_set.h"
+#include "cli/admin/zone_health.h"
 #include "protocol/topology.h"
 
 namespace tillerkv::cli {
@@ -92,7 +93,8 @@ Result<void> ChaosCluster::wait_for_redundancy() {
     const FailureTolerance tolerance = get_failure_tolerance(state);
     return std::ranges::all_of(state.tables, [](const auto& table) { return table.second.log.has_value(); }) &&
            tolerance.log_replica_count == state.topology.log_members_size() - get_quorum_size(state.topology) &&
-           tolerance.shard_replica_count >= kShardReplicaCount - 1;
+           tolerance.shard_replica_count >= kShardReplicaCount - 1 &&
+           (get_server(0).zone.empty() || tolerates_zone_loss(state, assess_zones(state)));
   });
   if (!result) result.error().message += fmt::format("; {}", fmt::join(list_problems(state), "; "));
   return result;

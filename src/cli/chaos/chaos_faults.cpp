@@ -14,6 +14,8 @@ namespace fs = std::filesystem;
 constexpr Duration kMaxFaultInterval = 600ms;
 constexpr Duration kMaxFailoverInterval = 100ms;
 constexpr Duration kMaxSuspension = 600ms;
+// Longer than the timeout of a connection.
+constexpr Duration kMaxZoneOutage = 4s;
 constexpr Duration kMaxStall = 64ms;
 constexpr int kStallsPerFault = 10;
 constexpr int kFailoverWeightFactor = 20;
@@ -38,6 +40,9 @@ std::span<const FaultInjector::Kind> FaultInjector::get_kinds() {
       {"restart-all", Target::table, 1, &FaultInjector::restart_everything, SIGKILL},
       {"drain-table", Target::table, 1, &FaultInjector::drain_table, 0},
       {"lose-table", Target::table, 1, &FaultInjector::lose_table, SIGKILL},
+      {"kill-zone", Target::table, 2, &FaultInjector::suspend_zone, SIGKILL},
+      {"pause-zone", Target::table, 2, &FaultInjector::suspend_zone, SIGSTOP},
+      {"wipe-zone", Target::table, 1, &FaultInjector::wipe_zone, SIGKILL},
   });
   return kKinds;
 }
@@ -145,6 +150,31 @@ Result<void> FaultInjector::suspend_table(int signal) {
   RETURN_IF_ERROR(cluster_.suspend_servers({table}, signal));
   RETURN_IF_ERROR(continue_under_load());
   return resume_table(table, /*is_reboot=*/signal != SIGSTOP && random_() % 2 == 0);
+}
+
+Result<void> FaultInjector::suspend_zone(int signal) { return fail_zone(signal, /*erases_disks=*/false); }
+
+Result<void> FaultInjector::wipe_zone(int signal) { return fail_zone(signal, /*erases_disks=*/true); }
+
+Result<void> FaultInjector::fail_zone(int signal, bool erases_disks) {
+  std::vector<std::size_t> tables = cluster_.list_servers("table");
+  std::vector<std::size_t> servers = cluster_.list_servers("node");
+  const std::string zone = cluster_.get_server(draw_element(tables)).zone;
+  const auto is_outside_zone = [&](std::size_t server) { return cluster_.get_server(server).zone != zone; };
+  std::erase_if(tables, is_outside_zone);
+  std::erase_if(servers, is_outside_zone);
+  std::ranges::copy(tables, std::back_inserter(servers));
+  RETURN_IF_ERROR(cluster_.suspend_servers(servers, signal));
+  for (const std::size_t table : tables) {
+    if (erases_disks) fs::remove_all(cluster_.get_server(table).data_directory);
+  }
+  const bool has_lost_leader = !is_outside_zone(leader_.server);
+  RETURN_IF_ERROR(cluster_.wait_for_leader(has_lost_leader ? leader_.epoch : 0));
+  failover_count_ += has_lost_leader;
+  RETURN_IF_ERROR(cluster_.sleep_for(draw_duration(kMaxZoneOutage)));
+  const bool is_reboot = signal != SIGSTOP && random_() % 2 == 0;
+  for (const std::size_t table : tables) RETURN_IF_ERROR(resume_table(table, is_reboot));
+  return cluster_.resume_all_servers();
 }
 
 Result<void> FaultInjector::wipe_table(int signal) {

@@ -60,12 +60,15 @@ class FaultInjector {
   Result<void> stall_leaders(int signal);
   Result<void> suspend_standby(int signal);
   Result<void> suspend_table(int signal);
+  Result<void> suspend_zone(int signal);
+  Result<void> wipe_zone(int signal);
   Result<void> wipe_table(int signal);
   Result<void> restore_table(int signal);
   Result<void> restart_everything(int signal);
   Result<void> drain_table(int signal);
   Result<void> lose_table(int signal);
 
+  Result<void> fail_zone(int signal, bool erases_disks);
   bool is_retired(std::size_t table) const;
   Result<void> replace_drained_table();
   Result<void> replace_leader(const std::vector<std::size_t>& nodes, int signal);

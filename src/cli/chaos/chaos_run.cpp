@@ -21,6 +21,11 @@ Result<std::vector<std::string>> select_fault_kinds(const LocalRunArguments& arg
       return make_error(ErrorCode::invalid_argument, "{} needs a spare table server: raise --tables", kind);
     }
   }
+  const int zone_count = arguments.cluster.zone_count.value_or(0);
+  const auto is_zone_fault = [](const std::string& kind) { return kind.ends_with("-zone"); };
+  if (zone_count == 0 && std::erase_if(kinds, is_zone_fault) > 0 && !arguments.fault_kinds.empty()) {
+    return make_error(ErrorCode::invalid_argument, "a zone fault in --faults needs --zones");
+  }
   const auto causes_failover = [](const std::string& kind) { return kind.contains("leader"); };
   if (arguments.failover_count > 0 && std::ranges::none_of(kinds, causes_failover)) {
     return make_error(ErrorCode::invalid_argument, "--failovers needs a leader fault in --faults");

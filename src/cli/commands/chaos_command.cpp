@@ -203,6 +203,9 @@ void add_chaos_command(CLI::App& app) {
   command.add_option("--nodes", cluster.node_count, "Node count")->check(CLI::Range(2, 100));
   command.add_option("--tables", cluster.table_count, "Table server count; shards split and move with more than 3")
       ->check(CLI::Range(3, 100));
+  command.add_option("--zones", cluster.zone_count, "Zone count, which the zone faults need; by default none")
+      ->check(CLI::Range(3, 100))
+      ->default_str("");
   command.add_option("--log-replicas", cluster.log_replica_count, "Table servers that hold the log; by default 3")
       ->check(CLI::IsMember({3, 5}))
       ->default_str("");

@@ -14,6 +14,8 @@ void add_certificates_command(CLI::App& app);
 void add_wait_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_trust_command(CLI::App& app);
+void add_shards_command(CLI::App& app);
+void add_maintenance_command(CLI::App& app);
 void add_drain_command(CLI::App& app);
 void add_replace_log_command(CLI::App& app);
 void add_get_command(CLI::App& app);

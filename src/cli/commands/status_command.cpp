@@ -1,5 +1,7 @@
 #include "cli/admin/diagnosis.h"
+#include "cli/admin/zone_health.h"
 #include "cli/commands/commands.h"
+#include "cli/support/columns.h"
 #include "cli/support/options.h"
 #include "cli/support/text.h"
 #include "protocol/topology.h"
@@ -14,13 +16,27 @@ struct StatusArguments {
   bool shows_hot_keys = false;
 };
 
+Json describe_zone_name(const std::string& zone) { return zone.empty() ? Json() : Json(zone); }
+
+// Rounded up, and by this machine's clock.
+std::int64_t compute_maintenance_seconds(const proto::Server& server) {
+  if (server.maintenance_end_ms() == 0) return 0;
+  const auto remaining =
+      std::chrono::milliseconds(server.maintenance_end_ms()) - std::chrono::system_clock::now().time_since_epoch();
+  return std::max<std::int64_t>(1, std::chrono::ceil<std::chrono::seconds>(remaining).count());
+}
+
 Json describe_node(const std::string& address, const Result<proto::NodeStatus>& node) {
   if (!node) {
     const bool is_refused = is_refusal(node.error());
-    return {{"address", address}, {"is_reachable", is_refused}, {"role", is_refused ? "unknown" : "unreachable"}};
+    return {{"address", address},
+            {"is_reachable", is_refused},
+            {"zone", nullptr},
+            {"role", is_refused ? "unknown" : "unreachable"}};
   }
   return {{"address", address},
           {"is_reachable", true},
+          {"zone", describe_zone_name(node->zone())},
           {"role", node->role()},
           {"epoch", node->epoch()},
           {"committed_version", node->known_point().version()},
@@ -46,6 +62,8 @@ Json describe_table(const std::string& name, const TableState& table, const prot
   const bool is_refused = !table.log && is_refusal(table.log.error());
   Json json{{"name", name},
             {"address", table.address},
+            {"zone", describe_zone_name(server ? server->zone() : "")},
+            {"maintenance_seconds", server ? compute_maintenance_seconds(*server) : 0},
             {"is_reachable", table.log || is_refused},
             {"state", is_refused ? "unknown" : get_table_state_name(name, problems, server && server->is_draining())},
             {"log_role", is_log_member ? "member" : (topology.log_learner() == name ? "learner" : "none")},
@@ -101,6 +119,7 @@ Json describe_cluster(const ClusterState& state, bool shows_hot_keys) {
   const FailureTolerance tolerance = get_failure_tolerance(state);
   const std::vector<Problem> problems = find_problems(state);
   const bool are_replicas_known = !find_table_refusal(state);
+  const std::vector<ZoneHealth> zones = assess_zones(state);
   Json json{{"cluster_id", state.cluster_id},
             {"is_healthy", problems.empty()},
             {"leader", nullptr},
@@ -111,6 +130,8 @@ Json describe_cluster(const ClusterState& state, bool shows_hot_keys) {
              {{"nodes", tolerance.node_count},
               {"log_replicas", are_replicas_known ? Json(tolerance.log_replica_count) : Json()},
               {"shard_replicas", are_replicas_known ? Json(tolerance.shard_replica_count) : Json()}}},
+            {"tolerates_zone_loss", are_replicas_known ? Json(tolerates_zone_loss(state, zones)) : Json()},
+            {"zone_tolerance", are_replicas_known ? Json(describe_zone_tolerance(state, zones)) : Json()},
             {"problems", Json::array()},
             {"nodes", Json::array()},
             {"tables", Json::array()},
@@ -149,23 +170,8 @@ Json describe_cluster(const ClusterState& state, bool shows_hot_keys) {
   return json;
 }
 
-std::string format_cell(const Json& value) {
-  if (value.is_null()) return "unknown";
-  return escape_bytes(value.is_string() ? value.get<std::string>() : value.dump());
-}
-
-// Returns aligned columns for `fields` of the objects in `rows`.
-std::string format_columns(const Json& rows, std::initializer_list<std::string> fields) {
-  if (rows.empty()) return "";
-  std::vector<std::string> lines(rows.size() + 1);
-  for (const std::string& field : fields) {
-    const std::size_t width = std::ranges::max(lines, {}, &std::string::size).size();
-    for (std::size_t index = 0; index < lines.size(); ++index) {
-      if (width > 0) lines[index].resize(width + 2, ' ');
-      lines[index] += index == 0 ? field : format_cell(rows[index - 1].value(field, Json("-")));
-    }
-  }
-  return fmt::format("\n\n{}", fmt::join(lines, "\n"));
+std::string format_section(const Json& rows, std::initializer_list<std::string> fields) {
+  return rows.empty() ? "" : "\n\n" + format_columns(rows, fields);
 }
 
 std::string format_status(const Json& status) {
@@ -173,20 +179,27 @@ std::string format_status(const Json& status) {
   const Json& tolerance = status["tolerated_failures"];
   std::string text = fmt::format(
       "cluster:            {}\nleader:             {}\ncommitted version:  {}\nshards:             {}\n"
-      "tolerated failures: nodes {}, log replicas {}, replicas of any shard {}",
+      "tolerated failures: nodes {}, log replicas {}, replicas of any shard {}\nzones:              {}",
       format_cell(status["cluster_id"]),
       leader.is_null() ? "none" : fmt::format("{} (epoch {})", format_cell(leader["address"]), leader["epoch"].dump()),
       status["committed_version"].dump(), status["shard_count"].dump(), tolerance["nodes"].dump(),
-      format_cell(tolerance["log_replicas"]), format_cell(tolerance["shard_replicas"]));
-  text += format_columns(status["nodes"], {"address", "role", "epoch", "committed_version"});
-  text += format_columns(status["tables"], {"name", "address", "state", "log_role", "last_index", "applied_version",
-                                            "shard_count", "copying_shard_count", "copied_bytes", "disk_bytes"});
+      format_cell(tolerance["log_replicas"]), format_cell(tolerance["shard_replicas"]),
+      format_cell(status["zone_tolerance"]));
+  text += format_section(status["nodes"], {"address", "zone", "role", "epoch", "committed_version"});
+  text +=
+      format_section(status["tables"], {"name", "address", "zone", "state", "log_role", "last_index", "applied_version",
+                                        "shard_count", "copying_shard_count", "copied_bytes", "disk_bytes"});
+  Json maintained_tables = Json::array();
+  for (const Json& table : status["tables"]) {
+    if (table["maintenance_seconds"] != 0) maintained_tables.push_back(table);
+  }
+  text += format_section(maintained_tables, {"name", "maintenance_seconds"});
   if (!status["pins"].empty()) {
     text += "\n\nopen snapshots and backups, and the disk space that their pins retain:";
-    text += format_columns(status["pins"], {"pinned_version", "age_seconds", "node_address"});
-    text += format_columns(status["tables"], {"name", "pinned_bytes", "max_pinned_bytes", "revoked_pin_count"});
+    text += format_section(status["pins"], {"pinned_version", "age_seconds", "node_address"});
+    text += format_section(status["tables"], {"name", "pinned_bytes", "max_pinned_bytes", "revoked_pin_count"});
   }
-  text += format_columns(status.value("hot_keys", Json::array()), {"conflict_count", "begin", "end"});
+  text += format_section(status.value("hot_keys", Json::array()), {"conflict_count", "begin", "end"});
   if (!status["problems"].empty()) text += "\n\nproblems:";
   for (const Json& problem : status["problems"]) text += "\n- " + format_cell(problem);
   return text;

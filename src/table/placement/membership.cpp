@@ -7,6 +7,7 @@
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "table/placement/lost_shards.h"
+#include "table/placement/maintenance.h"
 #include "table/placement/name_list.h"
 #include "table/placement/shard_placement.h"
 
@@ -329,6 +330,10 @@ Result<void> plan_admin_request(const ClusterView& view, const proto::AdminReque
   if (request.operation_case() == proto::AdminRequest::kForceDrain) {
     RETURN_IF_ERROR(advance_admin_sequence(request, request.force_drain(), next));
     return plan_forced_drain(view, request.force_drain(), next);
+  }
+  if (request.has_maintenance()) {
+    RETURN_IF_ERROR(advance_admin_sequence(request, find_first_named_server(next, request.maintenance().name()), next));
+    return plan_maintenance(view, request.maintenance(), next);
   }
   if (request.has_replace_log()) {
     RETURN_IF_ERROR(advance_admin_sequence(request, request.replace_log().old_name(), next));

@@ -42,6 +42,7 @@ std::uint64_t ServerMonitor::find_unbound_disk_id() const {
 
 void ServerMonitor::update_address(const proto::Server& server, const std::string& address) {
   bound_disk_id_ = server.disk_id();
+  is_in_maintenance_ = server.maintenance_end_ms() != 0;
   if ((status_ && find_unbound_disk_id() == 0) || (link_ && link_->get_address() == address)) return;
   handle_close();
   Channel::Handlers handlers;
@@ -139,7 +140,8 @@ ServerView ServerMonitor::create_view() const {
           .status = is_bound ? status_with_shards_ : nullptr,
           .address = status_ ? link_->get_address() : "",
           .unbound_disk_id = unbound_disk_id,
-          .zone = status_ ? link_->get_peer().zone() : ""};
+          .zone = status_ ? link_->get_peer().zone() : "",
+          .is_in_maintenance = is_in_maintenance_};
 }
 
 }  // namespace tillerkv

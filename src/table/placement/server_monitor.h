@@ -53,6 +53,7 @@ class ServerMonitor {
   std::vector<std::string> incomplete_shard_begins_;
   Instant copy_progress_time_;
   std::uint64_t bound_disk_id_ = 0;
+  bool is_in_maintenance_ = false;
   std::uint64_t flushed_index_ = 0;
   // The highest free disk space in the current window and in the previous one.
   std::array<std::uint64_t, 2> max_free_bytes_{};

@@ -1,5 +1,6 @@
 #include "table/placement/topology_planner.h"
 
+#include "table/placement/maintenance.h"
 #include "table/placement/membership.h"
 #include "table/placement/shard_boundaries.h"
 #include "table/placement/shard_placement.h"
@@ -15,6 +16,7 @@ proto::Topology plan_topology(const ClusterView& view) {
   // After placement, because it changes the shard indexes.
   plan_shard_boundaries(view, usage, next);
   plan_server_list(view, next);
+  end_expired_maintenance(view, next);
   return next;
 }
 

@@ -142,6 +142,7 @@ void ClusterMonitor::handle_records(const std::string& name, TableView& view, pr
 void ClusterMonitor::adopt_topology(const proto::Topology& topology) {
   if (topology.index() <= topology_.index()) return;
   topology_ = topology;
+  if (topology_check_ && topology_check_result_) topology_check_result_ = topology_check_(topology);
   if (is_log_enabled(LogLevel::debug)) LOG_DEBUG("committed topology: {}", topology.ShortDebugString());
 }
 

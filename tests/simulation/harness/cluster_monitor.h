@@ -32,6 +32,9 @@ class ClusterMonitor {
   Machine* get_leader() const { return leader_; }
   std::uint64_t get_leader_epoch() const { return leader_epoch_; }
   const proto::Topology& get_topology() const { return topology_; }
+  // Applies `check` to each committed topology from now on. The first error fails the run.
+  void set_topology_check(Result<void> (*check)(const proto::Topology&)) { topology_check_ = check; }
+  const Result<void>& get_topology_check_result() const { return topology_check_result_; }
   std::uint64_t get_commit_index() const { return commit_index_; }
 
   // The last reports on the current connection; default instances if there is none.
@@ -69,6 +72,8 @@ class ClusterMonitor {
   std::uint64_t request_count_ = 0;
   std::unique_ptr<Timer> poll_timer_;
   proto::Topology topology_;
+  Result<void> (*topology_check_)(const proto::Topology&) = nullptr;
+  Result<void> topology_check_result_;
   std::uint64_t commit_index_ = 0;
   Machine* leader_ = nullptr;
   std::uint64_t leader_epoch_ = 0;

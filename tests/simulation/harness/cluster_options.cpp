@@ -137,6 +137,7 @@ ClusterOptions draw_cluster_options(SimulatedRandom& random, const SeedFocus& fo
   options.fault_duration = random.draw_bool(0.98) ? random.draw_duration(400ms, 2s) : random.draw_duration(2s, 12s);
   if (random.draw_bool(focus.has_actors ? 0.5 : 0.15)) accelerate_sharding(random, options);
   options.spare_table_count = options.table_count < 7 ? 1 : 0;
+  if (random.draw_bool(0.25)) options.zone_count = static_cast<int>(random.draw_integer(1, 4));
   return options;
 }
 

@@ -42,6 +42,7 @@ struct ClusterOptions {
 struct SeedFocus {
   bool has_actors = false;  // Most actions run actors, and shards split and move more often.
   bool has_wrong_suspicions = false;
+  bool has_zone_faults = false;
 };
 
 // The production defaults, with small segments and a light workload.

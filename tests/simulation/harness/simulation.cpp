@@ -5,6 +5,7 @@
 #include "protocol/topology.h"
 #include "tests/simulation/harness/fault_injector.h"
 #include "tests/simulation/harness/tolerated_faults.h"
+#include "tests/simulation/harness/zone_faults.h"
 
 namespace tillerkv::simulation {
 namespace {
@@ -126,6 +127,7 @@ Result<void> Simulation::finish_run(const checker::CheckOptions& checks) {
   if (result) result = wait_for_replicas();
   for (const Database& database : databases_) database.close();
   RETURN_IF_ERROR(check_history(checks, is_complete));
+  RETURN_IF_ERROR(monitor_.get_topology_check_result());
   return result;
 }
 
@@ -151,8 +153,8 @@ Result<void> run_random_faults(Simulation& simulation) {
   return simulation.finish_run();
 }
 
-Result<void> run_availability_check(Simulation& simulation) {
-  RETURN_IF_ERROR(run_tolerated_faults(simulation));
+Result<void> run_availability_check(Simulation& simulation, bool has_zone_faults) {
+  RETURN_IF_ERROR(has_zone_faults ? run_zone_faults(simulation) : run_tolerated_faults(simulation));
   count_probe("availability_checked");
   return simulation.finish_run(get_availability_checks());
 }
@@ -160,15 +162,16 @@ Result<void> run_availability_check(Simulation& simulation) {
 }  // namespace
 
 SeedResult run_seed(std::uint64_t seed, const SeedFocus& focus) {
-  const bool checks_availability =
-      seed % kSeedsPerAvailabilityRun == 0 && !focus.has_actors && !focus.has_wrong_suspicions;
+  const bool checks_availability = focus.has_zone_faults || (seed % kSeedsPerAvailabilityRun == 0 &&
+                                                             !focus.has_actors && !focus.has_wrong_suspicions);
+  const auto draw_options = focus.has_zone_faults ? draw_zone_options : draw_availability_options;
   SimulatedRandom option_random(seed);
-  Simulation simulation(
-      seed, checks_availability ? std::optional(draw_availability_options(option_random)) : std::nullopt, focus);
+  Simulation simulation(seed, checks_availability ? std::optional(draw_options(option_random)) : std::nullopt, focus);
   const SimulatedScheduler& scheduler = simulation.get_scheduler();
   if (Result<void> started = simulation.start_cluster(); !started) return {started};
   simulation.start_workload();
-  Result<void> result = checks_availability ? run_availability_check(simulation) : run_random_faults(simulation);
+  Result<void> result =
+      checks_availability ? run_availability_check(simulation, focus.has_zone_faults) : run_random_faults(simulation);
   return {std::move(result), scheduler.get_trace_hash(), scheduler.get_event_count(), simulation.get_commit_count(),
           scheduler.get_time()};
 }

@@ -82,7 +82,8 @@ TEST(DiagnosisTest, DoesNotCountLaggingLogReplica) {
 TEST(DiagnosisTest, ReportsShardReplicaThatCatchesUp) {
   ClusterState state = make_healthy_state();
   state.tables["b"].are_rows_behind = true;
-  EXPECT_THAT(list_problems(state), testing::ElementsAre(HasSubstr("table b serves no current reads")));
+  EXPECT_THAT(list_problems(state), testing::ElementsAre(HasSubstr("1 shard(s) run on 2 copies"),
+                                                         HasSubstr("table b serves no current reads")));
   EXPECT_EQ(get_failure_tolerance(state).shard_replica_count, 1);
 }
 
@@ -103,7 +104,8 @@ TEST(DiagnosisTest, CountsReplicaWithFullDiskAsReadableWhileItIsCurrent) {
   }
   EXPECT_THAT(list_problems(state), Contains(AllOf(HasSubstr("no readable replica"), HasSubstr("on a, b, c"))));
   state.tables["b"].are_rows_behind = false;
-  EXPECT_THAT(list_problems(state), testing::Each(HasSubstr("out_of_space")));
+  EXPECT_THAT(list_problems(state), testing::ElementsAre(HasSubstr("run on a single copy"), HasSubstr("out_of_space"),
+                                                         HasSubstr("out_of_space"), HasSubstr("out_of_space")));
   EXPECT_EQ(get_failure_tolerance(state).shard_replica_count, 0);
 }
 
@@ -134,7 +136,8 @@ TEST(DiagnosisTest, ReportsCopyUntilItIsCompleteAndDurable) {
   state.tables["b"].shard->set_copied_bytes(1);
   proto::ShardReport& report = *state.tables["b"].shard->mutable_shards(0);
   report.set_readable_from(0);
-  EXPECT_THAT(list_problems(state), testing::ElementsAre(HasSubstr("table b is copying 1")));
+  EXPECT_THAT(list_problems(state),
+              testing::ElementsAre(HasSubstr("run on 2 copies"), HasSubstr("table b is copying 1")));
   report.set_readable_from(1);
   EXPECT_THAT(list_problems(state), testing::ElementsAre(HasSubstr("table b has not yet flushed")));
   report.set_is_durable(true);
@@ -170,7 +173,7 @@ TEST(DiagnosisTest, DoesNotDenyLeaderThatRefusesQuery) {
 TEST(DiagnosisTest, DoesNotCountReplacedDisk) {
   ClusterState state = make_healthy_state();
   state.tables["b"].is_disk_bound = false;
-  EXPECT_THAT(get_unready_reasons(state, "b"), testing::ElementsAre(HasSubstr("no leader has admitted it")));
+  EXPECT_THAT(get_unready_reasons(state, "b"), testing::ElementsAre(HasSubstr("no leader has bound it")));
   EXPECT_EQ(get_failure_tolerance(state).log_replica_count, 0);
   EXPECT_EQ(get_failure_tolerance(state).shard_replica_count, 1);
 }

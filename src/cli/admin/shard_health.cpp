@@ -1,0 +1,90 @@
+#include "cli/admin/shard_health.h"
+
+#include <fmt/ranges.h>
+
+#include "protocol/conversions.h"
+#include "protocol/lost_ranges.h"
+
+namespace tillerkv::cli {
+namespace {
+
+// Returns the size of the reports that cover the shard, if `status` holds every key of it. Its reports may divide the
+// keys differently.
+std::optional<std::uint64_t> find_held_bytes(const proto::ShardStatus& status, const proto::Topology& topology,
+                                             int shard_index) {
+  std::string_view missing_key = topology.shards(shard_index).begin();
+  std::uint64_t size_bytes = 0;
+  auto report = std::partition_point(status.shards().begin(), status.shards().end(),
+                                     [&](const proto::ShardReport& entry) { return entry.end() <= missing_key; });
+  for (; report != status.shards().end() && report->begin() <= missing_key && report->readable_from() != 0; ++report) {
+    missing_key = report->end();
+    size_bytes += report->size_bytes();
+    if (missing_key >= get_shard_end(topology, shard_index)) return size_bytes;
+  }
+  return std::nullopt;
+}
+
+bool serves_current_reads(const TableState& table) {
+  if (!table.shard || table.are_rows_behind || !table.is_disk_bound) return false;
+  if (table.log && !table.log->fork_reason().empty()) return false;
+  // A replica with a full disk applies records in memory, and serves reads for as long as they fit.
+  return !table.shard->has_error() || decode_error(table.shard->error()).code == ErrorCode::out_of_space;
+}
+
+}  // namespace
+
+std::vector<std::string> list_readable_replicas(const ClusterState& state, int shard_index) {
+  std::vector<std::string> names;
+  for (const std::string& name : state.topology.shards(shard_index).replicas()) {
+    const TableState& table = state.tables.at(name);
+    if (serves_current_reads(table) && find_held_bytes(*table.shard, state.topology, shard_index))
+      names.push_back(name);
+  }
+  return names;
+}
+
+std::optional<std::uint64_t> find_shard_size(const ClusterState& state, int shard_index) {
+  std::vector<std::uint64_t> sizes;
+  for (const std::string& name : state.topology.shards(shard_index).replicas()) {
+    const auto& status = state.tables.at(name).shard;
+    if (const auto size = status ? find_held_bytes(*status, state.topology, shard_index) : std::nullopt)
+      sizes.push_back(*size);
+  }
+  if (sizes.empty()) return std::nullopt;
+  std::ranges::sort(sizes);
+  return sizes[sizes.size() / 2];
+}
+
+void add_range_problems(const ClusterState& state, std::vector<Problem>& problems) {
+  std::map<std::size_t, int> degraded_counts;  // By the number of readable replicas.
+  for (int index = 0; index < state.topology.shards_size(); ++index) {
+    const proto::Shard& shard = state.topology.shards(index);
+    const std::size_t readable_count = list_readable_replicas(state, index).size();
+    if (readable_count > 0 && std::cmp_less(readable_count, shard.replicas_size())) ++degraded_counts[readable_count];
+    if (shard.is_lost() || readable_count > 0) continue;
+    problems.push_back(
+        {ProblemKind::unreadable_shard, "",
+         fmt::format("a shard has no readable replica: {} on {}. Start one of them, or if all their disks are "
+                     "lost, run `tillerkv drain --force` for each",
+                     quote_range(get_shard_range(state.topology, index)), fmt::join(shard.replicas(), ", "))});
+  }
+  for (const auto& [readable_count, shard_count] : degraded_counts) {
+    problems.push_back(
+        {ProblemKind::degraded, "",
+         fmt::format("{} shard(s) run on {} until their other replicas return or are rebuilt", shard_count,
+                     readable_count == 1 ? "a single copy" : fmt::format("{} copies", readable_count))});
+  }
+  for (const KeyRange& range : list_lost_ranges(state.topology)) {
+    const std::string message = make_lost_range_error(range).message;
+    problems.push_back(
+        {ProblemKind::lost_range, "", message + ". Reads and writes of these keys fail with range_lost"});
+    if (range.end > kSystemKeyBegin) {
+      problems.push_back({ProblemKind::unreadable_shard, "",
+                          fmt::format("commits have stopped, because the lost range {} held outcomes and sessions. "
+                                      "Restore a backup into a new cluster",
+                                      quote_range(range))});
+    }
+  }
+}
+
+}  // namespace tillerkv::cli
