@@ -10,7 +10,7 @@ foreach(source ${package_sources})
   configure_file(${source} ${package_directory}/${name} COPYONLY)
 endforeach()
 
-Python_add_library(tillerkv_python MODULE WITH_SOABI module.cpp operation.cpp)
+Python_add_library(tillerkv_python MODULE WITH_SOABI module.cpp operation.cpp ownership.cpp)
 target_link_libraries(tillerkv_python PRIVATE tillerkv_client pybind11::headers)
 target_link_options(tillerkv_python PRIVATE LINKER:--exclude-libs,ALL)
 set_target_properties(tillerkv_python PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package_directory})

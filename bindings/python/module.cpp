@@ -1,53 +1,12 @@
 // tillerkv._native: the C++ client with an Operation in place of each Future. See tillerkv/_native.pyi.
-#include <pybind11/stl.h>
-
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
-#include <limits>
 
-#include "common/result.h"
-#include "operation.h"
-#include "tillerkv/tillerkv.h"
+#include "conversions.h"
 
 namespace tillerkv::python {
 namespace {
-
-namespace py = pybind11;
-
-constexpr double kMaxTimeoutSeconds = 1e9;
-
-// The view is valid until Python code runs again.
-std::string_view parse_bytes(py::handle object, std::string_view name) {
-  PyObject* pointer = object.ptr();
-  if (PyBytes_Check(pointer)) return {PyBytes_AS_STRING(pointer), static_cast<std::size_t>(PyBytes_GET_SIZE(pointer))};
-  throw py::type_error(fmt::format("{} must be bytes, not {}", name, Py_TYPE(pointer)->tp_name));
-}
-
-template <typename T>
-T parse_integer(py::handle object, std::string_view name) {
-  if (!PyIndex_Check(object.ptr())) {
-    throw py::type_error(fmt::format("{} must be int, not {}", name, Py_TYPE(object.ptr())->tp_name));
-  }
-  try {
-    return object.cast<T>();
-  } catch (const py::cast_error&) {
-    raise_error(format_error(ErrorCode::invalid_argument, "{} {} is outside {} to {}", name,
-                             std::string(py::str(object)), std::numeric_limits<T>::min(),
-                             std::numeric_limits<T>::max()));
-  }
-}
-
-Timeout parse_timeout(double seconds) {
-  if (!(seconds > 0)) {
-    raise_error(format_error(ErrorCode::invalid_argument, "timeout {} is not a positive number of seconds", seconds));
-  }
-  return std::chrono::duration_cast<Timeout>(std::chrono::duration<double>(std::min(seconds, kMaxTimeoutSeconds)));
-}
-
-void check_result(const Result<void>& result) {
-  if (!result) raise_error(result.error());
-}
 
 py::object convert_value(const std::optional<std::string>& value) {
   return value ? py::object(py::bytes(*value)) : py::none();
@@ -70,15 +29,6 @@ py::object convert_commit_id(const std::optional<CommitId>& id) {
   return id ? py::object(py::make_tuple(py::bytes(id->client_id), id->sequence)) : py::none();
 }
 
-template <typename T>
-std::shared_ptr<Operation> wrap_future(Future<T> future) {
-  return Operation::create(std::move(future), [](const T& value) { return py::cast(value); });
-}
-
-std::shared_ptr<Operation> wrap_future(Future<void> future) {
-  return Operation::create(std::move(future), [] { return py::none(); });
-}
-
 // Takes lists, because iterating over any other object runs Python code; see operation.h.
 ReadSet parse_keys(const py::list& keys) {
   ReadSet reads;
@@ -95,28 +45,6 @@ ReadSet parse_reads(const py::list& keys, const py::list& ranges) {
   }
   return reads;
 }
-
-std::vector<CacheRange> parse_cache_ranges(const py::list& ranges) {
-  std::vector<CacheRange> parsed;
-  for (const py::handle range : ranges) {
-    const auto [begin, end] = range.cast<std::tuple<py::handle, py::handle>>();
-    parsed.push_back({std::string(parse_bytes(begin, "begin")), std::string(parse_bytes(end, "end"))});
-  }
-  return parsed;
-}
-
-// Python owns the only reference, so garbage collection cancels the watch.
-struct Watch {
-  // `start(const WatchOptions&)` returns the watch's future.
-  template <typename Start>
-  Watch(double timeout, Start start) {
-    operation = wrap_future(start(WatchOptions{parse_timeout(timeout), stop_source.get_token()}));
-  }
-  ~Watch() { stop_source.request_stop(); }
-
-  std::stop_source stop_source;
-  std::shared_ptr<Operation> operation;
-};
 
 void define_readers(py::module_& module) {
   py::class_<Watch>(module, "Watch").def_readonly("operation", &Watch::operation).def("cancel", [](Watch& watch) {
@@ -238,6 +166,7 @@ void define_database(py::module_& module) {
   define_transaction_source<Session>(module, "Session")
       .def("get_client_id", [](const Session& session) { return py::bytes(session.get_client_id()); })
       .def("get_generation", &Session::get_generation)
+      .def("has_cache_ranges", &Session::has_cache_ranges)
       .def("get_last_committed_sequence", &Session::get_last_committed_sequence)
       .def("watch_fence",
            [](const Session& session, double timeout) {
@@ -271,11 +200,9 @@ void define_database(py::module_& module) {
            })
       .def("open_session",
            [](const Database& database, py::handle client_id, double timeout, const py::list& cache_ranges,
-              py::handle pipeline_depth) {
-             SessionOptions options{.cache_ranges = parse_cache_ranges(cache_ranges),
-                                    .timeout = parse_timeout(timeout)};
-             if (!pipeline_depth.is_none())
-               options.pipeline_depth = parse_integer<std::size_t>(pipeline_depth, "pipeline_depth");
+              py::handle pipeline_depth, py::handle lease, py::handle expected_owner) {
+             SessionOptions options = parse_session_options(timeout, pipeline_depth, lease, expected_owner);
+             options.cache_ranges = parse_cache_ranges(cache_ranges);
              return std::make_unique<Watch>(timeout, [&](const WatchOptions& watch_options) {
                return database.open_session(parse_bytes(client_id, "client_id"), std::move(options),
                                             watch_options.stop_token);
@@ -323,6 +250,7 @@ void define_module(py::module_& module) {
   define_readers(module);
   define_transaction(module);
   define_database(module);
+  define_ownership(module);
   define_run_record(module);
   // An exit handler of Python cannot change the exit status.
   module.def("set_failure_exit_status", [] {

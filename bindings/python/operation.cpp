@@ -26,14 +26,18 @@ void call_interpreter(Function function) {
   barrier.has_returned = true;
 }
 
+}  // namespace
+
+py::object convert_lease_record(const LeaseRecord& lease) {
+  return py::make_tuple(lease.id, py::bytes(lease.name), py::bytes(lease.value), lease.is_live);
+}
+
 py::tuple convert_error_fields(const Error& error) {
   const GarbageCollectionPause pause;
   return py::make_tuple(get_error_name(error.code), py::bytes(error.message), error.is_retryable,
                         py::bytes(error.client_id), error.sequence, error.version, py::bytes(error.conflict_begin),
-                        py::bytes(error.conflict_end));
+                        py::bytes(error.conflict_end), error.owner ? convert_lease_record(*error.owner) : py::none());
 }
-
-}  // namespace
 
 void raise_error(const Error& error) {
   const py::tuple fields = convert_error_fields(error);

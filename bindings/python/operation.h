@@ -32,6 +32,10 @@ class GarbageCollectionPause {
   bool was_enabled_ = PyGC_Disable() != 0;
 };
 
+// Returns the fields of a tillerkv.LeaseRecord. Requires a GarbageCollectionPause.
+pybind11::object convert_lease_record(const LeaseRecord& lease);
+// Returns the arguments of create_error.
+pybind11::tuple convert_error_fields(const Error& error);
 // Raises the tillerkv.Error subclass for `error`.
 [[noreturn]] void raise_error(const Error& error);
 // `function` must not throw.

@@ -9,6 +9,9 @@ method without arguments, and object 0 is the module. Bytes are {"bytes": hex}, 
 arrays, and handles {"object": index, "class": name}. For each call of its function, `run` replies {"call": transaction}
 and waits until {"has_failed": bool} arrives. A failed function makes `run` reply {"has_failed": true}.
 
+A dictionary is an array of pairs, a LeaseRecord {"lease_record": fields}, and an error inside a result {"error_value":
+fields}. The method `next` of a stream returns null at its end.
+
 A driver serves requests concurrently. `submit` is a `run` that has started before the next request is served.
 """
 
@@ -41,10 +44,14 @@ def encode_value(value):
         return {"int": str(value)}
     if isinstance(value, (list, tuple)):
         return [encode_value(element) for element in value]
-    return value
+    return encode_value(list(value.items())) if isinstance(value, dict) else value
 
 
 def decode_value(fields):
+    if "lease_record" in fields:
+        return tillerkv.LeaseRecord(*fields["lease_record"])
+    if "error_value" in fields:
+        return create_error(fields["error_value"])
     if "bytes" in fields:
         return bytes.fromhex(fields["bytes"])
     return int(fields["int"]) if "int" in fields else fields
@@ -75,6 +82,15 @@ class RemoteObject:
         self._driver = driver
         self._index = index
         self._interface = interface
+
+    def __iter__(self):
+        return self
+
+    def __next__(self):
+        element = self._driver.call_method(self._index, "next", {})
+        if element is None:
+            raise StopIteration
+        return tuple(element) if isinstance(element, list) else element
 
     def __getattr__(self, method):
         member = getattr(self._interface, method)

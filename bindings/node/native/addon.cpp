@@ -1,76 +1,13 @@
-// The functions of the interface Native in src/native.ts. Most take a handle as their first argument.
-#include <variant>
-
-#include "completions.h"
+// The functions of the interface Native in src/native.ts.
+#include "handles.h"
 
 namespace tillerkv::nodejs {
 namespace {
-
-using Arguments = const Napi::CallbackInfo&;
-
-constexpr std::uint64_t kMaxUint32 = std::numeric_limits<std::uint32_t>::max();
-
-// Every object keeps its database open. The database's own handle has no `object`.
-struct Handle {
-  using Object = std::variant<std::monostate, Session, Transaction, Snapshot, std::stop_source>;
-
-  Database database;
-  Object object;
-};
-
-Napi::Value create_handle(Napi::Env env, const Database& database, Handle::Object object) {
-  return Napi::External<Handle>::New(env, new Handle{database, std::move(object)},
-                                     [](Napi::Env, Handle* handle) { delete handle; });
-}
-
-Handle& get_handle(Arguments arguments) { return *arguments[0].As<Napi::External<Handle>>().Data(); }
-const Database& get_database(Arguments arguments) { return get_handle(arguments).database; }
-
-template <typename T>
-const T& get_object(Arguments arguments) {
-  if (const T* object = std::get_if<T>(&get_handle(arguments).object)) return *object;
-  throw convert_error(arguments.Env(), format_error(ErrorCode::closed, "the snapshot is closed"));
-}
 
 const Reader& get_reader(Arguments arguments) {
   if (const auto* transaction = std::get_if<Transaction>(&get_handle(arguments).object)) return *transaction;
   return get_object<Snapshot>(arguments);
 }
-
-template <typename T>
-Napi::Value convert_future(Arguments arguments, Future<T> future, bool allows_immediate_result = false) {
-  const Database& database = get_database(arguments);
-  auto convert = [](Napi::Env env, const Database& owner, Result<T>& result) -> Napi::Value {
-    if constexpr (std::is_void_v<T>) {
-      return env.Undefined();
-    } else if constexpr (std::is_same_v<T, Snapshot> || std::is_same_v<T, Session>) {
-      return create_handle(env, owner, std::move(*result));
-    } else if constexpr (std::is_same_v<T, std::optional<Transaction>>) {
-      return *result ? create_handle(env, owner, std::move(**result)) : env.Undefined();
-    } else {
-      return convert_value(env, *result);
-    }
-  };
-  return Completions::get_instance(arguments.Env())
-      .create_promise(arguments.Env(), database, std::move(future), convert, allows_immediate_result);
-}
-
-void check_result(Arguments arguments, const Result<void>& result) {
-  if (!result) throw convert_error(arguments.Env(), result.error());
-}
-
-class Exports {
- public:
-  explicit Exports(Napi::Object object) : object_(object) {}
-
-  template <typename Function>
-  void add_function(const char* name, Function function) {
-    object_.Set(name, Napi::Function::New(object_.Env(), function, name));
-  }
-
- private:
-  Napi::Object object_;
-};
 
 Napi::Value read_rows(Arguments arguments) {
   ReadSet reads;
@@ -85,17 +22,6 @@ Napi::Value read_rows(Arguments arguments) {
                     parse_flag(range.Get("reverse"), "reverse"));
   }
   return convert_future(arguments, get_reader(arguments).read(std::move(reads)));
-}
-
-// Returns the handle that cancels the watch, and its promise.
-template <typename Start>
-Napi::Value start_watch(Arguments arguments, Start start) {
-  const std::stop_source stop_source;
-  Napi::Object watch = Napi::Object::New(arguments.Env());
-  watch.Set("result",
-            convert_future(arguments, start(WatchOptions{parse_timeout(arguments[1]), stop_source.get_token()})));
-  watch.Set("handle", create_handle(arguments.Env(), get_database(arguments), stop_source));
-  return watch;
 }
 
 void add_reader_functions(Exports& exports) {
@@ -214,13 +140,8 @@ void add_record_functions(Exports& exports) {
 }
 
 Napi::Value open_session(Arguments arguments) {
-  SessionOptions options{.timeout = parse_timeout(arguments[2])};
-  const auto ranges = arguments[3].As<Napi::Array>();
-  for (std::uint32_t index = 0; index < ranges.Length(); ++index) {
-    const auto bounds = ranges.Get(index).As<Napi::Array>();
-    options.cache_ranges.push_back({parse_bytes(bounds.Get(0U), "begin"), parse_bytes(bounds.Get(1U), "end")});
-  }
-  if (!arguments[4].IsUndefined()) options.pipeline_depth = parse_unsigned(arguments[4], "pipelineDepth");
+  SessionOptions options = parse_session_options(arguments, 3);
+  options.cache_ranges = parse_cache_ranges(arguments[2]);
   return convert_future(
       arguments, get_database(arguments).open_session(parse_bytes(arguments[1], "clientId"), std::move(options)));
 }
@@ -237,6 +158,9 @@ void add_session_functions(Exports& exports) {
   });
   exports.add_function("getGeneration", [](Arguments arguments) {
     return convert_value(arguments.Env(), get_object<Session>(arguments).get_generation());
+  });
+  exports.add_function("hasCacheRanges", [](Arguments arguments) {
+    return Napi::Boolean::New(arguments.Env(), get_object<Session>(arguments).has_cache_ranges());
   });
   exports.add_function("getLastCommittedSequence", [](Arguments arguments) {
     return convert_value(arguments.Env(), get_object<Session>(arguments).get_last_committed_sequence());
@@ -296,6 +220,7 @@ Napi::Object initialize_addon(Napi::Env env, Napi::Object object) {
   add_record_functions(exports);
   add_session_functions(exports);
   add_database_functions(exports);
+  add_ownership_functions(exports);
   return object;
 }
 

@@ -70,6 +70,7 @@ Napi::Error convert_error(Napi::Env env, const Error& error) {
             {"clientId", convert_value(env, error.client_id)},
             {"sequence", convert_value(env, error.sequence)},
             {"version", convert_version(env, error.version)},
+            {"owner", error.owner ? convert_value(env, *error.owner) : env.Undefined()},
             {"conflictRange", error.conflict_end.empty() ? env.Undefined() : convert_value(env, conflict_range)}});
   return {env, Completions::get_instance(env).error_factory.Call({Napi::String::New(env, error.message), details})};
 }
@@ -103,13 +104,13 @@ bool parse_flag(Napi::Value value, std::string_view name) {
   return value.ToBoolean();
 }
 
-Timeout parse_timeout(Napi::Value milliseconds) {
+Timeout parse_timeout(Napi::Value milliseconds, std::string_view name) {
   if (milliseconds.IsUndefined()) return kDefaultTimeout;
-  if (!milliseconds.IsNumber()) throw_type_error(milliseconds, "timeoutMs", "a number");
+  if (!milliseconds.IsNumber()) throw_type_error(milliseconds, name, "a number");
   const double count = milliseconds.As<Napi::Number>().DoubleValue();
   if (!(count > 0)) {
     throw convert_error(milliseconds.Env(),
-                        format_error(ErrorCode::invalid_argument, "timeoutMs {} is not a positive number", count));
+                        format_error(ErrorCode::invalid_argument, "{} {} is not a positive number", name, count));
   }
   return std::chrono::duration_cast<Timeout>(
       std::chrono::duration<double, std::milli>(std::min(count, kMaxTimeoutMilliseconds)));
@@ -138,6 +139,13 @@ Napi::Value convert_value(Napi::Env env, const Outcome& outcome) {
 Napi::Value convert_value(Napi::Env env, const CommitId& id) {
   return create_object(env,
                        {{"clientId", convert_value(env, id.client_id)}, {"sequence", convert_value(env, id.sequence)}});
+}
+
+Napi::Value convert_value(Napi::Env env, const LeaseRecord& lease) {
+  return create_object(env, {{"id", convert_value(env, lease.id)},
+                             {"name", convert_value(env, lease.name)},
+                             {"value", convert_value(env, lease.value)},
+                             {"isLive", Napi::Boolean::New(env, lease.is_live)}});
 }
 
 Napi::Value convert_value(Napi::Env env, const RunOutcome& outcome) {

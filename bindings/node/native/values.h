@@ -22,7 +22,7 @@ std::uint64_t parse_unsigned(Napi::Value value, std::string_view name,
                              std::uint64_t maximum = std::numeric_limits<std::uint64_t>::max());
 // Accepts a boolean, or undefined for false.
 bool parse_flag(Napi::Value value, std::string_view name);
-Timeout parse_timeout(Napi::Value milliseconds);
+Timeout parse_timeout(Napi::Value milliseconds, std::string_view name = "timeoutMs");
 
 Napi::Value convert_value(Napi::Env env, const std::string& bytes);
 Napi::Value convert_value(Napi::Env env, std::uint64_t integer);
@@ -30,6 +30,7 @@ Napi::Value convert_value(Napi::Env env, const KeyValue& row);
 Napi::Value convert_value(Napi::Env env, const ReadResult& result);
 Napi::Value convert_value(Napi::Env env, const Outcome& outcome);
 Napi::Value convert_value(Napi::Env env, const CommitId& id);
+Napi::Value convert_value(Napi::Env env, const LeaseRecord& lease);
 Napi::Value convert_value(Napi::Env env, const RunOutcome& outcome);
 Napi::Value convert_value(Napi::Env env, const ClientStatistics& statistics);
 

@@ -2,11 +2,15 @@ import { types } from "node:util";
 
 import { checkArgumentCount, checkOptions, checkSignal, copyList, listenForAbort } from "./arguments";
 import { CachedCall } from "./cached_call";
+import { TillerKvError } from "./errors";
 import { trackCall } from "./exit_report";
-import { type Handle, native } from "./native";
+import { type Handle, native, type SessionArguments } from "./native";
+import { OwnerLease, waitForWatch } from "./owner_lease";
 import { RunRecord } from "./run_record";
+import { convertElements, Stream } from "./stream";
 import { Snapshot, Transaction, type Watch } from "./transaction";
 import type { BeginOptions, Bytes, CacheRange, CancellableOptions, ConnectOptions, Integer, Outcome } from "./types";
+import type { LeaseOptions, LeaseRecord, ListSessionsOptions, OpenSessionsOptions, SessionEventKind } from "./types";
 import type { RunOptions, SessionOptions, SnapshotOptions, Statistics, TimeoutOptions } from "./types";
 
 type TransactionFunction<T> = (tx: Transaction) => T | PromiseLike<T>;
@@ -66,6 +70,12 @@ function parseCacheRange(range: CacheRange): readonly Bytes[] {
   const bounds = range as { begin: Bytes; end: Bytes };
   checkOptions("a range of cacheRanges", bounds, ["begin", "end"]);
   return [bounds.begin, bounds.end];
+}
+
+function getSessionArguments(options: OpenSessionsOptions): SessionArguments {
+  const { timeoutMs, pipelineDepth, lease, expectedOwner } = options;
+  if (lease !== undefined && !(lease instanceof OwnerLease)) throw new TypeError("lease must be an OwnerLease");
+  return [timeoutMs, pipelineDepth, lease?.handle, expectedOwner];
 }
 
 /** The operations that `Database` and `Session` share. */
@@ -136,15 +146,7 @@ export class Session extends TransactionSource {
     checkArgumentCount("waitUntilFenced", arguments.length, 1);
     checkOptions("waitUntilFenced", options, ["timeoutMs", "signal"]);
     checkSignal(options.signal);
-    const watch = native.watchFence(this.handle, options.timeoutMs);
-    const stopListening = listenForAbort(options.signal, () => {
-      native.cancelWatch(watch.handle);
-    });
-    try {
-      await watch.result;
-    } finally {
-      stopListening?.();
-    }
+    await waitForWatch(native.watchFence(this.handle, options.timeoutMs), options.signal);
   }
 
   /** Refuses further calls, waits for the earlier ones, acknowledges the delivered outcomes, and frees the cache. */
@@ -155,8 +157,31 @@ export class Session extends TransactionSource {
   }
 }
 
+/** Gives each session of a database one object, so that an event has the one that the application holds. */
+class SessionTable {
+  private readonly sessions = new Map<string, WeakRef<Session>>();
+  private readonly registry = new FinalizationRegistry<string>((key) => {
+    if (!this.sessions.get(key)?.deref()) this.sessions.delete(key);
+  });
+  /** Received and not yet yielded. The next stream continues with those that a closed one has left. */
+  readonly events: [Session, SessionEventKind][] = [];
+
+  wrapSession(handle: Handle): Session {
+    const session = new Session(handle, native.hasCacheRanges(handle));
+    const key = `${String(session.generation)}/${session.clientId.toString("latin1")}`;
+    const existing = this.sessions.get(key)?.deref();
+    if (existing) return existing;
+    this.sessions.set(key, new WeakRef(session));
+    this.registry.register(session, key);
+    return session;
+  }
+}
+
 /** A client with its own thread. It keeps the process alive only while a call or a watch is pending. */
 export class Database extends TransactionSource {
+  /** @internal */
+  private readonly sessions = new SessionTable();
+
   /** By default, includes every commit acknowledged before the call. */
   async snapshot(options: SnapshotOptions = {}): Promise<Snapshot> {
     checkArgumentCount("snapshot", arguments.length, 1);
@@ -184,10 +209,94 @@ export class Database extends TransactionSource {
   /** Fences the older sessions of `clientId`, and loads `cacheRanges` into memory. */
   async openSession(clientId: Bytes, options: SessionOptions = {}): Promise<Session> {
     checkArgumentCount("openSession", arguments.length, 2);
-    checkOptions("openSession", options, ["cacheRanges", "pipelineDepth", "timeoutMs"]);
+    checkOptions("openSession", options, ["cacheRanges", "pipelineDepth", "lease", "expectedOwner", "timeoutMs"]);
     const ranges = copyList(options.cacheRanges ?? [], "cacheRanges").map(parseCacheRange);
-    const session = await native.openSession(this.handle, clientId, options.timeoutMs, ranges, options.pipelineDepth);
-    return new Session(session, ranges.length > 0);
+    const session = await native.openSession(this.handle, clientId, ranges, ...getSessionArguments(options));
+    return this.sessions.wrapSession(session);
+  }
+
+  /**
+   * Opens many sessions with the capacity that commits and `openSession` leave, and yields a result for each, as they
+   * finish. `timeoutMs` bounds the whole call. Closing the stream closes the sessions that it has not yielded.
+   */
+  openSessions(
+    sessions: Iterable<readonly [clientId: Bytes, cacheRanges: readonly CacheRange[]]>,
+    options: OpenSessionsOptions = {},
+  ): Stream<[clientId: Buffer, result: Session | TillerKvError]> {
+    checkArgumentCount("openSessions", arguments.length, 2);
+    checkOptions("openSessions", options, ["pipelineDepth", "lease", "expectedOwner", "timeoutMs"]);
+    const requests = [...sessions].map(
+      ([clientId, ranges]) => [clientId, copyList(ranges, "cacheRanges").map(parseCacheRange)] as const,
+    );
+    const source = convertElements(
+      native.openSessions(this.handle, requests, ...getSessionArguments(options)),
+      ([clientId, result]): [Buffer, Session | TillerKvError] => [
+        clientId,
+        result instanceof TillerKvError ? result : this.sessions.wrapSession(result),
+      ],
+    );
+    return new Stream(source, Infinity, (unread) => {
+      for (const [, result] of unread.splice(0)) {
+        // After a timeout the closing continues in the background.
+        if (result instanceof Session) result.close().catch(() => undefined);
+      }
+    });
+  }
+
+  /** Unread events of one kind and session coalesce. `timeoutMs` bounds the wait for each; by default nothing does. */
+  readSessionEvents(options: TimeoutOptions = {}): Stream<[session: Session, kind: SessionEventKind]> {
+    checkArgumentCount("readSessionEvents", arguments.length, 1);
+    checkOptions("readSessionEvents", options, ["timeoutMs"]);
+    const source = convertElements(
+      native.readSessionEvents(this.handle),
+      ([session, kind]): [Session, SessionEventKind] => [this.sessions.wrapSession(session), kind],
+    );
+    return new Stream(source, options.timeoutMs ?? Infinity, undefined, this.sessions.events);
+  }
+
+  /** Ends an older lease of that name. */
+  async openLease(name: Bytes, options: LeaseOptions = {}): Promise<OwnerLease> {
+    checkArgumentCount("openLease", arguments.length, 2);
+    checkOptions("openLease", options, ["ttlMs", "value", "renew", "timeoutMs"]);
+    const { ttlMs, value = "", renew = "automatic", timeoutMs } = options;
+    if (!["automatic", "manual"].includes(renew)) throw new TypeError('renew must be "automatic" or "manual"');
+    return new OwnerLease(await native.openLease(this.handle, name, ttlMs, value, renew === "manual", timeoutMs));
+  }
+
+  /** Ends the lease, if it is live. */
+  async revokeLease(leaseId: Integer, options: TimeoutOptions = {}): Promise<void> {
+    checkArgumentCount("revokeLease", arguments.length, 2);
+    checkOptions("revokeLease", options, ["timeoutMs"]);
+    await native.revokeLease(this.handle, leaseId, options.timeoutMs);
+  }
+
+  /** Resolves to the live leases, and the ended ones that still own sessions, by ascending ID. */
+  async listLeases(options: TimeoutOptions = {}): Promise<LeaseRecord[]> {
+    checkArgumentCount("listLeases", arguments.length, 1);
+    checkOptions("listLeases", options, ["timeoutMs"]);
+    return await native.listLeases(this.handle, options.timeoutMs);
+  }
+
+  /** Yields the records of `listLeases`, and then one for each change. `timeoutMs` is as in `readSessionEvents`. */
+  watchLeases(options: TimeoutOptions = {}): Stream<LeaseRecord> {
+    checkArgumentCount("watchLeases", arguments.length, 1);
+    checkOptions("watchLeases", options, ["timeoutMs"]);
+    return new Stream(native.watchLeases(this.handle), options.timeoutMs ?? Infinity);
+  }
+
+  /** Resolves to the live lease that owns `clientId`. */
+  async getOwner(clientId: Bytes, options: TimeoutOptions = {}): Promise<LeaseRecord | undefined> {
+    checkArgumentCount("getOwner", arguments.length, 2);
+    checkOptions("getOwner", options, ["timeoutMs"]);
+    return await native.getOwner(this.handle, clientId, options.timeoutMs);
+  }
+
+  /** Resolves to the client IDs that the live or ended lease owns. */
+  async listSessions(leaseId: Integer, options: ListSessionsOptions = {}): Promise<Buffer[]> {
+    checkArgumentCount("listSessions", arguments.length, 2);
+    checkOptions("listSessions", options, ["partIndex", "partCount", "timeoutMs"]);
+    const { partIndex = 0, partCount = 1 } = options;
+    return await native.listSessions(this.handle, leaseId, partIndex, partCount, options.timeoutMs);
   }
 
   getStatistics(): Statistics {

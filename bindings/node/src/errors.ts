@@ -1,3 +1,5 @@
+import type { LeaseRecord } from "./types";
+
 /** The base of all tillerkv errors. */
 export class TillerKvError extends Error {
   override readonly name = this.constructor.name;
@@ -51,8 +53,16 @@ export class OutcomeDiscardedError extends TillerKvError {}
 /** The sequence was decided with other writes. `version` is that commit's, or undefined if it was rejected. */
 export class SequenceReusedError extends TillerKvError {}
 
-/** A newer session has been opened for the client ID. */
+/** A newer session has been opened for the client ID, or the session's owner lease has ended. */
 export class SessionFencedError extends TillerKvError {}
+
+/** Another live owner lease, `owner`, owns the client ID. */
+export class SessionOwnedError extends TillerKvError {
+  declare readonly owner: LeaseRecord;
+}
+
+/** The owner lease has ended. */
+export class LeaseEndedError extends TillerKvError {}
 
 /** An argument is invalid, or the transaction has ended. */
 export class InvalidArgumentError extends TillerKvError {}
@@ -93,6 +103,8 @@ const CLASS_BY_CODE: Partial<Record<string, typeof TillerKvError>> = {
   outcome_discarded: OutcomeDiscardedError,
   sequence_reused: SequenceReusedError,
   session_fenced: SessionFencedError,
+  session_owned: SessionOwnedError,
+  lease_ended: LeaseEndedError,
   invalid_argument: InvalidArgumentError,
   too_large: TooLargeError,
   permission_denied: PermissionDeniedError,

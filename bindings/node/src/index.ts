@@ -1,5 +1,7 @@
 export { connect, Database, getPrefixRange, Session } from "./database";
 export * from "./errors";
+export { OwnerLease } from "./owner_lease";
 export { RunRecord } from "./run_record";
+export { Stream } from "./stream";
 export { Reader, Snapshot, Transaction, Watch } from "./transaction";
 export type * from "./types";

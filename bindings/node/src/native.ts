@@ -1,8 +1,9 @@
 // Loads the addon, whose source is native/addon.cpp.
 import { createRequire } from "node:module";
 
-import { createError } from "./errors";
-import type { Bytes, CommitId, Integer, Outcome, Range, ReadResult, Statistics } from "./types";
+import { createError, type TillerKvError } from "./errors";
+import type { Bytes, CommitId, Integer, LeaseRecord, Outcome, Range, ReadResult } from "./types";
+import type { SessionEventKind, Statistics } from "./types";
 
 /** An opaque C++ object. */
 export interface Handle {
@@ -14,7 +15,15 @@ export interface NativeWatch<T = bigint> {
   result: Promise<T>;
 }
 
+export interface NativeStream<T> {
+  /** An empty batch is the end of the stream. */
+  readBatch: (timeoutMs: number) => Promise<T[]>;
+  close: () => void;
+}
+
 type Timeout = number | undefined;
+type Ranges = readonly (readonly Bytes[])[];
+export type SessionArguments = [timeoutMs: Timeout, pipelineDepth?: number, lease?: Handle, expectedOwner?: Integer];
 
 interface Native {
   setErrorFactory(factory: typeof createError): void;
@@ -49,18 +58,37 @@ interface Native {
   attachRecord(transaction: Handle, record: Handle): void;
   getRecordOutcome(record: Handle): { isCommitted?: boolean; commitId?: CommitId; version?: bigint };
 
-  openSession(
+  openSession(database: Handle, clientId: Bytes, cacheRanges: Ranges, ...options: SessionArguments): Promise<Handle>;
+  openSessions(
     database: Handle,
-    clientId: Bytes,
-    timeoutMs: Timeout,
-    cacheRanges: readonly (readonly Bytes[])[],
-    pipelineDepth?: number,
-  ): Promise<Handle>;
+    sessions: readonly (readonly [Bytes, Ranges])[],
+    ...options: SessionArguments
+  ): NativeStream<[Buffer, Handle | TillerKvError]>;
+  readSessionEvents(database: Handle): NativeStream<[Handle, SessionEventKind]>;
+  hasCacheRanges(session: Handle): boolean;
   watchFence(session: Handle, timeoutMs: Timeout): NativeWatch<undefined>;
   getClientId(session: Handle): Buffer;
   getGeneration(session: Handle): bigint;
   getLastCommittedSequence(session: Handle): bigint;
   closeSession(session: Handle, timeoutMs: Timeout): Promise<void>;
+
+  openLease(
+    database: Handle,
+    name: Bytes,
+    ttlMs: Timeout,
+    value: Bytes,
+    isManual: boolean,
+    timeoutMs: Timeout,
+  ): Promise<Handle>;
+  describeLease(lease: Handle): Omit<LeaseRecord, "isLive">;
+  renewLease(lease: Handle): void;
+  watchLeaseEnd(lease: Handle, timeoutMs: Timeout): NativeWatch<undefined>;
+  closeLease(lease: Handle, timeoutMs: Timeout): Promise<void>;
+  revokeLease(database: Handle, leaseId: Integer, timeoutMs: Timeout): Promise<void>;
+  listLeases(database: Handle, timeoutMs: Timeout): Promise<LeaseRecord[]>;
+  watchLeases(database: Handle): NativeStream<LeaseRecord>;
+  getOwner(database: Handle, clientId: Bytes, timeoutMs: Timeout): Promise<LeaseRecord | undefined>;
+  listSessions(database: Handle, leaseId: Integer, index: number, count: number, timeoutMs: Timeout): Promise<Buffer[]>;
 
   connect(addresses: string, clusterId: string, tlsDirectory: string, cacheMemoryBytes?: Integer): Handle;
   snapshot(database: Handle, version?: Integer, allowStale?: boolean, timeoutMs?: number): Promise<Handle>;

@@ -1,3 +1,4 @@
+import type { OwnerLease } from "./owner_lease";
 import type { RunRecord } from "./run_record";
 
 /** A key, value or client ID. A string is encoded as UTF-8. */
@@ -46,11 +47,44 @@ export interface RunOptions extends CancellableOptions {
 /** The keys in [begin, end). `getPrefixRange` returns the first form. */
 export type CacheRange = readonly [begin: Bytes, end: Bytes] | { begin: Bytes; end: Bytes };
 
-export interface SessionOptions extends TimeoutOptions {
-  /** Rows to keep in memory. Anyone may write to them. */
-  cacheRanges?: readonly CacheRange[];
+export interface OpenSessionsOptions extends TimeoutOptions {
   /** The number of commits that a session with `cacheRanges` may have pending. Default: 16. */
   pipelineDepth?: number;
+  /** Claims the client ID for this lease. Fails with `SessionOwnedError` if another live lease owns the ID. */
+  lease?: OwnerLease;
+  /** The claim also succeeds if the live lease with this ID is the owner. */
+  expectedOwner?: Integer;
+}
+
+export interface SessionOptions extends OpenSessionsOptions {
+  /** Rows to keep in memory. Anyone may write to them. */
+  cacheRanges?: readonly CacheRange[];
+}
+
+/** "written": another client may have written to the session's loaded `cacheRanges`. */
+export type SessionEventKind = "fenced" | "written";
+
+export interface LeaseOptions extends TimeoutOptions {
+  /** The lease ends after this long without a renewal. Default: 2,000. */
+  ttlMs?: number;
+  /** Anyone can read it, for example to find the address of an actor's engine. */
+  value?: Bytes;
+  /** "manual": the lease is renewed only while `renew` is called. Default: "automatic". */
+  renew?: "automatic" | "manual";
+}
+
+/** An owner lease at one version. */
+export interface LeaseRecord {
+  id: bigint;
+  name: Buffer;
+  value: Buffer;
+  isLive: boolean;
+}
+
+/** Selects one of `partCount` disjoint parts of about equal size. */
+export interface ListSessionsOptions extends TimeoutOptions {
+  partIndex?: number;
+  partCount?: number;
 }
 
 export interface BeginOptions extends TimeoutOptions {

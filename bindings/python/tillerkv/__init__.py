@@ -1,6 +1,6 @@
 """The tillerkv client. `tillerkv.aio` has the same interface for asyncio."""
 
-from ._blocking import Database, Session, Snapshot, Transaction, Watch, connect
+from ._blocking import Database, OwnerLease, Session, Snapshot, Stream, Transaction, Watch, connect
 from ._common import CommitId, Outcome, Range, Statistics, get_prefix_range
 from ._errors import (
     AbortedError,
@@ -9,6 +9,8 @@ from ._errors import (
     Error,
     FutureVersionError,
     InvalidArgumentError,
+    LeaseEndedError,
+    LeaseRecord,
     NoLeaderError,
     OutOfSpaceError,
     OutcomeDiscardedError,
@@ -19,6 +21,7 @@ from ._errors import (
     RequestTimeoutError,
     SequenceReusedError,
     SessionFencedError,
+    SessionOwnedError,
     TooLargeError,
     TransactionTooOldError,
     UnavailableError,
@@ -39,11 +42,14 @@ __all__ = [
     "FutureVersionError",
     "Interruption",
     "InvalidArgumentError",
+    "LeaseEndedError",
+    "LeaseRecord",
     "NoLeaderError",
     "OutOfSpaceError",
     "Outcome",
     "OutcomeDiscardedError",
     "OverloadedError",
+    "OwnerLease",
     "PermissionDeniedError",
     "ProtocolError",
     "Range",
@@ -53,8 +59,10 @@ __all__ = [
     "SequenceReusedError",
     "Session",
     "SessionFencedError",
+    "SessionOwnedError",
     "Snapshot",
     "Statistics",
+    "Stream",
     "TooLargeError",
     "Transaction",
     "TransactionTooOldError",

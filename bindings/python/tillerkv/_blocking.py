@@ -1,17 +1,19 @@
 """The blocking interface. Every call releases the GIL while it waits."""
 
 import concurrent.futures
+import functools
 import math
 import threading
 import weakref
 from collections.abc import Callable, Iterable
 from typing import Self, TypeVar
 
-from . import _common, _native, _reachability, _submission
+from . import _common, _native, _ownership, _reachability, _submission
 from ._call_group import CallGroup, process_calls
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
-from ._errors import Error
+from ._errors import Error, LeaseRecord
 from ._interruption import ActiveRun
+from ._ownership import Renewal, SessionEventKind, SessionRequests
 from ._run_record import RunRecord, attach_record
 from ._scheduler import wait_for
 
@@ -182,9 +184,9 @@ class Session(_TransactionSource, _common.SessionBase):
 
     __slots__ = ("_calls",)
 
-    def __init__(self, database: "Database", session: _native.Session, is_cached: bool) -> None:
-        super().__init__(database._database, session, is_cached)
-        self._calls = CallGroup(database._calls)
+    def __init__(self, database: _native.Database, database_calls: CallGroup, session: _native.Session) -> None:
+        super().__init__(database, session)
+        self._calls = CallGroup(database_calls)
 
     def submit(
         self, fn: Callable[[Transaction], _T], timeout: float = DEFAULT_TIMEOUT, *, record: RunRecord | None = None
@@ -237,14 +239,57 @@ class Session(_TransactionSource, _common.SessionBase):
             self._close(DEFAULT_TIMEOUT, can_raise=exception_type is None)
 
 
+class Stream(_ownership.StreamBase[_T]):
+    """An iterator whose elements arrive over time. It can continue after RequestTimeoutError."""
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> _T:
+        if not self._elements:
+            try:
+                self._finish_read(wait_for(self._start_read()))
+            except Error:
+                self._finish_read([])
+                raise
+        if not self._elements:
+            raise StopIteration
+        return self._convert(self._elements.popleft())
+
+
+class OwnerLease(_ownership.OwnerLeaseBase):
+    """Its end fences all the sessions that it owns, in one commit. Its database keeps it until `close`."""
+
+    __slots__ = ()
+
+    def wait_until_ended(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """RequestTimeoutError does not prove that the lease is live."""
+        watch = self._lease.watch_end(timeout)
+        try:
+            wait_for(watch.operation)
+        finally:
+            watch.cancel()
+
+    def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Ends the lease, which keeps its sessions until they are claimed."""
+        wait_for(self._lease.close(timeout))
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+
 class Database(_TransactionSource, _common.DatabaseBase):
     """A thread-safe client. In a forked child it reconnects under new client IDs."""
 
-    __slots__ = ("_calls",)
+    __slots__ = ("_calls", "_sessions")
 
     def __init__(self, database: _native.Database) -> None:
         super().__init__(database)
         self._calls = CallGroup(process_calls)
+        self._sessions = _ownership.SessionTable(functools.partial(Session, database, self._calls))
 
     def snapshot(
         self, version: int | None = None, allow_stale: bool = False, timeout: float = DEFAULT_TIMEOUT
@@ -271,18 +316,87 @@ class Database(_TransactionSource, _common.DatabaseBase):
         *,
         cache_ranges: Iterable[tuple[bytes, bytes]] = (),
         pipeline_depth: int | None = None,
+        lease: OwnerLease | None = None,
+        expected_owner: int | None = None,
     ) -> Session:
         """Fences the older sessions of `client_id`, and loads the (begin, end) pairs of `cache_ranges` into memory.
 
         A session with `cache_ranges` has up to `pipeline_depth` commits pending; the default is 16.
+        With `lease`, raises SessionOwnedError if a live lease other than that and `expected_owner` owns `client_id`.
         """
         ranges = _common.normalize_cache_ranges(cache_ranges)
-        opening = self._database.open_session(client_id, timeout, ranges, pipeline_depth)
+        opening = self._database.open_session(
+            client_id, timeout, ranges, pipeline_depth, _ownership.get_native_lease(lease), expected_owner
+        )
         try:
             session = wait_for(opening.operation)
         finally:
             opening.cancel()
-        return Session(self, session, is_cached=bool(ranges))
+        return self._sessions.wrap_session(session)
+
+    def open_sessions(
+        self,
+        sessions: SessionRequests,
+        timeout: float = DEFAULT_TIMEOUT,
+        *,
+        pipeline_depth: int | None = None,
+        lease: OwnerLease | None = None,
+        expected_owner: int | None = None,
+    ) -> Stream[tuple[bytes, Session | Error]]:
+        """Opens a session for each {client_id: cache_ranges}, and yields (client_id, Session or Error) as they finish.
+
+        It uses the capacity that commits and `open_session` leave. `timeout` bounds the whole call.
+        """
+        requests, native_lease = _ownership.normalize_requests(sessions), _ownership.get_native_lease(lease)
+        stream = _native.open_sessions(self._database, requests, timeout, pipeline_depth, native_lease, expected_owner)
+        return Stream(self._database, stream, math.inf, self._sessions.convert_result)
+
+    def read_session_events(self, timeout: float = math.inf) -> Stream[tuple[Session, SessionEventKind]]:
+        """Yields (session, "fenced"), or (session, "written") after another client's write to its `cache_ranges`.
+
+        Unread events of one kind and session coalesce. `timeout` bounds the wait for each.
+        """
+        stream = _native.read_session_events(self._database)
+        return Stream(self._database, stream, timeout, self._sessions.convert_event, self._sessions.events)
+
+    def open_lease(
+        self,
+        name: bytes,
+        ttl: float = 2.0,
+        value: bytes = b"",
+        renew: Renewal = "automatic",
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> OwnerLease:
+        """Ends an older lease of that name. The new one ends after `ttl` seconds without a renewal."""
+        opening = _native.open_lease(self._database, name, ttl, value, _ownership.is_manual_renewal(renew), timeout)
+        try:
+            return OwnerLease(self._database, wait_for(opening.operation))
+        except BaseException:
+            opening.cancel()
+            raise
+
+    def revoke_lease(self, lease_id: int, timeout: float = DEFAULT_TIMEOUT) -> None:
+        """Ends the lease, if it is live."""
+        wait_for(_native.revoke_lease(self._database, lease_id, timeout))
+
+    def list_leases(self, timeout: float = DEFAULT_TIMEOUT) -> list[LeaseRecord]:
+        """Returns the live leases, and the ended ones that still own sessions, by ascending ID."""
+        return [LeaseRecord(*fields) for fields in wait_for(_native.list_leases(self._database, timeout))]
+
+    def watch_leases(self, timeout: float = math.inf) -> Stream[LeaseRecord]:
+        """Yields the records of `list_leases`, and then one for each change. `timeout` bounds the wait for each."""
+        return Stream(self._database, _native.watch_leases(self._database), timeout, LeaseRecord._make)
+
+    def get_owner(self, client_id: bytes, timeout: float = DEFAULT_TIMEOUT) -> LeaseRecord | None:
+        """Returns the live lease that owns `client_id`."""
+        fields = wait_for(_native.get_owner(self._database, client_id, timeout))
+        return LeaseRecord(*fields) if fields else None
+
+    def list_sessions(
+        self, lease_id: int, timeout: float = DEFAULT_TIMEOUT, *, part_index: int = 0, part_count: int = 1
+    ) -> list[bytes]:
+        """Returns the client IDs that the lease owns, or one of `part_count` disjoint parts of about equal size."""
+        return wait_for(_native.list_sessions(self._database, lease_id, part_index, part_count, timeout))
 
     def close(self, timeout: float = math.inf) -> None:
         """Refuses further calls of `run`, `submit` and `commit`, and waits for the earlier ones within their timeouts.

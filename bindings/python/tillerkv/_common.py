@@ -314,12 +314,12 @@ class SourceBase:
 
 
 class SessionBase(SourceBase):
-    __slots__ = ()
+    __slots__ = ("__weakref__",)
     _source: _native.Session
 
-    def __init__(self, database: _native.Database, session: _native.Session, is_cached: bool) -> None:
+    def __init__(self, database: _native.Database, session: _native.Session) -> None:
         self._database = database
-        self._is_cached = is_cached
+        self._is_cached = session.has_cache_ranges()
         self._source = session
 
     @staticmethod

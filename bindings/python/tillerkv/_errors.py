@@ -1,4 +1,15 @@
-"""The exception classes."""
+"""The exception classes, and the record that one of them carries."""
+
+from typing import NamedTuple
+
+
+class LeaseRecord(NamedTuple):
+    """An owner lease at one version."""
+
+    id: int
+    name: bytes
+    value: bytes
+    is_live: bool
 
 
 class Error(Exception):
@@ -94,9 +105,22 @@ class SequenceReusedError(Error):
 
 
 class SessionFencedError(Error):
-    """A newer session has been opened for the client ID."""
+    """A newer session has been opened for the client ID, or the session's owner lease has ended."""
 
     code = "session_fenced"
+
+
+class SessionOwnedError(Error):
+    """Another live owner lease, `owner`, owns the client ID."""
+
+    code = "session_owned"
+    owner: LeaseRecord
+
+
+class LeaseEndedError(Error):
+    """The owner lease has ended."""
+
+    code = "lease_ended"
 
 
 class InvalidArgumentError(Error, ValueError):
@@ -153,6 +177,7 @@ def create_error(
     version: int,
     conflict_begin: bytes,
     conflict_end: bytes,
+    owner: tuple[int, bytes, bytes, bool] | None,
 ) -> Error:
     """Converts the fields of a C++ error. Called by the extension module."""
     error = _CLASS_BY_CODE.get(code, Error)(message.decode(errors="backslashreplace"))
@@ -162,4 +187,6 @@ def create_error(
     error.sequence = sequence
     error.version = version or None
     error.conflict_range = (conflict_begin, conflict_end) if conflict_end else None
+    if owner and isinstance(error, SessionOwnedError):
+        error.owner = LeaseRecord(*owner)
     return error

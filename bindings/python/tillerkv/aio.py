@@ -6,6 +6,7 @@ Cancellation stops the wait. A commit that has been submitted continues, and is 
 
 import asyncio
 import contextvars
+import functools
 import inspect
 import itertools
 import math
@@ -13,12 +14,14 @@ import weakref
 from collections.abc import Awaitable, Callable, Generator, Iterable
 from typing import Any, Self, TypeVar, cast, overload
 
-from . import _common, _native, _reachability
+from . import _common, _native, _ownership, _reachability
 from ._common import DEFAULT_TIMEOUT, Outcome, PathName, Range, Rows
+from ._errors import Error, LeaseRecord
 from ._interruption import ActiveRun
+from ._ownership import Renewal, SessionEventKind, SessionRequests
 from ._run_record import RunRecord, attach_record
 
-__all__ = ["Database", "Session", "Snapshot", "Transaction", "Watch", "connect"]
+__all__ = ["Database", "OwnerLease", "Session", "Snapshot", "Stream", "Transaction", "Watch", "connect"]
 
 _T = TypeVar("_T")
 _CallerId = tuple[bytes | None, int | None]
@@ -397,8 +400,8 @@ class Session(_TransactionSource, _common.SessionBase):
 
     __slots__ = ("_call_order",)
 
-    def __init__(self, database: _native.Database, session: _native.Session, is_cached: bool) -> None:
-        super().__init__(database, session, is_cached)
+    def __init__(self, database: _native.Database, session: _native.Session) -> None:
+        super().__init__(database, session)
         self._call_order = _CallOrder()
 
     async def wait_until_fenced(self, timeout: float = DEFAULT_TIMEOUT) -> None:
@@ -423,11 +426,48 @@ class Session(_TransactionSource, _common.SessionBase):
             await self.close()
 
 
+class Stream(_ownership.StreamBase[_T]):
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> _T:
+        if not self._elements:
+            try:
+                self._finish_read(await _wait_for(self._start_read()))
+            except Error:
+                self._finish_read([])
+                raise
+        if not self._elements:
+            raise StopAsyncIteration
+        return self._convert(self._elements.popleft())
+
+
+class OwnerLease(_ownership.OwnerLeaseBase):
+    __slots__ = ()
+
+    async def wait_until_ended(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        watch = self._lease.watch_end(timeout)
+        try:
+            await _wait_for(watch.operation)
+        finally:
+            watch.cancel()
+
+    async def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        await _wait_for(self._lease.close(timeout))
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+
 class Database(_TransactionSource, _common.DatabaseBase):
-    __slots__ = ("_call_order",)
+    __slots__ = ("_call_order", "_sessions")
 
     def __init__(self, database: _native.Database) -> None:
         super().__init__(database)
+        self._sessions = _ownership.SessionTable(functools.partial(Session, database))
         self._call_order = _CallOrder()
 
     async def snapshot(
@@ -449,14 +489,68 @@ class Database(_TransactionSource, _common.DatabaseBase):
         *,
         cache_ranges: Iterable[tuple[bytes, bytes]] = (),
         pipeline_depth: int | None = None,
+        lease: OwnerLease | None = None,
+        expected_owner: int | None = None,
     ) -> Session:
         ranges = _common.normalize_cache_ranges(cache_ranges)
-        opening = self._database.open_session(client_id, timeout, ranges, pipeline_depth)
+        opening = self._database.open_session(
+            client_id, timeout, ranges, pipeline_depth, _ownership.get_native_lease(lease), expected_owner
+        )
         try:
             session = await _wait_for(opening.operation)
         finally:
             opening.cancel()
-        return Session(self._database, session, is_cached=bool(ranges))
+        return self._sessions.wrap_session(session)
+
+    def open_sessions(
+        self,
+        sessions: SessionRequests,
+        timeout: float = DEFAULT_TIMEOUT,
+        *,
+        pipeline_depth: int | None = None,
+        lease: OwnerLease | None = None,
+        expected_owner: int | None = None,
+    ) -> Stream[tuple[bytes, Session | Error]]:
+        requests, native_lease = _ownership.normalize_requests(sessions), _ownership.get_native_lease(lease)
+        stream = _native.open_sessions(self._database, requests, timeout, pipeline_depth, native_lease, expected_owner)
+        return Stream(self._database, stream, math.inf, self._sessions.convert_result)
+
+    def read_session_events(self, timeout: float = math.inf) -> Stream[tuple[Session, SessionEventKind]]:
+        stream = _native.read_session_events(self._database)
+        return Stream(self._database, stream, timeout, self._sessions.convert_event, self._sessions.events)
+
+    async def open_lease(
+        self,
+        name: bytes,
+        ttl: float = 2.0,
+        value: bytes = b"",
+        renew: Renewal = "automatic",
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> OwnerLease:
+        opening = _native.open_lease(self._database, name, ttl, value, _ownership.is_manual_renewal(renew), timeout)
+        try:
+            return OwnerLease(self._database, await _wait_for(opening.operation))
+        except BaseException:
+            opening.cancel()
+            raise
+
+    async def revoke_lease(self, lease_id: int, timeout: float = DEFAULT_TIMEOUT) -> None:
+        await _wait_for(_native.revoke_lease(self._database, lease_id, timeout))
+
+    async def list_leases(self, timeout: float = DEFAULT_TIMEOUT) -> list[LeaseRecord]:
+        return [LeaseRecord(*fields) for fields in await _wait_for(_native.list_leases(self._database, timeout))]
+
+    def watch_leases(self, timeout: float = math.inf) -> Stream[LeaseRecord]:
+        return Stream(self._database, _native.watch_leases(self._database), timeout, LeaseRecord._make)
+
+    async def get_owner(self, client_id: bytes, timeout: float = DEFAULT_TIMEOUT) -> LeaseRecord | None:
+        fields = await _wait_for(_native.get_owner(self._database, client_id, timeout))
+        return LeaseRecord(*fields) if fields else None
+
+    async def list_sessions(
+        self, lease_id: int, timeout: float = DEFAULT_TIMEOUT, *, part_index: int = 0, part_count: int = 1
+    ) -> list[bytes]:
+        return await _wait_for(_native.list_sessions(self._database, lease_id, part_index, part_count, timeout))
 
     async def close(self, timeout: float = math.inf) -> None:
         """Cancellation ends the wait for the earlier calls, as `timeout` does."""

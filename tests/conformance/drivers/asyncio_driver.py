@@ -10,7 +10,7 @@ import weakref
 
 import tillerkv.aio
 
-ERROR_FIELDS = ["code", "is_retryable", "client_id", "sequence", "version", "conflict_range"]
+ERROR_FIELDS = ["code", "is_retryable", "client_id", "sequence", "version", "conflict_range", "owner"]
 MAX_LINE_BYTES = 1 << 28
 
 
@@ -42,8 +42,21 @@ def decode_value(fields):
 def encode_value(value):
     if isinstance(value, bytes):
         return {"bytes": value.hex()}
+    if isinstance(value, tillerkv.Error):
+        return {"error_value": encode_error(value)}
     objects.append(value)
     return {"object": len(objects) - 1, "class": value.__class__.__name__}
+
+
+def encode_records(value):
+    if isinstance(value, tillerkv.LeaseRecord):
+        return {"lease_record": value}
+    return list(map(encode_records, value)) if isinstance(value, list) else value
+
+
+def encode_error(error):
+    fields = {name: encode_records(getattr(error, name, None)) for name in ERROR_FIELDS}
+    return fields | {"class": type(error).__name__, "message": str(error)}
 
 
 def send_reply(reply):
@@ -60,24 +73,25 @@ async def call_function(request_id, tx):
 async def call_method(request_id, target, method, arguments):
     if method in ("run", "submit"):
         return await target.run(functools.partial(call_function, request_id), arguments[0], record=arguments[1])
-    if method == "begin":
-        return target.begin(arguments[0], allow_stale=arguments[1])
-    if method == "open_session":
-        return await target.open_session(*arguments[:2], cache_ranges=arguments[2], pipeline_depth=arguments[3])
+    if method == "open_sessions":
+        arguments[0] = dict(arguments[0])
+    if method == "next":
+        return await anext(target, None)
     member = getattr(target, method)
-    result = member(*arguments) if callable(member) else member
+    result = member(**dict(zip(inspect.signature(member).parameters, arguments))) if callable(member) else member
     return await result if inspect.iscoroutine(result) else result
 
 
 async def serve_request(request):
     try:
         target = objects[request["target"]]
-        reply = {"result": await call_method(request["id"], target, request["method"], request["arguments"])}
+        reply = {
+            "result": encode_records(await call_method(request["id"], target, request["method"], request["arguments"]))
+        }
     except FunctionError:
         reply = {"has_failed": True}
     except tillerkv.Error as error:
-        fields = {name: getattr(error, name) for name in ERROR_FIELDS}
-        reply = {"error": fields | {"class": type(error).__name__, "message": str(error)}}
+        reply = {"error": encode_error(error)}
     send_reply(reply | {"id": request["id"]})
 
 

@@ -20,8 +20,14 @@ struct Watch {
   Future<Version> future;
 };
 
+struct StreamReader {
+  std::function<Json()> read_batch;
+  std::deque<Json> elements{};
+};
+
 // std::monostate stands for the module.
-using Object = std::variant<std::monostate, Database, Session, Transaction, Snapshot, Watch, RunRecord>;
+using Object =
+    std::variant<std::monostate, Database, Session, Transaction, Snapshot, Watch, RunRecord, OwnerLease, StreamReader>;
 
 // Guards the two containers and standard output.
 std::mutex mutex;
@@ -72,6 +78,19 @@ Json encode_value(const Database& database) { return add_object(database, "Datab
 Json encode_value(const Session& session) { return add_object(session, "Session"); }
 Json encode_value(const Transaction& transaction) { return add_object(transaction, "Transaction"); }
 Json encode_value(const Snapshot& snapshot) { return add_object(snapshot, "Snapshot"); }
+Json encode_value(const OwnerLease& lease) { return add_object(lease, "OwnerLease"); }
+Json encode_value(const LeaseRecord& lease) {
+  return {{"lease_record", {lease.id, encode_value(lease.name), encode_value(lease.value), lease.is_live}}};
+}
+Json encode_value(const SessionEvent& event) {
+  return Json::array({encode_value(event.session), event.kind == SessionEvent::Kind::fenced ? "fenced" : "written"});
+}
+Json encode_error(const Error& error);
+Json encode_value(const SessionResult& result) {
+  return Json::array({encode_value(result.client_id),
+                      result.session ? encode_value(*result.session)
+                                     : Json{{"error_value", encode_error(result.session.error())["error"]}}});
+}
 
 template <typename T>
 Json encode_value(const std::optional<T>& value) {
@@ -108,6 +127,7 @@ Json encode_error(const Error& error) {
             {"client_id", encode_value(error.client_id)},
             {"sequence", error.sequence},
             {"version", encode_version(error.version)},
+            {"owner", error.owner ? encode_value(*error.owner) : Json()},
             {"conflict_range", range}}}};
 }
 
@@ -177,6 +197,69 @@ Json call_method(std::monostate /*module*/, const std::string& method, const Jso
   return encode_result(connect(get_text(0), options));
 }
 
+template <typename T>
+Json encode_stream(const Stream<T>& stream, Timeout timeout) {
+  return add_object(StreamReader{[=] { return encode_result(stream.read_batch({.timeout = timeout}).wait()); }},
+                    "Stream");
+}
+
+std::vector<CacheRange> parse_cache_ranges(const Json& ranges) {
+  std::vector<CacheRange> parsed;
+  for (const Json& range : ranges) parsed.push_back({parse_bytes(range[0]), parse_bytes(range[1])});
+  return parsed;
+}
+
+Json open_sessions(const Database& database, const std::string& method, const Json& arguments) {
+  SessionOptions options{.timeout = parse_timeout(arguments[1])};
+  const auto last = arguments.rbegin();
+  if (!last[2].is_null()) options.pipeline_depth = parse_integer(last[2]);
+  if (!last[1].is_null()) options.lease = std::get<OwnerLease>(get_object(last[1]["object"]));
+  if (!last[0].is_null()) options.expected_owner = parse_integer(last[0]);
+  if (method == "open_session") {
+    options.cache_ranges = parse_cache_ranges(arguments[2]);
+    return encode_result(database.open_session(parse_bytes(arguments[0]), options).wait());
+  }
+  std::vector<SessionRequest> requests;
+  for (const Json& pair : arguments[0]) requests.push_back({parse_bytes(pair[0]), parse_cache_ranges(pair[1])});
+  return encode_stream(database.open_sessions(std::move(requests), options), Timeout::max());
+}
+
+Json call_ownership_method(const Database& database, const std::string& method, const Json& arguments) {
+  if (method == "list_sessions") {
+    ListSessionsOptions options{.timeout = parse_timeout(arguments[1])};
+    options.part_index = parse_integer(arguments[2]);
+    options.part_count = parse_integer(arguments[3]);
+    return encode_result(database.list_sessions(parse_integer(arguments[0]), options).wait());
+  }
+  const Timeout timeout = parse_timeout(arguments.back());
+  if (method == "revoke_lease")
+    return encode_result(database.revoke_lease(parse_integer(arguments[0]), timeout).wait());
+  if (method == "get_owner") return encode_result(database.get_owner(parse_bytes(arguments[0]), timeout).wait());
+  if (method == "list_leases") return encode_result(database.list_leases(timeout).wait());
+  if (method == "watch_leases") return encode_stream(database.watch_leases(), timeout);
+  const LeaseOptions options{parse_timeout(arguments[1]), parse_bytes(arguments[2]),
+                             arguments[3] == "manual" ? LeaseRenewal::manual : LeaseRenewal::automatic, timeout};
+  return encode_result(database.open_lease(parse_bytes(arguments[0]), options).wait());
+}
+
+Json call_method(const OwnerLease& lease, const std::string& method, const Json& arguments) {
+  if (method == "id") return lease.get_id();
+  if (method == "name") return encode_value(lease.get_name());
+  if (method == "value") return encode_value(lease.get_value());
+  if (method == "renew") return encode_result(lease.renew());
+  if (method == "close") return encode_result(lease.close(parse_timeout(arguments[0])).wait());
+  return encode_result(lease.wait_until_ended({parse_timeout(arguments[0])}).wait());
+}
+
+Json call_method(StreamReader& reader, const std::string& method, const Json& /*arguments*/) {
+  if (method == "close") reader = {[] { return Json::array(); }};
+  if (reader.elements.empty()) reader.elements = reader.read_batch().get<std::deque<Json>>();
+  if (reader.elements.empty()) return {};
+  Json element = std::move(reader.elements.front());
+  reader.elements.pop_front();
+  return element;
+}
+
 Json call_method(const Database& database, const std::string& method, const Json& arguments) {
   if (method == "snapshot") {
     SnapshotOptions options{.allow_stale = arguments[1], .timeout = parse_timeout(arguments[2])};
@@ -194,13 +277,11 @@ Json call_method(const Database& database, const std::string& method, const Json
             .acknowledge_outcomes(parse_bytes(arguments[0]), parse_integer(arguments[1]), parse_timeout(arguments[2]))
             .wait());
   }
-  if (method == "open_session") {
-    SessionOptions options{.timeout = parse_timeout(arguments[1])};
-    for (const Json& range : arguments[2])
-      options.cache_ranges.push_back({parse_bytes(range[0]), parse_bytes(range[1])});
-    if (!arguments[3].is_null()) options.pipeline_depth = parse_integer(arguments[3]);
-    return encode_result(database.open_session(parse_bytes(arguments[0]), std::move(options)).wait());
-  }
+  if (method.starts_with("open_session")) return open_sessions(database, method, arguments);
+  if (method == "read_session_events")
+    return encode_stream(database.read_session_events(), parse_timeout(arguments[0]));
+  if (method.contains("lease") || method == "get_owner" || method == "list_sessions")
+    return call_ownership_method(database, method, arguments);
   if (method == "get_statistics") {
     const ClientStatistics totals = database.get_statistics();
     return {totals.commit_attempt_count,  totals.commit_count, totals.abort_count,

@@ -3,7 +3,7 @@ import { createInterface } from "node:readline";
 
 import * as tillerkv from "../../../bindings/node/dist/index.js";
 
-const HANDLE_CLASSES = ["Database", "RunRecord", "Session", "Snapshot", "Transaction", "Watch"];
+const HANDLE_CLASSES = ["Database", "OwnerLease", "RunRecord", "Session", "Snapshot", "Stream", "Transaction", "Watch"];
 const FUNCTION_ERROR = new Error("the transaction function failed");
 // By request ID: takes whether the running transaction function has failed.
 const functionResolvers = new Map();
@@ -26,10 +26,25 @@ const ARGUMENT_CONVERTERS = {
   watchRange: (begin, end, timeout) => [begin, end, convertTimeout(timeout)],
   getOutcome: (clientId, sequence, timeout) => [clientId, sequence, convertTimeout(timeout)],
   acknowledgeOutcomes: (clientId, sequence, timeout) => [clientId, sequence, convertTimeout(timeout)],
-  openSession: (clientId, timeout, cacheRanges, pipelineDepth) => [
+  openSession: (clientId, timeout, cacheRanges, pipelineDepth, lease, expectedOwner) => [
     clientId,
-    { cacheRanges, pipelineDepth, ...convertTimeout(timeout) },
+    { cacheRanges, pipelineDepth, lease, expectedOwner, ...convertTimeout(timeout) },
   ],
+  openSessions: (sessions, timeout, pipelineDepth, lease, expectedOwner) => [
+    sessions,
+    { pipelineDepth, lease, expectedOwner, ...convertTimeout(timeout) },
+  ],
+  openLease: (name, ttl, value, renew, timeout) => [
+    name,
+    { ttlMs: 1000 * ttl, value, renew, ...convertTimeout(timeout) },
+  ],
+  listSessions: (id, timeout, partIndex, partCount) => [id, { partIndex, partCount, ...convertTimeout(timeout) }],
+  revokeLease: (id, timeout) => [id, convertTimeout(timeout)],
+  getOwner: (clientId, timeout) => [clientId, convertTimeout(timeout)],
+  listLeases: (timeout) => [convertTimeout(timeout)],
+  watchLeases: (timeout) => [convertTimeout(timeout)],
+  readSessionEvents: (timeout) => [convertTimeout(timeout)],
+  waitUntilEnded: (timeout) => [convertTimeout(timeout)],
   waitUntilFenced: (timeout) => [convertTimeout(timeout)],
   close: (timeout) => (timeout === undefined ? [] : [convertTimeout(timeout)]),
 };
@@ -43,6 +58,8 @@ function decodeValue(_name, value) {
 function encodeValue(value) {
   if (Buffer.isBuffer(value)) return { bytes: value.toString("hex") };
   if (typeof value === "bigint") return { int: String(value) };
+  if (value instanceof tillerkv.TillerKvError) return { error_value: encodeError(value) };
+  if (value?.isLive !== undefined) return { lease_record: Object.values(value).map(encodeValue) };
   if (HANDLE_CLASSES.includes(value?.constructor.name)) {
     return { object: objects.push(value) - 1, class: value.constructor.name };
   }
@@ -59,6 +76,7 @@ function encodeError(error) {
     client_id: encodeValue(error.clientId),
     sequence: encodeValue(error.sequence),
     version: encodeValue(error.version),
+    owner: encodeValue(error.owner),
     conflict_range: encodeValue(error.conflictRange),
   };
 }
@@ -79,6 +97,7 @@ function callMethod(request) {
     const [timeout, record] = request.arguments;
     return target.run((tx) => callFunction(request.id, tx), { record, ...convertTimeout(timeout) });
   }
+  if (method === "next") return target.next().then(({ value }) => value);
   if (method === "RunRecord") return new tillerkv.RunRecord();
   if (typeof target[method] !== "function") return target[method];
   return target[method](...(ARGUMENT_CONVERTERS[method]?.(...request.arguments) ?? request.arguments));

@@ -1,0 +1,59 @@
+import type { NativeStream } from "./native";
+
+/** Elements that arrive over time. After a `RequestTimeoutError`, `next` may be called again, and loses no element. */
+export class Stream<T> implements AsyncIterableIterator<T> {
+  /** @internal */
+  private read: Promise<boolean> | undefined;
+  /** @internal */
+  private isClosed = false;
+
+  /** @internal */
+  constructor(
+    /** @internal */
+    private readonly source: NativeStream<T>,
+    /** @internal */
+    private readonly timeoutMs: number,
+    /** @internal Takes the elements that `close` has left unread. */
+    private readonly discard: (elements: T[]) => void = () => undefined,
+    /** @internal */
+    private readonly elements: T[] = [],
+  ) {}
+
+  async next(): Promise<IteratorResult<T, undefined>> {
+    while (!this.isClosed) {
+      const value = this.elements.shift();
+      if (value !== undefined) return { value };
+      if (!(await (this.read ??= this.readBatch().finally(() => (this.read = undefined))))) break;
+    }
+    return { done: true, value: undefined };
+  }
+
+  /** @internal Resolves to false at the end of the stream. */
+  private async readBatch(): Promise<boolean> {
+    const batch = await this.source.readBatch(this.timeoutMs);
+    for (const element of batch) this.elements.push(element);
+    if (this.isClosed) this.discard(this.elements);
+    return batch.length > 0;
+  }
+
+  /** Ends the iteration, also for a reader that is waiting. Leaving a `for await` loop does the same. */
+  close(): void {
+    this.isClosed = true;
+    this.source.close();
+    this.discard(this.elements);
+  }
+
+  return(): Promise<IteratorResult<T, undefined>> {
+    this.close();
+    return this.next();
+  }
+
+  [Symbol.asyncIterator](): this {
+    return this;
+  }
+}
+
+/** @internal */
+export function convertElements<T, U>(source: NativeStream<T>, convert: (element: T) => U): NativeStream<U> {
+  return { readBatch: async (timeoutMs) => (await source.readBatch(timeoutMs)).map(convert), close: source.close };
+}

@@ -1,0 +1,119 @@
+"""What the blocking and the asyncio interface share for owner leases, `open_sessions` and session events."""
+
+import collections
+import weakref
+from collections.abc import Callable, Iterable, Mapping
+from typing import Any, Generic, Literal, Self, TypeVar
+
+from . import _common, _native
+from ._errors import Error, InvalidArgumentError, create_error
+
+_T = TypeVar("_T")
+_Session = TypeVar("_Session")
+
+Renewal = Literal["automatic", "manual"]
+SessionEventKind = Literal["fenced", "written"]
+SessionRequests = Mapping[bytes, Iterable[tuple[bytes, bytes]]]
+
+
+class OwnerLeaseBase:
+    __slots__ = ("_database", "_lease")
+
+    def __init__(self, database: _native.Database, lease: _native.OwnerLease) -> None:
+        self._database = database
+        self._lease = lease
+
+    @property
+    def id(self) -> int:
+        """Never reused, and higher for a later lease."""
+        return self._lease.get_id()
+
+    @property
+    def name(self) -> bytes:
+        return self._lease.get_name()
+
+    @property
+    def value(self) -> bytes:
+        return self._lease.get_value()
+
+    def renew(self) -> None:
+        """With renew="manual", call this several times per TTL. Does not wait. Raises LeaseEndedError after the end."""
+        self._lease.renew()
+
+
+class StreamBase(Generic[_T]):
+    """Has one reader at a time. A timeout or a cancellation of that reader loses no element."""
+
+    def __init__(
+        self,
+        database: _native.Database,
+        stream: _native.Stream,
+        timeout: float,
+        convert: Callable[[Any], _T],
+        elements: collections.deque[Any] | None = None,
+    ) -> None:
+        self._database = database
+        self._stream = stream
+        self._timeout = timeout
+        self._convert = convert
+        self._elements: collections.deque[Any] = collections.deque() if elements is None else elements
+        self._read: _native.Operation[list[Any]] | None = None
+
+    def _start_read(self) -> "_native.Operation[list[Any]]":
+        self._read = self._read or self._stream.read_batch(self._timeout)
+        return self._read
+
+    def _finish_read(self, batch: list[Any]) -> None:
+        self._read = None
+        self._elements.extend(batch)
+
+    def close(self) -> None:
+        """Ends the iteration, also for a reader that is waiting. Dropping the last reference does the same."""
+        self._stream.close()
+        self._read = None
+        self._elements = collections.deque()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+
+class SessionTable(Generic[_Session]):
+    """Gives each session of a database one Python object, so that an event has the one that the application holds."""
+
+    def __init__(self, create_session: Callable[[_native.Session], _Session]) -> None:
+        self._create_session = create_session
+        self._sessions: weakref.WeakValueDictionary[tuple[bytes, int], _Session] = weakref.WeakValueDictionary()
+        # Received and not yet yielded. The next iterator continues with those that an abandoned one has left.
+        self.events: collections.deque[Any] = collections.deque()
+
+    def wrap_session(self, session: _native.Session) -> _Session:
+        key = session.get_client_id(), session.get_generation()
+        return self._sessions.setdefault(key, self._create_session(session))
+
+    def convert_event(self, event: tuple[_native.Session, SessionEventKind]) -> tuple[_Session, SessionEventKind]:
+        return self.wrap_session(event[0]), event[1]
+
+    def convert_result(self, pair: tuple[bytes, Any]) -> tuple[bytes, _Session | Error]:
+        client_id, result = pair
+        return client_id, create_error(*result) if isinstance(result, tuple) else self.wrap_session(result)
+
+
+def is_manual_renewal(renew: Renewal) -> bool:
+    if renew not in ("automatic", "manual"):
+        raise InvalidArgumentError(f'renew must be "automatic" or "manual", not {renew!a:.100}')
+    return renew == "manual"
+
+
+def get_native_lease(lease: OwnerLeaseBase | None) -> _native.OwnerLease | None:
+    if lease is not None and not isinstance(lease, OwnerLeaseBase):
+        raise TypeError(f"lease must be an OwnerLease, not {type(lease).__name__}")
+    return lease._lease if lease else None
+
+
+def normalize_requests(sessions: SessionRequests) -> list[tuple[bytes, list[tuple[bytes, bytes]]]]:
+    if not isinstance(sessions, Mapping):
+        raise TypeError(f"sessions must map each client ID to its cache_ranges, not be a {type(sessions).__name__}")
+    return [(client_id, _common.normalize_cache_ranges(ranges)) for client_id, ranges in sessions.items()]

@@ -1,0 +1,62 @@
+"""The Python objects of owner leases, beyond what all clients share."""
+
+import asyncio
+
+import pytest
+from local_cluster import wait_until
+
+import tillerkv
+import tillerkv.aio
+
+
+def test_abandoned_iterator_leaves_its_events_to_the_next_one(db, client_id):
+    lease = db.open_lease(client_id)
+    sessions = dict(db.open_sessions({b"%s/%d" % (client_id, index): [] for index in range(5)}, lease=lease))
+    lease.close()
+    events = [next(db.read_session_events(30)) for _ in sessions]
+    assert set(events) == {(session, "fenced") for session in sessions.values()}
+
+
+def test_sessions_that_are_not_yielded_are_released(db, client_id):
+    lease = db.open_lease(client_id, ttl=60)
+    name, session = next(db.open_sessions({b"%s/%d" % (client_id, index): [] for index in range(3000)}, lease=lease))
+    wait_until(lambda: db.list_sessions(lease.id) == [name], "the release of the other sessions")
+    assert session.client_id == name
+
+
+def test_cancelled_reader_loses_no_element(shared_cluster, client_id):
+    async def read_after_cancellation():
+        async with tillerkv.aio.connect(shared_cluster.addresses) as db:
+            events = db.read_session_events(30)
+            async with await db.open_lease(client_id) as lease:
+                session = await db.open_session(client_id, lease=lease)
+                with pytest.raises(TimeoutError):
+                    await asyncio.wait_for(anext(events), 0.05)
+            assert await anext(events) == (session, "fenced")
+
+    asyncio.run(read_after_cancellation())
+
+
+def test_lease_of_a_cancelled_call_ends(shared_cluster, client_id):
+    async def cancel_opening():
+        async with tillerkv.aio.connect(shared_cluster.addresses) as db:
+            await db.open_lease(client_id + b"/listed")
+            changes = db.watch_leases(30)
+            await anext(changes)
+            with shared_cluster.pause_servers(shared_cluster.get_table_addresses()):
+                opening = asyncio.create_task(db.open_lease(client_id, ttl=600))
+                await asyncio.sleep(0)
+                opening.cancel()
+            states = (record.is_live async for record in changes if record.name == client_id)
+            assert [await anext(states), await anext(states)] == [True, False]
+
+    asyncio.run(cancel_opening())
+
+
+def test_wrong_types_are_refused(db, client_id):
+    with pytest.raises(TypeError, match="lease must be an OwnerLease, not int"):
+        db.open_session(client_id, lease=7)
+    with pytest.raises(TypeError, match="must map each client ID"):
+        db.open_sessions([client_id])
+    with pytest.raises(tillerkv.InvalidArgumentError, match="renew must be"):
+        db.open_lease(client_id, renew="manually")
