@@ -1,8 +1,14 @@
+import contextlib
+import itertools
 import os
 import pathlib
 import signal
+import socket
 import subprocess
 import sys
+
+import pytest
+from local_cluster import wait_until
 
 import tillerkv
 
@@ -30,55 +36,112 @@ def test_trade_survives_the_loss_of_the_leader(disposable_cluster):
     expect_single_sword(process)
 
 
-def test_paused_arcade_actor_cannot_duplicate_an_item(shared_cluster):
-    expect_single_sword(start_example("arcade/migration.py", shared_cluster.addresses))
+class ArcadeEngine:
+    request_numbers = itertools.count()
+
+    def __init__(self, addresses, name, cleanup):
+        self.process = cleanup.enter_context(start_example("arcade/engine.py", addresses, name))
+        cleanup.callback(self.process.kill)
+        connection = cleanup.enter_context(
+            socket.create_connection(self.process.stdout.readline().strip().split(":"), timeout=120)
+        )
+        self.requests = cleanup.enter_context(connection.makefile("w", encoding="utf-8"))
+        self.replies = cleanup.enter_context(connection.makefile("r", encoding="utf-8"))
+
+    def send_request(self, player, command, number=None):
+        print(player, number or next(self.request_numbers), command, file=self.requests, flush=True)
+
+    def call(self, *request):
+        self.send_request(*request)
+        return self.replies.readline().strip()
 
 
-def test_arcade_actor_cannot_give_an_item_that_an_operator_removed(db, shared_cluster):
-    with start_example("arcade/actor_server.py", shared_cluster.addresses, "alice", stdin=subprocess.PIPE) as actor:
-        assert "started" in actor.stdout.readline()
-        print("mint sword", file=actor.stdin, flush=True)
-        assert "minted sword" in actor.stdout.readline()
-        db.run(lambda tx: tx.clear(b"arcade/inventory/alice/sword"))
-        print("give sword bob", file=actor.stdin, flush=True)
-        assert "refused" in actor.stdout.readline()
-    assert db.snapshot().get_range(*tillerkv.get_prefix_range(b"arcade/")) == []
+@pytest.fixture
+def start_engine(db, shared_cluster):
+    with contextlib.ExitStack() as cleanup:
+        yield lambda name="north": ArcadeEngine(shared_cluster.addresses, name, cleanup)
+    # The engines of the next test would take these actors over.
+    for lease in db.list_leases():
+        if lease.name.startswith(b"arcade/"):
+            db.revoke_lease(lease.id)
+            for client_id in db.list_sessions(lease.id):
+                db.open_session(client_id)
 
 
-def test_arcade_actor_executes_pipelined_commands_in_order(db, shared_cluster):
-    actor = start_example("arcade/actor_server.py", shared_cluster.addresses, "alice", stdin=subprocess.PIPE)
-    output, errors = actor.communicate("mint sword\ngive sword bob\ngive sword bob\n" * 100, timeout=120)
-    assert (actor.returncode, errors) == (0, "")
-    events = ["alice minted sword", "alice gave sword to bob", "alice refused: the inventory has no sword"]
-    assert output.splitlines()[1:] == events * 100
-    assert len(db.snapshot().get_range(*tillerkv.get_prefix_range(b"arcade/"))) == 100
+def read_rows(db, prefix):
+    return db.snapshot().get_range(*tillerkv.get_prefix_range(prefix))
 
 
-def test_arcade_actor_keeps_every_item_with_the_same_name(db, shared_cluster):
+def test_arcade_survives_the_loss_of_every_engine_and_of_the_leader(disposable_cluster):
+    process = start_example("arcade/play.py", disposable_cluster.addresses)
+    assert process.stdout.readline().startswith("kill -9 of engine north")
+    disposable_cluster.send_signal([disposable_cluster.get_leader_address()], signal.SIGKILL)
+    output, errors = process.communicate(timeout=120)
+    assert (process.returncode, errors) == (0, ""), output
+    assert output.count("kill -9") == 2 and "exists exactly once" in output
+
+
+def test_paused_arcade_engine_cannot_duplicate_an_item(db, start_engine):
+    old, new = start_engine("north"), start_engine("south")
+    assert (old.call("alice", "mint sword"), new.call("alice", "list")) == ("ok", "retry")
+    old.process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, old.process.pid, os.WSTOPPED)
+    old.send_request("alice", "give sword carol", 10**9)
+    wait_until(lambda: (owner := db.get_owner(b"arcade/alice/")) and owner.name == b"arcade/south", "the takeover")
+    assert new.call("alice", "give sword bob") == "ok"
+    old.process.send_signal(signal.SIGCONT)
+    assert "stopped" in old.process.stdout.readline()
+    assert old.process.wait(timeout=120) == 0
+    assert [key[:16] for key, value in read_rows(db, b"arcade/") if b"sword" in key + value] == [b"arcade/bob/mail/"]
+
+
+def test_repeated_arcade_request_takes_effect_once(start_engine):
+    assert start_engine().call("alice", "mint sword", 1) == "ok"
+    restarted = start_engine()
+    assert restarted.call("alice", "mint sword", 1) in ("ok", "retry")
+    assert wait_until(lambda: restarted.call("alice", "list", 2).removeprefix("retry"), "a reply") == 'ok {"sword": 1}'
+
+
+def test_arcade_actor_cannot_give_an_item_that_an_operator_removed(db, start_engine):
+    engine = start_engine()
+    assert engine.call("alice", "mint sword") == "ok"
+    db.run(lambda tx: tx.clear(b"arcade/alice/item/sword"))
+    assert engine.call("alice", "give sword bob").startswith("refused")
+    assert read_rows(db, b"arcade/bob/") == []
+
+
+def test_arcade_actor_executes_pipelined_commands_in_order(db, start_engine):
+    engine = start_engine()
+    for command in ["mint sword", "give sword bob", "give sword bob"] * 100:
+        engine.send_request("alice", command)
+    replies = ["ok\n", "ok\n", "refused: the inventory has no sword\n"]
+    assert list(itertools.islice(engine.replies, 300)) == replies * 100
+    assert len(read_rows(db, b"arcade/bob/")) == 100
+
+
+def test_arcade_actor_keeps_every_item_with_the_same_name(db, start_engine):
     mail_count = 1001  # More than one batch of the actor.
-    db.run(lambda tx: [tx.append_row(b"arcade/mailbox/alice/", b"sword") for _ in range(mail_count)])
-    with start_example("arcade/actor_server.py", shared_cluster.addresses, "alice", stdin=subprocess.PIPE) as actor:
-        assert "started" in actor.stdout.readline()
-        for _ in range(mail_count):
-            assert "received sword" in actor.stdout.readline()
-        output, errors = actor.communicate("mint sword\n" * 2 + "give sword bob\n" * (mail_count + 3), timeout=120)
-    assert (actor.returncode, errors, output.count("refused")) == (0, "", 1)
-    rows = db.snapshot().get_range(*tillerkv.get_prefix_range(b"arcade/"))
-    assert [value for _, value in rows] == [b"sword"] * (mail_count + 2)
+    engine = start_engine()
+    assert engine.call("alice", "mint sword") == "ok"
+    db.run(lambda tx: [tx.append_row(b"arcade/alice/mail/", b"sword") for _ in range(mail_count)])
+    wait_until(lambda: not read_rows(db, b"arcade/alice/mail/"), "the delivery")
+    replies = [engine.call("alice", "give sword bob") for _ in range(mail_count + 2)]
+    assert replies.count("ok") == mail_count + 1
+    assert [value for _, value in read_rows(db, b"arcade/bob/")] == [b"sword"] * (mail_count + 1)
 
 
-def test_arcade_actor_refuses_a_recipient_whose_client_id_would_be_too_long(db, shared_cluster):
-    actor = start_example(
-        "arcade/actor_server.py", shared_cluster.addresses, "alice", stdin=subprocess.PIPE, encoding="utf-8"
+def test_arcade_actor_refuses_a_recipient_whose_client_id_would_be_too_long(start_engine):
+    engine = start_engine()
+    assert engine.call("alice", "mint sword") == "ok"
+    assert engine.call("alice", "give sword " + 100 * "\u5263").startswith("refused")
+    assert engine.call("alice", "list") == 'ok {"sword": 1}'
+
+
+def test_idle_arcade_engine_stops_when_its_lease_ends(db, start_engine):
+    engine = start_engine()
+    db.open_lease(b"arcade/north")
+    assert engine.process.communicate(timeout=120) == (
+        "stopped: the lease has ended, and other engines take over the actors\n",
+        "",
     )
-    output, errors = actor.communicate("mint sword\ngive sword " + 100 * "\u5263" + "\n", timeout=120)
-    assert (actor.returncode, errors, output.count("refused")) == (0, "", 1)
-    assert db.snapshot().get_range(b"", b"\xff") == [(b"arcade/inventory/alice/sword", b"")]
-
-
-def test_idle_arcade_actor_stops_when_it_is_fenced(db, shared_cluster):
-    with start_example("arcade/actor_server.py", shared_cluster.addresses, "alice", stdin=subprocess.PIPE) as actor:
-        assert "started" in actor.stdout.readline()
-        db.open_session(b"arcade/alice")
-        assert "stopped" in actor.stdout.readline()
-        assert actor.wait(timeout=120) == 0
+    assert engine.process.returncode == 0
