@@ -37,6 +37,13 @@ foreach(safeguard cache_resume_check cache_revocation cache_writes_during_load c
   add_test(NAME safeguard_${safeguard}_with_actors
            COMMAND simulator --actors --count 2000 --jobs 2 --disable-safeguard ${safeguard})
 endforeach()
+math(EXPR lease_seed_count "${seed_count} / 3")
+add_test(NAME simulation_owner_lease_seeds COMMAND simulator --owner-leases --count ${lease_seed_count})
+foreach(safeguard claim_version exclusive_claim fence_by_lease lease_opening_version lease_path_search
+                  release_undelivered_claim roll_back_owner_leases)
+  add_test(NAME safeguard_${safeguard}
+           COMMAND simulator --owner-leases --count 2000 --jobs 2 --disable-safeguard ${safeguard})
+endforeach()
 add_test(NAME safeguard_roll_back_outcomes
          COMMAND simulator --wrong-suspicions --count 2000 --jobs 2 --disable-safeguard roll_back_outcomes)
 
@@ -62,6 +69,8 @@ add_scripted_safeguard_test(await_epoch_start SuccessorReleasesNoOutcomeOfAdopte
 add_scripted_safeguard_test(figure_8 QuorumOfCopiesDoesNotCommitRecordOfEarlierEpoch)
 add_scripted_safeguard_test(hold_session_successors HeldCommitHoldsLaterCommitsOfItsSession)
 add_scripted_safeguard_test(known_commit_point OldDisksOfEarlierMembershipElectNoLeader)
+add_scripted_safeguard_test(lease_contact_clock LeaderThatHearsFewNodesEndsNoLease)
+add_scripted_safeguard_test(live_release UnnotifiedEngineCommitsNothingAndReleasesNothingAfterEndOfItsLease)
 add_scripted_safeguard_test(obsolete_log FormerMembersWithObsoleteLogsElectNoLeader)
 add_scripted_safeguard_test(read_only_confirmation ResumedLeaderNeitherCommitsNorConfirmsThroughUnfencedReplica)
 add_scripted_safeguard_test(session_order OvertakenCommitNeverTakesEffect)

@@ -45,7 +45,8 @@ class OwnershipChecker {
                       " had ended at time_ns=", lease.first_end_time,
                       ", but was live after time_ns=", lease.last_live_time, " for ", lease.last_live_label);
       }
-      if (!expects_healthy_leases) continue;
+      // Nobody renews a lease whose opening has failed.
+      if (!expects_healthy_leases || lease.last_live_label.empty()) continue;
       count_check(report_, Promise::availability);
       if (lease.first_end_time < lease.first_cause_time - history_.clock_uncertainty) {
         add_violation(report_, Promise::availability, "lease ", lease_id,

@@ -34,7 +34,7 @@ class EngineGroup {
     const Stream<LeaseRecord> changes = draw_database().watch_leases();
     Future<void> watch = record_changes(changes);
     co_await open_lease();
-    for (std::uint64_t count = recorder_.draw_below(kMaxStepCount); count > 0 && !recorder_.is_expired(); --count) {
+    for (std::uint64_t count = recorder_.draw_below(kMaxStepCount); count > 0 && !recorder_.is_finishing(); --count) {
       steps_.push_back(start_step());
       if (recorder_.draw_one_in(2)) co_await recorder_.sleep_up_to(options_.max_short_timeout);
       if (recorder_.draw_one_in(16)) co_await recorder_.sleep_up_to(options_.max_open_duration);
@@ -49,7 +49,10 @@ class EngineGroup {
     if (!audit && !recorder_.is_expired()) recorder_.report_violation(audit.error());
     changes.close();
     co_await watch;
-    for (Engine& engine : engines_) co_await end_lease(engine);
+    for (const Engine& engine : engines_) {
+      record_fact(Fact::may_end, engine.lease.get_id(), "close");
+      std::ignore = co_await engine.lease.close(options_.timeout);
+    }
     co_return {};
   }
 

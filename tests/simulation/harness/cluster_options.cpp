@@ -111,6 +111,11 @@ ClusterOptions get_default_options() {
   return options;
 }
 
+void add_owner_leases(checker::WorkloadOptions& workload) {
+  workload.engine_percent = 40;
+  workload.actions_per_second = 15;
+}
+
 ClusterOptions draw_cluster_options(SimulatedRandom& random, const SeedFocus& focus) {
   ClusterOptions options = get_default_options();
   options.log_member_count = random.draw_bool(0.8) ? 3 : 5;
@@ -120,6 +125,7 @@ ClusterOptions draw_cluster_options(SimulatedRandom& random, const SeedFocus& fo
   vary_table_options(random, options.table);
   vary_node_options(random, options.node);
   vary_workload_options(random, focus, options.workload);
+  if (focus.has_owner_leases) add_owner_leases(options.workload);
   vary_value(random, options.table.log.lease_duration, 60ms, 300ms);
   options.node.store.lease_duration = options.table.log.lease_duration;
   // A bound near the round trip causes many wrong suspicions.

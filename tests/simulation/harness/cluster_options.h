@@ -43,10 +43,12 @@ struct SeedFocus {
   bool has_actors = false;  // Most actions run actors, and shards split and move more often.
   bool has_wrong_suspicions = false;
   bool has_zone_faults = false;
+  bool has_owner_leases = false;  // Only this focus adds them.
 };
 
 // The production defaults, with small segments and a light workload.
 ClusterOptions get_default_options();
+void add_owner_leases(checker::WorkloadOptions& workload);
 // Mostly tiny limits, so that a run of a few seconds trims, evicts, copies, splits and moves.
 ClusterOptions draw_cluster_options(SimulatedRandom& random, const SeedFocus& focus = {});
 

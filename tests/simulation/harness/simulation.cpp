@@ -150,7 +150,7 @@ Result<void> run_random_faults(Simulation& simulation) {
   injector.start_faults();
   scheduler.run_for(simulation.get_cluster().get_options().fault_duration);
   injector.remove_faults();
-  return simulation.finish_run();
+  return simulation.finish_run({.expects_healthy_leases = true});
 }
 
 Result<void> run_availability_check(Simulation& simulation, bool has_zone_faults) {
@@ -166,7 +166,9 @@ SeedResult run_seed(std::uint64_t seed, const SeedFocus& focus) {
                                                              !focus.has_actors && !focus.has_wrong_suspicions);
   const auto draw_options = focus.has_zone_faults ? draw_zone_options : draw_availability_options;
   SimulatedRandom option_random(seed);
-  Simulation simulation(seed, checks_availability ? std::optional(draw_options(option_random)) : std::nullopt, focus);
+  auto options = checks_availability ? std::optional(draw_options(option_random)) : std::nullopt;
+  if (options && focus.has_owner_leases) add_owner_leases(options->workload);
+  Simulation simulation(seed, std::move(options), focus);
   const SimulatedScheduler& scheduler = simulation.get_scheduler();
   if (Result<void> started = simulation.start_cluster(); !started) return {started};
   simulation.start_workload();

@@ -76,6 +76,7 @@ TEST_F(OwnershipCheckerTest, DetectsFenceUnderLiveLease) {
 }
 
 TEST_F(OwnershipCheckerTest, DetectsEndOfHealthyLease) {
+  add_fact(Fact::is_live);
   add_fact(Fact::has_ended);
   add_fact(Fact::may_end);
   EXPECT_THAT(check_stored_history({.expects_healthy_leases = true}), HasSubstr("although its holder was renewing it"));
