@@ -74,6 +74,14 @@ void add_session_options(CLI::App& command, BenchOptions& options) {
   command.add_option("--pipeline-depth", options.pipeline_depth, "Pending commits of each cached session")
       ->check(CLI::Range(std::size_t{1}, kMaxPipelineDepth))
       ->needs(cached);
+  auto* leases = command
+                     .add_flag("--owner-leases", options.uses_owner_leases,
+                               "Run each part as an engine with one thread, which takes over actors of failed ones")
+                     ->needs(cached)
+                     ->excludes("--threads", "--concurrency", "--single-actor", "--snapshot-rate");
+  command.add_option("--lease-ttl", options.lease_ttl_seconds, "Seconds after which a silent engine loses its actors")
+      ->check(CLI::Range(0.1, 600.0))
+      ->needs(leases);
 }
 
 void add_report_options(CLI::App& command, BenchOptions& options) {
@@ -89,6 +97,7 @@ void add_report_options(CLI::App& command, BenchOptions& options) {
 
 Result<cli::ExitCode> execute_command(BenchOptions options, bool is_json) {
   if (options.caches_sessions) options.uses_sessions = true;
+  if (options.uses_owner_leases) options.thread_count = 1;
   if (options.has_single_actor) options.thread_count = options.concurrency = 1;
   const Result<cli::Json> report = bench::run_benchmark(options);
   RETURN_IF_ERROR(report);

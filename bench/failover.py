@@ -19,12 +19,14 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from bench.engines import Engines, start_engines
 from bench.local_cluster import DEFAULT_BINARY, Json, LocalCluster, Server, read_report, start_cluster
 
 FAULT_SECONDS = 1.5
 WARM_UP_SECONDS = 4.0
 BUSY_LOOP = ("sh", "-c", "while :; do :; done")
 SUMMARIZED_FIELDS = ("stall_ms", "recovery_ms", "surviving_recovery_ms", "p99_before_ms")
+TAKEOVER_FIELDS = ("lease_end_ms", "actor_takeover_ms", "taken_over_actor_count")
 
 
 def drop_packets(server: Server, *port_fields: str, handle_start: Callable[[], None] = lambda: None) -> None:
@@ -45,7 +47,8 @@ def drop_packets(server: Server, *port_fields: str, handle_start: Callable[[], N
 class FaultInjector:
     """Causes one fault in a healthy cluster. Each method returns after the fault has been removed."""
 
-    def __init__(self, cluster: LocalCluster, times_path: Path) -> None:
+    def __init__(self, cluster: LocalCluster, times_path: Path, engines: Engines | None = None) -> None:
+        self.engines = engines
         self.cluster = cluster
         self.times_path = times_path
         status = cluster.wait_until_healthy(needs_history=False)
@@ -56,6 +59,8 @@ class FaultInjector:
     def record_fault(self, *servers: Server) -> None:
         with self.times_path.open("a") as output:
             print(time.time(), *(server.address for server in servers if server.role == "node"), file=output)
+        if self.engines:
+            self.engines.pause_engines(servers)
 
     def stop_servers(self, number: signal.Signals, *servers: Server, interval: float = 0) -> None:
         self.record_fault(*servers)
@@ -124,21 +129,31 @@ def measure_fault(cluster: LocalCluster, name: str, options: argparse.Namespace,
     times_path.touch()
     duration = WARM_UP_SECONDS + options.count * options.interval
     arguments = ["--duration", duration, "--fault-times", times_path, "--skip-verification", *bench_arguments]
-    with cluster.start_traffic("--actors", options.actors, "--rate", options.rate, *arguments) as (bench, start_time):
+    arguments += ["--actors", options.actors, "--rate", options.rate]
+    with contextlib.ExitStack() as cleanup:
+        engines = None
+        if "--owner-leases" in bench_arguments:
+            engines, start_time = cleanup.enter_context(start_engines(cluster, 5 + options.actors / 1e5, *arguments))
+        else:
+            bench, start_time = cleanup.enter_context(cluster.start_traffic(*arguments))
         for index in range(options.count):
             fault_time = start_time + WARM_UP_SECONDS + index * options.interval
             time.sleep(max(0, fault_time - 0.5 - time.time()))
-            injector = FaultInjector(cluster, times_path)
+            injector = FaultInjector(cluster, times_path, engines)
             time.sleep(max(0.2, fault_time - time.time()) + random.uniform(0, 0.1))
             if time.time() + FAULT_SECONDS < start_time + duration:
                 FAULTS[name](injector)
-        report = read_report(bench)
+            if engines:
+                engines.resume_engines()
+        report = engines.read_report() if engines else read_report(bench)
     faults = report["faults"]
     summary = {"fault": name, "count": len(faults)}
     for field in faults[0]:
-        if field in SUMMARIZED_FIELDS or "snapshot" in field:
+        if field in SUMMARIZED_FIELDS + TAKEOVER_FIELDS or "snapshot" in field:
             summary[field] = summarize_values([fault[field] for fault in faults])
-    return summary | {field: value for field, value in report.items() if re.search("error|session|mode|abort", field)}
+    return summary | {
+        field: value for field, value in report.items() if re.search("error|session|mode|abort|lease", field)
+    }
 
 
 def main() -> None:

@@ -37,6 +37,10 @@ Result<void> validate_options(const BenchOptions& options) {
     return make_error(ErrorCode::invalid_argument, "--long-transactions needs a --duration of at least {}",
                       to_seconds(kLongTransactionDuration));
   }
+  if (options.uses_owner_leases && options.part_count > 1 && !options.start_unix_seconds) {
+    return make_error(ErrorCode::invalid_argument, "--owner-leases needs the same --start-time in all {} parts",
+                      options.part_count);
+  }
   // Appending creates the files without erasing them.
   for (const std::string& path : {options.timeline_path, options.fault_times_path}) {
     if (!path.empty() && !std::ofstream(path, std::ios::app)) {

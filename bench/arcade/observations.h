@@ -6,6 +6,13 @@
 
 namespace tillerkv::bench {
 
+// An engine has claimed its share of an ended lease. The times are offsets from the start of the traffic.
+struct Takeover {
+  Duration begin;  // It has learned of the end.
+  Duration end;    // All the caches are loaded.
+  std::int64_t actor_count;
+};
+
 // What one worker, or a whole run, observed.
 struct Observations {
   void merge(Observations other) {
@@ -17,9 +24,10 @@ struct Observations {
           &Observations::abort_count, &Observations::resend_count, &Observations::error_count,
           &Observations::unknown_outcome_count, &Observations::abandoned_count, &Observations::failed_count,
           &Observations::reconnect_count, &Observations::reopened_session_count, &Observations::snapshot_count,
-          &Observations::snapshot_error_count}) {
+          &Observations::snapshot_error_count, &Observations::lost_lease_count}) {
       this->*counter += other.*counter;
     }
+    takeovers.insert(takeovers.end(), other.takeovers.begin(), other.takeovers.end());
     checksum_change += other.checksum_change;
     end_time = std::max(end_time, other.end_time);
     longest_reopening = std::max(longest_reopening, other.longest_reopening);
@@ -52,6 +60,8 @@ struct Observations {
   std::int64_t reopened_session_count = 0;
   std::int64_t snapshot_count = 0;
   std::int64_t snapshot_error_count = 0;
+  std::int64_t lost_lease_count = 0;
+  std::vector<Takeover> takeovers;
   std::string first_error;
   std::string first_failure;
 };

@@ -31,7 +31,9 @@ struct BenchOptions {
   std::uint32_t max_in_flight = 100'000;
   double drain_timeout_seconds = 30;
   bool uses_sessions = false;
-  bool caches_sessions = false;  // Requires uses_sessions.
+  bool caches_sessions = false;    // Requires uses_sessions.
+  bool uses_owner_leases = false;  // Requires caches_sessions, and a thread_count of 1.
+  double lease_ttl_seconds = 0.5;
   std::size_t pipeline_depth = SessionOptions().pipeline_depth;
   // Only actor 0 acts, and it always has an update_state action waiting. Requires a thread_count, part_count and
   // concurrency of 1.

@@ -32,6 +32,7 @@ Duration get_run_end(const BenchOptions& options, const Observations& observatio
 }
 
 const char* get_mode_name(const BenchOptions& options) {
+  if (options.uses_owner_leases) return "owner-leases";
   if (options.caches_sessions) return "cached-sessions";
   return options.uses_sessions ? "sessions" : "stateless";
 }
@@ -50,6 +51,21 @@ Json build_session_report(const BenchOptions& options, const TrafficResult& traf
       {"client_bytes_per_actor_at_end", std::llround(traffic.added_bytes_at_end / actor_count)},
       {"client_cpu_us_per_actor_second", divide(traffic.client_cpu_time / 1us, actor_seconds, 3)},
   };
+}
+
+Json build_takeover_report(const Observations& observed, Duration fault_time, Duration next_fault_time) {
+  std::optional<Duration> detection;
+  std::optional<Duration> completion;
+  std::int64_t actor_count = 0;
+  for (const Takeover& takeover : observed.takeovers) {
+    if (takeover.begin < fault_time || takeover.begin >= next_fault_time) continue;
+    detection = std::min(detection.value_or(Duration::max()), takeover.begin - fault_time);
+    completion = std::max(completion.value_or(Duration::zero()), takeover.end - fault_time);
+    actor_count += takeover.actor_count;
+  }
+  return {{"lease_end_ms", to_optional_milliseconds(detection)},
+          {"actor_takeover_ms", to_optional_milliseconds(completion)},
+          {"taken_over_actor_count", actor_count}};
 }
 
 }  // namespace
@@ -103,6 +119,7 @@ Json build_report(const BenchOptions& options, const TrafficResult& traffic) {
   if (!options.server_pids.empty())
     report["cpu_us_per_commit"] = divide(traffic.server_cpu_time / 1us, commit_count, 2);
   if (options.uses_sessions) report.update(build_session_report(options, traffic));
+  if (options.uses_owner_leases) report["lost_lease_count"] = observed.lost_lease_count;
   if (options.snapshot_rate > 0) {
     report["snapshot_count"] = observed.snapshot_count;
     report["snapshot_error_count"] = observed.snapshot_error_count;
@@ -148,6 +165,7 @@ Json build_fault_report(const BenchOptions& options, const TrafficResult& traffi
       entry["surviving_snapshot_p99_after_ms"] =
           to_report_milliseconds(snapshots.compute_p99(time, time + 1s, faults[index].failed_nodes));
     }
+    if (options.uses_owner_leases) entry.update(build_takeover_report(observed, time, end));
     report.push_back(std::move(entry));
   }
   return report;

@@ -3,6 +3,7 @@
 
 #include <xxhash.h>
 
+#include <charconv>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -41,6 +42,14 @@ inline std::string make_key(std::string_view prefix, std::uint32_t id, std::stri
   append_hex(key, id);
   key += suffix;
   return key;
+}
+
+inline std::string make_client_id(ActorId actor) { return make_key("actor-", actor); }
+
+inline ActorId parse_client_id(std::string_view client_id) {
+  ActorId actor = 0;
+  std::from_chars(client_id.end() - std::min(client_id.size(), kIdDigitCount), client_id.end(), actor, 16);
+  return actor;
 }
 
 inline std::string make_actor_key(ActorId actor, std::string_view suffix) { return make_key("actor/", actor, suffix); }

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "bench/arcade/cpu_meter.h"
+#include "bench/arcade/engine.h"
 #include "bench/arcade/long_transactions.h"
 #include "bench/arcade/worker.h"
 #include "runtime/posix_host.h"
@@ -27,22 +28,27 @@ class WorkerGroup {
         all_actors_(probabilities_) {
     for (std::uint32_t thread = 0; thread < options.thread_count; ++thread) {
       loops_.push_back(&host_->create_loop("bench"));
-      workers_.emplace_back(*loops_.back(), options, thread * options.part_count + options.part_index, probabilities_,
-                            all_actors_, seed);
+      if (options.uses_owner_leases) {
+        workers_.push_back(std::make_unique<Engine>(*loops_.back(), options, probabilities_, all_actors_, seed));
+      } else {
+        workers_.push_back(std::make_unique<Worker>(*loops_.back(), options,
+                                                    thread * options.part_count + options.part_index, probabilities_,
+                                                    all_actors_, seed));
+      }
     }
     host_->start();
   }
 
   ~WorkerGroup() { host_->stop(); }
 
-  // Calls `start(Worker&)` on each worker's loop.
+  // Calls `start(TrafficSource&)` on each worker's loop.
   template <typename T, typename Function>
   std::vector<Future<T>> start_on_all(Function start) {
     std::vector<Future<T>> futures;
     for (std::size_t index = 0; index < workers_.size(); ++index) {
       const Promise<T> promise;
       futures.push_back(promise.get_future());
-      loops_[index]->post([start, promise, &worker = workers_[index]] {
+      loops_[index]->post([start, promise, &worker = *workers_[index]] {
         start(worker).then([promise](Result<T> result) { promise.set_result(std::move(result)); });
       });
     }
@@ -51,7 +57,7 @@ class WorkerGroup {
 
   std::int64_t get_commit_count() const {
     std::int64_t count = 0;
-    for (const Worker& worker : workers_) count += worker.get_commit_count();
+    for (const auto& worker : workers_) count += worker->get_commit_count();
     return count;
   }
 
@@ -60,7 +66,7 @@ class WorkerGroup {
   std::vector<double> probabilities_;
   ActorDistribution all_actors_;
   std::vector<EventLoop*> loops_;
-  std::deque<Worker> workers_;
+  std::vector<std::unique_ptr<TrafficSource>> workers_;
 };
 
 std::int64_t read_resident_bytes() {
@@ -72,7 +78,7 @@ std::int64_t read_resident_bytes() {
 
 Result<void> prepare_workers(WorkerGroup& workers) {
   Result<void> result;
-  for (Future<void>& future : workers.start_on_all<void>([](Worker& worker) { return worker.prepare(); })) {
+  for (Future<void>& future : workers.start_on_all<void>([](TrafficSource& worker) { return worker.prepare(); })) {
     if (Result<void> prepared = future.wait(); !prepared) result = std::move(prepared);
   }
   return result;
@@ -117,7 +123,8 @@ Result<TrafficResult> run_traffic(const BenchOptions& options, std::uint64_t see
   CpuMeter client_meter = CpuMeter::start({::getpid()}).value();
   fmt::print(stderr, "running: seed {}, start time {:.3f}\n", seed, result.start_unix_seconds);
 
-  auto runs = workers.start_on_all<Observations>([&](Worker& worker) { return worker.run_traffic(*start_time); });
+  auto runs =
+      workers.start_on_all<Observations>([&](TrafficSource& worker) { return worker.run_traffic(*start_time); });
   LongTransactionCounts long_counts;
   std::vector<Future<void>> long_runs;
   for (std::uint32_t index = options.part_index; index < options.long_transaction_count; index += options.part_count) {

@@ -9,8 +9,8 @@
 #include <memory>
 
 #include "bench/arcade/action.h"
-#include "bench/arcade/observations.h"
 #include "bench/arcade/options.h"
+#include "bench/arcade/traffic_source.h"
 #include "runtime/event_loop.h"
 #include "tillerkv/tillerkv.h"
 
@@ -18,17 +18,14 @@ namespace tillerkv::bench {
 
 // Runs the actors with actor % (part count * thread count) == `partition_index` on one loop, with one client for each
 // of their home nodes. Use it only on that loop, or while the loop is not running.
-class Worker {
+class Worker final : public TrafficSource {
  public:
   Worker(EventLoop& loop, const BenchOptions& options, std::uint32_t partition_index,
          const std::vector<double>& actor_probabilities, const ActorDistribution& all_actors, std::uint64_t seed);
 
-  // Connects, and opens the actors' sessions if the options ask for them.
-  Future<void> prepare();
-  // Generates the traffic from `start_time`, and completes when every action has ended.
-  Future<Observations> run_traffic(Instant start_time);
-  // Thread-safe.
-  std::int64_t get_commit_count() const { return commit_count_.load(std::memory_order_relaxed); }
+  Future<void> prepare() override;
+  Future<Observations> run_traffic(Instant start_time) override;
+  std::int64_t get_commit_count() const override { return commit_count_.load(std::memory_order_relaxed); }
 
  private:
   // The client of the actors that have one home node. It moves to another node when that one fails.
