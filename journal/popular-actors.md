@@ -20,6 +20,10 @@ of the actor / of the other writers, before and after.
 | 1,000 inserts and deletes a second in a scanned range | 10 / 3, then 4 / 4 | 1,209 / 11, then 14 / 14 | 1,554 / 20, then 28 / 34 |
 | 40 read-modify-writes a second of a row that the actor also updates | 3 / 4, then 2 / 5 | 19 / 39, then 13 / 23 | 581 / 588, then 31 / 1,239 |
 
+With real processes on an idle 32-core VM, 53215fa and ee19c88 ran alternately three times. An asyncio actor under the first load had a p99 of
+15, 13 and 41 ms before, and 5, 4 and 6 after. The peak of `arcade` with cached sessions was 214,000, 216,000 and 215,000 commits/s before, and
+197,000 (with a disturbed host), 226,000 and 225,000 after. Its p99 was unchanged, but its p99.9 at that saturation rose from about 150 to 200 ms.
+
 **Cost, and what is missed.** The other writers wait for the actor's turns, so their p99 rises to about the actor's. In the last cell
 neither design holds the load: each foreign update needs its own turn, and the backlog now falls on them alone. Turns for a whole
 hot-key queue, or one order of all reservations, are untried.
