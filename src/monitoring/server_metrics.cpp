@@ -3,6 +3,7 @@
 #include <map>
 
 #include "monitoring/metric_writer.h"
+#include "protocol/log_quorum.h"
 #include "protocol/restore_state.h"
 #include "protocol/topology.h"
 
@@ -35,7 +36,8 @@ void add_node_counters(const proto::NodeStatus& status, MetricWriter& writer) {
 
 void add_topology_metrics(const proto::Topology& topology, MetricWriter& writer) {
   writer.add_value("cluster_table_servers", "Table servers in the topology.", topology.servers_size());
-  writer.add_value("cluster_log_quorum_size", "Log replicas that a commit needs.", get_quorum_size(topology));
+  writer.add_value("cluster_log_quorum_size", "Log replicas that a commit needs.",
+                   LogQuorum(topology).get_majority_size());
   writer.add_value("cluster_log_members", "Log replicas in the topology.", topology.log_members_size());
   writer.add_value("cluster_shards", "Shards in the topology.", topology.shards_size());
   writer.add_value("cluster_moving_shards", "Shards that are being copied to a new replica.",

@@ -15,6 +15,13 @@ const proto::Server* find_server(const proto::Topology& topology, std::string_vi
   return server == servers.end() ? nullptr : &*server;
 }
 
+int get_target_log_size(const proto::Topology& topology) {
+  if (topology.target_log_size() != 0) return static_cast<int>(topology.target_log_size());
+  const int count = topology.log_members_size() + topology.log_learners_size() - topology.log_outgoing_size();
+  if (count < kMinLogReplicaCount && topology.is_log_size_fixed()) return count;
+  return count < kMaxLogReplicaCount ? kMinLogReplicaCount : kMaxLogReplicaCount;
+}
+
 bool is_disk_bound(const proto::Server& server, const proto::Hello& peer) {
   if (!is_safeguard_enabled("disk_binding")) return true;
   return !server.is_disk_revoked() && server.disk_id() == get_newest_disk_id(peer);
@@ -118,6 +125,14 @@ Result<void> validate_topology(const proto::Topology& topology) {
   };
   if (!are_servers(topology.log_members())) {
     return make_error(ErrorCode::invalid_argument, "log_members is empty, repeats a name or names an unknown server");
+  }
+  for (const auto* changing_names : {&topology.log_incoming(), &topology.log_outgoing()}) {
+    const auto is_changing = [&](const std::string& name) { return contains_name(*changing_names, name); };
+    if (topology.is_log_joint() ? std::ranges::all_of(topology.log_members(), is_changing)
+                                : !topology.log_incoming().empty()) {
+      return make_error(ErrorCode::invalid_argument, "log_incoming or log_outgoing is invalid with is_log_joint={}",
+                        topology.is_log_joint());
+    }
   }
   if (topology.shards().empty() || !topology.shards(0).begin().empty()) {
     return make_error(ErrorCode::invalid_argument, "shards do not begin at the empty key");

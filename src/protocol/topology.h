@@ -23,6 +23,7 @@ using TopologyPtr = std::shared_ptr<const proto::Topology>;
 inline constexpr int kShardReplicaCount = 3;
 // A log with fewer members grows once the cluster has this many table servers, unless Topology.is_log_size_fixed.
 inline constexpr int kMinLogReplicaCount = 3;
+inline constexpr int kMaxLogReplicaCount = 5;
 // A log member whose LogStatus.lag_ms reaches this value is reported, and does not count as a spare.
 inline constexpr std::uint64_t kMaxLogLagMs = 2000;
 
@@ -36,9 +37,9 @@ inline bool is_shard_assigned(const proto::Shard& shard, std::string_view server
   return contains_name(shard.replicas(), server_name) || contains_name(shard.incoming(), server_name);
 }
 
-// Returns whether `server_name` is a log member or the learner.
+// Returns whether `server_name` is a log member or a learner.
 inline bool is_log_assigned(const proto::Topology& topology, std::string_view server_name) {
-  return contains_name(topology.log_members(), server_name) || topology.log_learner() == server_name;
+  return contains_name(topology.log_members(), server_name) || contains_name(topology.log_learners(), server_name);
 }
 
 // Returns the name of the servers that can fail together with `server`: its zone, or without one "server NAME".
@@ -71,7 +72,13 @@ proto::Server describe_server(const proto::Hello& peer);
 // Returns the epoch and the index of the last record. An election adopts the log with the highest, and its topology.
 std::pair<std::uint64_t, std::uint64_t> get_log_position(const proto::LogStatus& status);
 
-inline int get_quorum_size(const proto::Topology& topology) { return topology.log_members_size() / 2 + 1; }
+// Returns whether a change of the log members is in progress.
+inline bool is_log_changing(const proto::Topology& topology) {
+  return topology.is_log_joint() || !topology.log_learners().empty() || !topology.log_outgoing().empty();
+}
+
+// Returns the number of log members to which the leader changes the log.
+int get_target_log_size(const proto::Topology& topology);
 
 // Returns null if there is no server with `name`.
 const proto::Server* find_server(const proto::Topology& topology, std::string_view name);

@@ -28,8 +28,10 @@ proto::Topology consume_topology(FuzzedDataProvider& input) {
   for (std::size_t index = 0; index < servers.size(); ++index) servers[index].set_name(fmt::format("table{}", index));
   proto::Topology topology = create_initial_topology(servers, input.ConsumeIntegralInRange(1, 3));
   topology.set_index(consume_number(input));
-  if (input.ConsumeBool()) topology.set_log_learner(consume_key(input));
-  if (input.ConsumeBool()) topology.set_log_outgoing(consume_key(input));
+  if (input.ConsumeBool()) topology.add_log_learners(consume_key(input));
+  if (input.ConsumeBool()) topology.add_log_outgoing(consume_key(input));
+  if (input.ConsumeBool()) topology.add_log_incoming(consume_key(input));
+  topology.set_is_log_joint(input.ConsumeBool());
   if (input.ConsumeBool()) topology.mutable_shards(0)->add_incoming(consume_key(input));
   return topology;
 }

@@ -50,3 +50,23 @@ foreach(rule OWNER_VERSION END_VERSION LIVE_CLAIMANT EXCLUSIVE_CLAIM BATCHES_IN_
   add_test(NAME model_ownership_WITHOUT_${rule}
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh ownership fails -DWITHOUT_${rule})
 endforeach()
+
+# The sets of members are bit masks.
+function(add_joint_consensus_test name expected_result old_members new_members)
+  add_test(NAME model_${name}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh joint_consensus ${expected_result} -DSERVER_COUNT=5
+                   -DCANDIDATE_COUNT=2 -DOLD_MEMBERS=${old_members} -DNEW_MEMBERS=${new_members} ${ARGN})
+endfunction()
+
+add_test(NAME model_joint_replacement COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh joint_consensus holds)
+add_joint_consensus_test(joint_growth holds 7 31)
+add_joint_consensus_test(joint_shrinking holds 31 7)
+foreach(rule OLD_MAJORITY NEW_MAJORITY COMMITTED_JOINT)
+  add_joint_consensus_test(WITHOUT_${rule} fails 7 31 -DWITHOUT_${rule})
+endforeach()
+
+add_test(NAME model_power_loss COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh power_loss holds)
+foreach(rule AWAITED_WITNESSES WITNESS_REPORTS BOUND_WITNESSES WITNESS_MAJORITY)
+  add_test(NAME model_WITHOUT_${rule}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh power_loss fails -DWITHOUT_${rule})
+endforeach()

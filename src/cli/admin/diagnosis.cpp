@@ -7,8 +7,10 @@
 
 #include "cli/admin/shard_health.h"
 #include "cli/admin/zone_health.h"
+#include "cli/support/options.h"
 #include "cli/support/text.h"
 #include "protocol/conversions.h"
+#include "protocol/log_quorum.h"
 #include "protocol/restore_state.h"
 #include "protocol/topology.h"
 
@@ -114,30 +116,48 @@ void add_table_problems(const ClusterState& state, const TableState& table, cons
   add_shard_problems(state, table, output);
 }
 
-std::string describe_missing_quorum(const ClusterState& state, int missing_count) {
-  std::vector<std::string> unreachable_names;
-  const TableState* newest_unverified = nullptr;
-  const auto get_rank = [](const proto::LogStatus& log) {
-    return std::tuple(!log.has_lost_state(), log.epochs().empty() ? 0 : log.epochs().rbegin()->epoch(),
-                      log.last_index());
-  };
+// Returns a shell command that trusts just enough members for a quorum, those with the best logs first. Empty if the
+// members that replied are too few.
+std::string format_trust_command(const ClusterState& state) {
+  std::vector<std::string> voter_names;
+  std::vector<std::string> unverified_names;
   for (const std::string& name : state.topology.log_members()) {
     const TableState& table = state.tables.at(name);
-    if (!table.log) {
-      unreachable_names.push_back(name);
-    } else if ((!table.log->is_verified() || (table.log->is_trusted() && !table.is_disk_bound)) &&
-               (!newest_unverified || get_rank(*table.log) > get_rank(*newest_unverified->log))) {
-      newest_unverified = &table;
+    if (!table.log || table.log->has_disk_error()) continue;
+    if (!table.log->is_verified() || (table.log->is_trusted() && !table.is_disk_bound)) {
+      unverified_names.push_back(name);
+    } else if (table.is_disk_bound) {
+      voter_names.push_back(name);
     }
+  }
+  std::ranges::stable_sort(unverified_names, std::greater<>(), [&](const std::string& name) {
+    const proto::LogStatus& log = *state.tables.at(name).log;
+    return std::pair(!log.has_lost_state(), get_log_position(log));
+  });
+  const LogQuorum quorum(state.topology);
+  std::vector<std::string> commands;
+  for (const std::string& name : unverified_names) {
+    if (quorum.is_reached_by(voter_names)) break;
+    voter_names.push_back(name);
+    commands.push_back(fmt::format("tillerkv trust {} --accept-risk{}", quote_shell_word(state.tables.at(name).address),
+                                   format_tls_option()));
+  }
+  return quorum.is_reached_by(voter_names) ? fmt::format("{}", fmt::join(commands, " && ")) : "";
+}
+
+std::string describe_missing_quorum(const ClusterState& state, int missing_count) {
+  std::vector<std::string> unreachable_names;
+  for (const std::string& name : state.topology.log_members()) {
+    if (!state.tables.at(name).log) unreachable_names.push_back(name);
   }
   std::string text =
       fmt::format("the log has no quorum: it needs {} more verified, writable replica(s).", missing_count);
   if (!unreachable_names.empty()) text += fmt::format(" Start {}.", fmt::join(unreachable_names, ", "));
-  if (newest_unverified) {
+  if (const std::string command = format_trust_command(state); !command.empty()) {
     text += fmt::format(
-        " An election that hears from every log replica verifies intact disks. If that cannot happen, run "
-        "`tillerkv trust {}`, which explains its risk.",
-        quote_shell_word(newest_unverified->address));
+        " Intact disks are verified once all log replicas and most other table servers run. If that cannot happen, run "
+        "`{}`. It can lose commits if one of those disks is empty or an old copy.",
+        command);
   }
   return text;
 }
@@ -252,11 +272,10 @@ FailureTolerance get_failure_tolerance(const ClusterState& state) {
   const auto node_count = std::ranges::count_if(state.nodes, [](const auto& entry) {
     return entry.second || entry.second.error().code == ErrorCode::overloaded;
   });
-  const auto log_replica_count =
-      std::ranges::count_if(state.topology.log_members(), std::bind_front(counts_in_quorum, std::cref(state)));
   FailureTolerance tolerance{
       .node_count = static_cast<int>(node_count) - 1,
-      .log_replica_count = static_cast<int>(log_replica_count) - get_quorum_size(state.topology),
+      .log_replica_count =
+          LogQuorum(state.topology).count_spare_members(std::bind_front(counts_in_quorum, std::cref(state))),
       .shard_replica_count = std::ranges::all_of(state.topology.shards(), &proto::Shard::is_lost) ? -1 : INT_MAX};
   for (int index = 0; index < state.topology.shards_size(); ++index) {
     if (state.topology.shards(index).is_lost()) continue;

@@ -27,7 +27,11 @@ Result<std::uint64_t> send_request(const std::string& address, const proto::Admi
   }
   const proto::Server* server = find_server(
       node.topology(), admin.has_maintenance() ? find_first_named_server(node.topology(), server_name) : server_name);
-  const std::uint64_t sequence = server ? server->admin_sequence() + 1 : 1;
+  const bool has_sequence = server || server_name.empty();
+  const std::uint64_t sequence = (server         ? server->admin_sequence()
+                                  : has_sequence ? node.topology().admin_sequence()
+                                                 : 0) +
+                                 1;
   if (unresolved_sequence != 0 && sequence > unresolved_sequence + 1) {
     return make_error(ErrorCode::aborted, "a later request for {} has superseded this one", server_name);
   }
@@ -40,7 +44,7 @@ Result<std::uint64_t> send_request(const std::string& address, const proto::Admi
   const auto reply = run_query(status->peer.cluster_id(),
                                {address, Service::admin, message, proto::Message::kCommitReply}, kAttemptTimeout);
   if (!reply || decode_error(reply->message.commit_reply().error()).code != ErrorCode::conflict) {
-    unresolved_sequence = std::max(unresolved_sequence, server ? sequence : 0);
+    unresolved_sequence = std::max(unresolved_sequence, has_sequence ? sequence : 0);
   }
   RETURN_IF_ERROR(reply);
   const proto::CommitReply& result = reply->message.commit_reply();

@@ -24,8 +24,8 @@ void add_change_options(CLI::App& command, ChangeArguments& arguments);
 using Progress = Result<std::optional<std::string>>;
 using ProgressFunction = std::function<Progress(const ClusterState& state, std::uint64_t request_index)>;
 
-// Submits `request` for the table server or zone `server_name`, then prints its progress until it is complete, and
-// returns whether it is. The cluster continues the change if this process ends.
+// Submits `request` for the table server or zone `server_name`, or for the cluster if that is empty. Then prints its
+// progress until it is complete, and returns whether it is. The cluster continues the change if this process ends.
 Result<bool> change_topology(const ChangeArguments& arguments, const proto::AdminRequest& request,
                              const std::string& server_name, const ProgressFunction& describe_progress);
 

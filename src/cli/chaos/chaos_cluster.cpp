@@ -7,6 +7,7 @@
 #include "cli/admin/diagnosis.h"
 #include "cli/admin/query_set.h"
 #include "cli/admin/zone_health.h"
+#include "protocol/log_quorum.h"
 #include "protocol/topology.h"
 
 namespace tillerkv::cli {
@@ -92,7 +93,8 @@ Result<void> ChaosCluster::wait_for_redundancy() {
     state = collect_state();
     const FailureTolerance tolerance = get_failure_tolerance(state);
     return std::ranges::all_of(state.tables, [](const auto& table) { return table.second.log.has_value(); }) &&
-           tolerance.log_replica_count == state.topology.log_members_size() - get_quorum_size(state.topology) &&
+           tolerance.log_replica_count ==
+               state.topology.log_members_size() - LogQuorum(state.topology).get_majority_size() &&
            tolerance.shard_replica_count >= kShardReplicaCount - 1 &&
            (get_server(0).zone.empty() || tolerates_zone_loss(state, assess_zones(state)));
   });

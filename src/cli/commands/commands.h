@@ -18,6 +18,7 @@ void add_shards_command(CLI::App& app);
 void add_maintenance_command(CLI::App& app);
 void add_drain_command(CLI::App& app);
 void add_replace_log_command(CLI::App& app);
+void add_resize_log_command(CLI::App& app);
 void add_get_command(CLI::App& app);
 void add_set_command(CLI::App& app);
 void add_clear_command(CLI::App& app);

@@ -16,8 +16,8 @@ Progress describe_progress(const ReplaceLogArguments& arguments, const ClusterSt
   const auto& members = state.topology.log_members();
   const bool is_member = contains_name(members, arguments.new_name);
   if (is_member && !contains_name(members, arguments.old_name)) return std::nullopt;
-  const bool is_running = state.topology.log_outgoing() == arguments.old_name &&
-                          (is_member || state.topology.log_learner() == arguments.new_name);
+  const bool is_running = contains_name(state.topology.log_outgoing(), arguments.old_name) &&
+                          (is_member || contains_name(state.topology.log_learners(), arguments.new_name));
   if (!is_running && state.topology.index() > request_index) {
     return make_error(ErrorCode::conflict,
                       "the replacement of {} was canceled: {} is dead or draining, or another request has replaced it",

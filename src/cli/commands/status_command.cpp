@@ -60,17 +60,18 @@ Json describe_table(const std::string& name, const TableState& table, const prot
   const bool is_log_member = contains_name(topology.log_members(), name);
   const auto& shards = topology.shards();
   const bool is_refused = !table.log && is_refusal(table.log.error());
-  Json json{{"name", name},
-            {"address", table.address},
-            {"zone", describe_zone_name(server ? server->zone() : "")},
-            {"maintenance_seconds", server ? compute_maintenance_seconds(*server) : 0},
-            {"is_reachable", table.log || is_refused},
-            {"state", is_refused ? "unknown" : get_table_state_name(name, problems, server && server->is_draining())},
-            {"log_role", is_log_member ? "member" : (topology.log_learner() == name ? "learner" : "none")},
-            {"shard_count",
-             std::ranges::count_if(shards, [&](auto& shard) { return contains_name(shard.replicas(), name); })},
-            {"incoming_shard_count",
-             std::ranges::count_if(shards, [&](auto& shard) { return contains_name(shard.incoming(), name); })}};
+  Json json{
+      {"name", name},
+      {"address", table.address},
+      {"zone", describe_zone_name(server ? server->zone() : "")},
+      {"maintenance_seconds", server ? compute_maintenance_seconds(*server) : 0},
+      {"is_reachable", table.log || is_refused},
+      {"state", is_refused ? "unknown" : get_table_state_name(name, problems, server && server->is_draining())},
+      {"log_role", is_log_member ? "member" : (contains_name(topology.log_learners(), name) ? "learner" : "none")},
+      {"shard_count",
+       std::ranges::count_if(shards, [&](auto& shard) { return contains_name(shard.replicas(), name); })},
+      {"incoming_shard_count",
+       std::ranges::count_if(shards, [&](auto& shard) { return contains_name(shard.incoming(), name); })}};
   if (table.log) {
     json.update({{"is_verified", table.log->is_verified()},
                  {"has_lost_state", table.log->has_lost_state()},

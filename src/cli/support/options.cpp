@@ -57,10 +57,7 @@ std::string format_connection_options(const CLI::App& command) {
   if (const CLI::Option* option = command.get_option_no_throw("--addresses")) {
     text += " --addresses " + quote_shell_word(option->empty() ? option->get_default_str() : option->results().back());
   }
-  if (const char* directory = std::getenv(kTlsDirectoryVariable); directory && *directory != '\0') {
-    text += " --tls-dir " + quote_shell_word(directory);
-  }
-  return text;
+  return text + format_tls_option();
 }
 
 }  // namespace
@@ -163,6 +160,11 @@ CLI::Option* add_address_option(CLI::App& command, const std::string& name, std:
     return text;
   };
   return add_parsed_option(command, name, address, parse, description)->type_name("HOST:PORT")->default_str(address);
+}
+
+std::string format_tls_option() {
+  const char* directory = std::getenv(kTlsDirectoryVariable);
+  return directory && *directory != '\0' ? " --tls-dir " + quote_shell_word(directory) : "";
 }
 
 void add_tls_options(CLI::App& app) {

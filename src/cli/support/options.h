@@ -38,6 +38,9 @@ CLI::Option* add_log_replicas_option(CLI::App& command, int& log_replica_count);
 CLI::Option* add_address_option(CLI::App& command, const std::string& name, std::string& address,
                                 const std::string& description);
 
+// Returns " --tls-dir DIRECTORY" for a suggested command, or an empty string if this process has no credentials.
+std::string format_tls_option();
+
 // Adds --tls-dir to every subcommand below `app` that connects to a cluster and does not have --tls. The option sets
 // the environment variable from which every host and client of the process takes its default.
 void add_tls_options(CLI::App& app);

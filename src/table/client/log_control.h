@@ -17,7 +17,8 @@ class LogControl {
   virtual const TopologyPtr& get_topology() const = 0;
   // True if `epoch_start` and that topology are committed.
   virtual bool can_change_topology() const = 0;
-  // Appends `topology` and sets its index. Requires can_change_topology(), and a change of at most one log member.
+  // Appends `topology` and sets its index. Requires can_change_topology(), and a joint topology between two sets of log
+  // members.
   virtual void append_topology(proto::Topology topology) = 0;
   // True if log member or learner `name` is connected, verified and close to the end of the log.
   virtual bool is_replica_current(std::string_view name) const = 0;

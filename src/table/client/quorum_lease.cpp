@@ -1,6 +1,7 @@
 #include "table/client/quorum_lease.h"
 
 #include "common/logging.h"
+#include "protocol/log_quorum.h"
 
 namespace tillerkv {
 namespace {
@@ -10,19 +11,20 @@ LeaseView compute_lease_view(const ReplicaDiscovery& discovery, StoreAccess& acc
   LeaseView view;
   const TopologyPtr& topology = discovery.get_topology();
   if (!topology || discovery.get_identity().context->has_fork()) return view;
-  int reachable_count = 0;
-  int vacant_count = 0;
-  int writable_count = 0;
+  std::vector<std::string_view> reachable_names;
+  std::vector<std::string_view> vacant_names;
+  std::vector<std::string_view> writable_names;
   std::tuple<std::uint64_t, bool, std::uint64_t> newest_standbys_rank;
   for (const auto& [address, replica] : discovery.get_replicas()) {
     const proto::LogNotice& notice = replica.notice;
     if (!replica.has_notice || !discovery.is_log_member(replica)) continue;
-    ++reachable_count;
+    reachable_names.push_back(replica.name);
     const auto& members = topology->log_members();
     access.endpoint_mask |= 1U << (std::ranges::find(members, replica.name) - members.begin());
-    vacant_count += notice.is_vacant();
+    if (notice.is_vacant()) vacant_names.push_back(replica.name);
     const proto::Server* server = find_server(*topology, replica.name);
-    writable_count += notice.can_vote() && server && is_disk_bound(*server, replica.link->get_peer());
+    if (notice.can_vote() && server && is_disk_bound(*server, replica.link->get_peer()))
+      writable_names.push_back(replica.name);
     if (!notice.is_vacant() && !contains_name(view.holder_addresses, notice.holder_address())) {
       view.holder_addresses.push_back(notice.holder_address());
     }
@@ -33,11 +35,20 @@ LeaseView compute_lease_view(const ReplicaDiscovery& discovery, StoreAccess& acc
       view.standbys.assign(notice.standbys().begin(), notice.standbys().end());
     }
   }
-  view.is_reachable = reachable_count >= get_quorum_size(*topology);
-  access.can_write = writable_count >= get_quorum_size(*topology);
-  access.may_other_node_write =
-      writable_count + topology->log_members_size() - reachable_count >= get_quorum_size(*topology);
-  view.is_vacant = vacant_count >= get_quorum_size(*topology);
+  const LogQuorum quorum(*topology);
+  // A member of a newer topology than the committed one stands in for any other. The election counts exactly.
+  const auto may_be_quorum = [&](const std::vector<std::string_view>& names) {
+    const auto is_new = [&](std::string_view name) { return !contains_name(topology->log_members(), name); };
+    const int spare_count =
+        quorum.count_spare_members([&](const std::string& name) { return contains_name(names, name); });
+    return spare_count + std::ranges::count_if(names, is_new) >= 0;
+  };
+  view.is_reachable = may_be_quorum(reachable_names);
+  view.is_vacant = may_be_quorum(vacant_names);
+  access.can_write = may_be_quorum(writable_names);
+  access.may_other_node_write = access.can_write || quorum.is_reached([&](const std::string& name) {
+    return contains_name(writable_names, name) || !contains_name(reachable_names, name);
+  });
   return view;
 }
 
@@ -187,7 +198,7 @@ Result<void> QuorumLease::handle_message(const std::string& name, proto::Message
       if (const ElectionResult* result = election_->find_granted_result()) reader_.adopt_tail(*result);
       return {};
     case proto::Message::kPing:
-      if (probe_) probe_->handle_reply(message.ping());
+      if (probe_) probe_->handle_reply(name, message.ping());
       return {};
     default:
       return reject_message(message);

@@ -5,6 +5,7 @@
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "protocol/fork_detection.h"
+#include "protocol/log_quorum.h"
 
 namespace tillerkv {
 namespace {
@@ -61,15 +62,14 @@ bool ReplicaDiscovery::is_refused_by_log_quorum() const {
     return !find_replica(name) && entry != replicas_.end() &&
            entry->second.link->get_last_error_code() == ErrorCode::wrong_cluster;
   };
-  return std::ranges::count_if(topology_->log_members(), is_refusing) >= get_quorum_size(*topology_);
+  return LogQuorum(*topology_).is_reached(is_refusing);
 }
 
 void ReplicaDiscovery::update_seed_links() {
-  const auto renewed_count = std::ranges::count_if(topology_->log_members(), [this](const std::string& name) {
+  const bool is_lease_held = LogQuorum(*topology_).is_reached([this](const std::string& name) {
     const Replica* replica = find_replica(name);
     return replica && replica->has_notice && replica->notice.is_member() && !replica->notice.is_vacant();
   });
-  const bool is_lease_held = renewed_count >= get_quorum_size(*topology_);
   const bool was_lease_held = std::exchange(was_lease_held_, is_lease_held);
   if (is_lease_held) {
     std::erase_if(replicas_, [this](const auto& entry) {

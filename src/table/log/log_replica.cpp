@@ -76,6 +76,7 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
       save_timer_(loop.create_timer([this] { save_commit_point(); })),
       reply_timer_(loop.create_timer(
           [this] { channels_.send_message(lease_.get_channel_id(), create_append_reply(state_.promised_epoch())); })) {
+  identity_.context->set_witnessed_log_generation(state_.witness_record().log_generation());
   tick_timer_->start(kTickInterval);
 }
 
@@ -557,11 +558,24 @@ void LogReplica::mark_verified() {
 void LogReplica::report_committed_state(TopologyPtr topology, const CommitPoint& point) {
   loop_.post([this, topology = std::move(topology), point] {
     if (point.index >= announced_point_.index) announced_point_ = point;
+    if (topology) witness_log_generation(topology->log_generation(), point.epoch);
     // The first notice may come from a former member, whose topology is old.
     if (std::exchange(announced_topology_, topology) != topology && !obsolete_check_timer_->is_pending()) {
       obsolete_check_timer_->start(kObsoleteCheckDelay);
     }
   });
+}
+
+// The generation falls only in a later epoch, after `trust` has discarded a change. Old disks announce no such epoch.
+void LogReplica::witness_log_generation(std::uint64_t generation, std::uint64_t epoch) {
+  proto::WitnessRecord& record = *state_.mutable_witness_record();
+  if (generation == record.log_generation() ||
+      std::pair(epoch, generation) < std::pair(record.epoch(), record.log_generation()))
+    return;
+  record.set_log_generation(generation);
+  record.set_epoch(epoch);
+  save_state();
+  disk_.wait_until_durable([this, generation] { identity_.context->set_witnessed_log_generation(generation); });
 }
 
 // A former member never catches up, so an old disk of one would count as intact forever, in an election of the
@@ -593,6 +607,7 @@ void LogReplica::describe_replica(proto::LogStatus& status) const {
   status.set_unix_time_ms(loop_.get_unix_time_ms());
   status.set_promised_epoch(state_.promised_epoch());
   *status.mutable_holder() = state_.holder();
+  *status.mutable_witness_record() = state_.witness_record();
   status.set_is_verified(is_verified_);
   status.set_is_trusted(is_trusted());
   status.set_trusted_topology_index(state_.trusted_topology_index());

@@ -68,6 +68,7 @@ class LogReplica {
   void verify_if_caught_up();
   void mark_verified();
   void detect_obsolete_log();
+  void witness_log_generation(std::uint64_t generation, std::uint64_t epoch);
   // Until `init` or the ReplicaDiscovery has chosen a cluster, any candidate or leader may belong to another one.
   bool has_joined() const { return identity_.context->get_instance_id() != 0; }
   void handle_history_report(const proto::HistoryReport& report);

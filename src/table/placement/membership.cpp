@@ -1,11 +1,10 @@
 #include "table/placement/membership.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "table/placement/log_placement.h"
 #include "table/placement/lost_shards.h"
 #include "table/placement/maintenance.h"
 #include "table/placement/name_list.h"
@@ -23,70 +22,6 @@ bool has_role(const proto::Topology& topology, const std::string& name) {
          });
 }
 
-// Returns the eligible server other than a log member that has the fewest shards, or an empty name.
-// Servers whose log has failed earlier come last, in a varying order, since any of them may have been repaired.
-std::string choose_log_learner(const ClusterView& view) {
-  std::string best_name;
-  std::pair<bool, std::uint64_t> best_rank;
-  for (const proto::Server& server : view.topology->servers()) {
-    if (!view.is_eligible(server.name()) || contains_name(view.topology->log_members(), server.name())) continue;
-    const auto& status = view.get_server(server.name()).status;
-    std::pair<bool, std::uint64_t> rank(false, status ? status->shards_size() : 0);
-    if (server.log_outage_ms() != 0) {
-      rank = {true, XXH3_64bits_withSeed(server.name().data(), server.name().size(), view.topology->index())};
-    }
-    if (best_name.empty() || rank < best_rank) {
-      best_name = server.name();
-      best_rank = rank;
-    }
-  }
-  return best_name;
-}
-
-bool is_log_leaving(const ClusterView& view, const std::string& name) {
-  const ServerView& server = view.get_server(name);
-  return view.is_draining(name) || server.is_log_dead || (view.is_dead(name) && !server.is_log_current);
-}
-
-// Sets the members of `next` if that is safe.
-bool change_log_members(const ClusterView& view, NameList members, proto::Topology& next) {
-  const auto current_count =
-      std::ranges::count_if(members, [&](const std::string& name) { return view.get_server(name).is_log_current; });
-  if (current_count <= members.size() / 2) return false;
-  next.mutable_log_members()->Swap(&members);
-  return true;
-}
-
-void start_log_replacement(const std::string& outgoing, const std::string& learner, proto::Topology& next) {
-  LOG_INFO("replacing log member {} with {}", outgoing, learner);
-  next.set_log_outgoing(outgoing);
-  next.set_log_learner(learner);
-}
-
-// Starts only if the log can reach kMinLogReplicaCount: two members tolerate no more failures than one.
-void start_log_growth(const ClusterView& view, proto::Topology& next) {
-  const proto::Topology& topology = *view.topology;
-  if (topology.log_members_size() >= kMinLogReplicaCount || topology.is_log_size_fixed()) return;
-  const auto eligible_count = std::ranges::count_if(
-      topology.servers(), [&](const proto::Server& server) { return view.is_eligible(server.name()); });
-  if (eligible_count < kMinLogReplicaCount) return;
-  next.set_log_learner(choose_log_learner(view));
-  LOG_INFO("adding {} to the log, which has {} member(s)", next.log_learner(), topology.log_members_size());
-}
-
-void start_automatic_replacement(const ClusterView& view, proto::Topology& next) {
-  const auto is_dead = [&](const std::string& name) { return view.is_dead(name) || view.get_server(name).is_log_dead; };
-  const std::string* outgoing = nullptr;
-  for (const std::string& name : view.topology->log_members()) {
-    if (is_log_leaving(view, name) && (!outgoing || is_dead(name))) outgoing = &name;
-  }
-  if (!outgoing) return start_log_growth(view, next);
-  if (const std::string learner = choose_log_learner(view); !learner.empty()) {
-    count_probe(is_dead(*outgoing) ? "log_member_replaced_when_dead" : "log_member_replaced_for_drain");
-    start_log_replacement(*outgoing, learner, next);
-  }
-}
-
 // A new lease holder has not yet received the status of the servers, which is no reason to refuse an operation.
 Result<void> check_servers_known(const ClusterView& view) {
   for (const proto::Server& server : view.topology->servers()) {
@@ -101,9 +36,7 @@ Result<void> check_servers_known(const ClusterView& view) {
 Result<void> check_drain_is_safe(const ClusterView& view, const std::string& name) {
   const proto::Topology& topology = *view.topology;
   // The log members are replaced, not removed.
-  const int member_count =
-      topology.log_members_size() - (topology.log_learner().empty() && !topology.log_outgoing().empty());
-  const int required_count = std::max(kShardReplicaCount, member_count);
+  const int required_count = std::max(kShardReplicaCount, get_target_log_size(topology));
   int remaining_count = 0;
   int live_count = 0;
   for (const proto::Server& server : topology.servers()) {
@@ -194,16 +127,12 @@ Result<void> plan_drain_cancellation(const ClusterView& view, const std::string&
   // A server that is down may need its replacements, whether it drains or not.
   if (view.is_down(name)) return {};
   cancel_moves_from(view, name, next);
-  // A learner that has become a member stays one, since the outgoing member must then be removed.
-  if (next.log_outgoing() == name && !next.log_learner().empty()) {
-    next.clear_log_learner();
-    next.clear_log_outgoing();
-  }
+  cancel_log_removal(name, next);
   return {};
 }
 
-Result<void> plan_log_replacement(const ClusterView& view, const std::string& old_name, const std::string& new_name,
-                                  proto::Topology& next) {
+Result<void> plan_requested_replacement(const ClusterView& view, const std::string& old_name,
+                                        const std::string& new_name, proto::Topology& next) {
   if (old_name == new_name) {
     return make_error(ErrorCode::invalid_argument, "old_name and new_name are both {}", quote_key(old_name));
   }
@@ -211,27 +140,10 @@ Result<void> plan_log_replacement(const ClusterView& view, const std::string& ol
     return reject_unknown_server(view, old_name);
   }
   if (!find_server(next, new_name)) return reject_unknown_server(view, new_name);
-  const bool is_old_member = contains_name(next.log_members(), old_name);
-  if (contains_name(next.log_members(), new_name)) {
-    if (!is_old_member || (next.log_outgoing() == old_name && next.log_learner().empty())) return {};
-    return make_error(ErrorCode::invalid_argument, "{} is already a log member", quote_key(new_name));
-  }
-  if (!is_old_member) return make_error(ErrorCode::invalid_argument, "{} is not a log member", quote_key(old_name));
-  if (next.log_outgoing() == old_name && next.log_learner() == new_name) return {};
-  // Until the learner is a member, another one can be named for the same outgoing member.
-  if (!next.log_outgoing().empty() && (next.log_outgoing() != old_name || next.log_learner().empty())) {
-    return make_error(ErrorCode::unavailable, "the replacement of log member {} must finish first",
-                      quote_key(next.log_outgoing()));
-  }
-  if (view.is_draining(new_name)) return make_error(ErrorCode::invalid_argument, "{} is draining", quote_key(new_name));
-  if (view.is_down(new_name)) {
-    return make_error(ErrorCode::unavailable, "table server {} is disconnected or failing", quote_key(new_name));
-  }
-  start_log_replacement(old_name, new_name, next);
-  return {};
+  return plan_log_replacement(view, old_name, new_name, next);
 }
 
-// The log writer binds the disks of the log members and the learner.
+// The log writer binds the disks of the log members and learners.
 void plan_disk_binding(const ClusterView& view, const proto::Topology& next, proto::Server& server) {
   const std::uint64_t disk_id = view.get_server(server.name()).unbound_disk_id;
   if (is_log_assigned(*view.topology, server.name()) || is_log_assigned(next, server.name())) return;
@@ -293,31 +205,6 @@ void plan_server_list(const ClusterView& view, proto::Topology& next) {
   }
 }
 
-void plan_log_members(const ClusterView& view, proto::Topology& next) {
-  const std::string& learner = view.topology->log_learner();
-  const std::string& outgoing = view.topology->log_outgoing();
-  if (learner.empty() && outgoing.empty()) return start_automatic_replacement(view, next);
-  NameList members = view.topology->log_members();
-  if (learner.empty()) {
-    remove_name(members, outgoing);
-    if (!change_log_members(view, std::move(members), next)) return;
-    count_probe("log_member_removed");
-    LOG_INFO("{} is no longer a log member", outgoing);
-    next.clear_log_outgoing();
-  } else if (is_log_leaving(view, learner)) {
-    count_probe("log_replacement_canceled");
-    LOG_WARNING("canceling the replacement of log member {}: learner {} is dead or draining", outgoing, learner);
-    next.clear_log_learner();
-    next.clear_log_outgoing();
-  } else if (view.get_server(learner).is_log_current) {
-    *members.Add() = learner;
-    if (!change_log_members(view, std::move(members), next)) return;
-    count_probe("log_member_added");
-    LOG_INFO("{} is now a log member", learner);
-    next.clear_log_learner();
-  }
-}
-
 Result<void> plan_admin_request(const ClusterView& view, const proto::AdminRequest& request, proto::Topology& next) {
   if (request.operation_case() == proto::AdminRequest::kDrainServer) {
     RETURN_IF_ERROR(advance_admin_sequence(request, request.drain_server(), next));
@@ -335,9 +222,17 @@ Result<void> plan_admin_request(const ClusterView& view, const proto::AdminReque
     RETURN_IF_ERROR(advance_admin_sequence(request, find_first_named_server(next, request.maintenance().name()), next));
     return plan_maintenance(view, request.maintenance(), next);
   }
+  if (request.operation_case() == proto::AdminRequest::kResizeLog) {
+    if (request.admin_sequence() != 0 && request.admin_sequence() != next.admin_sequence() + 1) {
+      return make_error(ErrorCode::conflict, "admin_sequence {} does not follow request {}", request.admin_sequence(),
+                        next.admin_sequence());
+    }
+    next.set_admin_sequence(next.admin_sequence() + 1);
+    return plan_log_resize(view, request.resize_log(), next);
+  }
   if (request.has_replace_log()) {
     RETURN_IF_ERROR(advance_admin_sequence(request, request.replace_log().old_name(), next));
-    return plan_log_replacement(view, request.replace_log().old_name(), request.replace_log().new_name(), next);
+    return plan_requested_replacement(view, request.replace_log().old_name(), request.replace_log().new_name(), next);
   }
   return make_error(ErrorCode::invalid_argument, "the admin request has no known operation");
 }

@@ -1,5 +1,6 @@
 #include "table/placement/topology_planner.h"
 
+#include "table/placement/log_placement.h"
 #include "table/placement/maintenance.h"
 #include "table/placement/membership.h"
 #include "table/placement/shard_boundaries.h"

@@ -45,7 +45,7 @@ ShardReader::ShardReader(Host& host, EventLoop& loop, ShardState& state, const I
       server_(host, loop, Service::shard, identity, kIdleTimeout, Role::admin,
               {.handle_message = [this](ChannelId id, Channel& channel,
                                         proto::Message& message) { return handle_message(id, channel, message); }}),
-      status_publisher_(loop, state, server_, identity.name),
+      status_publisher_(loop, state, server_, identity),
       load_selector_(loop),
       view_(state.view.get_value()),
       expiry_timer_(loop.create_timer([this] { expire_reads(); })),

@@ -32,11 +32,12 @@ void limit_status_size(proto::ShardStatus& status) {
 }
 
 StatusPublisher::StatusPublisher(EventLoop& loop, const ShardState& state, const ChannelServer& server,
-                                 std::string server_name)
+                                 const Identity& identity)
     : loop_(loop),
       state_(state),
       server_(server),
-      server_name_(std::move(server_name)),
+      server_name_(identity.name),
+      context_(identity.context),
       timer_(loop.create_timer([this] { send_statuses(); })) {}
 
 void StatusPublisher::add_subscriber(ChannelId id, bool is_single) {
@@ -86,6 +87,7 @@ std::optional<proto::ShardStatus> StatusPublisher::create_status(Subscriber& sub
   // The positions may be past the removal of a range that `view` still has.
   if (state_.revocation_count > view->revocation_count) return std::nullopt;
   status.set_flushed_index(flushed_index);
+  status.set_witnessed_log_generation(context_->get_witnessed_log_generation());
   status.set_is_claiming_repair(was_claiming_repair);
   status.set_gc_watermark(state_.gc_watermark);
   status.set_topology_index(view->layout.topology ? view->layout.topology->index() : 0);

@@ -15,7 +15,7 @@ void limit_status_size(proto::ShardStatus& status);
 // Sends ShardStatus to the subscribers among the channels of one reader loop. Makes no blocking call to the store.
 class StatusPublisher {
  public:
-  StatusPublisher(EventLoop& loop, const ShardState& state, const ChannelServer& server, std::string server_name);
+  StatusPublisher(EventLoop& loop, const ShardState& state, const ChannelServer& server, const Identity& identity);
 
   // The subscription ends with the channel or, if `is_single`, after one status.
   void add_subscriber(ChannelId id, bool is_single);
@@ -41,6 +41,7 @@ class StatusPublisher {
   const ShardState& state_;
   const ChannelServer& server_;
   std::string server_name_;
+  std::shared_ptr<const ClusterContext> context_;
   std::map<ChannelId, Subscriber> subscribers_;
   std::unique_ptr<Timer> timer_;
 };

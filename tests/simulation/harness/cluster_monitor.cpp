@@ -157,7 +157,8 @@ void ClusterMonitor::observe_frame(const SimulatedFrame& frame) {
 
 bool ClusterMonitor::has_log_caught_up(const Machine& table, std::uint64_t index) const {
   const proto::LogStatus& status = get_log_status(table);
-  const bool is_member = contains_name(topology_.log_members(), table.name) || topology_.log_learner() == table.name;
+  const bool is_member =
+      contains_name(topology_.log_members(), table.name) || contains_name(topology_.log_learners(), table.name);
   // A record that is not yet committed may already have bound a copy of the disk.
   const auto is_bound_in_log = [&](const auto& entry) {
     const proto::Topology& topology = entry.second.log_status.topology();

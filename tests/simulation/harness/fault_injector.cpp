@@ -191,7 +191,7 @@ bool FaultInjector::reserve_loss(Machine& table, bool loses_log, bool loses_rows
   const auto count_others = [&](const Losses& losses) {
     return static_cast<int>(losses.size() - losses.count(table.name));
   };
-  if ((loses_log && count_others(log_losses_) >= cluster_.get_options().log_member_count / 2) ||
+  if ((loses_log && count_others(log_losses_) >= max_log_loss_count_) ||
       (loses_rows && count_others(row_losses_) >= 1)) {
     return false;
   }

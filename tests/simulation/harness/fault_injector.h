@@ -60,6 +60,7 @@ class FaultInjector {
 
   Task kill_process(Machine& machine);
   Task cut_power(Machine& machine);
+  Task cut_power_with_absent_servers(Machine& table);
   Task cut_cluster_power(Machine& machine);
   Task terminate_node(Machine& node);
   Task pause_process(Machine& machine);
@@ -94,6 +95,7 @@ class FaultInjector {
   Task add_server(Machine& machine);
   Task drain_server(Machine& table);
   Task drain_server_briefly(Machine& table);
+  Task resize_log(Machine& table);
   Task replace_log_member(Machine& table);
   Task send_admin_request(const proto::AdminRequest& request);
 
@@ -124,6 +126,7 @@ class FaultInjector {
   std::map<std::string, int> damage_counts_;
   std::map<std::string, Machine*> copy_machines_;
   std::set<std::string> pending_trust_names_;  // Tables that a TrustRequest may still reach.
+  int max_log_loss_count_ = cluster_.get_options().log_member_count / 2;
   Losses log_losses_;
   Losses row_losses_;
 };

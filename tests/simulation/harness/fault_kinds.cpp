@@ -1,6 +1,7 @@
 #include <array>
 
 #include "common/logging.h"
+#include "protocol/log_quorum.h"
 #include "protocol/topology.h"
 #include "tests/simulation/harness/fault_injector.h"
 
@@ -72,6 +73,8 @@ const std::vector<FaultInjector::FaultKind>& FaultInjector::list_fault_kinds() {
       {"fault_drain_server", Target::table, &FaultInjector::drain_server},
       {"fault_drain_server_briefly", Target::table, &FaultInjector::drain_server_briefly},
       {"fault_replace_log_member", Target::table, &FaultInjector::replace_log_member, true},
+      {"fault_resize_log", Target::table, &FaultInjector::resize_log, true},
+      {"fault_cut_power_with_absent_servers", Target::table, &FaultInjector::cut_power_with_absent_servers, true},
   };
   return kinds;
 }
@@ -190,7 +193,7 @@ Task FaultInjector::move_quorum(Machine& /*node*/) {
   const Machine& candidate = random_.draw_element(cluster_.get_nodes());
   const auto& members = monitor_.get_topology().log_members();
   std::vector<std::string> quorum(members.begin(), members.end());
-  while (std::ssize(quorum) > get_quorum_size(monitor_.get_topology())) {
+  while (std::ssize(quorum) > LogQuorum(monitor_.get_topology()).get_majority_size()) {
     quorum.erase(quorum.begin() + static_cast<std::ptrdiff_t>(random_.draw_index(quorum.size())));
   }
   const bool resets_connections = random_.draw_bool(0.7);
@@ -430,6 +433,35 @@ Task FaultInjector::replace_log_member(Machine& /*table*/) {
     }
   }
   return send_admin_request(request);
+}
+
+Task FaultInjector::resize_log(Machine& /*table*/) {
+  // The request may take effect at any later time, and three members tolerate only one lost log.
+  if (monitor_.get_topology().servers_size() < kMaxLogReplicaCount || log_losses_.size() > 1) return nullptr;
+  max_log_loss_count_ = 1;
+  proto::AdminRequest request;
+  request.set_resize_log(kMinLogReplicaCount + kMaxLogReplicaCount - get_target_log_size(monitor_.get_topology()));
+  return send_admin_request(request);
+}
+
+// All table servers lose power. A minority of those without a log stays off until the end of the fault.
+Task FaultInjector::cut_power_with_absent_servers(Machine& /*table*/) {
+  const proto::Topology& topology = monitor_.get_topology();
+  const int absent_count = (topology.servers_size() - topology.log_members_size() - 1) / 2;
+  if (absent_count < 2) return nullptr;
+  std::vector<Machine*> absent_tables;
+  for (Machine& table : cluster_.get_tables()) {
+    if (!table.host) continue;
+    cluster_.cut_power(table);
+    if (std::ssize(absent_tables) < absent_count && !is_log_assigned(topology, table.name) && random_.draw_bool(0.7)) {
+      absent_tables.push_back(&table);
+    } else {
+      scheduler_.schedule_task(random_.draw_duration(1ms, 20ms), make_restart_task(table));
+    }
+  }
+  return [this, absent_tables] {
+    for (Machine* table : absent_tables) scheduler_.schedule_task(1s, make_restart_task(*table));
+  };
 }
 
 // The leader refuses a request that is unsafe, so the reply does not matter.

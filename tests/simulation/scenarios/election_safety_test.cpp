@@ -303,9 +303,9 @@ TEST_F(MembershipSafetyTest, LearnerThatLagsAfterPowerLossKeepsItsIntactDisk) {
     return has_records(frame) && frame.target_address == get_table(0).address;
   });
   start_log_replacement(get_table(2), get_table(0));
-  wait_until([&] { return get_monitor().get_topology().log_learner() == get_table(0).name; });
+  wait_until([&] { return contains_name(get_monitor().get_topology().log_learners(), get_table(0).name); });
   run_for(1s);
-  EXPECT_EQ(get_monitor().get_topology().log_learner(), get_table(0).name);
+  EXPECT_THAT(get_monitor().get_topology().log_learners(), testing::ElementsAre(get_table(0).name));
 
   get_cluster().cut_power(get_table(0));
   get_cluster().start_process(get_table(0));

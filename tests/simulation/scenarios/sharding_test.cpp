@@ -53,7 +53,8 @@ class ShardingTest : public Scenario, public testing::WithParamInterface<CrashTa
   bool can_lose_power(const Machine& crash_target) {
     const proto::Topology& topology = get_monitor().get_topology();
     return !destroyed_table_ || !contains_name(topology.log_members(), destroyed_table_->name) ||
-           (!contains_name(topology.log_members(), crash_target.name) && topology.log_learner() != crash_target.name);
+           (!contains_name(topology.log_members(), crash_target.name) &&
+            !contains_name(topology.log_learners(), crash_target.name));
   }
 
   void expect_rebuild_after_destruction(Machine& table) {

@@ -31,6 +31,8 @@ class ZoneTest : public Scenario {
   std::uint64_t measure_copy_after_outage(std::size_t log_retention_bytes) {
     ClusterOptions options = get_options();
     options.table.log.retention_bytes = log_retention_bytes;
+    // Table 0 stays a log member, and would otherwise catch up from the leader's memory.
+    options.node.store.retained_log_bytes = 1;
     start_cluster(options);
     for (Machine* machine : get_cluster().list_zone_machines("zone-0")) get_cluster().cut_power(*machine);
     run_for(20s);

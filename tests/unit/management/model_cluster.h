@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/failure_domains.h"
+#include "protocol/log_quorum.h"
 #include "table/placement/membership.h"
 #include "table/placement/topology_planner.h"
 #include "table/shard/peak_sizes.h"
@@ -117,6 +118,12 @@ class ModelCluster {
     return execute_admin(request);
   }
 
+  Result<void> resize_log(int member_count) {
+    proto::AdminRequest request;
+    request.set_resize_log(member_count);
+    return execute_admin(request);
+  }
+
   // Returns the sum of `key_values` over the replicas of each server in the topology.
   std::map<std::string, std::uint64_t> sum_by_server(const std::vector<std::uint64_t>& key_values) const {
     std::map<std::string, std::uint64_t> sums;
@@ -147,9 +154,7 @@ class ModelCluster {
   bool adopt_topology(proto::Topology next) {
     if (next.SerializeAsString() == topology.SerializeAsString()) return false;
     EXPECT_TRUE(validate_topology(next));
-    const auto common_count = std::ranges::count_if(
-        next.log_members(), [&](const std::string& name) { return contains_name(topology.log_members(), name); });
-    EXPECT_LE(next.log_members_size() + topology.log_members_size() - 2 * common_count, 1);
+    EXPECT_TRUE(LogQuorum(next).shares_configuration_with(LogQuorum(topology)));
     for (const proto::Shard& shard : next.shards()) {
       const proto::Shard& previous = topology.shards(find_shard_index(topology, shard.begin()));
       EXPECT_GE(shard.replicas_size(), previous.replicas_size());
@@ -183,6 +188,7 @@ class ModelCluster {
     auto status = std::make_shared<proto::ShardStatus>();
     status->set_topology_index(topology.index());
     status->set_flushed_index(server.flushed_index);
+    status->set_witnessed_log_generation(topology.log_generation());
     status->set_disk_bytes(kMebibyte);
     status->set_free_disk_bytes(server.free_disk_bytes);
     for (int index = 0; index < topology.shards_size(); ++index) {

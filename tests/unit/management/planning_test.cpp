@@ -351,7 +351,7 @@ TEST(MembershipTest, CanceledDrainEndsItsMovesAndItsLogReplacement) {
   proto::Topology expected = cluster.topology;
   ASSERT_TRUE(cluster.drain_server("t0"));
   cluster.run_until_stable();
-  ASSERT_EQ(cluster.topology.log_learner(), "t3");
+  ASSERT_THAT(cluster.topology.log_learners(), ElementsAre("t3"));
 
   ASSERT_TRUE(cluster.cancel_drain("t0"));
 
@@ -388,7 +388,7 @@ TEST(MembershipTest, SingleLogMemberGrowsToThreeOnceThreeServersWork) {
   cluster.servers["t2"].outage_duration = cluster.servers["t3"].outage_duration = 0s;
   cluster.run_until_stable();
   EXPECT_EQ(cluster.topology.log_members_size(), 3);
-  EXPECT_EQ(cluster.topology.log_learner(), "");
+  EXPECT_THAT(cluster.topology.log_learners(), IsEmpty());
 }
 
 TEST(MembershipTest, FixedLogSizeIsKept) {
@@ -436,7 +436,7 @@ TEST(MembershipTest, CancelsReplacementWhenLearnerDies) {
   cluster.servers["t3"].outage_duration = 60s;
   cluster.run_until_stable();
   EXPECT_THAT(cluster.topology.log_members(), ElementsAre("t0", "t1", "t2"));
-  EXPECT_THAT(cluster.topology.log_learner(), IsEmpty());
+  EXPECT_THAT(cluster.topology.log_learners(), IsEmpty());
 }
 
 TEST(MembershipTest, RefusesInvalidReplacement) {

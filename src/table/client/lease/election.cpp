@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "common/test_hooks.h"
+#include "protocol/log_quorum.h"
 #include "protocol/log_record.h"
 #include "table/client/lease/recovery_check.h"
 
@@ -88,7 +89,7 @@ bool Election::adopt_notices() {
   const TopologyPtr& topology = directory_.get_topology();
   if (!topology) return false;
   Statuses statuses;
-  std::map<std::uint64_t, int> vacancy_counts;  // By epoch.
+  std::map<std::uint64_t, std::vector<std::string_view>> vacant_names;  // By epoch.
   for (const std::string& name : topology->log_members()) {
     const ReplicaDiscovery::Replica* replica = directory_.find_replica(name);
     const proto::Server* server = find_server(*topology, name);
@@ -96,12 +97,13 @@ bool Election::adopt_notices() {
     const proto::LogNotice& notice = replica->notice;
     if (notice.newest_topology_index() > topology->index()) return false;
     const bool can_vote = notice.can_vote() && is_disk_bound(*server, replica->link->get_peer());
-    vacancy_counts[notice.promised_epoch()] += can_vote && notice.is_vacant();
+    auto& names = vacant_names[notice.promised_epoch()];
+    if (can_vote && notice.is_vacant()) names.push_back(name);
     // A member that has not yet suspected the holder is asked too, since it may be the faster voter.
     statuses[name].set_is_granted(can_vote);
     statuses[name].set_promised_epoch(notice.promised_epoch());
   }
-  if (vacancy_counts.empty() || vacancy_counts.rbegin()->second < get_quorum_size(*topology)) return false;
+  if (vacant_names.empty() || !LogQuorum(*topology).is_reached_by(vacant_names.rbegin()->second)) return false;
   pre_votes_ = std::move(statuses);
   return true;
 }
@@ -139,12 +141,13 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
 
   ElectionResult result{.adopted_name = highest->first};
   int granted_count = 0;
-  int verified_count = 0;
-  int intact_count = 0;
+  std::vector<std::string_view> verified_names;
+  std::vector<std::string_view> intact_names;
   std::vector<std::string> trusted_names;
   std::vector<std::string> admissible_names;
   std::vector<std::string> descriptions;
-  int undecided_count = 0;  // Among verified_count.
+  // The trusted voters, and the verified ones that no undecided binding can have replaced.
+  std::vector<std::string_view> reliable_names;
   bool has_unannounced_admission = false;
   for (const std::string& name : topology.log_members()) {
     const auto entry = statuses.find(name);
@@ -165,7 +168,10 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
       continue;
     }
     admissible_names.push_back(name);
-    if (is_admissible && status->is_verified() && status->is_trusted()) trusted_names.push_back(name);
+    if (is_admissible && status->is_verified() && status->is_trusted()) {
+      trusted_names.push_back(name);
+      reliable_names.push_back(name);
+    }
     const auto is_own_admission = [&](const proto::Admission& admission) {
       return !replica || descends_from_disk(admission.disk_id(), replica->link->get_peer(), *status);
     };
@@ -176,11 +182,11 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
     const std::vector<proto::Admission> undecided_admissions =
         list_undecided_admissions(statuses, highest->second, name);
     bool may_be_replaced = !std::ranges::all_of(undecided_admissions, is_own_admission);
-    intact_count += !may_be_replaced && (status->is_verified() || !status->has_lost_state());
+    if (!may_be_replaced && (status->is_verified() || !status->has_lost_state())) intact_names.push_back(name);
     if (status->is_verified() && !status->is_trusted()) {
-      ++verified_count;
+      verified_names.push_back(name);
       may_be_replaced = !undecided_admissions.empty();
-      undecided_count += may_be_replaced;
+      if (!may_be_replaced) reliable_names.push_back(name);
     } else if (phase_ != Request::PRE_VOTE && std::ranges::none_of(admissions_, admits_newest_id)) {
       has_unannounced_admission = true;
     }
@@ -190,24 +196,25 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
   }
   result.voters.insert(*highest);
 
-  const int quorum_size = get_quorum_size(topology);
-  if (verified_count >= quorum_size) return result;
+  const LogQuorum quorum(topology);
+  if (quorum.is_reached_by(verified_names)) return result;
   const bool can_recover = phase_ == Request::PRE_VOTE || is_recovery_expected_;
-  if (can_recover && verified_count - undecided_count + std::ssize(trusted_names) >= quorum_size) {
+  if (can_recover && quorum.is_reached_by(reliable_names)) {
     result.admitted_names = std::move(trusted_names);
     return result;
   }
   // Any committed record is on a quorum, so with a reply from every member, one that holds it is among the intact ones.
   result.admitted_names = std::move(admissible_names);
   if (can_recover && !has_unannounced_admission && granted_count == topology.log_members_size() &&
-      intact_count >= quorum_size) {
+      quorum.is_reached_by(intact_names)) {
     RETURN_IF_ERROR(check_recovery(directory_, options_, highest->second, pre_votes_, loop_.get_time()));
     return result;
   }
-  if (granted_count >= quorum_size && !is_safeguard_enabled("verify_all_replicas")) return result;
+  if (granted_count >= quorum.get_majority_size() && !is_safeguard_enabled("verify_all_replicas")) return result;
   return make_error(ErrorCode::no_leader,
-                    "an election needs {0} verified log replicas, or all {1} with at least {0} intact disks: {2}",
-                    quorum_size, topology.log_members_size(), fmt::join(descriptions, "; "));
+                    "an election needs {0} verified log replicas, or all {1} with at least {0} intact disks{3}: {2}",
+                    quorum.get_majority_size(), topology.log_members_size(), fmt::join(descriptions, "; "),
+                    topology.is_log_joint() ? ", among both the old and the new members" : "");
 }
 
 void Election::handle_status(const std::string& name, proto::LogStatus& status) {

@@ -1,6 +1,7 @@
 #include "table/client/lease/latency_probe.h"
 
 #include "common/test_hooks.h"
+#include "protocol/log_quorum.h"
 
 namespace tillerkv {
 namespace {
@@ -65,9 +66,11 @@ void LatencyProbe::handle_timer() {
   for (const std::string& name : directory_.get_topology()->log_members()) directory_.send_message(name, message);
 }
 
-void LatencyProbe::handle_reply(const proto::Ping& ping) {
+void LatencyProbe::handle_reply(const std::string& name, const proto::Ping& ping) {
   const auto pending = std::ranges::find(pending_, ping.id(), &PendingPing::id);
-  if (pending == pending_.end() || ++pending->reply_count != get_quorum_size(*directory_.get_topology())) return;
+  if (pending == pending_.end() || pending->is_answered) return;
+  pending->replying_names.push_back(name);
+  if (!LogQuorum(*directory_.get_topology()).is_reached_by(pending->replying_names)) return;
   pending->is_answered = true;
   last_round_trip_ = measure_network_time(pending->send_time);
   queued_latencies_ = {last_round_trip_, queued_latencies_[0], queued_latencies_[1]};

@@ -18,7 +18,7 @@ class LatencyProbe {
   // True while new batches must wait, so that one ping can be sent without a queue before it.
   bool is_holding_batches() const { return is_holding_batches_; }
 
-  void handle_reply(const proto::Ping& ping);
+  void handle_reply(const std::string& name, const proto::Ping& ping);
   // The median of the last few seconds, which one long pause does not move. Zero until there are enough samples.
   Duration get_latency() const;
   // The median of the last three pings with all their queueing, or the age of an unanswered one if that is more.
@@ -36,7 +36,7 @@ class LatencyProbe {
     std::uint64_t id;
     Instant send_time;
     bool is_loaded;
-    int reply_count = 0;
+    std::vector<std::string> replying_names;
     bool is_answered = false;  // By a quorum.
   };
 

@@ -38,7 +38,9 @@ LogMembership::LogMembership(EventLoop& loop, ReplicaDiscovery& discovery, const
 void LogMembership::set_topology(TopologyPtr topology) {
   CHECK(can_change_topology());
   CHECK_EQ(topology->index(), log_.get_last().index);
-  if (topology->log_learner() != topology_->log_learner()) learner_change_index_ = topology->index();
+  CHECK(LogQuorum(*topology).shares_configuration_with(LogQuorum(*topology_)));
+  if (!std::ranges::equal(topology->log_learners(), topology_->log_learners()))
+    learner_change_index_ = topology->index();
   topology_ = std::move(topology);
   update_replica_set();
 }
@@ -51,7 +53,7 @@ void LogMembership::reset_replica(const std::string& name) {
 void LogMembership::update_replica_set() {
   discovery_.connect_members(*topology_);
   for (const std::string& name : topology_->log_members()) replicas_.try_emplace(name);
-  if (!topology_->log_learner().empty()) replicas_.try_emplace(topology_->log_learner());
+  for (const std::string& name : topology_->log_learners()) replicas_.try_emplace(name);
   for (auto& [name, progress] : replicas_) progress.is_bound = has_bound_disk(*topology_, name);
   if (!log_.is_established()) return;
   std::erase_if(replicas_, [&](const auto& entry) { return !is_log_assigned(*topology_, entry.first); });
@@ -114,7 +116,7 @@ bool LogMembership::is_replica_current(std::string_view name) const {
   if (entry == replicas_.end()) return false;
   const ReplicaProgress& progress = entry->second;
   // Without the record that names it, a learner could restart as a member and mark its log as obsolete.
-  if (name == topology_->log_learner() && progress.durable_index < learner_change_index_) return false;
+  if (contains_name(topology_->log_learners(), name) && progress.durable_index < learner_change_index_) return false;
   return progress.is_counted() && !progress.disk_error && progress.durable_index >= log_.get_epoch_start().index &&
          progress.durable_index + kMaxCurrentLag >= log_.get_commit_index() &&
          progress.is_responsive(options_, loop_.get_time());

@@ -78,6 +78,8 @@ void LogReplicator::send_commit_index(const std::string& name, ReplicaProgress& 
 }
 
 void LogReplicator::update_relay() {
+  // The planner sends directly to a majority of the members, which need not be a joint quorum.
+  if (membership_.get_topology()->is_log_joint()) return relay_.stop_relay();
   std::vector<RelayPlanner::Member> members;
   for (const std::string& name : membership_.get_topology()->log_members()) {
     const ReplicaDiscovery::Replica* replica = discovery_.find_replica(name);

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "common/test_hooks.h"
+#include "protocol/log_quorum.h"
 #include "protocol/log_record.h"
 
 namespace tillerkv {
@@ -23,6 +24,16 @@ Result<void> check_known_history(const ReplicaDiscovery& directory, const proto:
                       point.epoch);
   }
   for (const auto& [name, status] : pre_votes) {
+    // After `trust` has discarded a change of the members, the log has a later epoch than that change's witnesses.
+    const proto::WitnessRecord& witness = status.witness_record();
+    if (witness.log_generation() > adopted.topology().log_generation() &&
+        witness.epoch() >= get_log_position(adopted).first && is_safeguard_enabled("log_witness")) {
+      count_probe("election_refused_by_witness");
+      return make_error(ErrorCode::no_leader,
+                        "the unverified logs of {} precede a change of the log members that {} has stored; start the "
+                        "current log members",
+                        fmt::join(members, ", "), name);
+    }
     if (contains_name(status.topology().log_members(), name) && !contains_name(members, name) &&
         get_log_position(status) > get_log_position(adopted)) {
       return make_error(ErrorCode::no_leader, "the unverified logs of {} are older than that of log member {}",
@@ -53,6 +64,21 @@ std::vector<std::string> find_absent_servers(const ReplicaDiscovery& directory, 
   return names;
 }
 
+// A server on another disk than the bound one has lost what it had witnessed.
+bool has_witness_majority(const ReplicaDiscovery& directory, const proto::Topology& topology, const Statuses& pre_votes,
+                          std::size_t absent_count) {
+  std::size_t bound_count = 0;
+  std::size_t unbound_count = 0;
+  for (const proto::Server& server : topology.servers()) {
+    const auto status = pre_votes.find(server.name());
+    if (status == pre_votes.end() || contains_name(topology.log_members(), server.name())) continue;
+    const ReplicaDiscovery::Replica* replica = directory.find_replica(server.name());
+    ++(replica && descends_from_bound_disk(server, replica->link->get_peer(), status->second) ? bound_count
+                                                                                              : unbound_count);
+  }
+  return bound_count > absent_count + unbound_count || !is_safeguard_enabled("witness_majority");
+}
+
 }  // namespace
 
 Result<void> check_recovery(ReplicaDiscovery& directory, const StoreOptions& options, const proto::LogStatus& adopted,
@@ -64,11 +90,12 @@ Result<void> check_recovery(ReplicaDiscovery& directory, const StoreOptions& opt
   // A new cluster has no earlier membership.
   if (adopted.last_index() == kGenesisPoint.index || !is_safeguard_enabled("recovery_delay")) return {};
   const std::vector<std::string> absent_servers = find_absent_servers(directory, topology, pre_votes);
-  if (std::ssize(absent_servers) >= std::max(2, get_quorum_size(topology))) {
+  const bool may_hide_quorum = std::ssize(absent_servers) >= std::max(2, LogQuorum(topology).get_majority_size());
+  if (may_hide_quorum && !has_witness_majority(directory, topology, pre_votes, absent_servers.size())) {
     count_probe("recovery_awaits_absent_quorum");
     return make_error(ErrorCode::no_leader,
-                      "the log members {} are unverified, and the unreachable table servers {} are enough to have "
-                      "replaced them; start those servers, or run `tillerkv trust` on the members",
+                      "the log members {} are unverified, and most other table servers must confirm that the log has "
+                      "not moved; start more of {}",
                       fmt::join(topology.log_members(), ", "), fmt::join(absent_servers, ", "));
   }
   const Duration delay = absent_servers.empty() ? options.recovery_delay : options.absent_server_delay;
@@ -80,6 +107,7 @@ Result<void> check_recovery(ReplicaDiscovery& directory, const StoreOptions& opt
                         to_milliseconds(delay));
     }
   }
+  if (may_hide_quorum) count_probe("recovery_with_witness_majority");
   return {};
 }
 

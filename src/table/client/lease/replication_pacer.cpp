@@ -17,10 +17,12 @@ void ReplicationPacer::record_append(std::size_t bytes) {
   learner_pacer_.record_append(bytes);
 }
 
-// A learner is paced only while the member that it replaces still works.
+// A learner is paced only while every member still works.
 LearnerPacer* ReplicationPacer::find_learner_pacer(const std::string& name) {
   const proto::Topology& topology = *membership_.get_topology();
-  const bool is_paced = name == topology.log_learner() && membership_.is_replica_current(topology.log_outgoing());
+  const auto is_current = [this](const std::string& member) { return membership_.is_replica_current(member); };
+  const bool is_paced =
+      contains_name(topology.log_learners(), name) && std::ranges::all_of(topology.log_members(), is_current);
   return is_paced ? &learner_pacer_ : nullptr;
 }
 

@@ -1,0 +1,30 @@
+# Which servers must return after a power loss
+
+## Problem
+
+A recovery election refused to proceed while two table servers were absent, because they might be a quorum of newer log members. With hundreds of
+servers, some always stay off, so every power loss needed `trust`.
+
+The first guess was to delete the check, since rolling back every log disk is outside the failure model. But one old disk is enough. Let the log move from
+`{a, b, c}` to `{c, d, e}` while `a` is down. Later `b` is erased, and `c` is restored from an old copy. If only `a`, `b` and `c` return, all members of the
+first topology vote, two of them look intact, and just one current member has lost state.
+
+## Options
+
+`tests/model/power_loss.pml` tries every subset of eight servers after two such moves.
+
+| Rule | Result |
+| --- | --- |
+| All members, and any other servers | Loses commits |
+| All members and most others, which report nothing about the members | Loses commits. In the product they report their last flush, which can precede the move |
+| The others store each change of the members when they hear of it | Loses commits if the returning majority was cut off during the move |
+| A change also stays joint until half of the others have stored it | Loses commits if an erased server counts in the majority |
+| Only servers on their bound disk count | Holds, in 3.4 million states. Chosen |
+
+The model rolls back at most one disk, of a first member. Rolled-back witnesses in addition could complete a wrong majority.
+
+## Cost
+
+Each table server saves its state once per change of the members. A change stays joint for up to 500 ms more, until the next shard status, and for as
+long as most other servers are down. With fewer than five other servers the new rule permits nothing that the earlier one did not, so no change waits there.
+Three members without their only two other servers still wait: that input equals the example above.
