@@ -29,10 +29,11 @@ SUMMARIZED_FIELDS = ("stall_ms", "recovery_ms", "surviving_recovery_ms", "p99_be
 TAKEOVER_FIELDS = ("lease_end_ms", "actor_takeover_ms", "taken_over_actor_count")
 
 
-def drop_packets(server: Server, *port_fields: str, handle_start: Callable[[], None] = lambda: None) -> None:
-    """For FAULT_SECONDS, drops the packets whose `port_fields` (sport, dport) name a local port of `server`."""
+def drop_packets(servers: list[Server], *port_fields: str, handle_start: Callable[[], None] = lambda: None) -> None:
+    """For FAULT_SECONDS, drops the packets whose `port_fields` (sport, dport) name a local port of `servers`."""
     sockets = subprocess.check_output(["ss", "-Htanp"], text=True).splitlines()
-    ports = ",".join({line.split()[3].split(":")[-1] for line in sockets if f"pid={server.pid}," in line})
+    sockets = [line for line in sockets if any(f"pid={server.pid}," in line for server in servers)]
+    ports = ",".join({line.split()[3].split(":")[-1] for line in sockets})
     rules = "".join(f"tcp {field} {{ {ports} }} drop; " for field in port_fields)
     chains = f"chain input {{ type filter hook input priority 0; {rules}}}; "
     if "sport" in port_fields:
@@ -80,6 +81,19 @@ class FaultInjector:
             server.send_signal(signal.SIGCONT)
             time.sleep(run_seconds)
 
+    def list_zone_servers(self, has_leader: bool) -> list[Server]:
+        """Returns the servers of the leader's zone, or those of a random other zone."""
+        leader_zone = self.leader.get_option("--zone")
+        other_zones = {table.get_option("--zone") for table in self.cluster.tables} - {leader_zone}
+        zone = leader_zone if has_leader else random.choice(sorted(other_zones))
+        return [server for server in self.cluster.servers if server.get_option("--zone") == zone]
+
+    def pause_zone(self, has_leader: bool) -> None:
+        servers = self.list_zone_servers(has_leader)
+        self.stop_servers(signal.SIGSTOP, *servers)
+        for server in servers:
+            server.send_signal(signal.SIGCONT)
+
     def starve_leader(self) -> None:
         """Confines the leader to one CPU, which it shares with a busy loop."""
         all_cpus = os.sched_getaffinity(0)
@@ -95,18 +109,18 @@ class FaultInjector:
             set_affinity(one_cpu)
         set_affinity(all_cpus)
 
-    def drop_leader_packets(self, *port_fields: str) -> None:
+    def drop_packets(self, servers: list[Server], *port_fields: str) -> None:
         if [name for _, name in socket.if_nameindex()] != ["lo"]:
             raise RuntimeError("a partition needs a private network namespace; see --help")
-        drop_packets(self.leader, *port_fields, handle_start=lambda: self.record_fault(self.leader))
+        drop_packets(servers, *port_fields, handle_start=lambda: self.record_fault(*servers))
 
 
 FAULTS: dict[str, Callable[[FaultInjector], None]] = {
     "leader_sigterm": lambda fault: fault.stop_servers(signal.SIGTERM, fault.leader),
     "leader_sigkill": lambda fault: fault.stop_servers(signal.SIGKILL, fault.leader),
     "leader_paused": lambda fault: fault.pause_server(fault.leader, FAULT_SECONDS, 0),
-    "leader_cut_off": lambda fault: fault.drop_leader_packets("sport", "dport"),
-    "leader_one_way": lambda fault: fault.drop_leader_packets("dport"),
+    "leader_cut_off": lambda fault: fault.drop_packets([fault.leader], "sport", "dport"),
+    "leader_one_way": lambda fault: fault.drop_packets([fault.leader], "dport"),
     "leader_slow": lambda fault: fault.starve_leader(),
     "leader_and_standbys_killed": lambda fault: fault.stop_servers(signal.SIGKILL, *fault.standbys, fault.leader),
     "successor_killed": lambda fault: fault.stop_servers(
@@ -115,6 +129,13 @@ FAULTS: dict[str, Callable[[FaultInjector], None]] = {
     "table_killed": lambda fault: fault.stop_servers(signal.SIGKILL, fault.table),
     "table_paused": lambda fault: fault.pause_server(fault.table, FAULT_SECONDS, 0),
     "table_slow": lambda fault: fault.pause_server(fault.table, 0.045, 0.005),
+}
+ZONE_FAULTS: dict[str, Callable[[FaultInjector], None]] = {
+    "leader_zone_killed": lambda fault: fault.stop_servers(signal.SIGKILL, *fault.list_zone_servers(has_leader=True)),
+    "leader_zone_paused": lambda fault: fault.pause_zone(has_leader=True),
+    "leader_zone_cut_off": lambda fault: fault.drop_packets(fault.list_zone_servers(has_leader=True), "sport", "dport"),
+    "other_zone_paused": lambda fault: fault.pause_zone(has_leader=False),
+    "other_zone_cut_off": lambda fault: fault.drop_packets(fault.list_zone_servers(has_leader=False), "sport", "dport"),
 }
 
 
@@ -142,7 +163,7 @@ def measure_fault(cluster: LocalCluster, name: str, options: argparse.Namespace,
             injector = FaultInjector(cluster, times_path, engines)
             time.sleep(max(0.2, fault_time - time.time()) + random.uniform(0, 0.1))
             if time.time() + FAULT_SECONDS < start_time + duration:
-                FAULTS[name](injector)
+                (FAULTS | ZONE_FAULTS)[name](injector)
             if engines:
                 engines.resume_engines()
         report = engines.read_report() if engines else read_report(bench)
@@ -159,7 +180,9 @@ def measure_fault(cluster: LocalCluster, name: str, options: argparse.Namespace,
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options are passed to `tillerkv bench`.")
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
-    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
+    parser.add_argument("--faults", nargs="+", choices=FAULTS | ZONE_FAULTS)
+    parser.add_argument("--zones", type=int, default=0, help="zone count; makes the zone faults the default")
+    parser.add_argument("--tables", type=int, default=3)
     parser.add_argument("--count", type=int, default=20, help="faults of each kind")
     parser.add_argument("--interval", type=float, default=4.0, help="seconds from one fault to the next")
     parser.add_argument("--nodes", type=int, default=40)
@@ -167,13 +190,17 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=60_000)
     parser.add_argument("--base-port", type=int, default=7100)
     options, bench_arguments = parser.parse_known_args()
+    fault_names = options.faults or list(ZONE_FAULTS if options.zones else FAULTS)
+    if options.zones < 3 and ZONE_FAULTS.keys() & fault_names:
+        parser.error("a zone fault needs --zones 3 or more")
     if [name for _, name in socket.if_nameindex()] == ["lo"]:
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     cluster_arguments = ["--nodes", options.nodes, "--base-port", options.base_port]
+    cluster_arguments += ["--tables", options.tables, *(["--zones", options.zones] if options.zones else [])]
     with tempfile.TemporaryDirectory() as directory:
         with start_cluster(options.binary, Path(directory), cluster_arguments) as cluster:
             cluster.run_bench("--actors", options.actors, "--load-only")
-            for name in options.faults:
+            for name in fault_names:
                 print(json.dumps(measure_fault(cluster, name, options, bench_arguments)), flush=True)
             print(json.dumps({"verified": cluster.run_bench("--actors", options.actors, "--verify-only")["verified"]}))
 

@@ -131,8 +131,8 @@ FAULTS: dict[str, Callable[[Machine], None]] = {
     "leader_sigterm": lambda machine: machine.restart_server(signal.SIGTERM),
     "leader_sigkill": lambda machine: machine.restart_server(signal.SIGKILL),
     "leader_paused": Machine.pause_server,
-    "leader_cut_off": lambda machine: drop_packets(machine.server, "sport", "dport"),
-    "leader_one_way": lambda machine: drop_packets(machine.server, "dport"),
+    "leader_cut_off": lambda machine: drop_packets([machine.server], "sport", "dport"),
+    "leader_one_way": lambda machine: drop_packets([machine.server], "dport"),
     "table_killed": lambda machine: machine.restart_server(signal.SIGKILL),
     "table_paused": Machine.pause_server,
 }

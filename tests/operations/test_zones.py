@@ -150,7 +150,7 @@ def test_rest_of_a_cluster_with_a_lost_range_is_backed_up_and_restored(start_clu
     assert run_successfully(new_cluster, "restore", tmp_path / "rest")[0]["lost_ranges"] == lost_ranges
     expected_rows = rows | dict.fromkeys(lost_keys) | {b"written-later": b"value"}
     assert read_rows(new_cluster, expected_rows) == expected_rows
-    prefix_options = ["--prefix", lost_key.decode(), "--force"]
+    prefix_options = ["--prefix", lost_key.decode(), "--yes", "--force"]
     run_successfully(new_cluster, "restore", tmp_path / "whole", *prefix_options)
     assert "was lost before" in run_command(new_cluster, "restore", tmp_path / "rest", *prefix_options).stderr
     assert read_rows(new_cluster, [lost_key]) == {lost_key: rows[lost_key]}
