@@ -27,7 +27,7 @@ if(PROJECT_IS_TOP_LEVEL)
   find_package(GTest CONFIG REQUIRED)
   list(APPEND directories src/store src/leader src/table src/node src/backup src/monitoring src/checker bench src/cli
        bindings tests/support tests/unit tests/model tests/simulation tests/fuzz tests/conformance packaging
-       tests/cluster examples/trade)
+       tests/cluster tests/compatibility examples/trade)
 else()
   list(APPEND directories packaging)
 endif()

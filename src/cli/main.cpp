@@ -36,6 +36,7 @@ int main(int argc, char** argv) {
                                  add_drain_command,
                                  add_replace_log_command,
                                  add_resize_log_command,
+                                 add_upgrade_command,
                                  add_backup_command,
                                  add_restore_command,
                                  add_chaos_command,

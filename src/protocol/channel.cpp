@@ -6,6 +6,7 @@
 #include "protocol/cluster_id.h"
 #include "protocol/commit_encoding.h"
 #include "protocol/conversions.h"
+#include "protocol/release.h"
 #include "protocol/validation.h"
 
 namespace tillerkv {
@@ -60,7 +61,7 @@ Channel::Channel(EventLoop& loop, std::unique_ptr<Connection> connection, const 
   hello.set_address(identity.address);
   hello.set_zone(identity.zone);
   hello.set_incarnation(identity.incarnation);
-  if (!is_client_) hello.set_server_protocol_version(kServerProtocolVersion);
+  if (!is_client_) hello.set_max_cluster_version(get_max_cluster_version());
   hello.set_idle_timeout_ms(to_milliseconds(idle_timeout));
   hello.set_instance_id(sent_instance_id_);
   hello.set_needs_acknowledgements(callbacks_->handlers.handle_acknowledgement != nullptr);
@@ -166,12 +167,6 @@ Result<void> Channel::handle_hello(proto::Message& message) {
   peer_role_ = connection_->get_peer_role();
   if (peer_role_ < required_role_) {
     return make_error(ErrorCode::permission_denied, "the certificate's role does not permit this connection");
-  }
-  const bool is_between_servers = !is_client_ && !hello.address().empty() && hello.incarnation() != 0;
-  if (is_between_servers && hello.server_protocol_version() != kServerProtocolVersion) {
-    return make_error(ErrorCode::protocol_error,
-                      "server protocol versions {} and {} differ; stop all servers, and start them with one release",
-                      hello.server_protocol_version(), kServerProtocolVersion);
   }
   if (is_client_ && hello.has_refusal() && context_->get_instance_id() == 0) {
     return std::unexpected(decode_error(hello.refusal()));

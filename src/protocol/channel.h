@@ -12,9 +12,6 @@
 
 namespace tillerkv {
 
-// Servers with different values follow different rules for quorums and log records.
-inline constexpr std::uint32_t kServerProtocolVersion = 1;
-
 // Who a process is; see proto::Hello. A client leaves `name` and `address` empty, and joins the first cluster that it
 // reaches. Copies share `context`.
 struct Identity {

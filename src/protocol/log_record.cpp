@@ -1,7 +1,5 @@
 #include "protocol/log_record.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
 #include "protocol/record_splitter.h"
@@ -10,13 +8,13 @@
 namespace tillerkv {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 3;
 constexpr std::uint64_t kPackedFormatVersion = 2;
 constexpr std::uint64_t kTruncatingAddFormatVersion = 1;
 constexpr std::size_t kChecksumBytes = 8;
 
 std::uint64_t compute_checksum(std::string_view record_bytes) {
-  return XXH3_64bits(record_bytes.data() + kChecksumBytes, record_bytes.size() - kChecksumBytes);
+  record_bytes.remove_prefix(kChecksumBytes);
+  return compute_record_checksum(ByteReader(record_bytes).read_byte(), record_bytes);
 }
 
 void store_checksum(std::string& record_bytes) {
@@ -47,8 +45,9 @@ std::string encode_header(const RecordHeader& header, std::size_t payload_bytes)
   std::string bytes;
   bytes.reserve(payload_bytes + 64);
   bytes.resize(kChecksumBytes);
-  for (const auto field : {kFormatVersion, header.epoch, header.index, header.last_version, header.history_time_ms,
-                           header.commit_time_ms}) {
+  bytes += static_cast<char>(header.cluster_version);
+  for (const auto field :
+       {header.epoch, header.index, header.last_version, header.history_time_ms, header.commit_time_ms}) {
     append_varint(bytes, field);
   }
   return bytes;
@@ -122,15 +121,18 @@ Result<LogRecordPtr> LogRecord::parse(std::string bytes) {
   if (!reader.is_valid() || checksum != compute_checksum(bytes)) {
     return make_error(ErrorCode::corruption, "log record of {} bytes has an invalid checksum", bytes.size());
   }
-  const std::uint64_t format_version = reader.read_byte();
-  if (format_version < kTruncatingAddFormatVersion || format_version > kFormatVersion) {
+  const ClusterVersion format_version = reader.read_byte();
+  if (format_version < kTruncatingAddFormatVersion || format_version > get_max_cluster_version()) {
     return make_error(ErrorCode::corruption, "log record has format version {}, expected {} to {}", format_version,
-                      kTruncatingAddFormatVersion, kFormatVersion);
+                      kTruncatingAddFormatVersion, get_max_cluster_version());
   }
   auto record = std::make_shared<LogRecord>();
   record->header_ = {reader.read_varint(), reader.read_varint(), reader.read_varint(), reader.read_varint()};
   record->has_packed_entries_ = format_version <= kPackedFormatVersion;
-  if (!record->has_packed_entries_) record->header_.commit_time_ms = reader.read_varint();
+  if (!record->has_packed_entries_) {
+    record->header_.commit_time_ms = reader.read_varint();
+    record->header_.cluster_version = format_version;
+  }
   record->topology_offset_ = bytes.size() - reader.get_remaining().size();
   if (const std::string_view topology_bytes = reader.read_string(); !topology_bytes.empty()) {
     auto topology = std::make_shared<proto::Topology>();

@@ -11,6 +11,7 @@
 #include "common/keys.h"
 #include "common/result.h"
 #include "log.pb.h"
+#include "protocol/cluster_version.h"
 #include "protocol/conversions.h"
 #include "protocol/log_entries.h"
 
@@ -29,14 +30,15 @@ struct RecordHeader {
   // The Unix time of the record's commits, by the log members' median clock. It never decreases (I20), and is 0 in
   // records of formats 1 and 2.
   std::uint64_t commit_time_ms = 0;
+  ClusterVersion cluster_version = kMinClusterVersion;  // The format of the record.
 
   CommitPoint get_point() const { return {last_version, epoch, index}; }
 };
 
 // The header of the record that `base` stands for.
 inline RecordHeader get_base_header(const proto::LogBase& base) {
-  return {base.point().epoch(), base.point().index(), base.point().version(), base.history_time_ms(),
-          base.commit_time_ms()};
+  return {base.point().epoch(),   base.point().index(),  base.point().version(),
+          base.history_time_ms(), base.commit_time_ms(), get_cluster_version(base.topology())};
 }
 
 class LogRecord;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/test_hooks.h"
+#include "protocol/cluster_version.h"
 #include "protocol/log_record.h"
 #include "wire.pb.h"
 
@@ -107,6 +108,7 @@ KeyRange get_shard_range(const proto::Topology& topology, int shard_index) {
 }
 
 Result<void> validate_topology(const proto::Topology& topology) {
+  RETURN_IF_ERROR(validate_cluster_version(topology.cluster_version(), "the topology"));
   std::set<std::string_view> names;
   for (const auto& server : topology.servers()) {
     if (server.name().empty() || !names.insert(server.name()).second) {

@@ -137,13 +137,6 @@ def test_invalid_preamble_or_handshake_closes_connection(cluster, service):
 
 
 @pytest.mark.parametrize("service", SERVICES)
-def test_server_of_earlier_release_is_refused(cluster, service):
-    connection = Connection(cluster, service)
-    connection.send_message(hello={"address": cluster.nodes[0].address, "incarnation": 1, "idle_timeout_ms": 60_000})
-    connection.check_close_reason(PROTOCOL_ERROR, "start them with one release")
-
-
-@pytest.mark.parametrize("service", SERVICES)
 def test_invalid_frame_gets_close_reason(cluster, service):
     connection = open_channel(cluster, service)
     connection.send_frame(b"\xff" * 100)

@@ -19,7 +19,7 @@ def connect_socket(address):
 
 
 @contextlib.contextmanager
-def record_connections(address, should_drop_reply=lambda: False, rewrite_reply=bytes):
+def record_connections(address, should_drop_reply=lambda: False):
     """Yields the address of a proxy for `address`, and the bytes that each of its clients has sent."""
     requests = []
 
@@ -31,8 +31,6 @@ def record_connections(address, should_drop_reply=lambda: False, rewrite_reply=b
                     requests[-1] += data
                 elif should_drop_reply():
                     return
-                else:
-                    data = rewrite_reply(data)
                 (server if source is client else client).sendall(data)
 
     def accept_connections():
@@ -107,17 +105,6 @@ def test_replace_log_returns_through_slow_link(start_cluster):
     leader_address = cluster.wait_until_healthy()["leader"]["address"]
     with record_connections(leader_address, lambda: time.sleep(0.3)) as (address, _):
         assert run_command(cluster, "replace-log", "table-0", "table-3", "--addresses", address).returncode == 0
-
-
-def test_status_names_server_of_earlier_release(start_cluster):
-    def clear_server_protocol_version(data):
-        return data.replace(b"\x90\x02\x01", b"\x90\x02\x00")  # Field 34 of Hello.
-
-    cluster = start_cluster()
-    leader_address = cluster.wait_until_healthy()["leader"]["address"]
-    with record_connections(leader_address, rewrite_reply=clear_server_protocol_version) as (address, _):
-        output = run_command(cluster, "status", "--addresses", address, "--timeout", 30).stdout
-    assert f"the servers at {leader_address} run another release" in output
 
 
 def test_former_log_member_is_not_exported_as_member(start_cluster):

@@ -92,7 +92,7 @@ class StateCollector {
 
   void record_peer(const proto::Hello& peer) {
     state_.cluster_id = peer.cluster_id();
-    if (peer.server_protocol_version() != kServerProtocolVersion) state_.incompatible_addresses.insert(peer.address());
+    state_.max_cluster_versions[peer.name().empty() ? peer.address() : peer.name()] = peer.max_cluster_version();
   }
 
   void handle_node_reply(const QueryReply& reply) {

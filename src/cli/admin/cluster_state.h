@@ -36,8 +36,7 @@ struct ClusterState {
   proto::Topology topology;
   std::uint64_t committed_index = 0;  // The highest that a table server reported in its first reply.
   bool has_all_nodes = true;          // Otherwise `nodes` holds only those that were asked for.
-  // The servers whose server_protocol_version differs from that of this program.
-  std::set<std::string> incompatible_addresses;
+  std::map<std::string, std::uint32_t> max_cluster_versions;  // Of the servers that replied, by the same keys.
 };
 
 struct StateRequest {

@@ -287,13 +287,6 @@ FailureTolerance get_failure_tolerance(const ClusterState& state) {
 
 std::vector<Problem> find_problems(const ClusterState& state) {
   std::vector<Problem> problems;
-  const bool has_one_release = state.incompatible_addresses.empty();
-  if (!has_one_release) {
-    problems.push_back({ProblemKind::failing, "",
-                        fmt::format("the servers at {} run another release than this program; stop all servers, and "
-                                    "start them with one release",
-                                    fmt::join(state.incompatible_addresses, ", "))});
-  }
   const std::string fork_reason = find_fork_reason(state);
   if (!fork_reason.empty()) {
     problems.push_back({ProblemKind::forked, "", fork_reason});
@@ -312,7 +305,7 @@ std::vector<Problem> find_problems(const ClusterState& state) {
                                     refusal->message)});
   } else if (state.topology.index() != 0) {
     // The remedies for a missing quorum could destroy one of two histories, or override a member of another release.
-    if (fork_reason.empty() && has_one_release) add_replication_problems(state, problems);
+    if (fork_reason.empty()) add_replication_problems(state, problems);
   } else if (!state.cluster_id.empty()) {
     problems.push_back({ProblemKind::no_log_quorum, "",
                         "no table server that replied holds a log. For a new cluster, run `tillerkv init`"});

@@ -18,6 +18,7 @@ std::string serialize_membership(proto::Topology topology) {
     server.clear_zone();
   }
   topology.clear_instance_id();
+  topology.clear_cluster_version();
   return topology.SerializeAsString();
 }
 
@@ -76,6 +77,7 @@ Result<proto::Topology> choose_initial_topology(std::span<const TableLog> tables
   for (const TableLog& table : tables) servers.push_back(table.server);
   proto::Topology topology = create_initial_topology(servers, log_replica_count);
   topology.set_is_log_size_fixed(log_replica_count < kMinLogReplicaCount && std::ssize(tables) >= kMinLogReplicaCount);
+  topology.set_cluster_version(get_max_cluster_version());
   RETURN_IF_ERROR(validate_topology(topology));
   std::random_device random;
   topology.set_instance_id(std::uniform_int_distribution<std::uint64_t>(kMinInitialInstanceId)(random));

@@ -4,6 +4,7 @@
 #include "cli/support/columns.h"
 #include "cli/support/options.h"
 #include "cli/support/text.h"
+#include "protocol/cluster_version.h"
 #include "protocol/topology.h"
 
 namespace tillerkv::cli {
@@ -122,6 +123,7 @@ Json describe_cluster(const ClusterState& state, bool shows_hot_keys) {
   const bool are_replicas_known = !find_table_refusal(state);
   const std::vector<ZoneHealth> zones = assess_zones(state);
   Json json{{"cluster_id", state.cluster_id},
+            {"cluster_version", state.topology.index() == 0 ? Json() : Json(get_cluster_version(state.topology))},
             {"is_healthy", problems.empty()},
             {"leader", nullptr},
             {"standbys", Json::array()},
@@ -155,6 +157,12 @@ Json describe_cluster(const ClusterState& state, bool shows_hot_keys) {
     json["tables"].push_back(describe_table(name, table, state.topology, problems));
     if (table.shard) version = std::max(version, table.shard->applied_point().version());
   }
+  for (const auto& [list, key] : {std::pair("nodes", "address"), std::pair("tables", "name")}) {
+    for (Json& server : json[list]) {
+      const auto entry = state.max_cluster_versions.find(server[key].get<std::string>());
+      if (entry != state.max_cluster_versions.end()) server["max_cluster_version"] = entry->second;
+    }
+  }
   json["committed_version"] = version;
   if (shows_hot_keys) json["hot_keys"] = Json::array();
   if (const std::optional<std::string> address = find_leader(state)) {
@@ -179,9 +187,10 @@ std::string format_status(const Json& status) {
   const Json& leader = status["leader"];
   const Json& tolerance = status["tolerated_failures"];
   std::string text = fmt::format(
-      "cluster:            {}\nleader:             {}\ncommitted version:  {}\nshards:             {}\n"
+      "cluster:            {}\ncluster version:    {}\n"
+      "leader:             {}\ncommitted version:  {}\nshards:             {}\n"
       "tolerated failures: nodes {}, log replicas {}, replicas of any shard {}\nzones:              {}",
-      format_cell(status["cluster_id"]),
+      format_cell(status["cluster_id"]), format_cell(status["cluster_version"]),
       leader.is_null() ? "none" : fmt::format("{} (epoch {})", format_cell(leader["address"]), leader["epoch"].dump()),
       status["committed_version"].dump(), status["shard_count"].dump(), tolerance["nodes"].dump(),
       format_cell(tolerance["log_replicas"]), format_cell(tolerance["shard_replicas"]),

@@ -4,6 +4,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/cluster_version.h"
 #include "protocol/fork_detection.h"
 #include "protocol/log_quorum.h"
 
@@ -159,6 +160,7 @@ void ReplicaDiscovery::adopt_notice(Replica& replica, const TopologyPtr& topolog
     if (const std::string reason = compare_recovery_points(*topology, *topology_); !reason.empty()) record_fork(reason);
   }
   if (topology && (!topology_ || topology->index() > topology_->index())) {
+    require_cluster_version(*topology, "the cluster");
     topology_ = topology;
     std::vector<std::string> addresses;
     for (const std::string& name : topology->log_members()) {

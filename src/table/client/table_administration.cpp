@@ -5,6 +5,7 @@
 #include "protocol/lost_ranges.h"
 #include "protocol/restore_state.h"
 #include "protocol/sequences.h"
+#include "table/client/cluster_upgrade.h"
 
 namespace tillerkv {
 namespace {
@@ -61,6 +62,9 @@ Result<void> TableAdministration::execute_command(std::string_view command) {
 Result<void> TableAdministration::execute_request(const proto::AdminRequest& request) {
   TableManager* manager = lease_.get_log() ? lease_.get_log()->get_manager() : nullptr;
   if (!manager) return make_error(ErrorCode::overloaded, "epoch_start is being committed");
+  if (request.has_raise_cluster_version()) {
+    return raise_cluster_version(discovery_, lease_.get_log()->get_writer(), request.raise_cluster_version());
+  }
   return manager->execute_admin(request);
 }
 

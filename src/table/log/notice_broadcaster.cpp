@@ -22,6 +22,7 @@ NoticeBroadcaster::NoticeBroadcaster(EventLoop& loop, const ChannelServer& chann
 void NoticeBroadcaster::add_subscriber(ChannelId id, const proto::Hello& peer, bool is_node) {
   Subscriber& subscriber = subscribers_[id] = {.is_node = is_node};
   subscriber.server = describe_server(peer);
+  subscriber.max_cluster_version = peer.max_cluster_version();
   is_presence_stale_ = true;
   standby_timer_->start(Duration::zero());
 }
@@ -54,6 +55,11 @@ void NoticeBroadcaster::update_presence() {
   // Newest first: a restarted server's old connection may not have closed yet.
   for (const auto& [id, subscriber] : std::views::reverse(subscribers_)) {
     if (subscriber.server.address().empty() || !subscriber.is_listed) continue;
+    if (presence_.oldest_release_address().empty() ||
+        subscriber.max_cluster_version < presence_.max_cluster_version()) {
+      presence_.set_max_cluster_version(subscriber.max_cluster_version);
+      presence_.set_oldest_release_address(subscriber.server.address());
+    }
     if (subscriber.is_node) {
       if (node_addresses.insert(subscriber.server.address()).second) {
         presence_.add_node_addresses(subscriber.server.address());

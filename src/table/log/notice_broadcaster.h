@@ -31,6 +31,7 @@ class NoticeBroadcaster {
     proto::Server server;
     bool is_node = false;
     bool is_listed = false;
+    std::uint32_t max_cluster_version = 0;
     std::uint64_t topology_index = 0;
     std::uint64_t presence_generation = 0;  // 0 before the first notice.
   };

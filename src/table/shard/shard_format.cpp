@@ -1,5 +1,6 @@
 #include "table/shard/shard_format.h"
 
+#include "protocol/cluster_version.h"
 #include "protocol/operations.h"
 #include "protocol/rows.h"
 
@@ -92,6 +93,10 @@ Result<ShardLayout> read_layout(RowStore& store, const ShardPosition& position) 
   if (position.point.index == 0) return ShardLayout{};
   Result<std::string> topology_bytes = read_row(store, kTopologyKey, position.point.version);
   RETURN_IF_ERROR(topology_bytes);
+  auto topology = std::make_shared<proto::Topology>();
+  const bool is_topology_parsed = topology->ParseFromString(*topology_bytes);
+  // An error would pass for damage, and the rows would be erased.
+  if (is_topology_parsed) require_cluster_version(*topology, "the row store");
   Result<std::string> available_bytes = read_row(store, kAvailableKey, position.point.version);
   RETURN_IF_ERROR(available_bytes);
   const Result<std::optional<std::string>> past_row = find_row(store, kPastKey, position.point.version);
@@ -99,9 +104,8 @@ Result<ShardLayout> read_layout(RowStore& store, const ShardPosition& position) 
   const std::optional<std::string>& past_bytes = *past_row;
   std::optional<PastRanges> past =
       past_bytes ? PastRanges::decode_ranges(*past_bytes) : PastRanges(position.point.version);
-  auto topology = std::make_shared<proto::Topology>();
   std::optional<AvailableRanges> available = AvailableRanges::decode_ranges(*available_bytes);
-  if (!available || !past || !topology->ParseFromString(*topology_bytes) || !validate_topology(*topology)) {
+  if (!available || !past || !is_topology_parsed || !validate_topology(*topology)) {
     return make_error(ErrorCode::corruption, "the stored topology or a list of ranges is malformed");
   }
   return ShardLayout{std::move(topology), std::move(*available), std::move(*past)};

@@ -381,7 +381,14 @@ TEST_F(LogStorageTest, RefusesUnknownFormatVersion) {
     append_string(bytes, body);
     image.at("/log/manifest-0").replace(0, bytes.size(), bytes);
   });
-  EXPECT_EQ(open_log(disk_, options_).error().message, "/log/manifest-0 has log format version 4, expected 1 to 3");
+  EXPECT_EQ(open_log(disk_, options_).error().message,
+            "/log/manifest-0 has cluster version 4, and this release supports at most 3; install a newer release");
+}
+
+TEST_F(LogStorageTest, RefusesRecordsOfNewerClusterVersionInsteadOfDiscardingThem) {
+  ASSERT_TRUE(append_record(LogRecord::create({.epoch = 1, .index = 1, .cluster_version = 4}, "", nullptr)));
+  ASSERT_TRUE(log_.storage->save_state("state"));
+  EXPECT_EQ(open_log(disk_, options_).error().code, ErrorCode::invalid_argument);
 }
 
 TEST_F(LogStorageTest, RecyclesSegmentsWithoutRecoveringTheirOldRecords) {

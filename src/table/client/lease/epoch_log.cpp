@@ -2,16 +2,23 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/cluster_version.h"
 
 namespace tillerkv {
 
 EpochLog::EpochLog(std::uint64_t epoch, const proto::LogStatus& adopted, std::span<const LogRecordPtr> adopted_tail,
                    std::size_t max_retained_bytes)
     : max_retained_bytes_(max_retained_bytes),
-      epoch_start_{epoch, adopted.last_index() + 1, adopted.last_version(), adopted.last_history_time_ms(),
-                   adopted.last_commit_time_ms()},
+      epoch_start_{epoch,
+                   adopted.last_index() + 1,
+                   adopted.last_version(),
+                   adopted.last_history_time_ms(),
+                   adopted.last_commit_time_ms(),
+                   get_cluster_version(adopted.topology())},
       epochs_(adopted.epochs().begin(), adopted.epochs().end()),
       records_(adopted_tail.begin(), adopted_tail.end()) {
+  // The record that raises the version may be uncommitted, so that no notice has announced it.
+  require_cluster_version(adopted.topology(), "the adopted log");
   if (!epochs_.empty()) CHECK_LT(epochs_.back().epoch(), epoch);
   epochs_.emplace_back().set_epoch(epoch);
   epochs_.back().set_first_index(epoch_start_.index);

@@ -36,8 +36,9 @@ void LogWriter::append_batch(std::string_view entries, Version last_version, std
   // A quorum has reached this time, so no minority of wrong clocks moves it into the future (I20).
   const std::uint64_t median_time_ms = membership_.find_quorum_value(
       [now](const ReplicaProgress& progress) { return progress.clock.estimate_unix_time_ms(now); });
-  const RecordHeader header{last.epoch, last.index + 1, last_version, history_time_ms,
-                            std::max(last.commit_time_ms, median_time_ms)};
+  const RecordHeader header{
+      last.epoch,          last.index + 1, last_version, history_time_ms, std::max(last.commit_time_ms, median_time_ms),
+      last.cluster_version};
   append_record(LogRecord::create(header, entries, nullptr));
 }
 
@@ -45,6 +46,8 @@ void LogWriter::append_topology(proto::Topology topology) {
   CHECK(validate_topology(topology).has_value());
   RecordHeader header = log_.get_last();
   topology.set_index(++header.index);
+  CHECK_LE(header.cluster_version, get_cluster_version(topology));
+  header.cluster_version = get_cluster_version(topology);
   record_table_addresses(discovery_, topology);
   if (!std::ranges::equal(topology.log_members(), membership_.get_topology()->log_members())) replicator_.stop_relay();
   append_record(LogRecord::create(header, "", &topology));

@@ -6,14 +6,12 @@
 
 #include "common/bytes.h"
 #include "common/test_hooks.h"
+#include "protocol/cluster_version.h"
 #include "table/log/storage/block_buffer.h"
 
 namespace tillerkv {
 namespace {
 
-// It rises with the format of the records too, so that an earlier release refuses the directory instead of discarding
-// the records as damaged. All versions have the same layout.
-constexpr std::uint64_t kFormatVersion = 3;
 constexpr std::array<std::string_view, 2> kSlotNames = {"manifest-0", "manifest-1"};
 constexpr std::string_view kTemporaryName = "manifest.tmp";
 // Holds a state blob of 1 MiB and several thousand segments.
@@ -33,8 +31,8 @@ std::string encode_manifest(const Manifest& manifest) {
   std::string body;
   const std::uint64_t flags =
       (manifest.is_damaged ? kDamageFlag : 0) | (manifest.tail_generation ? kTailGenerationFlag : 0);
-  for (const std::uint64_t field :
-       {kFormatVersion, manifest.generation, manifest.write_count, flags, manifest.segments.size()}) {
+  for (const std::uint64_t field : {std::uint64_t{manifest.cluster_version}, manifest.generation, manifest.write_count,
+                                    flags, manifest.segments.size()}) {
     append_varint(body, field);
   }
   for (const SegmentInfo& segment : manifest.segments) {
@@ -57,12 +55,10 @@ Result<std::optional<Manifest>> decode_manifest(std::string_view bytes, const st
   const std::string_view body = envelope.read_string();
   if (body.empty() || checksum != XXH3_64bits(body.data(), body.size())) return std::nullopt;
   ByteReader reader(body);
-  if (const std::uint64_t format_version = reader.read_varint();
-      format_version == 0 || format_version > kFormatVersion) {
-    return make_error(ErrorCode::invalid_argument, "{} has log format version {}, expected 1 to {}", path,
-                      format_version, kFormatVersion);
-  }
+  const std::uint64_t cluster_version = reader.read_varint();
+  RETURN_IF_ERROR(validate_cluster_version(cluster_version, path));
   Manifest manifest{reader.read_varint(), reader.read_varint()};
+  manifest.cluster_version = std::max<ClusterVersion>(cluster_version, kMinClusterVersion);
   const std::uint64_t flags = reader.read_varint();
   manifest.is_damaged = (flags & kDamageFlag) != 0;
   for (std::uint64_t count = reader.read_varint(); count > 0 && reader.is_valid(); --count) {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/release.h"
 #include "runtime/file_system.h"
 
 namespace tillerkv {
@@ -33,6 +34,9 @@ struct Manifest {
   std::string state;
   // If set, the frames after the last segment's end_block have this generation instead of `generation`.
   std::optional<std::uint64_t> tail_generation;
+  // At least that of every record, so that an older release refuses the directory instead of discarding the records as
+  // damaged. It is stored as the format version. All versions so far have the same layout.
+  ClusterVersion cluster_version = kMinClusterVersion;
 };
 
 // A write updates one slot after the other and succeeds only when both are durable. A single invalid slot, whether

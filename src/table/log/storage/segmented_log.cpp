@@ -18,6 +18,11 @@ Result<void> SegmentedLog::append_records(std::span<const LogRecordPtr> records,
   if (records.empty()) return {};
   const std::uint64_t first_index = records.front()->get_header().index;
   CHECK_EQ(records.back()->get_header().index, first_index + records.size() - 1);
+  for (const LogRecordPtr& record : records) {
+    if (record->get_header().cluster_version <= manifest_.cluster_version) continue;
+    manifest_.cluster_version = record->get_header().cluster_version;
+    is_manifest_uncertain_ = true;
+  }
   if (needs_new_segment(count_frame_blocks(records, commit_point))) RETURN_IF_ERROR(start_segment());
   if (is_manifest_uncertain_) RETURN_IF_ERROR(commit_manifest(manifest_));
 
@@ -96,7 +101,8 @@ Result<void> SegmentedLog::save_state(std::string_view state) {
   return commit_manifest({.write_count = manifest_.write_count + 1,
                           .is_damaged = false,
                           .segments = manifest_.segments,
-                          .state = std::string(state)});
+                          .state = std::string(state),
+                          .cluster_version = manifest_.cluster_version});
 }
 
 Result<void> SegmentedLog::trim_records(std::uint64_t index) {

@@ -1,0 +1,20 @@
+// What this release can read and write. The upgrade tests link another definition of these functions, which makes a
+// second release: tests/compatibility/next_release.cpp.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace tillerkv {
+
+// The formats and rules that all servers of a cluster use. Releases 0.1.0 and 0.2.0 count as 1 and 2.
+using ClusterVersion = std::uint32_t;
+
+// The lowest that this release runs at. It opens data of lower ones, after a stop of the whole cluster.
+inline constexpr ClusterVersion kMinClusterVersion = 3;
+ClusterVersion get_max_cluster_version();
+
+// The checksum of a log record that was written at `version`.
+std::uint64_t compute_record_checksum(ClusterVersion version, std::string_view bytes);
+
+}  // namespace tillerkv
