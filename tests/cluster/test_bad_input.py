@@ -128,9 +128,8 @@ def test_invalid_preamble_or_handshake_closes_connection(cluster, service):
     assert Connection(cluster, service, b"GET / HT").receive_body("hello") is None
     assert Connection(cluster, service, pack_preamble(200)).peer_preamble == pack_preamble(0)
 
-    open_channel(cluster, service, cluster.create_other_cluster_id()).check_close_reason(
-        WRONG_CLUSTER, cluster.create_other_cluster_id()
-    )
+    other_id = cluster.create_other_cluster_id()
+    open_channel(cluster, service, other_id).check_close_reason(WRONG_CLUSTER, other_id)
     connection = Connection(cluster, service)
     connection.send_message(ping={})
     connection.check_close_reason(PROTOCOL_ERROR, "not valid on this connection")

@@ -36,7 +36,7 @@ class RefusingNode(socketserver.StreamRequestHandler):
                 if not message.startswith(COMMIT_REQUEST_TAG):
                     self.send_frame(b"")
                     continue
-                id_field = message[2:4]
+                id_field = b"\x08" + message[2:3]  # The lowest byte of the ID in the header.
                 error = encode_field(b"\x12", bytes([8, self.server.error_number]) + RETRY_DELAY_FIELD)
                 self.send_frame(encode_field(b"\x22", id_field + error))
 

@@ -179,7 +179,7 @@ TEST_F(HostTest, AnswersOtherProtocolVersionWithItsOwnAndCloses) {
   EXPECT_EQ(exchange_preambles(raw_socket, preamble).protocol_version, kProtocolVersion);
   EXPECT_TRUE(wait_for_end_of_stream(raw_socket));
   EXPECT_THAT(validate_preamble(preamble, Transport::plaintext).error().message,
-              HasSubstr("version 77, and this process uses version 2"));
+              HasSubstr("version 77, and this process uses version 3"));
 }
 
 TEST_F(HostTest, ClosesConnectionWithoutPreambleAfterHandshakeTimeout) {
