@@ -1,6 +1,7 @@
 # Leaves dist/tillerkv.node. `npm run build` builds it, after `npm ci` has installed the headers.
 add_library(tillerkv_nodejs MODULE EXCLUDE_FROM_ALL native/addon.cpp native/completions.cpp
-            native/ownership.cpp native/values.cpp)
+            native/ownership.cpp native/values.cpp
+            native/tuples.cpp)
 target_include_directories(tillerkv_nodejs SYSTEM PRIVATE node_modules/node-api-headers/include
                                                           node_modules/node-addon-api)
 target_compile_definitions(tillerkv_nodejs PRIVATE NAPI_VERSION=8 NAPI_CPP_EXCEPTIONS NODE_ADDON_API_DISABLE_DEPRECATED
@@ -18,4 +19,5 @@ string(REGEX MATCH "libprotobuf\\.so\\.[0-9]+" protobuf_soname ${protobuf_file})
 add_custom_command(TARGET tillerkv_nodejs POST_BUILD WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR} VERBATIM
   COMMAND install -m 644 ${protobuf_file} dist/${protobuf_soname}
   COMMAND install -D -m 644 /usr/share/doc/libprotobuf-dev/copyright dist/licenses/protobuf
+  COMMAND install -D -m 644 /usr/share/doc/librocksdb-dev/copyright dist/licenses/rocksdb
   COMMAND install -D -m 644 /usr/share/doc/libssl-dev/copyright dist/licenses/openssl)

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "conversions.h"
+#include "tuples.h"
 
 namespace tillerkv::python {
 namespace {
@@ -52,6 +53,9 @@ void define_readers(py::module_& module) {
   });
   module.def("get_prefix_end",
              [](py::handle prefix) { return py::bytes(get_prefix_end(parse_bytes(prefix, "prefix"))); });
+  py::class_<RangeIterator>(module, "RangeIterator")
+      .def("has_next_page", &RangeIterator::has_next_page)
+      .def("read_page", [](const RangeIterator& pages) { return Operation::create(pages.read_page(), convert_rows); });
   py::class_<Reader>(module, "Reader")
       .def("watch",
            [](const Reader& reader, py::handle key, double timeout) {
@@ -64,21 +68,28 @@ void define_readers(py::module_& module) {
                return reader.watch_range(parse_bytes(begin, "begin"), parse_bytes(end, "end"), options);
              });
            })
-      .def("get", [](const Reader& reader,
-                     py::handle key) { return Operation::create(reader.get(parse_bytes(key, "key")), convert_value); })
+      .def("get",
+           [](const Reader& reader, py::handle key, bool snapshot) {
+             return Operation::create(reader.get(parse_bytes(key, "key"), {snapshot}), convert_value);
+           })
       .def("get_many",
-           [](const Reader& reader, const py::list& keys) {
-             return Operation::create(reader.read(parse_keys(keys)),
+           [](const Reader& reader, const py::list& keys, bool snapshot) {
+             return Operation::create(reader.read(parse_keys(keys), {snapshot}),
                                       [](const ReadResult& result) { return convert_values(result.values); });
            })
       .def("get_range",
-           [](const Reader& reader, py::handle begin, py::handle end, py::handle limit, bool reverse) {
-             return Operation::create(reader.get_range(parse_bytes(begin, "begin"), parse_bytes(end, "end"),
-                                                       parse_integer<std::uint32_t>(limit, "limit"), reverse),
-                                      convert_rows);
+           [](const Reader& reader, py::handle begin, py::handle end, py::handle limit, bool reverse, bool snapshot) {
+             return Operation::create(
+                 reader.get_range(parse_bytes(begin, "begin"), parse_bytes(end, "end"),
+                                  parse_integer<std::uint32_t>(limit, "limit"), reverse, {snapshot}),
+                 convert_rows);
            })
-      .def("read", [](const Reader& reader, const py::list& keys, const py::list& ranges) {
-        return Operation::create(reader.read(parse_reads(keys, ranges)), [](const ReadResult& result) {
+      .def("iterate_range",
+           [](const Reader& reader, py::handle begin, py::handle end, bool reverse, bool snapshot) {
+             return reader.iterate_range(parse_bytes(begin, "begin"), parse_bytes(end, "end"), reverse, {snapshot});
+           })
+      .def("read", [](const Reader& reader, const py::list& keys, const py::list& ranges, bool snapshot) {
+        return Operation::create(reader.read(parse_reads(keys, ranges), {snapshot}), [](const ReadResult& result) {
           py::list lists;
           for (const std::vector<KeyValue>& rows : result.ranges) lists.append(convert_rows(rows));
           return py::make_tuple(convert_values(result.values), lists);
@@ -102,6 +113,22 @@ void define_transaction(py::module_& module) {
       .def("add",
            [](const Transaction& transaction, py::handle key, py::handle delta) {
              check_result(transaction.add(parse_bytes(key, "key"), parse_integer<std::int64_t>(delta, "delta")));
+           })
+      .def("set_max",
+           [](const Transaction& transaction, py::handle key, py::handle value) {
+             check_result(transaction.set_max(parse_bytes(key, "key"), parse_integer<std::int64_t>(value, "value")));
+           })
+      .def("set_min",
+           [](const Transaction& transaction, py::handle key, py::handle value) {
+             check_result(transaction.set_min(parse_bytes(key, "key"), parse_integer<std::int64_t>(value, "value")));
+           })
+      .def("set_annotation",
+           [](const Transaction& transaction, py::handle annotation) {
+             check_result(transaction.set_annotation(parse_bytes(annotation, "annotation")));
+           })
+      .def("add_read_conflict_range",
+           [](const Transaction& transaction, py::handle begin, py::handle end) {
+             check_result(transaction.add_read_conflict_range(parse_bytes(begin, "begin"), parse_bytes(end, "end")));
            })
       .def("append_row",
            [](const Transaction& transaction, py::handle prefix, py::handle value) {
@@ -252,6 +279,7 @@ void define_module(py::module_& module) {
   define_database(module);
   define_ownership(module);
   define_run_record(module);
+  define_tuple_functions(module);
   // An exit handler of Python cannot change the exit status.
   module.def("set_failure_exit_status", [] {
     ::on_exit(

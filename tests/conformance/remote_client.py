@@ -12,6 +12,7 @@ and waits until {"has_failed": bool} arrives. A failed function makes `run` repl
 A dictionary is an array of pairs, a LeaseRecord {"lease_record": fields}, and an error inside a result {"error_value":
 fields}. The method `next` of a stream returns null at its end.
 
+The module also has `repack`, which unpacks a tuple key and packs it again.
 A driver serves requests concurrently. `submit` is a `run` that has started before the next request is served.
 """
 
@@ -61,8 +62,10 @@ def convert_result(method, result):
     """Restores the tuples, which JSON turns into lists."""
     if result is not None and method in TUPLE_CLASS_BY_METHOD:
         return TUPLE_CLASS_BY_METHOD[method](*result)
-    if method == "get_range":
+    if method in ("get_range", "read_page"):
         return [tuple(row) for row in result]
+    if method == "iterate_range":
+        return itertools.chain.from_iterable(iter(result.read_page, []))
     if method == "read":
         return result[0], [convert_result("get_range", rows) for rows in result[1]]
     return tuple(result) if method == "get_prefix_range" else result
@@ -75,6 +78,13 @@ def create_error(fields):
     error = error_class(fields.pop("message"))
     vars(error).update(fields, conflict_range=fields["conflict_range"] and tuple(fields["conflict_range"]))
     return error
+
+
+class RangeIterator:
+    """The interface of the result of `iterate_range`."""
+
+    def read_page(self):
+        """Returns some of the next rows, or none at the end."""
 
 
 class RemoteObject:
@@ -136,7 +146,7 @@ class Driver:
 
     def decode_object(self, fields):
         if "object" in fields:
-            return RemoteObject(self, fields["object"], getattr(tillerkv, fields["class"]))
+            return RemoteObject(self, fields["object"], getattr(tillerkv, fields["class"], RangeIterator))
         return decode_value(fields)
 
     def call_method(self, index, method, arguments):

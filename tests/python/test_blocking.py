@@ -22,7 +22,9 @@ def increment(tx):
 
 def run_script(script):
     environment = os.environ | {"PYTHONPATH": str(pathlib.Path(tillerkv.__file__).parents[1])}
-    return subprocess.run([sys.executable, "-c", script], env=environment, capture_output=True, text=True, timeout=120)
+    # From 3.12 on, Python warns about a fork in a process with threads.
+    command = [sys.executable, "-W", "ignore:This process", "-c", script]
+    return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=120)
 
 
 def test_close_ends_calls_in_progress(unused_address):

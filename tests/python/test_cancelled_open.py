@@ -1,6 +1,7 @@
 """An `open_session` that was cancelled or interrupted fences no session that is opened afterwards."""
 
 import asyncio
+import contextlib
 import signal
 import socket
 import threading
@@ -32,7 +33,7 @@ async def check_newer_session(session, listener, cluster, run_transaction):
         node_reader, node_writer = await asyncio.open_connection(*cluster.node_addresses[0].split(":"))
         await asyncio.gather(copy_bytes(reader, node_writer), copy_bytes(node_reader, writer), return_exceptions=True)
 
-    async with await asyncio.start_server(forward_connection, sock=listener):
+    with contextlib.closing(await asyncio.start_server(forward_connection, sock=listener)):
         for _ in range(10):  # The opening would take two round trips.
             await run_transaction()
     session.run(add_one, TIMEOUT)

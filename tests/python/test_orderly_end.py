@@ -1,6 +1,7 @@
 """The end of a block, a database or the process finishes accepted calls, and reports the failures that nobody saw."""
 
 import asyncio
+import threading
 import time
 
 import pytest
@@ -10,6 +11,9 @@ import tillerkv
 import tillerkv.aio
 
 SUBMIT_SCRIPT = """
+import atexit
+exit_handlers = []
+atexit.register(lambda: [handler() for handler in exit_handlers])
 import multiprocessing, sys, time, tillerkv
 
 def increment(tx):
@@ -41,6 +45,8 @@ def raise_error(tx):
         ("multiprocessing.get_context('fork').Process(target=submit_calls).start()", 0, False),
         ("submit_calls().submit(lambda tx: 1 / 0).exception()", 0, False),
         ("submit_calls().submit(lambda tx: 1 / 0)", 1, True),
+        ("exit_handlers.append(submit_calls)", 0, False),
+        ("exit_handlers.append(lambda: submit_calls().submit(lambda tx: 1 / 0))", 1, True),
         ("future = submit_calls().submit(lambda tx: 1 / 0)", 1, True),
     ],
 )
@@ -75,6 +81,14 @@ def test_close_waits_for_a_blocked_function_only_until_its_timeout(shared_cluste
         future = database.open_session(client_id).submit(lambda tx: time.sleep(20), timeout=0.2)
     assert isinstance(future.exception(0), tillerkv.RequestTimeoutError)
     assert time.monotonic() - start_time < 20
+
+
+def test_close_in_a_done_callback_finishes_the_later_calls(db, client_id):
+    session, is_released = db.open_session(client_id, cache_ranges=[(b"a", b"z")]), threading.Event()
+    session.submit(lambda tx: is_released.wait(60)).add_done_callback(lambda _: session.close(3600))
+    futures = [session.submit(increment, 20) for _ in range(100)]
+    is_released.set()
+    assert [future.result() for future in futures] == list(range(1, 101))
 
 
 def test_close_inside_a_function_does_not_wait_for_its_run(db, shared_cluster):

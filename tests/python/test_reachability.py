@@ -211,6 +211,17 @@ def test_callback_that_runs_during_the_check_is_refused(db, shared_cluster, star
         assert_is_refused(db, shared_cluster, lambda database: start_call(database, transfer_gold))
 
 
+@pytest.mark.parametrize("start_call", CALLS[:3])
+def test_check_does_not_collect_an_unfinished_task(db, shared_cluster, start_call, request):
+    async def transfer_gold(tx):
+        tx.add(b"debit", -1)
+        start_closures(tx)
+
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    assert_is_refused(db, shared_cluster, lambda database: start_call(database, transfer_gold))
+
+
 async def load_account(tx):
     await tx.get(b"account")
     return Account(tx)

@@ -1,5 +1,6 @@
 // The functions of the interface Native in src/native.ts.
 #include "handles.h"
+#include "tuples.h"
 
 namespace tillerkv::nodejs {
 namespace {
@@ -9,10 +10,29 @@ const Reader& get_reader(Arguments arguments) {
   return get_object<Snapshot>(arguments);
 }
 
+// A transaction keeps its writes, and the keys that it has read.
+void report_transaction_memory(Arguments arguments, std::size_t byte_count) {
+  Handle& handle = get_handle(arguments);
+  if (std::holds_alternative<Transaction>(handle.object))
+    handle.report_memory(arguments.Env(), handle.reported_bytes + byte_count);
+}
+
+std::string parse_retained_bytes(Arguments arguments, std::size_t index, std::string_view name) {
+  std::string bytes = parse_bytes(arguments[index], name);
+  report_transaction_memory(arguments, bytes.size());
+  return bytes;
+}
+
 Napi::Value read_rows(Arguments arguments) {
   ReadSet reads;
   const auto keys = arguments[1].As<Napi::Array>();
-  for (std::uint32_t index = 0; index < keys.Length(); ++index) reads.add_key(parse_bytes(keys.Get(index), "key"));
+  std::size_t byte_count = 0;
+  for (std::uint32_t index = 0, key_count = keys.Length(); index < key_count; ++index) {
+    const std::string key = parse_bytes(keys.Get(index), "key");
+    reads.add_key(key);
+    byte_count += key.size();
+  }
+  report_transaction_memory(arguments, byte_count);
   const auto ranges = arguments[2].As<Napi::Array>();
   for (std::uint32_t index = 0; index < ranges.Length(); ++index) {
     const Napi::Object range = ranges.Get(index).ToObject();
@@ -21,14 +41,28 @@ Napi::Value read_rows(Arguments arguments) {
                     limit.IsUndefined() ? 0 : parse_unsigned(limit, "limit", kMaxUint32),
                     parse_flag(range.Get("reverse"), "reverse"));
   }
-  return convert_future(arguments, get_reader(arguments).read(std::move(reads)));
+  return convert_future(arguments,
+                        get_reader(arguments).read(std::move(reads), {parse_flag(arguments[3], "snapshot")}));
 }
 
 void add_reader_functions(Exports& exports) {
   exports.add_function("get", [](Arguments arguments) {
-    return convert_future(arguments, get_reader(arguments).get(parse_bytes(arguments[1], "key")));
+    return convert_future(arguments, get_reader(arguments).get(parse_retained_bytes(arguments, 1, "key"),
+                                                               {parse_flag(arguments[2], "snapshot")}));
   });
   exports.add_function("read", [](Arguments arguments) { return read_rows(arguments); });
+  exports.add_function("iterateRange", [](Arguments arguments) {
+    return create_handle(arguments.Env(), get_database(arguments),
+                         get_reader(arguments).iterate_range(
+                             parse_bytes(arguments[1], "begin"), parse_bytes(arguments[2], "end"),
+                             parse_flag(arguments[3], "reverse"), {parse_flag(arguments[4], "snapshot")}));
+  });
+  exports.add_function("readPage", [](Arguments arguments) {
+    // The next page, which is read ahead, has up to twice the size of the last one.
+    get_handle(arguments).report_memory(arguments.Env(), 2 * parse_unsigned(arguments[1], "lastPageBytes"));
+    const auto& pages = get_object<RangeIterator>(arguments);
+    return pages.has_next_page() ? convert_future(arguments, pages.read_page()) : arguments.Env().Undefined();
+  });
   exports.add_function("watch", [](Arguments arguments) {
     return start_watch(arguments, [&](const WatchOptions& options) {
       return get_reader(arguments).watch(parse_bytes(arguments[2], "key"), options);
@@ -45,7 +79,12 @@ void add_reader_functions(Exports& exports) {
   exports.add_function("getVersion", [](Arguments arguments) {
     return convert_value(arguments.Env(), get_object<Snapshot>(arguments).get_version());
   });
-  exports.add_function("closeSnapshot", [](Arguments arguments) { get_handle(arguments).object = {}; });
+  exports.add_function("closeHandle", [](Arguments arguments) {
+    get_handle(arguments).object = {};
+    get_handle(arguments).report_memory(arguments.Env(), 0);
+  });
+  exports.add_function("reportCommit",
+                       [](Arguments arguments) { get_handle(arguments).report_memory(arguments.Env(), 0); });
   exports.add_function("getPrefixEnd", [](Arguments arguments) {
     return convert_value(arguments.Env(), get_prefix_end(parse_bytes(arguments[0], "prefix")));
   });
@@ -54,11 +93,12 @@ void add_reader_functions(Exports& exports) {
 void add_write_functions(Exports& exports) {
   const auto add_write = [&](const char* name, auto write) {
     exports.add_function(name, [write](Arguments arguments) {
-      check_result(arguments, write(get_object<Transaction>(arguments), parse_bytes(arguments[1], "key"), arguments));
+      check_result(arguments,
+                   write(get_object<Transaction>(arguments), parse_retained_bytes(arguments, 1, "key"), arguments));
     });
   };
   add_write("set", [](const Transaction& transaction, const std::string& key, Arguments arguments) {
-    return transaction.set(key, parse_bytes(arguments[2], "value"));
+    return transaction.set(key, parse_retained_bytes(arguments, 2, "value"));
   });
   add_write("clear",
             [](const Transaction& transaction, const std::string& key, Arguments) { return transaction.clear(key); });
@@ -70,10 +110,22 @@ void add_write_functions(Exports& exports) {
   });
   add_write("setVersionstampedKey", [](const Transaction& transaction, const std::string& key, Arguments arguments) {
     return transaction.set_versionstamped_key(key, parse_unsigned(arguments[2], "offset", kMaxUint32),
-                                              parse_bytes(arguments[3], "value"));
+                                              parse_retained_bytes(arguments, 3, "value"));
+  });
+  add_write("setMax", [](const Transaction& transaction, const std::string& key, Arguments arguments) {
+    return transaction.set_max(key, parse_signed(arguments[2], "value"));
+  });
+  add_write("setMin", [](const Transaction& transaction, const std::string& key, Arguments arguments) {
+    return transaction.set_min(key, parse_signed(arguments[2], "value"));
+  });
+  add_write("addReadConflictRange", [](const Transaction& transaction, const std::string& begin, Arguments arguments) {
+    return transaction.add_read_conflict_range(begin, parse_retained_bytes(arguments, 2, "end"));
+  });
+  exports.add_function("setAnnotation", [](Arguments arguments) {
+    check_result(arguments, get_object<Transaction>(arguments).set_annotation(parse_bytes(arguments[1], "annotation")));
   });
   add_write("appendRow", [](const Transaction& transaction, const std::string& prefix, Arguments arguments) {
-    return transaction.append_row(prefix, parse_bytes(arguments[2], "value"));
+    return transaction.append_row(prefix, parse_retained_bytes(arguments, 2, "value"));
   });
 }
 
@@ -200,6 +252,14 @@ void add_database_functions(Exports& exports) {
   exports.add_function("getStatistics", [](Arguments arguments) {
     return convert_value(arguments.Env(), get_database(arguments).get_statistics());
   });
+  exports.add_function("sleep", [](Arguments arguments) {
+    return convert_future(arguments, get_database(arguments).sleep_for(parse_timeout(arguments[1])));
+  });
+  exports.add_function("drainMicrotasks", [](Arguments arguments) {
+    const Promise<void> promise;
+    promise.set_result({});
+    return convert_future(arguments, promise.get_future());
+  });
   exports.add_function("finishCalls", [](Arguments arguments) {
     const bool is_zero = arguments[1].StrictEquals(Napi::Number::New(arguments.Env(), 0));
     return convert_future(
@@ -214,6 +274,7 @@ Napi::Object initialize_addon(Napi::Env env, Napi::Object object) {
   exports.add_function("setErrorFactory", [](Arguments arguments) {
     Completions::get_instance(arguments.Env()).error_factory = Napi::Persistent(arguments[0].As<Napi::Function>());
   });
+  exports.add_function("createTupleFunctions", [](Arguments arguments) { return create_tuple_functions(arguments); });
   add_reader_functions(exports);
   add_write_functions(exports);
   add_transaction_functions(exports);

@@ -13,15 +13,32 @@ inline constexpr std::uint64_t kMaxUint32 = std::numeric_limits<std::uint32_t>::
 
 // Every object keeps its database open. The database's own handle has no `object`.
 struct Handle {
-  using Object = std::variant<std::monostate, Session, Transaction, Snapshot, OwnerLease, std::stop_source>;
+  using Object =
+      std::variant<std::monostate, Session, Transaction, Snapshot, RangeIterator, OwnerLease, std::stop_source>;
+
+  // Tells V8 how much native memory a collection of this handle would free, so that it collects in time.
+  void report_memory(Napi::Env env, std::size_t byte_count) {
+    Napi::MemoryManagement::AdjustExternalMemory(
+        env, static_cast<std::int64_t>(byte_count - std::exchange(reported_bytes, byte_count)));
+  }
 
   Database database;
   Object object;
+  std::size_t reported_bytes = 0;
 };
 
 inline Napi::Value create_handle(Napi::Env env, const Database& database, Handle::Object object) {
-  return Napi::External<Handle>::New(env, new Handle{database, std::move(object)},
-                                     [](Napi::Env, Handle* handle) { delete handle; });
+  // Estimates. A database has threads and buffers, a session may have a cache, and a snapshot pins history.
+  const bool is_large = std::holds_alternative<Session>(object) || std::holds_alternative<Snapshot>(object);
+  const std::size_t byte_count = std::holds_alternative<std::monostate>(object) ? 1 << 20
+                                 : is_large                                     ? 16 << 10
+                                                                                : 1 << 10;
+  auto* handle = new Handle{database, std::move(object)};
+  handle->report_memory(env, byte_count);
+  return Napi::External<Handle>::New(env, handle, [](Napi::Env finalizer_env, Handle* collected) {
+    const std::unique_ptr<Handle> owner(collected);
+    collected->report_memory(finalizer_env, 0);
+  });
 }
 
 inline Handle& get_handle(Arguments arguments) { return *arguments[0].As<Napi::External<Handle>>().Data(); }

@@ -1,5 +1,6 @@
 #include "values.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "common/keys.h"
@@ -8,7 +9,6 @@
 namespace tillerkv::nodejs {
 namespace {
 
-constexpr double kMaxSafeInteger = 9'007'199'254'740'991;
 constexpr double kMaxTimeoutMilliseconds = 1e12;
 
 Napi::Value create_object(Napi::Env env, std::initializer_list<std::pair<const char*, Napi::Value>> properties) {
@@ -58,6 +58,31 @@ std::string encode_string(Napi::String string, std::string_view name) {
     }
   }
   return bytes;
+}
+
+// Returns PackedBuffers of src/packed_buffers.ts. `get_string(index)` returns a pointer, which is null for no value.
+// Node-API takes about 1 us to create a Buffer, so small strings share one, as in Node.js's own pool.
+template <typename GetString>
+Napi::Value pack_strings(Napi::Env env, std::size_t count, GetString get_string) {
+  constexpr std::size_t kPoolBytes = 8192;
+  const auto get_size = [&](std::size_t index) {
+    return sizeof(std::int32_t) + (get_string(index) ? get_string(index)->size() : 0);
+  };
+  Napi::Array pools = Napi::Array::New(env);
+  for (std::size_t index = 0, pool_count = 0; index < count;) {
+    std::size_t end_index = index;
+    std::size_t byte_count = get_size(end_index++);
+    while (end_index < count && byte_count + get_size(end_index) <= kPoolBytes) byte_count += get_size(end_index++);
+    const auto pool = Napi::Buffer<char>::New(env, byte_count);
+    for (char* output = pool.Data(); index < end_index; ++index) {
+      const std::string* string = get_string(index);
+      const std::int32_t size = string ? static_cast<std::int32_t>(string->size()) : -1;
+      output = std::copy_n(reinterpret_cast<const char*>(&size), sizeof(size), output);
+      if (string) output = std::ranges::copy(*string, output).out;
+    }
+    pools.Set(static_cast<std::uint32_t>(pool_count++), pool);
+  }
+  return pools;
 }
 
 }  // namespace
@@ -122,8 +147,14 @@ Napi::Value convert_value(Napi::Env env, const std::string& bytes) {
 
 Napi::Value convert_value(Napi::Env env, std::uint64_t integer) { return Napi::BigInt::New(env, integer); }
 
-Napi::Value convert_value(Napi::Env env, const KeyValue& row) {
-  return create_object(env, {{"key", convert_value(env, row.key)}, {"value", convert_value(env, row.value)}});
+Napi::Value convert_value(Napi::Env env, const std::vector<KeyValue>& rows) {
+  return pack_strings(env, 2 * rows.size(), [&](std::size_t index) {
+    return index % 2 == 0 ? &rows[index / 2].key : &rows[index / 2].value;
+  });
+}
+
+Napi::Value convert_value(Napi::Env env, const std::vector<std::optional<std::string>>& values) {
+  return pack_strings(env, values.size(), [&](std::size_t index) { return values[index] ? &*values[index] : nullptr; });
 }
 
 Napi::Value convert_value(Napi::Env env, const ReadResult& result) {

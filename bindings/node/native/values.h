@@ -11,6 +11,8 @@
 
 namespace tillerkv::nodejs {
 
+inline constexpr double kMaxSafeInteger = 9'007'199'254'740'991;
+
 // Returns the TillerKvError subclass for `error`.
 Napi::Error convert_error(Napi::Env env, const Error& error);
 
@@ -26,7 +28,8 @@ Timeout parse_timeout(Napi::Value milliseconds, std::string_view name = "timeout
 
 Napi::Value convert_value(Napi::Env env, const std::string& bytes);
 Napi::Value convert_value(Napi::Env env, std::uint64_t integer);
-Napi::Value convert_value(Napi::Env env, const KeyValue& row);
+Napi::Value convert_value(Napi::Env env, const std::vector<KeyValue>& rows);
+Napi::Value convert_value(Napi::Env env, const std::vector<std::optional<std::string>>& values);
 Napi::Value convert_value(Napi::Env env, const ReadResult& result);
 Napi::Value convert_value(Napi::Env env, const Outcome& outcome);
 Napi::Value convert_value(Napi::Env env, const CommitId& id);

@@ -5,7 +5,7 @@ const RUN_END_DELAY_MS = 10;
 
 // Those whose functions have started since the timer last expired, and not returned.
 const runningCalls = new Set<CachedCall>();
-let timer: NodeJS.Timeout | undefined;
+let timer: Promise<void> | undefined;
 
 function subscribeToRunEnds(): void {
   timer = undefined;
@@ -23,7 +23,7 @@ export class CachedCall {
   /** Settles like the function's `result`, or rejects with the error of the call if that ends first. */
   raceWithEnd<T>(result: Promise<T>): Promise<T> {
     runningCalls.add(this);
-    timer ??= setTimeout(subscribeToRunEnds, RUN_END_DELAY_MS);
+    timer ??= native.sleep(this.attempt, RUN_END_DELAY_MS).then(subscribeToRunEnds, subscribeToRunEnds);
     return new Promise((resolve, reject) => {
       this.rejectFunction = reject;
       result.then(

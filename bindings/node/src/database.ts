@@ -30,12 +30,7 @@ async function callFunction<T>(fn: TransactionFunction<T>, tx: Transaction): Pro
   if (containsGenerator(value)) {
     throw new TypeError("fn returned a generator, which would run after the commit: use an async function");
   }
-  tx.checkReads();
-  // Runs the pending microtasks, in which a function that `fn` did not await may start its first read.
-  await new Promise((resolve) => {
-    process.nextTick(resolve);
-  });
-  tx.checkReads();
+  await tx.checkLateReads();
   return value;
 }
 
@@ -56,6 +51,7 @@ async function runAttempts<T>(fn: TransactionFunction<T>, attempt: Handle, isQue
       if (nextAttempt === undefined) {
         if ("error" in result) throw result.error;
         watches.length = 0;
+        native.reportCommit(attempt);
         return result.value;
       }
       attempt = nextAttempt;

@@ -2,7 +2,8 @@ import type { LeaseRecord } from "./types";
 
 /** The base of all tillerkv errors. */
 export class TillerKvError extends Error {
-  override readonly name = this.constructor.name;
+  // Literals, because minifiers rename classes.
+  override readonly name: string = "TillerKvError";
   /** The name of the C++ `ErrorCode`. */
   declare readonly code: string;
   /** True only if the transaction has not taken effect, and will not without another `commit`. */
@@ -12,81 +13,135 @@ export class TillerKvError extends Error {
   declare readonly sequence: bigint;
   declare readonly version: bigint | undefined;
   declare readonly conflictRange: [begin: Buffer, end: Buffer] | undefined;
+
+  /** All fields, with each `bigint` as a decimal string. */
+  toJSON(): unknown {
+    const fields = Object.getOwnPropertyNames(this).map((name) => [name, this[name as keyof this]] as const);
+    const convertValue = (_name: string, value: unknown) => (typeof value === "bigint" ? String(value) : value);
+    return JSON.parse(JSON.stringify(Object.fromEntries(fields), convertValue));
+  }
 }
 
 /** Another commit overwrote a read. `conflictRange` names the read, and `version` that commit. */
-export class ConflictError extends TillerKvError {}
+export class ConflictError extends TillerKvError {
+  override readonly name = "ConflictError";
+}
 
 /** The snapshot is older than the history that the cluster keeps. */
-export class TransactionTooOldError extends TillerKvError {}
+export class TransactionTooOldError extends TillerKvError {
+  override readonly name = "TransactionTooOldError";
+}
 
 /** `getOutcome` aborted the sequence before the commit arrived, or a session of its client ID rules it out. */
-export class AbortedError extends TillerKvError {}
+export class AbortedError extends TillerKvError {
+  override readonly name = "AbortedError";
+}
 
 /** The version has not been committed. */
-export class FutureVersionError extends TillerKvError {}
+export class FutureVersionError extends TillerKvError {
+  override readonly name = "FutureVersionError";
+}
 
 /** An operator has declared every replica of a key that is read or written lost. */
-export class RangeLostError extends TillerKvError {}
+export class RangeLostError extends TillerKvError {
+  override readonly name = "RangeLostError";
+}
 
 /** No leader was elected within the timeout. */
-export class NoLeaderError extends TillerKvError {}
+export class NoLeaderError extends TillerKvError {
+  override readonly name = "NoLeaderError";
+}
 
 /** The cluster or the client refused the request under load. */
-export class OverloadedError extends TillerKvError {}
+export class OverloadedError extends TillerKvError {
+  override readonly name = "OverloadedError";
+}
 
 /** The table servers have no disk space for the commit. */
-export class OutOfSpaceError extends TillerKvError {}
+export class OutOfSpaceError extends TillerKvError {
+  override readonly name = "OutOfSpaceError";
+}
 
 /** No node, or no replica of the data, was reachable within the timeout. */
-export class UnavailableError extends TillerKvError {}
+export class UnavailableError extends TillerKvError {
+  override readonly name = "UnavailableError";
+}
 
 /** The timeout expired before a reply, or before a watch saw a change. */
-export class RequestTimeoutError extends TillerKvError {}
+export class RequestTimeoutError extends TillerKvError {
+  override readonly name = "RequestTimeoutError";
+}
 
 /** The commit may take effect. Commit again with `clientId` and `sequence`, or call `getOutcome`. */
-export class UnknownOutcomeError extends TillerKvError {}
+export class UnknownOutcomeError extends TillerKvError {
+  override readonly name = "UnknownOutcomeError";
+}
 
 /** The sequence has been acknowledged, so its outcome is no longer stored. */
-export class OutcomeDiscardedError extends TillerKvError {}
+export class OutcomeDiscardedError extends TillerKvError {
+  override readonly name = "OutcomeDiscardedError";
+}
 
 /** The sequence was decided with other writes. `version` is that commit's, or undefined if it was rejected. */
-export class SequenceReusedError extends TillerKvError {}
+export class SequenceReusedError extends TillerKvError {
+  override readonly name = "SequenceReusedError";
+}
 
 /** A newer session has been opened for the client ID, or the session's owner lease has ended. */
-export class SessionFencedError extends TillerKvError {}
+export class SessionFencedError extends TillerKvError {
+  override readonly name = "SessionFencedError";
+}
 
 /** Another live owner lease, `owner`, owns the client ID. */
 export class SessionOwnedError extends TillerKvError {
+  override readonly name = "SessionOwnedError";
   declare readonly owner: LeaseRecord;
 }
 
 /** The owner lease has ended. */
-export class LeaseEndedError extends TillerKvError {}
+export class LeaseEndedError extends TillerKvError {
+  override readonly name = "LeaseEndedError";
+}
 
 /** An argument is invalid, or the transaction has ended. */
-export class InvalidArgumentError extends TillerKvError {}
+export class InvalidArgumentError extends TillerKvError {
+  override readonly name = "InvalidArgumentError";
+}
 
 /** A key, value, transaction or client ID exceeds its size limit. */
-export class TooLargeError extends TillerKvError {}
+export class TooLargeError extends TillerKvError {
+  override readonly name = "TooLargeError";
+}
 
 /** The client's role does not permit the request. */
-export class PermissionDeniedError extends TillerKvError {}
+export class PermissionDeniedError extends TillerKvError {
+  override readonly name = "PermissionDeniedError";
+}
 
 /** The nodes belong to another cluster. */
-export class WrongClusterError extends TillerKvError {}
+export class WrongClusterError extends TillerKvError {
+  override readonly name = "WrongClusterError";
+}
 
 /** The peer is not a tillerkv node of this protocol version. */
-export class ProtocolError extends TillerKvError {}
+export class ProtocolError extends TillerKvError {
+  override readonly name = "ProtocolError";
+}
 
 /** The database or snapshot is closed. */
-export class ClosedError extends TillerKvError {}
+export class ClosedError extends TillerKvError {
+  override readonly name = "ClosedError";
+}
 
 /** The watch was cancelled, or its transaction had written and did not commit. */
-export class WatchCancelledError extends TillerKvError {}
+export class WatchCancelledError extends TillerKvError {
+  override readonly name = "WatchCancelledError";
+}
 
 /** The `signal` of a `run` was aborted, and the call has written nothing. */
-export class RunCancelledError extends TillerKvError {}
+export class RunCancelledError extends TillerKvError {
+  override readonly name = "RunCancelledError";
+}
 
 const CLASS_BY_CODE: Partial<Record<string, typeof TillerKvError>> = {
   conflict: ConflictError,
@@ -119,5 +174,8 @@ export function createError(message: string, details: { code: string; isRetryabl
   // The errors of a watch are never retryable.
   const isCancelledRun = details.code === "cancelled" && details.isRetryable;
   const errorClass = isCancelledRun ? RunCancelledError : (CLASS_BY_CODE[details.code] ?? TillerKvError);
-  return Object.assign(new errorClass(message), details);
+  const error = Object.assign(new errorClass(message), details);
+  // Loggers and test runners serialize a copy of the enumerable fields, in which a `bigint` would throw.
+  for (const name of ["sequence", "version", "owner"]) Object.defineProperty(error, name, { enumerable: false });
+  return error;
 }

@@ -4,16 +4,21 @@ import { writeSync } from "node:fs";
 const STANDARD_ERROR = 2;
 
 let pendingCallCount = 0;
+let isExiting = false;
 
-process.once("exit", (exitCode) => {
-  if (pendingCallCount === 0) return;
-  const count = String(pendingCallCount);
-  writeSync(STANDARD_ERROR, `tillerkv: the exit left ${count} calls of run or commit unfinished; await db.close()\n`);
-  if (exitCode === 0) process.exitCode = 1;
+function reportUnfinishedCalls(count: number): void {
+  writeSync(STANDARD_ERROR, `tillerkv: the exit left ${String(count)} calls unfinished; await db.close() first\n`);
+  if (!process.exitCode) process.exitCode = 1;
+}
+
+process.once("exit", () => {
+  isExiting = true;
+  if (pendingCallCount > 0) reportUnfinishedCalls(pendingCallCount);
 });
 
 /** Counts `call`, which may write, as pending until it settles. */
 export async function trackCall<T>(call: Promise<T>): Promise<T> {
+  if (isExiting) reportUnfinishedCalls(1);
   ++pendingCallCount;
   try {
     return await call;

@@ -1,8 +1,7 @@
 // Loads the addon, whose source is native/addon.cpp.
-import { createRequire } from "node:module";
-
 import { createError, type TillerKvError } from "./errors";
-import type { Bytes, CommitId, Integer, LeaseRecord, Outcome, Range, ReadResult } from "./types";
+import type { PackedBuffers } from "./packed_buffers";
+import type { Bytes, CommitId, Integer, LeaseRecord, Outcome, Range } from "./types";
 import type { SessionEventKind, Statistics } from "./types";
 
 /** An opaque C++ object. */
@@ -21,6 +20,11 @@ export interface NativeStream<T> {
   close: () => void;
 }
 
+interface PackedReads {
+  values: PackedBuffers;
+  ranges: PackedBuffers[];
+}
+
 type Timeout = number | undefined;
 type Ranges = readonly (readonly Bytes[])[];
 export type SessionArguments = [timeoutMs: Timeout, pipelineDepth?: number, lease?: Handle, expectedOwner?: Integer];
@@ -29,19 +33,36 @@ interface Native {
   setErrorFactory(factory: typeof createError): void;
   getPrefixEnd(prefix: Bytes): Buffer;
 
-  get(reader: Handle, key: Bytes): Promise<Buffer | undefined>;
-  read(reader: Handle, keys: readonly Bytes[], ranges: readonly Range[]): Promise<ReadResult>;
+  createTupleFunctions(...classes: unknown[]): {
+    pack(elements: unknown): Buffer;
+    unpack(key: Uint8Array): unknown[];
+    getPrefixRange(prefix: unknown): [Buffer, Buffer];
+  };
+  // These replace `setTimeout` and `process.nextTick`, which test frameworks fake.
+  sleep(handle: Handle, delayMs: number): Promise<void>;
+  drainMicrotasks(handle: Handle): Promise<void>;
+
+  get(reader: Handle, key: Bytes, snapshot?: boolean): Promise<Buffer | undefined>;
+  read(reader: Handle, keys: readonly Bytes[], ranges: readonly Range[], snapshot?: boolean): Promise<PackedReads>;
+  iterateRange(reader: Handle, begin: Bytes, end: Bytes, reverse?: boolean, snapshot?: boolean): Handle;
+  readPage(iterator: Handle, lastPageBytes: number): Promise<PackedBuffers> | undefined;
   watch(reader: Handle, timeoutMs: Timeout, key: Bytes): NativeWatch;
   watchRange(reader: Handle, timeoutMs: Timeout, begin: Bytes, end: Bytes): NativeWatch;
   cancelWatch(watch: Handle): void;
   getVersion(snapshot: Handle): bigint;
-  closeSnapshot(snapshot: Handle): void;
+  closeHandle(handle: Handle): void;
+  /** Tells V8 that a committed transaction has freed its buffers. */
+  reportCommit(transaction: Handle): void;
 
   set(transaction: Handle, key: Bytes, value: Bytes): void;
   clear(transaction: Handle, key: Bytes): void;
   clearRange(transaction: Handle, begin: Bytes, end: Bytes): void;
   add(transaction: Handle, key: Bytes, delta: Integer): void;
   setVersionstampedKey(transaction: Handle, key: Bytes, offset: number, value: Bytes): void;
+  setMax(transaction: Handle, key: Bytes, value: Integer): void;
+  setMin(transaction: Handle, key: Bytes, value: Integer): void;
+  setAnnotation(transaction: Handle, annotation: Bytes): void;
+  addReadConflictRange(transaction: Handle, begin: Bytes, end: Bytes): void;
   appendRow(transaction: Handle, prefix: Bytes, value: Bytes): void;
 
   begin(source: Handle, timeoutMs: Timeout, isRun: boolean, allowStale?: boolean): Handle;
@@ -99,5 +120,6 @@ interface Native {
   close(database: Handle): void;
 }
 
-export const native = createRequire(__filename)("./tillerkv.node") as Native;
+// eslint-disable-next-line @typescript-eslint/no-require-imports -- Bundlers and file tracers recognize only this form.
+export const native = require("./tillerkv.node") as Native;
 native.setErrorFactory(createError);

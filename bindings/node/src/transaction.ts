@@ -1,8 +1,9 @@
 import { checkArgumentCount, checkOptions, copyList } from "./arguments";
 import { trackCall } from "./exit_report";
 import { type Handle, native, type NativeWatch } from "./native";
+import { unpackRows, unpackValues } from "./packed_buffers";
 import type { Bytes, CommitId, CommitOptions, Integer, Range, RangeOptions } from "./types";
-import type { ReadResult, Row, TimeoutOptions } from "./types";
+import type { IterateOptions, ReadOptions, ReadResult, Row, TimeoutOptions } from "./types";
 
 /** Runs from its creation, outlives its transaction or snapshot, and keeps the process alive until it ends. */
 export class Watch {
@@ -24,10 +25,17 @@ export class Watch {
   }
 }
 
+function isSnapshot(method: string, options: ReadOptions | undefined): boolean | undefined {
+  if (options !== undefined) checkOptions(method, options, ["snapshot"]);
+  return options?.snapshot;
+}
+
 /** Reads may be concurrent, and all use one snapshot. */
 export abstract class Reader {
   /** @internal Unlike the C++ client's count, this includes the reads whose results are on the way to this thread. */
   protected pendingReadCount = 0;
+  /** @internal */
+  protected startedReadCount = 0;
 
   /** @internal */
   constructor(
@@ -38,31 +46,56 @@ export abstract class Reader {
   ) {}
 
   /** Yields `undefined` for an absent key. */
-  get(key: Bytes): Promise<Buffer | undefined> {
-    return this.startRead("get", arguments.length, 1, () => native.get(this.handle, key));
+  get(key: Bytes, options?: ReadOptions): Promise<Buffer | undefined> {
+    return this.startRead("get", arguments.length, 2, () => native.get(this.handle, key, isSnapshot("get", options)));
   }
 
-  getMany(keys: readonly Bytes[]): Promise<(Buffer | undefined)[]> {
-    const start = () => native.read(this.handle, copyList(keys, "keys"), []).then((result) => result.values);
-    return this.startRead("getMany", arguments.length, 1, start);
+  getMany(keys: readonly Bytes[], options?: ReadOptions): Promise<(Buffer | undefined)[]> {
+    return this.startRead("getMany", arguments.length, 2, () => {
+      const result = native.read(this.handle, copyList(keys, "keys"), [], isSnapshot("getMany", options));
+      return result.then(({ values }) => unpackValues(values));
+    });
   }
 
   /** Yields the first `limit` rows of [begin, end), in descending order if `reverse`. */
-  getRange(begin: Bytes, end: Bytes, options: RangeOptions = {}): Promise<Row[]> {
+  getRange(begin: Bytes, end: Bytes, options: RangeOptions & ReadOptions = {}): Promise<Row[]> {
     return this.startRead("getRange", arguments.length, 3, () => {
-      checkOptions("getRange", options, ["limit", "reverse"]);
+      checkOptions("getRange", options, ["limit", "reverse", "snapshot"]);
       const range = { begin, end, limit: options.limit, reverse: options.reverse };
-      return native.read(this.handle, [], [range]).then((result) => result.ranges[0] as Row[]);
+      return native.read(this.handle, [], [range], options.snapshot).then(({ ranges }) => unpackRows(ranges.flat()));
     });
   }
 
   /** Reads several keys and ranges in one round trip. */
-  read(keys: readonly Bytes[], ranges: readonly Range[] = []): Promise<ReadResult> {
-    return this.startRead("read", arguments.length, 2, () => {
+  read(keys: readonly Bytes[], ranges: readonly Range[] = [], options?: ReadOptions): Promise<ReadResult> {
+    return this.startRead("read", arguments.length, 3, () => {
       const rangeList = copyList(ranges, "ranges");
       for (const range of rangeList) checkOptions("a range of read", range, ["begin", "end", "limit", "reverse"]);
-      return native.read(this.handle, copyList(keys, "keys"), rangeList);
+      const result = native.read(this.handle, copyList(keys, "keys"), rangeList, isSnapshot("read", options));
+      return result.then((packed) => ({ values: unpackValues(packed.values), ranges: packed.ranges.map(unpackRows) }));
     });
+  }
+
+  /** Yields the rows of [begin, end) in bounded memory. They may lack the writes that follow this call. */
+  iterateRange(begin: Bytes, end: Bytes, options: IterateOptions = {}): AsyncGenerator<Row, void> {
+    return this.startCall("iterateRange", arguments.length, 3, () => {
+      checkOptions("iterateRange", options, ["reverse", "snapshot"]);
+      return this.iterateRows(native.iterateRange(this.handle, begin, end, options.reverse, options.snapshot));
+    });
+  }
+
+  /** @internal */
+  private async *iterateRows(iterator: Handle): AsyncGenerator<Row, void> {
+    let pageBytes = 0;
+    const readPage = async () => await native.readPage(iterator, pageBytes);
+    try {
+      for (let page; (page = await this.startRead("iterateRange", 0, 0, readPage)); ) {
+        pageBytes = page.reduce((sum, pool) => sum + pool.length, 0);
+        for (const row of unpackRows(page)) yield row;
+      }
+    } finally {
+      native.closeHandle(iterator);
+    }
   }
 
   /**
@@ -101,6 +134,7 @@ export abstract class Reader {
   /** @internal */
   private async awaitRead<T>(method: string, count: number, maxCount: number, start: () => Promise<T>): Promise<T> {
     ++this.pendingReadCount;
+    ++this.startedReadCount;
     try {
       return await this.startCall(method, count, maxCount, start);
     } finally {
@@ -122,7 +156,7 @@ export class Snapshot extends Reader {
 
   close(): void {
     checkArgumentCount("close", arguments.length, 0);
-    native.closeSnapshot(this.handle);
+    native.closeHandle(this.handle);
   }
 }
 
@@ -163,6 +197,34 @@ export class Transaction extends Reader {
     });
   }
 
+  /** Raises the integer of `add` to `value` without reading it. An absent key takes `value`. */
+  setMax(key: Bytes, value: Integer): void {
+    this.startCall("setMax", arguments.length, 2, () => {
+      native.setMax(this.handle, key, value);
+    });
+  }
+
+  /** Lowers the integer of `add` to `value` without reading it. An absent key takes `value`. */
+  setMin(key: Bytes, value: Integer): void {
+    this.startCall("setMin", arguments.length, 2, () => {
+      native.setMin(this.handle, key, value);
+    });
+  }
+
+  /** Logs up to 256 bytes with the commit's writes. The last call counts. */
+  setAnnotation(annotation: Bytes): void {
+    this.startCall("setAnnotation", arguments.length, 1, () => {
+      native.setAnnotation(this.handle, annotation);
+    });
+  }
+
+  /** Makes the transaction conflict as if it had read [begin, end) at its snapshot, which only a read chooses. */
+  addReadConflictRange(begin: Bytes, end: Bytes): void {
+    this.startCall("addReadConflictRange", arguments.length, 2, () => {
+      native.addReadConflictRange(this.handle, begin, end);
+    });
+  }
+
   /** Sets `key` with its 8 bytes at `offset` replaced by the big-endian commit version. Own reads miss the row. */
   setVersionstampedKey(key: Bytes, offset: number, value: Bytes): void {
     this.startCall("setVersionstampedKey", arguments.length, 3, () => {
@@ -182,16 +244,26 @@ export class Transaction extends Reader {
 
   /** Yields the commit version. After `UnknownOutcomeError`, another call resends the same commit. */
   async commit(options: CommitOptions = {}): Promise<bigint> {
-    return await this.startCall("commit", arguments.length, 1, () => {
+    const version = await this.startCall("commit", arguments.length, 1, () => {
       checkOptions("commit", options, ["clientId", "sequence", "timeoutMs"]);
       this.checkReads();
       return trackCall(native.commit(this.handle, options.clientId, options.sequence, options.timeoutMs));
     });
+    native.reportCommit(this.handle);
+    return version;
+  }
+
+  /** @internal Also runs the pending microtasks, in which a function that was not awaited may start its first read. */
+  async checkLateReads(): Promise<void> {
+    const readCount = this.startedReadCount;
+    this.checkReads();
+    await native.drainMicrotasks(this.handle);
+    this.checkReads(readCount);
   }
 
   /** @internal Makes the commit fail if the caller has not received the result of every read. */
-  checkReads(): void {
-    if (this.pendingReadCount === 0) return;
+  private checkReads(expectedReadCount = this.startedReadCount): void {
+    if (this.pendingReadCount === 0 && this.startedReadCount === expectedReadCount) return;
     native.invalidate(this.handle, "a read was in progress at the commit; await every read");
   }
 

@@ -12,6 +12,15 @@ export interface Row {
   value: Buffer;
 }
 
+export interface ReadOptions {
+  /** The read causes no conflict. */
+  snapshot?: boolean;
+}
+
+export interface IterateOptions extends ReadOptions {
+  reverse?: boolean;
+}
+
 export interface RangeOptions {
   /** Default: 0, which means all rows. */
   limit?: number;

@@ -1,5 +1,7 @@
 """The tillerkv client. `tillerkv.aio` has the same interface for asyncio."""
 
+from . import testing as testing  # noqa: F401
+from . import tuple as tuple  # noqa: F401
 from ._blocking import Database, OwnerLease, Session, Snapshot, Stream, Transaction, Watch, connect
 from ._common import CommitId, Outcome, Range, Statistics, get_prefix_range
 from ._errors import (

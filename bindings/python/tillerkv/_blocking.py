@@ -2,10 +2,11 @@
 
 import concurrent.futures
 import functools
+import itertools
 import math
 import threading
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from typing import Self, TypeVar
 
 from . import _common, _native, _ownership, _reachability, _submission
@@ -37,26 +38,40 @@ class _Reader(_common.ReaderBase):
     __slots__ = ()
 
     @_common.invalidate_on_error
-    def get(self, key: bytes) -> bytes | None:
-        """Returns None for an absent key."""
-        return wait_for(self._get_reader().get(key))
+    def get(self, key: bytes, *, snapshot: bool = False) -> bytes | None:
+        """Returns None for an absent key. With `snapshot`, this and the other reads cause no conflict."""
+        return wait_for(self._get_reader().get(key, snapshot))
 
     @_common.invalidate_on_error
-    def get_many(self, keys: Iterable[bytes]) -> list[bytes | None]:
+    def get_many(self, keys: Iterable[bytes], *, snapshot: bool = False) -> list[bytes | None]:
         """Returns the values in the order of `keys`."""
-        return wait_for(self._get_reader().get_many(list(keys)))
+        return wait_for(self._get_reader().get_many(list(keys), snapshot))
 
     @_common.invalidate_on_error
-    def get_range(self, begin: bytes, end: bytes, limit: int = 0, reverse: bool = False) -> Rows:
+    def get_range(
+        self, begin: bytes, end: bytes, limit: int = 0, reverse: bool = False, *, snapshot: bool = False
+    ) -> Rows:
         """Returns the first `limit` (0: all) (key, value) pairs of [begin, end), descending if `reverse`."""
-        return wait_for(self._get_reader().get_range(begin, end, limit, reverse))
+        return wait_for(self._get_reader().get_range(begin, end, limit, reverse, snapshot))
 
     @_common.invalidate_on_error
     def read(
-        self, keys: Iterable[bytes] = (), ranges: Iterable[Range | tuple[bytes, bytes]] = ()
+        self, keys: Iterable[bytes] = (), ranges: Iterable[Range | tuple[bytes, bytes]] = (), *, snapshot: bool = False
     ) -> tuple[list[bytes | None], list[Rows]]:
         """Returns the values of `keys` and the rows of each range, in one round trip."""
-        return wait_for(self._get_reader().read(list(keys), _common.normalize_ranges(ranges)))
+        return wait_for(self._get_reader().read(list(keys), _common.normalize_ranges(ranges), snapshot))
+
+    @_common.invalidate_on_error
+    def iterate_range(
+        self, begin: bytes, end: bytes, reverse: bool = False, *, snapshot: bool = False
+    ) -> Iterator[tuple[bytes, bytes]]:
+        """Yields the rows of [begin, end) in bounded memory. They may lack the writes that follow this call."""
+        pages = self._get_reader().iterate_range(begin, end, reverse, snapshot)
+        return itertools.chain.from_iterable(iter(lambda: self._read_page(pages), None))
+
+    def _read_page(self, pages: _native.RangeIterator) -> Rows | None:
+        self._get_reader()
+        return wait_for(pages.read_page()) if pages.has_next_page() else None
 
     @_common.invalidate_on_error
     def watch(self, key: bytes, timeout: float = DEFAULT_TIMEOUT) -> Watch:

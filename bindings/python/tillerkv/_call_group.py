@@ -95,14 +95,26 @@ class CallGroup:
 
 process_calls = CallGroup(None)
 _registered_process_ids: set[int] = set()
+_exiting_process_ids: set[int] = set()
+
+
+def is_exiting() -> bool:
+    """True once nothing will wait for a further call."""
+    utilities = sys.modules.get("multiprocessing.util")
+    return os.getpid() in _exiting_process_ids or bool(utilities and utilities.is_exiting())
+
+
+def report_process_failures() -> None:
+    process_calls.report_failures(can_raise=False)
+    if process_calls.failures:
+        _native.set_failure_exit_status()
 
 
 @atexit.register
 def _finish_process_calls() -> None:
+    _exiting_process_ids.add(os.getpid())
     process_calls.wait_for_calls()
-    process_calls.report_failures(can_raise=False)
-    if process_calls.failures:
-        _native.set_failure_exit_status()
+    report_process_failures()
 
 
 def _register_worker_exit() -> None:

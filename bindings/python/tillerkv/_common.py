@@ -244,6 +244,26 @@ class TransactionBase(ReaderBase):
         self._start_call().add(key, delta)
 
     @invalidate_on_error
+    def set_max(self, key: bytes, value: int) -> None:
+        """Raises the integer of `add` to `value` without reading it. An absent key takes `value`."""
+        self._start_call().set_max(key, value)
+
+    @invalidate_on_error
+    def set_min(self, key: bytes, value: int) -> None:
+        """Lowers the integer of `add` to `value` without reading it. An absent key takes `value`."""
+        self._start_call().set_min(key, value)
+
+    @invalidate_on_error
+    def set_annotation(self, annotation: bytes) -> None:
+        """Logs up to 256 bytes with the commit's writes. The last call counts."""
+        self._start_call().set_annotation(annotation)
+
+    @invalidate_on_error
+    def add_read_conflict_range(self, begin: bytes, end: bytes) -> None:
+        """Makes the transaction conflict as if it had read [begin, end) at its snapshot, which only a read chooses."""
+        self._start_call().add_read_conflict_range(begin, end)
+
+    @invalidate_on_error
     def set_versionstamped_key(self, key: bytes, offset: int, value: bytes) -> None:
         """Sets `key` with its 8 bytes at `offset` replaced by the big-endian commit version.
 

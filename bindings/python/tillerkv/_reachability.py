@@ -6,6 +6,7 @@ calls, which a stored exception keeps. Each proof compares reference counts, so 
 
 import asyncio
 import collections
+import contextlib
 import contextvars
 import gc
 import inspect
@@ -59,10 +60,18 @@ def _iterate_delays(reference: weakref.ref[Any], task: "asyncio.Task[Any] | None
             if _is_owned_by(reference, _list_await_chain(task), _MAX_QUICK_OBJECT_COUNT):
                 return
             yield delay
-        gc.collect(generation)
+        _collect_garbage(generation)
         if generation > 0 and _search_heap(reference, _list_await_chain(task)):
             return
     yield None
+
+
+def _collect_garbage(generation: int) -> None:
+    """Keeps the unfinished tasks, to which the event loop, and a stream that they read, have only weak references."""
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(RuntimeError):  # No event loop is running.
+            stack.callback(asyncio.all_tasks().clear)
+        gc.collect(generation)
 
 
 def _search_heap(reference: weakref.ref[Any], roots: list[object]) -> bool:

@@ -13,6 +13,7 @@ from types import BuiltinFunctionType
 from typing import Any, TypeVar
 
 from . import _native
+from ._errors import Error
 
 _T = TypeVar("_T")
 _Task = Callable[[], None]
@@ -21,10 +22,12 @@ _Task = Callable[[], None]
 MAX_FUNCTION_THREADS = 64
 
 
-class _Scheduler:
+class Scheduler:
     def __init__(self) -> None:
         self._completions = _native.CompletionQueue()
         self._tokens = itertools.count()
+        self._ready_tokens: collections.deque[int] = collections.deque()
+        self._process_id = os.getpid()
         self._callbacks: dict[int, _Task] = {}
         self._tasks: queue.SimpleQueue[_Task] = queue.SimpleQueue()
         # One element for each function thread that is idle.
@@ -57,18 +60,21 @@ class _Scheduler:
         self._function_thread_count += 1
 
     def _run_callbacks(self) -> None:
-        selector = selectors.DefaultSelector()
-        selector.register(self._completions.get_descriptor(), selectors.EVENT_READ)
-        process_id = os.getpid()
+        self._selector = selectors.DefaultSelector()
+        self._selector.register(self._completions.get_descriptor(), selectors.EVENT_READ)
         while True:
-            selector.select()
-            if process_id != os.getpid():
+            self.run_next_callback()
+
+    def run_next_callback(self) -> None:
+        """Only the completion thread may call this, also from a callback."""
+        while not self._ready_tokens:
+            self._selector.select()
+            if self._process_id != os.getpid():
                 # A greenlet survives a fork. It cannot return, because `threading` has forgotten it.
                 threading.Event().wait()
-            tokens = self._completions.list_tokens()
-            self._completions.discard_tokens(len(tokens))
-            for token in tokens:
-                self._callbacks.pop(token)()
+            self._ready_tokens += self._completions.list_tokens()
+            self._completions.discard_tokens(len(self._ready_tokens))
+        self._callbacks.pop(self._ready_tokens.popleft())()
 
     def _run_tasks(self) -> None:
         while True:
@@ -76,17 +82,29 @@ class _Scheduler:
             self._idle_markers.append(None)
 
 
-_schedulers_by_process: dict[int, _Scheduler] = {}
+class InlineScheduler:
+    """Does all work on the calling thread, for a process that is exiting."""
+
+    def call_when_finished(self, operation: "_native.Operation[Any]", callback: _Task) -> None:
+        with contextlib.suppress(Error):
+            wait_for(operation)
+        callback()
+
+    def start_task(self, task: _Task) -> None:
+        task()
+
+
+_schedulers_by_process: dict[int, Scheduler] = {}
 _locks_by_process: dict[int, threading.Lock] = {}
 
 
-def get_scheduler() -> _Scheduler:
+def get_scheduler() -> Scheduler:
     """A forked child gets its own scheduler and lock, because it has none of its parent's threads."""
     process_id = os.getpid()
     if process_id not in _schedulers_by_process:
         with _locks_by_process.setdefault(process_id, threading.Lock()):
             if process_id not in _schedulers_by_process:
-                _schedulers_by_process[process_id] = _Scheduler()
+                _schedulers_by_process[process_id] = Scheduler()
     return _schedulers_by_process[process_id]
 
 
@@ -97,12 +115,12 @@ def is_completion_thread() -> bool:
 
 def wait_for(operation: "_native.Operation[_T]") -> _T:
     """Blocks the calling thread, or only the calling greenlet once gevent or eventlet has patched the library."""
-    if (
-        not isinstance(select.select, BuiltinFunctionType)
-        and not operation.is_finished()
-        and not is_completion_thread()
-    ):
-        has_finished = threading.Event()
-        get_scheduler().call_when_finished(operation, has_finished.set)
+    # A done callback may wait for calls, as in `close`, that only its own thread can continue.
+    is_in_callback = bool(_schedulers_by_process) and is_completion_thread()
+    if (is_in_callback or not isinstance(select.select, BuiltinFunctionType)) and not operation.is_finished():
+        scheduler, has_finished = get_scheduler(), threading.Event()
+        scheduler.call_when_finished(operation, has_finished.set)
+        while is_in_callback and not has_finished.is_set():
+            scheduler.run_next_callback()
         has_finished.wait()
     return operation.wait()

@@ -11,9 +11,9 @@ from collections.abc import Callable
 from typing import Any, Generic, TypeVar
 
 from . import _native
-from ._call_group import CallGroup, Failure
+from ._call_group import CallGroup, Failure, is_exiting, report_process_failures
 from ._errors import ClosedError, Error
-from ._scheduler import get_scheduler, is_completion_thread
+from ._scheduler import InlineScheduler, Scheduler, get_scheduler, is_completion_thread
 
 _T = TypeVar("_T")
 
@@ -87,7 +87,8 @@ class SubmittedCall(Generic[_T]):
         self._call_function = call_function
         self._group = group
         self._lock = threading.Lock()
-        self._scheduler = get_scheduler()
+        self._is_exiting = is_exiting()
+        self._scheduler: Scheduler | InlineScheduler = InlineScheduler() if self._is_exiting else get_scheduler()
         self._result: _T
         self._function_error: BaseException | None = None
 
@@ -98,16 +99,24 @@ class SubmittedCall(Generic[_T]):
         try:
             _pending_futures.add(future)
             self._group.add_call(self._lock)
-            run_end = self._attempt.wait_for_run_end()
-            self._await_step(self._attempt.wait_for_turn(), self._handle_turn)
-            # Reports a timeout while the function waits for a thread, or is still running.
-            self._await_step(run_end, lambda _: None)
+            self._start_steps()
         except BaseException:
             _pending_futures.discard(future)
             self._group.remove_call(self._lock)
             self._future = None
             raise
+        if self._is_exiting:
+            report_process_failures()
         return future
+
+    def _start_steps(self) -> None:
+        if self._is_exiting and is_completion_thread():  # A chain of callbacks might never end.
+            self._attempt.abandon_run()
+            return self._complete_future(ClosedError("a done callback called submit while the process was exiting"))
+        run_end = self._attempt.wait_for_run_end()
+        self._await_step(self._attempt.wait_for_turn(), self._handle_turn)
+        # Reports a timeout while the function waits for a thread, or is still running.
+        self._await_step(run_end, lambda _: None)
 
     def _await_step(self, step: "_native.Operation[Any]", handle_result: Callable[[Any], None]) -> None:
         def handle_completion() -> None:

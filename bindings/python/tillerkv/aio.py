@@ -11,7 +11,7 @@ import inspect
 import itertools
 import math
 import weakref
-from collections.abc import Awaitable, Callable, Generator, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable, Iterator
 from typing import Any, Self, TypeVar, cast, overload
 
 from . import _common, _native, _ownership, _reachability
@@ -192,26 +192,58 @@ class Watch(_common.WatchBase):
         return await _wait_for(self._watch.operation)
 
 
+class _RowIterator(AsyncIterator[tuple[bytes, bytes]]):
+    """Unlike a generator, it needs no finalization, and continues after a cancelled wait."""
+
+    __slots__ = ("_reader", "_pages", "_page", "_rows")
+
+    def __init__(self, reader: "_Reader", pages: _native.RangeIterator) -> None:
+        self._reader = reader
+        self._pages = pages
+        self._page: _native.Operation[Rows] | None = None
+        self._rows: Iterator[tuple[bytes, bytes]] = iter(())
+
+    async def __anext__(self) -> tuple[bytes, bytes]:
+        while (row := next(self._rows, None)) is None:
+            if self._page is None and not self._pages.has_next_page():
+                raise StopAsyncIteration
+            page = self._page = self._page or self._pages.read_page()
+            rows = await self._reader._await_read(lambda _: page)
+            if self._page is page:
+                self._page, self._rows = None, iter(rows)
+        return row
+
+
 class _Reader(_common.ReaderBase):
     __slots__ = ()
 
     @_common.invalidate_on_argument_error
-    async def get(self, key: bytes) -> bytes | None:
-        return await self._await_read(lambda reader: reader.get(key))
+    async def get(self, key: bytes, *, snapshot: bool = False) -> bytes | None:
+        return await self._await_read(lambda reader: reader.get(key, snapshot))
 
     @_common.invalidate_on_argument_error
-    async def get_many(self, keys: Iterable[bytes]) -> list[bytes | None]:
-        return await self._await_read(lambda reader: reader.get_many(list(keys)))
+    async def get_many(self, keys: Iterable[bytes], *, snapshot: bool = False) -> list[bytes | None]:
+        return await self._await_read(lambda reader: reader.get_many(list(keys), snapshot))
 
     @_common.invalidate_on_argument_error
-    async def get_range(self, begin: bytes, end: bytes, limit: int = 0, reverse: bool = False) -> Rows:
-        return await self._await_read(lambda reader: reader.get_range(begin, end, limit, reverse))
+    async def get_range(
+        self, begin: bytes, end: bytes, limit: int = 0, reverse: bool = False, *, snapshot: bool = False
+    ) -> Rows:
+        return await self._await_read(lambda reader: reader.get_range(begin, end, limit, reverse, snapshot))
 
     @_common.invalidate_on_argument_error
     async def read(
-        self, keys: Iterable[bytes] = (), ranges: Iterable[Range | tuple[bytes, bytes]] = ()
+        self, keys: Iterable[bytes] = (), ranges: Iterable[Range | tuple[bytes, bytes]] = (), *, snapshot: bool = False
     ) -> tuple[list[bytes | None], list[Rows]]:
-        return await self._await_read(lambda reader: reader.read(list(keys), _common.normalize_ranges(ranges)))
+        return await self._await_read(
+            lambda reader: reader.read(list(keys), _common.normalize_ranges(ranges), snapshot)
+        )
+
+    @_common.invalidate_on_error
+    def iterate_range(
+        self, begin: bytes, end: bytes, reverse: bool = False, *, snapshot: bool = False
+    ) -> AsyncIterator[tuple[bytes, bytes]]:
+        return _RowIterator(self, self._get_reader().iterate_range(begin, end, reverse, snapshot))
 
     @_common.invalidate_on_error
     def watch(self, key: bytes, timeout: float = DEFAULT_TIMEOUT) -> Watch:

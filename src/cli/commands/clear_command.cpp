@@ -15,8 +15,10 @@ struct ClearArguments {
 void add_clear_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("clear", "Delete a key or a range of keys");
   const auto arguments = std::make_shared<ClearArguments>();
-  add_bytes_option(command, "key", arguments->key, "The key, or the first key of the range")->required();
-  const CLI::Option* end = add_bytes_option(command, "--end", arguments->end, "Delete every key in [key, end)");
+  CLI::Option* key =
+      add_bytes_option(command, "key", arguments->key, "The key, or the first key of the range")->required();
+  CLI::Option* end = add_bytes_option(command, "--end", arguments->end, "Delete every key in [key, end)");
+  add_tuple_flag(command, arguments->write.client, {key, end});
   add_write_options(command, arguments->write);
   set_action(command, [arguments, end](bool is_json) {
     return commit_writes(arguments->write, is_json, [&](Transaction& transaction) {

@@ -4,6 +4,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/launcher/local_cluster.h"
+#include "cli/launcher/test_cluster.h"
 #include "cli/support/local_path.h"
 #include "cli/support/options.h"
 #include "cli/support/process.h"
@@ -45,6 +46,13 @@ Result<ExitCode> run_cluster(ClusterArguments arguments, bool is_json) {
   return ExitCode::success;
 }
 
+void add_test_cluster_command(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("test-cluster", "Run a cluster with free ports and temporary data until standard input ends");
+  command.footer("Prints the addresses as JSON. Each line of standard input kills the leader.");
+  set_action(command, [](bool /*is_json*/) { return run_test_cluster(); });
+}
+
 }  // namespace
 
 void add_cluster_command(CLI::App& app) {
@@ -75,6 +83,7 @@ void add_cluster_command(CLI::App& app) {
       ->default_str("")
       ->take_all();
   set_action(command, [arguments](bool is_json) { return run_cluster(*arguments, is_json); });
+  add_test_cluster_command(app);
 }
 
 }  // namespace tillerkv::cli

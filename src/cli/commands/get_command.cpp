@@ -35,7 +35,8 @@ Result<ExitCode> print_value(const GetArguments& arguments, bool is_json, const 
 void add_get_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("get", "Print the value of a key; exits with 1 if it is absent");
   const auto arguments = std::make_shared<GetArguments>();
-  add_bytes_option(command, "key", arguments->key, "The key")->required();
+  add_tuple_flag(command, arguments->read.client,
+                 {add_bytes_option(command, "key", arguments->key, "The key")->required()});
   add_read_options(command, arguments->read);
   set_action(command, [arguments](bool is_json) {
     return read_snapshot(arguments->read, std::bind_front(print_value, *arguments, is_json));

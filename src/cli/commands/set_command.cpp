@@ -39,7 +39,8 @@ Result<ExitCode> run_set(const SetArguments& arguments, bool is_json) {
 void add_set_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("set", "Set the value of a key");
   const auto arguments = std::make_shared<SetArguments>();
-  add_bytes_option(command, "key", arguments->key, "The key")->required();
+  add_tuple_flag(command, arguments->write.client,
+                 {add_bytes_option(command, "key", arguments->key, "The key")->required()});
   CLI::Option* value = add_bytes_option(command, "value", arguments->value, "The value");
   command.add_option("--file", arguments->value_path, "Take the value's exact bytes from a file; - is standard input")
       ->type_name("PATH")

@@ -2,6 +2,9 @@
 
 #include <fmt/ranges.h>
 
+#include "cli/support/text.h"
+#include "cli/support/tuple_json.h"
+
 namespace tillerkv::cli {
 
 void add_client_options(CLI::App& command, ClientArguments& arguments) {
@@ -26,6 +29,19 @@ void add_write_options(CLI::App& command, WriteArguments& arguments) {
       add_positive_option(command, "--sequence", arguments.sequence, "The commit's number under --client-id");
   client_id->needs(sequence);
   sequence->needs(client_id);
+}
+
+void add_tuple_flag(CLI::App& command, ClientArguments& arguments, std::initializer_list<CLI::Option*> key_options) {
+  const CLI::Option* flag =
+      command.add_flag("--tuple", arguments.has_tuple_keys, R"(Keys are tuples in JSON, such as '["player", 17]')");
+  for (CLI::Option* option : key_options) {
+    option->transform([flag](const std::string& text) {
+      if (flag->empty() || !flag->as<bool>()) return text;
+      const Result<std::string> key = parse_tuple_json(text);
+      if (!key) throw CLI::ValidationError(key.error().message);
+      return encode_text(*key);
+    });
+  }
 }
 
 Result<Database> connect_client(const ClientArguments& arguments) {

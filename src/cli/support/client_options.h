@@ -11,6 +11,7 @@ namespace tillerkv::cli {
 struct ClientArguments {
   std::vector<std::string> node_addresses;
   Duration timeout = 15s;
+  bool has_tuple_keys = false;
 };
 
 struct ReadArguments {
@@ -28,6 +29,8 @@ struct WriteArguments {
 void add_client_options(CLI::App& command, ClientArguments& arguments);
 void add_read_options(CLI::App& command, ReadArguments& arguments);
 void add_write_options(CLI::App& command, WriteArguments& arguments);
+// Adds --tuple, with which each of `key_options`, from add_bytes_option, takes a tuple in JSON.
+void add_tuple_flag(CLI::App& command, ClientArguments& arguments, std::initializer_list<CLI::Option*> key_options);
 
 Result<Database> connect_client(const ClientArguments& arguments);
 // Calls `read` with the snapshot that `arguments` select.

@@ -67,7 +67,9 @@ class ExitList {
     const std::vector<std::weak_ptr<ClientCore>> cores = get_instance().cores_;
     lock.unlock();
     for (const auto& entry : cores) {
-      if (const auto core = entry.lock()) std::ignore = core->finish_calls(Timeout::max()).wait();
+      if (const auto core = entry.lock(); core && !core->finish_calls(Timeout::max()).wait()) {
+        write_fatal_log("tillerkv: exit was called on the client's thread, and left calls of run or commit unfinished");
+      }
     }
     flush_log();
   }

@@ -305,6 +305,11 @@ Result<Version> TransactionState::decode_commit_result(const Response& response)
 void TransactionState::record_commit_result(const Result<Version>& result) {
   const std::lock_guard lock(mutex_);
   commit_result_ = result;
+  // A language with a garbage collector may keep the handle for a long time.
+  if (!result || has_pending_reads()) return;
+  std::string().swap(mutations_);
+  std::ignore = std::exchange(read_ranges_, {});
+  writes_.reset();
 }
 
 void TransactionState::release_watches(bool is_committed) {

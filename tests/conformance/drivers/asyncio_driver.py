@@ -75,6 +75,12 @@ async def call_method(request_id, target, method, arguments):
         return await target.run(functools.partial(call_function, request_id), arguments[0], record=arguments[1])
     if method == "open_sessions":
         arguments[0] = dict(arguments[0])
+    if method == "repack":
+        return tillerkv.tuple.pack(tillerkv.tuple.unpack(*arguments))
+    if method == "iterate_range":  # The iterator stays in `objects`, so it must hold the proxy.
+        return tillerkv.aio.Transaction.iterate_range(target, *arguments[:3], snapshot=arguments[3])
+    if method == "read_page":
+        return [row for _ in range(100) if (row := await anext(target, None))]
     if method == "next":
         return await anext(target, None)
     member = getattr(target, method)

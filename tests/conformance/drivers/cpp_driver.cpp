@@ -26,8 +26,8 @@ struct StreamReader {
 };
 
 // std::monostate stands for the module.
-using Object =
-    std::variant<std::monostate, Database, Session, Transaction, Snapshot, Watch, RunRecord, OwnerLease, StreamReader>;
+using Object = std::variant<std::monostate, Database, Session, Transaction, Snapshot, Watch, RangeIterator, RunRecord,
+                            OwnerLease, StreamReader>;
 
 // Guards the two containers and standard output.
 std::mutex mutex;
@@ -146,12 +146,18 @@ Future<void> call_function(std::uint64_t request_id, const Transaction& transact
 }
 
 Json call_reader(const Reader& reader, const std::string& method, const Json& arguments) {
-  if (method == "get") return encode_result(reader.get(parse_bytes(arguments[0])).wait());
+  const ReadOptions read_options{.snapshot = arguments.back() == true};
+  if (method == "get") return encode_result(reader.get(parse_bytes(arguments[0]), read_options).wait());
+  if (method == "iterate_range") {
+    return add_object(
+        reader.iterate_range(parse_bytes(arguments[0]), parse_bytes(arguments[1]), arguments[2], read_options),
+        "RangeIterator");
+  }
   if (method == "get_range") {
-    return encode_result(
-        reader
-            .get_range(parse_bytes(arguments[0]), parse_bytes(arguments[1]), parse_integer(arguments[2]), arguments[3])
-            .wait());
+    return encode_result(reader
+                             .get_range(parse_bytes(arguments[0]), parse_bytes(arguments[1]),
+                                        parse_integer(arguments[2]), arguments[3], read_options)
+                             .wait());
   }
   if (method == "watch" || method == "watch_range") {
     const std::stop_source stop_source;
@@ -163,13 +169,13 @@ Json call_reader(const Reader& reader, const std::string& method, const Json& ar
   }
   std::vector<std::string> keys;
   for (const Json& key : arguments.at(0)) keys.push_back(parse_bytes(key));
-  if (method == "get_many") return encode_result(reader.get_many(keys).wait());
+  if (method == "get_many") return encode_result(reader.get_many(keys, read_options).wait());
   ReadSet reads;
   for (const std::string& key : keys) reads.add_key(key);
   for (const Json& range : arguments.at(1)) {
     reads.add_range(parse_bytes(range[0]), parse_bytes(range[1]), parse_integer(range[2]), range[3]);
   }
-  return encode_result(reader.read(std::move(reads)).wait());
+  return encode_result(reader.read(std::move(reads), read_options).wait());
 }
 
 RunRecord parse_record(const Json& value) {
@@ -185,6 +191,10 @@ Json call_source(const Source& source, const std::string& method, const Json& ar
 }
 
 Json call_method(std::monostate /*module*/, const std::string& method, const Json& arguments) {
+  if (method == "repack") {
+    const Result<tuple::Tuple> elements = tuple::unpack(parse_bytes(arguments[0]));
+    return encode_result(elements ? tuple::pack(*elements) : std::unexpected(elements.error()));
+  }
   if (method == "RunRecord") return add_object(RunRecord(), "RunRecord");
   if (method == "get_prefix_range") {
     return Json::array({arguments[0], encode_value(get_prefix_end(parse_bytes(arguments[0])))});
@@ -308,6 +318,11 @@ Json call_method(const Transaction& transaction, const std::string& method, cons
   if (method == "clear") return encode_result(transaction.clear(get_bytes(0)));
   if (method == "clear_range") return encode_result(transaction.clear_range(get_bytes(0), get_bytes(1)));
   if (method == "add") return encode_result(transaction.add(get_bytes(0), parse_integer(arguments[1])));
+  if (method == "set_max") return encode_result(transaction.set_max(get_bytes(0), parse_integer(arguments[1])));
+  if (method == "set_min") return encode_result(transaction.set_min(get_bytes(0), parse_integer(arguments[1])));
+  if (method == "set_annotation") return encode_result(transaction.set_annotation(get_bytes(0)));
+  if (method == "add_read_conflict_range")
+    return encode_result(transaction.add_read_conflict_range(get_bytes(0), get_bytes(1)));
   if (method == "append_row") return encode_result(transaction.append_row(get_bytes(0), get_bytes(1)));
   if (method == "set_versionstamped_key") {
     return encode_result(transaction.set_versionstamped_key(get_bytes(0), parse_integer(arguments[1]), get_bytes(2)));
@@ -330,6 +345,10 @@ Json call_method(const RunRecord& record, const std::string& method, const Json&
   const RunOutcome outcome = record.get_outcome();
   if (method == "is_committed") return outcome.is_committed ? Json(*outcome.is_committed) : Json();
   return method == "version" ? encode_version(outcome.version) : encode_value(outcome.commit_id);
+}
+
+Json call_method(const RangeIterator& pages, const std::string& /*method*/, const Json& /*arguments*/) {
+  return encode_result(pages.read_page().wait());
 }
 
 Json call_method(Watch& watch, const std::string& method, const Json& /*arguments*/) {

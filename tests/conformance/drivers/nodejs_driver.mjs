@@ -1,5 +1,6 @@
 // The driver for the Node.js package. ../remote_client.py describes the protocol.
 import { createInterface } from "node:readline";
+import { types } from "node:util";
 
 import * as tillerkv from "../../../bindings/node/dist/index.js";
 
@@ -20,8 +21,15 @@ const ARGUMENT_CONVERTERS = {
   begin: (timeout, allowStale) => [{ allowStale, ...convertTimeout(timeout) }],
   commit: (clientId, sequence, timeout) => [{ clientId, sequence, ...convertTimeout(timeout) }],
   snapshot: (version, allowStale, timeout) => [{ version, allowStale, ...convertTimeout(timeout) }],
-  getRange: (begin, end, limit, reverse) => [begin, end, { limit, reverse }],
-  read: (keys, ranges) => [keys, ranges.map(([begin, end, limit, reverse]) => ({ begin, end, limit, reverse }))],
+  get: (key, snapshot) => [key, { snapshot }],
+  getMany: (keys, snapshot) => [keys, { snapshot }],
+  getRange: (begin, end, limit, reverse, snapshot) => [begin, end, { limit, reverse, snapshot }],
+  iterateRange: (begin, end, reverse, snapshot) => [begin, end, { reverse, snapshot }],
+  read: (keys, ranges, snapshot) => [
+    keys,
+    ranges.map(([begin, end, limit, reverse]) => ({ begin, end, limit, reverse })),
+    { snapshot },
+  ],
   watch: (key, timeout) => [key, convertTimeout(timeout)],
   watchRange: (begin, end, timeout) => [begin, end, convertTimeout(timeout)],
   getOutcome: (clientId, sequence, timeout) => [clientId, sequence, convertTimeout(timeout)],
@@ -60,6 +68,7 @@ function encodeValue(value) {
   if (typeof value === "bigint") return { int: String(value) };
   if (value instanceof tillerkv.TillerKvError) return { error_value: encodeError(value) };
   if (value?.isLive !== undefined) return { lease_record: Object.values(value).map(encodeValue) };
+  if (types.isGeneratorObject(value)) return { object: objects.push(value) - 1, class: "RangeIterator" };
   if (HANDLE_CLASSES.includes(value?.constructor.name)) {
     return { object: objects.push(value) - 1, class: value.constructor.name };
   }
@@ -90,6 +99,12 @@ async function callFunction(id, tx) {
   if (await new Promise((resolve) => functionResolvers.set(id, resolve))) throw FUNCTION_ERROR;
 }
 
+async function readPage(iterator) {
+  const rows = [];
+  for (let row; rows.length < 100 && (row = (await iterator.next()).value); ) rows.push(row);
+  return rows;
+}
+
 function callMethod(request) {
   const target = objects[request.target];
   const method = request.method.replace(/_(.)/g, (_match, letter) => letter.toUpperCase());
@@ -98,6 +113,8 @@ function callMethod(request) {
     return target.run((tx) => callFunction(request.id, tx), { record, ...convertTimeout(timeout) });
   }
   if (method === "next") return target.next().then(({ value }) => value);
+  if (method === "readPage") return readPage(target);
+  if (method === "repack") return tillerkv.tuple.pack(tillerkv.tuple.unpack(...request.arguments));
   if (method === "RunRecord") return new tillerkv.RunRecord();
   if (typeof target[method] !== "function") return target[method];
   return target[method](...(ARGUMENT_CONVERTERS[method]?.(...request.arguments) ?? request.arguments));

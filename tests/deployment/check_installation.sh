@@ -1,0 +1,21 @@
+#!/bin/bash
+# Usage: tests/deployment/check_installation.sh
+# Installs the clients from the repository's last commit, outside the checkout, and tests each supported Python.
+# Needs micromamba.
+set -euo pipefail
+root=$(dirname "$(dirname "$(dirname "$(readlink -f "$0")")")")
+directory=$(mktemp -d)
+trap 'rm -rf "$directory"' EXIT
+cd "$directory"
+
+echo '{}' >package.json
+npm install --no-audit --no-fund "git+file://$root"
+node --input-type=module --eval 'import { testing } from "tillerkv";
+await (await testing.startCluster()).connect().run((tx) => tx.set("key", "value"));'
+
+for version in 3.11 3.12 3.13; do
+  micromamba create --quiet --yes --prefix "$directory/$version" --channel conda-forge "python=$version" pip pytest \
+    pytest-xdist anyio gevent uvloop
+  "$version/bin/python" -m pip install --quiet --no-index "git+file://$root"
+  "$version/bin/python" -m pytest --quiet --numprocesses 4 -o "pythonpath=bench tests/support" "$root/tests/python"
+done
