@@ -175,6 +175,7 @@ Future<void> Engine::publish_progress() {
 
 Future<void> Engine::generate_arrivals(std::vector<ActorId> actors, Instant begin) {
   std::vector<double> probabilities;
+  probabilities.reserve(actors.size());
   for (const ActorId actor : actors) probabilities.push_back(actor_probabilities_.at(actor));
   const ActorDistribution distribution(probabilities);
   const double mean_seconds = 1 / (options_.rate * distribution.get_traffic_share());

@@ -7,7 +7,7 @@ namespace {
 // A Stream of any element type. A batch is a list.
 struct AnyStream {
   template <typename T, typename Convert>
-  AnyStream(Stream<T> stream, Convert convert)
+  AnyStream(const Stream<T>& stream, Convert convert)
       : read_batch([stream, convert](Timeout timeout) {
           return Operation::create(stream.read_batch({.timeout = timeout}), [convert](const std::vector<T>& batch) {
             py::list elements;

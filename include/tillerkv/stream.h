@@ -24,7 +24,7 @@ class StreamSource {
 template <typename T>
 class Stream {
  public:
-  explicit Stream(std::shared_ptr<detail::StreamSource<T>> source)
+  explicit Stream(const std::shared_ptr<detail::StreamSource<T>>& source)
       : source_(source.get(), [source](detail::StreamSource<T>* /*same*/) { source->close(); }) {}
 
   // Waits for an element, and yields it with those that are ready behind it. An empty batch is the end of the stream.

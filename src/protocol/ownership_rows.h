@@ -13,20 +13,20 @@
 
 namespace tillerkv {
 
-inline constexpr std::string_view kOwnershipRowPrefix = "\xff/o/";
+inline constexpr std::string_view kOwnershipRowPrefix = "\xff/l/";
 // The lease table, which a leader holds in memory, consists of the next three kinds of rows.
-inline constexpr std::string_view kLeaseTablePrefix = "\xff/o/t";
+inline constexpr std::string_view kLeaseTablePrefix = "\xff/l/t";
 // With a lease ID: the fixed64 number of client IDs that the lease owns. Absent if that is 0.
-inline constexpr std::string_view kSessionCountPrefix = "\xff/o/tc";
+inline constexpr std::string_view kSessionCountPrefix = "\xff/l/tc";
 // A proto::OwnerLeaseHead.
-inline constexpr std::string_view kLeaseHeadKey = "\xff/o/th";
+inline constexpr std::string_view kLeaseHeadKey = "\xff/l/th";
 // With a lease ID: a proto::OwnerLeaseRow. Removed once the lease has ended and owns no client ID.
-inline constexpr std::string_view kLeaseRowPrefix = "\xff/o/tl";
+inline constexpr std::string_view kLeaseRowPrefix = "\xff/l/tl";
 // With an event number: the proto::OwnerLeaseRow that the event wrote. The newest kRetainedLeaseEventCount are kept.
-inline constexpr std::string_view kLeaseEventPrefix = "\xff/o/e";
+inline constexpr std::string_view kLeaseEventPrefix = "\xff/l/e";
 // With a lease ID, a 2-byte slot and a client ID that the lease owns: the varint generation of its session. The slot is
 // a hash of the client ID, so that each of many engines can read only its own share.
-inline constexpr std::string_view kSessionIndexPrefix = "\xff/o/s";
+inline constexpr std::string_view kSessionIndexPrefix = "\xff/l/s";
 
 inline constexpr std::uint64_t kRetainedLeaseEventCount = 65'536;
 inline constexpr std::uint32_t kSessionSlotCount = 65'536;

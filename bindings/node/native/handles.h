@@ -78,7 +78,7 @@ class Exports {
 
   template <typename Function>
   void add_function(const char* name, Function function) {
-    object_.Set(name, Napi::Function::New(object_.Env(), function, name));
+    object_.Set(name, Napi::Function::New(object_.Env(), std::move(function), name));
   }
 
  private:

@@ -13,14 +13,15 @@ constexpr Duration kLeaseTtl = 500ms;
 constexpr std::uint64_t kActorCount = 3;
 constexpr std::uint64_t kMaxStepCount = 60;
 constexpr Duration kPollInterval = 100ms;
-// Polls after the last fault. By then every release, notification and expiry has taken effect.
+// Polls after the last fault. By then every release and notification has taken effect.
 constexpr int kMaxFinalPollCount = 400;
 
 struct Engine {
   std::size_t database_index;
   OwnerLease lease;
   std::vector<Source> sessions{};  // Those that it has not closed.
-  bool must_end = false;
+  bool is_expiring = false;
+  bool is_revoked = false;
 };
 
 class EngineGroup {
@@ -100,7 +101,7 @@ class EngineGroup {
     if (is_manual || reused_names_.contains(name)) {
       recorder_.add_lease_fact({Fact::may_end, invocation, lease->get_id(), 0, "open_lease"});
     }
-    engines_.push_back({.database_index = database_index, .lease = *lease, .must_end = is_manual});
+    engines_.push_back({.database_index = database_index, .lease = *lease, .is_expiring = is_manual});
     // The client then detects fences by itself, and the checker requires a cause for each.
     if (recorder_.draw_one_in(4)) database.read_session_events().close();
     co_return {};
@@ -110,7 +111,7 @@ class EngineGroup {
     record_fact(Fact::may_end, engine.lease.get_id(), "revoke_lease");
     if (!co_await draw_database().revoke_lease(engine.lease.get_id(), recorder_.draw_commit_timeout())) co_return {};
     record_fact(Fact::has_ended, engine.lease.get_id(), "revoke_lease");
-    engine.must_end = true;
+    engine.is_revoked = true;
     // Its client may not know of the end yet.
     co_await recorder_.sleep_up_to(10us);
     co_return co_await call_actor(engine);
@@ -185,10 +186,12 @@ class EngineGroup {
     if (Result<void> listed = co_await list_leases(); !listed) co_return listed;
     for (Engine& engine : engines_) {
       const std::uint64_t lease_id = engine.lease.get_id();
-      const bool is_ended = !engine.must_end ? !engine.lease.renew()
-                                             : (co_await engine.lease.wait_until_ended({.timeout = 1ms})).has_value();
+      // Some seeds change the leader many times a second, and each leader starts the TTL again.
+      const bool must_end = engine.is_revoked || (engine.is_expiring && !recorder_.is_finishing());
+      const bool is_ended =
+          !must_end ? !engine.lease.renew() : (co_await engine.lease.wait_until_ended({.timeout = 1ms})).has_value();
       const auto watched = watched_states_.find(lease_id);
-      if (is_ended ? !has_watch_failed_ && watched != watched_states_.end() && watched->second : engine.must_end) {
+      if (is_ended ? !has_watch_failed_ && watched != watched_states_.end() && watched->second : must_end) {
         co_return make_error(ErrorCode::application_error, "the end of lease {} is not reported", lease_id);
       }
       if (is_ended) continue;

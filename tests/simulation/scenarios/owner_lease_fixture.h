@@ -46,6 +46,7 @@ class OwnerLeaseFixture : public Scenario {
 
   static Stream<SessionResult> start_claims(const Engine& engine, const std::vector<std::string>& client_ids) {
     std::vector<SessionRequest> requests;
+    requests.reserve(client_ids.size());
     for (const std::string& client_id : client_ids) requests.push_back({client_id, make_ranges(client_id)});
     return engine.database.open_sessions(std::move(requests), {.lease = engine.lease});
   }
@@ -64,6 +65,7 @@ class OwnerLeaseFixture : public Scenario {
 
   static std::vector<std::string> make_client_ids(int count) {
     std::vector<std::string> client_ids;
+    client_ids.reserve(count);
     for (int index = 0; index < count; ++index) client_ids.push_back(fmt::format("actor-{:06}", index));
     return client_ids;
   }
