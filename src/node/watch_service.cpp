@@ -11,6 +11,7 @@ constexpr Duration kSliceInterval = 2ms;
 constexpr Duration kIsolationCheckInterval = 500ms;
 // Of one client. It is half the quota of a shard replica.
 constexpr std::size_t kMaxRegistrationCount = 1'000'000;
+constexpr std::size_t kLightClientWatchCount = 8;
 
 }  // namespace
 
@@ -45,7 +46,8 @@ Result<void> WatchService::add_watch(ChannelId channel_id, Client& client, const
   if (request.begin() == request.end()) return make_error(ErrorCode::invalid_argument, "the watched range is empty");
   const std::size_t bound_bytes = request.begin().size() + request.end().size();
   RETURN_IF_ERROR(client.quota.check_capacity(bound_bytes));
-  RETURN_IF_ERROR(quota_.check_capacity(bound_bytes));
+  RETURN_IF_ERROR(
+      (client.watches.size() < kLightClientWatchCount ? quota_ : heavy_client_quota_).check_capacity(bound_bytes));
   const KeyRange range{request.begin(), request.end()};
   const std::size_t registration_count = source_.count_registrations(range);
   if (client.registration_count + registration_count > kMaxRegistrationCount) {
@@ -66,6 +68,7 @@ Result<void> WatchService::add_watch(ChannelId channel_id, Client& client, const
   client.registration_count += registration_count;
   client.quota.add_watch(bound_bytes);
   quota_.add_watch(bound_bytes);
+  heavy_client_quota_.add_watch(bound_bytes);
   if (!isolation_timer_->is_pending()) isolation_timer_->start(kIsolationCheckInterval);
   return {};
 }
@@ -145,6 +148,7 @@ void WatchService::remove_watch(Client& client, std::uint64_t id) {
   client.registration_count -= watch.registration_count;
   client.quota.remove_watch(watch.bound_bytes);
   quota_.remove_watch(watch.bound_bytes);
+  heavy_client_quota_.remove_watch(watch.bound_bytes);
 }
 
 void WatchService::send_reply(ChannelId channel_id, std::uint64_t id, const Result<WatchEvent>& event) {

@@ -70,6 +70,7 @@ class WatchService {
   PointAuthenticator& authenticator_;
   std::map<ChannelId, Client> clients_;
   WatchQuota quota_ = WatchQuota::create_for_server();
+  WatchQuota heavy_client_quota_ = WatchQuota::create_for_heavy_clients();  // Counts the same watches.
   std::shared_ptr<const Error> last_error_;   // Consecutive endings with one error share it.
   std::set<ChannelId> deferred_channel_ids_;  // The clients that are closed or have unsent endings.
   std::unique_ptr<Timer> slice_timer_;

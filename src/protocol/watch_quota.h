@@ -14,6 +14,9 @@ class WatchQuota {
  public:
   // For a client, and for its connection to a node.
   static WatchQuota create_for_client() { return {500'000, std::size_t{64} << 20}; }
+  // What a node gives to the clients that have many watches. It leaves room for the others, and stays below the size at
+  // which a burst of registrations would close the connection to a replica.
+  static WatchQuota create_for_heavy_clients() { return {1'750'000, std::size_t{224} << 20}; }
   // For a node or a shard replica.
   static WatchQuota create_for_server() { return {2'000'000, std::size_t{256} << 20}; }
   // For a shard replica, which may have to take over the subscriptions of the others.

@@ -137,7 +137,6 @@ TEST_F(ManyConnectionsTest, HeldCommitsLeaveSpaceForLargeCommit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_message, ""), "the node holds");
 }
 
-// Expected to fail: a node's limit of watches keeps no share for a connection that has none.
 TEST_F(ManyConnectionsTest, WatchesLeaveSpaceForOtherClient) {
   proto::Message message;
   proto::WatchRequest& request = *message.mutable_watch_request();
@@ -148,7 +147,7 @@ TEST_F(ManyConnectionsTest, WatchesLeaveSpaceForOtherClient) {
   request.set_begin("a");
   request.set_end("b");
   const proto::Message reply = require_value(wait_for(send_request(get_follower(), message)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.watch_reply().error().message(), ""), "16384 watches");
+  EXPECT_EQ(reply.watch_reply().error().message(), "");
 }
 
 }  // namespace
