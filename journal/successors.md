@@ -1,5 +1,7 @@
 # Successors that can carry the load
 
+The handover policies on this page were later replaced by [one rule](handover-rule.md).
+
 ## Problem
 
 Standbys were drawn at random. On separate machines about 2 in 10 cannot lead at 60,000 commits/s: one successor committed 33,000/s for
