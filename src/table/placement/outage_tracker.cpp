@@ -67,6 +67,11 @@ void OutageTracker::describe_outages(const ManagementOptions& options, ServerVie
     server.is_healthy = false;
     server.outage_duration = std::max(server.outage_duration, row_timer_.get_duration());
   }
+  // An earlier lease holder has recorded the outage, and the server has had time to accept this one's connection.
+  if (!server.is_connected && server.outage_duration > options.planning_interval / 2) {
+    server.outage_duration =
+        std::max(server.outage_duration, std::min(options.connection_timeout, row_timer_.get_duration()));
+  }
   server.is_log_current = server.is_log_current && !log_timer_.is_stalled();
   server.is_log_dead = has_expired(log_timer_) && !server.is_in_maintenance;
   server.recorded_outage_ms = round_outage_ms(row_timer_.get_duration(), options);

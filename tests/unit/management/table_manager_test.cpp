@@ -143,6 +143,17 @@ TEST_F(TableManagerTest, NeedsHistoryTimeUntilRebuiltReplicasHaveFullHistory) {
   EXPECT_FALSE(manager_.get_summary()->needs_history_time);
 }
 
+TEST_F(TableManagerTest, ServerWithRecordedOutageIsDownUnlessItConnects) {
+  proto::Topology topology = *log_.topology;
+  for (const int index : {1, 2}) topology.mutable_servers(index)->set_outage_ms(8000);
+  log_.append_topology(topology);
+  servers_[2].host.crash();
+  run_steps(30);
+  EXPECT_FALSE(manager_.get_summary()->view.is_down("t1"));
+  EXPECT_TRUE(manager_.get_summary()->view.is_down("t2"));
+  EXPECT_FALSE(manager_.get_summary()->view.is_dead("t2"));
+}
+
 TEST_F(TableManagerTest, ReportsLiftThrottleWithoutLeaseThread) {
   run_steps(50);
   host_.get_loops().front()->stall_for(2s);
