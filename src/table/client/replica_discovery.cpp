@@ -47,11 +47,8 @@ void ReplicaDiscovery::handle_tick() {
   if (!topology_) return;
   std::erase_if(reported_seed_addresses_,
                 [this](const std::string& address) { return is_table_address(*topology_, address); });
-  // Table servers keep their links: a new server may know only one that holds no log, and finds the others through it.
-  if (is_node_) {
-    identity_.context->set_superseded(is_refused_by_log_quorum());
-    return update_seed_links();
-  }
+  if (is_node_) identity_.context->set_superseded(is_refused_by_log_quorum());
+  update_seed_links();
   if (contains_name(topology_->log_members(), identity_.name)) {
     introducer_.connect_absent_nodes(*topology_, get_node_addresses());
   }
@@ -76,12 +73,14 @@ void ReplicaDiscovery::update_seed_links() {
     std::erase_if(replicas_, [this](const auto& entry) {
       const Replica& replica = entry.second;
       if (!replica.is_only_seed || !replica.has_notice || replica.notice.last_index() != 0) return false;
+      // A table server stays connected to its own seeds, so that a new server can find the others through any of them.
+      if (!is_node_ && (contains_name(seed_addresses_, entry.first) || replica.name == identity_.name)) return false;
       // `init` may still make this seed a server of another cluster.
       if (replica.link->get_peer().instance_id() == 0) return false;
       if (find_replica(replica.name) != &replica) return true;
       return !is_log_assigned(*topology_, replica.name) && selected_replicas_.erase(replica.name) != 0;
     });
-  } else if (!was_lease_held) {
+  } else if (is_node_ && !was_lease_held) {
     // This is no ordinary failover: the log may have moved to other servers.
     count_probe("seed_links_reopened");
     for (const std::string& address : seed_addresses_) add_replica(address, /*is_only_seed=*/true);

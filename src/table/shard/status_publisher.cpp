@@ -6,6 +6,8 @@ namespace tillerkv {
 namespace {
 
 constexpr Duration kStatusInterval = 20ms;
+// After this long without activity, only the statuses with a shard list are sent.
+constexpr Duration kIdleDelay = 1s;
 constexpr Duration kShardListInterval = 500ms;
 constexpr Duration kStalledWriteDuration = 250ms;
 // At a low write rate, no write waits for a disk that hangs.
@@ -45,12 +47,23 @@ void StatusPublisher::add_subscriber(ChannelId id, bool is_single) {
   timer_->start(Duration::zero());
 }
 
+bool StatusPublisher::has_recent_activity(const proto::ShardStatus& status) {
+  const Activity activity{status.announced_point().index(), status.applied_point().index(), status.error().code(),
+                          status.is_write_stalled()};
+  if (std::exchange(activity_, activity) != activity ||
+      status.applied_point().index() < status.announced_point().index()) {
+    activity_time_ = loop_.get_time();
+  }
+  return loop_.get_time() - activity_time_ < kIdleDelay;
+}
+
 void StatusPublisher::send_statuses() {
   std::erase_if(subscribers_, [this](const auto& entry) { return !server_.find_channel(entry.first); });
   for (auto& [id, subscriber] : subscribers_) {
     Channel& channel = *server_.find_channel(id);
     if (channel.get_queued_bytes() > kMaxQueuedBytes) continue;
-    if (std::optional<proto::ShardStatus> status = create_status(subscriber)) {
+    if (std::optional<proto::ShardStatus> status = create_status(subscriber);
+        status && (has_recent_activity(*status) || status->has_shards())) {
       proto::Message message;
       *message.mutable_shard_status() = std::move(*status);
       channel.send_message(message);

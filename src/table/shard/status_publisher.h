@@ -32,6 +32,10 @@ class StatusPublisher {
     bool is_single = false;
   };
 
+  // What the commit throttle reacts to: the announced and applied indexes, the error code, and a write stall.
+  using Activity = std::tuple<std::uint64_t, std::uint64_t, std::uint32_t, bool>;
+
+  bool has_recent_activity(const proto::ShardStatus& status);
   void send_statuses();
   std::optional<proto::ShardStatus> create_status(Subscriber& subscriber) const;
   void add_shard_reports(const ShardLayout& layout, const ShardPosition& durable_position,
@@ -43,6 +47,8 @@ class StatusPublisher {
   std::string server_name_;
   std::shared_ptr<const ClusterContext> context_;
   std::map<ChannelId, Subscriber> subscribers_;
+  Activity activity_;
+  Instant activity_time_;  // When it last changed.
   std::unique_ptr<Timer> timer_;
 };
 
