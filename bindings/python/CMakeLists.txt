@@ -12,7 +12,8 @@ endforeach()
 # For tillerkv.testing.
 file(CREATE_LINK ../../tillerkv ${package_directory}/tillerkv SYMBOLIC)
 
-Python_add_library(tillerkv_python MODULE WITH_SOABI module.cpp operation.cpp tuples.cpp ownership.cpp)
+Python_add_library(tillerkv_python MODULE WITH_SOABI module.cpp operation.cpp
+                   queues.cpp tuples.cpp ownership.cpp)
 target_link_libraries(tillerkv_python PRIVATE tillerkv_client pybind11::headers)
 target_link_options(tillerkv_python PRIVATE LINKER:--exclude-libs,ALL)
 set_target_properties(tillerkv_python PROPERTIES OUTPUT_NAME _native LIBRARY_OUTPUT_DIRECTORY ${package_directory})

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "conversions.h"
+#include "queues.h"
 #include "tuples.h"
 
 namespace tillerkv::python {
@@ -279,6 +280,7 @@ void define_module(py::module_& module) {
   define_database(module);
   define_ownership(module);
   define_run_record(module);
+  define_queue_functions(module);
   define_tuple_functions(module);
   // An exit handler of Python cannot change the exit status.
   module.def("set_failure_exit_status", [] {

@@ -5,6 +5,7 @@
 #include "tillerkv/error.h"
 #include "tillerkv/future.h"
 #include "tillerkv/limits.h"
+#include "tillerkv/queue.h"
 #include "tillerkv/reader.h"
 #include "tillerkv/transaction.h"
 #include "tillerkv/tuple.h"

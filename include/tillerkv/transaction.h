@@ -7,6 +7,7 @@
 #include <string_view>
 #include <type_traits>
 
+#include "tillerkv/queue.h"
 #include "tillerkv/reader.h"
 
 namespace tillerkv {
@@ -85,6 +86,9 @@ class Transaction : public Reader {
   // Logs `annotation`, of at most kMaxAnnotationBytes, with the commit's writes. The last call counts. A transaction
   // without writes logs nothing.
   Result<void> set_annotation(std::string_view annotation) const;
+  // Adds a message for `consume`, or removes the pending one with an ID. Neither reads, so neither conflicts.
+  Result<void> enqueue(std::string_view queue, std::string_view value, const EnqueueOptions& options = {}) const;
+  Result<void> cancel_message(std::string_view queue, std::string_view message_id) const;
   // Makes the transaction conflict as if it had read [begin, end) at its snapshot, which only a read chooses.
   Result<void> add_read_conflict_range(std::string_view begin, std::string_view end) const;
 
@@ -220,6 +224,15 @@ class TransactionSource {
     Result<Transaction> attempt = begin_run(timeout);
     if (Result<void> attached = record.attach_run(*attempt); !attached) attempt = std::unexpected(attached.error());
     return run_attempts(std::move(attempt), std::forward<Function>(function));
+  }
+
+  // Calls `handler(Transaction&, const QueueMessage&)`, which returns Future<void>, for each message of `queue` that is
+  // due. Its writes commit together with the removal of the message. Succeeds after a stop request or `close`.
+  template <typename Handler>
+  Future<void> consume(std::string_view queue, Handler handler, const ConsumeOptions& options = {}) const {
+    const auto& source = static_cast<const Derived&>(*this);
+    return detail::log_unseen_failure(
+        detail::consume_messages(source, QueueConsumer(source, queue, options), std::move(handler)));
   }
 
   // For language bindings: returns the first transaction of a `run`, to be ended by Transaction::finish_attempt.

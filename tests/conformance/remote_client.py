@@ -12,6 +12,7 @@ and waits until {"has_failed": bool} arrives. A failed function makes `run` repl
 A dictionary is an array of pairs, a LeaseRecord {"lease_record": fields}, and an error inside a result {"error_value":
 fields}. The method `next` of a stream returns null at its end.
 
+`consume` calls its handler in the same way, with the further field "message".
 The module also has `repack`, which unpacks a tuple key and packs it again.
 A driver serves requests concurrently. `submit` is a `run` that has started before the next request is served.
 """
@@ -150,7 +151,7 @@ class Driver:
         return decode_value(fields)
 
     def call_method(self, index, method, arguments):
-        function = arguments.pop("fn", None)
+        function = arguments.pop("fn", None) or arguments.pop("handler", None)
         if "ranges" in arguments:
             arguments["ranges"] = [tillerkv.Range(*bounds) for bounds in arguments["ranges"]]
         if arguments.get("timeout") is not None:
@@ -168,8 +169,9 @@ class Driver:
 
     def receive_result(self, request_id, method, function):
         while "call" in (reply := self.reply_queues[request_id].get()):
+            messages = [tillerkv.Message(*reply["message"])] if reply.get("message") else []
             try:
-                function_result, function_error = function(reply["call"]), None
+                function_result, function_error = function(reply["call"], *messages), None
             except Exception as error:
                 function_error = error
             self.send_message({"id": request_id, "has_failed": function_error is not None})
@@ -179,4 +181,4 @@ class Driver:
             raise create_error(reply["error"])
         if "has_failed" in reply:
             raise function_error
-        return function_result if function else convert_result(method, reply["result"])
+        return function_result if method in ("run", "submit") else convert_result(method, reply["result"])

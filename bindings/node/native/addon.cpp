@@ -278,6 +278,7 @@ Napi::Object initialize_addon(Napi::Env env, Napi::Object object) {
   add_reader_functions(exports);
   add_write_functions(exports);
   add_transaction_functions(exports);
+  add_queue_functions(exports);
   add_record_functions(exports);
   add_session_functions(exports);
   add_database_functions(exports);

@@ -13,8 +13,8 @@ inline constexpr std::uint64_t kMaxUint32 = std::numeric_limits<std::uint32_t>::
 
 // Every object keeps its database open. The database's own handle has no `object`.
 struct Handle {
-  using Object =
-      std::variant<std::monostate, Session, Transaction, Snapshot, RangeIterator, OwnerLease, std::stop_source>;
+  using Object = std::variant<std::monostate, Session, Transaction, Snapshot, RangeIterator, QueueConsumer, OwnerLease,
+                              std::stop_source>;
 
   // Tells V8 how much native memory a collection of this handle would free, so that it collects in time.
   void report_memory(Napi::Env env, std::size_t byte_count) {
@@ -119,6 +119,8 @@ inline SessionOptions parse_session_options(Arguments arguments, std::size_t ind
   return options;
 }
 
+// In queues.cpp.
+void add_queue_functions(Exports& exports);
 // In ownership.cpp.
 void add_ownership_functions(Exports& exports);
 

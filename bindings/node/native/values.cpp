@@ -186,6 +186,12 @@ Napi::Value convert_value(Napi::Env env, const RunOutcome& outcome) {
             {"version", convert_version(env, outcome.version)}});
 }
 
+Napi::Value convert_value(Napi::Env env, const QueueMessage& message) {
+  return create_object(env, {{"value", convert_value(env, message.value)},
+                             {"messageId", convert_value(env, message.message_id)},
+                             {"attemptCount", Napi::Number::New(env, message.attempt_count)}});
+}
+
 Napi::Value convert_value(Napi::Env env, const ClientStatistics& statistics) {
   const auto convert_count = [env](std::uint64_t count) { return Napi::Number::New(env, static_cast<double>(count)); };
   return create_object(env, {{"commitAttemptCount", convert_count(statistics.commit_attempt_count)},

@@ -35,6 +35,7 @@ Napi::Value convert_value(Napi::Env env, const Outcome& outcome);
 Napi::Value convert_value(Napi::Env env, const CommitId& id);
 Napi::Value convert_value(Napi::Env env, const LeaseRecord& lease);
 Napi::Value convert_value(Napi::Env env, const RunOutcome& outcome);
+Napi::Value convert_value(Napi::Env env, const QueueMessage& message);
 Napi::Value convert_value(Napi::Env env, const ClientStatistics& statistics);
 
 template <typename T>

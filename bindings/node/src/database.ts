@@ -2,7 +2,7 @@ import { types } from "node:util";
 
 import { checkArgumentCount, checkOptions, checkSignal, copyList, listenForAbort } from "./arguments";
 import { CachedCall } from "./cached_call";
-import { TillerKvError } from "./errors";
+import { ClosedError, TillerKvError } from "./errors";
 import { trackCall } from "./exit_report";
 import { type Handle, native, type SessionArguments } from "./native";
 import { OwnerLease, waitForWatch } from "./owner_lease";
@@ -12,7 +12,9 @@ import { Snapshot, Transaction, type Watch } from "./transaction";
 import type { BeginOptions, Bytes, CacheRange, CancellableOptions, ConnectOptions, Integer, Outcome } from "./types";
 import type { LeaseOptions, LeaseRecord, ListSessionsOptions, OpenSessionsOptions, SessionEventKind } from "./types";
 import type { RunOptions, SessionOptions, SnapshotOptions, Statistics, TimeoutOptions } from "./types";
+import type { ConsumeOptions, Message } from "./types";
 
+type MessageHandler = (tx: Transaction, message: Message) => unknown;
 type TransactionFunction<T> = (tx: Transaction) => T | PromiseLike<T>;
 
 /** Whether `value` is a generator, or an array or plain object with one as an element. Calls no getter of an object. */
@@ -115,6 +117,42 @@ export abstract class TransactionSource {
       return await trackCall(runAttempts(fn, attempt, this.isCached));
     } finally {
       stopListening?.();
+    }
+  }
+
+  /**
+   * Runs `handler` for each message that is due, and removes it in the same commit. `timeoutMs` bounds each attempt.
+   * Resolves after `close` or `signal`, once the running handlers have finished.
+   */
+  async consume(queue: Bytes, handler: MessageHandler, options: ConsumeOptions = {}): Promise<void> {
+    checkArgumentCount("consume", arguments.length, 3);
+    checkOptions("consume", options, ["maxAttempts", "concurrency", "timeoutMs", "signal"]);
+    checkSignal(options.signal);
+    if (typeof handler !== "function") throw new TypeError("handler must be a function");
+    const { timeoutMs } = options;
+    const consumer = native.createConsumer(this.handle, queue, options.maxAttempts, options.concurrency, timeoutMs);
+    const handleClaim = async (claim: Buffer) => {
+      const callHandler = async (tx: Transaction) => {
+        const message = await native.takeMessage(consumer, tx.handle, claim);
+        return message && handler(tx, message);
+      };
+      try {
+        await this.run(callHandler, { timeoutMs });
+      } catch (error) {
+        if (!(error instanceof ClosedError)) console.warn("tillerkv: a handler of consume failed:", error);
+        await native.releaseClaim(consumer, claim);
+      }
+    };
+    const stopListening = listenForAbort(options.signal, () => {
+      native.stopClaims(consumer);
+    });
+    try {
+      for (let claims; (claims = await native.claimMessages(consumer)).length > 0; ) {
+        await Promise.all(claims.map(handleClaim));
+      }
+    } finally {
+      stopListening?.();
+      native.stopClaims(consumer);
     }
   }
 }

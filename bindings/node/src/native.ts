@@ -1,7 +1,7 @@
 // Loads the addon, whose source is native/addon.cpp.
 import { createError, type TillerKvError } from "./errors";
 import type { PackedBuffers } from "./packed_buffers";
-import type { Bytes, CommitId, Integer, LeaseRecord, Outcome, Range } from "./types";
+import type { Bytes, CommitId, Integer, LeaseRecord, Message, Outcome, Range } from "./types";
 import type { SessionEventKind, Statistics } from "./types";
 
 /** An opaque C++ object. */
@@ -74,6 +74,14 @@ interface Native {
   abandonRun(transaction: Handle): void;
   getSnapshotVersion(transaction: Handle): bigint;
   getCommitId(transaction: Handle): CommitId | undefined;
+
+  enqueue(transaction: Handle, queue: Bytes, value: Bytes, unixTimeMs: number, messageId?: Bytes): void;
+  cancelMessage(transaction: Handle, queue: Bytes, messageId: Bytes): void;
+  createConsumer(source: Handle, queue: Bytes, maxAttempts?: number, concurrency?: number, timeoutMs?: number): Handle;
+  claimMessages(consumer: Handle): Promise<Buffer[]>;
+  takeMessage(consumer: Handle, transaction: Handle, claim: Buffer): Promise<Message | undefined>;
+  releaseClaim(consumer: Handle, claim: Buffer): Promise<void>;
+  stopClaims(consumer: Handle): void;
 
   createRecord(): Handle;
   attachRecord(transaction: Handle, record: Handle): void;

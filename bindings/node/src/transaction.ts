@@ -1,9 +1,11 @@
+import { types } from "node:util";
+
 import { checkArgumentCount, checkOptions, copyList } from "./arguments";
 import { trackCall } from "./exit_report";
 import { type Handle, native, type NativeWatch } from "./native";
 import { unpackRows, unpackValues } from "./packed_buffers";
 import type { Bytes, CommitId, CommitOptions, Integer, Range, RangeOptions } from "./types";
-import type { IterateOptions, ReadOptions, ReadResult, Row, TimeoutOptions } from "./types";
+import type { EnqueueOptions, IterateOptions, ReadOptions, ReadResult, Row, TimeoutOptions } from "./types";
 
 /** Runs from its creation, outlives its transaction or snapshot, and keeps the process alive until it ends. */
 export class Watch {
@@ -40,7 +42,7 @@ export abstract class Reader {
   /** @internal */
   constructor(
     /** @internal */
-    protected readonly handle: Handle,
+    readonly handle: Handle,
     /** @internal Set only for an attempt of `run`. */
     private readonly handleNewWatch?: (watch: Watch) => void,
   ) {}
@@ -239,6 +241,23 @@ export class Transaction extends Reader {
   appendRow(prefix: Bytes, value: Bytes): void {
     this.startCall("appendRow", arguments.length, 2, () => {
       native.appendRow(this.handle, prefix, value);
+    });
+  }
+
+  /** Adds a message for `consume`. */
+  enqueue(queue: Bytes, value: Bytes, options: EnqueueOptions = {}): void {
+    this.startCall("enqueue", arguments.length, 3, () => {
+      checkOptions("enqueue", options, ["deliverAt", "messageId"]);
+      const time = types.isDate(options.deliverAt) ? options.deliverAt.getTime() : (options.deliverAt ?? 0);
+      if (typeof time !== "number") throw new TypeError("deliverAt must be a Date or a number");
+      native.enqueue(this.handle, queue, value, time, options.messageId);
+    });
+  }
+
+  /** Removes the pending message with `messageId`, if there is one. */
+  cancelMessage(queue: Bytes, messageId: Bytes): void {
+    this.startCall("cancelMessage", arguments.length, 2, () => {
+      native.cancelMessage(this.handle, queue, messageId);
     });
   }
 

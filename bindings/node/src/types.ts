@@ -125,6 +125,27 @@ export interface ConnectOptions {
   cacheMemoryBytes?: Integer;
 }
 
+export interface EnqueueOptions {
+  /** No consumer receives the message earlier by its own clock. A number is in milliseconds, as from `Date.now()`. */
+  deliverAt?: Date | number;
+  /** Replaces the pending message with this ID. */
+  messageId?: Bytes;
+}
+
+export interface ConsumeOptions extends CancellableOptions {
+  /** After this many failures, a message moves to the queue whose name is `queue` + "/dead". Default: 5. */
+  maxAttempts?: number;
+  /** The number of messages that are claimed together and handled concurrently. Default: 1. */
+  concurrency?: number;
+}
+
+export interface Message {
+  value: Buffer;
+  messageId: Buffer | undefined;
+  /** Includes the current attempt. */
+  attemptCount: number;
+}
+
 export interface CommitId {
   clientId: Buffer;
   sequence: bigint;

@@ -3,7 +3,7 @@
 from . import testing as testing  # noqa: F401
 from . import tuple as tuple  # noqa: F401
 from ._blocking import Database, OwnerLease, Session, Snapshot, Stream, Transaction, Watch, connect
-from ._common import CommitId, Outcome, Range, Statistics, get_prefix_range
+from ._common import CommitId, Message, Outcome, Range, Statistics, get_prefix_range
 from ._errors import (
     AbortedError,
     ClosedError,
@@ -46,6 +46,7 @@ __all__ = [
     "InvalidArgumentError",
     "LeaseEndedError",
     "LeaseRecord",
+    "Message",
     "NoLeaderError",
     "OutOfSpaceError",
     "Outcome",

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import functools
+import inspect
 import itertools
 import math
 import threading
@@ -171,6 +172,36 @@ class _TransactionSource(_common.SourceBase):
             run.finish_run()
             if key is not None:
                 _running_sources.pop(key, None)
+
+    def consume(
+        self,
+        queue: bytes,
+        handler: Callable[[Transaction, _common.Message], object],
+        timeout: float = DEFAULT_TIMEOUT,
+        *,
+        max_attempts: int = 5,
+    ) -> None:
+        """Runs `handler(tx, message)` for each message that is due, and removes it in the same commit, until `close`.
+
+        `timeout` bounds each attempt. After `max_attempts` failures, a message moves to the queue `queue + b"/dead"`.
+        """
+
+        def handle_claim(claim: bytes, tx: Transaction) -> object:
+            fields = wait_for(consumer.take_message(tx._transaction, claim))
+            return fields and handler(tx, _common.Message(*fields))
+
+        if not callable(handler) or inspect.iscoroutinefunction(handler):
+            raise TypeError(f"handler must be a function without `async`, not {handler!r:.100}")
+        consumer = _native.QueueConsumer(self._source, queue, max_attempts, 1, timeout)
+        try:
+            while claims := wait_for(consumer.claim_messages()):
+                try:
+                    self.run(functools.partial(handle_claim, claims[0]), timeout)
+                except Exception as error:
+                    _common.log_handler_error(queue, error)
+                    wait_for(consumer.release_claim(claims[0]))
+        finally:
+            consumer.stop_claims()
 
     def _call_function(self, fn: Callable[[Transaction], _T], attempt: _native.Transaction) -> _T:
         transaction = Transaction(self._database, attempt)

@@ -1,9 +1,11 @@
 """The value types, and the operations that never wait, which the blocking and asyncio interfaces share."""
 
 import contextlib
+import datetime
 import functools
 import gc
 import inspect
+import logging
 import os
 import warnings
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
@@ -45,6 +47,14 @@ class Outcome(NamedTuple):
 
     is_committed: bool
     version: int | None
+
+
+class Message(NamedTuple):
+    """What a handler of `consume` receives. `attempt_count` includes the current attempt."""
+
+    value: bytes
+    message_id: bytes | None
+    attempt_count: int
 
 
 class Statistics(NamedTuple):
@@ -149,6 +159,11 @@ def refuse_reachable_attempt(attempt: _native.Transaction, result: object) -> No
         name = type(result).__name__
         raise TypeError(f"fn returned an object of type {name}, which would run after the commit: use a list")
     attempt.invalidate(PENDING_WORK_REASON)
+
+
+def log_handler_error(queue: bytes, error: Exception) -> None:
+    if not isinstance(error, ClosedError):
+        logging.getLogger("tillerkv").warning("a handler of queue %a failed", queue, exc_info=error)
 
 
 class WatchBase:
@@ -278,6 +293,23 @@ class TransactionBase(ReaderBase):
         The keys under `prefix` then sort in commit order, and concurrent appends never conflict.
         """
         self._start_call().append_row(prefix, value)
+
+    @invalidate_on_error
+    def enqueue(
+        self,
+        queue: bytes,
+        value: bytes,
+        deliver_at: float | datetime.datetime | None = None,
+        message_id: bytes | None = None,
+    ) -> None:
+        """Adds a message for `consume`, and replaces the pending one with `message_id`. A float is a Unix time."""
+        unix_time = deliver_at.timestamp() if isinstance(deliver_at, datetime.datetime) else deliver_at
+        _native.enqueue(self._start_call(), queue, value, 0 if unix_time is None else unix_time, message_id)
+
+    @invalidate_on_error
+    def cancel_message(self, queue: bytes, message_id: bytes) -> None:
+        """Removes the pending message with `message_id`, if there is one."""
+        _native.cancel_message(self._start_call(), queue, message_id)
 
     @invalidate_on_error
     def _start_commit(

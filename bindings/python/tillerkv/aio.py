@@ -409,6 +409,38 @@ class _TransactionSource(_common.SourceBase):
         finally:
             run.finish_run()
 
+    async def consume(
+        self,
+        queue: bytes,
+        handler: Callable[[Transaction, _common.Message], object],
+        timeout: float = DEFAULT_TIMEOUT,
+        *,
+        max_attempts: int = 5,
+        concurrency: int = 1,
+    ) -> None:
+        """Claims up to `concurrency` messages together, and handles them concurrently."""
+
+        async def call_handler(claim: bytes, tx: Transaction) -> object:
+            fields = await _wait_for(consumer.take_message(tx._transaction, claim))
+            result = fields and handler(tx, _common.Message(*fields))
+            return await result if inspect.isawaitable(result) else result
+
+        async def handle_claim(claim: bytes) -> None:
+            try:
+                await self.run(functools.partial(call_handler, claim), timeout)
+            except Exception as error:
+                _common.log_handler_error(queue, error)
+                await _wait_for(consumer.release_claim(claim))
+
+        if not callable(handler):
+            raise TypeError(f"handler must be a function, not {handler!r:.100}")
+        consumer = _native.QueueConsumer(self._source, queue, max_attempts, concurrency, timeout)
+        try:
+            while claims := await _wait_for(consumer.claim_messages()):
+                await asyncio.gather(*map(handle_claim, claims))
+        finally:
+            consumer.stop_claims()
+
     async def _call_function(
         self, fn: Callable[[Transaction], Awaitable[_T] | _T], attempt: _native.Transaction, call: _CachedCall
     ) -> _T:

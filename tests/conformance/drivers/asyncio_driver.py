@@ -63,8 +63,8 @@ def send_reply(reply):
     print(json.dumps(reply, default=encode_value), flush=True)
 
 
-async def call_function(request_id, tx):
-    send_reply({"id": request_id, "call": weakref.proxy(tx)})
+async def call_function(request_id, tx, message=None):
+    send_reply({"id": request_id, "call": weakref.proxy(tx), "message": message})
     function_results[request_id] = asyncio.get_running_loop().create_future()
     if await asyncio.shield(function_results[request_id]):
         raise FunctionError
@@ -75,6 +75,8 @@ async def call_method(request_id, target, method, arguments):
         return await target.run(functools.partial(call_function, request_id), arguments[0], record=arguments[1])
     if method == "open_sessions":
         arguments[0] = dict(arguments[0])
+    if method == "consume":
+        arguments.insert(1, functools.partial(call_function, request_id))
     if method == "repack":
         return tillerkv.tuple.pack(tillerkv.tuple.unpack(*arguments))
     if method == "iterate_range":  # The iterator stays in `objects`, so it must hold the proxy.

@@ -137,11 +137,11 @@ void send_reply(std::uint64_t request_id, Json reply) {
   std::cout << reply << '\n' << std::flush;
 }
 
-Future<void> call_function(std::uint64_t request_id, const Transaction& transaction) {
+Future<void> call_function(std::uint64_t request_id, const Transaction& transaction, const Json& message = {}) {
   std::unique_lock lock(mutex);
   Future<void> result = function_results[request_id].get_future();
   lock.unlock();
-  send_reply(request_id, {{"call", encode_value(transaction)}});
+  send_reply(request_id, {{"call", encode_value(transaction)}, {"message", message}});
   return result;
 }
 
@@ -186,6 +186,15 @@ template <typename Source>
 Json call_source(const Source& source, const std::string& method, const Json& arguments) {
   if (method == "begin")
     return encode_value(source.begin({.allow_stale = arguments[1], .timeout = parse_timeout(arguments[0])}));
+  if (method == "consume") {
+    const auto handler = [id = current_request_id](Transaction& transaction, const QueueMessage& message) {
+      return call_function(id, transaction,
+                           {encode_value(message.value), encode_value(message.message_id), message.attempt_count});
+    };
+    const ConsumeOptions options{.max_attempts = static_cast<std::uint32_t>(parse_integer(arguments[2])),
+                                 .timeout = parse_timeout(arguments[1])};
+    return encode_result(source.consume(parse_bytes(arguments[0]), handler, options).wait());
+  }
   const auto function = [](Transaction& transaction) { return call_function(current_request_id, transaction).wait(); };
   return encode_result(source.run(function, parse_record(arguments[1]), parse_timeout(arguments.at(0))));
 }
@@ -318,6 +327,12 @@ Json call_method(const Transaction& transaction, const std::string& method, cons
   if (method == "clear") return encode_result(transaction.clear(get_bytes(0)));
   if (method == "clear_range") return encode_result(transaction.clear_range(get_bytes(0), get_bytes(1)));
   if (method == "add") return encode_result(transaction.add(get_bytes(0), parse_integer(arguments[1])));
+  if (method == "cancel_message") return encode_result(transaction.cancel_message(get_bytes(0), get_bytes(1)));
+  if (method == "enqueue") {
+    const std::optional<std::string> id = arguments[3].is_null() ? std::nullopt : std::optional(get_bytes(3));
+    const auto time = convert_delivery_time(arguments[2].is_null() ? 0 : arguments[2].get<double>());
+    return encode_result(transaction.enqueue(get_bytes(0), get_bytes(1), {time.value(), id}));
+  }
   if (method == "set_max") return encode_result(transaction.set_max(get_bytes(0), parse_integer(arguments[1])));
   if (method == "set_min") return encode_result(transaction.set_min(get_bytes(0), parse_integer(arguments[1])));
   if (method == "set_annotation") return encode_result(transaction.set_annotation(get_bytes(0)));

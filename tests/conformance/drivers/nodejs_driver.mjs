@@ -21,6 +21,7 @@ const ARGUMENT_CONVERTERS = {
   begin: (timeout, allowStale) => [{ allowStale, ...convertTimeout(timeout) }],
   commit: (clientId, sequence, timeout) => [{ clientId, sequence, ...convertTimeout(timeout) }],
   snapshot: (version, allowStale, timeout) => [{ version, allowStale, ...convertTimeout(timeout) }],
+  enqueue: (queue, value, time, messageId) => [queue, value, { deliverAt: time && 1000 * time, messageId }],
   get: (key, snapshot) => [key, { snapshot }],
   getMany: (keys, snapshot) => [keys, { snapshot }],
   getRange: (begin, end, limit, reverse, snapshot) => [begin, end, { limit, reverse, snapshot }],
@@ -94,8 +95,8 @@ function sendReply(reply) {
   process.stdout.write(`${JSON.stringify(reply)}\n`);
 }
 
-async function callFunction(id, tx) {
-  sendReply({ id, call: encodeValue(tx) });
+async function callFunction(id, tx, message) {
+  sendReply({ id, call: encodeValue(tx), message: encodeValue(message) });
   if (await new Promise((resolve) => functionResolvers.set(id, resolve))) throw FUNCTION_ERROR;
 }
 
@@ -113,6 +114,10 @@ function callMethod(request) {
     return target.run((tx) => callFunction(request.id, tx), { record, ...convertTimeout(timeout) });
   }
   if (method === "next") return target.next().then(({ value }) => value);
+  if (method === "consume") {
+    const [queue, timeout, maxAttempts] = request.arguments;
+    return target.consume(queue, callFunction.bind(undefined, request.id), { maxAttempts, ...convertTimeout(timeout) });
+  }
   if (method === "readPage") return readPage(target);
   if (method === "repack") return tillerkv.tuple.pack(tillerkv.tuple.unpack(...request.arguments));
   if (method === "RunRecord") return new tillerkv.RunRecord();

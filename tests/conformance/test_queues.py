@@ -1,0 +1,122 @@
+"""Timers and mail: each message takes effect once, and never early."""
+
+import concurrent.futures
+import signal
+import threading
+import time
+
+import pytest
+from local_cluster import wait_until
+
+import tillerkv
+
+TIMEOUT = 60
+
+
+@pytest.fixture
+def executor():
+    executor = concurrent.futures.ThreadPoolExecutor(8)
+    yield executor
+    executor.shutdown(wait=False)
+
+
+@pytest.fixture(params=["database", "cached_session"])
+def source(request, db, connect, shared_cluster, client_id):
+    database = connect(shared_cluster.addresses)
+    return database if request.param == "database" else database.open_session(client_id, cache_ranges=[(b"a", b"z")])
+
+
+def log_message(tx, message):
+    tx.append_row(b"log/", message.value)
+
+
+def read_log(db):
+    return [value for _, value in db.snapshot().get_range(b"log/", b"log0")]
+
+
+def wait_for_value(db, value):
+    wait_until(lambda: value in read_log(db), f"the delivery of {value}")
+
+
+def test_messages_arrive_in_order_and_leave_no_rows(db, source, executor):
+    db.run(
+        lambda tx: [tx.enqueue(b"mail", b"%d" % index, message_id=b"id" if index == 3 else None) for index in range(9)]
+    )
+    consumer = executor.submit(source.consume, b"mail", log_message)
+    wait_for_value(db, b"8")
+    source.run(lambda tx: tx.enqueue(b"mail", b"9"))
+    wait_for_value(db, b"9")
+    source.close()
+    assert consumer.result(TIMEOUT) is None
+    assert read_log(db) == [b"%d" % index for index in range(10)]
+    assert db.snapshot().get_range(b"mail", b"maim") == []
+
+
+def test_timer_can_be_replaced_and_cancelled(db, source, executor):
+    def log_time(tx, message):
+        deliveries.append((time.time() >= due_time, message))
+        log_message(tx, message)
+
+    deliveries, due_time = [], time.time() + 0.5
+    db.run(lambda tx: [tx.enqueue(b"mail", b"old", None, message_id) for message_id in (b"craft", b"buff")])
+    db.run(lambda tx: [tx.enqueue(b"mail", b"new", due_time, b"craft"), tx.cancel_message(b"mail", b"buff")])
+    db.run(lambda tx: tx.enqueue(b"mail", b"newest", due_time, b"craft"))
+    executor.submit(source.consume, b"mail", log_time)
+    wait_for_value(db, b"newest")
+    assert (set(deliveries), read_log(db)) == ({(True, (b"newest", b"craft", 1))}, [b"newest"])
+
+
+def test_failing_message_moves_to_the_dead_letter_queue(db, source, executor):
+    def refuse_poison(tx, message):
+        log_message(tx, message)
+        if message.value == b"poison":
+            attempt_counts.add(message.attempt_count)
+            raise LookupError
+
+    attempt_counts = set()
+    db.run(lambda tx: [tx.enqueue(b"mail", value) for value in (b"poison", b"valid")])
+    executor.submit(source.consume, b"mail", refuse_poison, max_attempts=2)
+    executor.submit(db.consume, b"mail/dead", log_message)
+    wait_for_value(db, b"poison")
+    assert (attempt_counts, read_log(db)) == ({1, 2}, [b"valid", b"poison"])
+
+
+@pytest.mark.parametrize("message_id", [None, b"id"])
+def test_expired_claim_passes_to_another_consumer(db, source, executor, message_id):
+    def log_and_wait(tx, message):
+        log_message(tx, message)
+        has_started.set()
+        is_released.wait(TIMEOUT)
+
+    has_started, is_released = threading.Event(), threading.Event()
+    db.run(lambda tx: tx.enqueue(b"mail", b"gift", message_id=message_id))
+    consumer = executor.submit(source.consume, b"mail", log_and_wait, 2, max_attempts=1000)
+    assert has_started.wait(TIMEOUT)
+    source.close()
+    executor.submit(db.consume, b"mail", log_message, max_attempts=1000)
+    wait_for_value(db, b"gift")
+    is_released.set()
+    assert (consumer.result(TIMEOUT), read_log(db)) == (None, [b"gift"])
+
+
+def test_idle_consumer_commits_nothing_and_ends_at_a_fence(db, connect, shared_cluster, client_id, executor):
+    database = connect(shared_cluster.addresses)
+    consumer = executor.submit(
+        database.open_session(client_id, cache_ranges=[(b"a", b"z")]).consume, b"mail", log_message
+    )
+    time.sleep(0.5)
+    assert database.get_statistics().commit_count <= 1  # The claim that finds no message.
+    db.open_session(client_id)
+    assert isinstance(consumer.exception(TIMEOUT), tillerkv.SessionFencedError)
+
+
+def test_competing_consumers_apply_each_message_once_across_a_failover(connect, disposable_cluster, executor):
+    db, values = connect(disposable_cluster.addresses), [b"%03d" % index for index in range(300)]
+    leader_address = disposable_cluster.get_leader_address()
+    db.run(lambda tx: [tx.enqueue(b"mail", value, None, value if value < b"150" else None) for value in values])
+    for _ in range(3):
+        executor.submit(connect(disposable_cluster.addresses).consume, b"mail", log_message)
+    wait_for_value(db, b"010")
+    disposable_cluster.send_signal([leader_address], signal.SIGKILL)
+    wait_until(lambda: not db.snapshot().get_range(b"mail", b"maim"), "an empty queue")
+    assert sorted(read_log(db)) == values
