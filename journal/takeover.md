@@ -1,7 +1,7 @@
 # Takeover
 
 A takeover took 16 one-way delays. It now takes 8: notice, grant (2), recheck (2), append (2) and reply. `takeover_test`
-asserts that number in simulated time. [architecture.md](../docs/architecture.md#lease-and-election) has the steps.
+asserts that number in simulated time. [architecture.md](../docs/architecture.md#one-takeover) has the steps.
 
 ## What was removed or overlapped
 
