@@ -214,7 +214,7 @@ class FaultCluster(LocalCluster):
 def start_fault_cluster(directory, version_retention=10):
     """Yields three nodes and three table servers with small buffers, so that a few MiB are flushed and compacted."""
     table_arguments = [f"--marker-dir {directory}", "--write-buffer-mib 4", "--row-cache-mib 16", "--read-threads 2"]
-    table_arguments.append(f"--version-retention {version_retention}")
+    table_arguments += [f"--version-retention {version_retention}", "--log-retention-mib 1"]
     arguments = [f"--table-arg={word}" for argument in table_arguments for word in argument.split(" ", 1)]
     start_time = time.monotonic()
     with reserve_ports() as base_port, start_cluster(BINARY, directory, ["--base-port", base_port, *arguments]) as base:

@@ -62,7 +62,8 @@ def run_extra_table(cluster, name, index):
 
 @pytest.mark.parametrize("gate", ["wait", "readiness"])
 def test_replacing_three_disks_in_turn_keeps_every_row(start_cluster, gate):
-    cluster = start_cluster("--metrics", "--table-arg=--write-buffer-mib=4", "--table-arg=--copy-mib-per-second=2")
+    table_options = ("--write-buffer-mib=4", "--copy-mib-per-second=2", "--log-retention-mib=1")
+    cluster = start_cluster("--metrics", *(f"--table-arg={option}" for option in table_options))
     rows = {b"row/%02d" % index: os.urandom(MEBIBYTE // 4) for index in range(24)}
     with tillerkv.connect(cluster.addresses) as db:
         for key, value in rows.items():

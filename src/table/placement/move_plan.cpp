@@ -145,6 +145,12 @@ void MovePlan::start_move(int index, const Server* source, const Server& target,
   ++server.outbound_copy_count;
 }
 
+void MovePlan::replace_source(int index, const Server& old_source, const Server& new_source) {
+  *std::ranges::find(*next_.mutable_shards(index)->mutable_outgoing(), old_source.name) = new_source.name;
+  get_mutable_server(old_source.name).weight = old_source.weight + weights_[index];
+  get_mutable_server(new_source.name).weight = new_source.weight - weights_[index];
+}
+
 void MovePlan::replace_target(int index, const Server& old_target, const Server& new_target) {
   *std::ranges::find(*next_.mutable_shards(index)->mutable_incoming(), old_target.name) = new_target.name;
   status_sizes_.add_shard(new_target.name, index);

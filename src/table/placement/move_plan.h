@@ -68,6 +68,7 @@ class MovePlan {
 
   // `source` is null for an additional replica. `reason` is logged.
   void start_move(int index, const Server* source, const Server& target, std::string_view reason);
+  void replace_source(int index, const Server& old_source, const Server& new_source);
   void replace_target(int index, const Server& old_target, const Server& new_target);
 
  private:

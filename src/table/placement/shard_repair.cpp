@@ -49,7 +49,8 @@ class RepairPlanner {
       }
       for (const std::string& name : shard.replicas()) {
         const Server& server = plan_.get_server(name);
-        if (server.is_leaving && !contains_name(shard.outgoing(), name)) {
+        if (server.is_leaving && !contains_name(shard.outgoing(), name) &&
+            !(allows_shared_domain && take_over_move(index, server))) {
           replace_replica(index, &server, allows_shared_domain, "redundancy");
         }
       }
@@ -75,6 +76,21 @@ class RepairPlanner {
   }
 
  private:
+  // Lets a move in progress replace `source` instead of a replica that can stay, which may be the last candidate in a
+  // further domain. Returns false if there is no such move.
+  bool take_over_move(int index, const Server& source) {
+    for (const std::string& name : plan_.get_shard(index).outgoing()) {
+      const Server& server = plan_.get_server(name);
+      const proto::ShardReport* report = plan_.get_view().find_report(name, index);
+      if (server.is_leaving || !report || !report->has_full_history() ||
+          list_other_domains(plan_, index, &source).count_servers(server.domain) > 0)
+        continue;
+      plan_.replace_source(index, server, source);
+      return true;
+    }
+    return false;
+  }
+
   bool can_start_copy(int index, const Server* source) const {
     if (!source || source->is_down) return plan_.can_serve_copy(index, /*is_rebuild=*/true);
     const bool is_routine = std::ranges::all_of(plan_.get_shard(index).replicas(), [&](const std::string& name) {
@@ -99,11 +115,12 @@ class RepairPlanner {
     const bool is_urgent = count_live_copies(index) < 2;
     const bool loses_domain = source && other_domains.count_servers(source->domain) == 0;
     if (loses_domain && !is_urgent && !source->is_draining) return false;
-    const bool awaits_down_server = loses_domain && !is_urgent;
+    const bool can_wait = loses_domain && !is_urgent;
     for (int domain = 0; domain < std::ssize(candidates_); ++domain) {
       if (other_domains.count_servers(domain) > 0) continue;
       for (const Server* server : candidates_[domain]) {
-        if ((!server->is_down || awaits_down_server) && plan_.can_hold_shard(*server, index)) return false;
+        if ((!server->is_down || can_wait) && plan_.can_hold_shard(*server, index)) return false;
+        if (can_wait && contains_name(plan_.get_shard(index).outgoing(), server->name)) return false;
       }
     }
     return true;

@@ -33,7 +33,9 @@ class ClusterMonitor {
   std::uint64_t get_leader_epoch() const { return leader_epoch_; }
   const proto::Topology& get_topology() const { return topology_; }
   // Applies `check` to each committed topology from now on. The first error fails the run.
-  void set_topology_check(Result<void> (*check)(const proto::Topology&)) { topology_check_ = check; }
+  void set_topology_check(std::function<Result<void>(const proto::Topology&)> check) {
+    topology_check_ = std::move(check);
+  }
   const Result<void>& get_topology_check_result() const { return topology_check_result_; }
   std::uint64_t get_commit_index() const { return commit_index_; }
 
@@ -72,7 +74,7 @@ class ClusterMonitor {
   std::uint64_t request_count_ = 0;
   std::unique_ptr<Timer> poll_timer_;
   proto::Topology topology_;
-  Result<void> (*topology_check_)(const proto::Topology&) = nullptr;
+  std::function<Result<void>(const proto::Topology&)> topology_check_;
   Result<void> topology_check_result_;
   std::uint64_t commit_index_ = 0;
   Machine* leader_ = nullptr;

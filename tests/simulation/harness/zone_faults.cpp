@@ -12,6 +12,13 @@ namespace {
 constexpr int kFaultCount = 3;
 // Longer than a leader without a quorum keeps its lease, so that no plan takes the other zones for dead.
 constexpr Duration kDeadServerTimeout = 1500ms;
+// Several consecutive moves with the default retention period.
+constexpr Duration kRepairTimeout = 400s;
+
+struct ZoneState {
+  std::string failed_zone;
+  std::string drained_zone;  // The failed zone, if one of its servers was draining during the fault.
+};
 
 enum class Fault { kill, cut_power, pause, erase_disks, partition, block_outgoing, block_incoming };
 constexpr std::array kFaults = std::to_array<std::pair<Fault, std::string_view>>({
@@ -40,7 +47,7 @@ void inject_fault(Simulation& simulation, Machine& machine, Fault fault) {
   }
 }
 
-// Starts a spare server, or drains one whose zone has another.
+// Starts a spare server, or drains one whose zone has enough others for I17.
 void start_moves(Simulation& simulation) {
   SimulatedRandom& random = simulation.get_scheduler().get_random();
   SimulatedCluster& cluster = simulation.get_cluster();
@@ -49,11 +56,58 @@ void start_moves(Simulation& simulation) {
   const auto can_take_over = [&](const proto::Server& server) {
     return server.zone() == table.zone && server.name() != table.name && !server.is_draining();
   };
-  if (std::ranges::none_of(simulation.get_monitor().get_topology().servers(), can_take_over)) return;
+  const auto other_count = std::ranges::count_if(simulation.get_monitor().get_topology().servers(), can_take_over);
+  if (other_count < cluster.get_options().log_member_count / 2) return;
   proto::AdminRequest request;
   request.set_drain_server(table.name);
   simulation.get_monitor().send_admin_request(random.draw_element(cluster.get_nodes()), request,
                                               [](const Result<void>&) {});
+}
+
+// A drain does not wait for a zone that is dead. That zone may therefore lack replicas, until the leader repairs this.
+Result<void> check_placement(const proto::Topology& topology, const std::string& drained_zone) {
+  const FailureDomains domains(topology);
+  const auto make_violation = [&](std::string_view cause) {
+    return make_error(ErrorCode::corruption, "I17 VIOLATED: {}: {}", cause, topology.ShortDebugString());
+  };
+  const auto drained_domain =
+      static_cast<int>(std::ranges::find(domains.get_names(), drained_zone) - domains.get_names().begin());
+  for (int domain = 0; domain < std::ssize(domains.get_names()); ++domain) {
+    if (!drained_zone.empty() && domain != drained_domain) continue;
+    if (!LogQuorum(topology).is_reached([&](const std::string& name) { return domains.get_domain(name) != domain; })) {
+      return make_violation("every log quorum needs " + domains.get_names()[domain]);
+    }
+  }
+  const int min_zone_count =
+      std::min<int>(kShardReplicaCount, std::ssize(domains.get_names()) - (drained_zone.empty() ? 0 : 1));
+  for (const proto::Shard& shard : topology.shards()) {
+    for (const DomainList& shard_domains :
+         {domains.list_domains(shard.replicas()), domains.list_final_domains(shard)}) {
+      if (shard_domains.count_domains() >= min_zone_count) continue;
+      return make_violation(fmt::format("shard {} is, or is moving to be, in fewer than {} zones",
+                                        quote_key(shard.begin()), min_zone_count));
+    }
+  }
+  return {};
+}
+
+bool has_draining_server(const proto::Topology& topology, const std::string& zone) {
+  return std::ranges::any_of(
+      topology.servers(), [&](const proto::Server& server) { return server.zone() == zone && server.is_draining(); });
+}
+
+Result<void> wait_for_repair(Simulation& simulation, const std::string& drained_zone) {
+  const proto::Topology& topology = simulation.get_monitor().get_topology();
+  const Duration deadline = simulation.get_scheduler().get_time() + kRepairTimeout;
+  while (has_draining_server(topology, drained_zone) || !topology.log_learners().empty() ||
+         !check_zone_placement(topology)) {
+    if (simulation.get_scheduler().get_time() >= deadline) {
+      return make_error(kNoProgress, "no progress: the drain in {} or its repair\n{}", drained_zone,
+                        simulation.get_monitor().describe_tables());
+    }
+    simulation.get_scheduler().run_for(100ms);
+  }
+  return {};
 }
 
 }  // namespace
@@ -88,28 +142,18 @@ ClusterOptions draw_zone_options(SimulatedRandom& random) {
 }
 
 Result<void> check_zone_placement(const proto::Topology& topology) {
-  const FailureDomains domains(topology);
-  const auto make_violation = [&](std::string_view cause) {
-    return make_error(ErrorCode::corruption, "I17 VIOLATED: {}: {}", cause, topology.ShortDebugString());
-  };
-  for (int domain = 0; domain < std::ssize(domains.get_names()); ++domain) {
-    if (!LogQuorum(topology).is_reached([&](const std::string& name) { return domains.get_domain(name) != domain; })) {
-      return make_violation("every log quorum needs " + domains.get_names()[domain]);
-    }
-  }
-  for (const proto::Shard& shard : topology.shards()) {
-    if (domains.list_domains(shard.replicas()).count_domains() < kShardReplicaCount) {
-      return make_violation(fmt::format("shard {} is in fewer than three zones", quote_key(shard.begin())));
-    }
-  }
-  return {};
+  return check_placement(topology, /*drained_zone=*/"");
 }
 
 Result<void> run_zone_faults(Simulation& simulation) {
   SimulatedScheduler& scheduler = simulation.get_scheduler();
   SimulatedRandom& random = scheduler.get_random();
   SimulatedCluster& cluster = simulation.get_cluster();
-  simulation.get_monitor().set_topology_check(check_zone_placement);
+  const auto state = std::make_shared<ZoneState>();
+  simulation.get_monitor().set_topology_check([state](const proto::Topology& topology) {
+    if (has_draining_server(topology, state->failed_zone)) state->drained_zone = state->failed_zone;
+    return check_placement(topology, state->drained_zone);
+  });
   for (int count = 0; count < kFaultCount; ++count) {
     scheduler.run_for(1s);
     start_moves(simulation);
@@ -118,6 +162,7 @@ Result<void> run_zone_faults(Simulation& simulation) {
     const auto [fault, probe_name] = random.draw_element(kFaults);
     std::vector<Machine*> machines = cluster.list_zone_machines(zone);
     std::erase_if(machines, [](const Machine* machine) { return !machine->host; });
+    state->failed_zone = zone;
     count_probe(probe_name);
     LOG_INFO("{} on {}", probe_name, zone);
     for (Machine* machine : machines) inject_fault(simulation, *machine, fault);
@@ -132,6 +177,8 @@ Result<void> run_zone_faults(Simulation& simulation) {
       machine->host->set_paused(false);
     }
     RETURN_IF_ERROR(simulation.wait_for_replicas());
+    if (!state->drained_zone.empty()) RETURN_IF_ERROR(wait_for_repair(simulation, zone));
+    *state = {};
   }
   return {};
 }

@@ -123,6 +123,17 @@ TEST(ZonePlacementTest, DrainWaitsForRestartingServerOfSameZone) {
   EXPECT_THAT(cluster.topology.shards(0).replicas(), UnorderedElementsAre("t1", "t2", "t3"));
 }
 
+TEST(ZonePlacementTest, DrainTakesOverMoveFromOnlyOtherZone) {
+  ModelCluster cluster(5, 3, "abcdc");
+  cluster.topology.mutable_shards(0)->add_outgoing("t1");
+  cluster.topology.mutable_shards(0)->add_incoming("t3");
+  cluster.servers["t3"].has_full_history = false;
+  ASSERT_TRUE(cluster.drain_server("t0"));
+  cluster.run_until_stable();
+  EXPECT_THAT(cluster.topology.shards(0).outgoing(), UnorderedElementsAre("t0"));
+  EXPECT_THAT(cluster.topology.shards(0).incoming(), UnorderedElementsAre("t3"));
+}
+
 TEST(ZonePlacementTest, ConcurrentCopiesGrowWithCluster) {
   ModelCluster cluster(30);
   cluster.set_total_bytes(200'000 * kMebibyte);
