@@ -73,13 +73,13 @@ class MemberSelector {
     return members;
   }
 
-  // Replaces a dead member before a draining one. Only a drain may cost the tolerance of a zone's loss.
+  // Replaces a dead member before a draining one.
   std::optional<NameList> select_replacement() const {
     for (const bool is_dead : {true, false}) {
       for (const std::string& name : members_) {
         if (!(is_dead ? is_log_dead(view_, name) : view_.is_draining(name))) continue;
         NameList members = list_other_names(members_, name);
-        if (!add_best_candidate(members) || (loses_zone_tolerance(members) && !view_.is_draining(name))) continue;
+        if (!add_best_candidate(members) || (loses_zone_tolerance(members) && !may_leave_zone(name))) continue;
         count_probe(is_dead ? "log_member_replaced_when_dead" : "log_member_replaced_for_drain");
         return members;
       }
@@ -108,6 +108,17 @@ class MemberSelector {
 
   bool loses_zone_tolerance(const NameList& members) const {
     return count_excess_members(members_) == 0 && count_excess_members(members) > 0;
+  }
+
+  // Only a drain may cost the tolerance of a zone's loss, once every server that could keep it is dead or draining.
+  bool may_leave_zone(const std::string& name) const {
+    const auto can_keep_tolerance = [&](const proto::Server& server) {
+      if (contains_name(members_, server.name()) || view_.is_leaving(server.name())) return false;
+      NameList members = list_other_names(members_, name);
+      *members.Add() = server.name();
+      return !loses_zone_tolerance(members);
+    };
+    return view_.is_draining(name) && std::ranges::none_of(view_.topology->servers(), can_keep_tolerance);
   }
 
   // Adds an eligible server that is no log member: from the failure domain with the fewest `members`, and then with the

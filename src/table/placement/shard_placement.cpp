@@ -54,7 +54,8 @@ class ShardMoves {
         return std::pair(!adds_domain && domains.count_servers(domains_.get_domain(name)) == 1, rank_replica(name));
       });
       if (!view_.is_down(source) && !view_.find_report(target, index_)->has_full_history()) return;
-      count_probe(view_.is_down(source) ? "shard_replica_rebuilt" : "shard_replica_moved");
+      count_probe(view_.is_down(source) || !view_.get_server(source).is_connected ? "shard_replica_rebuilt"
+                                                                                  : "shard_replica_moved");
       LOG_INFO("shard {} has moved from {} to {}", quote_key(shard_.begin()), source, target);
       remove_name(*shard_.mutable_outgoing(), source);
       remove_name(*shard_.mutable_replicas(), source);

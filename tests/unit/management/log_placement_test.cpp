@@ -47,6 +47,17 @@ TEST(LogPlacementTest, KeepsMemberOfLostZoneUntilItIsDrained) {
   EXPECT_TRUE(has_quorum_without_any_zone(cluster.topology));
 }
 
+TEST(LogPlacementTest, DrainWaitsForRestartingServerOfSameZone) {
+  ModelCluster cluster(6, 3, "abcabc");
+  cluster.servers["t5"].outage_duration = 10s;
+  ASSERT_TRUE(cluster.drain_server("t2"));
+  cluster.run_until_stable();
+  EXPECT_THAT(cluster.topology.log_members(), UnorderedElementsAre("t0", "t1", "t2"));
+  cluster.servers["t5"].outage_duration = 0s;
+  cluster.run_until_stable();
+  EXPECT_THAT(cluster.topology.log_members(), UnorderedElementsAre("t0", "t1", "t5"));
+}
+
 TEST(LogPlacementTest, SpreadsMembersOnceServersHaveZones) {
   for (const int member_count : {3, 5}) {
     ModelCluster cluster(9, member_count);
