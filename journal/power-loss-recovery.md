@@ -23,6 +23,9 @@ first topology vote, two of them look intact, and just one current member has lo
 
 The model rolls back at most one disk, of a first member. Rolled-back witnesses in addition could complete a wrong majority.
 
+A former member is a witness too. That replaces the rule by which it marked its own log as lost 20 ms after seeing a newer topology: the
+scenario for that rule passed with the rule disabled.
+
 ## Cost
 
 Each table server saves its state once per change of the members. A change stays joint for up to 500 ms more, until the next shard status, and for as

@@ -151,6 +151,7 @@ Result<void> validate_topology(const proto::Topology& topology) {
 proto::Topology create_initial_topology(std::span<const proto::Server> servers, int log_member_count) {
   proto::Topology topology;
   topology.set_index(kGenesisPoint.index);
+  topology.set_log_generation(1);
   proto::Shard& shard = *topology.add_shards();
   std::map<std::string, int> domain_server_counts;
   std::multimap<int, std::string> names_by_rank;  // The rank of a server is its index within its failure domain.

@@ -13,7 +13,6 @@ namespace {
 constexpr Duration kRetentionSuspension = 1h;
 constexpr Duration kIdleTimeout = 3s;
 constexpr Duration kTickInterval = 100ms;
-constexpr Duration kObsoleteCheckDelay = 20ms;
 // Each append stores the commit point. Without one, a save takes two syncs, during which appends wait.
 constexpr Duration kSaveDelay = 50ms;
 constexpr Duration kMinSaveInterval = 100ms;
@@ -72,7 +71,6 @@ LogReplica::LogReplica(Host& host, EventLoop& loop, const Identity& identity, co
               .get_sync_duration = [this] { return disk_.get_recent_sync_duration(); }}),
       broadcaster_(loop, channels_, *identity.context,
                    [this](proto::LogNotice& notice) { return describe_notice(notice); }),
-      obsolete_check_timer_(loop.create_timer([this] { detect_obsolete_log(); })),
       save_timer_(loop.create_timer([this] { save_commit_point(); })),
       reply_timer_(loop.create_timer(
           [this] { channels_.send_message(lease_.get_channel_id(), create_append_reply(state_.promised_epoch())); })) {
@@ -559,10 +557,7 @@ void LogReplica::report_committed_state(TopologyPtr topology, const CommitPoint&
   loop_.post([this, topology = std::move(topology), point] {
     if (point.index >= announced_point_.index) announced_point_ = point;
     if (topology) witness_log_generation(topology->log_generation(), point.epoch);
-    // The first notice may come from a former member, whose topology is old.
-    if (std::exchange(announced_topology_, topology) != topology && !obsolete_check_timer_->is_pending()) {
-      obsolete_check_timer_->start(kObsoleteCheckDelay);
-    }
+    announced_topology_ = topology;
   });
 }
 
@@ -576,23 +571,6 @@ void LogReplica::witness_log_generation(std::uint64_t generation, std::uint64_t 
   record.set_epoch(epoch);
   save_state();
   disk_.wait_until_durable([this, generation] { identity_.context->set_witnessed_log_generation(generation); });
-}
-
-// A former member never catches up, so an old disk of one would count as intact forever, in an election of the
-// membership that this disk names.
-void LogReplica::detect_obsolete_log() {
-  if (is_verified_ || is_verifying_ || state_.has_lost_state() || !is_safeguard_enabled("obsolete_log")) return;
-  const proto::Topology& topology = *announced_topology_;
-  // A record that is not yet committed may have made the learner a member.
-  if (is_log_assigned(topology, identity_.name)) return;
-  const TopologyPtr stored_topology = index_.find_topology(index_.get_last().index);
-  if (stored_topology && stored_topology->index() >= topology.index()) return;
-  // A provisional truncation hides the later topologies, but keeps the saved commit point.
-  if (state_.commit_point().index() >= topology.index()) return;
-  count_probe("log_found_obsolete");
-  LOG_INFO("the log is obsolete: this server is no log member in the topology of index {}", topology.index());
-  state_.set_has_lost_state(true);
-  save_state();
 }
 
 void LogReplica::update_lag() {

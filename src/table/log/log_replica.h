@@ -24,8 +24,8 @@ class LogReplica {
 
   // Calls `handle_status` on the replica's loop. Thread-safe.
   void collect_status(std::function<void(proto::LogStatus)> handle_status);
-  // Passes what other log replicas announce, so that a replica that receives no appends detects that its log lags or
-  // is obsolete. `topology` may be null. Thread-safe.
+  // Passes what other log replicas announce, so that a replica that receives no appends detects that its log lags,
+  // and witnesses changes of the members. `topology` may be null. Thread-safe.
   void report_committed_state(TopologyPtr topology, const CommitPoint& point);
 
  private:
@@ -67,7 +67,6 @@ class LogReplica {
   bool is_trusted() const { return state_.trusted_topology_index() != 0; }
   void verify_if_caught_up();
   void mark_verified();
-  void detect_obsolete_log();
   void witness_log_generation(std::uint64_t generation, std::uint64_t epoch);
   // Until `init` or the ReplicaDiscovery has chosen a cluster, any candidate or leader may belong to another one.
   bool has_joined() const { return identity_.context->get_instance_id() != 0; }
@@ -116,7 +115,6 @@ class LogReplica {
   std::unique_ptr<Timer> tick_timer_;
   LeaseState lease_;
   NoticeBroadcaster broadcaster_;
-  std::unique_ptr<Timer> obsolete_check_timer_;
   std::unique_ptr<Timer> save_timer_;
   std::unique_ptr<Timer> reply_timer_;
 };

@@ -226,6 +226,8 @@ void leave_joint_topology(const ClusterView& view, proto::Topology& next) {
 }  // namespace
 
 void plan_log_members(const ClusterView& view, proto::Topology& next) {
+  // Releases before 0.3.0 counted no changes. This lets the witnesses expose the former members of that time too.
+  if (next.log_generation() == 0) next.set_log_generation(1);
   if (next.is_log_joint()) return leave_joint_topology(view, next);
   is_log_changing(next) ? enter_joint_topology(view, next) : start_automatic_change(view, next);
 }

@@ -311,7 +311,7 @@ TEST_F(MembershipSafetyTest, LearnerThatLagsAfterPowerLossKeepsItsIntactDisk) {
   get_cluster().start_process(get_table(0));
   run_for(1s);
 
-  EXPECT_EQ(probe_counts["log_found_obsolete"], 0);
+  EXPECT_FALSE(get_monitor().get_log_status(get_table(0)).has_lost_state());
 }
 
 TEST_F(MembershipSafetyTest, FormerMembersWithObsoleteLogsElectNoLeader) {

@@ -92,6 +92,13 @@ TEST(LogPlacementTest, FinishesReplacementThatEarlierReleaseBegan) {
   EXPECT_THAT(cluster.topology.log_members(), UnorderedElementsAre("t0", "t2", "t3"));
 }
 
+TEST(LogPlacementTest, StartsGenerationsAfterUpgrade) {
+  ModelCluster cluster(3);
+  cluster.topology.clear_log_generation();
+  cluster.run_until_stable();
+  EXPECT_EQ(cluster.topology.log_generation(), 1);
+}
+
 TEST(LogPlacementTest, StaysJointUntilHalfOfOtherServersAreWitnesses) {
   ModelCluster cluster(9);
   for (const char* name : {"t5", "t6", "t7", "t8"}) cluster.servers[name].outage_duration = 10s;

@@ -244,12 +244,21 @@ void Election::handle_pre_vote(const std::string& name) {
     if (pre_votes_[name].is_granted()) send_request(name, Request::GRANT);
     return;
   }
-  const Result<ElectionResult> votes = count_votes(pre_votes_);
-  if (!votes) {
-    const proto::LogStatus& status = pre_votes_[name];
-    if (!status.is_granted() && !status.has_disk_error() && !status.is_disk_stalled()) shorten_deadline();
+  const proto::LogStatus& status = pre_votes_[name];
+  // A recovery hears from hundreds of witnesses, and each count visits all of them, so the next tick counts these.
+  if (const auto* replica = directory_.find_replica(name);
+      status.last_index() == 0 && replica && !directory_.is_log_member(*replica)) {
+    has_uncounted_pre_vote_ = true;
     return;
   }
+  if (!end_pre_vote() && !status.is_granted() && !status.has_disk_error() && !status.is_disk_stalled())
+    shorten_deadline();
+}
+
+bool Election::end_pre_vote() {
+  has_uncounted_pre_vote_ = false;
+  const Result<ElectionResult> votes = count_votes(pre_votes_);
+  if (!votes) return false;
   is_recovery_expected_ = votes->is_recovery();
   for (const std::string& admitted_name : votes->admitted_names) {
     const proto::LogStatus& status = votes->voters.at(admitted_name);
@@ -265,6 +274,7 @@ void Election::handle_pre_vote(const std::string& name) {
     if (std::ssize(votes->voters) < adopted.topology().log_members_size()) epoch_gap += kAbsentMemberEpochGap;
   }
   start_grants(epoch_gap);
+  return true;
 }
 
 void Election::handle_grant(const std::string& name) {
@@ -328,6 +338,7 @@ void Election::shorten_deadline() {
 }
 
 void Election::handle_tick() {
+  if (!is_finished_ && has_uncounted_pre_vote_) end_pre_vote();
   if (!is_finished_ && loop_.get_time() >= deadline_) {
     const auto votes = count_votes(phase_ == Request::PRE_VOTE ? pre_votes_ : grants_);
     result_ = votes ? make_error(ErrorCode::no_leader, "a voter did not answer the recheck") : votes;

@@ -54,6 +54,8 @@ class Election {
   void start_grants(std::uint64_t epoch_gap);
   bool needs_pre_vote(const std::string& name) const;
   void handle_pre_vote(const std::string& name);
+  // Returns whether the pre-votes permit the grant phase, which has then begun.
+  bool end_pre_vote();
   void handle_grant(const std::string& name);
   void handle_recheck(const std::string& name, const proto::LogStatus& status);
   void handle_tick();
@@ -77,6 +79,7 @@ class Election {
   std::vector<std::string> unchecked_names_;
   Result<ElectionResult> result_;
   bool is_recovery_expected_ = false;  // The pre-vote has found no verified quorum, and has chosen epoch_ accordingly.
+  bool has_uncounted_pre_vote_ = false;
   bool is_finished_ = false;
   Duration disk_timeout_{};
   Instant deadline_;

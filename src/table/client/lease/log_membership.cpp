@@ -115,7 +115,7 @@ bool LogMembership::is_replica_current(std::string_view name) const {
   const auto entry = replicas_.find(name);
   if (entry == replicas_.end()) return false;
   const ReplicaProgress& progress = entry->second;
-  // Without the record that names it, a learner could restart as a member and mark its log as obsolete.
+  // A former member may hold only records from before it became a learner.
   if (contains_name(topology_->log_learners(), name) && progress.durable_index < learner_change_index_) return false;
   return progress.is_counted() && !progress.disk_error && progress.durable_index >= log_.get_epoch_start().index &&
          progress.durable_index + kMaxCurrentLag >= log_.get_commit_index() &&
