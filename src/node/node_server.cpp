@@ -65,7 +65,7 @@ class NodeServer::Implementation {
   // `lease_status` is that of lease_store_. Of a counter that both stores have, the higher value counts.
   void describe_store(const StoreStatus& lease_status, proto::NodeStatus& status) const {
     CHECK(status.MergeFromString(lease_status.details));
-    status.set_election_obstacle(lease_status.election_failure_reason);
+    status.set_election_failure_reason(lease_status.election_failure_reason);
     if (!lease_status.throttle_reason.empty()) status.set_throttle_reason(lease_status.throttle_reason);
     auto& counters = *status.mutable_counters();
     counters.insert(lease_status.counters.begin(), lease_status.counters.end());

@@ -36,7 +36,7 @@ bool descends_from_bound_disk(const proto::Server& server, const proto::Hello& p
   return !server.is_disk_revoked() && (server.disk_id() == 0 || descends_from_disk(server.disk_id(), peer, status));
 }
 
-bool is_disk_admissible(const proto::Topology& topology, const proto::Hello& peer, const proto::LogStatus& status) {
+bool is_disk_bindable(const proto::Topology& topology, const proto::Hello& peer, const proto::LogStatus& status) {
   const proto::Server* server = find_server(topology, peer.name());
   if (!server) return false;
   if (!status.is_verified()) return descends_from_bound_disk(*server, peer, status);

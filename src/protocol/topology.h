@@ -63,7 +63,7 @@ bool descends_from_disk(std::uint64_t disk_id, const proto::Hello& peer, const p
 // The same for the disk that `server` binds. With an empty `status`, it may miss a descendant after many starts.
 bool descends_from_bound_disk(const proto::Server& server, const proto::Hello& peer, const proto::LogStatus& status);
 // Returns whether `topology` lets the disk of `peer`, which reported `status`, count in a recovery election.
-bool is_disk_admissible(const proto::Topology& topology, const proto::Hello& peer, const proto::LogStatus& status);
+bool is_disk_bindable(const proto::Topology& topology, const proto::Hello& peer, const proto::LogStatus& status);
 // Returns the ID that only the process that sent `peer` and its verified successors have; 0 if it is no table server.
 std::uint64_t get_newest_disk_id(const proto::Hello& peer);
 // Returns the name, the address, the zone and the newest disk ID in `peer`.

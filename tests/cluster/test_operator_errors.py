@@ -24,7 +24,7 @@ def test_replace_log_fails_when_its_replacement_is_canceled(cluster):
             process.kill()
 
 
-def test_status_shows_election_obstacle_with_path_that_is_not_utf8(cluster):
+def test_status_shows_election_failure_with_path_that_is_not_utf8(cluster):
     for table in cluster.tables[:2]:
         table.stop_process(signal.SIGTERM)
         data_directory = table.data_dir + os.fsdecode(b"-\xe9")
@@ -35,9 +35,9 @@ def test_status_shows_election_obstacle_with_path_that_is_not_utf8(cluster):
     with enable_fault([cluster.load_shim(table) for table in cluster.tables[:2]], "log-sync-error"):
         cluster.get_leader().stop_process()
 
-        def has_obstacle():
+        def has_failure_reason():
             status = cluster.get_status()
             assert "malformed" not in str(status)
             return any(text.startswith("election:") and "cannot sync" in text for text in status["problems"])
 
-        wait_until(has_obstacle, "a node's report of the disk errors")
+        wait_until(has_failure_reason, "a node's report of the disk errors")

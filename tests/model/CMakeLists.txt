@@ -15,7 +15,7 @@ add_model_test(three_candidates_three_batches holds 3 0 3)
 add_model_test(unreadable_blocks holds 2 3 0 -DUNREADABLE_BLOCKS)
 
 # Each size is within one of the sizes above, so the removed rule is the cause of the violation.
-foreach(rule FENCE SINGLE_GRANT RECHECK ADOPTION ALIGNMENT TRUNCATION_LIMIT VERIFIED_ACKNOWLEDGEMENTS MARKER_COMPARISON
+foreach(rule FENCE SINGLE_GRANT RECHECK ADOPTION LOG_MATCHING TRUNCATION_LIMIT VERIFIED_ACKNOWLEDGEMENTS MARKER_COMPARISON
              MARKER_EPOCH COMMITTED_BINDING NEW_DISK_ID UNANIMITY LOG_AFTER_VOTE)
   add_model_test(WITHOUT_${rule} fails 2 1 1 -DWITHOUT_${rule})
 endforeach()
@@ -35,13 +35,13 @@ endfunction()
 
 add_disk_copies_test(disk_copies holds)
 add_disk_copies_test(disk_copies_three_candidates holds -DCANDIDATE_COUNT=3 -DMAX_RECORD_COUNT=0)
-foreach(rule NEWEST_ID AWAITED_VOTERS REVOCATION_FOR_VERIFIED_COPY TRUST_LIMIT RECORDED_ADMISSION)
+foreach(rule NEWEST_ID AWAITED_VOTERS REVOCATION_FOR_VERIFIED_COPY TRUST_LIMIT RECORDED_BINDING)
   add_disk_copies_test(WITHOUT_${rule} fails -DWITHOUT_${rule})
 endforeach()
 add_disk_copies_test(disk_copies_unreadable_blocks holds -DUNREADABLE_BLOCKS)
-add_disk_copies_test(WITHOUT_RETAINED_ADMISSION fails -DUNREADABLE_BLOCKS -DWITHOUT_RETAINED_ADMISSION)
+add_disk_copies_test(WITHOUT_RETAINED_BINDING fails -DUNREADABLE_BLOCKS -DWITHOUT_RETAINED_BINDING)
 add_disk_copies_test(disk_copies_empty_voter holds -DEMPTY_VOTER)
-add_disk_copies_test(WITHOUT_ADMITTED_DISK_ID fails -DEMPTY_VOTER -DWITHOUT_ADMITTED_DISK_ID)
+add_disk_copies_test(WITHOUT_BOUND_DISK_ID fails -DEMPTY_VOTER -DWITHOUT_BOUND_DISK_ID)
 add_disk_copies_test(WITHOUT_EXACT_ANCESTRY fails -DEMPTY_VOTER -DWITHOUT_EXACT_ANCESTRY)
 
 add_test(NAME model_ownership COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check_model.sh ownership holds -DMAX_OPTIONAL_COUNT=5)

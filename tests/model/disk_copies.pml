@@ -1,5 +1,5 @@
 /*
- * Copied, readmitted and trusted disks, and elections without a verified quorum.
+ * Copied, rebound and trusted disks, and elections without a verified quorum.
  *
  * A number stands for one disk ID. 0, 1 and 2 are the members a, b and c. 3 is a copy of 0, which is made at any time
  * while 0 keeps running. 4 is b after a reboot, which ends 1. A topology is the set of the bound IDs. Candidate c has
@@ -44,7 +44,7 @@ typedef Candidate {
   byte voters;
   byte verified_voters;
   byte trusted_voters;
-  byte admitted_voters; /* epoch_start binds and verifies them. */
+  byte bound_voters; /* epoch_start binds and verifies them. */
   byte awaited_voters;  /* They must first store epoch_start. */
   byte topology;
   short log;
@@ -62,7 +62,7 @@ byte topologies[5 * CANDIDATE_COUNT]; /* In force at each record. */
 #endif
 byte running_ids = 7, verified_ids = 7 - PROVISIONAL_IDS, trusted_ids;
 byte declared_ids; /* Those that the operator has ever trusted. */
-byte admitting_candidates; /* Those that have told b, with their request for its vote, that they may admit 3. */
+byte binding_candidates; /* Those that have told b, with their request for its vote, that they may bind 3. */
 bool was_original_unbound;
 byte record_count;
 short committed_log;
@@ -109,36 +109,36 @@ inline count_votes() {
   member = TRUSTED_IDS(topology) |
            CANDIDATE.voters & ~CANDIDATE.verified_voters & ~CANDIDATE.trusted_voters & WITH_DESCENDANTS(topology);
   replaced_ids = 0;
-#ifndef WITHOUT_RECORDED_ADMISSION
+#ifndef WITHOUT_RECORDED_BINDING
   for (bit_index : 0 .. c) {
-    replaced_ids = ((CANDIDATE.voters & BIT(4)) && (admitting_candidates & BIT(bit_index)) &&
+    replaced_ids = ((CANDIDATE.voters & BIT(4)) && (binding_candidates & BIT(bit_index)) &&
                     CANDIDATE.log < EPOCH_START(bit_index) -> BIT(0) : replaced_ids)
   }
 #endif
   /* The verified voters that count beside a trusted one. */
   record = holders & ~IDS_OF_NAMES(replaced_ids);
-#ifdef WITHOUT_ADMITTED_DISK_ID
+#ifdef WITHOUT_BOUND_DISK_ID
   replaced_ids = 0;
 #endif
   if
   :: COUNT_NAMES(holders) >= 2 -> CANDIDATE.is_leading = true
   :: COUNT_NAMES(holders) < 2 && COUNT_NAMES(record | TRUSTED_IDS(topology)) >= 2 ->
-     CANDIDATE.admitted_voters = TRUSTED_IDS(topology)
+     CANDIDATE.bound_voters = TRUSTED_IDS(topology)
   :: COUNT_NAMES(holders) < 2 && COUNT_NAMES(record | TRUSTED_IDS(topology)) < 2 && HAS_ALL_VOTES &&
      COUNT_NAMES((holders | member) & ~replaced_ids) >= 2 &&
-     (!(member & BIT(3)) || !(CANDIDATE.voters & (BIT(4) | PROVISIONAL_IDS)) || (admitting_candidates & BIT(c))) ->
-     CANDIDATE.admitted_voters = member
+     (!(member & BIT(3)) || !(CANDIDATE.voters & (BIT(4) | PROVISIONAL_IDS)) || (binding_candidates & BIT(c))) ->
+     CANDIDATE.bound_voters = member
   :: else
   fi;
   if
-  :: CANDIDATE.is_leading || CANDIDATE.admitted_voters ->
-     printf("candidate %d wins, and admits the set %d\n", c, CANDIDATE.admitted_voters);
+  :: CANDIDATE.is_leading || CANDIDATE.bound_voters ->
+     printf("candidate %d wins, and binds the set %d\n", c, CANDIDATE.bound_voters);
      CANDIDATE.is_leading = true;
 #ifndef WITHOUT_AWAITED_VOTERS
-     CANDIDATE.awaited_voters = (CANDIDATE.admitted_voters ->
+     CANDIDATE.awaited_voters = (CANDIDATE.bound_voters ->
                                  CANDIDATE.verified_voters | CANDIDATE.trusted_voters | CANDIDATE.voters & topology : 0);
 #endif
-     CANDIDATE.topology = topology & ~IDS_OF_NAMES(CANDIDATE.admitted_voters) | CANDIDATE.admitted_voters;
+     CANDIDATE.topology = topology & ~IDS_OF_NAMES(CANDIDATE.bound_voters) | CANDIDATE.bound_voters;
      CANDIDATE.voters = 0;
      CANDIDATE.verified_voters = 0;
      CANDIDATE.trusted_voters = 0;
@@ -168,7 +168,7 @@ inline commit_records() {
 }
 
 #define IS_COMMITTED (CANDIDATE.committed_log == CANDIDATE.log)
-#define IS_VERIFIED_BY_ELECTION ((CANDIDATE.admitted_voters & BIT(d)) && (DISK.log & EPOCH_START(c)) && \
+#define IS_VERIFIED_BY_ELECTION ((CANDIDATE.bound_voters & BIT(d)) && (DISK.log & EPOCH_START(c)) && \
                                  CANDIDATE.awaited_voters == 0)
 #define IS_VERIFIED_BY_CATCH_UP ((CANDIDATE.topology & BIT(d)) && IS_COMMITTED && DISK.log == CANDIDATE.log)
 
@@ -183,7 +183,7 @@ inline append_record() {
   :: IS_VERIFIED_BY_ELECTION || IS_VERIFIED_BY_CATCH_UP ->
      verified_ids = verified_ids | BIT(d);
      trusted_ids = trusted_ids & ~BIT(d);
-     CANDIDATE.admitted_voters = CANDIDATE.admitted_voters & ~BIT(d)
+     CANDIDATE.bound_voters = CANDIDATE.bound_voters & ~BIT(d)
   :: else
   fi;
   if
@@ -221,12 +221,12 @@ end:
               fi }
   :: d_step { (BIT(d) & (BIT(4) | PROVISIONAL_IDS)) && IS_PREFIX(BIT(3) | BIT(d), running_ids) &&
               !CANDIDATE.is_leading && DISK.promised_epoch <= c ->
-              admitting_candidates = admitting_candidates | BIT(c) }
+              binding_candidates = binding_candidates | BIT(c) }
   :: d_step { ACCEPTS_LEADER -> append_record() }
   :: d_step { (running_ids & BIT(d)) && CAN_APPEND && !(CANDIDATE.topology & BIT(d)) ->
               CANDIDATE.topology = CANDIDATE.topology & ~IDS_OF_NAMES(BIT(d)) | (CAN_BIND -> BIT(d) : 0);
               printf("candidate %d binds the set %d\n", c, CANDIDATE.topology);
-              CANDIDATE.admitted_voters = CANDIDATE.admitted_voters & CANDIDATE.topology;
+              CANDIDATE.bound_voters = CANDIDATE.bound_voters & CANDIDATE.topology;
               record_count++;
               create_record() }
   :: d_step { d == 0 && CAN_APPEND ->
@@ -243,11 +243,11 @@ inline start_descendant(source) {
   running_ids = running_ids | BIT(source + 3)
 }
 
-inline undo_refill() {
+inline undo_catch_up() {
   if
   :: !(verified_ids & BIT(1)) ->
-#ifdef WITHOUT_RETAINED_ADMISSION
-     admitting_candidates = (disks[1].log & committed_log -> 0 : admitting_candidates);
+#ifdef WITHOUT_RETAINED_BINDING
+     binding_candidates = (disks[1].log & committed_log -> 0 : binding_candidates);
 #endif
      disks[1].log = 0
   :: else
@@ -266,7 +266,7 @@ proctype operate_disks() {
 end:
   do
   :: d_step { !(running_ids & BIT(3)) -> start_descendant(0) }
-  :: d_step { running_ids & BIT(1) -> undo_refill(); start_descendant(1); running_ids = running_ids & ~BIT(1);
+  :: d_step { running_ids & BIT(1) -> undo_catch_up(); start_descendant(1); running_ids = running_ids & ~BIT(1);
               disks[1].promised_epoch = 0; disks[1].log = 0 }
 #ifdef EMPTY_VOTER
   :: d_step { was_original_unbound && (verified_ids & BIT(0)) -> verified_ids = verified_ids & ~BIT(0) }

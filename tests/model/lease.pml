@@ -256,7 +256,7 @@ inline append_records(has_record) {
 #ifdef WITHOUT_TRUNCATION_LIMIT
   :: !has_record && !IS_PREFIX(REPLICA.log, CANDIDATE.log) -> REPLICA.log = 0
 #endif
-#ifdef WITHOUT_ALIGNMENT
+#ifdef WITHOUT_LOG_MATCHING
   :: has_record && records && IS_PREFIX(REPLICA.log, CANDIDATE.log) -> REPLICA.log = REPLICA.log | LOWEST_BIT(records)
 #else
   :: has_record && records -> REPLICA.log = REPLICA.log & CANDIDATE.log | LOWEST_BIT(records)
@@ -272,7 +272,7 @@ inline append_records(has_record) {
   fi;
   update_marker();
   records = REPLICA.log & CANDIDATE.log;
-#ifdef WITHOUT_ALIGNMENT
+#ifdef WITHOUT_LOG_MATCHING
   /* A mismatching record counts as the leader's record of the same index. */
   records = records | (REPLICA.log != records -> LOWEST_BIT(CANDIDATE.log & ~records) : 0);
 #endif
@@ -321,7 +321,7 @@ inline bind_disk() {
                                REPLICA.log >= REPLICA.marker_log)
 #endif
 
-inline undo_refill() {
+inline undo_catch_up() {
   REPLICA.log = DURABLE_LOG(r);
   REPLICA.is_provisional = false;
   REPLICA.retained_log = 0
@@ -339,7 +339,7 @@ inline truncate_provisionally() {
 }
 
 inline restart_replica(is_reboot) {
-  undo_refill();
+  undo_catch_up();
   if
   :: is_reboot -> REPLICA.has_marker = false; REPLICA.marker_epoch = 0; REPLICA.marker_log = 0
   :: else
@@ -358,7 +358,7 @@ inline restart_replica(is_reboot) {
 
 /* Chooses a lower or equal promise, and any prefix of the log of a leader that this promise allows. */
 inline restore_old_disk() {
-  undo_refill();
+  undo_catch_up();
   do
   :: REPLICA.promised_epoch > 0 -> REPLICA.promised_epoch--
   :: break

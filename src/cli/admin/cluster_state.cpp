@@ -142,7 +142,7 @@ class StateCollector {
       if (!table.state.log || !is_reported(table)) continue;
       if (!processes.emplace(table.name, table.peer.incarnation()).second) continue;
       const proto::Server* server = find_server(state_.topology, table.name);
-      table.state.is_disk_bound = !server || is_disk_admissible(state_.topology, table.peer, *table.state.log);
+      table.state.is_disk_bound = !server || is_disk_bindable(state_.topology, table.peer, *table.state.log);
       const auto [entry, is_first] = state_.tables.emplace(table.name, table.state);
       if (is_first) continue;
       const auto get_rank = [&](const TableState& process) {

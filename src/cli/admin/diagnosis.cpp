@@ -226,12 +226,12 @@ void add_leader_problems(const ClusterState& state, std::vector<Problem>& proble
   }
   problems.push_back(
       {ProblemKind::no_leader, "", state.has_all_nodes ? "there is no leader" : "the node reaches no leader"});
-  std::set<std::string> obstacles;
+  std::set<std::string> failure_reasons;
   for (const auto& [address, node] : state.nodes) {
-    if (node && !node->election_obstacle().empty()) obstacles.insert(node->election_obstacle());
+    if (node && !node->election_failure_reason().empty()) failure_reasons.insert(node->election_failure_reason());
   }
-  for (const std::string& obstacle : obstacles)
-    problems.push_back({ProblemKind::no_leader, "", "election: " + obstacle});
+  for (const std::string& reason : failure_reasons)
+    problems.push_back({ProblemKind::no_leader, "", "election: " + reason});
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ class LogFollower {
     // The table server that follows, if it is one. It determines the preferred source.
     std::string server_name;
     // Whether to wait for a member that holds the next index uncommitted, instead of accepting a gap. That member may
-    // have to be refilled first.
+    // have to catch up first.
     bool awaits_uncommitted_records = true;
     // How long to wait for the notice of a replica that may still hold the records, before accepting a gap.
     Duration gap_delay = 1s;

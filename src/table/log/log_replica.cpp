@@ -143,7 +143,7 @@ void LogReplica::handle_close(ChannelId id) {
   tunnels_.close_tunnel(id);
   broadcaster_.remove_subscriber(id);
   lease_.handle_channel_close(id);
-  alignment_.relays.remove_stream(id);
+  match_.relays.remove_stream(id);
 }
 
 void LogReplica::handle_tick() {
@@ -189,7 +189,7 @@ void LogReplica::handle_vote(ChannelId id, const proto::VoteRequest& request) {
 void LogReplica::handle_grant(ChannelId id, const proto::VoteRequest& request) {
   if (has_joined() && request.epoch() > state_.promised_epoch() &&
       request.observed_epoch() >= state_.promised_epoch()) {
-    record_admissions(request);
+    record_bindings(request);
     promise_epoch(request.epoch(), request.holder());
   }
   if (!is_granted_to(request.epoch(), request.holder())) return send_status(id, request.request_id(), false, false);
@@ -199,13 +199,13 @@ void LogReplica::handle_grant(ChannelId id, const proto::VoteRequest& request) {
   });
 }
 
-void LogReplica::record_admissions(const proto::VoteRequest& request) {
-  auto& admissions = *state_.mutable_admissions();
-  for (const proto::Admission& admission : request.admissions()) {
-    const auto entry = std::ranges::find_if(admissions, [&](const proto::Admission& stored) {
-      return stored.name() == admission.name() && stored.disk_id() == admission.disk_id();
+void LogReplica::record_bindings(const proto::VoteRequest& request) {
+  auto& bindings = *state_.mutable_bindings();
+  for (const proto::DiskBinding& binding : request.bindings()) {
+    const auto entry = std::ranges::find_if(bindings, [&](const proto::DiskBinding& stored) {
+      return stored.name() == binding.name() && stored.disk_id() == binding.disk_id();
     });
-    (entry == admissions.end() ? *admissions.Add() : *entry) = admission;
+    (entry == bindings.end() ? *bindings.Add() : *entry) = binding;
   }
 }
 
@@ -219,7 +219,7 @@ void LogReplica::promise_epoch(std::uint64_t epoch, const proto::Holder& holder)
   state_.set_promised_epoch(epoch);
   *state_.mutable_holder() = holder;
   save_state();
-  alignment_ = {};
+  match_ = {};
   ++failed_epoch_count_;
   lease_.start_epoch();
 }
@@ -257,11 +257,11 @@ Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& reque
     RETURN_IF_ERROR(is_stored);
     is_refused = !*is_stored;
   }
-  alignment_.commit_index = std::max(alignment_.commit_index, request.commit_index());
-  advance_alignment();
+  match_.commit_index = std::max(match_.commit_index, request.commit_index());
+  advance_match();
   if (request.commit_index() > announced_point_.index) announced_point_ = {.index = request.commit_index()};
   trim_index_ = std::max(trim_index_, request.trim_index());
-  if (request.verify_incarnation() == identity_.incarnation) alignment_.verify_index = request.verify_index();
+  if (request.verify_incarnation() == identity_.incarnation) match_.verify_index = request.verify_index();
   verify_if_caught_up();
   if (!is_refused && request.round() == 0) return {};
   proto::Message message = create_append_reply(epoch);
@@ -278,17 +278,17 @@ Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& reque
 
 // To the protocol, a relayed append is a delayed copy of one that the holder could have sent to this replica.
 void LogReplica::handle_relayed_append(ChannelId id, proto::AppendRequest& request) {
-  if (request.epoch() != state_.promised_epoch() || alignment_.matched_index == 0) return;
-  alignment_.commit_index = std::max(alignment_.commit_index, request.commit_index());
-  alignment_.relays.add_append(id, std::move(request));
-  advance_alignment();
+  if (request.epoch() != state_.promised_epoch() || match_.matched_index == 0) return;
+  match_.commit_index = std::max(match_.commit_index, request.commit_index());
+  match_.relays.add_append(id, std::move(request));
+  advance_match();
 }
 
 // Stores the relayed appends that now extend the log, and commits what the holder has announced.
-void LogReplica::advance_alignment() {
-  alignment_.relays.store_appends([this](proto::AppendRequest& request) {
-    if (request.previous_index() > alignment_.matched_index) return false;
-    if (request.previous_index() + request.records_size() > alignment_.matched_index) {
+void LogReplica::advance_match() {
+  match_.relays.store_appends([this](proto::AppendRequest& request) {
+    if (request.previous_index() > match_.matched_index) return false;
+    if (request.previous_index() + request.records_size() > match_.matched_index) {
       count_probe("relayed_append_stored");
       // A request that is refused now is dropped. The holder then sends its records directly.
       if (const Result<bool> is_stored = store_records(request); !is_stored) {
@@ -298,7 +298,7 @@ void LogReplica::advance_alignment() {
     }
     return true;
   });
-  advance_commit(std::min(alignment_.commit_index, alignment_.matched_index));
+  advance_commit(std::min(match_.commit_index, match_.matched_index));
 }
 
 Result<void> LogReplica::install_base(const proto::LogBase& base) {
@@ -347,7 +347,7 @@ Result<bool> LogReplica::store_records(proto::AppendRequest& request) {
   }
   if (!records.empty()) {
     for (const LogRecordPtr& record : records) index_.put_record(record);
-    const std::uint64_t announced_index = std::max(alignment_.commit_index, request.commit_index());
+    const std::uint64_t announced_index = std::max(match_.commit_index, request.commit_index());
     saved_commit_index_ = std::max(commit_index_, std::min(announced_index, last_index));
     append_time_ = loop_.get_time();
     disk_.append_records(std::move(records), index_.get_header(saved_commit_index_).get_point());
@@ -357,11 +357,11 @@ Result<bool> LogReplica::store_records(proto::AppendRequest& request) {
 }
 
 void LogReplica::record_match(std::uint64_t index) {
-  if (index <= alignment_.matched_index) return;
-  alignment_.matched_index = index;
+  if (index <= match_.matched_index) return;
+  match_.matched_index = index;
   disk_.wait_until_durable([this, index, epoch = state_.promised_epoch()] {
-    if (epoch != state_.promised_epoch() || index > alignment_.matched_index) return;
-    alignment_.durable_index = std::max(alignment_.durable_index, index);
+    if (epoch != state_.promised_epoch() || index > match_.matched_index) return;
+    match_.durable_index = std::max(match_.durable_index, index);
     index_.evict_records(index, cache_bytes_);
     verify_if_caught_up();
     if (!reply_timer_->is_pending()) reply_timer_->start(Duration::zero());
@@ -388,7 +388,7 @@ void LogReplica::advance_commit(std::uint64_t index) {
 }
 
 void LogReplica::save_state() {
-  // A restart undoes the appends after a provisional truncation, so their commit must not erase an admission.
+  // A restart undoes the appends after a provisional truncation, so their commit must not erase a binding.
   if (!state_.is_truncation_provisional()) {
     encode_point(index_.get_header(commit_index_).get_point(), *state_.mutable_commit_point());
   }
@@ -398,11 +398,11 @@ void LogReplica::save_state() {
   if (auto& ids = *state_.mutable_disk_ids(); server && server->disk_id() == *ids.rbegin()) {
     ids.erase(ids.begin(), ids.end() - 1);
   }
-  auto& admissions = *state_.mutable_admissions();
-  const auto is_decided = [this](const proto::Admission& entry) {
+  auto& bindings = *state_.mutable_bindings();
+  const auto is_decided = [this](const proto::DiskBinding& entry) {
     return entry.epoch() <= state_.commit_point().epoch();
   };
-  admissions.erase(std::remove_if(admissions.begin(), admissions.end(), is_decided), admissions.end());
+  bindings.erase(std::remove_if(bindings.begin(), bindings.end(), is_decided), bindings.end());
   saved_commit_index_ = commit_index_;
   save_time_ = loop_.get_time();
   disk_.save_state(state_);
@@ -448,11 +448,11 @@ proto::Message LogReplica::create_append_reply(std::uint64_t epoch) const {
   proto::AppendReply& reply = *message.mutable_append_reply();
   reply.set_epoch(epoch);
   reply.set_promised_epoch(state_.promised_epoch());
-  reply.set_durable_index(alignment_.durable_index);
+  reply.set_durable_index(match_.durable_index);
   reply.set_unix_time_ms(loop_.get_unix_time_ms());
-  reply.set_relayed_index(alignment_.relays.get_relayed_index());
+  reply.set_relayed_index(match_.relays.get_relayed_index());
   reply.set_is_verified(is_verified_ && !is_trusted());
-  reply.set_needs_verification((is_trusted() || (!is_verified_ && !is_verifying_)) && alignment_.verify_index == 0);
+  reply.set_needs_verification((is_trusted() || (!is_verified_ && !is_verifying_)) && match_.verify_index == 0);
   if (disk_.get_error()) encode_error(*disk_.get_error(), *reply.mutable_disk_error());
   return message;
 }
@@ -471,7 +471,7 @@ void LogReplica::handle_fetch(ChannelId id, const proto::FetchRequest& request) 
 }
 
 void LogReplica::trim_log() {
-  durable_commit_index_ = std::max(durable_commit_index_, std::min(commit_index_, alignment_.durable_index));
+  durable_commit_index_ = std::max(durable_commit_index_, std::min(commit_index_, match_.durable_index));
   // The records in memory stay, so that a node that takes over without having been a standby finds a tail to replay.
   // A failing disk needs their space: it is full, or each failed append retires a whole segment.
   const std::uint64_t max_index =
@@ -529,7 +529,7 @@ void LogReplica::handle_trust(ChannelId id) {
 }
 
 void LogReplica::verify_if_caught_up() {
-  if (alignment_.verify_index == 0 || alignment_.durable_index < alignment_.verify_index) return;
+  if (match_.verify_index == 0 || match_.durable_index < match_.verify_index) return;
   if (is_trusted()) {
     state_.clear_trusted_topology_index();
     save_state();
@@ -589,7 +589,7 @@ void LogReplica::describe_replica(proto::LogStatus& status) const {
   status.set_is_verified(is_verified_);
   status.set_is_trusted(is_trusted());
   status.set_trusted_topology_index(state_.trusted_topology_index());
-  *status.mutable_admissions() = state_.admissions();
+  *status.mutable_bindings() = state_.bindings();
   if (state_.disk_ids_size() > std::ssize(identity_.disk_ids)) *status.mutable_disk_ids() = state_.disk_ids();
   status.set_suspicion_timeout_us(lease_.get_suspicion_timeout() / 1us);
   if (has_fork()) status.set_fork_reason(identity_.context->get_fork_reason());

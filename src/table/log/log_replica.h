@@ -30,7 +30,7 @@ class LogReplica {
 
  private:
   // What the replica knows of the log of its promised epoch's holder.
-  struct Alignment {
+  struct MatchState {
     std::uint64_t matched_index = 0;
     std::uint64_t durable_index = 0;
     std::uint64_t verify_index = 0;
@@ -44,14 +44,14 @@ class LogReplica {
 
   void handle_vote(ChannelId id, const proto::VoteRequest& request);
   void handle_grant(ChannelId id, const proto::VoteRequest& request);
-  void record_admissions(const proto::VoteRequest& request);
+  void record_bindings(const proto::VoteRequest& request);
   void renew_grant(ChannelId id, const proto::VoteRequest& request);
   bool is_granted_to(std::uint64_t epoch, const proto::Holder& holder) const;
   void promise_epoch(std::uint64_t epoch, const proto::Holder& holder);
 
   Result<void> handle_append(ChannelId id, proto::AppendRequest& request);
   void handle_relayed_append(ChannelId id, proto::AppendRequest& request);
-  void advance_alignment();
+  void advance_match();
   Result<void> install_base(const proto::LogBase& base);
   Result<bool> store_records(proto::AppendRequest& request);
   void record_match(std::uint64_t index);
@@ -101,7 +101,7 @@ class LogReplica {
   bool has_saved_fork_;
   CommitPoint reported_point_;                     // The newest in a HistoryReport.
   std::set<std::string> reported_seed_addresses_;  // Since the last periodic notice.
-  Alignment alignment_;
+  MatchState match_;
   TopologyPtr announced_topology_;
   CommitPoint announced_point_;  // Its epoch is 0 if only its index is known.
   ReplicationLag lag_;

@@ -7,8 +7,8 @@ namespace {
 // More starts than a Hello has disk IDs.
 constexpr int kLargeStartCount = 40;
 
-// The start counts before the copy is made, before it is admitted and after it is admitted; and whether table 1 stores
-// the binding of the copy or only its admission.
+// The start counts before the copy is made, before it is bound and after it is bound; and whether table 1 stores
+// the record that binds the copy or only its vote for it.
 class DiskAncestryTest : public IdentityTest, public testing::WithParamInterface<std::tuple<int, int, int, bool>> {
  protected:
   void run_unverified_starts(Machine& table, int start_count) {
@@ -24,8 +24,8 @@ INSTANTIATE_TEST_SUITE_P(StartCounts, DiskAncestryTest,
                          testing::Combine(testing::Values(0, 1, kLargeStartCount), testing::Values(0, 1),
                                           testing::Values(0, kLargeStartCount), testing::Bool()));
 
-TEST_P(DiskAncestryTest, OnlyDescendantOfAdmittedDiskIsIntact) {
-  const auto [count_before_copy, count_before_admission, count_after_admission, stores_binding] = GetParam();
+TEST_P(DiskAncestryTest, OnlyDescendantOfBoundDiskIsIntact) {
+  const auto [count_before_copy, count_before_binding, count_after_binding, stores_binding] = GetParam();
   start_idle_cluster(3, 0);
   skip_final_checks();
   write_item("old");
@@ -34,7 +34,7 @@ TEST_P(DiskAncestryTest, OnlyDescendantOfAdmittedDiskIsIntact) {
   Machine& original = get_table(0);
   run_unverified_starts(original, count_before_copy);
   Machine& copy = copy_table(0);
-  for (Machine* table : {&original, &copy}) run_unverified_starts(*table, count_before_admission);
+  for (Machine* table : {&original, &copy}) run_unverified_starts(*table, count_before_binding);
   if (!stores_binding) drop_records_to(get_table(1));
   get_cluster().start_process(copy);
   start_tables({1, 2});
@@ -48,7 +48,7 @@ TEST_P(DiskAncestryTest, OnlyDescendantOfAdmittedDiskIsIntact) {
   cut_all_power();
   get_cluster().cut_power(copy);
   release_frames();
-  for (Machine* table : {&original, &copy}) run_unverified_starts(*table, count_after_admission);
+  for (Machine* table : {&original, &copy}) run_unverified_starts(*table, count_after_binding);
   get_cluster().replace_disk(get_table(2), {});
   start_tables({0, 1, 2});
   start_nodes();

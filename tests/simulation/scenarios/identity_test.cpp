@@ -34,7 +34,8 @@ class DiskIdentityTest : public IdentityTest {
     start_nodes();
 
     ASSERT_EQ(read_item(), "no_leader");
-    EXPECT_THAT(get_node_status(get_node()).election_obstacle(), HasSubstr("table0 runs on an old or replaced disk"));
+    EXPECT_THAT(get_node_status(get_node()).election_failure_reason(),
+                HasSubstr("table0 runs on an old or replaced disk"));
     start_tables({1});
     EXPECT_EQ(read_item(), "confirmed");
   }
@@ -86,7 +87,7 @@ TEST_F(DiskIdentityTest, ReplacementKeepsNameWhileOriginalRuns) {
   EXPECT_EQ(status.topology().servers(0).address(), replacement.address);
   ASSERT_EQ(status.ignored_servers_size(), 1);
   EXPECT_EQ(status.ignored_servers(0).address(), get_table(0).address);
-  // The original then catches up and is admitted like any other disk.
+  // The original then catches up and is bound like any other disk.
   start_tables({2});
   get_cluster().kill_process(replacement);
   wait_until([&] { return get_monitor().get_topology().servers(0).disk_id() != disk_id; });
@@ -261,7 +262,7 @@ TEST_F(OldCopiesTest, OldCopiesWaitIndefinitelyForKnownServersThatCanHaveReplace
   restore_earlier_membership(5);
   run_for(20s);
   EXPECT_EQ(read_item(), "no_leader");
-  EXPECT_THAT(get_node_status(get_node()).election_obstacle(), HasSubstr("table3, table4"));
+  EXPECT_THAT(get_node_status(get_node()).election_failure_reason(), HasSubstr("table3, table4"));
   start_tables({3, 4});
   EXPECT_EQ(read_item(), "confirmed");
 }

@@ -51,7 +51,7 @@ class LogReadErrorTest : public Scenario {
     run_for(3s);
   }
 
-  // The first restart is shorter than a lease, so a running leader starts to refill both members.
+  // The first restart is shorter than a lease, so a running leader starts the catch-up of both members.
   void restart_quorum_with_temporary_read_errors() {
     for (const int index : {0, 1}) {
       get_cluster().kill_process(get_table(index));
@@ -63,7 +63,7 @@ class LogReadErrorTest : public Scenario {
     restart_tables({0, 1});
   }
 
-  // No leader then refills or verifies a log.
+  // No leader then catches up or verifies a log.
   void kill_nodes() {
     for (Machine& node : get_cluster().get_nodes()) get_cluster().kill_process(node);
   }

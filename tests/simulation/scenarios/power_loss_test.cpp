@@ -33,7 +33,7 @@ class PowerLossTest : public IdentityTest {
   void expect_no_leader(const std::string& reason) {
     run_for(10s);
     ASSERT_EQ(read_item(), "no_leader");
-    EXPECT_THAT(get_node_status(get_node()).election_obstacle(), testing::HasSubstr(reason));
+    EXPECT_THAT(get_node_status(get_node()).election_failure_reason(), testing::HasSubstr(reason));
   }
 };
 

@@ -196,7 +196,7 @@ TEST_P(SurvivingProcessTest, PreventsElectionByCopiesThatLackOnlyLastCommit) {
   for (Machine* machine : machines) get_cluster().start_process(*machine);
   run_for(10s);
   EXPECT_EQ(read_item(), "no_leader");
-  EXPECT_THAT(get_node_status(get_node()).election_obstacle(), testing::HasSubstr("are old copies"));
+  EXPECT_THAT(get_node_status(get_node()).election_failure_reason(), testing::HasSubstr("are old copies"));
 }
 
 TEST_F(RecoveryElectionTest, ForkIsDetectedByMemberThatCrashedAfterFirstCommitOfEpoch) {

@@ -36,7 +36,8 @@ class TrustBesideCopyTest : public IdentityTest {
     start_nodes();
 
     ASSERT_EQ(read_item(), "no_leader");
-    EXPECT_THAT(get_node_status(get_node()).election_obstacle(), testing::HasSubstr("table0 may have been replaced"));
+    EXPECT_THAT(get_node_status(get_node()).election_failure_reason(),
+                testing::HasSubstr("table0 may have been replaced"));
     start_tables({2});
     EXPECT_EQ(read_item(), "confirmed");
   }
@@ -97,7 +98,8 @@ TEST_P(ReplacedOriginalTest, IsNotIntactInElectionByAllMembers) {
   run_for(6s);
 
   ASSERT_EQ(read_item(), "no_leader");
-  EXPECT_THAT(get_node_status(get_node()).election_obstacle(), testing::HasSubstr("table0 may have been replaced"));
+  EXPECT_THAT(get_node_status(get_node()).election_failure_reason(),
+              testing::HasSubstr("table0 may have been replaced"));
   kill_tables({0});
   get_cluster().replace_disk(get_table(0), SimulatedCluster::copy_disk(*copy_));
   get_cluster().cut_power(get_table(0));
@@ -145,7 +147,7 @@ TEST_F(IdentityTest, VotersOfInterruptedRecoveryStayIntactBesideEmptyDisk) {
   start_tables({0, 1, 2});
   intercept_frames(FrameAction::drop, has_records);
   start_nodes();
-  wait_until([&] { return get_monitor().get_log_status(get_table(1)).admissions_size() == 3; });
+  wait_until([&] { return get_monitor().get_log_status(get_table(1)).bindings_size() == 3; });
   run_for(100ms);
   cut_all_power();
   release_frames();
@@ -165,12 +167,11 @@ TEST_F(IdentityTest, VoteOfSpareForLosingRecoveryDoesNotBlockTrust) {
   request.set_phase(proto::VoteRequest::GRANT);
   request.set_epoch(50'000);
   request.set_observed_epoch(request.epoch());
-  proto::Admission& admission = *request.add_admissions();
-  admission.set_name(get_table(0).name);
-  admission.set_epoch(request.epoch());
-  admission.set_disk_id(find_server(get_monitor().get_topology(), admission.name())->disk_id());
-  ASSERT_EQ(require_value(wait_for(send_request(get_table(3), message))).log_status().admissions().at(0).epoch(),
-            50'000);
+  proto::DiskBinding& binding = *request.add_bindings();
+  binding.set_name(get_table(0).name);
+  binding.set_epoch(request.epoch());
+  binding.set_disk_id(find_server(get_monitor().get_topology(), binding.name())->disk_id());
+  ASSERT_EQ(require_value(wait_for(send_request(get_table(3), message))).log_status().bindings().at(0).epoch(), 50'000);
   kill_nodes();
   kill_tables({2});
   get_cluster().cut_power(get_table(1));

@@ -11,12 +11,12 @@ namespace tillerkv {
 // Topology.table_addresses. A recovery election counts every other silent seed as an unknown server.
 class AddressRecorder {
  public:
-  AddressRecorder(EventLoop& loop, const ReplicaDiscovery& directory, LogControl& log);
+  AddressRecorder(EventLoop& loop, const ReplicaDiscovery& discovery, LogControl& log);
 
  private:
   void handle_tick();
 
-  const ReplicaDiscovery& directory_;
+  const ReplicaDiscovery& discovery_;
   LogControl& log_;
   std::unique_ptr<Timer> tick_timer_;
 };

@@ -22,35 +22,35 @@ constexpr int kContestedTimeoutDivisor = 10;
 // the two histories do not use the same positions.
 constexpr std::uint64_t kMinRecoveryEpochGap = 1000;
 // A member that misses a recovery may be the only voter of earlier, interrupted ones. This further gap exceeds those of
-// 15 such elections, so that the first commit decides their admissions.
+// 15 such elections, so that the first commit decides their bindings.
 constexpr std::uint64_t kAbsentMemberEpochGap = kMinRecoveryEpochGap * 65 * 15;
 
-std::string describe_member(const proto::LogStatus* status, bool is_admissible) {
+std::string describe_member(const proto::LogStatus* status, bool is_bindable) {
   if (!status) return "is unreachable";
   if (status->has_disk_error()) return fmt::format("cannot write: {}", status->disk_error().message());
   if (!status->is_granted() && status->is_disk_stalled()) return "has a stalled disk";
   // A replica without a promise refuses only because it has not yet joined the cluster.
   if (!status->is_granted() && status->promised_epoch() != 0) return "has granted the lease to another node";
-  if (!is_admissible && !status->has_lost_state()) return "runs on an old or replaced disk";
+  if (!is_bindable && !status->has_lost_state()) return "runs on an old or replaced disk";
   if (status->is_verified()) return "is verified";
   return status->has_lost_state() ? "has an empty, old or damaged disk" : "is unverified after a restart";
 }
 
-// A recovery commits without its unverified voters. Returns their admissions for `name` whose result the log of
+// A recovery commits without its unverified voters. Returns their bindings for `name` whose result the log of
 // `adopted` lacks. Each may have excluded the disk that this log binds.
-std::vector<proto::Admission> list_undecided_admissions(const auto& statuses, const proto::LogStatus& adopted,
+std::vector<proto::DiskBinding> list_undecided_bindings(const auto& statuses, const proto::LogStatus& adopted,
                                                         const std::string& name) {
-  std::vector<proto::Admission> admissions;
+  std::vector<proto::DiskBinding> bindings;
   for (const auto& [voter, status] : statuses) {
-    // A server without a log keeps the admissions of a candidate that has lost.
+    // A server without a log keeps the bindings of a candidate that has lost.
     if (!contains_name(adopted.topology().log_members(), voter)) continue;
-    for (const proto::Admission& admission : status.admissions()) {
-      if (admission.name() == name && admission.epoch() > get_log_position(adopted).first) {
-        admissions.push_back(admission);
+    for (const proto::DiskBinding& binding : status.bindings()) {
+      if (binding.name() == name && binding.epoch() > get_log_position(adopted).first) {
+        bindings.push_back(binding);
       }
     }
   }
-  return admissions;
+  return bindings;
 }
 
 // Considers the members according to the log with the highest position.
@@ -65,10 +65,10 @@ bool has_member_with_lost_state(const auto& statuses) {
 
 }  // namespace
 
-Election::Election(EventLoop& loop, ReplicaDiscovery& directory, proto::Holder holder, const StoreOptions& options,
+Election::Election(EventLoop& loop, ReplicaDiscovery& discovery, proto::Holder holder, const StoreOptions& options,
                    bool is_successor, Callback handle_done)
     : loop_(loop),
-      directory_(directory),
+      discovery_(discovery),
       holder_(std::move(holder)),
       options_(options),
       lease_duration_(options.lease_duration),
@@ -82,16 +82,16 @@ Election::Election(EventLoop& loop, ReplicaDiscovery& directory, proto::Holder h
     start_grants(/*epoch_gap=*/0);
     return;
   }
-  for (const auto& [address, replica] : directory_.get_replicas()) send_request(replica.name, Request::PRE_VOTE);
+  for (const auto& [address, replica] : discovery_.get_replicas()) send_request(replica.name, Request::PRE_VOTE);
 }
 
 bool Election::adopt_notices() {
-  const TopologyPtr& topology = directory_.get_topology();
+  const TopologyPtr& topology = discovery_.get_topology();
   if (!topology) return false;
   Statuses statuses;
   std::map<std::uint64_t, std::vector<std::string_view>> vacant_names;  // By epoch.
   for (const std::string& name : topology->log_members()) {
-    const ReplicaDiscovery::Replica* replica = directory_.find_replica(name);
+    const ReplicaDiscovery::Replica* replica = discovery_.find_replica(name);
     const proto::Server* server = find_server(*topology, name);
     if (!replica || !replica->has_notice || !server) continue;
     const proto::LogNotice& notice = replica->notice;
@@ -111,9 +111,9 @@ bool Election::adopt_notices() {
 void Election::start_grants(std::uint64_t epoch_gap) {
   // The lowest count: every epoch that commits resets those of a quorum, but not that of a lagging member.
   std::optional<std::uint32_t> failure_count;
-  for (const auto& [address, replica] : directory_.get_replicas()) {
+  for (const auto& [address, replica] : discovery_.get_replicas()) {
     const auto pre_vote = pre_votes_.find(replica.name);
-    if (directory_.is_log_member(replica) && pre_vote != pre_votes_.end() && pre_vote->second.is_granted()) {
+    if (discovery_.is_log_member(replica) && pre_vote != pre_votes_.end() && pre_vote->second.is_granted()) {
       failure_count = std::min(failure_count.value_or(kMaxTimeoutDoublings), replica.notice.failed_epoch_count());
     }
     // A replica that answers after the quorum, such as a learner, may keep the promise of a candidate that has lost.
@@ -125,7 +125,7 @@ void Election::start_grants(std::uint64_t epoch_gap) {
   deadline_ = loop_.get_time() + disk_timeout_;
   for (const auto& [voter, status] : pre_votes_) epoch_ = std::max(epoch_, status.promised_epoch() + 1);
   epoch_ += epoch_gap;
-  for (proto::Admission& admission : admissions_) admission.set_epoch(epoch_);
+  for (proto::DiskBinding& binding : bindings_) binding.set_epoch(epoch_);
   request_grants();
 }
 
@@ -144,18 +144,18 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
   std::vector<std::string_view> verified_names;
   std::vector<std::string_view> intact_names;
   std::vector<std::string> trusted_names;
-  std::vector<std::string> admissible_names;
+  std::vector<std::string> bindable_names;
   std::vector<std::string> descriptions;
   // The trusted voters, and the verified ones that no undecided binding can have replaced.
   std::vector<std::string_view> reliable_names;
-  bool has_unannounced_admission = false;
+  bool has_unannounced_binding = false;
   for (const std::string& name : topology.log_members()) {
     const auto entry = statuses.find(name);
     const proto::LogStatus* status = entry == statuses.end() ? nullptr : &entry->second;
-    const ReplicaDiscovery::Replica* replica = directory_.find_replica(name);
+    const ReplicaDiscovery::Replica* replica = discovery_.find_replica(name);
     // Without the safeguard `voter_recheck`, a status outlives its link.
-    const bool is_admissible = status && (!replica || is_disk_admissible(topology, replica->link->get_peer(), *status));
-    descriptions.push_back(fmt::format("{} {}", name, describe_member(status, is_admissible)));
+    const bool is_bindable = status && (!replica || is_disk_bindable(topology, replica->link->get_peer(), *status));
+    descriptions.push_back(fmt::format("{} {}", name, describe_member(status, is_bindable)));
     if (!status || !status->is_granted()) continue;
     ++granted_count;
     result.voters.insert(*entry);
@@ -163,32 +163,31 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
     const bool is_trusted_descendant =
         status->is_trusted() && replica &&
         descends_from_bound_disk(*find_server(topology, name), replica->link->get_peer(), *status);
-    if (!is_admissible && !is_trusted_descendant) {
+    if (!is_bindable && !is_trusted_descendant) {
       count_probe("election_heard_unbound_disk");
       continue;
     }
-    admissible_names.push_back(name);
-    if (is_admissible && status->is_verified() && status->is_trusted()) {
+    bindable_names.push_back(name);
+    if (is_bindable && status->is_verified() && status->is_trusted()) {
       trusted_names.push_back(name);
       reliable_names.push_back(name);
     }
-    const auto is_own_admission = [&](const proto::Admission& admission) {
-      return !replica || descends_from_disk(admission.disk_id(), replica->link->get_peer(), *status);
+    const auto is_own_binding = [&](const proto::DiskBinding& binding) {
+      return !replica || descends_from_disk(binding.disk_id(), replica->link->get_peer(), *status);
     };
-    // The admission of an ancestor would not exclude that ancestor's other descendants.
-    const auto admits_newest_id = [&](const proto::Admission& admission) {
-      return !replica || admission.disk_id() == get_newest_disk_id(replica->link->get_peer());
+    // The binding of an ancestor would not exclude that ancestor's other descendants.
+    const auto binds_newest_id = [&](const proto::DiskBinding& binding) {
+      return !replica || binding.disk_id() == get_newest_disk_id(replica->link->get_peer());
     };
-    const std::vector<proto::Admission> undecided_admissions =
-        list_undecided_admissions(statuses, highest->second, name);
-    bool may_be_replaced = !std::ranges::all_of(undecided_admissions, is_own_admission);
+    const std::vector<proto::DiskBinding> undecided_bindings = list_undecided_bindings(statuses, highest->second, name);
+    bool may_be_replaced = !std::ranges::all_of(undecided_bindings, is_own_binding);
     if (!may_be_replaced && (status->is_verified() || !status->has_lost_state())) intact_names.push_back(name);
     if (status->is_verified() && !status->is_trusted()) {
       verified_names.push_back(name);
-      may_be_replaced = !undecided_admissions.empty();
+      may_be_replaced = !undecided_bindings.empty();
       if (!may_be_replaced) reliable_names.push_back(name);
-    } else if (phase_ != Request::PRE_VOTE && std::ranges::none_of(admissions_, admits_newest_id)) {
-      has_unannounced_admission = true;
+    } else if (phase_ != Request::PRE_VOTE && std::ranges::none_of(bindings_, binds_newest_id)) {
+      has_unannounced_binding = true;
     }
     if (may_be_replaced) {
       descriptions.back() = fmt::format("{} may have been replaced by a copy of its disk, which has voted", name);
@@ -200,14 +199,14 @@ Result<ElectionResult> Election::count_votes(const Statuses& statuses) const {
   if (quorum.is_reached_by(verified_names)) return result;
   const bool can_recover = phase_ == Request::PRE_VOTE || is_recovery_expected_;
   if (can_recover && quorum.is_reached_by(reliable_names)) {
-    result.admitted_names = std::move(trusted_names);
+    result.bound_names = std::move(trusted_names);
     return result;
   }
   // Any committed record is on a quorum, so with a reply from every member, one that holds it is among the intact ones.
-  result.admitted_names = std::move(admissible_names);
-  if (can_recover && !has_unannounced_admission && granted_count == topology.log_members_size() &&
+  result.bound_names = std::move(bindable_names);
+  if (can_recover && !has_unannounced_binding && granted_count == topology.log_members_size() &&
       quorum.is_reached_by(intact_names)) {
-    RETURN_IF_ERROR(check_recovery(directory_, options_, highest->second, pre_votes_, loop_.get_time()));
+    RETURN_IF_ERROR(check_recovery(discovery_, options_, highest->second, pre_votes_, loop_.get_time()));
     return result;
   }
   if (granted_count >= quorum.get_majority_size() && !is_safeguard_enabled("verify_all_replicas")) return result;
@@ -221,7 +220,7 @@ void Election::handle_status(const std::string& name, proto::LogStatus& status) 
   if (is_finished_) return;
   const std::uint64_t phase = status.request_id() - first_request_id_;
   if (phase == Request::PRE_VOTE && needs_pre_vote(name)) {
-    directory_.connect_members(status.topology());
+    discovery_.connect_members(status.topology());
     pre_votes_[name] = std::move(status);
     handle_pre_vote(name);
   } else if (phase == Request::GRANT && phase_ == Request::GRANT) {
@@ -246,8 +245,8 @@ void Election::handle_pre_vote(const std::string& name) {
   }
   const proto::LogStatus& status = pre_votes_[name];
   // A recovery hears from hundreds of witnesses, and each count visits all of them, so the next tick counts these.
-  if (const auto* replica = directory_.find_replica(name);
-      status.last_index() == 0 && replica && !directory_.is_log_member(*replica)) {
+  if (const auto* replica = discovery_.find_replica(name);
+      status.last_index() == 0 && replica && !discovery_.is_log_member(*replica)) {
     has_uncounted_pre_vote_ = true;
     return;
   }
@@ -260,12 +259,12 @@ bool Election::end_pre_vote() {
   const Result<ElectionResult> votes = count_votes(pre_votes_);
   if (!votes) return false;
   is_recovery_expected_ = votes->is_recovery();
-  for (const std::string& admitted_name : votes->admitted_names) {
-    const proto::LogStatus& status = votes->voters.at(admitted_name);
-    const ReplicaDiscovery::Replica* replica = directory_.find_replica(admitted_name);
+  for (const std::string& bound_name : votes->bound_names) {
+    const proto::LogStatus& status = votes->voters.at(bound_name);
+    const ReplicaDiscovery::Replica* replica = discovery_.find_replica(bound_name);
     if (!replica || (status.is_verified() && !status.is_trusted())) continue;
-    admissions_.emplace_back().set_name(admitted_name);
-    admissions_.back().set_disk_id(get_newest_disk_id(replica->link->get_peer()));
+    bindings_.emplace_back().set_name(bound_name);
+    bindings_.back().set_disk_id(get_newest_disk_id(replica->link->get_peer()));
   }
   const proto::LogStatus& adopted = votes->voters.at(votes->adopted_name);
   std::uint64_t epoch_gap = 0;
@@ -346,7 +345,7 @@ void Election::handle_tick() {
     // The logs that named the newer members may be the lost ones.
     if (!votes && phase_ == Request::PRE_VOTE && has_member_with_lost_state(pre_votes_)) {
       count_probe("election_searched_for_members");
-      directory_.connect_all_servers(proto::Topology::default_instance());
+      discovery_.connect_all_servers(proto::Topology::default_instance());
     }
   }
   if (is_finished_) {
@@ -357,8 +356,8 @@ void Election::handle_tick() {
   if (phase_ != Request::GRANT) return;
   // A repeated request renews the grant.
   request_grants();
-  for (const auto& [address, replica] : directory_.get_replicas()) {
-    if (directory_.is_log_member(replica) && needs_pre_vote(replica.name))
+  for (const auto& [address, replica] : discovery_.get_replicas()) {
+    if (discovery_.is_log_member(replica) && needs_pre_vote(replica.name))
       send_request(replica.name, Request::PRE_VOTE);
   }
 }
@@ -378,10 +377,10 @@ void Election::send_request(const std::string& name, Phase phase) {
   request.set_lease_ms(to_milliseconds(lease_duration_));
   if (phase == Request::GRANT) {
     request.set_observed_epoch(pre_votes_.at(name).promised_epoch());
-    request.mutable_admissions()->Assign(admissions_.begin(), admissions_.end());
+    request.mutable_bindings()->Assign(bindings_.begin(), bindings_.end());
   }
   *request.mutable_holder() = holder_;
-  directory_.send_message(name, message);
+  discovery_.send_message(name, message);
 }
 
 void Election::finish_election(Result<ElectionResult> result) {

@@ -13,13 +13,13 @@ namespace tillerkv {
 // What the winner of an epoch starts from.
 struct ElectionResult {
   // Whether all log members, or trusted ones, have voted in place of a verified quorum.
-  bool is_recovery() const { return !admitted_names.empty(); }
+  bool is_recovery() const { return !bound_names.empty(); }
 
   std::uint64_t epoch = 0;
   std::map<std::string, proto::LogStatus> voters;  // By name. Each was fenced at `epoch` and then rechecked.
   std::string adopted_name;                        // The voter with the highest log position.
   // The voters whose newest disk IDs `epoch_start` binds, and which become verified through it.
-  std::vector<std::string> admitted_names;
+  std::vector<std::string> bound_names;
   // For each step that waits for disks. It doubles with each epoch that committed nothing.
   Duration disk_timeout{};
 };
@@ -30,7 +30,7 @@ class Election {
  public:
   using Callback = std::function<void(Result<ElectionResult>)>;
 
-  Election(EventLoop& loop, ReplicaDiscovery& directory, proto::Holder holder, const StoreOptions& options,
+  Election(EventLoop& loop, ReplicaDiscovery& discovery, proto::Holder holder, const StoreOptions& options,
            bool is_successor, Callback handle_done);
 
   void handle_status(const std::string& name, proto::LogStatus& status);
@@ -65,7 +65,7 @@ class Election {
   void shorten_deadline();
 
   EventLoop& loop_;
-  ReplicaDiscovery& directory_;
+  ReplicaDiscovery& discovery_;
   proto::Holder holder_;
   const StoreOptions& options_;
   Duration lease_duration_;
@@ -75,7 +75,7 @@ class Election {
   std::uint64_t epoch_ = 0;
   Statuses pre_votes_;
   Statuses grants_;
-  std::vector<proto::Admission> admissions_;  // As in VoteRequest.
+  std::vector<proto::DiskBinding> bindings_;  // As in VoteRequest.
   std::vector<std::string> unchecked_names_;
   Result<ElectionResult> result_;
   bool is_recovery_expected_ = false;  // The pre-vote has found no verified quorum, and has chosen epoch_ accordingly.

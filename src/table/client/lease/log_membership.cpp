@@ -27,7 +27,7 @@ LogMembership::LogMembership(EventLoop& loop, ReplicaDiscovery& discovery, const
     progress.reply_time = loop.get_time();
     progress.clock.record_reading(status.unix_time_ms(), loop.get_time());
     progress.is_verified = status.is_verified() && !status.is_trusted();
-    progress.is_verified_by_election = contains_name(election.admitted_names, name);
+    progress.is_verified_by_election = contains_name(election.bound_names, name);
     if (election.is_recovery() && (status.is_verified() || has_bound_disk(adopted.topology(), name))) {
       awaited_names_.insert(name);
     }

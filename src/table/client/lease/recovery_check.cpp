@@ -11,10 +11,10 @@ namespace {
 
 using Statuses = std::map<std::string, proto::LogStatus>;
 
-Result<void> check_known_history(const ReplicaDiscovery& directory, const proto::LogStatus& adopted,
+Result<void> check_known_history(const ReplicaDiscovery& discovery, const proto::LogStatus& adopted,
                                  const Statuses& pre_votes) {
   const auto& members = adopted.topology().log_members();
-  const CommitPoint& point = directory.get_known_point();
+  const CommitPoint& point = discovery.get_known_point();
   if (adopted.last_index() < point.index || get_log_position(adopted).first < point.epoch) {
     count_probe("election_refused_old_logs");
     return make_error(ErrorCode::no_leader,
@@ -44,20 +44,20 @@ Result<void> check_known_history(const ReplicaDiscovery& directory, const proto:
 }
 
 // Returns the names of the known servers that have not answered, and the silent seeds that may be further servers.
-std::vector<std::string> find_absent_servers(const ReplicaDiscovery& directory, const proto::Topology& topology,
+std::vector<std::string> find_absent_servers(const ReplicaDiscovery& discovery, const proto::Topology& topology,
                                              const Statuses& pre_votes) {
   std::vector<std::string> names;
   for (const proto::Server& server : topology.servers()) {
     if (!pre_votes.contains(server.name())) names.push_back(server.name());
   }
-  const std::vector<proto::Server> present_servers = directory.get_present_servers();
+  const std::vector<proto::Server> present_servers = discovery.get_present_servers();
   for (const proto::Server& server : present_servers) {
     if (!pre_votes.contains(server.name()) && !find_server(topology, server.name())) names.push_back(server.name());
   }
   // A topology without table_addresses does not tell which seeds belong to drained servers.
   int excused_count = topology.table_addresses().empty() ? topology.retired_names_size() : 0;
-  for (const std::string& address : directory.get_seed_addresses()) {
-    const bool is_known = !directory.get_replicas().at(address).name.empty() || is_table_address(topology, address) ||
+  for (const std::string& address : discovery.get_seed_addresses()) {
+    const bool is_known = !discovery.get_replicas().at(address).name.empty() || is_table_address(topology, address) ||
                           std::ranges::count(present_servers, address, &proto::Server::address) != 0;
     if (!is_known && --excused_count < 0) names.push_back(address);
   }
@@ -65,14 +65,14 @@ std::vector<std::string> find_absent_servers(const ReplicaDiscovery& directory, 
 }
 
 // A server on another disk than the bound one has lost what it had witnessed.
-bool has_witness_majority(const ReplicaDiscovery& directory, const proto::Topology& topology, const Statuses& pre_votes,
+bool has_witness_majority(const ReplicaDiscovery& discovery, const proto::Topology& topology, const Statuses& pre_votes,
                           std::size_t absent_count) {
   std::size_t bound_count = 0;
   std::size_t unbound_count = 0;
   for (const proto::Server& server : topology.servers()) {
     const auto status = pre_votes.find(server.name());
     if (status == pre_votes.end() || contains_name(topology.log_members(), server.name())) continue;
-    const ReplicaDiscovery::Replica* replica = directory.find_replica(server.name());
+    const ReplicaDiscovery::Replica* replica = discovery.find_replica(server.name());
     ++(replica && descends_from_bound_disk(server, replica->link->get_peer(), status->second) ? bound_count
                                                                                               : unbound_count);
   }
@@ -81,17 +81,17 @@ bool has_witness_majority(const ReplicaDiscovery& directory, const proto::Topolo
 
 }  // namespace
 
-Result<void> check_recovery(ReplicaDiscovery& directory, const StoreOptions& options, const proto::LogStatus& adopted,
+Result<void> check_recovery(ReplicaDiscovery& discovery, const StoreOptions& options, const proto::LogStatus& adopted,
                             const Statuses& pre_votes, Instant now) {
   if (!is_safeguard_enabled("known_commit_point")) return {};
   const proto::Topology& topology = adopted.topology();
-  directory.connect_all_servers(topology);
-  RETURN_IF_ERROR(check_known_history(directory, adopted, pre_votes));
+  discovery.connect_all_servers(topology);
+  RETURN_IF_ERROR(check_known_history(discovery, adopted, pre_votes));
   // A new cluster has no earlier membership.
   if (adopted.last_index() == kGenesisPoint.index || !is_safeguard_enabled("recovery_delay")) return {};
-  const std::vector<std::string> absent_servers = find_absent_servers(directory, topology, pre_votes);
+  const std::vector<std::string> absent_servers = find_absent_servers(discovery, topology, pre_votes);
   const bool may_hide_quorum = std::ssize(absent_servers) >= std::max(2, LogQuorum(topology).get_majority_size());
-  if (may_hide_quorum && !has_witness_majority(directory, topology, pre_votes, absent_servers.size())) {
+  if (may_hide_quorum && !has_witness_majority(discovery, topology, pre_votes, absent_servers.size())) {
     count_probe("recovery_awaits_absent_quorum");
     return make_error(ErrorCode::no_leader,
                       "the log members {} are unverified, and most other table servers must confirm that the log has "
@@ -100,7 +100,7 @@ Result<void> check_recovery(ReplicaDiscovery& directory, const StoreOptions& opt
   }
   const Duration delay = absent_servers.empty() ? options.recovery_delay : options.absent_server_delay;
   for (const std::string& name : topology.log_members()) {
-    const ReplicaDiscovery::Replica* replica = directory.find_replica(name);
+    const ReplicaDiscovery::Replica* replica = discovery.find_replica(name);
     if (replica && now - replica->open_time < delay) {
       return make_error(ErrorCode::no_leader,
                         "the log members are unverified, and other servers have {} ms to report a newer history",

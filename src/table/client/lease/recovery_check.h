@@ -12,7 +12,7 @@ namespace tillerkv {
 // verified quorum therefore adopts the log of `adopted` only after every process that can know a newer history has had
 // the opportunity to report it. Connects to the servers that are still missing, and returns what it waits for.
 // `pre_votes` are by server name, and include the servers that are no members.
-Result<void> check_recovery(ReplicaDiscovery& directory, const StoreOptions& options, const proto::LogStatus& adopted,
+Result<void> check_recovery(ReplicaDiscovery& discovery, const StoreOptions& options, const proto::LogStatus& adopted,
                             const std::map<std::string, proto::LogStatus>& pre_votes, Instant now);
 
 }  // namespace tillerkv

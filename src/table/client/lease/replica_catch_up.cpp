@@ -11,12 +11,12 @@ constexpr std::uint64_t kMinWindowBytes = std::uint64_t{512} << 10;
 
 }  // namespace
 
-ReplicaCatchUp::ReplicaCatchUp(EventLoop& loop, const ReplicaDiscovery& directory, std::uint64_t next_index,
+ReplicaCatchUp::ReplicaCatchUp(EventLoop& loop, const ReplicaDiscovery& discovery, std::uint64_t next_index,
                                const CommitPoint& commit_point, std::uint64_t catch_up_window_bytes,
                                std::function<void()> handle_input)
-    : directory_(directory),
+    : discovery_(discovery),
       handle_input_(std::move(handle_input)),
-      follower_(loop, directory,
+      follower_(loop, discovery,
                 {.next_index = next_index,
                  .tail_bytes = std::numeric_limits<std::uint64_t>::max(),
                  .awaits_uncommitted_records = false,
@@ -44,7 +44,7 @@ Result<std::optional<proto::LogBase>> ReplicaCatchUp::take_base(std::uint64_t se
   if (!base || base->point().index() <= sent_index) return std::nullopt;
   // A source also skips the records that it cannot read, but only trimmed ones are stored in the shard replicas.
   const std::uint64_t max_index =
-      std::min(std::max({trim_index, kGenesisPoint.index, directory_.get_highest_base_index()}), commit_index);
+      std::min(std::max({trim_index, kGenesisPoint.index, discovery_.get_highest_base_index()}), commit_index);
   if (base->point().index() <= max_index) return base;
   return make_error(ErrorCode::unavailable, "base index {} is above the trimmed index {}", base->point().index(),
                     max_index);

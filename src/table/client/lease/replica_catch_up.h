@@ -11,7 +11,7 @@ namespace tillerkv {
 class ReplicaCatchUp {
  public:
   // Calls `handle_input` when records or a base have arrived.
-  ReplicaCatchUp(EventLoop& loop, const ReplicaDiscovery& directory, std::uint64_t next_index,
+  ReplicaCatchUp(EventLoop& loop, const ReplicaDiscovery& discovery, std::uint64_t next_index,
                  const CommitPoint& commit_point, std::uint64_t catch_up_window_bytes,
                  std::function<void()> handle_input);
 
@@ -24,7 +24,7 @@ class ReplicaCatchUp {
   const LogRecord* find_record(std::uint64_t index);
 
  private:
-  const ReplicaDiscovery& directory_;
+  const ReplicaDiscovery& discovery_;
   std::function<void()> handle_input_;
   std::optional<proto::LogBase> base_;
   std::deque<LogRecordPtr> records_;

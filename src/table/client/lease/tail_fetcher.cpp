@@ -21,13 +21,13 @@ bool contains_record(const proto::LogStatus& status, const RecordHeader& header)
 
 }  // namespace
 
-TailFetcher::TailFetcher(EventLoop& loop, const ReplicaDiscovery& directory, std::uint64_t first_index)
-    : directory_(directory), first_index_(first_index), request_id_(loop.draw_random() >> 1) {}
+TailFetcher::TailFetcher(EventLoop& loop, const ReplicaDiscovery& discovery, std::uint64_t first_index)
+    : discovery_(discovery), first_index_(first_index), request_id_(loop.draw_random() >> 1) {}
 
 void TailFetcher::prefetch_records() {
   const ReplicaDiscovery::Replica* source = nullptr;
-  for (const auto& [address, replica] : directory_.get_replicas()) {
-    if (!replica.notice.is_vacant() || !directory_.is_log_member(replica)) continue;
+  for (const auto& [address, replica] : discovery_.get_replicas()) {
+    if (!replica.notice.is_vacant() || !discovery_.is_log_member(replica)) continue;
     if (!source || replica.notice.last_index() > source->notice.last_index()) source = &replica;
   }
   if (source && source->notice.last_index() >= first_index_) request_records(source->name);
@@ -39,7 +39,7 @@ void TailFetcher::request_records(const std::string& name) {
   proto::Message message;
   message.mutable_fetch_request()->set_request_id(++request_id_);
   message.mutable_fetch_request()->set_first_index(get_next_index());
-  directory_.send_message(name, message);
+  discovery_.send_message(name, message);
 }
 
 void TailFetcher::adopt_log(const std::string& name, const proto::LogStatus& status) {

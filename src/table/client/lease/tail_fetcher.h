@@ -13,7 +13,7 @@ namespace tillerkv {
 class TailFetcher {
  public:
   // The records before `first_index` are committed.
-  TailFetcher(EventLoop& loop, const ReplicaDiscovery& directory, std::uint64_t first_index);
+  TailFetcher(EventLoop& loop, const ReplicaDiscovery& discovery, std::uint64_t first_index);
 
   // Asks the log member that has announced the longest log, which will probably be adopted.
   void prefetch_records();
@@ -32,7 +32,7 @@ class TailFetcher {
   void request_records(const std::string& name);
   void continue_adoption();
 
-  const ReplicaDiscovery& directory_;
+  const ReplicaDiscovery& discovery_;
   std::uint64_t first_index_;
   std::uint64_t request_id_;
   std::string source_name_;  // Of the unanswered request; empty if there is none.

@@ -19,7 +19,7 @@ void bind_disk(const proto::Hello& peer, bool is_revoked, proto::Topology& topol
            is_revoked ? "revoking the bound disk in favor of" : "binding", server.disk_id());
 }
 
-void record_table_addresses(const ReplicaDiscovery& directory, proto::Topology& topology) {
+void record_table_addresses(const ReplicaDiscovery& discovery, proto::Topology& topology) {
   auto& addresses = *topology.mutable_table_addresses();
   const auto add_address = [&](const std::string& address) {
     if (!is_table_address(topology, address)) LOG_INFO("recording the table address {}", address);
@@ -27,17 +27,17 @@ void record_table_addresses(const ReplicaDiscovery& directory, proto::Topology& 
   };
   // Servers that were drained before the first address was recorded may still be among the seeds.
   if (addresses.empty() && !topology.retired_names().empty()) {
-    std::ranges::for_each(directory.get_seed_addresses(), add_address);
+    std::ranges::for_each(discovery.get_seed_addresses(), add_address);
   }
   std::ranges::for_each(topology.servers(), add_address, &proto::Server::address);
-  std::ranges::for_each(directory.get_reached_seed_addresses(), add_address);
-  std::ranges::for_each(directory.get_reported_seed_addresses(), add_address);
+  std::ranges::for_each(discovery.get_reached_seed_addresses(), add_address);
+  std::ranges::for_each(discovery.get_reported_seed_addresses(), add_address);
   while (addresses.size() > topology.servers_size() + kMaxFormerAddressCount) {
     addresses.DeleteSubrange(0, 1);
   }
 }
 
-proto::Topology create_recovery_topology(EventLoop& loop, const ReplicaDiscovery& directory,
+proto::Topology create_recovery_topology(EventLoop& loop, const ReplicaDiscovery& discovery,
                                          const ElectionResult& election, const CommitPoint& epoch_start) {
   proto::Topology topology = election.voters.at(election.adopted_name).topology();
   topology.set_index(epoch_start.index);
@@ -45,13 +45,13 @@ proto::Topology create_recovery_topology(EventLoop& loop, const ReplicaDiscovery
     topology.set_instance_id(std::max(kProvisionalInstanceId + 1, loop.draw_random() % kMinInitialInstanceId));
   }
   // Both before and after the bindings, which may change addresses.
-  record_table_addresses(directory, topology);
-  for (const std::string& name : election.admitted_names) {
-    if (const ReplicaDiscovery::Replica* replica = directory.find_replica(name)) {
+  record_table_addresses(discovery, topology);
+  for (const std::string& name : election.bound_names) {
+    if (const ReplicaDiscovery::Replica* replica = discovery.find_replica(name)) {
       bind_disk(replica->link->get_peer(), /*is_revoked=*/false, topology);
     }
   }
-  record_table_addresses(directory, topology);
+  record_table_addresses(discovery, topology);
   if (topology.recovery_points_size() >= kMaxRecoveryPointCount)
     topology.mutable_recovery_points()->DeleteSubrange(0, 1);
   proto::CommitPoint& point = *topology.add_recovery_points();

@@ -1,4 +1,4 @@
-// Only table 2 stores the admissions of interrupted recovery elections, and it misses the election after `trust`.
+// Only table 2 stores the bindings of interrupted recovery elections, and it misses the election after `trust`.
 #include <gtest/gtest-spi.h>
 
 #include "tests/simulation/scenarios/identity_fixture.h"
@@ -6,7 +6,7 @@
 namespace tillerkv::simulation {
 namespace {
 
-class StaleAdmissionTest : public IdentityTest {
+class StaleBindingTest : public IdentityTest {
  protected:
   void interrupt_recovery_election() {
     start_tables({0, 1, 2});
@@ -45,12 +45,12 @@ class StaleAdmissionTest : public IdentityTest {
   }
 };
 
-TEST_F(StaleAdmissionTest, RecoversAfterFifteenInterruptedElections) {
+TEST_F(StaleBindingTest, RecoversAfterFifteenInterruptedElections) {
   EXPECT_EQ(read_after_trust_and_power_loss(15), "confirmed");
 }
 
 // Expected failure. See journal/bugs/stale-admission-blocks-recovery.md.
-TEST_F(StaleAdmissionTest, KnownIssueAdmissionsBeyondEpochGapBlockRecovery) {
+TEST_F(StaleBindingTest, ExpectedFailureBindingsBeyondEpochGapBlockRecovery) {
   const std::string value = read_after_trust_and_power_loss(60);
   ASSERT_TRUE(value == "confirmed" || value == "no_leader") << value;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "confirmed"), "no_leader");

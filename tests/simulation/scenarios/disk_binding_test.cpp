@@ -1,11 +1,11 @@
-// One disk counts for a name, also among copies, readmitted disks and trusted disks.
+// One disk counts for a name, also among copies, rebound disks and trusted disks.
 #include "common/test_hooks.h"
 #include "tests/simulation/scenarios/identity_fixture.h"
 
 namespace tillerkv::simulation {
 namespace {
 
-class DiskAdmissionTest : public IdentityTest {
+class DiskBindingTest : public IdentityTest {
  protected:
   void SetUp() override {
     start_idle_cluster(3, 0);
@@ -22,7 +22,7 @@ class DiskAdmissionTest : public IdentityTest {
     ASSERT_EQ(get_monitor().get_topology().servers(0).address(), new_table.address);
   }
 
-  Machine& admit_copy_and_readmit_original() {
+  Machine& bind_copy_and_rebind_original() {
     get_cluster().kill_process(get_table(0));
     Machine& copy = copy_table(0);
     switch_disk(get_table(0), copy);
@@ -77,14 +77,14 @@ class DiskAdmissionTest : public IdentityTest {
   }
 };
 
-TEST_F(DiskAdmissionTest, CopyFormsNoQuorumAfterOriginalIsReadmitted) {
-  Machine& copy = admit_copy_and_readmit_original();
+TEST_F(DiskBindingTest, CopyFormsNoQuorumAfterOriginalIsRebound) {
+  Machine& copy = bind_copy_and_rebind_original();
   expect_no_quorum_with(copy, get_table(0));
   get_cluster().kill_process(copy);
 }
 
 // The running process still announces the ID of its original.
-TEST_F(DiskAdmissionTest, PausedCopyFormsNoQuorumAfterOriginalIsReadmitted) {
+TEST_F(DiskBindingTest, PausedCopyFormsNoQuorumAfterOriginalIsRebound) {
   Machine& copy = copy_table(0);
   switch_disk(get_table(0), copy);
   copy.host->set_paused(true);
@@ -94,7 +94,7 @@ TEST_F(DiskAdmissionTest, PausedCopyFormsNoQuorumAfterOriginalIsReadmitted) {
   get_cluster().kill_process(copy);
 }
 
-TEST_F(DiskAdmissionTest, CopyCountsOnlyAfterItsBindingIsCommitted) {
+TEST_F(DiskBindingTest, CopyCountsOnlyAfterItsBindingIsCommitted) {
   get_table(0).host->set_paused(true);
   Machine& copy = copy_table(0);
   drop_records_to(get_table(2));
@@ -104,7 +104,7 @@ TEST_F(DiskAdmissionTest, CopyCountsOnlyAfterItsBindingIsCommitted) {
   expect_no_loss_at_return_of_original(copy);
 }
 
-TEST_F(DiskAdmissionTest, RecoveryWithCopyCommitsNothingWhileOriginalHasQuorum) {
+TEST_F(DiskBindingTest, RecoveryWithCopyCommitsNothingWhileOriginalHasQuorum) {
   kill_nodes();
   get_table(0).host->set_paused(true);
   Machine& copy = copy_table(0);
@@ -127,7 +127,7 @@ TEST_F(DiskAdmissionTest, RecoveryWithCopyCommitsNothingWhileOriginalHasQuorum) 
   get_cluster().kill_process(copy);
 }
 
-TEST_F(DiskAdmissionTest, RecoveryVerifiesBoundDiskOnlyWithEpochStart) {
+TEST_F(DiskBindingTest, RecoveryVerifiesBoundDiskOnlyWithEpochStart) {
   const std::uint64_t first_id = get_bound_id(1);
   drop_records_to(get_table(1));
   reboot_table(1);
@@ -140,7 +140,7 @@ TEST_F(DiskAdmissionTest, RecoveryVerifiesBoundDiskOnlyWithEpochStart) {
   EXPECT_EQ(get_monitor().get_log_status(get_table(1)).is_verified(), false);
 }
 
-TEST_F(DiskAdmissionTest, TrustEndsWhenClusterRecovers) {
+TEST_F(DiskBindingTest, TrustEndsWhenClusterRecovers) {
   kill_tables({1, 2});
   run_for(1s);
   trust_table(get_table(0));
@@ -152,7 +152,7 @@ TEST_F(DiskAdmissionTest, TrustEndsWhenClusterRecovers) {
   expect_no_quorum_after_replacement();
 }
 
-TEST_F(DiskAdmissionTest, TrustOverridesNoLaterReplacement) {
+TEST_F(DiskBindingTest, TrustOverridesNoLaterReplacement) {
   kill_tables({1, 2});
   run_for(1s);
   trust_table(get_table(0));
@@ -161,7 +161,7 @@ TEST_F(DiskAdmissionTest, TrustOverridesNoLaterReplacement) {
   expect_no_quorum_after_replacement();
 }
 
-TEST_F(DiskAdmissionTest, TrustOverridesEarlierReplacementAndSurvivesProcessRestart) {
+TEST_F(DiskBindingTest, TrustOverridesEarlierReplacementAndSurvivesProcessRestart) {
   Machine& replacement = get_cluster().add_duplicate(get_table(0));
   switch_disk(get_table(0), replacement);
   write_item("confirmed");
@@ -178,7 +178,7 @@ TEST_F(DiskAdmissionTest, TrustOverridesEarlierReplacementAndSurvivesProcessRest
   EXPECT_EQ(read_item(), "confirmed");
 }
 
-TEST_F(DiskAdmissionTest, TrustOfMemberInQuorumKeepsLeader) {
+TEST_F(DiskBindingTest, TrustOfMemberInQuorumKeepsLeader) {
   kill_tables({2});
   const std::uint64_t epoch = get_monitor().get_leader_epoch();
   trust_table(get_table(0));
@@ -186,7 +186,7 @@ TEST_F(DiskAdmissionTest, TrustOfMemberInQuorumKeepsLeader) {
   EXPECT_EQ(get_monitor().get_leader_epoch(), epoch);
 }
 
-TEST_F(DiskAdmissionTest, ElectionRestartsAfterTrustBetweenPreVoteAndGrant) {
+TEST_F(DiskBindingTest, ElectionRestartsAfterTrustBetweenPreVoteAndGrant) {
   const std::uint64_t epoch = get_monitor().get_leader_epoch();
   kill_nodes();
   kill_tables({2});
@@ -207,7 +207,7 @@ TEST_F(DiskAdmissionTest, ElectionRestartsAfterTrustBetweenPreVoteAndGrant) {
 }
 
 // A power loss after a revocation would leave one intact disk fewer.
-TEST_F(DiskAdmissionTest, LeaderDoesNotRevokeRebootedDiskThatIsTrusted) {
+TEST_F(DiskBindingTest, LeaderDoesNotRevokeRebootedDiskThatIsTrusted) {
   intercept_frames(FrameAction::drop, [this](const SimulatedFrame& frame) {
     return frame.target_address == get_table(0).address && frame.get_type() == proto::Message::kAppendRequest;
   });
@@ -219,7 +219,7 @@ TEST_F(DiskAdmissionTest, LeaderDoesNotRevokeRebootedDiskThatIsTrusted) {
   EXPECT_EQ(probe_counts["log_disk_revoked"], 0);
 }
 
-TEST_F(DiskAdmissionTest, TrustedDiskThatMissedItsBindingStaysIntact) {
+TEST_F(DiskBindingTest, TrustedDiskThatMissedItsBindingStaysIntact) {
   const std::uint64_t first_id = get_bound_id(0);
   drop_records_to(get_table(0));
   reboot_table(0);
@@ -235,7 +235,7 @@ TEST_F(DiskAdmissionTest, TrustedDiskThatMissedItsBindingStaysIntact) {
   EXPECT_EQ(read_item(), "confirmed");
 }
 
-TEST_F(DiskAdmissionTest, DiskStaysIntactThroughRebootsBeforeAndAfterMissedBinding) {
+TEST_F(DiskBindingTest, DiskStaysIntactThroughRebootsBeforeAndAfterMissedBinding) {
   const std::uint64_t first_id = get_bound_id(0);
   kill_nodes();
   reboot_table(0, 20);
