@@ -44,7 +44,7 @@ TEST_F(HotKeyLoadTest, ShortReservationHoldsCallWithShortTimeout) {
 }
 
 // Expected to fail: a reservation of up to 500 ms holds a commit whatever its timeout.
-TEST_F(HotKeyLoadTest, TimeoutBelowShortReservationFailsNoCall) {
+TEST_F(HotKeyLoadTest, ExpectedFailureTimeoutBelowShortReservationFailsNoCall) {
   const auto results =
       run_load({{.client_count = 2, .timeout = 200ms, .call_interval = 50ms}, {.function_duration = 300ms}}, 5s);
   EXPECT_EQ(results[1].failure_count, 0);
@@ -52,7 +52,7 @@ TEST_F(HotKeyLoadTest, TimeoutBelowShortReservationFailsNoCall) {
 }
 
 // Expected to fail: each writer is released before its timeout, which ends the reservation.
-TEST_F(HotKeyLoadTest, FunctionThatOutlastsTimeoutOfWritersCommits) {
+TEST_F(HotKeyLoadTest, ExpectedFailureFunctionThatOutlastsTimeoutOfWritersCommits) {
   const auto results = run_load({kShortTimeoutClients, {.function_duration = 800ms, .timeout = 10s}}, 15s);
   EXPECT_EQ(results[0].failure_count, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(results[1].failure_count, 0), "failure_count");
@@ -76,7 +76,7 @@ TEST_F(HotKeyLoadTest, RunOnTwoSeparatelyContendedKeys) {
 }
 
 // Expected to fail: many overtaken requests pass a younger owner at once, and conflict with each other.
-TEST_F(HotKeyLoadTest, ManyRunsOnSeparatelyContendedKeys) {
+TEST_F(HotKeyLoadTest, ExpectedFailureManyRunsOnSeparatelyContendedKeys) {
   const auto results = run_load({{.client_count = 30, .function_duration = 150ms, .key_count = 2},
                                  {.client_count = 4, .function_duration = 30ms},
                                  {.client_count = 4, .function_duration = 30ms, .first_key_index = 1}},
@@ -85,7 +85,7 @@ TEST_F(HotKeyLoadTest, ManyRunsOnSeparatelyContendedKeys) {
 }
 
 // Expected to fail: the timeout of a session's later commit releases the earlier one, which then misses its turn.
-TEST_F(HotKeyLoadTest, SlowRunBeforeSessionWriteWithShortTimeout) {
+TEST_F(HotKeyLoadTest, ExpectedFailureSlowRunBeforeSessionWriteWithShortTimeout) {
   const auto results = run_load(
       {{.client_count = 2, .function_duration = 5ms},
        {.client_count = 5, .function_duration = 1s},
@@ -97,7 +97,7 @@ TEST_F(HotKeyLoadTest, SlowRunBeforeSessionWriteWithShortTimeout) {
 }
 
 // Expected to fail: the writers have used most of their timeout in their client's queue, and so end each reservation.
-TEST_F(HotKeyLoadTest, SlowRunAgainstWritersNearTheirTimeout) {
+TEST_F(HotKeyLoadTest, ExpectedFailureSlowRunAgainstWritersNearTheirTimeout) {
   const auto results = run_load({{.client_count = 2, .caller_count = 200, .function_duration = 5ms, .timeout = 3s},
                                  {.function_duration = 1200ms}},
                                 60s);

@@ -291,7 +291,7 @@ TEST_F(HotKeyTest, ScanFromCursorCommitsAgainstAppends) {
 }
 
 // Expected to fail: only the first 256 reads are reserved together.
-TEST_F(HotKeyTest, FunctionWithBusyRowsBeyondReservedReadsCommits) {
+TEST_F(HotKeyTest, ExpectedFailureFunctionWithBusyRowsBeyondReservedReadsCommits) {
   ReadSet reads;
   for (int index = 0; index < 256; ++index) reads.add_key(fmt::format("idle/{:03}", index));
   const bool is_committed = run_against_busy_rows(reads, 0);
@@ -299,7 +299,7 @@ TEST_F(HotKeyTest, FunctionWithBusyRowsBeyondReservedReadsCommits) {
 }
 
 // Expected to fail: a function that takes over 1.8 s reserves nothing.
-TEST_F(HotKeyTest, FunctionThatOutlastsReservationCommitsAgainstFastClients) {
+TEST_F(HotKeyTest, ExpectedFailureFunctionThatOutlastsReservationCommitsAgainstFastClients) {
   start_fast_clients();
   const auto is_done = [](int count) { return count == 1; };
   const bool is_committed = wait_for(repeat_increments(connect_client(get_follower()), 2s, is_done, 10s)).has_value();
@@ -308,7 +308,7 @@ TEST_F(HotKeyTest, FunctionThatOutlastsReservationCommitsAgainstFastClients) {
 }
 
 // Expected to fail: the attempts of a caller's own retry loop share no reservation token.
-TEST_F(HotKeyTest, RetryLoopWithoutRunCommitsAgainstFastClients) {
+TEST_F(HotKeyTest, ExpectedFailureRetryLoopWithoutRunCommitsAgainstFastClients) {
   start_fast_clients();
   const Database database = connect_client(get_follower());
   bool is_committed = false;

@@ -100,7 +100,7 @@ class ManyShardsTest : public ManyConnectionsTest {
 };
 
 // Expected failure. See journal/bugs/split-reads-fill-node.md.
-TEST_F(ManyShardsTest, UnansweredReadsOfSeveralShardsLeaveSpaceForOtherClient) {
+TEST_F(ManyShardsTest, ExpectedFailureUnansweredReadsOfSeveralShardsLeaveSpaceForOtherClient) {
   intercept_frames(FrameAction::drop, [](const SimulatedFrame& frame) {
     return frame.service == Service::shard && frame.payload.contains("unanswered");
   });
@@ -132,7 +132,7 @@ TEST_F(ManyConnectionsTest, HeldCommitsLeaveSpaceForOtherClient) {
 }
 
 // Expected to fail: beyond the limit of held commits, a connection gets only 4 KiB.
-TEST_F(ManyConnectionsTest, HeldCommitsLeaveSpaceForLargeCommit) {
+TEST_F(ManyConnectionsTest, ExpectedFailureHeldCommitsLeaveSpaceForLargeCommit) {
   const std::string error_message = submit_behind_backlog(create_commit_message(), std::string(10'000, 'x'));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_message, ""), "the node holds");
 }

@@ -60,21 +60,21 @@ class ReservationLimitsTest : public Scenario {
 };
 
 // Expected to fail: the commit that exceeds Reservations::kMaxHeldCount ends the reservation.
-TEST_F(ReservationLimitsTest, RunCommitsBeyondHeldCommitCount) {
+TEST_F(ReservationLimitsTest, ExpectedFailureRunCommitsBeyondHeldCommitCount) {
   EXPECT_EQ(count_starved_runs(1, 250), 0);
   const int starved_count = count_starved_runs(1, 300);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(starved_count, 0), "starved_count");
 }
 
 // Expected to fail: the commit that exceeds Reservations::kMaxHeldBytes ends the reservation.
-TEST_F(ReservationLimitsTest, RunCommitsBeyondHeldCommitBytes) {
+TEST_F(ReservationLimitsTest, ExpectedFailureRunCommitsBeyondHeldCommitBytes) {
   EXPECT_EQ(count_starved_runs(1, 2, 400'000), 0);
   const int starved_count = count_starved_runs(1, 3, 400'000);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(starved_count, 0), "starved_count");
 }
 
 // Expected to fail: requests beyond Reservations::kMaxReservationCount are refused, and not queued.
-TEST_F(ReservationLimitsTest, RunsCommitBeyondReservationCount) {
+TEST_F(ReservationLimitsTest, ExpectedFailureRunsCommitBeyondReservationCount) {
   EXPECT_EQ(count_starved_runs(60, 1), 0);
   const int starved_count = count_starved_runs(600, 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(starved_count, 0), "starved_count");

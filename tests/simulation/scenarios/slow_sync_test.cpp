@@ -8,7 +8,7 @@ namespace {
 using SlowSyncTest = Scenario;
 
 // Expected to fail: a log replica saves its state file on the thread that syncs its records.
-TEST_F(SlowSyncTest, EachCommitTakesOneSyncWhileLogMemberIsDown) {
+TEST_F(SlowSyncTest, ExpectedFailureEachCommitTakesOneSyncWhileLogMemberIsDown) {
   constexpr Duration kSyncDuration = 3s;
   ClusterOptions options = get_default_options();
   options.table_count = 3;

@@ -332,7 +332,7 @@ TEST_F(UnreplacedServerTest, LogDisksFillOnlyOnce) {
 }
 
 // Expected failure. See journal/bugs/shared-disk-stays-full.md. The rows can flush once the log has deleted a file.
-TEST_F(UnreplacedServerTest, KnownIssueTrimmedLogLeavesNoSpaceForRowsOnSharedDisk) {
+TEST_F(UnreplacedServerTest, ExpectedFailureTrimmedLogLeavesNoSpaceForRowsOnSharedDisk) {
   const auto count_files = [&](int index) { return get_table(index).disk.list_directory("/data/log").value().size(); };
   const std::array full_counts{count_files(0), count_files(1)};
   const bool is_committed = write_paced_values([&] {

@@ -46,7 +46,7 @@ TEST_F(StarvedLeaderTest, LargeCommitSucceedsWithLongLease) {
 }
 
 // Expected to fail: the lease does not grow, so every leader is replaced before it has replicated the commit.
-TEST_F(StarvedLeaderTest, LargeCommitSucceedsWithDefaultLease) {
+TEST_F(StarvedLeaderTest, ExpectedFailureLargeCommitSucceedsWithDefaultLease) {
   const bool is_committed = commit_large_value(get_default_options());
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_committed), "is_committed");
 }
