@@ -1,0 +1,84 @@
+# Journal
+
+Each file records one design decision: the problem, the options that were tried with their figures, and the reason for the choice. The files describe
+the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has one file for each bug and its fix.
+
+| Commit | Meaning |
+| --- | --- |
+| 057b4ae | The baseline for performance figures |
+| 05028c2 | Release 0.1.0 |
+| 7d41fee | The release after it, which has no number of its own |
+| 32570ad | Release 0.2.0 |
+
+## Decisions
+
+- [Row store costs that grew with size or age](aging.md)
+- [Backup, restore and metrics](backup.md)
+- [Baseline](baseline.md)
+- [Name lookups and standard error](blocking-calls.md)
+- [Broadcast lag](broadcast-lag.md)
+- [Compile time](build-time.md)
+- [Cached sessions in Python and Node.js](cached-bindings.md)
+- [Cached sessions: the client's pipeline and the leader's checks](cached-sessions.md)
+- [A caller's mistakes](caller-mistakes.md)
+- [Copying a range to a shard replica](checkpoints.md)
+- [Failover with one client ID for each actor](client-cache.md)
+- [How a client call ends](client-call-ends.md)
+- [Client IDs and retries in the client library](client-ids.md)
+- [A configured cluster ID](cluster-id.md)
+- [Reads after a restart with cold caches](cold-start.md)
+- [Compaction](compaction.md)
+- [Conflict index](conflict-index.md)
+- [What a read conflicts with](conflict-ranges.md)
+- [Closing a dead server's sockets first](crash-detection.md)
+- [Node cache, log relaying and io_uring](design-alternatives.md)
+- [Design review](design-review.md)
+- [The event loop](event-loop.md)
+- [Failure detector](failure-detector.md)
+- [False elections](false-elections.md)
+- [Faults on real processes, and fuzzing](fault-tests.md)
+- [Flow control between the nodes and the leader](flow-control.md)
+- [One handover rule](handover-rule.md)
+- [Health](health.md)
+- [A history check that takes no longer than its run](history-check-speed.md)
+- [Starvation on a hot key](hot-keys.md)
+- [Identity of disks, clusters and histories](identity.md)
+- [Joint consensus for the log members](joint-consensus.md)
+- [Large requests](large-requests.md)
+- [The leader's link](leader-link.md)
+- [The thread that decides commits](leader-thread.md)
+- [Lease fencing](lease-fencing.md)
+- [Assumptions about libraries and the kernel](library-assumptions.md)
+- [A log replica that falls behind](log-catch-up.md)
+- [Log storage](log-storage.md)
+- [The parts of the log writer](log-writer-parts.md)
+- [Long transactions](long-transactions.md)
+- [When a client leaves its node](node-selection.md)
+- [Costs of operations outside the arcade workload](operation-costs.md)
+- [Storing outcomes](outcome-rows.md)
+- [One detector for every choice of a peer](peer-selection.md)
+- [Open snapshots and read memory](pins.md)
+- [Server reports off the commit thread](placement-thread.md)
+- [A popular actor keeps its reservation for its backlog](popular-actors.md)
+- [Which servers must return after a power loss](power-loss-recovery.md)
+- [A Spin model of the lease protocol](protocol-model.md)
+- [The read path](read-path.md)
+- [Bugs known from the refused changes](refused-changes.md)
+- [Stalls that were reported under full load](reported-stalls.md)
+- [Retry storm and overload](retry-storm.md)
+- [Row storage](row-storage.md)
+- [Scale-out](scale-out.md)
+- [Separate machines: failover, sustained load and the promise check](separate-machines.md)
+- [One sequence, one commit](sequences.md)
+- [Shard placement, trimming and throttling](shard-placement.md)
+- [Deterministic simulation](simulation.md)
+- [Standbys that lag](standby-lag.md)
+- [Storage errors](storage-errors.md)
+- [Narrow store interfaces](store-interfaces.md)
+- [Subscriptions](subscriptions.md)
+- [Successors that can carry the load](successors.md)
+- [Table server faults](table-failover.md)
+- [Takeover](takeover.md)
+- [TLS, roles and commit point tags](tls.md)
+- [The leader's threads and the cost of wake-ups](wake-ups.md)
+- [Watches](watches.md)
