@@ -32,6 +32,7 @@ but would be as high on any successor if all machines are contended. That case a
 | A slow successor got only a head start in the election | The replicas suspected it about 300 ms later, since their timeout came from its predecessor | See below |
 | The timeout started from the time between release and grant | It still lost the lease twice within 30 s in 1 seed of 12, and once in 3 others that were traced | The holder states its scheduling delay in each heartbeat. The scenario passes for 16 of 16 seeds |
 | A throttle was sampled in each tick | A throttle that only limits the rate was often open, and 2 seeds of 16 handed over too late, one after 20 s | It counts for 1 s. The scenario passes for 16 of 16 seeds |
+| A leader with requests always waited 4 s before it counted silent nodes | If it received but could not send, its own clients' requests delayed the handover, and the P5 check found outages of 1.6 to 1.9 s | Nodes that report that they hear nothing are alive, so half of them make the handover urgent |
 
 ## Standbys
 

@@ -24,3 +24,8 @@ The second build also had unrelated changes.
 | --- | --- | --- |
 | Before | 19.3, 19.1, 17.2% | |
 | Own thread | 1.8, 1.5, 1.4% | 17.4, 17.2, 15.0% |
+| An idle server also reports only twice a second (three later runs) | 1.4, 1.4, 1.4% | 3.1, 2.9, 2.6% |
+
+A server still reports every 20 ms for 1 s after any change, and while it has records to apply, because the throttle detects a stall from equal reports.
+
+Servers that awaited `init` used to stay connected to each other. With both changes, 48 such servers have 646 sockets instead of 4,876, and use 0.6 cores instead of 4.3, in one run each.

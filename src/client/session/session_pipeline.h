@@ -10,8 +10,8 @@
 
 namespace tillerkv::client {
 
-// Runs the calls of a cached session in order, and pipelines their commits (I14). See docs/architecture.md, whose rules
-// the comments name. Use it only on the loop; the session's registry entry owns it.
+// Runs the calls of a cached session in order, and pipelines their commits (I14). See docs/session-protocol.md, whose
+// rules the comments name. Use it only on the loop; the session's registry entry owns it.
 //
 // An input changes the state and calls `advance`, which alone continues callers' code, one step at a time. That code
 // may therefore call any method.

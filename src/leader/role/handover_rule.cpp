@@ -74,6 +74,7 @@ bool reaches_more_peers(const proto::PeerReport& left, const proto::PeerReport& 
 Comparison compare_reach(const LeaderHealth& leader, const proto::PeerReport* node) {
   if (node && reaches_more_peers(*node, leader.report)) return make_advantage(kMeasured);
   if (node && reaches_more_peers(leader.report, *node)) return kWorse;
+  if (!node && leader.unanswered_count >= leader.reached_count) return make_advantage(kUrgent);
   // The silent nodes may reach each other. A leader that serves wins a tie, so that two halves do not take turns.
   if (node || leader.silent_addresses.size() < leader.reached_count + leader.has_requests) return std::nullopt;
   return make_advantage(leader.has_requests ? kPresumed : kUrgent);

@@ -21,7 +21,8 @@ struct LeaderHealth {
   // others.
   std::vector<std::string> silent_addresses;
   std::size_t reached_count = 0;
-  std::size_t tunnel_count = 0;  // Silent nodes that reach it through the store.
+  std::size_t tunnel_count = 0;      // Silent nodes that reach it through the store.
+  std::size_t unanswered_count = 0;  // Silent nodes that report that they receive nothing from it.
   bool has_requests = false;
 
   // Over the last few ticks.

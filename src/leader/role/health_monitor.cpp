@@ -111,7 +111,11 @@ LeaderHealth HealthMonitor::measure_leader_health() const {
 void HealthMonitor::measure_reach(LeaderHealth& health) const {
   std::set<std::string_view> reached_addresses{identity_.address};
   for (const auto& [id, peer] : peers_.get_peers()) {
-    if (peer.is_silent() || (peer.report && peer.report->is_leader_silent())) continue;
+    if (peer.is_silent()) continue;
+    if (peer.report && peer.report->is_leader_silent()) {
+      ++health.unanswered_count;
+      continue;
+    }
     reached_addresses.insert(peer.address);
     health.has_requests |= peer.has_recent_request();
   }

@@ -78,6 +78,20 @@ TEST_F(SuccessorTest, LeaderThatHearsNodesButReachesNoneIsReplaced) {
   EXPECT_LT(to_milliseconds(get_time() - start_time), 1000);
 }
 
+TEST_F(SuccessorTest, RequestsOfOwnClientsDoNotKeepLeaderThatNoNodeHears) {
+  start_nodes(5);
+  const Database remote_database = *std::exchange(database_, connect_client(get_leader()));
+  require_value(wait_for(set_value(remote_database, "item", "before")));
+  run_load(300ms, 1);
+  for (const Machine& node : get_cluster().get_nodes())
+    get_network().set_blocked(get_leader().address, node.address, true);
+
+  Future<Version> commit = set_value(remote_database, "item", "value");
+  run_load(1s, 1);
+  EXPECT_EQ(probe_counts["leader_isolated"], 1);
+  require_value(wait_for(std::move(commit)));
+}
+
 TEST_F(SuccessorTest, LeaderOfTwoNodesThatReachesOnlyTablesIsReplaced) {
   start_nodes(2);
   cut_from_nodes_and_clients(get_leader());
