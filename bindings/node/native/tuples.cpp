@@ -133,7 +133,7 @@ class TupleConverter {
 Napi::Value create_tuple_functions(const Napi::CallbackInfo& arguments) {
   const auto converter = std::make_shared<TupleConverter>(arguments);
   Napi::Object functions = Napi::Object::New(arguments.Env());
-  const auto add_function = [&](const char* name, auto function) {
+  const auto add_function = [&](const char* name, const auto& function) {
     const auto call_function = [function](const Napi::CallbackInfo& call) { return function(call.Env(), call[0]); };
     functions.Set(name, Napi::Function::New(arguments.Env(), call_function, name));
   };

@@ -122,7 +122,7 @@ Future<std::optional<QueueMessage>> QueueConsumer::State::load_claim(const Trans
   Result<std::optional<std::string>> value = co_await transaction.get(claim);
   if (!value) co_return std::unexpected(std::move(value.error()));
   if (!*value) co_return std::nullopt;
-  transaction.clear(claim);
+  std::ignore = transaction.clear(claim);
   Future<std::optional<QueueMessage>> load = load_message(transaction, {claim, std::move(**value)});
   Result<std::optional<QueueMessage>> message = co_await load;
   // A replacement, which nobody has claimed, can have the time of the claim.
@@ -132,18 +132,19 @@ Future<std::optional<QueueMessage>> QueueConsumer::State::load_claim(const Trans
 
 void QueueConsumer::State::remove_message(const Transaction& transaction, std::string_view key,
                                           const QueueMessage& message) const {
-  transaction.clear(key);
-  if (message.message_id) transaction.cancel_message(queue, *message.message_id);
+  std::ignore = transaction.clear(key);
+  if (message.message_id) std::ignore = transaction.cancel_message(queue, *message.message_id);
 }
 
 std::string QueueConsumer::State::move_message(const Transaction& transaction, std::string_view key,
                                                const QueueMessage& message, std::uint64_t time) const {
   std::string new_key = make_time_prefix(time).append(key.substr(key.size() - kStampBytes));
   const std::string body = encode_integer(message.attempt_count, kCountBytes) + message.value;
-  transaction.clear(key);
-  transaction.set(new_key, message.message_id ? 'i' + *message.message_id : 'v' + body);
+  std::ignore = transaction.clear(key);
+  std::ignore = transaction.set(new_key, message.message_id ? 'i' + *message.message_id : 'v' + body);
   if (message.message_id)
-    transaction.set(make_message_key(queue, *message.message_id), encode_integer(time, kTimeBytes) + body);
+    std::ignore =
+        transaction.set(make_message_key(queue, *message.message_id), encode_integer(time, kTimeBytes) + body);
   return new_key;
 }
 
@@ -169,13 +170,13 @@ Future<std::optional<std::vector<std::string>>> QueueConsumer::State::claim_rows
     if (!messages[index]) co_return std::unexpected(std::move(messages[index].error()));
     std::optional<QueueMessage>& message = *messages[index];
     const auto& [key, value] = (*rows)[index];
-    transaction.add_read_conflict_range(key, get_successor_key(key));
+    std::ignore = transaction.add_read_conflict_range(key, get_successor_key(key));
     byte_count += 2 * key.size() + value.size() + (message ? message->value.size() : 0);
     if (!message || (message->message_id && !claimed_ids.insert(*message->message_id).second)) {
-      transaction.clear(key);
+      std::ignore = transaction.clear(key);
     } else if (message->attempt_count++ >= options.max_attempts) {
       remove_message(transaction, key, *message);
-      transaction.enqueue(queue + "/dead", message->value, {.message_id = message->message_id});
+      std::ignore = transaction.enqueue(queue + "/dead", message->value, {.message_id = message->message_id});
     } else {
       claims.push_back(
           move_message(transaction, key, *message, now + std::chrono::ceil<milliseconds>(options.timeout).count()));
