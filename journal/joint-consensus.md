@@ -25,3 +25,8 @@ change without learners.
 
 A dead member is not replaced if that would put a majority into one zone. The opposite choice would restore the tolerance of one further server while a
 zone is down, but it would copy the log twice for each outage, and let one zone's loss destroy a log majority. `drain` selects it explicitly.
+
+## Cost
+
+With 15 table servers in three zones on one machine, a nearly empty log and one committing client, four runs of `resize-log` took 1.1 to 1.6 s. The slowest
+commit took 12 ms, as it did without a change.

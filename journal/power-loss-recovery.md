@@ -31,3 +31,6 @@ scenario for that rule passed with the rule disabled.
 Each table server saves its state once per change of the members. A change stays joint for up to 500 ms more, until the next shard status, and for as
 long as most other servers are down. With fewer than five other servers the new rule permits nothing that the earlier one did not, so no change waits there.
 Three members without their only two other servers still wait: that input equals the example above.
+
+In one run with 15 table servers on one machine, four of which stayed off, the first commit came 5.6 s after the restart; 5 s of that is the wait for
+reports. The power loss was SIGKILL and the removal of the restart markers. The largest simulated cluster has 43 table servers.
