@@ -55,14 +55,16 @@ TEST_F(ZoneTest, ReadsAndFollowersStayInTheirZone) {
   intercept_frames(FrameAction::drop, [&](const SimulatedFrame& frame) {
     const Machine* source = get_cluster().find_machine(frame.source_address);
     const Machine* target = get_cluster().find_machine(frame.target_address);
-    if (source && target) ++frame_counts[{frame.get_type(), source->zone == target->zone}];
+    // A read at an expired version must ask the other replicas too.
+    if (source && target && !frame.decode_message().read_reply().has_error())
+      ++frame_counts[{frame.get_type(), source->zone == target->zone}];
     return false;
   });
   run_for(5s);
   release_frames();
   for (const auto type : {proto::Message::kReadReply, proto::Message::kFollowBatch}) {
     EXPECT_GT((frame_counts[{type, true}]), 100);
-    EXPECT_LT((frame_counts[{type, false}]), (frame_counts[{type, true}]) / 20) << type;
+    EXPECT_LT((frame_counts[{type, false}]), (frame_counts[{type, true}]) / 100) << type;
   }
 }
 
