@@ -53,7 +53,8 @@ class OwnerLease {
   Result<void> renew() const;
   // ErrorCode::timeout does not prove that the lease is live: a client that is cut off learns nothing.
   Future<void> wait_until_ended(const WatchOptions& options = {}) const;
-  // Ends the lease, which keeps its sessions until they are claimed. After an error, it ends when its TTL has passed.
+  // Waits for the earlier calls of its sessions, and then ends the lease; `timeout` bounds each step. The lease keeps
+  // its sessions until they are claimed. After an error, it ends when its TTL has passed.
   Future<void> close(Timeout timeout = kDefaultTimeout) const;
 
  private:

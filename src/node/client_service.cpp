@@ -76,6 +76,11 @@ Result<void> ClientService::handle_message(ChannelId id, Channel& channel, proto
       return {};
     case proto::Message::kCreditDemand:  // From a node that relays through this one, whose own demand includes it.
       return {};
+    case proto::Message::kNodeHeartbeat:
+      if (channel.get_peer_role() != Role::server || channel.get_peer().address().empty())
+        return reject_message(message);
+      forwarder_.forward_heartbeat(message);
+      return {};
     case proto::Message::kWatchRequest:
       watches_.handle_request(id, message.watch_request());
       return {};

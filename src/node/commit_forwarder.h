@@ -39,6 +39,10 @@ class CommitForwarder {
   // Replaces the route, which is absent if `sender` is empty. All unanswered requests are sent again.
   void set_route(Sender sender);
   void set_limits(const proto::Announcement& announcement);
+  // `message` has a node_heartbeat. Drops it if there is no route.
+  void forward_heartbeat(const proto::Message& message) const {
+    if (sender_) sender_(message);
+  }
 
   // False if the commit of one more transaction, after `starting_count` others, would only wait here while its snapshot
   // ages, or would take longer than `max_delay`.

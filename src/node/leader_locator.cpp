@@ -130,6 +130,9 @@ void LeaderLocator::handle_suspicion_change() {
 }
 
 void LeaderLocator::send_report(const proto::PeerReport& report) {
+  proto::Message heartbeat;
+  heartbeat.mutable_node_heartbeat()->set_address(identity_.address);
+  forwarder_.forward_heartbeat(heartbeat);
   const auto peer = peers_.find(route_.address);
   if (peer == peers_.end() || is_route_indirect()) return;
   proto::Message message;
@@ -227,7 +230,7 @@ void LeaderLocator::set_sender(Link* link) {
   detector_.stop_monitoring();
   const auto send_message = [this](const proto::Message& message) {
     route_link_->send_message(message);
-    detector_.record_request();
+    if (!message.has_node_heartbeat()) detector_.record_request();
   };
   forwarder_.set_route(link ? CommitForwarder::Sender(send_message) : nullptr);
   forwarder_.set_limits(get_announcement(route_.address));

@@ -21,7 +21,7 @@ LeaseHost::LeaseHost(Host& host, EventLoop& loop, const Identity& identity, cons
       peers_(host, loop, identity, options.io_thread_count,
              {.handle_open = [this] { announcer_.update_announcements(); },
               .handle_close = std::bind_front(&LeaseHost::handle_peer_close, this),
-              .handle_report = std::bind_front(&LeaseHost::handle_report, this),
+              .handle_heartbeat = std::bind_front(&LeaseHost::handle_heartbeat, this),
               .handle_request = std::bind_front(&LeaseHost::handle_request, this)}),
       announcer_(loop, identity.address, options, store.get_node_registry(), candidacy_, peers_),
       health_(loop, host.create_loop("delay-meter"), identity, options, store, candidacy_, peers_),
@@ -40,10 +40,10 @@ void LeaseHost::handle_leadership_change() {
                       health_);
 }
 
-void LeaseHost::handle_report(const PeerService::Peer& peer) {
+void LeaseHost::handle_heartbeat(const std::string& node_address) {
   CommitPipeline* pipeline = candidacy_.get_pipeline();
   if (!pipeline) return;
-  if (const auto step = contact_clock_.record_report(peer.address, loop_.get_time()))
+  if (const auto step = contact_clock_.record_heartbeat(node_address, loop_.get_time()))
     pipeline->advance_contact_clock(*step);
 }
 

@@ -26,7 +26,7 @@ class LeaseHost {
 
  private:
   void handle_leadership_change();
-  void handle_report(const PeerService::Peer& peer);
+  void handle_heartbeat(const std::string& node_address);
   void handle_request(const PeerService::Peer& peer, PendingRequest&& pending);
   void handle_peer_close(ChannelId id);
   void handle_tick();

@@ -24,6 +24,21 @@ def test_sessions_that_are_not_yielded_are_released(db, client_id):
     assert session.client_id == name
 
 
+def test_dropped_sessions_stay_listed_for_a_takeover(db, client_id):
+    lease = db.open_lease(client_id, ttl=60)
+    names = sorted(dict(db.open_sessions({b"%s/%d" % (client_id, index): [] for index in range(50)}, lease=lease)))
+    # This release follows the last requests of the dropped sessions.
+    db.open_session(client_id, lease=lease).close()
+    assert db.list_sessions(lease.id) == names
+
+
+def test_closing_a_lease_finishes_the_calls_of_its_sessions(db, client_id):
+    with db.open_lease(client_id, ttl=60) as lease:
+        session = db.open_session(client_id, cache_ranges=[(b"a", b"z")], pipeline_depth=1, lease=lease)
+        futures = [session.submit(lambda tx: tx.add(b"count", 1)) for _ in range(20)]
+    assert [future.exception() for future in futures] == [None] * 20
+
+
 def test_cancelled_reader_loses_no_element(shared_cluster, client_id):
     async def read_after_cancellation():
         async with tillerkv.aio.connect(shared_cluster.addresses) as db:

@@ -1,6 +1,7 @@
 """What the blocking and the asyncio interface share for owner leases, `open_sessions` and session events."""
 
 import collections
+import sys
 import weakref
 from collections.abc import Callable, Iterable, Mapping
 from typing import Any, Generic, Literal, Self, TypeVar
@@ -57,6 +58,7 @@ class StreamBase(Generic[_T]):
         self._timeout = timeout
         self._convert = convert
         self._elements: collections.deque[Any] = collections.deque() if elements is None else elements
+        self._owns_elements = elements is None
         self._read: _native.Operation[list[Any]] | None = None
 
     def _start_read(self) -> "_native.Operation[list[Any]]":
@@ -71,7 +73,15 @@ class StreamBase(Generic[_T]):
         """Ends the iteration, also for a reader that is waiting. Dropping the last reference does the same."""
         self._stream.close()
         self._read = None
-        self._elements = collections.deque()
+        unread, self._elements = self._elements, collections.deque()
+        for element in unread if self._owns_elements else ():
+            # A result of `open_sessions`, whose claim would otherwise have no session.
+            if isinstance(element[-1], _native.Session):
+                element[-1].close(_common.DEFAULT_TIMEOUT)
+
+    def __del__(self) -> None:
+        if not sys.is_finalizing():
+            self.close()
 
     def __enter__(self) -> Self:
         return self

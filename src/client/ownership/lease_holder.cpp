@@ -1,6 +1,7 @@
 #include "client/ownership/lease_holder.h"
 
 #include "client/ownership/lease_queries.h"
+#include "client/session/session_pipeline.h"
 #include "client/session/session_services.h"
 #include "protocol/ownership_rows.h"
 
@@ -9,6 +10,7 @@ namespace {
 
 constexpr Duration kFinalEndTimeout = 500ms;
 constexpr Duration kWatchRetryDelay = 200ms;
+constexpr Duration kCallPollInterval = 2ms;
 
 }  // namespace
 
@@ -70,6 +72,28 @@ Future<void> LeaseHolder::end_lease(std::uint64_t lease_id, Instant deadline) {
   if (!reply) co_return std::unexpected(std::move(reply.error()));
   handle_lease_end(lease_id);
   co_return {};
+}
+
+Future<void> LeaseHolder::close_lease(std::uint64_t lease_id, Timeout timeout) {
+  const std::shared_ptr<ClientCore> core = owner_.lock();
+  const Instant limit = core->compute_deadline(timeout);
+  std::vector<std::function<bool()>> call_checks;  // Each is true while an earlier call of one session is unfinished.
+  for (const std::shared_ptr<SessionState>& session : core->get_sessions().list_sessions()) {
+    if (session->entry->lease_id != lease_id) continue;
+    if (const auto call = session->is_cached ? session->entry->pipeline->get_last_call() : nullptr) {
+      call_checks.emplace_back([call] { return call->stage != PipelineCall::Stage::returned; });
+    } else if (const std::optional<Instant> deadline = session->runs.get_last_deadline()) {
+      call_checks.emplace_back([session, deadline] { return session->runs.has_call_due_by(*deadline); });
+    }
+  }
+  for (const std::function<bool()>& has_unfinished_call : call_checks) {
+    while (!core->is_closed() && has_unfinished_call() && core->get_loop().get_time() < limit) {
+      const Promise<void> poll;
+      core->get_delays().schedule_task(core->compute_deadline(kCallPollInterval), [poll] { poll.set_result({}); });
+      std::ignore = co_await poll.get_future();
+    }
+  }
+  co_return co_await end_lease(lease_id, core->compute_deadline(timeout));
 }
 
 void LeaseHolder::end_all_leases(Task task) {

@@ -34,6 +34,8 @@ class LeaseHolder {
   Future<OwnerLease> open_lease(std::string name, LeaseOptions options, Instant deadline);
   // Ends a lease of this or another client.
   Future<void> end_lease(std::uint64_t lease_id, Instant deadline);
+  // The same, once the calls that the lease's sessions have accepted have ended, or `timeout` has passed.
+  Future<void> close_lease(std::uint64_t lease_id, Timeout timeout);
   // Ends every held lease, and then runs `task`. A disconnected client runs it at once, and its leases expire.
   void end_all_leases(Task task);
   // Stops renewing, and fences the sessions of the lease. Does nothing unless it is held.

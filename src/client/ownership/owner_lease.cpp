@@ -20,13 +20,6 @@ Future<T> call_lease_holder(ClientCore& core, Start start) {
   });
 }
 
-Future<void> end_lease(ClientCore& core, std::uint64_t lease_id, Timeout timeout) {
-  return call_lease_holder<void>(core,
-                                 [lease_id, deadline = core.compute_deadline(timeout)](client::LeaseHolder& leases) {
-                                   return leases.end_lease(lease_id, deadline);
-                                 });
-}
-
 Error make_lease_id_error() { return format_error(ErrorCode::invalid_argument, "lease_id is 0: lease IDs start at 1"); }
 
 Future<void> make_ready_future() { co_return {}; }
@@ -53,7 +46,10 @@ Future<void> OwnerLease::wait_until_ended(const WatchOptions& options) const {
 }
 
 Future<void> OwnerLease::close(Timeout timeout) const {
-  return state_->is_ended ? make_ready_future() : end_lease(*state_->core, get_id(), timeout);
+  if (state_->is_ended) return make_ready_future();
+  return call_lease_holder<void>(*state_->core, [lease_id = get_id(), timeout](client::LeaseHolder& leases) {
+    return leases.close_lease(lease_id, timeout);
+  });
 }
 
 Future<OwnerLease> Database::open_lease(std::string_view name, const LeaseOptions& options) const {
@@ -68,7 +64,11 @@ Future<OwnerLease> Database::open_lease(std::string_view name, const LeaseOption
 
 Future<void> Database::revoke_lease(std::uint64_t lease_id, Timeout timeout) const {
   if (lease_id == 0) return make_failed_future<void>(make_lease_id_error());
-  return end_lease(*owner_->get_core(), lease_id, timeout);
+  ClientCore& core = *owner_->get_core();
+  return call_lease_holder<void>(core,
+                                 [lease_id, deadline = core.compute_deadline(timeout)](client::LeaseHolder& leases) {
+                                   return leases.end_lease(lease_id, deadline);
+                                 });
 }
 
 Future<std::vector<LeaseRecord>> Database::list_leases(Timeout timeout) const {

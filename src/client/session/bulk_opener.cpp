@@ -47,7 +47,8 @@ class BulkOpener::Call final : public LoopStream<SessionResult> {
  private:
   void add_result(SessionRequest& request, Result<Session> result) {
     ++finished_count_;
-    if (!is_closed()) results_.push_back({std::move(request.client_id), std::move(result)});
+    results_.push_back({std::move(request.client_id), std::move(result)});
+    if (is_closed()) handle_close();
     notify_readers();
   }
 
@@ -59,8 +60,11 @@ class BulkOpener::Call final : public LoopStream<SessionResult> {
     return batch;
   }
 
-  // Destroying a session closes it.
-  void handle_close() override { results_.clear(); }
+  void handle_close() override {
+    for (const SessionResult& result : std::exchange(results_, {})) {
+      if (result.session) std::ignore = result.session->close();
+    }
+  }
 
   std::vector<SessionRequest> requests_;
   const SessionOptions options_;

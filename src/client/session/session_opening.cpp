@@ -52,7 +52,12 @@ std::shared_ptr<SessionState> register_session(const std::shared_ptr<ClientCore>
 
 void deliver_session(PendingOpening opening, const Response& response) {
   const std::shared_ptr<SessionState> session = register_session(opening.core, response, opening.pipeline != nullptr);
-  Task deliver = [session, lease = opening.lease, callback = std::move(opening.callback)]() mutable {
+  Task deliver = [session, lease = opening.lease, stop_token = opening.stop_token,
+                  callback = std::move(opening.callback)]() mutable {
+    if (lease && stop_token.stop_requested()) {
+      return callback(make_error(ErrorCode::unknown_outcome,
+                                 "open_session was cancelled after its claim, which is being released"));
+    }
     if (lease && lease->is_ended) session->core->get_sessions().fence_session(session->entry);
     session->core->get_session_services().events.add_session(session);
     callback(Session(session));

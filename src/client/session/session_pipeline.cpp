@@ -161,6 +161,13 @@ void SessionPipeline::abandon_run(const CallPointer& call) {
   pipeline.advance();
 }
 
+SessionPipeline::CallPointer SessionPipeline::get_last_call() const {
+  for (const Stage stage : {Stage::waiting, Stage::submitted}) {
+    if (const auto& calls = calls_[std::to_underlying(stage)]; !calls.empty()) return calls.back();
+  }
+  return nullptr;
+}
+
 void SessionPipeline::close() {
   is_closing_ = true;
   advance();

@@ -44,6 +44,8 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
 
   // Refuses further calls. Once all have returned, stops resending, frees the cache, and closes the registry entry.
   void close();
+  // The newest call that has not returned, or null. The earlier ones return before it, unless it times out.
+  CallPointer get_last_call() const;
   // True once `close` has taken effect.
   bool is_stopped() const { return is_stopped_; }
   // Does whatever has become possible, also by a change to the registry entry.

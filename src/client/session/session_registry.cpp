@@ -155,7 +155,9 @@ void SessionRegistry::acknowledge_outcomes(Handle session) {
   request.set_kind(proto::CommitRequest::ACKNOWLEDGE);
   request.set_client_id(session->client_id);
   request.set_generation(session->generation);
-  if (session->lease_id != 0 && has_ended(*session) && !session->is_fenced && is_releasing_sessions_) {
+  // O5. An engine that fails with an exception destroys its sessions, and their actors must stay listed for a takeover.
+  const bool is_release = is_releasing_sessions_ && (session->is_closing || !session->is_delivered);
+  if (is_release && session->lease_id != 0 && has_ended(*session) && !session->is_fenced) {
     request.mutable_ownership()->set_lease_id(session->lease_id);
   }
   count_probe("session_acknowledges_outcomes");

@@ -49,6 +49,11 @@ std::optional<Instant> CallTracker::get_last_deadline() const {
   return deadlines_.empty() ? std::nullopt : std::optional(*deadlines_.rbegin());
 }
 
+bool CallTracker::has_call_due_by(Instant deadline) const {
+  const std::lock_guard lock(mutex_);
+  return !deadlines_.empty() && *deadlines_.begin() <= deadline;
+}
+
 void wait_for_calls(ClientCore& core, const CallTracker& tracker, Instant limit, Task task) {
   poll_calls(core, tracker, limit, kMinPollInterval, std::move(task));
 }

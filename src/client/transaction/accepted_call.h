@@ -26,6 +26,7 @@ class CallTracker {
   void refuse_calls();
   // std::nullopt if no call is unfinished.
   std::optional<Instant> get_last_deadline() const;
+  bool has_call_due_by(Instant deadline) const;
 
  private:
   mutable std::mutex mutex_;

@@ -10,25 +10,25 @@ namespace tillerkv {
 
 // The time through which most nodes are known to have reached a leader. Owner leases expire by this clock (O7).
 //
-// It advances with the nodes' periodic reports, which take the same path as renewals. Whatever delays the renewals of
-// most nodes, such as an election, a partition, a backlog or a pause of the leader, therefore stops it too.
+// It advances with the nodes' periodic heartbeats, which take the same path as renewals. Whatever delays the renewals
+// of most nodes, such as an election, a partition, a backlog or a pause of the leader, therefore stops it too.
 class ContactClock {
  public:
-  static constexpr Duration kReportInterval = 100ms;
+  static constexpr Duration kHeartbeatInterval = 100ms;
 
   struct Step {
     Instant begin;
     Instant end;
   };
 
-  // Call in each report interval, in every role. `reaches_leader`: another node leads, and this one reaches it.
+  // Call in each heartbeat interval, in every role. `reaches_leader`: another node leads, and this one reaches it.
   void handle_tick(std::size_t node_count, bool reaches_leader, Instant now);
-  // Call on the leader, for its own reports too. Returns by how much the clock has advanced.
-  std::optional<Step> record_report(const std::string& address, Instant now);
+  // Call on the leader, for its own heartbeats too. Returns by how much the clock has advanced.
+  std::optional<Step> record_heartbeat(const std::string& address, Instant now);
 
  private:
   std::size_t node_count_ = 1;
-  std::map<std::string, Instant> report_times_;
+  std::map<std::string, Instant> heartbeat_times_;
   std::optional<Instant> time_;
 };
 

@@ -8,7 +8,7 @@ namespace {
 
 // A longer step is an outage, of which only this much counts. With the fifth of a TTL between two renewals, one outage
 // thus uses about half of a TTL.
-constexpr Duration kMaxCountedStep = 2 * ContactClock::kReportInterval;
+constexpr Duration kMaxCountedStep = 2 * ContactClock::kHeartbeatInterval;
 constexpr int kMinStepsPerTtl = 3;
 // After an outage that was longer than a TTL, connections may be backing off or closed.
 constexpr Duration kOutageGracePeriod = 3s;
@@ -39,7 +39,7 @@ void LeaseExpiry::advance_clock(ContactClock::Step step) {
     Countdown countdown = countdowns_.try_emplace(lease.row.token(), Countdown{start_time_}).first->second;
     countdown.counted_duration += std::clamp(step.end - std::max(step.begin, countdown.renewal_time), Duration::zero(),
                                              std::min(kMaxCountedStep, ttl / kMinStepsPerTtl));
-    if (step.end - step.begin > ttl + ContactClock::kReportInterval) {
+    if (step.end - step.begin > ttl + ContactClock::kHeartbeatInterval) {
       count_probe("lease_outlasts_outage");
       countdown.earliest_end_time = step.end + kOutageGracePeriod;
     }

@@ -20,6 +20,7 @@ Result<PendingRequest> PeerCodec::decode_request(std::string_view encoded) {
 Result<std::optional<PeerCodec::Input>> PeerCodec::decode_message(proto::Message& message) {
   if (message.has_peer_report()) return std::move(*message.mutable_peer_report());
   if (message.has_credit_demand()) return std::move(*message.mutable_credit_demand());
+  if (message.has_node_heartbeat()) return std::move(*message.mutable_node_heartbeat());
   if (!message.has_encoded_commit()) return reject_message(message);
   Result<PendingRequest> pending = decode_request(message.encoded_commit());
   if (pending) return std::move(*pending);

@@ -14,7 +14,7 @@ class PeerCodec {
  public:
   static constexpr std::string_view kLoopName = "peer-io";
   // The origin of a request is unset.
-  using Input = std::variant<PendingRequest, proto::PeerReport, proto::CreditDemand>;
+  using Input = std::variant<PendingRequest, proto::PeerReport, proto::CreditDemand, proto::NodeHeartbeat>;
   using Output = std::variant<PendingReply, proto::Message>;
 
   Result<std::optional<Input>> decode_message(proto::Message& message);

@@ -36,7 +36,8 @@ void PeerService::handle_input(ChannelId id, PeerCodec::Input& input) {
   peer.input_age = 0;
   if (auto* report = std::get_if<proto::PeerReport>(&input)) {
     peer.report = std::move(*report);
-    handlers_.handle_report(peer);
+  } else if (const auto* heartbeat = std::get_if<proto::NodeHeartbeat>(&input)) {
+    handlers_.handle_heartbeat(heartbeat->address());
   } else if (auto* demand = std::get_if<proto::CreditDemand>(&input)) {
     peer.demand = std::move(*demand);
     peer.demand_age = 0;

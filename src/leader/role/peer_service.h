@@ -30,7 +30,7 @@ class PeerService {
   struct Handlers {
     std::function<void()> handle_open;
     std::function<void(ChannelId)> handle_close;
-    std::function<void(const Peer&)> handle_report;
+    std::function<void(const std::string& node_address)> handle_heartbeat;
     // `peer` is in its state before the request.
     std::function<void(const Peer& peer, PendingRequest&&)> handle_request;
   };

@@ -23,7 +23,8 @@ void LeaderTunnels::open_tunnel(ChannelId id, const std::string& holder_address)
 }
 
 Result<void> LeaderTunnels::forward_message(ChannelId id, const proto::Message& message) const {
-  if (!message.has_encoded_commit() && !message.has_credit_demand()) return reject_message(message);
+  if (!message.has_encoded_commit() && !message.has_credit_demand() && !message.has_node_heartbeat())
+    return reject_message(message);
   holder_channels_.at(id)->send_message(message);
   return {};
 }

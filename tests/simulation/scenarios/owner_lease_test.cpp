@@ -127,13 +127,35 @@ TEST_F(OwnerLeaseTest, LeaderThatHearsFewNodesEndsNoLease) {
   intercept_frames(FrameAction::postpone, [leader = get_leader().address](const SimulatedFrame& frame) {
     const auto type = frame.get_type();
     return frame.target_address == leader && frame.source_address != leader &&
-           (type == proto::Message::kCommitRequest || type == proto::Message::kPeerReport);
+           (type == proto::Message::kCommitRequest || type == proto::Message::kPeerReport ||
+            type == proto::Message::kNodeHeartbeat);
   });
   run_for(2s);
   release_frames();
   run_for(4s);
 
   EXPECT_EQ(count_live_leases(engine), 1);
+}
+
+TEST_F(OwnerLeaseTest, LeaseExpiresWhileMostNodesReachLeaderIndirectly) {
+  start_nodes(5);
+  const Engine& reader = start_engine(get_leader());
+  // Each node reaches at most one other, and then none.
+  for (const int distance : {2, 1}) {
+    const Engine& dead = start_engine(get_follower());
+    auto& nodes = get_cluster().get_nodes();
+    for (int index = 0; index < 5; ++index) {
+      get_network().set_blocked(nodes[index].address, nodes[(index + distance) % 5].address, true);
+      if (index % 2 == 0) get_network().set_blocked(nodes[index].address, nodes[(index + 1) % 5].address, true);
+    }
+    run_for(10s);
+    ASSERT_EQ(count_live_leases(reader), 2);
+
+    dead.host->set_paused(true);
+    run_for(10s);
+
+    ASSERT_EQ(count_live_leases(reader), 1);
+  }
 }
 
 TEST_F(OwnerLeaseTest, ColdLeaderEndsLeaseOfDeadEngine) {

@@ -234,12 +234,12 @@ TEST_F(LeaseTableTest, RestoreEndsLeasesAndSkipsIds) {
 
 class LeaseExpiryTest : public LeaseTableTest {
  protected:
-  // The first `heard_count` of three nodes report. Returns whether the lease has expired.
-  bool run_reports(Duration duration, int heard_count) {
+  // The first `heard_count` of three nodes send heartbeats. Returns whether the lease has expired.
+  bool run_heartbeats(Duration duration, int heard_count) {
     for (const Instant end = now + duration; now < end;) {
-      now += ContactClock::kReportInterval;
+      now += ContactClock::kHeartbeatInterval;
       for (int index = 0; index < heard_count; ++index) {
-        if (const auto step = clock.record_report(std::to_string(index), now)) expiry.advance_clock(*step);
+        if (const auto step = clock.record_heartbeat(std::to_string(index), now)) expiry.advance_clock(*step);
       }
     }
     return expiry.take_expired_lease() == lease_id;
@@ -253,22 +253,22 @@ class LeaseExpiryTest : public LeaseTableTest {
 };
 
 TEST_F(LeaseExpiryTest, ExpiresOneTtlAfterLastRenewal) {
-  EXPECT_FALSE(run_reports(400ms, 2));
+  EXPECT_FALSE(run_heartbeats(400ms, 2));
   expiry.renew_lease(1, now);
-  EXPECT_FALSE(run_reports(400ms, 2));
-  EXPECT_TRUE(run_reports(100ms, 2));
+  EXPECT_FALSE(run_heartbeats(400ms, 2));
+  EXPECT_TRUE(run_heartbeats(100ms, 2));
 }
 
 TEST_F(LeaseExpiryTest, CountsOnlyStartOfShortOutage) {
-  EXPECT_FALSE(run_reports(400ms, 1));
-  EXPECT_FALSE(run_reports(400ms, 3));
-  EXPECT_TRUE(run_reports(100ms, 3));
+  EXPECT_FALSE(run_heartbeats(400ms, 1));
+  EXPECT_FALSE(run_heartbeats(400ms, 3));
+  EXPECT_TRUE(run_heartbeats(100ms, 3));
 }
 
 TEST_F(LeaseExpiryTest, WaitsAfterOutageLongerThanTtl) {
-  EXPECT_FALSE(run_reports(5s, 1));
-  EXPECT_FALSE(run_reports(3s, 3));
-  EXPECT_TRUE(run_reports(100ms, 3));
+  EXPECT_FALSE(run_heartbeats(5s, 1));
+  EXPECT_FALSE(run_heartbeats(3s, 3));
+  EXPECT_TRUE(run_heartbeats(100ms, 3));
 }
 
 TEST(ActivationQueueTest, GivesFifthOfDecisionsToBacklogWithUrgentOpeningsFirst) {
