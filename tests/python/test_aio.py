@@ -194,6 +194,7 @@ def test_keyboard_interrupt_at_each_instruction_of_wake_tasks_loses_no_completio
         return raise_interrupt
 
     instruction_count, remaining_count, previous_trace_function = 0, 0, sys.gettrace()
+    sys._getframe().f_trace_opcodes = True  # Python 3.12 traces no instructions unless this precedes `settrace`.
     while remaining_count == 0:
         remaining_count = instruction_count = instruction_count + 1
         with contextlib.closing(asyncio.new_event_loop()) as loop:
