@@ -368,12 +368,14 @@ class ReadRouter::Implementation {
       return fail_read(read, make_lost_range_error(get_shard_range(*directory_.get_topology(), index)));
     }
     if (!read.awaited.empty()) {
+      const ShardEndpoint* other = pool_.select_endpoint(read.group_index, read.tried, now);
+      // Avoiding a replica whose alternative is as overloaded would only leave its capacity unused.
+      const bool is_backlogged = other && other->get_in_flight_count() > kMinBacklogCount &&
+                                 pool_.estimate_delay(*other, now) > now - read.start_time;
       // Every replica delays a version that is not known to exist.
-      if (is_version_committed(read)) read.awaited.back()->start_backoff(now);
-      if (const ShardEndpoint* other = pool_.select_endpoint(read.group_index, read.tried, now)) {
+      if (is_version_committed(read) && !is_backlogged) read.awaited.back()->start_backoff(now);
+      if (other) {
         // A copy behind a backlog that is longer than the wait so far would only add to the unsent replies.
-        const bool is_backlogged = other->get_in_flight_count() > kMinBacklogCount &&
-                                   pool_.estimate_delay(*other, now) > now - read.start_time;
         const bool is_replacement =
             !other->is_suspected() && std::ranges::all_of(read.awaited, &ShardEndpoint::is_suspected);
         if (!is_replacement && (is_backlogged || !hedge_budget_.take_token())) return schedule_retry(read, now);
