@@ -24,5 +24,5 @@ or it reaches no replica of some shard that can apply records. Each result is on
 
 - **Changed test:** `HandoversToSlowNodeThatReachesMoreLogMembersBackOff` required the harmful handovers. It has the same bounds, and now blocks a shard.
 - **Cost:** If no node reaches the replica, the lease moves with the same backoff, which is forgotten after 10 minutes. A slow but advancing replica causes no handover.
-- **Open:** If the only node that reaches the shard is short of CPU time, another one wins the election (`SlowNodeLeadsIfOnlyItReachesShard`, an expected failure).
+- **Fixed later:** If the only node that reached the shard was short of CPU time, another one won the election. See [one handover rule](../handover-rule.md).
   Forbidding the slow node to return the lease was tried, and did not help: another node is elected after 17 ms, or replaces it after about 200 ms.

@@ -13,4 +13,4 @@
   An accepted commit would still wait behind the others, because a node sends them in arrival order.
 - **Rejected attempt:** A connection with no held commit could add one of any size while the node held under 256 MiB. The leader then decided the test's large commit.
   That helps neither sessions nor a queue that is full by its bytes, and without the bound each connection could hold one largest commit.
-- **Watches:** 32 connections with 8 MiB of bounds each make the node refuse another's only watch (`WatchesLeaveSpaceForOtherClient`, an expected failure). No fix was tried.
+- **Watches:** 32 connections with 8 MiB of bounds each made the node refuse the only watch of another (`WatchesLeaveSpaceForOtherClient`). Clients with 8 or more watches now share 7/8 of the quota.

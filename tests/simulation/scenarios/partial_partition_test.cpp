@@ -249,6 +249,15 @@ TEST_F(RackPartitionTest, HandoversToSlowNodeThatReachesMoreLogMembersBackOff) {
   EXPECT_EQ(&get_leader(), &slow_node);
 }
 
+TEST_F(RackPartitionTest, HandoversToNodeThatKeepsLosingLeaseBackOff) {
+  const Machine& unstable_node = get_follower();
+  isolate_shard(list_other_nodes(unstable_node));
+  for (int second = 0; second < 300; ++second, run_for(1s)) {
+    unstable_node.host->set_paused(&get_leader() == &unstable_node);
+  }
+  EXPECT_THAT(probe_counts["leader_misses_table_server"], testing::AllOf(testing::Gt(1), testing::Le(20)));
+}
+
 TEST_F(RackPartitionTest, SlowNodeLeadsIfOnlyItReachesShard) {
   const Machine& slow_node = get_follower();
   isolate_shard(list_other_nodes(slow_node));
