@@ -88,25 +88,35 @@ void plan_round(benchmark::State& state, Event event) {
   }
 }
 
+proto::Topology start_move(proto::Topology topology) {
+  proto::Shard& shard = *topology.mutable_shards(topology.shards_size() / 2);
+  shard.add_outgoing(shard.replicas(0));
+  shard.add_incoming(topology.servers(0).name());
+  return topology;
+}
+
 // The work of the leader's commit thread for each new topology.
 void append_topology(benchmark::State& state) {
-  const proto::Topology topology = create_topology(state);
+  const proto::Topology previous = create_topology(state);
+  const proto::Topology topology = start_move(previous);
   const LogSizeHistory history({}, 1, 1);
   CommitThrottle throttle(history, 1);
   while (state.KeepRunning()) {
     benchmark::DoNotOptimize(validate_topology(topology));
-    benchmark::DoNotOptimize(LogRecord::create({}, "", &topology));
+    benchmark::DoNotOptimize(LogRecord::create_difference({}, previous, topology));
     throttle.set_topology(topology);
   }
   state.counters["topology_bytes"] = static_cast<double>(topology.ByteSizeLong());
+  state.counters["record_bytes"] =
+      static_cast<double>(LogRecord::create_difference({}, previous, topology)->get_bytes().size());
 }
 
 // The work of every node for each new topology.
 void receive_topology(benchmark::State& state) {
-  const LogRecordPtr record =
-      LogRecord::create({}, "", std::make_unique<proto::Topology>(create_topology(state)).get());
+  const TopologyPtr previous = std::make_shared<proto::Topology>(create_topology(state));
+  const LogRecordPtr record = LogRecord::create_difference({}, *previous, start_move(*previous));
   while (state.KeepRunning()) {
-    benchmark::DoNotOptimize(RouteTable(*(*LogRecord::parse(record->get_bytes()))->get_topology()));
+    benchmark::DoNotOptimize(RouteTable(**(*LogRecord::parse(record->get_bytes()))->apply_topology(previous)));
   }
 }
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "protocol/record_splitter.h"
-#include "protocol/topology.h"
+#include "protocol/topology_difference.h"
 
 namespace tillerkv {
 namespace {
@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint64_t kPackedFormatVersion = 2;
 constexpr std::uint64_t kTruncatingAddFormatVersion = 1;
 constexpr std::size_t kChecksumBytes = 8;
+// Precedes a TopologyDifference. No encoded Topology starts with it.
+constexpr char kDifferenceMarker = '\0';
 
 std::uint64_t compute_checksum(std::string_view record_bytes) {
   record_bytes.remove_prefix(kChecksumBytes);
@@ -102,13 +104,27 @@ std::string unpack_entries(std::string_view packed) {
 }  // namespace
 
 LogRecordPtr LogRecord::create(const RecordHeader& header, std::string_view entries, const proto::Topology* topology) {
+  const auto record = encode_record(header, topology ? topology->SerializeAsString() : "", entries);
+  if (topology) record->topology_ = std::make_shared<proto::Topology>(*topology);
+  return record;
+}
+
+LogRecordPtr LogRecord::create_difference(const RecordHeader& header, const proto::Topology& previous,
+                                          const proto::Topology& next) {
+  auto difference = std::make_unique<proto::TopologyDifference>(compute_difference(previous, next));
+  const auto record = encode_record(header, kDifferenceMarker + difference->SerializeAsString(), "");
+  record->topology_difference_ = std::move(difference);
+  return record;
+}
+
+std::shared_ptr<LogRecord> LogRecord::encode_record(const RecordHeader& header, std::string_view topology_bytes,
+                                                    std::string_view entries) {
   auto record = std::make_shared<LogRecord>();
   record->header_ = header;
   std::string& bytes = record->bytes_;
   bytes = encode_header(header, entries.size());
   record->topology_offset_ = bytes.size();
-  append_string(bytes, topology ? topology->SerializeAsString() : "");
-  if (topology) record->topology_ = std::make_shared<proto::Topology>(*topology);
+  append_string(bytes, topology_bytes);
   record->entries_offset_ = bytes.size();
   bytes += entries;
   store_checksum(bytes);
@@ -134,14 +150,7 @@ Result<LogRecordPtr> LogRecord::parse(std::string bytes) {
     record->header_.cluster_version = format_version;
   }
   record->topology_offset_ = bytes.size() - reader.get_remaining().size();
-  if (const std::string_view topology_bytes = reader.read_string(); !topology_bytes.empty()) {
-    auto topology = std::make_shared<proto::Topology>();
-    if (!topology->ParseFromArray(topology_bytes.data(), static_cast<int>(topology_bytes.size())) ||
-        !validate_topology(*topology)) {
-      reader.invalidate();
-    }
-    record->topology_ = std::move(topology);
-  }
+  if (!record->parse_topology(reader.read_string())) reader.invalidate();
   if (!reader.is_valid()) return make_error(ErrorCode::corruption, "log record has a malformed header");
   if (!record->has_packed_entries_ && !are_entries_well_formed(reader.get_remaining())) {
     return make_error(ErrorCode::corruption, "log record {} has malformed entries", record->header_.index);
@@ -150,6 +159,22 @@ Result<LogRecordPtr> LogRecord::parse(std::string bytes) {
   if (format_version == kTruncatingAddFormatVersion) upgrade_record(bytes, record->entries_offset_);
   record->bytes_ = std::move(bytes);
   return record;
+}
+
+bool LogRecord::parse_topology(std::string_view bytes) {
+  if (bytes.empty()) return true;
+  if (bytes.front() == kDifferenceMarker) {
+    topology_difference_ = std::make_unique<proto::TopologyDifference>();
+    return topology_difference_->ParseFromArray(bytes.data() + 1, static_cast<int>(bytes.size()) - 1);
+  }
+  const auto topology = std::make_shared<proto::Topology>();
+  topology_ = topology;
+  return topology->ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) && validate_topology(*topology);
+}
+
+Result<TopologyPtr> LogRecord::apply_topology(const TopologyPtr& previous) const {
+  if (topology_difference_) return apply_difference(previous, *topology_difference_);
+  return topology_ ? topology_ : previous;
 }
 
 std::string_view LogRecord::convert_entries() const {

@@ -14,6 +14,7 @@
 #include "protocol/cluster_version.h"
 #include "protocol/conversions.h"
 #include "protocol/log_entries.h"
+#include "protocol/topology.h"
 
 namespace tillerkv {
 
@@ -47,15 +48,22 @@ using LogRecordPtr = std::shared_ptr<const LogRecord>;
 // Immutable and checksummed. The first record of an epoch, `epoch_start`, has no entries.
 class LogRecord {
  public:
-  // `topology` is null unless the record changes the topology.
+  // `topology` is null unless the record holds a whole topology.
   static LogRecordPtr create(const RecordHeader& header, std::string_view entries, const proto::Topology* topology);
+  // Returns a record without entries that changes the topology from `previous` to `next`.
+  static LogRecordPtr create_difference(const RecordHeader& header, const proto::Topology& previous,
+                                        const proto::Topology& next);
   // Returns `corruption` unless the checksum, the format version and the structure are valid. Accepts earlier formats.
   static Result<LogRecordPtr> parse(std::string bytes);
 
   const RecordHeader& get_header() const { return header_; }
   const std::string& get_bytes() const { return bytes_; }
-  // Null unless the record changes the topology.
-  const std::shared_ptr<const proto::Topology>& get_topology() const { return topology_; }
+  bool changes_topology() const { return topology_ || topology_difference_; }
+  // Returns the topology after this record, given the one before it. Fails as apply_difference does.
+  Result<TopologyPtr> apply_topology(const TopologyPtr& previous) const;
+  // A record that changes the topology has one of these two.
+  const TopologyPtr& get_whole_topology() const { return topology_; }
+  const proto::TopologyDifference* get_topology_difference() const { return topology_difference_.get(); }
 
   // The entries in the current format, for decode_entries.
   std::string_view get_entries() const { return has_packed_entries_ ? convert_entries() : get_stored_entries(); }
@@ -77,6 +85,9 @@ class LogRecord {
   LogRecordPtr filter_mutations(std::span<const KeyRange> ranges) const;
 
  private:
+  static std::shared_ptr<LogRecord> encode_record(const RecordHeader& header, std::string_view topology_bytes,
+                                                  std::string_view entries);
+  bool parse_topology(std::string_view bytes);
   std::string_view get_stored_entries() const { return std::string_view(bytes_).substr(entries_offset_); }
   // Returns the entries in the form that is not stored. The first call computes them.
   std::string_view convert_entries() const;
@@ -88,7 +99,8 @@ class LogRecord {
   bool has_packed_entries_ = false;  // As formats 1 and 2 store them: each is a version and packed mutations.
   mutable std::mutex conversion_mutex_;
   mutable std::optional<std::string> converted_entries_;
-  std::shared_ptr<const proto::Topology> topology_;
+  TopologyPtr topology_;
+  std::unique_ptr<proto::TopologyDifference> topology_difference_;
 };
 
 }  // namespace tillerkv

@@ -19,6 +19,16 @@ std::string list_mutations(const LogRecord& record) {
   return packed;
 }
 
+// Its index is 0, which is the default base of a difference.
+TopologyPtr create_base_topology() {
+  std::vector<proto::Server> servers(1);
+  servers[0].set_name("a");
+  auto topology = std::make_shared<proto::Topology>(create_initial_topology(servers, 1));
+  topology->clear_index();
+  for (const char* begin : {"k", "p"}) (*topology->add_shards() = topology->shards(0)).set_begin(begin);
+  return topology;
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -27,7 +37,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   bytes.append(reinterpret_cast<const char*>(data), size);
   const Result<LogRecordPtr> record = LogRecord::parse(bytes);
   if (!record) return 0;
-  if (const TopologyPtr& topology = (*record)->get_topology()) {
+  static const TopologyPtr base_topology = create_base_topology();
+  if (const TopologyPtr topology = (*record)->apply_topology(base_topology).value_or(nullptr)) {
     CHECK(get_shard_end(*topology, find_shard_index(*topology, "m")) > "m");
   }
   const std::vector<KeyRange> filter = {{"b", "d"}, {"f", "x"}};

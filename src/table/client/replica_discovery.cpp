@@ -7,6 +7,7 @@
 #include "protocol/cluster_version.h"
 #include "protocol/fork_detection.h"
 #include "protocol/log_quorum.h"
+#include "protocol/topology_difference.h"
 
 namespace tillerkv {
 namespace {
@@ -103,7 +104,7 @@ void ReplicaDiscovery::add_replica(const std::string& address, bool is_only_seed
   };
   handlers.handle_message = [this, &replica](proto::Message& message) -> Result<void> {
     if (message.has_log_notice()) {
-      handle_notice(replica, *message.mutable_log_notice());
+      RETURN_IF_ERROR(handle_notice(replica, *message.mutable_log_notice()));
       // A server without a log names the log members only in a handshake, and may not have known them in the last one.
       const bool needs_handshake = !topology_ && replica.link->get_peer().instance_id() != 0 &&
                                    loop_.get_time() - replica.open_time >= kTickInterval;
@@ -127,14 +128,22 @@ void ReplicaDiscovery::add_replica(const std::string& address, bool is_only_seed
   replica.link = std::make_unique<Link>(loop_, identity_, address, Service::log, kIdleTimeout, std::move(handlers));
 }
 
-void ReplicaDiscovery::handle_notice(Replica& replica, proto::LogNotice& notice) {
+Result<void> ReplicaDiscovery::handle_notice(Replica& replica, proto::LogNotice& notice) {
   if (!notice.has_presence()) notice.mutable_presence()->Swap(replica.notice.mutable_presence());
-  const TopologyPtr topology(notice.release_topology());
+  TopologyPtr topology(notice.release_topology());
+  if (notice.has_topology_difference()) {
+    Result<TopologyPtr> result = apply_difference(replica.topology, notice.topology_difference());
+    RETURN_IF_ERROR(result);
+    topology = std::move(*result);
+    notice.clear_topology_difference();
+  }
+  if (topology) replica.topology = topology;
   replica.notice = std::move(notice);
   replica.has_notice = topology ? identity_.context->bind_instance(
                                       std::max(get_instance_id(*topology), replica.link->get_peer().instance_id()))
                                 : !may_belong_to_other_instance(replica);
   if (replica.has_notice) adopt_notice(replica, topology);
+  return {};
 }
 
 bool ReplicaDiscovery::may_belong_to_other_instance(const Replica& replica) const {

@@ -34,6 +34,7 @@ class ReplicaDiscovery {
     Instant open_time;
     bool has_notice = false;    // False while the link is closed, or may lead to another instance.
     proto::LogNotice notice;    // Without topology; with the latest presence.
+    TopologyPtr topology;       // The last that the replica sent, which is the base of its next difference.
     bool is_only_seed = false;  // No topology or election has asked for this link.
   };
 
@@ -89,7 +90,7 @@ class ReplicaDiscovery {
   void handle_tick();
   bool is_refused_by_log_quorum() const;
   void update_seed_links();
-  void handle_notice(Replica& replica, proto::LogNotice& notice);
+  Result<void> handle_notice(Replica& replica, proto::LogNotice& notice);
   void adopt_notice(Replica& replica, const TopologyPtr& topology);
   bool may_belong_to_other_instance(const Replica& replica) const;
   void select_replicas();

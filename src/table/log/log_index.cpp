@@ -28,11 +28,6 @@ bool LogIndex::contains_position(std::uint64_t epoch, std::uint64_t index) const
   return index >= base_.index && index <= get_last().index && get_header(index).epoch == epoch;
 }
 
-TopologyPtr LogIndex::find_topology(std::uint64_t index) const {
-  const auto next = topologies_.upper_bound(index);
-  return next == topologies_.begin() ? nullptr : std::prev(next)->second;
-}
-
 proto::LogBase LogIndex::describe_base(std::uint64_t index) const {
   return create_base(get_header(index), find_topology(index).get());
 }
@@ -65,16 +60,16 @@ std::uint64_t LogIndex::find_tail_start(std::uint64_t last_index, std::uint64_t 
   });
 }
 
-void LogIndex::put_record(const LogRecordPtr& record) {
+void LogIndex::put_record(const LogRecordPtr& record, const TopologyPtr& topology) {
   const std::uint64_t index = record->get_header().index;
   CHECK_LT(base_.index, index);
   CHECK_LE(index, get_last().index + 1);
   entries_.resize(index - base_.index - 1);
-  topologies_.erase(topologies_.lower_bound(index), topologies_.end());
+  topologies_.truncate_changes(index);
   // Each write is padded to a block, so this also bounds the disk space of many small records.
   const std::uint64_t size = std::max(record->get_bytes().size(), kBlockBytes);
   entries_.push_back({record->get_header(), get_end_offset(index - 1) + size, record});
-  if (record->get_topology()) topologies_[index] = record->get_topology();
+  if (record->changes_topology()) topologies_.add_change(record, topology);
   first_cached_index_ = std::min(first_cached_index_, index);
 }
 
@@ -84,8 +79,7 @@ void LogIndex::trim_to_base(const proto::LogBase& base) {
   entries_.erase(entries_.begin(), entries_.begin() + static_cast<std::ptrdiff_t>(index - base_.index));
   base_ = get_base_header(base);
   first_cached_index_ = std::max(first_cached_index_, index + 1);
-  topologies_.erase(topologies_.begin(), topologies_.upper_bound(index));
-  if (base.has_topology()) topologies_[index] = std::make_shared<proto::Topology>(base.topology());
+  topologies_.set_base(index, base.has_topology() ? std::make_shared<proto::Topology>(base.topology()) : nullptr);
 }
 
 void LogIndex::reset_to_base(const proto::LogBase& base) {

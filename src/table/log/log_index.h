@@ -1,11 +1,10 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
 #include "log.pb.h"
 #include "protocol/log_record.h"
-#include "protocol/topology.h"
+#include "table/log/topology_history.h"
 
 namespace tillerkv {
 
@@ -22,7 +21,10 @@ class LogIndex {
   const RecordHeader& get_header(std::uint64_t index) const;
   bool contains_position(std::uint64_t epoch, std::uint64_t index) const;
   // The topology in force at `index`; null if the log is empty. Requires: `index` is not below the base.
-  TopologyPtr find_topology(std::uint64_t index) const;
+  TopologyPtr find_topology(std::uint64_t index) const { return topologies_.find_topology(index); }
+  bool has_topology_change(std::uint64_t first_index, std::uint64_t last_index) const {
+    return topologies_.has_change(first_index, last_index);
+  }
   // The state after `index`. Requires: `index` is the base or a record, and not 0.
   proto::LogBase describe_base(std::uint64_t index) const;
   void describe_log(proto::LogStatus& status) const;
@@ -34,7 +36,9 @@ class LogIndex {
   std::uint64_t find_tail_start(std::uint64_t last_index, std::uint64_t max_bytes) const;
 
   // Replaces the records from its index on. Requires: that index is above the base and leaves no gap.
-  void put_record(const LogRecordPtr& record);
+  // `topology` is the one after the record. Recovery passes null, and calls resolve_topologies once it knows the base.
+  void put_record(const LogRecordPtr& record, const TopologyPtr& topology);
+  Result<void> resolve_topologies() { return topologies_.resolve_changes(); }
   // Discards the records through `base`. Requires: its index is the present base or a record.
   void trim_to_base(const proto::LogBase& base);
   // Discards all records.
@@ -56,7 +60,7 @@ class LogIndex {
   std::uint64_t base_offset_ = 0;
   std::deque<Entry> entries_;
   std::uint64_t first_cached_index_ = 1;
-  std::map<std::uint64_t, TopologyPtr> topologies_;  // By the index from which each is in force.
+  TopologyHistory topologies_;
 };
 
 }  // namespace tillerkv

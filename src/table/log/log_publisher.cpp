@@ -129,7 +129,7 @@ std::vector<std::vector<LogPublisher::Part>> LogPublisher::split_records(std::sp
     for (const auto& [destination_index, entries] : splitter_->split_entries(record->get_entries(), is_selected)) {
       parts[destination_index].push_back({index, record->encode_with_entries(entries)});
     }
-    if (!record->get_topology()) continue;
+    if (!record->changes_topology()) continue;
     // A topology concerns every follower.
     for (std::size_t destination_index = 0; destination_index < parts.size(); ++destination_index) {
       std::vector<Part>& list = parts[destination_index];

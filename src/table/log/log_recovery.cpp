@@ -19,7 +19,7 @@ constexpr int kMaxHelloDiskIdCount = 32;
 
 bool is_base_record(const LogRecord& record) {
   bool is_base = false;
-  if (record.get_topology()) {
+  if (record.get_whole_topology()) {
     record.visit_entries([&](Version version, std::string_view) { is_base = version == kBaseRecordVersion; });
   }
   return is_base;
@@ -29,11 +29,11 @@ bool is_base_record(const LogRecord& record) {
 // record or the first record has a provisional base without an epoch or a topology.
 void replay_record(LogIndex& index, const LogRecordPtr& record, std::size_t cache_bytes) {
   const RecordHeader& header = record->get_header();
-  if (is_base_record(*record)) return index.reset_to_base(create_base(header, record->get_topology().get()));
+  if (is_base_record(*record)) return index.reset_to_base(create_base(header, record->get_whole_topology().get()));
   if (header.index <= index.get_base().index || header.index > index.get_last().index + 1) {
     index.reset_to_base(create_base({.index = header.index - 1}, nullptr));
   }
-  index.put_record(record);
+  index.put_record(record, /*topology=*/nullptr);
   index.evict_records(header.index, cache_bytes);
 }
 
@@ -124,6 +124,7 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, Identity& identity, co
   if (!recovery.state.empty()) RETURN_IF_ERROR(parse_state(recovery.state, identity, options.storage.directory, state));
   const bool is_provisional = recovery.is_truncation_provisional;
   const bool is_damaged = !apply_saved_base(log.index, state) || (recovery.is_damaged && !is_provisional);
+  RETURN_IF_ERROR(log.index.resolve_topologies());
   if (is_damaged) count_probe("log_recovery_found_damage");
   if (const CommitPoint& point = recovery.commit_point;
       point.index > state.commit_point().index() && log.index.contains_position(point.epoch, point.index)) {

@@ -11,6 +11,8 @@ namespace {
 // After a disk error, the log keeps only the records that are needed for this long, so that it does not fill the disk
 // again.
 constexpr Duration kRetentionSuspension = 1h;
+// Each trim delays the appends by several syncs, so the log first grows beyond its retention by up to this much.
+constexpr std::uint64_t kMaxTrimStepBytes = std::uint64_t{128} << 20;
 constexpr Duration kIdleTimeout = 3s;
 constexpr Duration kTickInterval = 100ms;
 // Each append stores the commit point. Without one, a save takes two syncs, during which appends wait.
@@ -326,12 +328,13 @@ Result<bool> LogReplica::store_records(proto::AppendRequest& request) {
   if (last_index > commit_index_ && !index_.contains_position(request.previous_epoch(), last_index)) return false;
   if (!request.records().empty() && disk_.get_pending_bytes() > kMaxPendingBytes) return false;
   std::vector<LogRecordPtr> records;
+  std::vector<TopologyPtr> topologies;  // After each of `records`.
   for (std::string& bytes : *request.mutable_records()) {
     Result<LogRecordPtr> record = LogRecord::parse(std::move(bytes));
     RETURN_IF_ERROR(record);
     const RecordHeader& header = (*record)->get_header();
     if (header.index != ++last_index || header.epoch > request.epoch() ||
-        (header.index == kGenesisPoint.index && !(*record)->get_topology())) {
+        (header.index == kGenesisPoint.index && !(*record)->get_whole_topology())) {
       return make_error(ErrorCode::protocol_error, "record ({}, {}) is invalid at index {} of epoch {}", header.epoch,
                         header.index, last_index, request.epoch());
     }
@@ -343,10 +346,14 @@ Result<bool> LogReplica::store_records(proto::AppendRequest& request) {
       }
       if (header.index <= index_.get_last().index) count_probe("log_suffix_replaced");
     }
+    Result<TopologyPtr> topology =
+        (*record)->apply_topology(records.empty() ? index_.find_topology(header.index - 1) : topologies.back());
+    RETURN_IF_ERROR(topology);
+    topologies.push_back(std::move(*topology));
     records.push_back(std::move(*record));
   }
   if (!records.empty()) {
-    for (const LogRecordPtr& record : records) index_.put_record(record);
+    for (std::size_t index = 0; index < records.size(); ++index) index_.put_record(records[index], topologies[index]);
     const std::uint64_t announced_index = std::max(match_.commit_index, request.commit_index());
     saved_commit_index_ = std::max(commit_index_, std::min(announced_index, last_index));
     append_time_ = loop_.get_time();
@@ -377,7 +384,7 @@ void LogReplica::handle_commit_hint(const proto::CommitPoint& hint) {
 void LogReplica::advance_commit(std::uint64_t index) {
   if (index <= commit_index_) return;
   const std::uint64_t previous_index = std::exchange(commit_index_, index);
-  if (index_.find_topology(index) != index_.find_topology(previous_index)) {
+  if (index_.has_topology_change(previous_index, index)) {
     // After a restart, this replica then still announces the membership that old copies of other disks lack.
     save_state();
     broadcaster_.schedule_notice();
@@ -478,6 +485,8 @@ void LogReplica::trim_log() {
       std::max(index_.get_first_cached_index() - 1, disk_.get_error() ? durable_commit_index_ : 0);
   if (disk_.get_error()) retention_start_time_ = loop_.get_time() + kRetentionSuspension;
   const std::uint64_t retention_bytes = loop_.get_time() >= retention_start_time_ ? retention_bytes_ : 0;
+  const std::uint64_t max_bytes = retention_bytes + std::min(retention_bytes / 2, kMaxTrimStepBytes);
+  if (index_.find_tail_start(index_.get_last().index, max_bytes) == index_.get_base().index) return;
   const std::uint64_t index = std::min(
       {trim_index_, commit_index_, max_index, index_.find_tail_start(index_.get_last().index, retention_bytes)});
   if (index <= index_.get_base().index) return;
@@ -498,7 +507,7 @@ Result<void> LogReplica::handle_initialize(ChannelId id, const proto::Topology& 
     LOG_INFO("creating cluster {}", quote_key(identity_.cluster_id));
     const LogRecordPtr genesis =
         LogRecord::create({kGenesisPoint.epoch, kGenesisPoint.index, kGenesisPoint.version, 0}, "", &topology);
-    index_.put_record(genesis);
+    index_.put_record(genesis, genesis->get_whole_topology());
     // The record comes first, because recover_log derives the state from it.
     disk_.append_records({genesis});
     // The first election may have reached this replica already, and then verifies it.

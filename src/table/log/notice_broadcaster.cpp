@@ -3,6 +3,8 @@
 #include <ranges>
 #include <set>
 
+#include "protocol/topology_difference.h"
+
 namespace tillerkv {
 namespace {
 
@@ -74,17 +76,21 @@ void NoticeBroadcaster::send_notice(bool is_for_all) {
   if (instance_id_ != context_.get_instance_id()) update_presence();
   proto::LogNotice notice;
   const TopologyPtr topology = describe_notice_(notice);
-  std::string topology_bytes;
+  std::map<std::uint64_t, std::string> topology_bytes;  // By the index of the subscriber's topology.
   for (auto& [id, subscriber] : subscribers_) {
     const bool is_new = subscriber.presence_generation == 0;
     if (!is_for_all && !is_new && !contains_name(notice.standbys(), subscriber.server.address())) continue;
     proto::Message message;
     proto::LogNotice& copy = *message.mutable_log_notice() = notice;
-    if (topology && std::exchange(subscriber.topology_index, topology->index()) != topology->index()) {
+    if (topology && (!subscriber.topology || subscriber.topology->index() != topology->index())) {
+      TopologyPtr base = std::exchange(subscriber.topology, topology);
+      if (base && !can_use_difference(*base, *topology)) base.reset();
+      std::string& bytes = topology_bytes[base ? base->index() : 0];
+      if (bytes.empty())
+        bytes = base ? compute_difference(*base, *topology).SerializeAsString() : topology->SerializeAsString();
       // As an unknown field it has the same encoding, and is serialized once instead of copied for each subscriber.
-      if (topology_bytes.empty()) topology_bytes = topology->SerializeAsString();
       proto::LogNotice::GetReflection()->MutableUnknownFields(&copy)->AddLengthDelimited(
-          proto::LogNotice::kTopologyFieldNumber, topology_bytes);
+          base ? proto::LogNotice::kTopologyDifferenceFieldNumber : proto::LogNotice::kTopologyFieldNumber, bytes);
     }
     if (std::exchange(subscriber.presence_generation, presence_generation_) != presence_generation_) {
       *copy.mutable_presence() = presence_;

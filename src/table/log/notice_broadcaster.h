@@ -9,7 +9,8 @@
 
 namespace tillerkv {
 
-// Sends a replica's notices to its subscribers, with the topology and the presence list only when they changed.
+// Sends a replica's notices to its subscribers, with the presence list only when it changed. The topology is whole
+// in the first notice, and then travels as differences.
 class NoticeBroadcaster {
  public:
   // Sets the fields of a notice other than its topology and presence. Returns the committed topology, or null.
@@ -32,7 +33,7 @@ class NoticeBroadcaster {
     bool is_node = false;
     bool is_listed = false;
     std::uint32_t max_cluster_version = 0;
-    std::uint64_t topology_index = 0;
+    TopologyPtr topology;                   // The last that it was sent.
     std::uint64_t presence_generation = 0;  // 0 before the first notice.
   };
 

@@ -270,7 +270,7 @@ void LogApplier::handle_records(std::span<const LogRecordPtr> records) {
   }
   while (!records.empty()) {
     const auto change =
-        std::ranges::find_if(records, [](const LogRecordPtr& record) { return record->get_topology() != nullptr; });
+        std::ranges::find_if(records, [](const LogRecordPtr& record) { return record->changes_topology(); });
     const bool has_change = change != records.end();
     const std::span batch(records.begin(), has_change ? change + 1 : change);
     records = records.subspan(batch.size());

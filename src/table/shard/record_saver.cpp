@@ -22,6 +22,7 @@ RecordSaver::RecordSaver(EventLoop& loop, const ReplicaDiscovery& directory, Row
 }
 
 void RecordSaver::follow_log(const TopologyPtr& topology) {
+  topology_ = topology;
   LogFollower::Options options{.next_index = last_index_ + 1, .server_name = directory_.get_identity().name};
   if (topology) options.filter = get_assigned_ranges(*topology, options.server_name);
   follower_ = std::make_unique<LogFollower>(
@@ -37,7 +38,7 @@ void RecordSaver::handle_records(std::span<const LogRecordPtr> records) {
     append_string(buffer_, record->get_bytes());
     last_index_ = record->get_header().index;
     // The remaining records were filtered for the old assignment.
-    if (record->get_topology()) return follow_log(record->get_topology());
+    if (record->changes_topology()) return follow_log(record->apply_topology(topology_).value_or(nullptr));
   }
   if (buffer_.size() >= kBufferBytes) write_buffer();
 }

@@ -26,6 +26,7 @@ class RecordSaver {
   RowStore& store_;
   std::uint64_t last_index_;
   Duration write_interval_;
+  TopologyPtr topology_;  // At last_index_. While it is unknown, the records are not filtered.
   std::string buffer_;
   std::unique_ptr<LogFollower> follower_;
   std::unique_ptr<Timer> write_timer_;

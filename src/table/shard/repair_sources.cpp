@@ -88,10 +88,12 @@ void RepairSources::read_log_topologies() {
   is_log_trimmed_ |= directory_.get_highest_base_index() != 0;
   if (is_log_trimmed_) return follower_.reset();
   if (follower_) return;
-  const auto handle_records = [this](std::span<const LogRecordPtr> records) {
+  const auto handle_records = [this, topology = TopologyPtr()](std::span<const LogRecordPtr> records) mutable {
     for (const LogRecordPtr& record : records) {
-      if (const TopologyPtr& topology = record->get_topology()) {
-        logged_ranges_.retain_ranges(get_assigned_ranges(*topology, directory_.get_identity().name));
+      if (record->changes_topology()) {
+        topology = record->apply_topology(topology).value_or(nullptr);
+        logged_ranges_.retain_ranges(topology ? get_assigned_ranges(*topology, directory_.get_identity().name)
+                                              : std::vector<KeyRange>());
       }
       logged_index_ = record->get_header().index;
     }

@@ -111,15 +111,17 @@ Result<void> ShardWriter::change_layout(TopologyPtr topology, std::span<const Ke
 
 Result<void> ShardWriter::apply_records(std::span<const LogRecordPtr> records) {
   CHECK_LT(position_.point.index, records.front()->get_header().index);
+  const LogRecord& last = *records.back();
+  Result<TopologyPtr> topology = last.apply_topology(view_.layout.topology);
+  RETURN_IF_ERROR(topology);
   const bool should_filter = has_missing_ranges() && is_safeguard_enabled("skip_unavailable_mutations");
   ClearRangeClipper clipper(should_filter ? available_ranges_ : assigned_);
   for (const LogRecordPtr& record : records) add_entries(*record, clipper, should_filter);
-  const LogRecord& last = *records.back();
   position_.point = last.get_header().get_point();
   position_.history_time_ms = last.get_header().history_time_ms;
-  if (!last.get_topology()) return write_entries();
-  assigned_ = get_assigned_ranges(*last.get_topology(), server_name_);
-  return change_layout(last.get_topology(), assigned_, position_.point.version);
+  if (!last.changes_topology()) return write_entries();
+  assigned_ = get_assigned_ranges(**topology, server_name_);
+  return change_layout(std::move(*topology), assigned_, position_.point.version);
 }
 
 Result<void> ShardWriter::skip_to_base(const proto::LogBase& base) {

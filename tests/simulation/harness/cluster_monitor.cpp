@@ -127,7 +127,10 @@ void ClusterMonitor::send_admin_request(const Machine& node, const proto::AdminR
 }
 
 void ClusterMonitor::handle_records(const std::string& name, TableView& view, proto::FollowBatch& batch) {
-  if (batch.has_base()) adopt_topology(batch.base().topology());
+  if (batch.has_base()) {
+    view.followed_topology = std::make_shared<proto::Topology>(batch.base().topology());
+    adopt_topology(*view.followed_topology);
+  }
   for (std::string& bytes : *batch.mutable_records()) {
     view.followed_bytes += bytes.size();
     const Result<LogRecordPtr> record = LogRecord::parse(std::move(bytes));
@@ -135,7 +138,10 @@ void ClusterMonitor::handle_records(const std::string& name, TableView& view, pr
     const RecordHeader& header = (*record)->get_header();
     history_.records.push_back(checker::describe_committed_record(name, **record));
     commit_index_ = std::max(commit_index_, header.index);
-    if ((*record)->get_topology()) adopt_topology(*(*record)->get_topology());
+    if ((*record)->changes_topology()) {
+      view.followed_topology = (*record)->apply_topology(view.followed_topology).value();
+      adopt_topology(*view.followed_topology);
+    }
   }
 }
 

@@ -57,6 +57,7 @@ class ClusterMonitor {
     std::unique_ptr<Link> shard_link;
     proto::LogStatus log_status;
     proto::ShardStatus shard_status;
+    std::shared_ptr<const proto::Topology> followed_topology;  // After a fork, it is not that of the other tables.
     std::uint64_t followed_bytes = 0;
     bool needs_initialization = false;
   };

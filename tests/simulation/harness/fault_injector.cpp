@@ -36,7 +36,7 @@ bool is_special_append(const SimulatedFrame& frame) {
   const proto::AppendRequest& request = message.append_request();
   if (request.records().empty()) return false;
   if (!is_topology) return request.previous_epoch() < request.epoch();
-  return (*LogRecord::parse(request.records(0)))->get_topology() != nullptr;
+  return (*LogRecord::parse(request.records(0)))->changes_topology();
 }
 
 bool is_verification(const SimulatedFrame& frame) {

@@ -41,7 +41,7 @@ class ShardingTest : public Scenario, public testing::WithParamInterface<CrashTa
     if (!has_records(frame)) return false;
     const proto::Message message = frame.decode_message();
     for (const std::string& bytes : message.append_request().records()) {
-      if (require_value(LogRecord::parse(bytes))->get_topology() && crashed_steps_.insert(committed_step).second) {
+      if (require_value(LogRecord::parse(bytes))->changes_topology() && crashed_steps_.insert(committed_step).second) {
         crash_target_ = get_cluster().find_machine(frame.source_address);
         return GetParam() == CrashTarget::leader_before_step;
       }

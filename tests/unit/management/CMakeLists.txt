@@ -1,1 +1,1 @@
-tillerkv_add_test(management tillerkv_shard tillerkv_test_support)
+tillerkv_add_test(management tillerkv_log tillerkv_shard tillerkv_test_support)

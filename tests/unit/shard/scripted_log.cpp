@@ -69,8 +69,8 @@ proto::LogBase ScriptedLog::describe_base(std::uint64_t index) const {
   proto::LogBase base;
   encode_point(records_[index - 1]->get_header().get_point(), *base.mutable_point());
   base.set_history_time_ms(records_[index - 1]->get_header().history_time_ms);
-  while (!records_[index - 1]->get_topology()) --index;
-  *base.mutable_topology() = *records_[index - 1]->get_topology();
+  while (!records_[index - 1]->get_whole_topology()) --index;
+  *base.mutable_topology() = *records_[index - 1]->get_whole_topology();
   return base;
 }
 

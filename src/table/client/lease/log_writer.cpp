@@ -2,6 +2,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/topology_difference.h"
 #include "table/client/lease/topology_records.h"
 
 namespace tillerkv {
@@ -50,8 +51,10 @@ void LogWriter::append_topology(proto::Topology topology) {
   header.cluster_version = get_cluster_version(topology);
   record_table_addresses(discovery_, topology);
   if (!std::ranges::equal(topology.log_members(), membership_.get_topology()->log_members())) replicator_.stop_relay();
-  append_record(LogRecord::create(header, "", &topology));
-  membership_.set_topology(log_.get_record(header.index).get_topology());
+  const proto::Topology& previous = *membership_.get_topology();
+  append_record(can_use_difference(previous, topology) ? LogRecord::create_difference(header, previous, topology)
+                                                       : LogRecord::create(header, "", &topology));
+  membership_.set_topology(std::make_shared<proto::Topology>(std::move(topology)));
 }
 
 void LogWriter::append_record(LogRecordPtr record) {
