@@ -23,10 +23,14 @@ A scan masks the empty gaps that it has read, and a later read of a masked gap r
 mask nothing. The reads of a cached session have several versions, so `add_read_conflict_range` names the oldest version and the oldest
 pending commit that the attempt has read. That can cause a needless repetition, and misses no write.
 
+Leaving all snapshot reads of a cached session unvalidated was wrong: in 51 of 306 calls, a cached key and an uncached one showed a traded item
+twice or not at all. They now stay unvalidated only while all reads of the attempt have one version.
+
 ## Queues
 
 `enqueue` must not read, so it cannot remove the schedule row of the message that it replaces. The consumer discards a schedule row whose
-time differs from the message's. A claim moves the message to the time at which the claim expires, so expiry needs no further mechanism.
+time or random token differs from the message's. With the time alone, a replacement took the position of its predecessor.
+A claim moves the message to the time at which the claim expires, so expiry needs no further mechanism.
 
 | asyncio consumers | Time per message |
 | --- | --- |

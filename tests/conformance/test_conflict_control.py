@@ -51,6 +51,7 @@ def encode_integer(integer):
     return integer.to_bytes(8, "little", signed=True)
 
 
+@pytest.mark.parametrize("source", ["database", "cached"], indirect=True)
 @pytest.mark.parametrize("snapshot", [False, True])
 @pytest.mark.parametrize("read_name", READS)
 def test_only_a_snapshot_read_has_no_conflict(has_conflict, read_name, snapshot):
@@ -62,10 +63,24 @@ def test_read_after_a_snapshot_scan_of_the_same_gap_conflicts(has_conflict, read
     assert has_conflict(lambda tx: [tx.get_range(b"k", b"l", snapshot=True), READS[read_name](tx)])
 
 
+@pytest.mark.parametrize("source", ["database", "cached"], indirect=True)
+def test_snapshot_reads_inside_and_outside_a_cache_see_one_state(source, store_rows):
+    def read_pair(tx):
+        first_value = tx.get(b"k1", snapshot=True)
+        if next(attempt_indexes) == 0:
+            store_rows({b"k1": b"new", b"~uncached": b"new"})
+        return first_value, tx.get(b"~uncached", snapshot=True)
+
+    attempt_indexes = itertools.count()
+    assert len(set(source.run(read_pair))) == 1
+
+
+@pytest.mark.parametrize("source", ["database", "cached"], indirect=True)
 @pytest.mark.parametrize("key, expected", [(b"k0", False), (b"k1", True), (b"k2", False)])
 def test_conflict_range_is_validated_at_the_version_of_an_earlier_read(has_conflict, key, expected):
     def add_conflict_range(tx):
-        tx.get_many([b"~uncached", b"other"])
+        if expected:
+            tx.get_many([b"~uncached", b"other"])
         tx.add_read_conflict_range(b"k1", b"k2")
 
     assert has_conflict(lambda tx: tx.get_range(b"k", b"l", snapshot=True), key, add_conflict_range) == expected

@@ -52,6 +52,14 @@ def test_messages_arrive_in_order_and_leave_no_rows(db, source, executor):
     assert db.snapshot().get_range(b"mail", b"maim") == []
 
 
+def test_replacement_takes_its_own_position(db, source, executor):
+    for value, message_id in [(b"1", b"id"), (b"2", None), (b"1", b"id")]:
+        db.run(lambda tx: tx.enqueue(b"mail", value, message_id=message_id))
+    executor.submit(source.consume, b"mail", log_message)
+    wait_for_value(db, b"1")
+    assert read_log(db) == [b"2", b"1"]
+
+
 def test_timer_can_be_replaced_and_cancelled(db, source, executor):
     def log_time(tx, message):
         deliveries.append((time.time() >= due_time, message))

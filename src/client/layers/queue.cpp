@@ -1,11 +1,13 @@
 // A queue's rows follow its name and a zero byte. Integers are big-endian, and times are Unix milliseconds.
 //
 //   "t" time(8) versionstamp(12) -> "v" attempt_count(4) value    A message without an ID.
-//   "t" time(8) versionstamp(12) -> "i" message_id                Outdated unless the next row has the same time.
-//   "m" message_id               -> time(8) attempt_count(4) value
+//   "t" time(8) versionstamp(12) -> "i" token(8) message_id       Outdated unless the next row has this time and token.
+//   "m" message_id               -> time(8) token(8) attempt_count(4) value
 //
 // A claim counts an attempt, and moves the message to the time at which that attempt expires. It is the new "t" key.
 #include "tillerkv/queue.h"
+
+#include <openssl/rand.h>
 
 #include <algorithm>
 #include <cmath>
@@ -25,6 +27,8 @@ using std::chrono::milliseconds;
 constexpr std::size_t kTimeBytes = 8;
 constexpr std::size_t kCountBytes = 4;
 constexpr std::size_t kStampBytes = 12;
+// Each call of `enqueue` draws a random token, and a claim replaces it by this one.
+constexpr std::string_view kClaimToken = "claimed.";
 constexpr std::uint32_t kMaxConcurrency = 1024;
 // Keeps a claim below the size limit of a transaction.
 constexpr std::size_t kMaxClaimBytes = std::size_t{2} << 20;
@@ -103,10 +107,13 @@ Future<std::optional<QueueMessage>> QueueConsumer::State::load_message(const Tra
   const bool has_id = row.value.starts_with('i');
   std::string body = has_id || row.value.starts_with('v') ? row.value.substr(1) : "";
   if (has_id) {
-    Result<std::optional<std::string>> stored = co_await transaction.get(make_message_key(queue, body));
+    const std::string header = encode_integer(get_row_time(row.key), kTimeBytes) + body.substr(0, kClaimToken.size());
+    const std::string id = body.substr(header.size() - kTimeBytes);
+    Result<std::optional<std::string>> stored = co_await transaction.get(make_message_key(queue, id));
     if (!stored) co_return std::unexpected(std::move(stored.error()));
-    if (!*stored || !(*stored)->starts_with(encode_integer(get_row_time(row.key), kTimeBytes))) co_return std::nullopt;
-    message.message_id = std::exchange(body, (*stored)->substr(kTimeBytes));
+    if (!*stored || !(*stored)->starts_with(header)) co_return std::nullopt;
+    message.message_id = id;
+    body = (*stored)->substr(header.size());
   }
   if (body.size() < kCountBytes || row.key.size() != prefix.size() + kTimeBytes + kStampBytes) {
     co_return make_error(ErrorCode::invalid_argument, "row {} is not a message of queue {}", quote_key(row.key),
@@ -124,10 +131,7 @@ Future<std::optional<QueueMessage>> QueueConsumer::State::load_claim(const Trans
   if (!*value) co_return std::nullopt;
   std::ignore = transaction.clear(claim);
   Future<std::optional<QueueMessage>> load = load_message(transaction, {claim, std::move(**value)});
-  Result<std::optional<QueueMessage>> message = co_await load;
-  // A replacement, which nobody has claimed, can have the time of the claim.
-  if (message && *message && (*message)->attempt_count == 0) co_return std::nullopt;
-  co_return message;
+  co_return co_await load;
 }
 
 void QueueConsumer::State::remove_message(const Transaction& transaction, std::string_view key,
@@ -141,10 +145,11 @@ std::string QueueConsumer::State::move_message(const Transaction& transaction, s
   std::string new_key = make_time_prefix(time).append(key.substr(key.size() - kStampBytes));
   const std::string body = encode_integer(message.attempt_count, kCountBytes) + message.value;
   std::ignore = transaction.clear(key);
-  std::ignore = transaction.set(new_key, message.message_id ? 'i' + *message.message_id : 'v' + body);
+  std::ignore =
+      transaction.set(new_key, message.message_id ? 'i' + std::string(kClaimToken) + *message.message_id : 'v' + body);
   if (message.message_id)
-    std::ignore =
-        transaction.set(make_message_key(queue, *message.message_id), encode_integer(time, kTimeBytes) + body);
+    std::ignore = transaction.set(make_message_key(queue, *message.message_id),
+                                  encode_integer(time, kTimeBytes).append(kClaimToken) + body);
   return new_key;
 }
 
@@ -217,8 +222,10 @@ Result<void> Transaction::enqueue(std::string_view queue, std::string_view value
   const std::string time = encode_integer(std::max(unix_time, milliseconds(0)).count(), kTimeBytes);
   const std::string body = encode_integer(0, kCountBytes).append(value);
   if (!options.message_id) return append_row(make_schedule_prefix(queue) + time, 'v' + body);
-  RETURN_IF_ERROR(set(make_message_key(queue, *options.message_id), time + body));
-  return append_row(make_schedule_prefix(queue) + time, 'i' + std::string(*options.message_id));
+  std::string token(kClaimToken);
+  CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(token.data()), kClaimToken.size()) == 1);
+  RETURN_IF_ERROR(set(make_message_key(queue, *options.message_id), time + token + body));
+  return append_row(make_schedule_prefix(queue) + time, 'i' + token + std::string(*options.message_id));
 }
 
 Result<void> Transaction::cancel_message(std::string_view queue, std::string_view message_id) const {

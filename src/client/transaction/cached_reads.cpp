@@ -16,7 +16,12 @@ ReadRanges& CachedReads::get_group(const ReadOrigin& origin) {
 ReadRanges* CachedReads::record_origin(const ReadOrigin& origin, bool is_snapshot) {
   std::uint64_t& oldest = oldest_origins_[origin.is_sequence ? 1 : 0];
   if (oldest == 0 || origin.number < oldest) oldest = origin.number;
-  return is_snapshot ? nullptr : &get_group(origin);
+  if (!unvalidated_group_) unvalidated_group_ = Group{origin};
+  if (unvalidated_group_->origin != origin && !std::exchange(has_several_origins_, true)) {
+    visit_read_ranges(unvalidated_group_->ranges.get_packed(),
+                      [this](const ReadRange& range) { get_group(unvalidated_group_->origin).add_range(range); });
+  }
+  return is_snapshot && !has_several_origins_ ? &unvalidated_group_->ranges : &get_group(origin);
 }
 
 void CachedReads::add_conflict_range(const ReadRange& range) {

@@ -18,7 +18,8 @@ class CachedReads {
   explicit CachedReads(SessionCache& cache) : cache_(cache) {}
 
   SessionCache& get_cache() const { return cache_; }
-  // Returns where a read at `origin` records its ranges, until the next call. Null for a snapshot read.
+  // Returns where a read at `origin` records its ranges, until the next call. A snapshot read stays unvalidated only
+  // while all reads have one origin, because rows of several origins may form no consistent state.
   ReadRanges* record_origin(const ReadOrigin& origin, bool is_snapshot);
   // Unless the result is a dependency, records the read, and sets `value` until the current task ends.
   ReadDependency read_key(std::string_view key, bool is_snapshot, std::optional<std::string_view>& value);
@@ -44,6 +45,8 @@ class CachedReads {
   // The lowest version and the lowest sequence that a read has named, or 0.
   std::array<std::uint64_t, 2> oldest_origins_{};
   std::vector<Group> groups_;
+  std::optional<Group> unvalidated_group_;  // Has the origin of the first read.
+  bool has_several_origins_ = false;
 };
 
 }  // namespace tillerkv::client

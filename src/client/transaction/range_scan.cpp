@@ -13,7 +13,9 @@ constexpr std::uint32_t kMaxGrownRequestLimit = 1 << 16;
 
 // Returns the context in which the reads of a cached session name `origin`.
 ReadContext name_origin(const ReadContext& context, const ReadOrigin& origin) {
-  return {.writes = context.writes, .read_ranges = context.cached_reads->record_origin(origin, context.is_snapshot)};
+  return {.writes = context.writes,
+          .read_ranges = context.cached_reads->record_origin(origin, context.is_snapshot),
+          .is_snapshot = context.is_snapshot};
 }
 
 }  // namespace
@@ -196,9 +198,9 @@ void RangeScan::scan_segment(std::string_view packed_rows, std::string bound, co
 
   // Masking the gap before the first row joins it to adjacent clears. A loop that reads and clears the first row then
   // skips all the rows that it has cleared in one step. A later read adds no conflict range for a masked gap.
-  if (context.writes && context.read_ranges && is_reverse_) {
+  if (context.writes && !context.is_snapshot && is_reverse_) {
     context.writes->add_mask(first_stored_key ? get_successor_key(*first_stored_key) : begin, end);
-  } else if (context.writes && context.read_ranges) {
+  } else if (context.writes && !context.is_snapshot) {
     context.writes->add_mask(begin, first_stored_key.value_or(end));
   }
   (is_reverse_ ? end_ : begin_) = std::move(bound);
