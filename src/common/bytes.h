@@ -22,16 +22,33 @@ Iterator write_varint(Iterator target, std::uint64_t value) {
   return target;
 }
 
+// Writes a varint length, then `bytes`, and returns the end.
+inline char* write_string(char* target, std::string_view bytes) {
+  target = write_varint(target, bytes.size());
+  return target + bytes.copy(target, bytes.size());
+}
+
+// Appends what `write(char*)` writes, up to the end that it returns. One check of the capacity for `max_bytes` is much
+// cheaper than a call of std::string::append for each field.
+template <typename Writer>
+void append_bytes(std::string& output, std::size_t max_bytes, Writer&& write) {
+  const std::size_t size = output.size();
+  output.resize_and_overwrite(size + max_bytes,
+                              [&](char* data, std::size_t /*size*/) { return write(data + size) - data; });
+}
+
+constexpr std::size_t count_string_bytes(std::string_view bytes) {
+  return (std::bit_width(bytes.size() | 1) + 6) / 7 + bytes.size();
+}
+
 inline void append_varint(std::string& output, std::uint64_t value) { write_varint(std::back_inserter(output), value); }
 
 inline void append_fixed64(std::string& output, std::uint64_t value) {
   output.append(reinterpret_cast<const char*>(&value), sizeof(value));
 }
 
-// Appends a varint length, then `bytes`.
 inline void append_string(std::string& output, std::string_view bytes) {
-  append_varint(output, bytes.size());
-  output += bytes;
+  append_bytes(output, count_string_bytes(bytes), [&](char* target) { return write_string(target, bytes); });
 }
 
 // Reads what the append functions wrote. After a read past the end, every read returns zero or an empty string,

@@ -90,13 +90,17 @@ Result<void> validate_client_message(std::string_view bytes, const Descriptor& d
 }
 
 void append_other_fields(std::string& output, std::string_view message, std::span<const int> omitted_numbers) {
-  for (ByteReader reader(message); !reader.is_at_end(); message = reader.get_remaining()) {
+  // Consecutive fields are appended together.
+  const char* begin = message.data();
+  for (ByteReader reader(message); !reader.is_at_end();) {
+    const char* field = reader.get_remaining().data();
     const auto tag = static_cast<std::uint32_t>(reader.read_varint());
     read_value(reader, tag);
-    if (std::ranges::count(omitted_numbers, WireFormatLite::GetTagFieldNumber(tag)) == 0) {
-      output += message.substr(0, message.size() - reader.get_remaining().size());
-    }
+    if (std::ranges::count(omitted_numbers, WireFormatLite::GetTagFieldNumber(tag)) == 0) continue;
+    if (begin != field) output.append(begin, field - begin);
+    begin = reader.get_remaining().data();
   }
+  output += message.substr(begin - message.data());
 }
 
 }  // namespace tillerkv

@@ -29,9 +29,10 @@ Integer saturate_to(std::uint64_t value) {
 }
 
 bool has_only_clears(std::string_view mutations) {
+  if (mutations.empty() || has_value(static_cast<MutationType>(mutations.front()))) return false;
   bool has_any_value = false;
   visit_mutations(mutations, [&](const Mutation& mutation) { has_any_value |= has_value(mutation.type); });
-  return !mutations.empty() && !has_any_value;
+  return !has_any_value;
 }
 
 CommitHeader derive_header(const Request& request) {

@@ -61,17 +61,17 @@ void append_entry(std::string& entries, Version version, std::string_view mutati
 template <typename CommitVisitor, typename SystemVisitor>
 bool decode_entries(std::string_view entries, CommitVisitor&& visit_commit, SystemVisitor&& visit_system) {
   using namespace entry_tag;
-  KeyDecoder client_id;
+  KeyDecoder row_key;
+  row_key.set_key(kClientRecordPrefix);
   KeyDecoder system_key;
-  std::string row_key;
   Version version = 0;
   for (ByteReader reader(entries); !reader.is_at_end();) {
     const unsigned tag = reader.read_byte();
-    if ((tag & kHasClientId) != 0) client_id.read_key(reader);
+    if ((tag & kHasClientId) != 0) row_key.read_key(reader, kClientRecordPrefix.size());
     if ((tag & kKindMask) == kCommit) {
       version = (tag & kHasVersion) != 0 ? reader.read_varint() : version + 1;
       const CommitEntry commit{.version = version,
-                               .client_id = client_id.get_key(),
+                               .client_id = row_key.get_key().substr(kClientRecordPrefix.size()),
                                .annotation = (tag & kHasAnnotation) != 0 ? reader.read_string() : "",
                                .writes = {reader.read_string(), reader.read_string()}};
       if (!reader.is_valid()) return false;
@@ -80,7 +80,7 @@ bool decode_entries(std::string_view entries, CommitVisitor&& visit_commit, Syst
     }
     Mutation mutation{static_cast<MutationType>(tag >> kTypeShift), {}, {}};
     if ((tag & kKindMask) == kClientRow) {
-      mutation.key = row_key.assign(kClientRecordPrefix).append(client_id.get_key());
+      mutation.key = row_key.get_key();
     } else if ((tag & kKindMask) == kSystemMutation) {
       mutation.key = system_key.read_key(reader);
     } else {

@@ -66,11 +66,13 @@ bool are_entries_well_formed(std::string_view entries) {
 }
 
 std::string pack_entries(std::string_view entries, Version last_version) {
+  constexpr std::size_t kMaxReservedBytes = 8192;
   std::string packed;
-  packed.reserve(entries.size() + entries.size() / 3);
+  packed.reserve(entries.size() + std::min(entries.size(), kMaxReservedBytes));
   WriteListDecoder decoder;
   std::string mutations;
   std::string system_mutations;
+  for (std::string* list : {&mutations, &system_mutations}) list->reserve(std::min(entries.size(), kMaxReservedBytes));
   decode_entries(
       entries,
       [&](const CommitEntry& commit) {

@@ -33,9 +33,10 @@ struct Mutation {
 };
 
 inline void append_mutation(std::string& output, const Mutation& mutation) {
-  output += static_cast<char>(mutation.type);
-  append_string(output, mutation.key);
-  append_string(output, mutation.operand);
+  append_bytes(output, 1 + count_string_bytes(mutation.key) + count_string_bytes(mutation.operand), [&](char* target) {
+    *target = static_cast<char>(mutation.type);
+    return write_string(write_string(target + 1, mutation.key), mutation.operand);
+  });
 }
 
 // Calls `visit(const Mutation&)` in order of application. Returns false at the first malformed entry.
@@ -86,8 +87,8 @@ struct ReadRange {
 };
 
 inline void append_read_range(std::string& output, const ReadRange& range) {
-  append_string(output, range.begin);
-  append_string(output, range.end);
+  append_bytes(output, count_string_bytes(range.begin) + count_string_bytes(range.end),
+               [&](char* target) { return write_string(write_string(target, range.begin), range.end); });
 }
 
 // Calls `visit(const ReadRange&)` for each range. Returns false at the first malformed entry.
