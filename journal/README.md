@@ -26,7 +26,9 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [How a client call ends](client-call-ends.md)
 - [Client IDs and retries in the client library](client-ids.md)
 - [A configured cluster ID](cluster-id.md)
+- [The cluster version](cluster-version.md)
 - [Reads after a restart with cold caches](cold-start.md)
+- [The encoding of a commit request](commit-request-format.md)
 - [Compaction](compaction.md)
 - [Conflict index](conflict-index.md)
 - [What a read conflicts with](conflict-ranges.md)
@@ -50,6 +52,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Lease fencing](lease-fencing.md)
 - [Assumptions about libraries and the kernel](library-assumptions.md)
 - [A log replica that falls behind](log-catch-up.md)
+- [Log record format 3](log-record-format.md)
 - [Log storage](log-storage.md)
 - [The parts of the log writer](log-writer-parts.md)
 - [Long transactions](long-transactions.md)

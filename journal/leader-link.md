@@ -10,6 +10,8 @@ and versions. So smaller records can gain at most 30%, and fewer copies more.
 
 ## Smaller records
 
+[Record format 3](log-record-format.md) has since replaced this encoding.
+
 | Option | Bytes per commit | Cost on the lease thread |
 | --- | --- | --- |
 | None | 423 | |
