@@ -133,6 +133,7 @@ TEST_F(RecordEncodingTest, SplitterAgreesWithFilteringForEachFollower) {
   for (int iteration = 0; iteration < 500; ++iteration) {
     std::vector<RecordFilter> filters(1 + iteration % 6);
     std::vector<const RecordFilter*> pointers;
+    pointers.reserve(filters.size());
     for (RecordFilter& filter : filters) pointers.push_back(&(filter = draw_filter()));
     RecordSplitter splitter(pointers);
     for (std::size_t record_count = 0; record_count < 10; ++record_count) {
