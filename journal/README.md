@@ -12,6 +12,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 
 ## Decisions
 
+- [Opening sessions without delaying commits](activation.md)
 - [Row store costs that grew with size or age](aging.md)
 - [Backup, restore and metrics](backup.md)
 - [Baseline](baseline.md)
@@ -25,6 +26,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Failover with one client ID for each actor](client-cache.md)
 - [How a client call ends](client-call-ends.md)
 - [Client IDs and retries in the client library](client-ids.md)
+- [Tuples, range iterators, queues and packages](client-layers.md)
 - [A configured cluster ID](cluster-id.md)
 - [The cluster version](cluster-version.md)
 - [Reads after a restart with cold caches](cold-start.md)
@@ -56,9 +58,11 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Log storage](log-storage.md)
 - [The parts of the log writer](log-writer-parts.md)
 - [Long transactions](long-transactions.md)
+- [Lost ranges](lost-ranges.md)
 - [When a client leaves its node](node-selection.md)
 - [Costs of operations outside the arcade workload](operation-costs.md)
 - [Storing outcomes](outcome-rows.md)
+- [Owner leases](owner-leases.md)
 - [One detector for every choice of a peer](peer-selection.md)
 - [Open snapshots and read memory](pins.md)
 - [Server reports off the commit thread](placement-thread.md)
@@ -83,5 +87,7 @@ the code of their time; [docs/](../docs) describes today's. [bugs/](bugs) has on
 - [Table server faults](table-failover.md)
 - [Takeover](takeover.md)
 - [TLS, roles and commit point tags](tls.md)
+- [Topology differences](topology-differences.md)
 - [The leader's threads and the cost of wake-ups](wake-ups.md)
 - [Watches](watches.md)
+- [Placement in zones](zones.md)
