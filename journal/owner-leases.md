@@ -26,7 +26,7 @@ Counted time does not carry over between leaders. Random seeds with about 200 el
 - The new rows first had the prefix of stored outcomes, whose next byte is the length of a client ID. No test used an ID of 101, 115 or 116 bytes; documenting the format revealed it. The restore test now uses every length.
 - The clock first followed the nodes' existing reports. A node behind a relay or a tunnel sends none, so no lease expired while most nodes were relayed. Heartbeats now take every route.
 - Destroying a session first released it, like `close`. An uncaught exception in a Python engine then left 1 of its 200 actors for the takeover. Only `close` and undelivered claims release now.
-- The check that no healthy lease ends failed in a seed whose leader's clock ran 9.3 times too fast, which makes the TTL 54 ms. It now applies up to a rate of 1.5.
+- The check that no healthy lease ends failed in a seed whose leader's clock ran 9.3 times too fast, which makes the TTL 54 ms. It is now skipped if a node has led with a clock rate of 2.5 or more, at which a TTL no longer covers the two rounds in which a client replaces its nodes.
 - Renewals share the client's thread. Dropping 200,000 sessions at once delayed them beyond a TTL of 0.3 s, and once beyond 2 s at a load average of 63. A thread of their own would fix that, but would keep the lease of a client whose main thread hangs. This is open.
 
 ## Results

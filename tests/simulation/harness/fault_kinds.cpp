@@ -139,7 +139,6 @@ Task FaultInjector::skew_clock(Machine& machine) {
     if (machine.host) machine.host->set_clock_rate(rate);
   };
   set_rate(static_cast<double>(random_.draw_logarithmic(10, 1000)) / 100);
-  if (!machine.is_table) max_node_clock_rate_ = std::max(max_node_clock_rate_, machine.clock_rate);
   return [set_rate] { set_rate(1); };
 }
 

@@ -150,8 +150,8 @@ Result<void> run_random_faults(Simulation& simulation) {
   injector.start_faults();
   scheduler.run_for(simulation.get_cluster().get_options().fault_duration);
   injector.remove_faults();
-  // The leader's clock measures a TTL. At five times the true rate, a TTL is shorter than the interval of renewals.
-  return simulation.finish_run({.expects_healthy_leases = injector.get_max_node_clock_rate() <= 1.5});
+  // The leader's clock measures a TTL. A client whose two nodes fail needs two fifths of a true TTL to use others.
+  return simulation.finish_run({.expects_healthy_leases = injector.get_max_leader_clock_rate() < 2.5});
 }
 
 Result<void> run_availability_check(Simulation& simulation, bool has_zone_faults) {
