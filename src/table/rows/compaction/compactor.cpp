@@ -64,8 +64,28 @@ Result<void> Compactor::advance_compactions(const Conditions& conditions) {
   if (has_running_step() || (conditions.protects_reserve && !has_reclaimable_rows())) return {};
   available_bytes_ += conditions.reserve_bytes;
   start_steps(levels, limits, conditions);
-  if (!has_running_step() && has_reclaimable_rows()) schedule_single_step_compaction(levels, limits, conditions);
+  if (has_running_step()) return {};
+  if (has_reclaimable_rows()) {
+    schedule_single_step_compaction(levels, limits, conditions);
+  } else if (is_backlog_large_) {
+    schedule_two_level_compaction(levels, limits, conditions);
+  }
   return {};
+}
+
+// A step takes the overlapping files of all its levels, so one of two levels can fit when no step of the jobs does.
+void Compactor::schedule_two_level_compaction(const Levels& levels, const CompactionLimits& limits,
+                                              const Conditions& conditions) {
+  int previous_level = 0;
+  for (const rocksdb::LevelMetaData& level : std::span(levels).subspan(1)) {
+    if (level.files.empty()) continue;
+    Job job{.compaction = {.first_level = std::exchange(previous_level, level.level), .output_level = level.level}};
+    if (job.compaction.first_level == 0 || !start_step(job, levels, limits, conditions) || !job.step_status.valid())
+      continue;
+    jobs_.clear();
+    jobs_.push_back(std::move(job));
+    return;
+  }
 }
 
 void Compactor::start_steps(const Levels& levels, const CompactionLimits& limits, const Conditions& conditions) {

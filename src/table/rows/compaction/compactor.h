@@ -75,6 +75,9 @@ class Compactor {
   Result<void> collect_steps();
   bool is_full_compaction_due(const Levels& levels, const CompactionLimits& limits) const;
   bool has_snapshot_below(rocksdb::SequenceNumber sequence) const;
+  // Replaces all jobs with the compaction of two adjacent levels, if a step of one fits in available_bytes_.
+  void schedule_two_level_compaction(const Levels& levels, const CompactionLimits& limits,
+                                     const Conditions& conditions);
   // Continues the jobs and adds those that are due, within available_bytes_.
   void start_steps(const Levels& levels, const CompactionLimits& limits, const Conditions& conditions);
   // Replaces all jobs with one step over all files, if only the remaining rows fit in available_bytes_. Returns true

@@ -1,0 +1,6 @@
+# Compaction stops on a disk that overwrites have filled (open)
+
+- **Found by:** `FlushesResumeWhenHistoryHasExpired`, once under ASan on a busy machine. With 40 copies at once, 8 failed.
+- **State:** The tables took 85 of 98 MB, of which at most 66 were live. The history was empty, and the reserve of 10 MB was unused.
+- **Probable cause:** The smallest step of the chosen compaction takes the overlapping files of all its levels, and fits in neither the free space nor the reserve. Nothing smaller is tried.
+- **Partial fix:** In that state, two adjacent levels are compacted instead. Of 40 copies on a busier machine, 37 passed, 2 failed, and one had not ended after 140 s.
