@@ -1,1 +1,2 @@
 tillerkv_add_test(conflict_index tillerkv_leader tillerkv_runtime)
+tillerkv_shard_test(conflict_index 4)
