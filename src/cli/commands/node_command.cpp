@@ -6,6 +6,7 @@
 #include "cli/commands/server.h"
 #include "cli/support/config_file.h"
 #include "cli/support/process.h"
+#include "leader/outcomes/client_cache.h"
 #include "node/node_server.h"
 #include "runtime/keyed_hash.h"
 #include "runtime/memory_limit.h"
@@ -14,6 +15,10 @@
 
 namespace tillerkv::cli {
 namespace {
+
+// By default, the cache holds up to 14.5 million client IDs. It grows as they are used.
+constexpr std::size_t kMaxClientCacheBytes = std::size_t{2} << 30;
+constexpr std::uint64_t kMaxCachedClientCount = 1'000'000'000;
 
 struct NodeArguments {
   ServerArguments server{.listen_address = "127.0.0.1:7100"};
@@ -73,6 +78,11 @@ void add_node_command(CLI::App& app) {
   leader.conflict_memory_bytes = std::min(leader.conflict_memory_bytes, read_memory_limit_bytes() / 4);
   add_mebibytes_option(command, "--conflict-memory-mib", leader.conflict_memory_bytes,
                        "Memory limit of the conflict index on a leader or standby");
+  leader.max_cached_clients =
+      std::min(kMaxClientCacheBytes, read_memory_limit_bytes() / 4) / ClientCache::kBytesPerEntry;
+  add_positive_option(command, "--max-cached-clients", leader.max_cached_clients,
+                      "Client IDs whose outcomes and sessions a leader or standby keeps in memory",
+                      kMaxCachedClientCount);
   ManagementOptions& management = arguments->store.management;
   add_duration_option(command, "--dead-server-timeout", management.dead_server_timeout, 1s,
                       "Outage of a table server after which others take over its data");

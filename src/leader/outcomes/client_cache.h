@@ -18,6 +18,9 @@ namespace tillerkv {
 // No call does work in proportion to the size of the whole cache.
 class ClientCache {
  public:
+  // The memory of a typical entry in a full cache: a slot of 128 bytes and a control byte, at a load of 7/8.
+  static constexpr std::size_t kBytesPerEntry = 148;
+
   struct Entry {
     std::string_view row;
     Version write_version = 0;  // The store holds `row` once this version is committed.
