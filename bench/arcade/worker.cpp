@@ -10,10 +10,10 @@ namespace {
 constexpr Duration kMinArrivalInterval = 100us;
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kSnapshotTimeout = 5s;
-// Concurrent openings for the actors of one home node, over all its clients.
-constexpr std::size_t kReopenTasksPerNode = 8192;
-// For the first opening, when all nodes open their sessions at once.
-constexpr std::size_t kOpenTasksPerClient = 512;
+// The actions of an actor wait once it is part of an open_sessions call. Until then it can open its session itself,
+// which goes ahead. Several small calls therefore keep the library's window full.
+constexpr std::size_t kActorsPerOpening = 512;
+constexpr std::size_t kOpeningsPerClient = 5;
 
 // The limit prevents an overflow at a tiny rate.
 Duration draw_arrival_interval(Random& random, double mean_seconds, const BenchOptions& options) {
@@ -56,7 +56,7 @@ Future<void> Worker::prepare() {
     if (!home) continue;
     if (const auto snapshot = co_await home->client.snapshot(); !snapshot) co_return std::unexpected(snapshot.error());
     home->connection_count = home->client.get_statistics().connection_count;
-    start_reopening(*home, kOpenTasksPerClient);
+    start_reopening(*home);
   }
   while (task_count_ > 0) (void)co_await sleep_until(loop_.get_time() + kPollInterval);
   if (observations_.first_failure.empty()) co_return {};
@@ -178,14 +178,13 @@ void Worker::detect_reconnection(Home& home) {
   const std::uint64_t connection_count = home.client.get_statistics().connection_count;
   if (std::exchange(home.connection_count, connection_count) == connection_count) return;
   ++observations_.reconnect_count;
-  const std::size_t node_actor_count = data_set_.actor_count / homes_.size() + 1;
-  start_reopening(home, kReopenTasksPerNode * home.actors.size() / node_actor_count + 1);
+  start_reopening(home);
 }
 
-void Worker::start_reopening(Home& home, std::size_t max_task_count) {
+void Worker::start_reopening(Home& home) {
   if (std::exchange(home.stale_session_count, home.actors.size()) == 0) home.connection_time = loop_.get_time();
   home.next_reopen_index = 0;
-  while (home.reopen_task_count < max_task_count && home.next_reopen_index < home.actors.size()) {
+  while (home.reopen_task_count < kOpeningsPerClient && home.next_reopen_index < home.actors.size()) {
     ++home.reopen_task_count;
     track_task(reopen_sessions(home));
   }
@@ -194,9 +193,29 @@ void Worker::start_reopening(Home& home, std::size_t max_task_count) {
 // A busy actor reopens its session itself.
 Future<void> Worker::reopen_sessions(Home& home) {
   while (home.next_reopen_index < home.actors.size()) {
-    const ActorId actor = home.actors[home.next_reopen_index++];
-    if (!observations_.first_failure.empty() || !needs_session(actor)) continue;
-    if (busy_actors_.try_emplace(actor).second) (void)co_await run_actor(actor);
+    std::vector<SessionRequest> requests;
+    while (requests.size() < kActorsPerOpening && home.next_reopen_index < home.actors.size()) {
+      const ActorId actor = home.actors[home.next_reopen_index++];
+      if (!observations_.first_failure.empty() || !needs_session(actor) || !busy_actors_.try_emplace(actor).second) {
+        continue;
+      }
+      if (get_session(actor).pipelined_action_count > 0) {
+        track_task(run_actor(actor));
+        continue;
+      }
+      KeyRange range = make_live_range(actor);
+      requests.push_back({make_client_id(actor)});
+      if (options_.caches_sessions)
+        requests.back().cache_ranges.emplace_back(std::move(range.begin), std::move(range.end));
+    }
+    const Stream<SessionResult> results =
+        home.client.open_sessions(std::move(requests), {.pipeline_depth = options_.pipeline_depth});
+    for (auto batch = co_await results.read_batch(); batch && !batch->empty(); batch = co_await results.read_batch()) {
+      for (const auto& [client_id, session] : *batch) {
+        if (!session) record_error(session.error());
+        track_task(run_actor(parse_client_id(client_id), session ? std::optional(*session) : std::nullopt));
+      }
+    }
   }
   --home.reopen_task_count;
   co_return {};

@@ -57,19 +57,20 @@ class Worker final : public TrafficSource {
   void start_ready_actors();
   Future<void> read_snapshot(ActorId actor, Instant arrival);
   void detect_reconnection(Home& home);
-  void start_reopening(Home& home, std::size_t max_task_count);
+  void start_reopening(Home& home);
   Future<void> reopen_sessions(Home& home);
   // Counts `task` as running until it completes.
   void track_task(Future<void> task);
   Future<void> sleep_until(Instant time);
 
   // The work of one actor, in worker_actor.cpp.
-  Future<void> run_actor(ActorId actor);
+  // `opened_session` is the actor's next session, if open_sessions has opened it.
+  Future<void> run_actor(ActorId actor, std::optional<Session> opened_session = {});
   Future<void> run_action(Action action, Instant arrival, std::optional<Promise<void>> first_attempt = {});
   Future<void> run_pipelined_action(Action action, Instant arrival, Promise<void> first_attempt);
   std::optional<Instant> take_arrival(ActorId actor);
-  Future<void> replace_session(ActorId actor);
-  Future<void> open_session(ActorId actor);
+  Future<void> replace_session(ActorId actor, std::optional<Session> opened_session);
+  Future<void> open_session(ActorId actor, std::optional<Session> opened_session);
   Future<bool> resolve_outcome(Database client, Error error);
   void record_error(const Error& error);
   void record_action(const Action& action, Instant arrival, const Result<bool>& is_committed);

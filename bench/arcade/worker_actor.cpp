@@ -20,11 +20,12 @@ Future<void> call_after(Future<void> future, Callback callback) {
 
 // Requires an entry in `busy_actors_`, and removes it once the actor can start another action. Completes when the last
 // action that it started has ended.
-Future<void> Worker::run_actor(ActorId actor) {
+Future<void> Worker::run_actor(ActorId actor, std::optional<Session> opened_session) {
   std::optional<Future<void>> last_pipelined_action;
   while (true) {
     Result<void> opened;
-    if (needs_session(actor) && loop_.get_time() < drain_deadline_) opened = co_await replace_session(actor);
+    if (needs_session(actor) && loop_.get_time() < drain_deadline_)
+      opened = co_await replace_session(actor, std::exchange(opened_session, {}));
     const std::optional<Instant> arrival = take_arrival(actor);
     if (!arrival) break;
     const Action action = options_.has_single_actor ? draw_state_update(actor, action_random_)
@@ -104,14 +105,14 @@ bool Worker::needs_session(ActorId actor) {
 }
 
 // After a failure, the previous session stays.
-Future<void> Worker::replace_session(ActorId actor) {
+Future<void> Worker::replace_session(ActorId actor, std::optional<Session> opened_session) {
   Home& home = get_home(actor);
   ActorSession& state = get_session(actor);
   // The new session would fence these actions.
   while (state.pipelined_action_count > 0) (void)co_await sleep_until(loop_.get_time() + kPipelinePollInterval);
   const bool is_reopening = state.session.has_value();
   state.connection_count = home.connection_count;
-  const Result<void> opened = co_await open_session(actor);
+  const Result<void> opened = co_await open_session(actor, std::move(opened_session));
   if (opened && is_reopening) ++observations_.reopened_session_count;
   if (!needs_session(actor) && --home.stale_session_count == 0 && is_reopening) {
     observations_.longest_reopening =
@@ -121,14 +122,15 @@ Future<void> Worker::replace_session(ActorId actor) {
 }
 
 // An actor that has moved to another node also reloads its rows, with or without a cache.
-Future<void> Worker::open_session(ActorId actor) {
+Future<void> Worker::open_session(ActorId actor, std::optional<Session> opened_session) {
   ActorSession& state = get_session(actor);
   const KeyRange range = make_live_range(actor);
   for (int attempt = 1;; ++attempt) {
     SessionOptions session_options{.pipeline_depth = options_.pipeline_depth};
     if (options_.caches_sessions) session_options.cache_ranges.emplace_back(range.begin, range.end);
-    Result<Session> session =
-        co_await get_home(actor).client.open_session(make_key("actor-", actor), std::move(session_options));
+    Result<Session> session = opened_session ? Result<Session>(*opened_session)
+                                             : co_await get_home(actor).client.open_session(make_client_id(actor),
+                                                                                            std::move(session_options));
     if (session) {
       if (!std::exchange(state.session, *session) || options_.caches_sessions) co_return {};
       break;
