@@ -18,9 +18,10 @@ std::string make_progress_key(std::uint64_t lease_id) { return fmt::format("benc
 
 }  // namespace
 
-Engine::Engine(EventLoop& loop, const BenchOptions& options, const std::vector<double>& actor_probabilities,
-               const ActorDistribution& all_actors, std::uint64_t seed)
+Engine::Engine(EventLoop& loop, EventLoop& renewal_loop, const BenchOptions& options,
+               const std::vector<double>& actor_probabilities, const ActorDistribution& all_actors, std::uint64_t seed)
     : loop_(loop),
+      renewal_loop_(renewal_loop),
       options_(options),
       actor_probabilities_(actor_probabilities),
       all_actors_(all_actors),
@@ -28,7 +29,8 @@ Engine::Engine(EventLoop& loop, const BenchOptions& options, const std::vector<d
       random_(Random(seed).draw_bits() + options.part_index) {}
 
 Future<void> Engine::prepare() {
-  Result<Database> client = create_database(loop_, options_.join_addresses(options_.part_index, options_.part_index));
+  Result<Database> client =
+      create_database(loop_, options_.join_addresses(options_.part_index, options_.part_index), {}, &renewal_loop_);
   if (!client) co_return std::unexpected(client.error());
   client_ = *client;
   if (Result<void> opened = co_await open_lease(); !opened) co_return opened;

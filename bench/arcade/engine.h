@@ -16,8 +16,8 @@ namespace tillerkv::bench {
 class Engine final : public TrafficSource {
  public:
   // `actor_probabilities` outlives the engine.
-  Engine(EventLoop& loop, const BenchOptions& options, const std::vector<double>& actor_probabilities,
-         const ActorDistribution& all_actors, std::uint64_t seed);
+  Engine(EventLoop& loop, EventLoop& renewal_loop, const BenchOptions& options,
+         const std::vector<double>& actor_probabilities, const ActorDistribution& all_actors, std::uint64_t seed);
 
   Future<void> prepare() override;
   Future<Observations> run_traffic(Instant start_time) override;
@@ -44,6 +44,7 @@ class Engine final : public TrafficSource {
   std::size_t get_own_node() const { return options_.part_index % options_.addresses.size(); }
 
   EventLoop& loop_;
+  EventLoop& renewal_loop_;
   const BenchOptions& options_;
   const std::vector<double>& actor_probabilities_;
   const ActorDistribution& all_actors_;

@@ -29,7 +29,8 @@ class WorkerGroup {
     for (std::uint32_t thread = 0; thread < options.thread_count; ++thread) {
       loops_.push_back(&host_->create_loop("bench"));
       if (options.uses_owner_leases) {
-        workers_.push_back(std::make_unique<Engine>(*loops_.back(), options, probabilities_, all_actors_, seed));
+        workers_.push_back(std::make_unique<Engine>(*loops_.back(), host_->create_loop("tillerkv-renew"), options,
+                                                    probabilities_, all_actors_, seed));
       } else {
         workers_.push_back(std::make_unique<Worker>(*loops_.back(), options,
                                                     thread * options.part_count + options.part_index, probabilities_,

@@ -27,7 +27,7 @@ class CachingClient final : private CachedRange::Listener {
   CachingClient(EventLoop& loop, const std::string& address, std::size_t first_actor, std::size_t actor_stride,
                 std::size_t actor_count)
       : loop_(loop),
-        core_(client::ClientCore::create_core(loop, nullptr, {address}, {})),
+        core_(client::ClientCore::create_core(loop, loop, nullptr, {address}, {})),
         timer_(loop.create_timer([this] { sample_versions(); })) {
     for (std::size_t actor = first_actor; actor < actor_count; actor += actor_stride) {
       CachedRange& range =

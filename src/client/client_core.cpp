@@ -28,7 +28,8 @@ class EmbeddedOwner : public ClientOwner {
 
 }  // namespace
 
-std::shared_ptr<ClientCore> ClientCore::create_core(EventLoop& loop, std::unique_ptr<ClientThread> thread,
+std::shared_ptr<ClientCore> ClientCore::create_core(EventLoop& loop, EventLoop& renewal_loop,
+                                                    std::unique_ptr<ClientThread> thread,
                                                     std::vector<std::string> addresses, const ConnectOptions& options,
                                                     const ClientCore* parent) {
   auto core = std::make_shared<ClientCore>(loop, std::move(thread));
@@ -41,7 +42,7 @@ std::shared_ptr<ClientCore> ClientCore::create_core(EventLoop& loop, std::unique
   core->client_ids_.emplace(loop);
   core->sessions_.emplace(loop, core, *core->dispatcher_, *core->delays_);
   core->hot_keys_.emplace(loop, *core->delays_);
-  core->session_services_ = std::make_shared<SessionServices>(core);
+  core->session_services_ = std::make_shared<SessionServices>(core, renewal_loop);
   return core;
 }
 
@@ -134,11 +135,12 @@ Result<std::vector<std::string>> validate_connect_arguments(std::string_view add
 
 }  // namespace client
 
-Result<Database> create_database(EventLoop& loop, std::string_view addresses, const ConnectOptions& options) {
+Result<Database> create_database(EventLoop& loop, std::string_view addresses, const ConnectOptions& options,
+                                 EventLoop* renewal_loop) {
   Result<std::vector<std::string>> parsed_addresses = client::validate_connect_arguments(addresses, options);
   RETURN_IF_ERROR(parsed_addresses);
-  return Database(std::make_shared<client::EmbeddedOwner>(
-      client::ClientCore::create_core(loop, nullptr, std::move(*parsed_addresses), options)));
+  return Database(std::make_shared<client::EmbeddedOwner>(client::ClientCore::create_core(
+      loop, renewal_loop ? *renewal_loop : loop, nullptr, std::move(*parsed_addresses), options)));
 }
 
 }  // namespace tillerkv

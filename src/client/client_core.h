@@ -44,8 +44,9 @@ struct LoopUnlocker {
 class ClientCore {
  public:
   // Call on `loop`, or before it runs. `thread` is null if all calls are made on the loop.
-  // `parent` is the core that this one replaces in a forked child.
-  static std::shared_ptr<ClientCore> create_core(EventLoop& loop, std::unique_ptr<ClientThread> thread,
+  // `parent` is the core that this one replaces in a forked child. `renewal_loop` renews the owner leases.
+  static std::shared_ptr<ClientCore> create_core(EventLoop& loop, EventLoop& renewal_loop,
+                                                 std::unique_ptr<ClientThread> thread,
                                                  std::vector<std::string> addresses, const ConnectOptions& options,
                                                  const ClientCore* parent = nullptr);
   ClientCore(EventLoop& loop, std::unique_ptr<ClientThread> thread) : loop_(loop), thread_(std::move(thread)) {}

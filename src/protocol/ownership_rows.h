@@ -1,6 +1,7 @@
 // The system rows of owner leases (I16). Only the leader writes them, and any client may read and watch them.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -31,8 +32,10 @@ inline constexpr std::string_view kSessionIndexPrefix = "\xff/l/s";
 inline constexpr std::uint64_t kRetainedLeaseEventCount = 65'536;
 inline constexpr std::uint32_t kSessionSlotCount = 65'536;
 inline constexpr Duration kMinLeaseTtl = 100ms;
-// Each new leader starts the TTL again, so a much longer one might never pass.
 inline constexpr Duration kMaxLeaseTtl = 10min;
+
+// A new leader must serve for two of these intervals before it ends a lease, hence the upper limit.
+constexpr Duration compute_renewal_interval(Duration ttl) { return std::min<Duration>(ttl / 5, 1s); }
 
 // Returns `prefix` and the big-endian `number`.
 std::string make_numbered_key(std::string_view prefix, std::uint64_t number);

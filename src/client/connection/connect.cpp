@@ -85,7 +85,8 @@ class HostedCore {
   HostedCore(std::unique_ptr<PosixHost> host, const std::vector<std::string>& addresses, const ConnectOptions& options,
              const ClientCore* parent) {
     EventLoop& loop = host->create_loop("tillerkv-client");
-    core_ = ClientCore::create_core(loop, std::make_unique<HostThread>(loop), addresses, options, parent);
+    core_ = ClientCore::create_core(loop, host->create_loop("tillerkv-renew"), std::make_unique<HostThread>(loop),
+                                    addresses, options, parent);
     try {
       host->start();
     } catch (const std::system_error&) {

@@ -14,8 +14,8 @@ constexpr Duration kCallPollInterval = 2ms;
 
 }  // namespace
 
-LeaseHolder::LeaseHolder(const std::shared_ptr<ClientCore>& core)
-    : core_(*core), owner_(core), renewer_(core->get_loop(), core->get_dispatcher().get_connections()) {}
+LeaseHolder::LeaseHolder(const std::shared_ptr<ClientCore>& core, EventLoop& renewal_loop)
+    : core_(*core), owner_(core), renewer_(core->get_loop(), renewal_loop, core->get_dispatcher().get_connections()) {}
 
 Future<OwnerLease> LeaseHolder::open_lease(std::string name, LeaseOptions options, Instant deadline) {
   const std::shared_ptr<ClientCore> core = owner_.lock();

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "client/loop_stream.h"
-#include "client/ownership/lease_renewer.h"
+#include "client/ownership/renewer_proxy.h"
 
 namespace tillerkv::client {
 
@@ -17,7 +17,7 @@ struct LeaseState {
   const std::shared_ptr<ClientCore> core;
   const std::uint64_t token;
   const LeaseRecord record;
-  std::atomic<std::uint64_t> renew_call_count = 0;
+  const LeaseRenewer::CallCount renew_call_count = std::make_shared<std::atomic<std::uint64_t>>(0);
   std::atomic<bool> is_ended = false;
   std::atomic<bool> is_abandoned = false;  // The client has closed.
   // Used only on the loop.
@@ -28,7 +28,7 @@ struct LeaseState {
 // The owner leases that a client has opened, until it knows that they have ended. Use it only on the loop.
 class LeaseHolder {
  public:
-  explicit LeaseHolder(const std::shared_ptr<ClientCore>& core);
+  LeaseHolder(const std::shared_ptr<ClientCore>& core, EventLoop& renewal_loop);
 
   // The arguments are valid.
   Future<OwnerLease> open_lease(std::string name, LeaseOptions options, Instant deadline);
@@ -48,7 +48,7 @@ class LeaseHolder {
 
   ClientCore& core_;
   std::weak_ptr<ClientCore> owner_;
-  LeaseRenewer renewer_;
+  RenewerProxy renewer_;
   std::map<std::uint64_t, std::shared_ptr<LeaseState>> leases_;  // By ID.
 };
 

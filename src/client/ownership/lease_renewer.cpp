@@ -3,11 +3,11 @@
 #include <algorithm>
 
 #include "common/test_hooks.h"
+#include "protocol/ownership_rows.h"
 
 namespace tillerkv::client {
 namespace {
 
-constexpr int kRoundsPerTtl = 5;
 constexpr std::size_t kWorkingPathCount = 2;
 // A TTL passes only while the leader hears most nodes, so few rounds of this many random ones find one of those.
 constexpr std::size_t kSearchPathCount = 4;
@@ -17,29 +17,14 @@ constexpr Duration kIdleTimeout = 1s;
 
 }  // namespace
 
-LeaseRenewer::LeaseRenewer(EventLoop& loop, NodeConnections& connections)
-    : loop_(loop), connections_(connections), round_timer_(loop.create_timer([this] { start_round(); })) {}
-
 void LeaseRenewer::add_lease(std::uint64_t token, Duration ttl) {
+  if (!round_timer_) round_timer_ = loop_.create_timer([this] { start_round(); });
   leases_.try_emplace(token, ttl);
-  if (loop_.get_time() + ttl / kRoundsPerTtl < round_time_) start_round();
+  if (loop_.get_time() + compute_renewal_interval(ttl) < round_time_) start_round();
 }
 
-void LeaseRenewer::require_calls(std::uint64_t token, const std::atomic<std::uint64_t>& call_count) {
-  leases_.at(token).call_count = &call_count;
-}
-
-void LeaseRenewer::remove_lease(std::uint64_t token) {
-  if (leases_.erase(token) == 0 || !leases_.empty()) return;
-  paths_.clear();
-  round_timer_->cancel();
-  round_time_ = Instant::max();
-}
-
-void LeaseRenewer::close() {
-  leases_.clear();
-  paths_.clear();
-  round_timer_.reset();
+void LeaseRenewer::require_calls(std::uint64_t token, CallCount call_count) {
+  leases_.at(token).call_count = std::move(call_count);
 }
 
 void LeaseRenewer::start_round() {
@@ -53,8 +38,8 @@ void LeaseRenewer::start_round() {
     min_ttl = std::min(min_ttl, lease.ttl);
     for (Path& path : paths_) send_renewal(path, token, lease);
   }
-  round_time_ = loop_.get_time() + min_ttl / kRoundsPerTtl;
-  round_timer_->start(min_ttl / kRoundsPerTtl);
+  round_time_ = loop_.get_time() + compute_renewal_interval(min_ttl);
+  round_timer_->start(compute_renewal_interval(min_ttl));
 }
 
 std::size_t LeaseRenewer::select_paths() {
@@ -75,7 +60,7 @@ std::size_t LeaseRenewer::select_paths() {
 
 void LeaseRenewer::open_paths(std::size_t count) {
   if (count == 0) return;
-  std::vector<std::string> addresses = connections_.get_addresses();
+  std::vector<std::string> addresses = nodes_.addresses;
   for (const Path& path : paths_) std::erase(addresses, path.address);
   for (; count > 0 && !addresses.empty(); --count) {
     if (paths_.size() >= kMaxPathCount) {
@@ -83,9 +68,7 @@ void LeaseRenewer::open_paths(std::size_t count) {
       if (oldest == paths_.end() || loop_.get_time() - oldest->start_time < kIdleTimeout) return;
       paths_.erase(oldest);
     }
-    // The client's own node comes first, because it is known to be reachable.
-    auto address = std::ranges::find(addresses, connections_.get_active_id() != 0 ? connections_.get_active_address()
-                                                                                  : connections_.get_first_address());
+    auto address = std::ranges::find(addresses, nodes_.preferred_address);
     if (address == addresses.end()) {
       address = addresses.begin() + static_cast<std::ptrdiff_t>(loop_.draw_random() % addresses.size());
     }
@@ -97,7 +80,7 @@ void LeaseRenewer::open_paths(std::size_t count) {
 void LeaseRenewer::open_path(const std::string& address) {
   const auto path = paths_.emplace(paths_.end(), address, loop_.get_time());
   path->channel = std::make_unique<Channel>(
-      loop_, loop_.connect(address, Service::client), connections_.get_identity(), kIdleTimeout, Role::server,
+      loop_, loop_.connect(address, Service::client), nodes_.identity, kIdleTimeout, Role::server,
       Channel::Handlers{.handle_open =
                             [this, path] {
                               for (auto& [token, lease] : leases_) send_renewal(*path, token, lease);

@@ -5,26 +5,34 @@
 #include <map>
 #include <memory>
 
-#include "client/connection/node_connections.h"
+#include "protocol/channel.h"
 
 namespace tillerkv::client {
 
-// Renews a client's owner leases five times per TTL, through two nodes (O7). It has its own connections, so that no
-// renewal waits behind a commit or for the client to leave a node. Use it only on the loop.
+// Renews a client's owner leases in each renewal interval, through two nodes (O7). It has its own connections, so that
+// no renewal waits behind a commit or for the client to leave a node. Call its methods only on `loop`.
 class LeaseRenewer {
  public:
-  LeaseRenewer(EventLoop& loop, NodeConnections& connections);
+  using CallCount = std::shared_ptr<std::atomic<std::uint64_t>>;
 
+  struct Nodes {
+    Identity identity;  // Of the client.
+    std::vector<std::string> addresses;
+    std::string preferred_address;  // The client's own node, which is known to be reachable.
+  };
+
+  explicit LeaseRenewer(EventLoop& loop) : loop_(loop) {}
+
+  void set_nodes(const Nodes& nodes) { nodes_ = nodes; }
   void add_lease(std::uint64_t token, Duration ttl);
-  // From now on, renews only until a leader has confirmed the newest value of `call_count`, which outlives the lease.
-  void require_calls(std::uint64_t token, const std::atomic<std::uint64_t>& call_count);
-  void remove_lease(std::uint64_t token);
-  void close();
+  // From now on, renews only until a leader has confirmed the newest value of `call_count`.
+  void require_calls(std::uint64_t token, CallCount call_count);
+  void remove_lease(std::uint64_t token) { leases_.erase(token); }
 
  private:
   struct Lease {
     Duration ttl;
-    const std::atomic<std::uint64_t>* call_count = nullptr;
+    CallCount call_count{};
     std::uint64_t sent_call_count = 0;
     std::uint64_t confirmed_call_count = 0;
   };
@@ -46,11 +54,12 @@ class LeaseRenewer {
   void handle_reply(Path& path, const proto::CommitReply& reply);
 
   EventLoop& loop_;
-  NodeConnections& connections_;
+  Nodes nodes_;
   std::map<std::uint64_t, Lease> leases_;  // By token.
   std::list<Path> paths_;                  // Oldest first.
   Instant round_time_ = Instant::max();    // Of the next round.
-  std::unique_ptr<Timer> round_timer_;
+  std::unique_ptr<Timer>
+      round_timer_;  // Created with the first lease, because the constructor may run on another thread.
 };
 
 }  // namespace tillerkv::client

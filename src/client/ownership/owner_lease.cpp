@@ -33,7 +33,7 @@ const std::string& OwnerLease::get_value() const { return state_->record.value; 
 Result<void> OwnerLease::renew() const {
   if (state_->is_ended) return std::unexpected(state_->make_end_error());
   if (state_->is_abandoned || state_->core->is_lost_by_fork()) return std::unexpected(state_->core->get_closed_error());
-  ++state_->renew_call_count;
+  ++*state_->renew_call_count;
   return {};
 }
 

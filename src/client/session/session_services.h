@@ -8,7 +8,8 @@ namespace tillerkv::client {
 
 // The parts of a ClientCore that are built on all of its others.
 struct SessionServices {
-  explicit SessionServices(const std::shared_ptr<ClientCore>& core) : leases(core), bulk_opener(core), events(core) {}
+  SessionServices(const std::shared_ptr<ClientCore>& core, EventLoop& renewal_loop)
+      : leases(core, renewal_loop), bulk_opener(core), events(core) {}
 
   void close() {
     leases.close();

@@ -12,17 +12,37 @@ constexpr Duration kMaxCountedStep = 2 * ContactClock::kHeartbeatInterval;
 constexpr int kMinStepsPerTtl = 3;
 // After an outage that was longer than a TTL, connections may be backing off or closed.
 constexpr Duration kOutageGracePeriod = 3s;
+// Each node receives the list in every heartbeat interval. Further leases are listed once the first ones have ended.
+constexpr int kMaxSilentLeaseCount = 256;
 
 Duration get_ttl(const LeaseTable::Lease& lease) { return std::chrono::milliseconds(lease.row.ttl_ms()); }
 
 }  // namespace
+
+bool LeaseExpiry::Countdown::has_missed_renewals(Duration ttl) const {
+  return counted_duration >= 2 * compute_renewal_interval(ttl);
+}
+
+// The previous leader may have received a renewal after its last announcement, so this one must miss some too.
+bool LeaseExpiry::Countdown::has_expired(Duration ttl) const {
+  return has_missed_renewals(ttl) && inherited_duration + counted_duration >= ttl;
+}
+
+void LeaseExpiry::inherit_silent_leases(const proto::SilentLeases& silent_leases) {
+  silent_leases_ = silent_leases;
+  for (const proto::SilentLeases::Lease& lease : silent_leases.leases()) {
+    count_probe("silent_lease_inherited");
+    countdowns_[lease.token()] = {.renewal_time = start_time_,
+                                  .inherited_duration = std::chrono::milliseconds(lease.counted_ms())};
+  }
+}
 
 // The next step drops the countdown if no live lease has `token`.
 void LeaseExpiry::renew_lease(std::uint64_t token, Instant now) {
   if (countdowns_.size() >= 2 * kMaxLeaseCount && !countdowns_.contains(token)) return;
   Countdown& countdown = countdowns_[token];
   countdown.renewal_time = now;
-  countdown.counted_duration = Duration::zero();
+  countdown.counted_duration = countdown.inherited_duration = Duration::zero();
 }
 
 void LeaseExpiry::advance_clock(ContactClock::Step step) {
@@ -32,6 +52,7 @@ void LeaseExpiry::advance_clock(ContactClock::Step step) {
     return;
   }
   expired_ids_.clear();
+  silent_leases_.Clear();
   decltype(countdowns_) live_countdowns(leases_.get_live_ids().size());
   for (const std::uint64_t lease_id : leases_.get_live_ids()) {
     const LeaseTable::Lease& lease = *leases_.find_lease(lease_id);
@@ -43,7 +64,14 @@ void LeaseExpiry::advance_clock(ContactClock::Step step) {
       count_probe("lease_outlasts_outage");
       countdown.earliest_end_time = step.end + kOutageGracePeriod;
     }
-    if (countdown.counted_duration >= ttl && step.end >= countdown.earliest_end_time) expired_ids_.push_back(lease_id);
+    if (countdown.has_expired(ttl) && step.end >= countdown.earliest_end_time) expired_ids_.push_back(lease_id);
+    if ((countdown.has_missed_renewals(ttl) || countdown.inherited_duration > Duration::zero()) &&
+        silent_leases_.leases_size() < kMaxSilentLeaseCount) {
+      proto::SilentLeases::Lease& silent_lease = *silent_leases_.add_leases();
+      silent_lease.set_token(lease.row.token());
+      silent_lease.set_counted_ms(
+          to_milliseconds(std::min(countdown.inherited_duration + countdown.counted_duration, ttl)));
+    }
     live_countdowns[lease.row.token()] = countdown;
   }
   countdowns_ = std::move(live_countdowns);
@@ -53,7 +81,7 @@ std::optional<std::uint64_t> LeaseExpiry::take_expired_lease() {
   while (!expired_ids_.empty()) {
     const LeaseTable::Lease* lease = leases_.find_lease(expired_ids_.front());
     expired_ids_.pop_front();
-    if (lease && lease->is_live() && countdowns_.at(lease->row.token()).counted_duration >= get_ttl(*lease)) {
+    if (lease && lease->is_live() && countdowns_.at(lease->row.token()).has_expired(get_ttl(*lease))) {
       return lease->row.id();
     }
   }

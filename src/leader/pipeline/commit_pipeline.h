@@ -39,6 +39,7 @@ class CommitPipeline {
   void handle_commit();
   void handle_confirmation(std::uint64_t round);
   void advance_contact_clock(const ContactClock::Step& step);
+  auto& get_lease_expiry(this auto& self) { return self.lease_expiry_; }
   // Forms no further batch.
   void stop_batches() { is_stopped_ = true; }
 

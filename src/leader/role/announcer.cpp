@@ -17,7 +17,10 @@ void Announcer::handle_leadership_change() {
   if (!leader_fields_.successor_address().empty()) announce_release();
   leader_fields_.Clear();
   leader_fields_.set_epoch(candidacy_.get_announced_epoch());
-  if (candidacy_.get_pipeline()) broadcast_timer_->start(options_.broadcast_interval);
+  if (CommitPipeline* pipeline = candidacy_.get_pipeline()) {
+    pipeline->get_lease_expiry().inherit_silent_leases(silent_leases_);
+    broadcast_timer_->start(options_.broadcast_interval);
+  }
   update_announcements();
 }
 
@@ -34,6 +37,8 @@ void Announcer::set_relay_announcement(proto::Announcement announcement) {
   // This node's own announcement returns here after a delay, possibly after the lease has ended.
   relay_announcement_ = announcement.leader_address() == address_ ? proto::Announcement() : std::move(announcement);
   relay_announcement_.set_is_leader(false);
+  if (relay_announcement_.has_silent_leases()) silent_leases_ = relay_announcement_.silent_leases();
+  relay_announcement_.clear_silent_leases();
   update_announcements();
 }
 
@@ -63,11 +68,15 @@ proto::Announcement Announcer::describe_leadership() const {
   }
   if (const CommitPipeline* pipeline = candidacy_.get_pipeline()) {
     announcement.set_unreadable_key(pipeline->get_unreadable_key());
+    *announcement.mutable_silent_leases() = silent_leases_;
   }
   return announcement;
 }
 
 void Announcer::update_announcements() {
+  if (const CommitPipeline* pipeline = candidacy_.get_pipeline()) {
+    silent_leases_ = pipeline->get_lease_expiry().get_silent_leases();
+  }
   std::vector<proto::Announcement> announcements =
       candidacy_.get_announced_epoch() != 0
           ? grant_credits(describe_leadership(), peers_, nodes_.get_node_addresses().size(), options_)

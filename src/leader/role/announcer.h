@@ -48,6 +48,7 @@ class Announcer {
   std::map<ChannelId, Recipient> recipients_;
   proto::Announcement relay_announcement_;
   proto::Announcement leader_fields_;  // Those that were set during this lease.
+  proto::SilentLeases silent_leases_;  // The newest that a leader has announced, this node included.
   std::uint64_t broadcast_index_ = 0;
   bool has_new_active_peer_ = false;
   std::unique_ptr<Timer> broadcast_timer_;

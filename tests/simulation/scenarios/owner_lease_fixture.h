@@ -25,7 +25,8 @@ class OwnerLeaseFixture : public Scenario {
   Engine& start_engine(const Machine& node, LeaseRenewal renew = LeaseRenewal::automatic) {
     const std::string name = fmt::format("engine-{}", engines_.size());
     auto host = std::make_unique<SimulatedHost>(get_network(), name + ":1");
-    const Database database = require_value(create_database(host->create_loop("client"), node.address));
+    EventLoop& loop = host->create_loop("client");
+    const Database database = require_value(create_database(loop, node.address, {}, &host->create_loop("renew")));
     const OwnerLease lease =
         require_value(wait_for(database.open_lease(name, {.ttl = kTtl, .value = "value", .renew = renew})));
     return engines_.emplace_back(std::move(host), database, lease);

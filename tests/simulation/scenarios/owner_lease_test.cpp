@@ -1,5 +1,6 @@
 // Owner leases (I16), through the C++ client.
 #include "tests/simulation/scenarios/owner_lease_fixture.h"
+#include "tests/support/simulated_loop.h"
 
 namespace tillerkv::simulation {
 namespace {
@@ -156,6 +157,39 @@ TEST_F(OwnerLeaseTest, LeaseExpiresWhileMostNodesReachLeaderIndirectly) {
 
     ASSERT_EQ(count_live_leases(reader), 1);
   }
+}
+
+TEST_F(OwnerLeaseTest, OnlyDeadEngineLosesLeaseWhileLeadersChangeWithinTtl) {
+  start_nodes(5);
+  const Engine& reader = start_engine(get_follower());
+  const Engine& dead = start_engine(get_follower());
+  require_value(wait_for(reader.database.open_lease("healthy", {.ttl = 4s})));
+  require_value(wait_for(dead.database.open_lease("dead", {.ttl = 4s})));
+  run_for(4s);
+
+  dead.host->set_paused(true);
+  for (int count = 0; count < 3; ++count) {
+    Machine& leader = get_leader();
+    get_cluster().kill_process(leader);
+    get_cluster().start_process(leader);
+    run_for(2s);
+  }
+
+  EXPECT_EQ(count_live_leases(reader), 2);
+}
+
+TEST_F(OwnerLeaseTest, LeaseOutlivesLongTaskOnClientThread) {
+  start_nodes(5);
+  const Engine& engine = start_engine(get_leader());
+  const Session session = claim_actor(engine, "actor");
+  run_for(4s);
+
+  engine.host->get_loops().front()->stall_for(6 * kTtl);
+  run_for(kTtl);
+  get_cluster().kill_process(get_leader());
+  run_for(6 * kTtl);
+
+  EXPECT_TRUE(is_success(wait_for(start_increment(session))));
 }
 
 TEST_F(OwnerLeaseTest, ColdLeaderEndsLeaseOfDeadEngine) {

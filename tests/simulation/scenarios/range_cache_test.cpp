@@ -34,7 +34,7 @@ class RangeCacheTest : public Scenario, private CachedRange::Listener {
     for (const Machine& other : get_cluster().get_nodes()) {
       if (&other != &node) addresses.push_back(other.address);
     }
-    core_ = client::ClientCore::create_core(loop, nullptr, addresses, {.cache_memory_bytes = limit_bytes});
+    core_ = client::ClientCore::create_core(loop, loop, nullptr, addresses, {.cache_memory_bytes = limit_bytes});
     writer_ = connect_client(get_leader());
     intercept_frames(FrameAction::drop, [this](const SimulatedFrame& frame) {
       observe_frame(frame);
@@ -640,7 +640,8 @@ TEST_F(RangeCacheTest, SlowClientsShareOneLimitOfUnsentUpdates) {
   } listener;
   std::vector<std::shared_ptr<client::ClientCore>> clients;
   for (int count = 0; count < 10; ++count) {
-    clients.push_back(client::ClientCore::create_core(core_->get_loop(), nullptr, {node.address}, {}));
+    clients.push_back(
+        client::ClientCore::create_core(core_->get_loop(), core_->get_loop(), nullptr, {node.address}, {}));
     for (int index = 0; index < 10; ++index)
       clients.back()->get_range_cache().add_range(get_actor_range(0), 0, listener);
   }

@@ -92,7 +92,7 @@ using CloseTest = ClientFixture;
 class SessionClosingOwner : public client::ClientOwner {
  public:
   explicit SessionClosingOwner(EventLoop& loop)
-      : core_(client::ClientCore::create_core(loop, nullptr, {"first:1"}, {})) {}
+      : core_(client::ClientCore::create_core(loop, loop, nullptr, {"first:1"}, {})) {}
   ~SessionClosingOwner() override { core_->close(); }
 
   const std::shared_ptr<client::ClientCore>& get_core() override { return core_; }

@@ -259,7 +259,7 @@ TEST_F(ConnectionTest, ReconnectsThroughLoadBalancerWhenNodeIsCutOff) {
 }
 
 TEST_F(ConnectionTest, CallbackOfExpiredRequestMayCancelAnotherExpiredRequest) {
-  const auto core = client::ClientCore::create_core(loop, nullptr, {"absent:1"}, {});
+  const auto core = client::ClientCore::create_core(loop, loop, nullptr, {"absent:1"}, {});
   client::RequestDispatcher& dispatcher = core->get_dispatcher();
   proto::Message message;
   message.mutable_read_request();

@@ -244,6 +244,13 @@ class LeaseExpiryTest : public LeaseTableTest {
     }
     return expiry.take_expired_lease() == lease_id;
   }
+  static proto::SilentLeases make_silent_leases(Duration counted_duration) {
+    proto::SilentLeases silent_leases;
+    proto::SilentLeases::Lease& lease = *silent_leases.add_leases();
+    lease.set_token(1);
+    lease.set_counted_ms(to_milliseconds(counted_duration));
+    return silent_leases;
+  }
   void SetUp() override { clock.handle_tick(3, /*reaches_leader=*/true, now); }
 
   Instant now{48h};
@@ -269,6 +276,21 @@ TEST_F(LeaseExpiryTest, WaitsAfterOutageLongerThanTtl) {
   EXPECT_FALSE(run_heartbeats(5s, 1));
   EXPECT_FALSE(run_heartbeats(3s, 3));
   EXPECT_TRUE(run_heartbeats(100ms, 3));
+}
+
+TEST_F(LeaseExpiryTest, ContinuesInheritedTtlAfterTwoRenewalIntervals) {
+  expiry.inherit_silent_leases(make_silent_leases(500ms));
+  EXPECT_FALSE(run_heartbeats(100ms, 3));
+  EXPECT_TRUE(run_heartbeats(100ms, 3));
+}
+
+TEST_F(LeaseExpiryTest, RenewalDiscardsInheritedTime) {
+  expiry.inherit_silent_leases(make_silent_leases(400ms));
+  expiry.renew_lease(1, now);
+  EXPECT_FALSE(run_heartbeats(100ms, 3));
+  EXPECT_EQ(expiry.get_silent_leases().leases_size(), 0);
+  EXPECT_FALSE(run_heartbeats(300ms, 3));
+  EXPECT_EQ(expiry.get_silent_leases().SerializeAsString(), make_silent_leases(400ms).SerializeAsString());
 }
 
 TEST(ActivationQueueTest, GivesFifthOfDecisionsToBacklogWithUrgentOpeningsFirst) {
