@@ -17,7 +17,25 @@ std::optional<std::string_view> find_value(const KeyVersions& versions, Version 
   return std::prev(next)->second;
 }
 
-class MemoryRowStore final : public RowStore {
+class MemoryFileReader final : public StagedFileReader {
+ public:
+  explicit MemoryFileReader(std::string rows) : rows_(std::move(rows)) {}
+
+  Result<std::string> read_rows(std::size_t max_bytes) override {
+    std::string rows;
+    while (!reader_.is_at_end() && (rows.empty() || rows.size() < max_bytes)) {
+      const std::string_view key = reader_.read_string();
+      append_row(rows, key, reader_.read_string());
+    }
+    return rows;
+  }
+
+ private:
+  const std::string rows_;
+  ByteReader reader_{rows_};
+};
+
+class MemoryRowStore final : public RowStore, private StagedFiles {
  public:
   MemoryRowStore(MemoryRowState& durable_state, MemoryRowStoreOptions options)
       : durable_state_(durable_state), options_(std::move(options)), state_(durable_state) {
@@ -30,14 +48,42 @@ class MemoryRowStore final : public RowStore {
   Result<void> write_mutations(std::span<const VersionedMutations> entries, std::string_view metadata) override {
     RETURN_IF_ERROR(inject_error(RowStoreOperation::write));
     const std::lock_guard lock(mutex_);
-    for (const auto& entry : entries) {
-      if (!entry.mutations.empty()) CHECK_LE(state_.gc_watermark, entry.version);
-      CHECK(
-          visit_mutations(entry.mutations, [&](const Mutation& mutation) { apply_mutation(mutation, entry.version); }));
-    }
-    state_.metadata = metadata;
+    apply_entries(entries, metadata);
     return {};
   }
+
+  Result<void> ingest_files(const Ingestion& ingestion, std::span<const VersionedMutations> entries,
+                            std::string_view metadata) override {
+    RETURN_IF_ERROR(check_ingestion(ingestion));
+    RETURN_IF_ERROR(inject_error(RowStoreOperation::write));
+    const std::lock_guard lock(mutex_);
+    CHECK_LE(state_.gc_watermark, ingestion.version);
+    for (const KeyRange& range : ingestion.ranges) {
+      apply_mutation({MutationType::clear_range, range.begin, range.end}, ingestion.version);
+    }
+    for (const std::string& name : ingestion.file_names) {
+      for (ByteReader reader(durable_state_.staged_files.at(name)); !reader.is_at_end();) {
+        const std::string key(reader.read_string());
+        write_value(key, ingestion.version, std::string(reader.read_string()));
+      }
+    }
+    apply_entries(entries, metadata);
+    return {};
+  }
+
+  Result<void> check_ingestion(const Ingestion& ingestion) override {
+    const std::lock_guard lock(mutex_);
+    std::vector<StagedFile> files;
+    for (const std::string& name : ingestion.file_names) {
+      const Result<std::string_view> rows = find_staged_rows(name);
+      RETURN_IF_ERROR(rows);
+      files.push_back(describe_staged_rows(name, *rows).value());
+    }
+    RETURN_IF_ERROR(join_ingested_ranges(ingestion.ranges, files));
+    return {};
+  }
+
+  StagedFiles& get_staged_files() override { return *this; }
 
   Result<void> flush_writes() override {
     RETURN_IF_ERROR(inject_error(RowStoreOperation::flush));
@@ -169,6 +215,51 @@ class MemoryRowStore final : public RowStore {
   }
 
  private:
+  Result<void> write_file(std::string_view name, std::string_view rows) override {
+    RETURN_IF_ERROR(describe_staged_rows(name, rows));
+    RETURN_IF_ERROR(inject_error(RowStoreOperation::flush));
+    const std::lock_guard lock(mutex_);
+    durable_state_.staged_files[std::string(name)] = rows;
+    return {};
+  }
+
+  Result<std::unique_ptr<StagedFileReader>> open_file(std::string_view name) override {
+    const std::lock_guard lock(mutex_);
+    const Result<std::string_view> rows = find_staged_rows(name);
+    RETURN_IF_ERROR(rows);
+    return std::make_unique<MemoryFileReader>(std::string(*rows));
+  }
+
+  Result<std::vector<StagedFile>> list_files() override {
+    const std::lock_guard lock(mutex_);
+    std::vector<StagedFile> files;
+    files.reserve(durable_state_.staged_files.size());
+    for (const auto& [name, rows] : durable_state_.staged_files)
+      files.push_back(describe_staged_rows(name, rows).value());
+    return files;
+  }
+
+  Result<void> remove_file(std::string_view name) override {
+    const std::lock_guard lock(mutex_);
+    durable_state_.staged_files.erase(std::string(name));
+    return {};
+  }
+
+  Result<std::string_view> find_staged_rows(std::string_view name) const {
+    const auto file = durable_state_.staged_files.find(name);
+    if (file != durable_state_.staged_files.end()) return file->second;
+    return make_error(ErrorCode::corruption, "staged file {} is missing", name);
+  }
+
+  void apply_entries(std::span<const VersionedMutations> entries, std::string_view metadata) {
+    for (const auto& entry : entries) {
+      if (!entry.mutations.empty()) CHECK_LE(state_.gc_watermark, entry.version);
+      CHECK(
+          visit_mutations(entry.mutations, [&](const Mutation& mutation) { apply_mutation(mutation, entry.version); }));
+    }
+    state_.metadata = metadata;
+  }
+
   Result<void> inject_error(RowStoreOperation operation) const {
     return options_.inject_error ? options_.inject_error(operation) : Result<void>();
   }
@@ -255,6 +346,7 @@ class MemoryRowStore final : public RowStore {
 RowStoreFactory make_memory_row_store_factory(MemoryRowState& durable_state, MemoryRowStoreOptions options) {
   return [&durable_state, options = std::move(options)](bool should_erase) -> Result<std::unique_ptr<RowStore>> {
     if (options.inject_error) RETURN_IF_ERROR(options.inject_error(RowStoreOperation::open));
+    auto staged_files = std::exchange(durable_state.staged_files, {});
     if (should_erase && durable_state.has_erased_rows) {
       durable_state = {.has_erased_rows = true, .other_state = durable_state.other_state};
     } else if (std::exchange(durable_state.should_restore, false) || should_erase) {
@@ -264,6 +356,7 @@ RowStoreFactory make_memory_row_store_factory(MemoryRowState& durable_state, Mem
       durable_state.has_erased_rows = should_erase;
       durable_state.other_state = std::move(previous_state);
     }
+    durable_state.staged_files = std::move(staged_files);
     return std::make_unique<MemoryRowStore>(durable_state, options);
   };
 }

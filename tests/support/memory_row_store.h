@@ -24,7 +24,8 @@ struct MemoryRowState {
   std::optional<Error> space_error;
   bool can_reopen_files = true;
   bool should_restore = false;
-  std::map<std::uint64_t, std::string> saved_records;  // By last index.
+  std::map<std::uint64_t, std::string> saved_records;            // By last index.
+  std::map<std::string, std::string, std::less<>> staged_files;  // Packed rows, by name.
   // The erased rows if has_erased_rows; otherwise a suspended rebuild, or null.
   std::shared_ptr<const MemoryRowState> other_state;
 };

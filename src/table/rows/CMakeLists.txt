@@ -4,11 +4,9 @@ foreach(name rocksdb snappy lz4 zstd bz2 z)
 endforeach()
 tillerkv_add_library(rows tillerkv_protocol ${rocksdb_libraries})
 
-# See rocksdb/rocks_defects.cpp and compaction/step_runner.cpp. The symbols are BlockFetcher::ReadBlockContents,
-# NewErrorInternalIterator<Slice>, DataBlockHashIndex::Initialize, TableCache::NewIterator and
-# Compaction::KeyNotExistsBeyondOutputLevel.
+# These three source files intercept functions of RocksDB, and say why. `c++filt` decodes the symbols.
 function(wrap_rocksdb_symbol macro symbol)
-  set_property(SOURCE rocksdb/rocks_defects.cpp compaction/step_runner.cpp
+  set_property(SOURCE rocksdb/rocks_defects.cpp ingest/level_assignment.cpp compaction/step_runner.cpp
                APPEND PROPERTY COMPILE_DEFINITIONS "${macro}=\"${symbol}\"")
   target_link_options(tillerkv_rows INTERFACE LINKER:--wrap=${symbol})
 endfunction()
@@ -21,3 +19,7 @@ wrap_rocksdb_symbol(ROCKSDB_TABLE_ITERATOR
                     _ZN7rocksdb10TableCache11NewIteratorERKNS_11ReadOptionsERKNS_11FileOptionsERKNS_21InternalKeyComparatorERKNS_12FileMetaDataEPNS_18RangeDelAggregatorERKSt10shared_ptrIKNS_14SliceTransformEEPPNS_11TableReaderEPNS_13HistogramImplENS_17TableReaderCallerEPNS_5ArenaEbimPKNS_11InternalKeyESV_bPPNS_25TruncatedRangeDelIteratorE)
 wrap_rocksdb_symbol(ROCKSDB_KEY_ABSENT_BELOW
                     _ZNK7rocksdb10Compaction29KeyNotExistsBeyondOutputLevelERKNS_5SliceEPSt6vectorImSaImEE)
+wrap_rocksdb_symbol(ROCKSDB_COMPARE_FILE_BOUNDS _ZN7rocksdb17sstableKeyCompareEPKNS_10ComparatorERKNS_11InternalKeyES5_)
+wrap_rocksdb_symbol(ROCKSDB_OVERLAPS_COMPACTION _ZNK7rocksdb16ColumnFamilyData26RangeOverlapWithCompactionERKNS_5SliceES3_i)
+wrap_rocksdb_symbol(ROCKSDB_OVERLAPS_LEVEL
+                    _ZN7rocksdb7Version24OverlapWithLevelIteratorERKNS_11ReadOptionsERKNS_11FileOptionsERKNS_5SliceES9_iPb)

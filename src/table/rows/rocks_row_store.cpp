@@ -106,21 +106,35 @@ class RocksRowStore final : public RowStore {
   Result<void> write_mutations(std::span<const VersionedMutations> entries, std::string_view metadata) override {
     const std::lock_guard write_lock(write_mutex_);
     if (has_failed_ || active_buffer_->get_charged_bytes() >= buffer_limit_bytes_) RETURN_IF_ERROR(seal_buffer());
-    const std::size_t old_bytes = active_buffer_->get_charged_bytes();
-    if (auto result = apply_entries(entries); !result) {
-      // The buffer holds a part of the call, so it must never be flushed.
-      record_failure(result.error());
-      return result;
+    return write_entries(entries, metadata);
+  }
+
+  Result<void> ingest_files(const Ingestion& ingestion, std::span<const VersionedMutations> entries,
+                            std::string_view metadata) override {
+    const auto rows = database_.get_staged_directory().link_ingestion(ingestion);
+    RETURN_IF_ERROR(rows);
+    const std::lock_guard write_lock(write_mutex_);
+    const auto has_unsealed_overlap = [&] {
+      return std::ranges::any_of(ingestion.ranges, [&](const KeyRange& range) { return has_unsealed_write(range); });
+    };
+    if (has_failed_ || active_buffer_->get_charged_bytes() >= buffer_limit_bytes_ || has_unsealed_overlap()) {
+      RETURN_IF_ERROR(seal_buffer());
+      if (has_unsealed_overlap()) return make_error(ErrorCode::out_of_space, "all write buffers wait for disk space");
     }
-    const std::size_t new_bytes = std::max(old_bytes, active_buffer_->get_charged_bytes());
-    database_.get_write_pacer().record_buffered_bytes(new_bytes - old_bytes, WritePacer::Clock::now());
-    active_bytes_ = new_bytes;
-    // A burst could otherwise exceed the reserve before the background thread measures the disk again.
-    if (new_bytes / kMinEarlyFlushBytes != old_bytes / kMinEarlyFlushBytes) update_buffer_limit();
-    active_metadata_ = metadata;
-    has_unsealed_writes_ = true;
+    for (const KeyRange& range : ingestion.ranges) empty_ranges_.remove_range(range);
+    highest_version_ = std::max(highest_version_, ingestion.version);
+    active_buffer_->record_version(ingestion.version);
+    active_ingestions_.push_back(*rows);
+    modify_view([&](ReadView& view) { view.ingestions[active_buffer_.get()] = active_ingestions_; });
+    return write_entries(entries, metadata);
+  }
+
+  Result<void> check_ingestion(const Ingestion& ingestion) override {
+    RETURN_IF_ERROR(database_.get_staged_directory().describe_ingestion(ingestion));
     return {};
   }
+
+  StagedFiles& get_staged_files() override { return database_.get_staged_directory(); }
 
   Result<void> flush_writes() override {
     {
@@ -249,6 +263,7 @@ class RocksRowStore final : public RowStore {
   struct SealedBuffer {
     std::shared_ptr<const WriteBuffer> buffer;
     std::string metadata;
+    Ingestions ingestions;
   };
 
   struct PendingMutation {
@@ -391,7 +406,7 @@ class RocksRowStore final : public RowStore {
     write_lock.unlock();
 
     RowLayers layers;
-    for (const auto& buffer : view->buffers) layers.push_back(buffer.get());
+    view->append_buffer_layers(scan, layers);
     layers.push_back(view->flushed->newest_rows.get());
     ReadBudget budget{kReadReplyBytes, 2 * kMaxScannedKeys, std::numeric_limits<std::int64_t>::max()};
     proto::RangeReply reply;
@@ -405,6 +420,31 @@ class RocksRowStore final : public RowStore {
     }
     empty_ranges_.confirm_candidate(candidate, empty_range, scan.version);
     return result;
+  }
+
+  // Requires: write_mutex_ is held.
+  bool has_unsealed_write(const KeyRange& range) const {
+    return active_buffer_->may_affect_range(range.begin, range.end) ||
+           std::ranges::any_of(active_ingestions_,
+                               [&](const auto& rows) { return rows->overlaps_range(range.begin, range.end); });
+  }
+
+  // Requires: write_mutex_ is held.
+  Result<void> write_entries(std::span<const VersionedMutations> entries, std::string_view metadata) {
+    const std::size_t old_bytes = active_buffer_->get_charged_bytes();
+    if (auto result = apply_entries(entries); !result) {
+      // The buffer holds a part of the call, so it must never be flushed.
+      record_failure(result.error());
+      return result;
+    }
+    const std::size_t new_bytes = std::max(old_bytes, active_buffer_->get_charged_bytes());
+    database_.get_write_pacer().record_buffered_bytes(new_bytes - old_bytes, WritePacer::Clock::now());
+    active_bytes_ = new_bytes;
+    // A burst could otherwise exceed the reserve before the background thread measures the disk again.
+    if (new_bytes / kMinEarlyFlushBytes != old_bytes / kMinEarlyFlushBytes) update_buffer_limit();
+    active_metadata_ = metadata;
+    has_unsealed_writes_ = true;
+    return {};
   }
 
   Result<void> apply_entries(std::span<const VersionedMutations> entries) {
@@ -441,7 +481,7 @@ class RocksRowStore final : public RowStore {
     } else if (key.bytes >= kRowKeyLimit || type == MutationType::set_versionstamped_key) {
       return make_error(ErrorCode::invalid_argument, "mutation type {} is invalid for key {} at version {}",
                         static_cast<int>(type), quote_key(key.bytes), version);
-    } else if (type == MutationType::add) {
+    } else if (type == MutationType::add && !is_in_ingested_gap(key.bytes)) {
       active_buffer_->add_to_row(key, version, ByteReader(operand).read_fixed64());
     } else if (is_atomic(type)) {
       // Unlike sums, these do not combine with a wrapping sum, so they are resolved at once.
@@ -456,6 +496,12 @@ class RocksRowStore final : public RowStore {
       active_buffer_->write_row(key, {version, type == MutationType::set ? std::optional(operand) : std::nullopt});
     }
     return {};
+  }
+
+  // The flush writes the tombstones of a gap into the rows file, which cannot hold both a tombstone and a delta of a
+  // key.
+  bool is_in_ingested_gap(std::string_view key) const {
+    return std::ranges::any_of(active_ingestions_, [&](const auto& rows) { return rows->is_in_gap(key); });
   }
 
   // Omits a known empty part at either end. Otherwise each trim of a log would examine all earlier trimmed keys again.
@@ -484,7 +530,8 @@ class RocksRowStore final : public RowStore {
       return active_buffer_->get_charged_bytes() < write_buffer_bytes_ + kFullDiskExtraBytes ? Result<void>() : result_;
     }
     modify_view([&](ReadView& view) { view.buffers.insert(view.buffers.begin(), next_buffer); });
-    sealed_buffers_.push_back({std::exchange(active_buffer_, next_buffer), active_metadata_});
+    sealed_buffers_.push_back(
+        {std::exchange(active_buffer_, next_buffer), active_metadata_, std::exchange(active_ingestions_, {})});
     ++sealed_count_;
     active_bytes_ = 0;
     has_unsealed_writes_ = false;
@@ -644,7 +691,7 @@ class RocksRowStore final : public RowStore {
     const auto retention_deadline = start_time + kBufferRetention;
     const Version retention_version = get_retained_versions(gc_watermark_).retention_version;
     auto state = database_.flush_buffer(*get_view()->flushed, *sealed->buffer, sealed->metadata, retention_version,
-                                        needs_history(*sealed->buffer));
+                                        needs_history(*sealed->buffer), sealed->ingestions);
     if (!state) flush_retry_time_ = start_time + kFlushRetryFactor * (std::chrono::steady_clock::now() - start_time);
     RETURN_IF_ERROR(state);
     flush_time_ = start_time;
@@ -709,7 +756,9 @@ class RocksRowStore final : public RowStore {
     std::shared_ptr<const FlushedState> replaced = std::make_shared<FlushedState>(std::move(state));
     modify_view([&](ReadView& view) {
       view.flushed.swap(replaced);
-      if (has_flushed_buffer) view.buffers.pop_back();
+      if (!has_flushed_buffer) return;
+      view.ingestions.erase(view.buffers.back().get());
+      view.buffers.pop_back();
     });
     retired_states_.add_state(std::move(replaced), std::move(obsolete_files));
     retired_states_.wait_for_reads(kRetiredReadTimeout);
@@ -756,6 +805,7 @@ class RocksRowStore final : public RowStore {
   alignas(64) std::mutex write_mutex_;
   Version highest_version_ = 0;
   std::shared_ptr<WriteBuffer> active_buffer_;
+  Ingestions active_ingestions_;
   std::string active_metadata_;
   bool has_unsealed_writes_ = false;
 

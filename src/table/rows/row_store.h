@@ -11,6 +11,7 @@
 #include "client.pb.h"
 #include "common/keys.h"
 #include "common/result.h"
+#include "table/rows/staged_files.h"
 
 namespace tillerkv {
 
@@ -50,7 +51,7 @@ struct RowStoreStatistics {
 };
 
 // Multi-version rows of one table server. All calls may block.
-// One thread calls write_mutations and raise_gc_watermark. Every other method is thread-safe.
+// One thread calls write_mutations, ingest_files and raise_gc_watermark. Every other method is thread-safe.
 // A store opens in the state of get_durable_metadata. The owner keeps rows of its own at keys above kKeySpaceEnd, which
 // it sets and reads singly.
 // After an error the owner destroys the store and opens it again, except after out_of_space from flush_writes, and
@@ -63,6 +64,14 @@ class RowStore {
   // Versions do not decrease for any one key, and are not below the GC watermark; of two writes at one version the
   // later wins. Versions may decrease between different keys, when a range is copied from a peer.
   virtual Result<void> write_mutations(std::span<const VersionedMutations> entries, std::string_view metadata) = 0;
+  // One write that consists of `ingestion` and then `entries`. The ingestion equals a clear_range of each range and a
+  // set of each row, under the rules of write_mutations, but reads no rows and normally waits for no flush.
+  // An error that check_ingestion would have returned changes nothing, and leaves the store usable.
+  virtual Result<void> ingest_files(const Ingestion& ingestion, std::span<const VersionedMutations> entries,
+                                    std::string_view metadata) = 0;
+  // Returns `corruption` if a file is missing or does not open, and invalid_argument for a malformed `ingestion`.
+  virtual Result<void> check_ingestion(const Ingestion& ingestion) = 0;
+  virtual StagedFiles& get_staged_files() = 0;
   // Makes all completed writes durable. Writes continue meanwhile. After out_of_space, reads still work, writes
   // succeed while they fit in memory, and the call can be repeated.
   virtual Result<void> flush_writes() = 0;

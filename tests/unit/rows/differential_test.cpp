@@ -16,6 +16,8 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
   struct Write {
     std::vector<std::pair<Version, std::string>> entries;
     std::array<Version, 2> versions;
+    std::optional<Ingestion> ingestion;
+    std::vector<std::string> file_rows;
   };
 
   std::uint64_t draw_below(std::uint64_t limit) { return random_() % limit; }
@@ -68,11 +70,40 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
     std::vector<VersionedMutations> entries;
     entries.reserve(write.entries.size());
     for (const auto& [version, mutations] : write.entries) entries.push_back({version, mutations});
-    require_success(store.write_mutations(entries, std::to_string(write_count)));
+    if (!write.ingestion) return require_success(store.write_mutations(entries, std::to_string(write_count)));
+    const std::vector<std::string>& names = write.ingestion->file_names;
+    for (std::size_t index = 0; index < names.size(); ++index) {
+      require_success(store.get_staged_files().write_file(names[index], write.file_rows[index]));
+    }
+    require_success(store.ingest_files(*write.ingestion, entries, std::to_string(write_count)));
+    for (const std::string& name : names) require_success(store.get_staged_files().remove_file(name));
+  }
+
+  void draw_ingestion(Write& write) {
+    const std::size_t index = draw_below(2);
+    const KeyRange range = draw_range(kPartitions[index]);
+    if (range.begin == range.end) return;
+    write.versions[index] = std::max(store_->get_gc_watermark(), write.versions[index] + draw_below(3));
+    Ingestion& ingestion = write.ingestion.emplace(write.versions[index], std::vector{range});
+    if (const KeyRange next = draw_range(kPartitions[index]); range.end <= next.begin && next.begin < next.end) {
+      ingestion.ranges.push_back(next);
+    }
+    std::set<std::string> keys;
+    for (auto count = draw_below(200); count > 0; --count) keys.insert(draw_key(kPartitions[index]));
+    for (const auto& [begin, end] : ingestion.ranges) {
+      for (auto key = keys.lower_bound(begin); key != keys.lower_bound(end); ++key) {
+        if (key == keys.lower_bound(begin) || draw_below(12) == 0) {
+          ingestion.file_names.push_back(std::to_string(write.file_rows.size()));
+          write.file_rows.emplace_back();
+        }
+        append_row(write.file_rows.back(), *key, std::string(draw_below(60), static_cast<char>(random_())));
+      }
+    }
   }
 
   void write_random_entries() {
     Write write{.versions = get_versions()};
+    if (has_ingestions_ && draw_below(8) == 0) draw_ingestion(write);
     for (auto count = draw_below(6); count > 0; --count) {
       const std::size_t index = draw_below(2);
       write.versions[index] = std::max(store_->get_gc_watermark(), write.versions[index] + draw_below(3));
@@ -152,6 +183,7 @@ class DifferentialTest : public RowStoreTest, public testing::WithParamInterface
   }
 
   bool has_clear_bursts_ = false;
+  bool has_ingestions_ = false;
   std::mt19937_64 random_{static_cast<std::uint64_t>(GetParam())};
   std::deque<Write> writes_;
   MemoryRowState reference_state_;
@@ -163,6 +195,12 @@ TEST_P(DifferentialTest, MatchesReferenceAcrossFlushesCompactionsAndCrashes) { r
 // Whole pages of the buffer's index are deleted, and flushes and compactions drop tombstones.
 TEST_P(DifferentialTest, MatchesReferenceWhenMostRowsAreDeleted) {
   has_clear_bursts_ = true;
+  run_random_steps();
+}
+
+TEST_P(DifferentialTest, MatchesReferenceWithIngestedFiles) {
+  has_ingestions_ = true;
+  has_clear_bursts_ = GetParam() % 3 == 1;
   run_random_steps();
 }
 

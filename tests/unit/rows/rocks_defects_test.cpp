@@ -23,6 +23,7 @@ class RocksDefectsTest : public RowStoreTest {
   void reopen_database() {
     database_.reset();
     rocksdb::Options options = make_rows_options(/*block_cache_bytes=*/1 << 20, /*write_buffer_bytes=*/1 << 20);
+    options.compaction_style = rocksdb::kCompactionStyleUniversal;  // For CompactRange.
     options.target_file_size_base = 8192;
     auto database = open_database(options, options_.directory, /*is_read_only=*/false);
     require_success(database);
@@ -91,6 +92,7 @@ TEST_F(RocksDefectsTest, LastReadOfCompactedFileDoesNotDeleteIt) {
   };
   const auto listener = std::make_shared<DeletionListener>();
   rocksdb::Options options = make_rows_options(/*block_cache_bytes=*/1 << 20, /*write_buffer_bytes=*/1 << 20);
+  options.compaction_style = rocksdb::kCompactionStyleUniversal;  // For CompactRange.
   options.listeners.push_back(listener);
   const auto database = open_database(options, options_.directory, /*is_read_only=*/false).value();
   for (const char* value : {"first", "second"})

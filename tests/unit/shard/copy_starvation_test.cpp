@@ -25,6 +25,12 @@ class FlushBacklogRowStore final : public RowStore {
   Result<void> read_rows(const proto::ReadRequest& request, Version version, proto::ReadReply& reply) override {
     return store_->read_rows(request, version, reply);
   }
+  Result<void> ingest_files(const Ingestion& ingestion, std::span<const VersionedMutations> entries,
+                            std::string_view metadata) override {
+    return store_->ingest_files(ingestion, entries, metadata);
+  }
+  Result<void> check_ingestion(const Ingestion& ingestion) override { return store_->check_ingestion(ingestion); }
+  StagedFiles& get_staged_files() override { return store_->get_staged_files(); }
   Result<void> flush_writes() override { return store_->flush_writes(); }
   std::string get_durable_metadata() const override { return store_->get_durable_metadata(); }
   Result<void> raise_gc_watermark(Version gc_watermark) override { return store_->raise_gc_watermark(gc_watermark); }

@@ -49,6 +49,11 @@ bool ClearedRanges::contains_key(std::string_view key) const {
   return next != union_.begin() && key < std::prev(next)->second;
 }
 
+bool ClearedRanges::overlaps_range(std::string_view begin, std::string_view end) const {
+  const auto next = union_.lower_bound(end);
+  return next != union_.begin() && begin < std::prev(next)->second;
+}
+
 std::optional<KeyRange> ClearedRanges::find_range(std::string_view key, Version version) const {
   const auto next = fragments_.upper_bound(key);
   if (next == fragments_.begin()) return std::nullopt;

@@ -20,6 +20,7 @@ class ClearedRanges {
   // Returns the parts of the range that no earlier range covers. Takes amortized logarithmic time.
   std::vector<KeyRange> add_range(std::string_view begin, std::string_view end, Version version);
   bool contains_key(std::string_view key) const;
+  bool overlaps_range(std::string_view begin, std::string_view end) const;
   // Returns the fragment that contains `key`, if it was cleared at or below `version`.
   std::optional<KeyRange> find_range(std::string_view key, Version version) const;
   // Returns the union of all ranges, in ascending order.

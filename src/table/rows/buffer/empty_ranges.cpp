@@ -59,6 +59,13 @@ void EmptyRanges::split_fragment(std::string_view key) {
   if (keeps_both_parts || !fragment.is_reverse) insert_fragment(std::move(begin), std::move(fragment));
 }
 
+void EmptyRanges::remove_range(const KeyRange& range) {
+  const std::lock_guard lock(mutex_);
+  for (auto entry = find_first_above(fragments_, range.begin); entry != fragments_.end() && entry->first < range.end;) {
+    entry = erase_fragment(entry);
+  }
+}
+
 void EmptyRanges::add_candidate(const KeyRange& candidate, bool is_reverse) {
   const std::lock_guard lock(mutex_);
   if (memory_bytes_ >= kMaxMemoryBytes) {

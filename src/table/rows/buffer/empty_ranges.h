@@ -23,6 +23,8 @@ class EmptyRanges {
   void remove_key(std::string_view key) {
     if (has_fragments_.load(std::memory_order_relaxed)) split_fragment(key);
   }
+  // Removes each range that overlaps `range`.
+  void remove_range(const KeyRange& range);
 
   // `is_reverse` is the direction of the scans that pass the range.
   void add_candidate(const KeyRange& candidate, bool is_reverse);

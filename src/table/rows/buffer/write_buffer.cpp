@@ -197,7 +197,7 @@ bool WriteBuffer::may_affect_range(std::string_view begin, std::string_view end)
     has_key = PrefixedKeyOrder()(entry, PrefixedKey(end));
     return false;
   });
-  return has_cleared_ranges_ || has_key;
+  return has_key || cleared_ranges_.overlaps_range(begin, end);
 }
 
 void WriteBuffer::prefetch_node(const HashedKey& key) const {

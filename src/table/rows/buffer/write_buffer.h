@@ -70,13 +70,15 @@ class WriteBuffer final : public RowLayer {
     return arena_.get_allocated_bytes() + index_arena_.get_allocated_bytes() + extra_bytes_ +
            refilled_keys_.size() * kBytesPerRefilledKey;
   }
+  // Extends the range of versions, also for an ingestion that is flushed with the buffer.
+  void record_version(Version version);
   bool is_empty() const { return min_version_ > max_version_; }
   Version get_min_version() const { return min_version_; }
   Version get_max_version() const { return max_version_; }
   std::vector<const KeyNode*> list_keys() const;
   const ClearedRanges& get_cleared_ranges() const { return cleared_ranges_; }
 
-  // Returns false only if no write affects a key in [begin, end).
+  // Whether a write affects a key in [begin, end).
   bool may_affect_range(std::string_view begin, std::string_view end) const;
 
   // Thread-safe.
@@ -99,7 +101,6 @@ class WriteBuffer final : public RowLayer {
   KeyNode* find_node(const HashedKey& key) const;
   void add_version(KeyNode& node, const RowVersion& row);
   void track_refilled_key(KeyNode& node);
-  void record_version(Version version);
 
   Arena arena_;
   std::vector<KeyIndex<KeyNode>::Entry> unindexed_keys_;

@@ -110,6 +110,14 @@ void CacheLeaf::replace_range(const SegmentContent& content, int use_count) {
                 count_segments_below(content.end, /*is_inclusive=*/false), segments, use_count);
 }
 
+void CacheLeaf::remove_range(std::string_view begin, std::string_view end) {
+  std::size_t first_index = count_segments_below(begin, /*is_inclusive=*/false);
+  if (first_index > 0 && slots_[first_index - 1].segment.get_end() > begin) --first_index;
+  std::vector<RowSegment> no_segments;
+  replace_slots(first_index, end < end_ ? count_segments_below(end, /*is_inclusive=*/false) : slots_.size(),
+                no_segments, /*use_count=*/0);
+}
+
 void CacheLeaf::evict_unused_segments() {
   for (const Slot& slot : slots_) {
     if (slot.use_count == 0) charged_bytes_ -= estimate_memory(slot.segment_size);

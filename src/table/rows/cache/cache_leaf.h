@@ -39,6 +39,8 @@ class CacheLeaf {
   void apply_writes(std::span<const Write> writes);
   // Stores `content` in place of the overlapping parts of other segments.
   void replace_range(const SegmentContent& content, int use_count);
+  // Removes each segment that overlaps [begin, end). Requires: `begin` is in the leaf.
+  void remove_range(std::string_view begin, std::string_view end);
   // One step of CLOCK: decrements each use count, and removes the segments whose count was 0.
   void evict_unused_segments();
 

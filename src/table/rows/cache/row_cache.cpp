@@ -59,8 +59,17 @@ void RowCache::fill_segment(const SegmentContent& content, std::uint64_t last_fl
   if (used_bytes_ < capacity_bytes_) replace_range(content, last_flush, /*use_count=*/counts_as_use ? 1 : 0);
 }
 
-void RowCache::apply_flush(std::uint64_t flush_number, const WriteBuffer& buffer, KeyNodes nodes) {
+void RowCache::apply_flush(std::uint64_t flush_number, const WriteBuffer& buffer, KeyNodes nodes,
+                           std::span<const KeyRange> ingested_ranges) {
   started_flush_ = flush_number;
+  for (KeyRange remaining : ingested_ranges) {
+    for (std::string leaf_end; remaining.begin < remaining.end; remaining.begin.swap(leaf_end)) {
+      modify_leaf(remaining.begin, [&](CacheLeaf& leaf) {
+        leaf_end = leaf.get_end();
+        leaf.remove_range(remaining.begin, remaining.end);
+      });
+    }
+  }
   const auto make_room = [&] {
     const std::lock_guard lock(eviction_mutex_);
     evict_segments(std::numeric_limits<std::size_t>::max());

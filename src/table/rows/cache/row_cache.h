@@ -33,8 +33,9 @@ class RowCache {
   // Stores rows that are known to be current through flush number `last_flush`, unless a later flush has started or
   // there is no room.
   void fill_segment(const SegmentContent& content, std::uint64_t last_flush, bool counts_as_use = true);
-  // Applies the cleared ranges of `buffer`, then `nodes`, which are its keys, to the cached ranges.
-  void apply_flush(std::uint64_t flush_number, const WriteBuffer& buffer, KeyNodes nodes);
+  // Evicts `ingested_ranges`. Then applies the cleared ranges of `buffer`, and `nodes`, which are its keys.
+  void apply_flush(std::uint64_t flush_number, const WriteBuffer& buffer, KeyNodes nodes,
+                   std::span<const KeyRange> ingested_ranges = {});
   std::size_t get_capacity_bytes() const { return capacity_bytes_; }
   std::size_t get_used_bytes() const { return used_bytes_; }
 

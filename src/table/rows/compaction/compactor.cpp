@@ -32,8 +32,7 @@ bool is_ready(const std::future<rocksdb::Status>& status) {
 }  // namespace
 
 void Compactor::configure_database(rocksdb::Options& options) {
-  // With this style, every ingested file goes to level 0.
-  options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  options.compaction_style = rocksdb::kCompactionStyleNone;
   options.disable_auto_compactions = true;
   configure_compaction_steps(options);
 }

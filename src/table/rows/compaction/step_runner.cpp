@@ -113,7 +113,7 @@ rocksdb::Status run_compaction_step(rocksdb::DB& database, const CompactionStep&
   return status;
 }
 
-// RocksDB drops a tombstone if Compaction::KeyNotExistsBeyondOutputLevel returns true, which with the universal style
+// RocksDB drops a tombstone if Compaction::KeyNotExistsBeyondOutputLevel returns true, which without the level style
 // it does only in the last level. The linker routes that call through the following function; see CMakeLists.txt.
 // NOLINTBEGIN(misc-use-internal-linkage)
 bool is_key_absent_below(const void* compaction, const rocksdb::Slice& key,

@@ -21,7 +21,7 @@ using Type = HistoryFile::Type;
 constexpr std::size_t kFlushesPerCheckpoint = 16;
 // Each checkpoint retains files that compaction has replaced. Those of pinned versions are not counted.
 constexpr std::size_t kMaxCheckpointCount = 6;
-constexpr std::array<std::string_view, 3> kExtensions = {"checkpoint", "rows", "versions"};
+constexpr std::array<std::string_view, 4> kExtensions = {"checkpoint", "rows", "versions", "ingested"};
 
 std::shared_ptr<HistoryFile> parse_path(const fs::path& path) {
   const std::string name = path.filename();
@@ -30,7 +30,7 @@ std::shared_ptr<HistoryFile> parse_path(const fs::path& path) {
   Version version = 0;
   const char* separator = std::from_chars(name.data(), end, generation).ptr;
   if (separator != end) std::from_chars(separator + 1, end, version);
-  for (const Type type : {Type::checkpoint, Type::rows, Type::versions}) {
+  for (const Type type : {Type::checkpoint, Type::rows, Type::versions, Type::ingested}) {
     auto file = std::make_shared<HistoryFile>(path.parent_path(), type, generation, version);
     if (file->path == path) return file;
   }
@@ -97,16 +97,24 @@ HistoryFile::HistoryFile(const fs::path& directory, Type type, std::uint64_t gen
       path(directory / fmt::format("{}-{}.{}", generation, version, kExtensions[std::to_underlying(type)])),
       backdated_ranges(std::move(backdated_ranges)) {}
 
-Result<const RowLayer*> HistoryFile::open_layer(const rocksdb::Options& rows_options) {
+Result<void> HistoryFile::append_layers(const rocksdb::Options& rows_options, const Scan& scan, RowLayers& layers) {
+  const bool has_writes = backdated_ranges.may_affect_scan(scan);
   const std::lock_guard lock(mutex_);
-  if (layer_ == nullptr) {
+  if (has_writes && layer_ == nullptr) {
     auto layer = type == Type::checkpoint ? open_checkpoint(rows_options, path, generation)
                  : type == Type::rows     ? open_rows_file(rows_options, path)
-                                          : open_versions_file(rows_options, path);
+                                          : open_versions_file(rows_options, get_versions_path());
     RETURN_IF_ERROR(layer);
     layer_ = std::move(*layer);
   }
-  return layer_.get();
+  if (type == Type::ingested && ingestions_.empty()) {
+    Result<Ingestions> ingestions = load_ingestions(rows_options, path);
+    RETURN_IF_ERROR(ingestions);
+    ingestions_ = std::move(*ingestions);
+  }
+  if (has_writes) layers.push_back(layer_.get());
+  append_ingested_layers(ingestions_, scan, layers);
+  return {};
 }
 
 std::span<const FileSize> HistoryFile::get_sizes() {
@@ -132,7 +140,8 @@ Result<RowHistory> RowHistory::recover_files(const fs::path& directory, std::uin
   for (;; --generation) {
     if (const auto checkpoint = files[{generation, Type::checkpoint}]) chain.push_back(checkpoint);
     const auto rows = files[{generation, Type::rows}];
-    const auto versions = files[{generation, Type::versions}];
+    const auto ingested = files[{generation, Type::ingested}];
+    const auto versions = ingested ? ingested : files[{generation, Type::versions}];
     if (rows == nullptr || versions == nullptr) break;
     chain.insert(chain.end(), {rows, versions});
   }
@@ -152,10 +161,8 @@ Result<void> RowHistory::delete_files(const Files& files) {
 Result<void> RowHistory::append_layers(const rocksdb::Options& rows_options, const Scan& scan,
                                        RowLayers& layers) const {
   for (auto file = files_.rbegin(); file != files_.rend(); ++file) {
-    if ((*file)->version > scan.version || !(*file)->backdated_ranges.may_affect_scan(scan)) continue;
-    const auto layer = (*file)->open_layer(rows_options);
-    RETURN_IF_ERROR(layer);
-    layers.push_back(*layer);
+    if ((*file)->version > scan.version) continue;
+    RETURN_IF_ERROR((*file)->append_layers(rows_options, scan, layers));
     if ((*file)->type == Type::checkpoint) return {};
   }
   return make_error(ErrorCode::transaction_too_old, "no checkpoint is at or below version {}", scan.version);

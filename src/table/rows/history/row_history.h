@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "table/rows/history/backdated_ranges.h"
-#include "table/rows/rocksdb/rocks_support.h"
+#include "table/rows/ingest/ingested_rows.h"
 #include "table/rows/row_store.h"
 
 namespace tillerkv {
@@ -21,13 +21,16 @@ std::vector<FileSize> list_file_sizes(const std::filesystem::path& path);
 // A file or directory of the history, opened by the first read that needs it. Thread-safe.
 class HistoryFile {
  public:
-  enum class Type { checkpoint, rows, versions };
+  // `ingested` is a directory with the versions file and the ingestions of a flush that has any.
+  enum class Type { checkpoint, rows, versions, ingested };
 
   // `generation` counts flushes. `version` is the highest in a checkpoint, or the lowest in a flushed buffer.
   HistoryFile(const std::filesystem::path& directory, Type type, std::uint64_t generation, Version version,
               BackdatedRanges backdated_ranges = {});
 
-  Result<const RowLayer*> open_layer(const rocksdb::Options& rows_options);
+  // Appends the layers that may affect `scan`, newest first.
+  Result<void> append_layers(const rocksdb::Options& rows_options, const Scan& scan, RowLayers& layers);
+  std::filesystem::path get_versions_path() const { return type == Type::ingested ? path / "versions" : path; }
   bool is_checkpoint() const { return type == Type::checkpoint; }
   // Measures the complete file once. Only the thread that flushes may call it.
   std::span<const FileSize> get_sizes();
@@ -42,6 +45,7 @@ class HistoryFile {
  private:
   std::mutex mutex_;
   std::unique_ptr<RowLayer> layer_;
+  Ingestions ingestions_;
   std::vector<FileSize> sizes_;
 };
 

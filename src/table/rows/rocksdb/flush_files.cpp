@@ -10,8 +10,8 @@
 namespace tillerkv {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 3;
-// It differs only in having no deltas.
+constexpr std::uint64_t kFormatVersion = 4;
+// Version 3 has no ingestions, and version 2 no deltas either.
 constexpr std::uint64_t kMinFormatVersion = 2;
 // A group of versions of one key ends when it reaches this size.
 constexpr std::size_t kVersionGroupBytes = 2048;
@@ -182,7 +182,8 @@ class VersionsLayer final : public RowLayer {
 
 std::string encode_state_record(const StateRecord& record) {
   std::string bytes;
-  for (const auto field : {kFormatVersion, record.generation, record.version, record.deleted_bytes}) {
+  for (const auto field : {kFormatVersion, record.generation, record.version, record.deleted_bytes,
+                           record.ingestion_count, record.ingested_version}) {
     append_varint(bytes, field);
   }
   return bytes + record.metadata;
@@ -190,13 +191,18 @@ std::string encode_state_record(const StateRecord& record) {
 
 Result<StateRecord> decode_state_record(std::string_view bytes, const std::filesystem::path& path) {
   ByteReader reader(bytes);
-  if (const std::uint64_t format_version = reader.read_varint();
-      format_version < kMinFormatVersion || format_version > kFormatVersion) {
+  const std::uint64_t format_version = reader.read_varint();
+  if (format_version < kMinFormatVersion || format_version > kFormatVersion) {
     return make_error(ErrorCode::invalid_argument, "{} has row format version {}; the supported ones are {} to {}",
                       path.string(), format_version, kMinFormatVersion, kFormatVersion);
   }
-  return StateRecord{reader.read_varint(), reader.read_varint(), reader.read_varint(),
-                     std::string(reader.get_remaining())};
+  StateRecord record{reader.read_varint(), reader.read_varint(), reader.read_varint()};
+  if (format_version == kFormatVersion) {
+    record.ingestion_count = reader.read_varint();
+    record.ingested_version = reader.read_varint();
+  }
+  record.metadata = reader.get_remaining();
+  return record;
 }
 
 Result<StateRecord> read_state_record(rocksdb::DB& database) {
@@ -227,7 +233,7 @@ Result<std::uint64_t> write_rows_file(const rocksdb::Options& rows_options, cons
       tombstones.count_row();
       encode_row(row, encoded_row);
       row.value ? writer.put_value(node.get_key(), encoded_row) : writer.merge_value(node.get_key(), encoded_row);
-    } else if (is_deleted || !tombstones.can_drop_tombstone(node.get_key())) {
+    } else if (is_deleted || deletions.keeps_all_tombstones || !tombstones.can_drop_tombstone(node.get_key())) {
       writer.delete_key(node.get_key());
     }
   });
@@ -268,11 +274,29 @@ Result<std::uint64_t> write_versions_file(const rocksdb::Options& rows_options, 
   return writer.finish_file();
 }
 
+Result<void> write_staged_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
+                               const StagedFile& file, std::string_view rows) {
+  // The WritePacer follows the rate of the write buffers. The caller has its own limit.
+  rocksdb::Options options = rows_options;
+  options.rate_limiter = nullptr;
+  TableWriter writer(options, path);
+  std::string encoded_row;
+  for (ByteReader reader(rows); !reader.is_at_end();) {
+    const std::string_view key = reader.read_string();
+    encode_row({0, reader.read_string()}, encoded_row);
+    writer.put_value(key, encoded_row);
+  }
+  if (file.row_count > 1) writer.delete_range({file.first_key, file.last_key});
+  RETURN_IF_ERROR(writer.finish_file());
+  return {};
+}
+
 Result<std::unique_ptr<RowLayer>> open_rows_file(const rocksdb::Options& rows_options,
-                                                 const std::filesystem::path& path) {
+                                                 const std::filesystem::path& path, Version ingested_version) {
   auto file = std::make_shared<rocksdb::SstFileReader>(make_history_options(rows_options));
   RETURN_IF_ERROR(convert_status(file->Open(path)));
-  return std::make_unique<RocksLayer>([file](rocksdb::ReadOptions& options) { return file->NewIterator(options); });
+  return std::make_unique<RocksLayer>([file](rocksdb::ReadOptions& options) { return file->NewIterator(options); },
+                                      ingested_version);
 }
 
 Result<std::unique_ptr<RowLayer>> open_versions_file(const rocksdb::Options& rows_options,

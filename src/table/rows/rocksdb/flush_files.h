@@ -1,4 +1,4 @@
-// The two files of a flushed write buffer; see docs/row-format.md.
+// The two files of a flushed write buffer, and staged files; see docs/row-format.md.
 #pragma once
 
 #include <rocksdb/sst_file_reader.h>
@@ -17,6 +17,8 @@ struct StateRecord {
   Version version = 0;
   std::uint64_t deleted_bytes = 0;
   std::string metadata;
+  std::uint64_t ingestion_count = 0;
+  Version ingested_version = 0;
 };
 
 std::string encode_state_record(const StateRecord& record);
@@ -39,8 +41,12 @@ Result<std::uint64_t> write_state_file(const rocksdb::Options& rows_options, con
 Result<std::uint64_t> write_versions_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
                                           KeyNodes nodes, const ClearedRanges& cleared_ranges);
 
+// Writes and syncs `rows`, which `file` describes. The file hides all older rows between its first and last key.
+Result<void> write_staged_file(const rocksdb::Options& rows_options, const std::filesystem::path& path,
+                               const StagedFile& file, std::string_view rows);
+
 Result<std::unique_ptr<RowLayer>> open_rows_file(const rocksdb::Options& rows_options,
-                                                 const std::filesystem::path& path);
+                                                 const std::filesystem::path& path, Version ingested_version = 0);
 Result<std::unique_ptr<RowLayer>> open_versions_file(const rocksdb::Options& rows_options,
                                                      const std::filesystem::path& path);
 

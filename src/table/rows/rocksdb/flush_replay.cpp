@@ -36,10 +36,6 @@ Result<std::vector<fs::path>> list_paths(const fs::path& directory) {
   return paths;
 }
 
-Result<void> link_file(const fs::path& source_path, const fs::path& link_path) {
-  return convert_status(rocksdb::Env::Default()->LinkFile(source_path, link_path));
-}
-
 Result<void> append_state_table(const rocksdb::Options& options, const fs::path& path,
                                 std::vector<StateTable>& tables) {
   rocksdb::SstFileReader reader(options);
@@ -124,6 +120,9 @@ Result<void> complete_trial(const rocksdb::Options& options, const fs::path& tri
   bool may_lack_generation = false;
   for (const StateTable& table : tables) {
     if (!table.is_flush || !is_later_state(table, *record, max_file_number)) continue;
+    if (table.record.ingestion_count != record->ingestion_count) {
+      return make_error(ErrorCode::corruption, "{} needs the staged files of an ingestion", table.path.string());
+    }
     if (!table.starts_generation && table.record.generation == record->generation + 1) {
       may_lack_generation = true;
     } else if (table.record.generation != record->generation + (table.starts_generation ? 1 : 0)) {

@@ -1,5 +1,7 @@
 #include "table/rows/rocksdb/range_deletions.h"
 
+#include "table/rows/buffer/cleared_ranges.h"
+
 namespace tillerkv {
 namespace {
 
@@ -18,9 +20,9 @@ class DeletionPlanner {
   DeletionPlanner(const RowLayer& flushed_rows, SizeEstimator estimate_size)
       : flushed_rows_(flushed_rows), estimate_size_(estimate_size) {}
 
-  void add_range(KeyRange range) {
+  void add_range(KeyRange range, bool has_ingested_rows) {
     const std::size_t old_key_count = deletions_.keys.size();
-    if (list_small_range(range)) return;
+    if (list_small_range(range) && !has_ingested_rows) return;
     deletions_.keys.resize(old_key_count);
     deletions_.keys.push_back(range.begin);
     deletions_.deleted_bytes += kChargePerRangeTombstone;
@@ -68,13 +70,35 @@ class DeletionPlanner {
   std::uint64_t enumerated_bytes_ = 0;
 };
 
+std::vector<KeyRange> add_gaps(const std::vector<KeyRange>& ranges, const Ingestions& ingestions) {
+  ClearedRanges all_ranges;
+  for (const KeyRange& range : ranges) all_ranges.add_range(range.begin, range.end, /*version=*/0);
+  for (const auto& rows : ingestions) {
+    for (const KeyRange& gap : rows->list_gaps()) all_ranges.add_range(gap.begin, gap.end, /*version=*/0);
+  }
+  return all_ranges.list_ranges();
+}
+
 }  // namespace
 
 RangeDeletions plan_range_deletions(std::vector<KeyRange> cleared_ranges, const RowLayer& flushed_rows,
-                                    SizeEstimator estimate_size) {
+                                    SizeEstimator estimate_size, const Ingestions& ingestions) {
+  std::vector<KeyRange> file_ranges;
+  for (const auto& rows : ingestions) {
+    for (const IngestedRows::File& file : rows->get_files()) file_ranges.push_back(file.range);
+  }
+  std::ranges::sort(file_ranges, {}, &KeyRange::begin);
+  if (!ingestions.empty()) cleared_ranges = add_gaps(cleared_ranges, ingestions);
   DeletionPlanner planner(flushed_rows, estimate_size);
-  for (KeyRange& range : cleared_ranges) planner.add_range(std::move(range));
-  return planner.take_deletions();
+  for (KeyRange& range : cleared_ranges) {
+    const auto file_range = std::ranges::upper_bound(file_ranges, range.begin, {}, &KeyRange::end);
+    const bool has_ingested_rows = file_range != file_ranges.end() && file_range->begin < range.end;
+    planner.add_range(std::move(range), has_ingested_rows);
+  }
+  RangeDeletions deletions = planner.take_deletions();
+  for (const KeyRange& range : file_ranges) deletions.deleted_bytes += estimate_size(range.begin, range.end);
+  deletions.keeps_all_tombstones = !file_ranges.empty();
+  return deletions;
 }
 
 }  // namespace tillerkv

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "table/rows/row_layer.h"
+#include "table/rows/ingest/ingested_rows.h"
 
 namespace tillerkv {
 
@@ -18,12 +18,15 @@ struct RangeDeletions {
   std::vector<KeyRange> ranges;
   // Estimates what a full compaction would free.
   std::uint64_t deleted_bytes = 0;
+  // Whether a tombstone may hide an ingested row of the same flush.
+  bool keeps_all_tombstones = false;
 };
 
 using SizeEstimator = absl::FunctionRef<std::uint64_t(std::string_view begin, std::string_view end)>;
 
 // `cleared_ranges` are disjoint and ascending. Unreadable parts of `flushed_rows` get range tombstones.
+// The gaps of `ingestions` are cleared too; their files have their own range tombstones.
 RangeDeletions plan_range_deletions(std::vector<KeyRange> cleared_ranges, const RowLayer& flushed_rows,
-                                    SizeEstimator estimate_size);
+                                    SizeEstimator estimate_size, const Ingestions& ingestions = {});
 
 }  // namespace tillerkv

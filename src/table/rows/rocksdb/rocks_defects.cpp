@@ -9,6 +9,7 @@
 #include <xxhash.h>
 
 #include <array>
+#include <deque>
 #include <map>
 #include <mutex>
 #include <utility>
@@ -16,6 +17,7 @@
 #include "common/bytes.h"
 #include "common/logging.h"
 #include "runtime/descriptor.h"
+#include "table/rows/ingest/level_assignment.h"
 #include "table/rows/rocksdb/descriptor_pool.h"
 #include "table/rows/rocksdb/rocks_errors.h"
 
@@ -361,17 +363,21 @@ bool is_manifest_uncertain(const fs::path& directory) { return get_open_database
 
 rocksdb::Status take_read_error() { return std::exchange(first_read_error, {}); }
 
-rocksdb::Status ingest_file(rocksdb::DB& database, const fs::path& path) {
+rocksdb::Status ingest_file(rocksdb::DB& database, const fs::path& path, std::vector<std::string> older_paths) {
+  std::vector<std::string> paths = std::move(older_paths);
+  paths.push_back(path);
   // RocksDB takes the key bounds from the first and the last block. It stores empty bounds if it cannot read the first,
   // and aborts if it cannot read the last. These iterators pin both in the block cache, so that it reads neither.
-  rocksdb::SstFileReader file(database.GetOptions());
-  if (rocksdb::Status status = file.Open(path); !status.ok()) return status;
-  take_read_error();
-  const std::unique_ptr<rocksdb::Iterator> first_block(file.NewIterator({}));
-  const std::unique_ptr<rocksdb::Iterator> last_block(file.NewIterator({}));
-  first_block->SeekToFirst();
-  last_block->SeekToLast();
-  if (rocksdb::Status status = take_read_error(); !status.ok()) return status;
+  std::deque<rocksdb::SstFileReader> files;
+  std::vector<std::unique_ptr<rocksdb::Iterator>> iterators;
+  for (const std::string& file_path : paths) {
+    rocksdb::SstFileReader& file = files.emplace_back(database.GetOptions());
+    if (rocksdb::Status status = file.Open(file_path); !status.ok()) return status;
+    take_read_error();
+    iterators.emplace_back(file.NewIterator({}))->SeekToFirst();
+    iterators.emplace_back(file.NewIterator({}))->SeekToLast();
+    if (rocksdb::Status status = take_read_error(); !status.ok()) return status;
+  }
 
   rocksdb::IngestExternalFileOptions options;
   options.move_files = true;
@@ -379,7 +385,7 @@ rocksdb::Status ingest_file(rocksdb::DB& database, const fs::path& path) {
   // The history shares the file.
   options.write_global_seqno = false;
   is_ingesting = true;
-  rocksdb::Status status = database.IngestExternalFile({path}, options);
+  rocksdb::Status status = ingest_at_levels(database, paths, options);
   is_ingesting = false;
   return status;
 }

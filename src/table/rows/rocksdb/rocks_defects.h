@@ -37,7 +37,9 @@ rocksdb::Status take_read_error();
 // Moves the table file at `path` into `database`, durably; `path` may remain as a second link. After an error the
 // database is unchanged, unless is_manifest_uncertain.
 // Requires: `database` has a snapshot. Without one, RocksDB can put the rows below older ones.
-rocksdb::Status ingest_file(rocksdb::DB& database, const std::filesystem::path& path);
+// The disjoint files at `older_paths` are moved in the same atomic change, below it.
+rocksdb::Status ingest_file(rocksdb::DB& database, const std::filesystem::path& path,
+                            std::vector<std::string> older_paths = {});
 
 // Creates a checkpoint of the ingested rows of `database` in the new directory `path`.
 rocksdb::Status create_checkpoint(rocksdb::DB& database, const std::filesystem::path& path);

@@ -55,8 +55,8 @@ class AddOperator final : public rocksdb::MergeOperator {
 
 class RocksCursor final : public LayerCursor {
  public:
-  RocksCursor(const RocksLayer::IteratorFactory& create_iterator, const Scan& scan)
-      : scan_(scan), begin_(scan.begin), end_(scan.end) {
+  RocksCursor(const RocksLayer::IteratorFactory& create_iterator, const Scan& scan, Version ingested_version)
+      : scan_(scan), ingested_version_(ingested_version), begin_(scan.begin), end_(scan.end) {
     rocksdb::ReadOptions options;
     options.iterate_lower_bound = &begin_;
     options.iterate_upper_bound = &end_;
@@ -107,7 +107,7 @@ class RocksCursor final : public LayerCursor {
     position_ = {.skipped_count = count_skipped_entries() - skipped_count_before_move_};
     if (iterator_->Valid()) {
       position_.key = iterator_->key().ToStringView();
-      const RowVersion row = decode_row(iterator_->value().ToStringView());
+      const RowVersion row = decode_row(iterator_->value().ToStringView(), ingested_version_);
       if (row.version <= scan_.version) position_.row = row;
     } else if (iterator_->status().IsIncomplete()) {
       // The last key that the iterator examined. All keys before it are deleted.
@@ -122,6 +122,7 @@ class RocksCursor final : public LayerCursor {
   }
 
   const Scan scan_;
+  const Version ingested_version_;
   const rocksdb::Slice begin_;
   const rocksdb::Slice end_;
   std::unique_ptr<rocksdb::Iterator> iterator_;
@@ -136,6 +137,10 @@ Result<void> sync_directory(const std::filesystem::path& directory) {
   std::unique_ptr<rocksdb::Directory> handle;
   RETURN_IF_ERROR(convert_status(rocksdb::Env::Default()->NewDirectory(directory, &handle)));
   return convert_status(handle->Fsync());
+}
+
+Result<void> link_file(const std::filesystem::path& source_path, const std::filesystem::path& link_path) {
+  return convert_status(rocksdb::Env::Default()->LinkFile(source_path, link_path));
 }
 
 rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t write_buffer_bytes) {
@@ -223,14 +228,14 @@ void encode_row(const RowVersion& row, std::string& output) {
   row.delta ? output += add_to_value(row.value, row.delta->sum) : output += row.value.value_or("");
 }
 
-RowVersion decode_row(std::string_view bytes) {
+RowVersion decode_row(std::string_view bytes, Version ingested_version) {
   ByteReader reader(bytes);
   const Version version = reader.read_varint();
-  return {version, reader.get_remaining()};
+  return {version == 0 ? ingested_version : version, reader.get_remaining()};
 }
 
 std::unique_ptr<LayerCursor> RocksLayer::create_cursor(const Scan& scan) const {
-  return std::make_unique<RocksCursor>(create_iterator_, scan);
+  return std::make_unique<RocksCursor>(create_iterator_, scan, ingested_version_);
 }
 
 }  // namespace tillerkv

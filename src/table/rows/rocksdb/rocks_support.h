@@ -16,6 +16,7 @@ namespace tillerkv {
 inline constexpr std::string_view kReservedKey = kRowKeyLimit;
 
 Result<void> sync_directory(const std::filesystem::path& directory);
+Result<void> link_file(const std::filesystem::path& source_path, const std::filesystem::path& link_path);
 
 // For the database, its checkpoints and rows files.
 rocksdb::Options make_rows_options(std::size_t block_cache_bytes, std::size_t write_buffer_bytes);
@@ -32,7 +33,8 @@ rocksdb::Options make_history_options(rocksdb::Options rows_options);
 
 // Replaces `output`. Requires: `row` has a value or a delta. A delta without its base becomes a merge operand.
 void encode_row(const RowVersion& row, std::string& output);
-RowVersion decode_row(std::string_view bytes);
+// A staged file is written before its version is known, so its rows hold version 0. They get `ingested_version`.
+RowVersion decode_row(std::string_view bytes, Version ingested_version = 0);
 
 // Single-version rows: a database snapshot, a checkpoint or a rows file.
 class RocksLayer final : public RowLayer {
@@ -40,12 +42,14 @@ class RocksLayer final : public RowLayer {
   // Returns an iterator that the caller owns.
   using IteratorFactory = std::function<rocksdb::Iterator*(rocksdb::ReadOptions&)>;
 
-  explicit RocksLayer(IteratorFactory create_iterator) : create_iterator_(std::move(create_iterator)) {}
+  explicit RocksLayer(IteratorFactory create_iterator, Version ingested_version = 0)
+      : create_iterator_(std::move(create_iterator)), ingested_version_(ingested_version) {}
 
   std::unique_ptr<LayerCursor> create_cursor(const Scan& scan) const override;
 
  private:
   IteratorFactory create_iterator_;
+  Version ingested_version_;
 };
 
 }  // namespace tillerkv

@@ -175,6 +175,8 @@ Result<FlushedState> RowDatabase::open_state(bool is_read_only, bool has_damaged
   state.generation = record->generation;
   state.version = record->version;
   state.metadata = record->metadata;
+  state.ingestion_count = record->ingestion_count;
+  state.ingested_version = record->ingested_version;
   RETURN_IF_ERROR(delete_damaged_sequence_file(path));
   // A full disk must not prevent reads.
   if (const Result<void> result = write_sequence_file(*database_, encode_state_record(*record));
@@ -201,12 +203,12 @@ Result<FlushedState> RowDatabase::open_state(bool is_read_only, bool has_damaged
 }
 
 Result<FlushedState> RowDatabase::flush_buffer(const FlushedState& state, const WriteBuffer& buffer,
-                                               std::string_view metadata, Version retention_version,
-                                               bool keeps_history) {
+                                               std::string_view metadata, Version retention_version, bool keeps_history,
+                                               const Ingestions& ingestions) {
   FlushedState next = state;
   next.metadata = metadata;
   RowHistory::Files new_files;
-  const Result<void> result = store_buffer(next, buffer, retention_version, keeps_history, new_files);
+  const Result<void> result = store_buffer(next, buffer, retention_version, keeps_history, ingestions, new_files);
   if (result) return next;
   // Only the new files were read, so the database is not known to be damaged.
   if (result.error().code == ErrorCode::corruption)
@@ -219,7 +221,7 @@ Result<FlushedState> RowDatabase::flush_buffer(const FlushedState& state, const 
 }
 
 Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& buffer, Version retention_version,
-                                       bool keeps_history, RowHistory::Files& new_files) {
+                                       bool keeps_history, const Ingestions& ingestions, RowHistory::Files& new_files) {
   // It may be a link to a live table.
   const fs::path ingested_path = history_directory_ / kIngestedName;
   RETURN_IF_ERROR(remove_path(ingested_path));
@@ -230,7 +232,7 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
                                          backdated_ranges);
   };
   const auto rows_file = make_file(HistoryFile::Type::rows);
-  const auto versions_file = make_file(HistoryFile::Type::versions);
+  const auto versions_file = make_file(ingestions.empty() ? HistoryFile::Type::versions : HistoryFile::Type::ingested);
   if (!buffer.is_empty()) {
     if (keeps_history && state.history.needs_checkpoint(retention_version)) {
       RETURN_IF_ERROR(add_checkpoint(state, new_files));
@@ -240,18 +242,27 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
     new_files.insert(new_files.end(), {versions_file, rows_file});
   }
 
+  std::vector<KeyRange> ingested_ranges;
+  for (const auto& rows : ingestions) {
+    ++state.ingestion_count;
+    state.ingested_version = std::max(state.ingested_version, rows->get_version());
+    std::ranges::copy(rows->get_ranges(), std::back_inserter(ingested_ranges));
+  }
+
   ++state.flush_count;
   const bool is_cached = std::exchange(cached_flush_count_, state.flush_count) == state.flush_count;
   auto versions_task = std::async(std::launch::async, [&]() -> Result<std::uint64_t> {
-    if (!is_cached) get_cache().apply_flush(state.flush_count, buffer, nodes);
+    if (!is_cached) get_cache().apply_flush(state.flush_count, buffer, nodes, ingested_ranges);
     if (buffer.is_empty() || !keeps_history) return 0;
-    return write_versions_file(rows_options_, versions_file->path, nodes, buffer.get_cleared_ranges());
+    if (!ingestions.empty()) RETURN_IF_ERROR(convert_status(rows_options_.env->CreateDir(versions_file->path)));
+    return write_versions_file(rows_options_, versions_file->get_versions_path(), nodes, buffer.get_cleared_ranges());
   });
-  RangeDeletions deletions = plan_deletions(state, buffer);
+  RangeDeletions deletions = plan_deletions(state, buffer, ingestions);
   const std::uint64_t new_deleted_bytes = deletions.deleted_bytes + estimate_tombstone_bytes(nodes);
   const std::uint64_t deleted_bytes = compactor_->get_deleted_bytes() + new_deleted_bytes;
 
-  const std::string record = encode_state_record({state.generation, state.version, deleted_bytes, state.metadata});
+  const std::string record = encode_state_record(
+      {state.generation, state.version, deleted_bytes, state.metadata, state.ingestion_count, state.ingested_version});
   const auto rows_bytes = write_rows_file(rows_options_, ingested_path, nodes, deletions, *state.newest_rows, record);
   const auto versions_bytes = versions_task.get();
   RETURN_IF_ERROR(rows_bytes);
@@ -259,6 +270,7 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
   listener_->written_bytes += *rows_bytes + *versions_bytes;
 
   if (!buffer.is_empty() && keeps_history) {
+    if (!ingestions.empty()) RETURN_IF_ERROR(save_ingestions(ingestions, versions_file->path));
     std::error_code error;
     fs::create_hard_link(ingested_path, rows_file->path, error);
     RETURN_IF_ERROR(convert_file_error(error, rows_file->path));
@@ -266,8 +278,7 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
     state.history.add_file(versions_file);
     state.history.add_file(rows_file);
   }
-  // The commit point of the flush.
-  RETURN_IF_ERROR(convert_status(ingest_file(*database_, ingested_path)));
+  RETURN_IF_ERROR(ingest_flush(ingested_path, ingestions));
   // Never out_of_space, after which the buffer would be ingested again.
   if (const Result<void> result = write_sequence_file(*database_, record); !result) {
     return make_error(ErrorCode::io_error, "{}", result.error().message);
@@ -276,6 +287,19 @@ Result<void> RowDatabase::store_buffer(FlushedState& state, const WriteBuffer& b
   take_snapshot(state);
   tail_writer_.update_copies(*database_);
   return {};
+}
+
+Result<void> RowDatabase::ingest_flush(const fs::path& rows_path, const Ingestions& ingestions) {
+  // RocksDB removes the paths that it ingests, and reads still use those of `ingestions`.
+  std::vector<std::string> link_paths;
+  for (const auto& rows : ingestions) {
+    for (const IngestedRows::File& file : rows->get_files()) {
+      const std::string& link_path = link_paths.emplace_back(file.path.string() + ".link");
+      RETURN_IF_ERROR(remove_path(link_path));
+      RETURN_IF_ERROR(link_file(file.path, link_path));
+    }
+  }
+  return convert_status(ingest_file(*database_, rows_path, std::move(link_paths)));
 }
 
 HistoryUsage RowDatabase::measure_history(const FlushedState& state, Version retention_version) const {
@@ -313,6 +337,10 @@ Result<void> RowDatabase::append_value(const ReadView& view, const HashedKey& ke
   ValueBuilder value(values);
   for (const auto& buffer : view.buffers) {
     if (const auto row = buffer->find_row(key, version); row && value.add_row(*row)) return {};
+    for (const auto& rows : view.get_ingestions(*buffer)) {
+      if (rows->get_version() > version || !rows->contains_key(key.bytes)) continue;
+      return append_layered_value(RowLayers{rows.get()}, key.bytes, version, value);
+    }
   }
   if (key.bytes < kRowKeyLimit) return append_flushed_value(view, key, version, segment, value);
   value.add_row({});
@@ -345,7 +373,7 @@ Result<void> RowDatabase::append_flushed_value(const ReadView& view, const Hashe
   } else if (const auto status = database_->Get(options, database_->DefaultColumnFamily(), key.bytes, &encoded_row);
              !status.IsNotFound()) {
     RETURN_IF_ERROR(convert_status(status));
-    row = decode_row(encoded_row.ToStringView());
+    row = decode_row(encoded_row.ToStringView(), state.ingested_version);
   }
   if (row.version <= version) {
     if (!segment) cached_rows_.fill_row(view, key, row);
@@ -363,7 +391,7 @@ Result<void> RowDatabase::scan_rows(const ReadView& view, const Scan& scan, std:
                                     proto::RangeReply& reply) {
   const FlushedState& state = *view.flushed;
   RowLayers layers;
-  for (const auto& buffer : view.buffers) layers.push_back(buffer.get());
+  view.append_buffer_layers(scan, layers);
   const CachedRows::Layer flushed_rows(cached_rows_, view);
   if (scan.version < state.version) {
     RETURN_IF_ERROR(state.history.append_layers(rows_options_, scan, layers));
@@ -442,11 +470,12 @@ std::uint64_t RowDatabase::estimate_deleted_bytes(const FlushedState& state, con
 void RowDatabase::take_snapshot(FlushedState& state) const {
   rocksdb::DB* const database = database_.get();
   state.snapshot.reset(database->GetSnapshot(), [database](auto* snapshot) { database->ReleaseSnapshot(snapshot); });
-  state.newest_rows =
-      std::make_shared<RocksLayer>([database, snapshot = state.snapshot](rocksdb::ReadOptions& options) {
+  state.newest_rows = std::make_shared<RocksLayer>(
+      [database, snapshot = state.snapshot](rocksdb::ReadOptions& options) {
         options.snapshot = snapshot.get();
         return database->NewIterator(options);
-      });
+      },
+      state.ingested_version);
 }
 
 Result<void> RowDatabase::add_checkpoint(FlushedState& state, RowHistory::Files& new_files) const {
@@ -460,10 +489,11 @@ Result<void> RowDatabase::add_checkpoint(FlushedState& state, RowHistory::Files&
   return {};
 }
 
-RangeDeletions RowDatabase::plan_deletions(const FlushedState& state, const WriteBuffer& buffer) const {
+RangeDeletions RowDatabase::plan_deletions(const FlushedState& state, const WriteBuffer& buffer,
+                                           const Ingestions& ingestions) const {
   return plan_range_deletions(
       buffer.get_cleared_ranges().list_ranges(), *state.newest_rows,
-      [this](std::string_view begin, std::string_view end) { return estimate_size(begin, end); });
+      [this](std::string_view begin, std::string_view end) { return estimate_size(begin, end); }, ingestions);
 }
 
 // Extrapolates from a sample the size of the readable rows that `nodes` delete, and of their tombstones.

@@ -4,6 +4,7 @@
 #include "table/rows/compaction/compactor.h"
 #include "table/rows/history/history_usage.h"
 #include "table/rows/history/retired_states.h"
+#include "table/rows/ingest/staged_directory.h"
 #include "table/rows/layered_scan.h"
 #include "table/rows/rocks_row_store.h"
 #include "table/rows/rocksdb/damage_detector.h"
@@ -21,6 +22,7 @@ class RowDatabase {
 
   RowsDirectory& get_directory() { return directory_; }
   DamageDetector& get_damage_detector() { return damage_detector_; }
+  StagedDirectory& get_staged_directory() { return staged_directory_; }
   WritePacer& get_write_pacer() { return write_pacer_; }
   // Returns the durable metadata of the database in `path`, or an error if the store's owner could not open it. Uses
   // no open file or cached block, and changes no file.
@@ -32,11 +34,12 @@ class RowDatabase {
   // Returns the first key of each table if recover_state could not open some table, and otherwise nothing.
   std::vector<std::string> list_damage_probe_keys() const;
 
-  // Makes `buffer` and `metadata` durable atomically, and updates the cache. `state` is the newest.
+  // Makes `ingestions`, `buffer` and `metadata` durable atomically, and updates the cache. `state` is the newest.
   // Without `keeps_history`, `state` must have no history, and no version before the buffer's last may be needed.
   // After out_of_space, the call can be repeated with the same buffer if is_writable.
   Result<FlushedState> flush_buffer(const FlushedState& state, const WriteBuffer& buffer, std::string_view metadata,
-                                    Version retention_version, bool keeps_history = true);
+                                    Version retention_version, bool keeps_history = true,
+                                    const Ingestions& ingestions = {});
   // Must be called between any two flushes, and after a compaction step ends. Returns the error of a
   // compaction, unless the database can continue without it.
   // `retired_states` holds all states but the newest.
@@ -75,8 +78,11 @@ class RowDatabase {
   Result<void> add_checkpoint(FlushedState& state, RowHistory::Files& new_files) const;
   // Advances `state` to that after the flush, and lists in `new_files` each file that it may have created.
   Result<void> store_buffer(FlushedState& state, const WriteBuffer& buffer, Version retention_version,
-                            bool keeps_history, RowHistory::Files& new_files);
-  RangeDeletions plan_deletions(const FlushedState& state, const WriteBuffer& buffer) const;
+                            bool keeps_history, const Ingestions& ingestions, RowHistory::Files& new_files);
+  // The commit point of a flush.
+  Result<void> ingest_flush(const std::filesystem::path& rows_path, const Ingestions& ingestions);
+  RangeDeletions plan_deletions(const FlushedState& state, const WriteBuffer& buffer,
+                                const Ingestions& ingestions = {}) const;
   std::uint64_t estimate_tombstone_bytes(KeyNodes nodes) const;
 
   RowsDirectory directory_;
@@ -86,6 +92,7 @@ class RowDatabase {
   const std::shared_ptr<Listener> listener_;
   WritePacer write_pacer_{WritePacer::Clock::now()};
   rocksdb::Options rows_options_;
+  StagedDirectory staged_directory_{rows_options_, directory_.get_staged_path(), history_directory_};
   std::unique_ptr<rocksdb::DB> database_;
   bool is_read_only_ = false;
   // The result of list_split_keys when the database was opened. No compaction adds to it.
