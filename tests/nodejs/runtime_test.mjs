@@ -1,5 +1,6 @@
 // What only the Node.js package has. test_package.py runs this file against an installed package.
 import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { test } from "node:test";
 import { Worker } from "node:worker_threads";
@@ -208,6 +209,22 @@ test("a worker thread can be terminated with calls in progress", async () => {
       parentPort.postMessage("reading");`);
     await once(worker, "message");
     assert.equal(await worker.terminate(), 1);
+  }
+});
+
+test("process.exit reports the unfinished calls of a worker thread", () => {
+  const workerSource = `const { parentPort, workerData } = require("node:worker_threads");
+    require("tillerkv").connect(workerData).run(() => new Promise(() => parentPort.postMessage("running")));
+    setInterval(() => {}, 1000);`;
+  for (const [prelude, expectedStatus] of [
+    ['require("tillerkv");', 1],
+    ["", 0],
+  ]) {
+    const source = `${prelude} const { Worker } = require("node:worker_threads");
+      new Worker(process.argv[1], { eval: true, workerData: process.argv[2] }).on("message", () => process.exit());`;
+    const { status, stderr } = spawnSync(process.execPath, ["-e", source, workerSource, addresses]);
+    assert.match(String(stderr), /left 1 calls unfinished/);
+    assert.equal(status, expectedStatus);
   }
 });
 

@@ -283,6 +283,7 @@ Napi::Object initialize_addon(Napi::Env env, Napi::Object object) {
   add_session_functions(exports);
   add_database_functions(exports);
   add_ownership_functions(exports);
+  add_exit_functions(env, exports);
   return object;
 }
 

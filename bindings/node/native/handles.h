@@ -120,6 +120,7 @@ inline SessionOptions parse_session_options(Arguments arguments, std::size_t ind
 }
 
 // In queues.cpp.
+void add_exit_functions(Napi::Env env, Exports& exports);
 void add_queue_functions(Exports& exports);
 // In ownership.cpp.
 void add_ownership_functions(Exports& exports);

@@ -126,6 +126,8 @@ interface Native {
   getStatistics(database: Handle): Statistics;
   finishCalls(database: Handle, timeoutMs: number): Promise<void>;
   close(database: Handle): void;
+  /** Returns the new count of all threads. */
+  addPendingCalls(count: number): number;
 }
 
 // eslint-disable-next-line @typescript-eslint/no-require-imports -- Bundlers and file tracers recognize only this form.
