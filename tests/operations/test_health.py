@@ -237,3 +237,31 @@ def test_standbys_with_full_output_pipe_elect_leader_and_shut_down(start_cluster
     finally:
         os.close(read_end)
         os.close(write_end)
+
+
+def count_connections(source, target):
+    inodes = set()
+    for path in Path(f"/proc/{source.pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            inodes.add(os.readlink(path))
+    port = f":{int(target.address.split(':')[1]):04X}"
+    sockets = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    return sum(fields[2].endswith(port) and f"socket:[{fields[9]}]" in inodes for fields in sockets)
+
+
+def test_servers_without_log_take_their_health_from_log_members(start_cluster):
+    cluster = start_cluster("--metrics", "--tables", 5)
+    write_row(cluster)
+    first, second = cluster.tables[3:]
+    for server in cluster.servers:
+        wait_for_readiness(server, 200)
+    # One connection leads to each server of --tables, and the queries need two more.
+    assert count_connections(cluster.tables[0], second) >= 3
+    wait_until(lambda: count_connections(first, second) == 1, "the end of the queries between servers without a log")
+    second.stop_process()
+    for server in (first, cluster.nodes[0]):
+        wait_until(lambda: get_metrics(server)['tillerkv_health_problems{kind="unreachable"}'] == 1, "the metric")
+    shutil.rmtree(Path(second.data_dir, "rows"))
+    Path(second.data_dir, "rows").touch()
+    second.start_if_stopped()
+    check_problem_is_reported(cluster, second, "failing", "table-4 cannot apply records")

@@ -65,9 +65,7 @@ class StateCollector {
 
   void query_node(const std::string& address) {
     if (address.empty() || !queried_nodes_.insert(address).second) return;
-    Query query{address, Service::admin, {}, proto::Message::kNodeStatus};
-    query.request.mutable_node_status_request();
-    queries_.add_query(std::move(query), [this, address](Result<QueryReply> reply) {
+    queries_.add_query(make_node_status_query(address), [this, address](Result<QueryReply> reply) {
       if (reply) return handle_node_reply(*reply);
       state_.nodes.emplace(address, std::unexpected(reply.error()));
     });
@@ -144,6 +142,7 @@ class StateCollector {
       const proto::Server* server = find_server(state_.topology, table.name);
       table.state.is_disk_bound = !server || is_disk_bindable(state_.topology, table.peer, *table.state.log);
       const auto [entry, is_first] = state_.tables.emplace(table.name, table.state);
+      entry->second.incarnations.push_back(table.peer.incarnation());
       if (is_first) continue;
       const auto get_rank = [&](const TableState& process) {
         return std::pair(process.is_disk_bound, server && server->address() == process.address);
@@ -152,6 +151,7 @@ class StateCollector {
       if (get_rank(table.state) > get_rank(preferred)) {
         std::swap(preferred, table.state);
         preferred.duplicate_addresses = table.state.duplicate_addresses;
+        preferred.incarnations = table.state.incarnations;
       }
       preferred.duplicate_addresses.push_back(table.state.address);
     }

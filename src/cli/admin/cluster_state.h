@@ -23,6 +23,7 @@ struct TableState {
   bool is_requested = false;                     // It is in StateRequest::table_addresses.
   bool is_disk_bound = true;                     // The topology lets this process count under its name.
   std::vector<std::string> duplicate_addresses;  // Of other processes that replied under the same name.
+  std::vector<std::uint64_t> incarnations;       // Of all processes that replied under this name.
   // For kCatchUpTimeout, the log of this member or the rows have not reached ClusterState::committed_index.
   bool is_log_behind = false;
   bool are_rows_behind = false;

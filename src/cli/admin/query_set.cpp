@@ -13,6 +13,12 @@ std::unique_ptr<PosixHost> create_host() {
 
 }  // namespace
 
+Query make_node_status_query(const std::string& address) {
+  Query query{address, Service::admin, {}, proto::Message::kNodeStatus};
+  query.request.mutable_node_status_request();
+  return query;
+}
+
 Query make_log_status_query(const std::string& address) {
   Query query{address, Service::log, {}, proto::Message::kLogStatus};
   query.request.mutable_vote_request()->set_phase(proto::VoteRequest::STATUS);
@@ -64,6 +70,10 @@ void QuerySet::close_channels(std::string address) {
   });
 }
 
+void QuerySet::close_unused_channels() {
+  loop_.post([this] { peers_.remove_if([](Peer& peer) { return !std::exchange(peer.is_used, false); }); });
+}
+
 void QuerySet::start_query(Query query, Handler handler) {
   const auto idle_peer = std::ranges::find_if(peers_, [&](const Peer& peer) {
     return !peer.handler && peer.query.address == query.address && peer.query.service == query.service;
@@ -72,6 +82,7 @@ void QuerySet::start_query(Query query, Handler handler) {
   peer.query = std::move(query);
   peer.handler = std::move(handler);
   peer.elapsed_tick_count = 0;
+  peer.is_used = true;
   ++pending_count_;
   peer.channel ? peer.channel->send_message(peer.query.request) : open_channel(peer);
   peer.timer->start(timeout_ / kTicksPerTimeout);

@@ -25,6 +25,7 @@ struct QueryReply {
   proto::Message message;
 };
 
+Query make_node_status_query(const std::string& address);
 Query make_log_status_query(const std::string& address);
 Query make_shard_status_query(const std::string& address);
 
@@ -48,6 +49,8 @@ class QuerySet {
   void forget_cluster();
   // The next query to `address` needs a new connection.
   void close_channels(std::string address);
+  // Closes the connections that no query has used since the previous call.
+  void close_unused_channels();
 
  private:
   struct Peer {
@@ -56,6 +59,7 @@ class QuerySet {
     std::unique_ptr<Channel> channel;
     std::unique_ptr<Timer> timer;
     int elapsed_tick_count = 0;
+    bool is_used = false;
   };
 
   void start_query(Query query, Handler handler);

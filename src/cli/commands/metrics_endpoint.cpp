@@ -40,7 +40,10 @@ Result<void> MetricsEndpoint::serve_table(const ServerArguments& arguments, Tabl
       store_sample(status ? std::bind_front(format_shard_metrics, std::move(*status)) : Monitor::MetricFormatter());
     });
   });
-  return start_server(arguments, {.address = get_advertised_address(arguments), .table_name = server_name});
+  return start_server(arguments,
+                      {.address = get_advertised_address(arguments),
+                       .table_name = server_name,
+                       .publish_summary = std::bind_front(&LogReplica::set_health_summary, &server.get_log_replica())});
 }
 
 Result<void> MetricsEndpoint::start_server(const ServerArguments& arguments, ObservedServer server) {

@@ -132,6 +132,9 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
         trim_index_ = std::max(trim_index_, std::min(message.trim_request().index(), commit_index_));
       }
       return {};
+    case proto::Message::kHealthRequest:
+      channel.send_message(health_.create_reply(message.health_request(), loop_.get_time()));
+      return {};
     case proto::Message::kTrustRequest:
       handle_trust(id);
       return {};
@@ -608,6 +611,11 @@ void LogReplica::describe_replica(proto::LogStatus& status) const {
   status.set_is_disk_stalled(disk_.is_stalled());
   status.set_sync_pending_ms(to_milliseconds(disk_.get_pending_duration()));
   if (disk_.get_error()) encode_error(*disk_.get_error(), *status.mutable_disk_error());
+}
+
+void LogReplica::set_health_summary(proto::HealthSummary summary) {
+  loop_.post(
+      [this, summary = std::move(summary)]() mutable { health_.set_summary(std::move(summary), loop_.get_time()); });
 }
 
 void LogReplica::collect_status(std::function<void(proto::LogStatus)> handle_status) {

@@ -6,6 +6,7 @@
 #include "protocol/channel_server.h"
 #include "table/log/append_relay.h"
 #include "table/log/follower_hub.h"
+#include "table/log/health_cache.h"
 #include "table/log/leader_tunnels.h"
 #include "table/log/lease_state.h"
 #include "table/log/log_disk.h"
@@ -24,6 +25,8 @@ class LogReplica {
 
   // Calls `handle_status` on the replica's loop. Thread-safe.
   void collect_status(std::function<void(proto::LogStatus)> handle_status);
+  // The replica passes it on to the servers that request it. Thread-safe.
+  void set_health_summary(proto::HealthSummary summary);
   // Passes what other log replicas announce, so that a replica that receives no appends detects that its log lags,
   // and witnesses changes of the members. `topology` may be null. Thread-safe.
   void report_committed_state(TopologyPtr topology, const CommitPoint& point);
@@ -105,6 +108,7 @@ class LogReplica {
   TopologyPtr announced_topology_;
   CommitPoint announced_point_;  // Its epoch is 0 if only its index is known.
   ReplicationLag lag_;
+  HealthCache health_;
 
   LogDisk disk_;
   ChannelServer channels_;

@@ -14,7 +14,7 @@ constexpr std::uint64_t kMaxVersion = (std::uint64_t{1} << 63) - 1;
 
 bool is_admin_message(const proto::Message& message) {
   return message.has_initialize_request() || message.has_trust_request() || message.has_follow_request() ||
-         message.has_follow_progress() ||
+         message.has_follow_progress() || message.has_health_request() ||
          (message.has_vote_request() && message.vote_request().phase() == proto::VoteRequest::STATUS);
 }
 
