@@ -8,6 +8,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "client/subscription/range_cache.h"
 #include "client/subscription/row_map.h"
 #include "common/time.h"
 
@@ -39,7 +40,7 @@ struct RangeState final : CachedRange {
   RangeState(KeyRange range, Version min_version, Listener& listener)
       : bounds(std::move(range)),
         listener(listener),
-        rows({bounds.begin.begin(), std::ranges::mismatch(bounds.begin, bounds.end).in1}),
+        rows(std::ranges::mismatch(bounds.begin, bounds.end).in1 - bounds.begin.begin()),
         base_version(min_version) {}
   RangeState(const RangeState&) = delete;
 

@@ -1,55 +1,54 @@
 #pragma once
 
-#include <optional>
-#include <string>
-#include <string_view>
-#include <vector>
+#include <absl/container/inlined_vector.h>
 
-#include "client/subscription/range_cache.h"
+#include <functional>
+#include <optional>
+#include <string_view>
+
+#include "client/subscription/row_block.h"
 #include "protocol/operations.h"
 
 namespace tillerkv::client {
 
-// Ordered rows whose keys share a prefix, which is not stored. A row takes about 3 bytes besides its key suffix and
-// value. Every key that is passed in, and both bounds of every range, start with the prefix.
+// Ordered rows whose keys share a prefix, which is not stored. Every key that is passed in, and both bounds of every
+// range, start with the prefix. A copy shares its blocks with the original until either is written.
 class RowMap {
  public:
-  // `prefix` must outlive the map.
-  explicit RowMap(std::string_view prefix) : prefix_(prefix) {}
+  // Returns whether to continue. The views are valid during the call.
+  using RowVisitor = std::function<bool(std::string_view key, std::string_view value)>;
 
-  std::size_t get_allocated_bytes() const { return block_bytes_ + blocks_.capacity() * sizeof(Block); }
+  explicit RowMap(std::size_t prefix_size) : prefix_size_(prefix_size) {}
+
+  std::size_t get_allocated_bytes() const { return block_bytes_ + blocks_.size() * sizeof(RowBlock); }
   std::optional<std::string_view> find_value(std::string_view key) const;
-  void scan_rows(std::string_view begin, std::string_view end, bool is_reverse,
-                 const CachedRange::RowVisitor& visit) const;
+  void scan_rows(std::string_view begin, std::string_view end, bool is_reverse, const RowVisitor& visit) const;
+  // Starts to load what a search needs, if the map is small.
+  void prefetch_index() const {
+    if (blocks_.size() == 1) blocks_.front().prefetch_entries();
+  }
 
   // `packed_rows` are valid, ascending, and above all rows of the map.
   void append_rows(std::string_view packed_rows);
   // `mutation` is one that the log holds.
   void apply_mutation(const Mutation& mutation);
-  void clear_rows() { *this = RowMap(prefix_); }
+  void clear_rows() { *this = RowMap(prefix_size_); }
 
  private:
-  // Not empty. The keys are apart from the values, so that a search loads few cache lines.
-  struct Block {
-    std::vector<char> keys;  // For each row: the suffix as a string, and the value's size as a varint.
-    std::vector<char> values;
+  using Row = RowBlock::Row;
 
-    std::size_t get_allocated_bytes() const { return keys.capacity() + values.capacity(); }
-  };
-  class Cursor;
-
+  SplitKey split_suffix(std::string_view key) const { return SplitKey(key.substr(prefix_size_)); }
   // Returns the index of the block that `suffix` belongs in. Requires a block.
-  std::size_t find_block(std::string_view suffix) const;
-  void set_value(std::string_view suffix, std::string_view value);
-  void erase_rows(std::string_view begin_suffix, std::string_view end_suffix);
-  // Replaces the rows from `first` up to `last`, which are in `block`.
-  void replace_rows(Block& block, const Cursor& first, const Cursor& last, std::string_view keys,
-                    std::string_view values);
-  void insert_block(std::size_t index, Block block);
-  void split_if_large(std::size_t index);
+  std::size_t find_block(const SplitKey& suffix) const;
+  void set_row(const Row& row);
+  void erase_rows(const SplitKey& begin, const SplitKey& end);
+  // See RowBlock::try_replace_rows. The block keeps at least one row, and may become several blocks.
+  void replace_rows(std::size_t block_index, std::size_t first_index, std::size_t end_index, const Row* row);
+  // Stores `rows` in the block at `block_index`, and in further blocks after it if they are too large for one.
+  void rebuild_block(std::size_t block_index, std::span<const Row> rows);
 
-  std::string_view prefix_;
-  std::vector<Block> blocks_;
+  absl::InlinedVector<RowBlock, 1> blocks_;  // None is empty.
+  std::size_t prefix_size_;
   std::size_t block_bytes_ = 0;
 };
 

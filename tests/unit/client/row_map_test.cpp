@@ -23,16 +23,28 @@ Rows scan_rows(const RowMap& map, const KeyRange& range, bool is_reverse, std::s
 
 TEST(RowMapTest, AgreesWithAnOrderedMap) {
   std::mt19937 random(1);
-  const auto draw_key = [&] { return "prefix/" + std::to_string(random() % 3000).substr(random() % 100 == 0); };
+  // Some suffixes differ only after their first 8 bytes, or in trailing zero bytes.
+  const auto draw_key = [&] {
+    std::string key = "prefix/" + std::string(random() % 2 * 7, '5');
+    key += std::to_string(random() % 700).substr(random() % 100 == 0);
+    return key.append(random() % 2, '\0');
+  };
   const auto draw_value = [&] { return std::string(random() % (1 << random() % 16), static_cast<char>(random())); };
   std::map<std::string, std::string> model;
   for (int count = 0; count < 1000; ++count) model[draw_key()] = draw_value();
   std::string packed_rows;
   for (const auto& [key, value] : model) append_row(packed_rows, key, value);
-  RowMap map("prefix/");
+  RowMap map(std::string_view("prefix/").size());
   map.append_rows(packed_rows);
 
+  RowMap copy = map;
+  Rows copied_rows(model.begin(), model.end());
   for (int step = 0; step < 20'000; ++step) {
+    if (step % 500 == 0) {
+      ASSERT_TRUE(scan_rows(copy, {"prefix/", "prefix/~"}, false, SIZE_MAX) == copied_rows) << "step " << step;
+      copy = map;
+      copied_rows.assign(model.begin(), model.end());
+    }
     const std::string key = draw_key();
     if (const unsigned choice = random() % 100; choice < 70) {
       map.apply_mutation({MutationType::set, key, model[key] = draw_value()});
@@ -63,11 +75,11 @@ TEST(RowMapTest, AgreesWithAnOrderedMap) {
 }
 
 TEST(RowMapTest, StoresLittleBesidesTheValues) {
-  RowMap map("actor/00000001");
+  RowMap map(std::string_view("actor/00000001").size());
   for (int index = 0; index < 25; ++index) {
     map.apply_mutation({MutationType::set, fmt::format("actor/00000001/state/{:02}", index), std::string(160, 'v')});
   }
-  EXPECT_LT(map.get_allocated_bytes(), 25 * (160 + 25));
+  EXPECT_LT(map.get_allocated_bytes(), 25 * (160 + 40));
 }
 
 }  // namespace
