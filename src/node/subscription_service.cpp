@@ -40,6 +40,8 @@ Result<void> SubscriptionService::handle_request(ChannelId channel_id, const pro
   } else if (!request.cancelled_ids().empty()) {
     source_->cancel_subscriptions(channel_id, request.stream_id(), request.cancelled_ids());
   }
+  if (request.awaited_version() != 0)
+    source_->request_update(channel_id, request.stream_id(), request.awaited_version());
   if (!request.subscriptions().empty()) source_->add_subscriptions(channel_id, request.subscriptions());
   return {};
 }

@@ -57,8 +57,10 @@ class SubscriptionSource {
 
   // `subscriptions` is valid and not empty.
   virtual void add_subscriptions(std::uint64_t client_id, std::string_view subscriptions) = 0;
-  // `stream_id` and `ids` come from the client unchecked. These two ignore a stream that is not the client's.
+  // `stream_id` and `ids` come from the client unchecked. These three ignore a stream that is not the client's.
   virtual void cancel_subscriptions(std::uint64_t client_id, std::uint64_t stream_id, std::string_view ids) = 0;
+  // The stream should get an update as soon as it can reach `version`. The source may ignore this.
+  virtual void request_update(std::uint64_t client_id, std::uint64_t stream_id, Version version) = 0;
   // Without handle_stream_end. `stream_id` 0 ends all the client's streams.
   virtual void end_stream(std::uint64_t client_id, std::uint64_t stream_id) = 0;
   // The client's connection has closed.

@@ -363,6 +363,8 @@ class MemorySubscriptionSource : public SubscriptionSource {
       stream.new_ranges.erase(id);
     });
   }
+  // Every commit causes an update.
+  void request_update(std::uint64_t /*client_id*/, std::uint64_t /*stream_id*/, Version /*version*/) override {}
   void end_stream(std::uint64_t client_id, std::uint64_t stream_id) override {
     if (stream_id == 0 || has_stream(client_id, stream_id)) remove_client(client_id);
   }

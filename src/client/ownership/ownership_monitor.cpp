@@ -20,7 +20,7 @@ OwnershipMonitor::OwnershipMonitor(ClientCore& core, std::uint64_t lease_id)
       index_(core.get_range_cache().add_range(get_session_index_range(lease_id),
                                               core.get_dispatcher().get_known_version(), *this)) {}
 
-OwnershipMonitor::~OwnershipMonitor() { core_.get_range_cache().remove_range(index_); }
+OwnershipMonitor::~OwnershipMonitor() { core_.get_range_cache().remove_range(index_, *this); }
 
 void OwnershipMonitor::check_session(std::string client_id) {
   // The load checks every session.

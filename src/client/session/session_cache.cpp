@@ -33,17 +33,34 @@ void SessionCache::add_ranges(RangeCache& cache, std::vector<CacheRange> bounds,
   for (auto next = bounds.begin(); next != bounds.end();) {
     KeyRange merged{std::move(next->begin), std::move(next->end)};
     for (++next; next != bounds.end() && next->begin < merged.end; ++next) merged.end = std::max(merged.end, next->end);
-    ranges_.push_back({&cache.add_range(std::move(merged), min_version, listener), min_version});
+    CachedRange& rows = cache.add_range(std::move(merged), min_version, listener);
+    if (rows.get_version() < min_version) cache.await_version(rows, min_version, listener);
+    ranges_.push_back({&rows, min_version});
   }
 }
 
-void SessionCache::remove_ranges(RangeCache& cache) {
-  for (const Range& range : std::exchange(ranges_, {})) cache.remove_range(*range.rows);
+void SessionCache::remove_ranges(RangeCache& cache, CachedRange::Listener& listener) {
+  for (const Range& range : std::exchange(ranges_, {})) cache.remove_range(*range.rows, listener);
+}
+
+void SessionCache::resume_listener(CachedRange::Listener& listener) const {
+  for (const Range& range : ranges_) RangeCache::resume_listener(*range.rows, listener);
+}
+
+void SessionCache::prefetch_overlay() const {
+  if (const WriteOverlay::Commit* commit = overlay_.get_oldest_landed()) prefetch_bytes(commit, sizeof(*commit));
+}
+
+void SessionCache::add_commit(std::uint64_t sequence, std::string mutations) {
+  const auto is_written = [&](const Range& range) { return may_write_to_range(mutations, range.rows->get_bounds()); };
+  const std::size_t first_range_index = std::ranges::find_if(ranges_, is_written) - ranges_.begin();
+  overlay_.add_commit(
+      {.sequence = sequence, .mutations = std::move(mutations), .first_range_index = first_range_index});
 }
 
 bool SessionCache::is_loading() const {
   return std::ranges::any_of(ranges_,
-                             [](const Range& range) { return range.rows->get_state() == CachedRange::State::loading; });
+                             [](const Range& range) { return !range.rows->is_interrupted() && !range.is_readable(); });
 }
 
 const CachedRange* SessionCache::find_range(std::string_view key) const {
@@ -62,7 +79,7 @@ const CachedRange* SessionCache::find_range_below(std::string_view end) const {
 
 void SessionCache::mark_landed(std::uint64_t sequence, Version version) {
   overlay_.mark_landed(sequence, version);
-  std::erase(unexplained_versions_, version);
+  unexplained_versions_.erase(std::ranges::remove(unexplained_versions_, version).begin(), unexplained_versions_.end());
   min_server_version_ = std::max(min_server_version_, version);
 }
 
@@ -87,10 +104,11 @@ bool SessionCache::take_foreign_write(bool has_pending_commits) {
 
 void SessionCache::prune_overlay() {
   while (const WriteOverlay::Commit* commit = overlay_.get_oldest_landed()) {
-    for (Range& range : ranges_) {
+    for (std::size_t index = commit->first_range_index; index < ranges_.size(); ++index) {
+      Range& range = ranges_[index];
       const bool is_usable = range.rows->is_usable();
       if (range.min_version >= commit->version || (is_usable && range.rows->get_version() >= commit->version) ||
-          !may_write_to_range(commit->mutations, range.rows->get_bounds())) {
+          (index > commit->first_range_index && !may_write_to_range(commit->mutations, range.rows->get_bounds()))) {
         continue;
       }
       if (is_usable && overlay_.get_landed_bytes() <= kMaxLandedBytes) return;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <vector>
 
 #include "client/session/write_overlay.h"
@@ -16,8 +18,14 @@ class SessionCache {
   void add_ranges(RangeCache& cache, std::vector<CacheRange> bounds, Version min_version,
                   CachedRange::Listener& listener);
   // Unless this is called, the ranges last as long as `cache`.
-  void remove_ranges(RangeCache& cache);
+  void remove_ranges(RangeCache& cache, CachedRange::Listener& listener);
+  // Also true while a range that another session has loaded is behind the `min_version` of add_ranges.
   bool is_loading() const;
+  void resume_listener(CachedRange::Listener& listener) const;
+  // Null if there is none.
+  const CachedRange* get_first_range() const { return ranges_.empty() ? nullptr : ranges_.front().rows; }
+  // Starts to load what prune_overlay needs.
+  void prefetch_overlay() const;
 
   // Each returns a range that reads may use, or null: the one that contains `key`, or the keys immediately below `end`.
   const CachedRange* find_range(std::string_view key) const;
@@ -26,6 +34,7 @@ class SessionCache {
   // Rows that the servers return at this version or later include every commit of the session that has landed.
   Version get_min_server_version() const { return min_server_version_; }
 
+  void add_commit(std::uint64_t sequence, std::string mutations);
   // The oldest pending commit has landed.
   void mark_landed(std::uint64_t sequence, Version version);
   // All further reads use at least `version`, and the session's last commit (R4).
@@ -46,10 +55,11 @@ class SessionCache {
     Version min_version;  // Below it, the range may lack writes that the overlay no longer has.
   };
 
-  std::vector<Range> ranges_;  // Disjoint and ascending.
+  absl::InlinedVector<Range, 2> ranges_;  // Disjoint and ascending.
   WriteOverlay overlay_;
   Version min_server_version_ = 0;
-  std::vector<Version> unexplained_versions_;  // Of writes. The reply to a commit may arrive after its writes.
+  absl::InlinedVector<Version, 2>
+      unexplained_versions_;  // Of writes. The reply to a commit may arrive after its writes.
 };
 
 }  // namespace tillerkv::client

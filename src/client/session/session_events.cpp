@@ -2,6 +2,7 @@
 
 #include "client/ownership/ownership_monitor.h"
 #include "client/session/fence_watch.h"
+#include "client/session/session_pipeline.h"
 #include "client/session/session_services.h"
 
 namespace tillerkv::client {
@@ -53,6 +54,7 @@ std::vector<SessionEvent> SessionEvents::take_events() {
     std::shared_ptr<SessionState> session = event.session.lock();
     if (!session || session->entry->is_closing) continue;
     session->entry->has_event[std::to_underlying(event.kind)] = false;
+    if (session->entry->pipeline) session->entry->pipeline->resume_notifications();
     batch.push_back({Session(std::move(session)), event.kind});
   }
   return batch;

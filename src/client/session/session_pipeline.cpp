@@ -44,7 +44,7 @@ void SessionPipeline::schedule_load_timeout(Instant time) {
 }
 
 void SessionPipeline::free_cache() {
-  cache_.remove_ranges(core_.get_range_cache());
+  cache_.remove_ranges(core_.get_range_cache(), *this);
   if (loaded_task_ && !core_.is_closed()) schedule_load_timeout(core_.get_loop().get_time());
 }
 
@@ -52,9 +52,20 @@ void SessionPipeline::report_foreign_write() {
   if (!session_.expired()) core_.get_session_services().events.add_event(*entry_, SessionEvent::Kind::written);
 }
 
-void SessionPipeline::handle_range_change(CachedRange& /*range*/) {
-  if (cache_.take_foreign_write(!pending_commits_.empty())) report_foreign_write();
+void SessionPipeline::resume_notifications() {
+  if (std::exchange(is_paused_, false)) cache_.resume_listener(*this);
+}
+
+void SessionPipeline::handle_range_change(CachedRange& range) {
+  const bool has_foreign_write = cache_.take_foreign_write(!pending_commits_.empty());
+  if (has_foreign_write) report_foreign_write();
   if (!running_call_) cache_.prune_overlay();
+  // Until its event is read or a call arrives, further writes change nothing in an idle session.
+  if (has_foreign_write && !loaded_task_ && !get_last_call() && pending_commits_.empty() &&
+      !cache_.get_overlay().get_oldest_landed() && !session_.expired() &&
+      entry_->has_event[std::to_underlying(SessionEvent::Kind::written)]) {
+    is_paused_ |= RangeCache::pause_listener(range, *this);
+  }
   if (!loaded_task_ || cache_.is_loading()) return;
   core_.get_delays().cancel_task(load_timeout_);
   std::exchange(loaded_task_, nullptr)();
@@ -62,12 +73,15 @@ void SessionPipeline::handle_range_change(CachedRange& /*range*/) {
 
 std::shared_ptr<TransactionState> SessionPipeline::begin_run(std::shared_ptr<SessionState> session, Timeout timeout) {
   ClientCore& core = *session->core;
+  // An idle session's state is in no processor cache. Each load overlaps with the allocations that follow it.
+  prefetch_bytes(&*session->entry, sizeof(SessionRegistry::Entry));
   const auto call = std::make_shared<PipelineCall>();
   call->run.deadline = core.compute_deadline(timeout);
   auto attempt =
       std::make_shared<TransactionState>(session->core, session, BeginOptions{.allow_stale = true}, call->run);
   attempt->call_ = call;
   call->attempt = attempt;
+  if (core.is_on_loop()) prefetch_bytes(session->entry->pipeline.get(), sizeof(SessionPipeline));
   if (Result<void> accepted = call->acceptance.accept_call(session->core, nullptr, call->run.deadline); !accepted) {
     call->stage = Stage::returned;
     call->error = std::make_unique<Error>(accepted.error());
@@ -102,6 +116,9 @@ void SessionPipeline::commit_transaction(const std::shared_ptr<TransactionState>
 }
 
 void SessionPipeline::add_call(const CallPointer& call) {
+  const CachedRange* range = cache_.get_first_range();
+  if (range) range->prefetch_state();
+  resume_notifications();
   PipelineCall::List& calls = calls_[std::to_underlying(call->stage)];
   call->position = calls.insert(calls.end(), call);
   if (is_closing_ && call->stage == Stage::waiting) {
@@ -113,6 +130,7 @@ void SessionPipeline::add_call(const CallPointer& call) {
       advance();
     });
   }
+  if (range) range->prefetch_rows();
   advance();
 }
 

@@ -26,6 +26,8 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   void attach_session(const std::shared_ptr<SessionState>& session, Instant deadline, Task task);
   // Later reads go to the servers.
   void free_cache();
+  // Call when the application has read the session's `written` event.
+  void resume_notifications();
 
   // Callable from any thread. Returns the first attempt of a new call.
   static std::shared_ptr<TransactionState> begin_run(std::shared_ptr<SessionState> session, Timeout timeout);
@@ -76,6 +78,7 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   void handle_range_change(CachedRange& range) override;
   void handle_range_write(Version version, std::string_view /*key*/) override { cache_.record_write(version); }
   void handle_range_load() override { report_foreign_write(); }
+  void prefetch_state() const override { cache_.prefetch_overlay(); }
   void report_foreign_write();
   void schedule_load_timeout(Instant time);
   void add_call(const CallPointer& call);
@@ -128,6 +131,7 @@ class SessionPipeline final : public std::enable_shared_from_this<SessionPipelin
   Task loaded_task_;
   DelayQueue::Handle load_timeout_;
   bool has_unblocked_reads_ = false;
+  bool is_paused_ = false;  // As the listener of some shared range.
   bool is_advancing_ = false;
   bool is_closing_ = false;
   bool is_stopped_ = false;

@@ -114,7 +114,7 @@ void SessionPipeline::submit_commit(const CallPointer& call, bool has_reads, boo
   call->run.reservation_duration = Duration::zero();
   if (has_mutations) {
     call->run.plan_reservation(core_.get_loop());
-    cache_.get_overlay().add_commit(request.sequence(), attempt.mutations_);
+    cache_.add_commit(request.sequence(), attempt.mutations_);
     if (!attempt.annotation_.empty()) request.set_annotation(attempt.annotation_);
     // A transaction from `begin` may send its commit again after the session has closed.
     request.set_mutations(call->is_run ? std::exchange(attempt.mutations_, {}) : attempt.mutations_);

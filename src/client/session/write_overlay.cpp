@@ -31,10 +31,6 @@ std::pair<std::string_view, std::string> WriteOverlay::get_versionstamp_bounds(s
   return {prefix, get_prefix_range(std::string(prefix)).end};
 }
 
-void WriteOverlay::add_commit(std::uint64_t sequence, std::string mutations) {
-  pending_commits_.push_back({.sequence = sequence, .mutations = std::move(mutations)});
-}
-
 void WriteOverlay::mark_landed(std::uint64_t sequence, Version version) {
   if (pending_commits_.empty() || pending_commits_.front().sequence != sequence) return;
   pending_commits_.front().version = version;

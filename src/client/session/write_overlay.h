@@ -22,6 +22,7 @@ class WriteOverlay {
     std::uint64_t sequence = 0;
     Version version = 0;  // 0 while it is pending.
     std::string mutations;
+    std::size_t first_range_index = 0;  // Of the first cached range that it writes, or the number of ranges.
     bool is_indexed = false;
   };
 
@@ -62,8 +63,8 @@ class WriteOverlay {
     }
   }
 
-  // `sequence` exceeds all earlier ones.
-  void add_commit(std::uint64_t sequence, std::string mutations);
+  // Its sequence exceeds all earlier ones.
+  void add_commit(Commit commit) { pending_commits_.push_back(std::move(commit)); }
   // These two do nothing unless the oldest pending commit has `sequence`.
   void mark_landed(std::uint64_t sequence, Version version);
   void remove_pending_commit(std::uint64_t sequence);

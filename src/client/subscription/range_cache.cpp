@@ -27,7 +27,7 @@ constexpr Duration kSlowLoadRetryDelay = 8s;
 constexpr Duration kMinEvictionDelay = 8s;
 constexpr Duration kMaxEvictionDelay = 512s;
 // The state of a range, its bounds' allocations, and its entries in the tables.
-constexpr std::size_t kRangeOverheadBytes = sizeof(RangeState) + 192;
+constexpr std::size_t kRangeOverheadBytes = sizeof(RangeState) + 64;
 // Loads leave this fraction of the limit free, so that the ranges in use can grow.
 constexpr std::size_t kGrowthReserveDivisor = 16;
 
@@ -46,8 +46,13 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
   std::size_t get_used_bytes() const { return used_bytes_; }
 
   RangeState& add_range(KeyRange bounds, Version min_version, CachedRange::Listener& listener) {
-    RangeState& range = ranges_.add_range(std::make_unique<RangeState>(std::move(bounds), min_version, listener));
-    if (core_.is_closed()) {
+    RangeState* equal_range = ranges_.find_equal_range(bounds);
+    RangeState& range = equal_range ? *equal_range : ranges_.add_range(std::move(bounds), min_version);
+    ++range.reference_count;
+    range.listeners.add_listener(&listener);
+    if (equal_range) {
+      count_probe("cached_range_shared");
+    } else if (core_.is_closed()) {
       range.state = State::uncached;
     } else {
       subscriber_.enqueue_range(range);
@@ -56,7 +61,16 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
     return range;
   }
 
-  void remove_range(RangeState& range) {
+  void await_version(RangeState& range, Version version, CachedRange::Listener& listener) {
+    if (core_.is_closed()) return;
+    waiters_[range.attempt_id % RangeTable::kIdStep].emplace(version, &listener);
+    subscriber_.request_version(range, version);
+    schedule_step();
+  }
+
+  void release_range(RangeState& range) {
+    if (--range.reference_count > 0) return;
+    waiters_.erase(range.attempt_id % RangeTable::kIdStep);
     subscriber_.cancel_subscriptions(range);
     used_bytes_ -= range.charged_bytes;
     if (range.is_change_queued) *std::ranges::find(changed_ranges_, &range) = nullptr;
@@ -82,7 +96,9 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
 
   void close() {
     step_timer_.reset();
-    for (const std::unique_ptr<RangeState>& range : ranges_.list_ranges()) {
+    for (std::uint32_t slot = 0; slot < ranges_.get_slot_count(); ++slot) {
+      RangeState* range = ranges_.find_slot_range(slot);
+      if (!range) continue;
       subscriber_.cancel_subscriptions(*range);
       range->state = State::uncached;
       range->rows.clear_rows();
@@ -107,9 +123,33 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
       changed_ranges_.pop_front();
       if (!range) continue;
       range->is_change_queued = false;
-      range->listener.handle_range_change(*range);
+      ++range->reference_count;
+      range->listeners.visit_listeners([&](CachedRange::Listener& listener) {
+        if (!core_.is_closed()) listener.handle_range_change(*range);
+      });
+      release_range(*range);
     }
+    notify_waiters();
     schedule_step();
+  }
+
+  void notify_waiters() {
+    std::vector<std::pair<std::uint64_t, CachedRange::Listener*>> ready_waiters;
+    for (auto entry = waiters_.begin(); entry != waiters_.end();) {
+      auto& [slot, waiters] = *entry;
+      const RangeState& range = *ranges_.find_slot_range(slot);
+      const Version version = range.is_interrupted() ? std::numeric_limits<Version>::max()
+                              : range.is_usable()    ? range.get_version()
+                                                     : 0;
+      while (!waiters.empty() && waiters.begin()->first <= version) {
+        ready_waiters.emplace_back(slot, waiters.extract(waiters.begin()).mapped());
+      }
+      entry = waiters.empty() ? waiters_.erase(entry) : std::next(entry);
+    }
+    for (const auto& [slot, listener] : ready_waiters) {
+      RangeState* range = ranges_.find_slot_range(slot);
+      if (!core_.is_closed() && range && range->listeners.has_listener(listener)) listener->handle_range_change(*range);
+    }
   }
 
   void queue_change(RangeState& range) {
@@ -122,8 +162,10 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
   }
 
   void apply_write(RangeState& range, const SubscribedWrite& write) {
+    range.listeners.visit_listeners(
+        [&](CachedRange::Listener& listener) { listener.handle_range_write(write.version, write.mutation.key); });
     range.rows.apply_mutation(write.mutation);
-    range.listener.handle_range_write(write.version, write.mutation.key);
+    range.change_version = std::max(range.change_version, write.version);
     queue_change(range);
   }
 
@@ -162,6 +204,9 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
   }
 
   void handle_confirmation(RangeState& range) override {
+    if (const auto entry = waiters_.find(range.attempt_id % RangeTable::kIdStep); entry != waiters_.end()) {
+      subscriber_.request_version(range, entry->second.rbegin()->first);
+    }
     if (!range.is_usable()) return loader_.enqueue_range(range);
     count_probe("cached_range_resumed");
     range.failure_count = range.stalled_resume_count = 0;
@@ -170,10 +215,10 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
 
   void handle_loaded_rows(RangeState& range, Version version, bool is_complete) override {
     if (!enforce_limit(range) || !is_complete) return;
-    range.base_version = version;
+    range.base_version = range.change_version = version;
     range.failure_count = range.stalled_resume_count = range.slow_load_count = 0;
     set_state(range, State::usable);
-    range.listener.handle_range_load();
+    range.listeners.visit_listeners([](CachedRange::Listener& listener) { listener.handle_range_load(); });
     apply_buffered_writes(range);
     // A range without rows is charged from here on.
     enforce_limit(range);
@@ -222,7 +267,7 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
     if (!range.is_usable()) range.rows.clear_rows();
     std::string().swap(range.buffered_writes);
     subscriber_.cancel_subscriptions(range);
-    ranges_.renew_attempt_id(range);
+    range.attempt_id = ranges_.allocate_id(range);
     update_charge(range);
   }
 
@@ -278,6 +323,7 @@ class RangeCache::Implementation final : private RangeSubscriber::Listener, priv
   std::set<AttemptId> buffering_ids_;                        // Usable ranges with buffered writes.
   std::set<std::pair<std::size_t, AttemptId>> evicted_ids_;  // By evicted_bytes.
   std::deque<RangeState*> changed_ranges_;                   // Their listeners are to be called. Null: removed.
+  std::map<std::uint64_t, std::multimap<Version, CachedRange::Listener*>> waiters_;  // By slot.
   Instant step_time_{};
   std::unique_ptr<Timer> step_timer_;
 };
@@ -291,7 +337,29 @@ CachedRange& RangeCache::add_range(KeyRange bounds, Version min_version, CachedR
   return implementation_->add_range(std::move(bounds), min_version, listener);
 }
 
-void RangeCache::remove_range(CachedRange& range) { implementation_->remove_range(static_cast<RangeState&>(range)); }
+void RangeCache::remove_range(CachedRange& range, CachedRange::Listener& listener) {
+  static_cast<RangeState&>(range).listeners.remove_listener(&listener);
+  implementation_->release_range(static_cast<RangeState&>(range));
+}
+
+bool RangeCache::pause_listener(CachedRange& range, CachedRange::Listener& listener) {
+  auto& state = static_cast<RangeState&>(range);
+  // A notification holds one reference.
+  if (state.reference_count <= 2) return false;
+  state.listeners.remove_listener(&listener);
+  return true;
+}
+
+void RangeCache::resume_listener(CachedRange& range, CachedRange::Listener& listener) {
+  static_cast<RangeState&>(range).listeners.add_listener(&listener);
+}
+
+void RangeCache::await_version(CachedRange& range, Version version, CachedRange::Listener& listener) {
+  implementation_->await_version(static_cast<RangeState&>(range), version, listener);
+}
+
+void CachedRange::prefetch_state() const { prefetch_bytes(this, sizeof(RangeState)); }
+
 std::size_t RangeCache::get_used_bytes() const { return implementation_->get_used_bytes(); }
 void RangeCache::close() { implementation_->close(); }
 void RangeCache::handle_activation() { implementation_->schedule_step(); }

@@ -2,6 +2,7 @@
 
 #include "client/client_core.h"
 #include "protocol/rows.h"
+#include "tillerkv/limits.h"
 
 namespace tillerkv::client {
 namespace {
@@ -28,7 +29,7 @@ bool is_valid_reply(const proto::RangeReply& reply, std::string_view begin, std:
   ByteReader rows(reply.rows());
   for (bool is_first = true; !rows.is_at_end(); is_first = false) {
     const std::string_view key = rows.read_string();
-    rows.read_string();
+    if (rows.read_string().size() > kMaxValueBytes || key.size() > kMaxKeyBytes) return false;
     if ((is_first ? key < begin : key <= begin) || key >= end) return false;
     begin = key;
   }

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "client/subscription/range_state.h"
+#include "client/subscription/range_table.h"
 
 namespace tillerkv::client {
 

@@ -1,32 +1,34 @@
 // What the parts of the RangeCache share.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <limits>
 #include <memory>
-#include <ranges>
-#include <unordered_map>
 #include <vector>
 
-#include "client/subscription/range_cache.h"
+#include "client/subscription/listener_set.h"
 #include "client/subscription/row_map.h"
+#include "common/cache_line.h"
 #include "common/time.h"
 
 namespace tillerkv::client {
 
-struct RangeState;
-
 // The subscriptions that one replica serves. Each confirmed one has received all its writes through `version`.
 struct SubscriptionStream {
   Version version = 0;
-  std::unordered_map<std::uint64_t, RangeState*> ranges;  // By subscription ID.
-  std::string cancelled_ids;                              // Not yet sent.
+  std::vector<std::uint64_t> ids;  // Of its subscriptions.
+  Version awaited_version = 0;     // See RangeCache::await_version.
+  Version requested_version = 0;   // The last awaited_version that was sent.
+  std::string cancelled_ids;       // Not yet sent.
 };
 
 // The subscription to a range, or to a part of it.
 struct RangeSubscription {
   std::uint64_t id;
   SubscriptionStream* stream;
+  std::uint32_t index;  // In the IDs of `stream`.
   bool is_confirmed = false;
 };
 
@@ -37,9 +39,8 @@ using AttemptId = std::uint64_t;
 inline constexpr int kMaxStalledResumeCount = 4;
 
 struct RangeState final : CachedRange {
-  RangeState(KeyRange range, Version min_version, Listener& listener)
+  RangeState(KeyRange range, Version min_version)
       : bounds(std::move(range)),
-        listener(listener),
         rows(std::ranges::mismatch(bounds.begin, bounds.end).in1 - bounds.begin.begin()),
         base_version(min_version) {}
   RangeState(const RangeState&) = delete;
@@ -47,12 +48,23 @@ struct RangeState final : CachedRange {
   const KeyRange& get_bounds() const override { return bounds; }
   State get_state() const override { return state; }
 
+  bool is_interrupted() const override { return is_usable() ? !is_confirmed() : !is_new || state == State::uncached; }
+
   // The streams advance the version, with no work per range.
   Version get_version() const override {
     if (!is_confirmed()) return base_version;
     Version version = std::numeric_limits<Version>::max();
     for (const RangeSubscription& part : subscriptions) version = std::min(version, part.stream->version);
     return std::max(version, base_version);
+  }
+
+  Version get_change_version() const override { return change_version; }
+  const RowMap& get_rows() const override { return rows; }
+
+  void prefetch_rows() const override {
+    __builtin_prefetch(bounds.begin.data());
+    __builtin_prefetch(bounds.end.data());
+    rows.prefetch_index();
   }
 
   std::optional<std::string_view> find_value(std::string_view key) const override { return rows.find_value(key); }
@@ -71,12 +83,14 @@ struct RangeState final : CachedRange {
   bool can_resume() const { return is_usable() && stalled_resume_count < kMaxStalledResumeCount; }
 
   const KeyRange bounds;
-  Listener& listener;
+  ListenerSet listeners;  // Those that are not paused.
+  std::size_t reference_count = 0;
   RowMap rows;
   // The rows include every write through this version. Without rows: the minimum version of the load.
   Version base_version;
+  Version change_version = 0;  // Of the load, or of the last write since.
   AttemptId attempt_id = 0;
-  std::vector<RangeSubscription> subscriptions;
+  absl::InlinedVector<RangeSubscription, 1> subscriptions;
   std::vector<std::string> split_keys;  // Ascending: where the next subscriptions divide the range.
   // Packed writes that are received and not applied: the rows are loading, or another subscription is behind.
   std::string buffered_writes;
@@ -91,28 +105,6 @@ struct RangeState final : CachedRange {
   std::uint8_t slow_load_count = 0;       // Those of the failures that ended a long load.
   bool is_new = true;                     // It is in its first State::loading.
   bool is_change_queued = false;
-};
-
-// Owns the ranges of a cache. Deferred work names a range by its attempt ID, so it needs no cancellation.
-class RangeTable {
- public:
-  // Returns null if the attempt has ended.
-  RangeState* find_range(AttemptId id) const {
-    const auto entry = ranges_.find(id);
-    return entry == ranges_.end() ? nullptr : entry->second.get();
-  }
-
-  RangeState& add_range(std::unique_ptr<RangeState> range) {
-    range->attempt_id = ++last_id_;
-    return *(ranges_[last_id_] = std::move(range));
-  }
-  void renew_attempt_id(RangeState& range) { add_range(std::move(ranges_.extract(range.attempt_id).mapped())); }
-  void remove_range(RangeState& range) { ranges_.extract(range.attempt_id); }
-  auto list_ranges() const { return ranges_ | std::views::values; }
-
- private:
-  std::unordered_map<AttemptId, std::unique_ptr<RangeState>> ranges_;
-  AttemptId last_id_ = 0;
 };
 
 }  // namespace tillerkv::client

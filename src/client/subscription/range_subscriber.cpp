@@ -2,6 +2,7 @@
 
 #include "client/client_core.h"
 #include "common/test_hooks.h"
+#include "tillerkv/limits.h"
 
 namespace tillerkv::client {
 namespace {
@@ -14,17 +15,24 @@ constexpr std::size_t kMaxUnconfirmedCount = 32'768;
 // Ranges that recover leave a part of that to new ones.
 constexpr std::size_t kRecoveryUnconfirmedCount = kMaxUnconfirmedCount * 3 / 4;
 constexpr std::size_t kMaxUnansweredRequestCount = 16;
+// About the size of a session, which is the usual listener.
+constexpr std::size_t kListenerBytes = 384;
 
-RangeState* find_range(const SubscriptionStream& stream, std::uint64_t id) {
-  const auto entry = stream.ranges.find(id);
-  return entry == stream.ranges.end() ? nullptr : entry->second;
+// Returns null unless `id` is one of the current subscriptions of `range`, whose IDs are consecutive.
+RangeSubscription* find_subscription(RangeState& range, std::uint64_t id) {
+  if (range.subscriptions.empty() || id < range.subscriptions.front().id) return nullptr;
+  const std::uint64_t index = (id - range.subscriptions.front().id) / RangeTable::kIdStep;
+  return index < range.subscriptions.size() ? &range.subscriptions[index] : nullptr;
 }
 
-RangeSubscription& get_subscription(RangeState& range, std::uint64_t id) {
-  return range.subscriptions.at(id - range.subscriptions.front().id);
+void attach_subscription(RangeSubscription& subscription, SubscriptionStream& stream) {
+  subscription.stream = &stream;
+  subscription.index = static_cast<std::uint32_t>(stream.ids.size());
+  stream.ids.push_back(subscription.id);
 }
 
 bool is_valid_write(const Mutation& mutation, const KeyRange& bounds) {
+  if (mutation.key.size() > kMaxKeyBytes + 1 || mutation.operand.size() > kMaxValueBytes) return false;
   if (mutation.key < bounds.begin || mutation.key >= bounds.end) return false;
   if (mutation.type == MutationType::clear_range)
     return mutation.key < mutation.operand && mutation.operand <= bounds.end;
@@ -33,14 +41,27 @@ bool is_valid_write(const Mutation& mutation, const KeyRange& bounds) {
 
 }  // namespace
 
-RangeSubscriber::RangeSubscriber(ClientCore& core, const RangeTable& ranges, Listener& listener)
-    : core_(core), listener_(listener), queue_(ranges) {}
+RangeSubscriber::RangeSubscriber(ClientCore& core, RangeTable& ranges, Listener& listener)
+    : core_(core), ranges_(ranges), listener_(listener), queue_(ranges) {}
+
+RangeState* RangeSubscriber::find_range(const Stream& stream, std::uint64_t id) const {
+  RangeState* range = ranges_.find_slot_range(id);
+  const RangeSubscription* subscription = range ? find_subscription(*range, id) : nullptr;
+  return subscription && subscription->stream == &stream ? range : nullptr;
+}
+
+void RangeSubscriber::detach_subscription(const RangeSubscription& subscription) {
+  std::vector<std::uint64_t>& ids = subscription.stream->ids;
+  const std::uint64_t moved_id = ids[subscription.index] = ids.back();
+  find_subscription(*ranges_.find_slot_range(moved_id), moved_id)->index = subscription.index;
+  ids.pop_back();
+}
 
 NodeConnections& RangeSubscriber::get_connections() const { return core_.get_dispatcher().get_connections(); }
 
 bool RangeSubscriber::has_work() const {
   return connection_id_ != get_connections().get_active_id() || !ended_streams_.empty() || has_cancellations_ ||
-         can_subscribe();
+         has_version_requests_ || can_subscribe();
 }
 
 bool RangeSubscriber::can_subscribe() const {
@@ -52,6 +73,7 @@ void RangeSubscriber::run_step() {
   follow_active_connection();
   interrupt_ended_ranges();
   send_cancellations();
+  send_version_requests();
   send_subscriptions();
 }
 
@@ -71,10 +93,10 @@ void RangeSubscriber::follow_active_connection() {
 void RangeSubscriber::interrupt_ended_ranges() {
   for (std::size_t count = 0; count < kRangesPerStep && !ended_streams_.empty(); ++count) {
     const Stream& stream = *ended_streams_.front();
-    if (stream.ranges.empty()) {
+    if (stream.ids.empty()) {
       ended_streams_.pop_front();
     } else {
-      listener_.handle_interruption(*stream.ranges.begin()->second, /*is_failure=*/true);
+      listener_.handle_interruption(*find_range(stream, stream.ids.back()), /*is_failure=*/true);
     }
   }
 }
@@ -88,12 +110,12 @@ void RangeSubscriber::send_subscriptions() {
     const std::vector<std::string>& keys = range->split_keys;
     for (std::size_t index = 0; index <= keys.size(); ++index) {
       if (batches.empty() || batches.back().size() >= kRequestBytes) batches.emplace_back();
-      append_subscription(batches.back(), {.id = ++last_subscription_id_,
+      const std::uint64_t id = ranges_.allocate_id(*range);
+      append_subscription(batches.back(), {.id = id,
                                            .version = range->can_resume() ? range->base_version : 0,
                                            .begin = index == 0 ? range->bounds.begin : keys[index - 1],
                                            .end = index == keys.size() ? range->bounds.end : keys[index]});
-      range->subscriptions.push_back({last_subscription_id_, unrouted_.get()});
-      unrouted_->ranges[last_subscription_id_] = range;
+      attach_subscription(range->subscriptions.emplace_back(id), *unrouted_);
       ++unconfirmed_count_;
     }
   }
@@ -106,12 +128,33 @@ void RangeSubscriber::send_subscriptions() {
 }
 
 void RangeSubscriber::cancel_subscriptions(RangeState& range) {
-  for (const RangeSubscription& subscription : std::exchange(range.subscriptions, {})) {
+  for (const RangeSubscription& subscription : range.subscriptions) {
     unconfirmed_count_ -= !subscription.is_confirmed;
-    subscription.stream->ranges.erase(subscription.id);
+    detach_subscription(subscription);
     // An unrouted subscription is cancelled when its route arrives.
     if (subscription.stream != unrouted_.get()) append_varint(subscription.stream->cancelled_ids, subscription.id);
     has_cancellations_ = true;
+  }
+  range.subscriptions.clear();
+}
+
+void RangeSubscriber::request_version(const RangeState& range, Version version) {
+  for (const RangeSubscription& subscription : range.subscriptions) {
+    Stream& stream = *subscription.stream;
+    if (version <= std::max(stream.version, stream.awaited_version)) continue;
+    stream.awaited_version = version;
+    has_version_requests_ = true;
+  }
+}
+
+void RangeSubscriber::send_version_requests() {
+  if (!std::exchange(has_version_requests_, false)) return;
+  for (const auto& [id, stream] : streams_) {
+    if (stream->awaited_version <= std::max(stream->version, stream->requested_version)) continue;
+    proto::Message message;
+    message.mutable_subscription_request()->set_stream_id(id);
+    message.mutable_subscription_request()->set_awaited_version(stream->requested_version = stream->awaited_version);
+    get_connections().send_message(connection_id_, message);
   }
 }
 
@@ -123,7 +166,7 @@ void RangeSubscriber::send_cancellations() {
     proto::SubscriptionRequest& request = *message.mutable_subscription_request();
     request.set_stream_id(entry->first);
     // The node may have added the subscriptions of an unanswered request to this stream.
-    request.set_ends_stream(stream.ranges.empty() && unanswered_request_count_ == 0);
+    request.set_ends_stream(stream.ids.empty() && unanswered_request_count_ == 0);
     if (!request.ends_stream()) {
       ByteReader ids(stream.cancelled_ids);
       for (std::size_t count = 0; count < kRequestBytes / kMaxVarintBytes && !ids.is_at_end(); ++count) {
@@ -166,10 +209,11 @@ void RangeSubscriber::handle_routes(const proto::SubscriptionRoutes& routes) {
     std::unique_ptr<Stream>& stream = streams_[route.stream_id()];
     if (!stream) stream = std::make_unique<Stream>();
     visit_ids(route.ids(), [&](std::uint64_t id) {
-      auto entry = unrouted_->ranges.extract(id);
-      if (!entry) return append_varint(stream->cancelled_ids, id);
-      get_subscription(*entry.mapped(), id).stream = stream.get();
-      stream->ranges.insert(std::move(entry));
+      RangeState* range = find_range(*unrouted_, id);
+      if (!range) return append_varint(stream->cancelled_ids, id);
+      RangeSubscription& subscription = *find_subscription(*range, id);
+      detach_subscription(subscription);
+      attach_subscription(subscription, *stream);
     });
   }
   for (const proto::SubscriptionRoutes::Split& split : routes.splits()) handle_split(split);
@@ -192,13 +236,26 @@ void RangeSubscriber::handle_split(const proto::SubscriptionRoutes::Split& split
 Result<void> RangeSubscriber::handle_update(Stream& stream, const proto::StreamUpdate& update, Version version) {
   // Nothing of an invalid update is applied, so that every range stays true at the stream's previous version.
   std::vector<std::pair<RangeState*, SubscribedWrite>> writes;
-  bool are_writes_valid = true;
   const bool is_well_formed = visit_subscribed_writes(update.writes(), [&](const SubscribedWrite& write) {
-    RangeState* range = find_range(stream, write.id);
-    if (!range) return;
-    are_writes_valid &= is_valid_write(write.mutation, range->bounds);
-    writes.emplace_back(range, write);
+    if (writes.empty() || writes.back().second.id != write.id) ranges_.prefetch_range(write.id);
+    writes.emplace_back(nullptr, write);
   });
+  // Each pass starts to load what the next one needs, so that the cache misses of different ranges overlap.
+  for (const RangeState* previous = nullptr; auto& [range, write] : writes) {
+    range = find_range(stream, write.id);
+    if (!range || std::exchange(previous, range) == range) continue;
+    range->prefetch_rows();
+    if (const auto* listener = range->listeners.get_first()) prefetch_bytes(listener, kListenerBytes);
+  }
+  std::erase_if(writes, [](const auto& entry) { return entry.first == nullptr; });
+  bool are_writes_valid = true;
+  for (const RangeState* previous = nullptr; const auto& [range, write] : writes) {
+    are_writes_valid &= is_valid_write(write.mutation, range->bounds);
+    if (!are_writes_valid) break;
+    if (const auto value = range->rows.find_value(write.mutation.key)) prefetch_value(*value);
+    const CachedRange::Listener* listener = range->listeners.get_first();
+    if (std::exchange(previous, range) != range && listener) listener->prefetch_state();
+  }
   if (!is_well_formed || !are_writes_valid) {
     return make_error(ErrorCode::protocol_error, "the update of stream {} has an invalid write", update.stream_id());
   }
@@ -224,7 +281,7 @@ Result<void> RangeSubscriber::handle_update(Stream& stream, const proto::StreamU
 }
 
 void RangeSubscriber::confirm_subscription(RangeState& range, std::uint64_t id) {
-  if (range.subscriptions.empty() || std::exchange(get_subscription(range, id).is_confirmed, true)) return;
+  if (range.subscriptions.empty() || std::exchange(find_subscription(range, id)->is_confirmed, true)) return;
   --unconfirmed_count_;
   if (range.is_confirmed()) listener_.handle_confirmation(range);
 }

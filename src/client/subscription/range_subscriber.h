@@ -30,31 +30,38 @@ class RangeSubscriber {
     ~Listener() = default;
   };
 
-  RangeSubscriber(ClientCore& core, const RangeTable& ranges, Listener& listener);
+  RangeSubscriber(ClientCore& core, RangeTable& ranges, Listener& listener);
 
   bool has_work() const;
   // Does a bounded part of the work.
   void run_step();
   void enqueue_range(const RangeState& range) { queue_.push_range(range); }
   void cancel_subscriptions(RangeState& range);
+  // Asks the current streams of `range` for an update at `version`.
+  void request_version(const RangeState& range, Version version);
   Result<void> handle_reply(ConnectionId connection_id, const proto::SubscriptionReply& reply);
 
  private:
   using Stream = SubscriptionStream;
 
   NodeConnections& get_connections() const;
+  // Returns null unless `stream` serves the subscription `id`.
+  RangeState* find_range(const Stream& stream, std::uint64_t id) const;
+  void detach_subscription(const RangeSubscription& subscription);
   // Ends all streams if another connection has become active.
   void follow_active_connection();
   void interrupt_ended_ranges();
   bool can_subscribe() const;
   void send_subscriptions();
   void send_cancellations();
+  void send_version_requests();
   void handle_routes(const proto::SubscriptionRoutes& routes);
   void handle_split(const proto::SubscriptionRoutes::Split& split);
   Result<void> handle_update(Stream& stream, const proto::StreamUpdate& update, Version version);
   void confirm_subscription(RangeState& range, std::uint64_t id);
 
   ClientCore& core_;
+  RangeTable& ranges_;
   Listener& listener_;
   RangeQueue queue_;
   ConnectionId connection_id_ = 0;
@@ -62,10 +69,10 @@ class RangeSubscriber {
   std::map<std::uint64_t, std::unique_ptr<Stream>> streams_;
   // Their versions stand still, and their ranges are interrupted in steps.
   std::deque<std::unique_ptr<Stream>> ended_streams_;
-  std::uint64_t last_subscription_id_ = 0;
   std::size_t unconfirmed_count_ = 0;
   std::size_t unanswered_request_count_ = 0;
   bool has_cancellations_ = false;
+  bool has_version_requests_ = false;
 };
 
 }  // namespace tillerkv::client

@@ -7,9 +7,15 @@
 #include <string_view>
 
 #include "client/subscription/row_block.h"
+#include "common/cache_line.h"
 #include "protocol/operations.h"
 
 namespace tillerkv::client {
+
+// Starts to load the first bytes of a value. The processor's own prefetcher follows a longer copy.
+inline void prefetch_value(std::string_view value) {
+  prefetch_bytes(value.data(), std::min(value.size(), 4 * kCacheLineBytes));
+}
 
 // Ordered rows whose keys share a prefix, which is not stored. Every key that is passed in, and both bounds of every
 // range, start with the prefix. A copy shares its blocks with the original until either is written.

@@ -52,6 +52,8 @@ ReadDependency ReadOperation::read_keys_from_cache() {
   ReadDependency strongest = ReadDependency::none;
   std::string remaining_keys;
   std::vector<std::size_t> remaining_indexes;
+  // The values are copied last, so that their cache misses overlap.
+  absl::InlinedVector<std::tuple<std::size_t, std::string_view, std::optional<std::string_view>>, 32> cached_rows;
   ByteReader reader(keys_);
   for (std::size_t index = 0; !reader.is_at_end(); ++index) {
     const std::string_view key = reader.read_string();
@@ -59,12 +61,14 @@ ReadDependency ReadOperation::read_keys_from_cache() {
     const ReadDependency dependency = context_.cached_reads->read_key(key, context_.is_snapshot, value);
     strongest = std::max(strongest, dependency);
     if (dependency == ReadDependency::none) {
-      set_value(get_value_index(index), key, value);
+      if (value) prefetch_value(*value);
+      cached_rows.push_back({get_value_index(index), key, value});
     } else {
       append_string(remaining_keys, key);
       remaining_indexes.push_back(get_value_index(index));
     }
   }
+  for (const auto& [value_index, key, value] : cached_rows) set_value(value_index, key, value);
   keys_ = std::move(remaining_keys);
   value_indexes_ = std::move(remaining_indexes);
   needs_cache_lookup_ = strongest == ReadDependency::pending_commit;

@@ -59,6 +59,17 @@ void SubscriptionRouter::cancel_subscriptions(std::uint64_t client_id, std::uint
   stream.replica->channel->send_message(message);
 }
 
+void SubscriptionRouter::request_update(std::uint64_t client_id, std::uint64_t stream_id, Version version) {
+  if (!client_streams_.contains({client_id, stream_id})) return;
+  Channel& channel = *streams_.at(stream_id).replica->channel;
+  if (channel.get_queued_bytes() > kMaxUnsentBytes || !limiters_.at(client_id).take_tokens(loop_.get_time(), 1, 0))
+    return;
+  proto::Message message;
+  message.mutable_subscription_request()->set_stream_id(stream_id);
+  message.mutable_subscription_request()->set_awaited_version(version);
+  channel.send_message(message);
+}
+
 void SubscriptionRouter::remove_client(std::uint64_t client_id) {
   end_client_streams(client_id);
   limiters_.erase(client_id);

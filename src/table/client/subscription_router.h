@@ -19,6 +19,7 @@ class SubscriptionRouter : public SubscriptionSource {
 
   void add_subscriptions(std::uint64_t client_id, std::string_view subscriptions) override;
   void cancel_subscriptions(std::uint64_t client_id, std::uint64_t stream_id, std::string_view ids) override;
+  void request_update(std::uint64_t client_id, std::uint64_t stream_id, Version version) override;
   void end_stream(std::uint64_t client_id, std::uint64_t stream_id) override;
   void remove_client(std::uint64_t client_id) override;
 

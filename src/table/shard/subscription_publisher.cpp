@@ -42,8 +42,13 @@ Result<void> SubscriptionPublisher::handle_request(ChannelId channel_id, const p
   const bool is_valid = visit_subscriptions(request.subscriptions(), [&](const Subscription& subscription) {
     add_subscription(channel_id, stream, subscription, available);
   });
+  if (request.awaited_version() > point_.version) {
+    awaited_versions_[{channel_id, stream.id}] = request.awaited_version();
+  } else if (request.awaited_version() != 0) {
+    get_update(stream);
+  }
   if (request.ends_stream()) {
-    remove_stream(stream);
+    remove_stream(channel_id, stream);
     node.streams.erase(request.stream_id());
     if (node.streams.empty()) nodes_.erase(channel_id);
   }
@@ -54,7 +59,7 @@ Result<void> SubscriptionPublisher::handle_request(ChannelId channel_id, const p
 void SubscriptionPublisher::handle_close(ChannelId channel_id) {
   const auto entry = nodes_.find(channel_id);
   if (entry == nodes_.end()) return;
-  for (auto& [id, stream] : entry->second.streams) remove_stream(stream);
+  for (auto& [id, stream] : entry->second.streams) remove_stream(channel_id, stream);
   nodes_.erase(entry);
 }
 
@@ -141,6 +146,11 @@ void SubscriptionPublisher::add_write(Version version, const Mutation& mutation,
 }
 
 void SubscriptionPublisher::handle_point_change() {
+  std::erase_if(awaited_versions_, [this](const auto& entry) {
+    const auto& [ids, version] = entry;
+    get_update(nodes_.at(ids.first).streams.at(ids.second));
+    return version <= point_.version;
+  });
   if (has_large_message_) send_messages();
 }
 
@@ -188,7 +198,8 @@ void SubscriptionPublisher::unindex_matches(std::string_view begin, std::string_
   });
 }
 
-void SubscriptionPublisher::remove_stream(Stream& stream) {
+void SubscriptionPublisher::remove_stream(ChannelId channel_id, Stream& stream) {
+  awaited_versions_.erase({channel_id, stream.id});
   while (!stream.registrations.empty()) remove_subscription(stream, stream.registrations.begin()->first);
   if (stream.update) std::erase(stream.node->updated_streams, &stream);
 }

@@ -73,7 +73,7 @@ class SubscriptionPublisher {
   void handle_check_result(const ResumeChecker::Check& check);
   void end_subscription(Registration& registration);
   void remove_subscription(Stream& stream, std::uint64_t id);
-  void remove_stream(Stream& stream);
+  void remove_stream(ChannelId channel_id, Stream& stream);
   // Takes a bounded number of removed registrations out of the index, because one event can remove all of them.
   void unindex_registrations();
   // Takes the removed registrations that overlap a write out of the index, so that no later write visits them.
@@ -85,6 +85,8 @@ class SubscriptionPublisher {
   const ChannelServer& server_;
   const CommitPoint& point_;
   std::map<ChannelId, Node> nodes_;
+  // By channel ID and stream ID: the version through which each new point updates that stream.
+  std::map<std::pair<ChannelId, std::uint64_t>, Version> awaited_versions_;
   RangeIndex index_;
   std::deque<Registrations::node_type> removed_registrations_;
   std::vector<IndexedRange*> matches_;

@@ -23,6 +23,12 @@ constexpr int kActorCount = 20;
 std::string make_key(int actor, int row) { return fmt::format("cached/{:05}/{}", actor, row); }
 KeyRange get_actor_range(int actor) { return get_prefix_range(fmt::format("cached/{:05}/", actor)); }
 
+// Returns bounds with the rows of `range` that differ for each `index`, so that the cache does not share them.
+KeyRange extend_range(KeyRange range, int index) {
+  range.end.append(index, '\0');
+  return range;
+}
+
 // One client caches ranges while another writes to them. Each state that a range ever shows is recorded with its
 // version, and compared at the end with the rows that the writer's commits give for that version.
 class RangeCacheTest : public Scenario, private CachedRange::Listener {
@@ -58,7 +64,7 @@ class RangeCacheTest : public Scenario, private CachedRange::Listener {
   }
   void remove_range(CachedRange& range) {
     std::erase(ranges_, &range);
-    get_cache().remove_range(range);
+    get_cache().remove_range(range, *this);
   }
 
   // Each actor has a range, and so do all of them together.
@@ -486,7 +492,7 @@ TEST_F(RangeCacheTest, LoadsLargeRangeInPagesAndReloadsAfterMoreWritesThanAMessa
   start_cluster(get_default_options(), /*has_workload=*/false);
   start_cache(get_follower());
   fill_actors(0, 10, 60'000);
-  for (int count = 0; count < 7; ++count) add_range(get_prefix_range("cached/"));
+  for (int count = 0; count < 7; ++count) add_range(extend_range(get_prefix_range("cached/"), count));
   expect_current_ranges();
   EXPECT_GE(read_request_count_, 7 * 3'000'000 / (kReadReplyBytes + 61'000));
   fill_actors(0, 10, 61'000);
@@ -528,7 +534,7 @@ TEST_F(RangeCacheTest, SlowClientLosesItsStreamAndRecovers) {
   start_cluster(get_default_options(), /*has_workload=*/false);
   const Machine& node = get_follower();
   start_cache(node);
-  for (int count = 0; count < 4; ++count) add_range(get_prefix_range("cached/"));
+  for (int count = 0; count < 4; ++count) add_range(extend_range(get_prefix_range("cached/"), count));
   expect_current_ranges();
   get_network().set_bandwidth(node.address, kCacheAddress, 20e6);
   for (int round = 0; round < 12; ++round) fill_actors(0, 2, 90'000 + round);
@@ -643,7 +649,7 @@ TEST_F(RangeCacheTest, SlowClientsShareOneLimitOfUnsentUpdates) {
     clients.push_back(
         client::ClientCore::create_core(core_->get_loop(), core_->get_loop(), nullptr, {node.address}, {}));
     for (int index = 0; index < 10; ++index)
-      clients.back()->get_range_cache().add_range(get_actor_range(0), 0, listener);
+      clients.back()->get_range_cache().add_range(extend_range(get_actor_range(0), index), 0, listener);
   }
   run_for(1s);
   get_network().set_bandwidth(node.address, kCacheAddress, 20e6);

@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 
+#include "common/keys.h"
 #include "protocol/rows.h"
 
 namespace tillerkv::client {
@@ -79,7 +80,14 @@ TEST(RowMapTest, StoresLittleBesidesTheValues) {
   for (int index = 0; index < 25; ++index) {
     map.apply_mutation({MutationType::set, fmt::format("actor/00000001/state/{:02}", index), std::string(160, 'v')});
   }
-  EXPECT_LT(map.get_allocated_bytes(), 25 * (160 + 40));
+  EXPECT_LT(map.get_allocated_bytes(), 25 * (160 + 20) * 9 / 8) << "a written block has an eighth of spare bytes";
+  std::string packed_rows;
+  for (const auto& [key, value] : scan_rows(map, get_prefix_range("actor/00000001/"), false, SIZE_MAX)) {
+    append_row(packed_rows, key, value);
+  }
+  map.clear_rows();
+  map.append_rows(packed_rows);
+  EXPECT_THAT(map.get_allocated_bytes(), testing::AllOf(testing::Gt(25 * 160), testing::Lt(25 * (160 + 20))));
 }
 
 }  // namespace
