@@ -5,6 +5,7 @@ import collections
 import concurrent.futures
 import os
 import pathlib
+import re
 import subprocess
 import sys
 import threading
@@ -266,7 +267,7 @@ def test_interpreter_exits_while_daemon_threads_are_in_calls(shared_cluster):
     def run_process(mode):
         command = [sys.executable, "-c", EXIT_SCRIPT, shared_cluster.addresses, mode]
         process = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=120)
-        return process.returncode, process.stderr
+        return process.returncode, re.sub(r"^the exit left \d+ calls of run unfinished; .*\n", "", process.stderr)
 
     with concurrent.futures.ThreadPoolExecutor(2) as executor:
         assert collections.Counter(executor.map(run_process, 6 * ["close", "open"])) == {(0, ""): 12}

@@ -113,3 +113,27 @@ def test_asyncio_block_finishes_the_calls_of_its_tasks(db, shared_cluster, clien
         assert db.snapshot().get(b"count") == len(tasks).to_bytes(8, "little")
 
     asyncio.run(create_tasks())
+
+
+def test_lease_block_finishes_tasks_that_it_has_just_created(db, shared_cluster, client_id):
+    async def create_tasks():
+        async with tillerkv.aio.connect(shared_cluster.addresses) as database:
+            async with await database.open_lease(client_id, ttl=60) as lease:
+                session = await database.open_session(client_id, lease=lease)
+                tasks = [asyncio.create_task(session.run(lambda tx: tx.add(b"count", 1))) for _ in range(20)]
+            await asyncio.gather(*tasks)
+
+    asyncio.run(create_tasks())
+    assert int.from_bytes(db.snapshot().get(b"count"), "little") == 20
+
+
+def test_exit_reports_runs_on_stopped_loop(shared_cluster):
+    result = run_script(
+        f"""
+import asyncio, tillerkv.aio
+loop, database = asyncio.new_event_loop(), tillerkv.aio.connect("{shared_cluster.addresses}")
+tasks = [loop.create_task(database.run(lambda tx: asyncio.sleep(100))) for _ in range(3)]
+loop.run_until_complete(asyncio.sleep(0))
+"""
+    )
+    assert "the exit left 3 calls of run unfinished" in result.stderr

@@ -1,7 +1,10 @@
 """Derives the outcome of a `run` from the exception that ended it, for callers without a `RunRecord`."""
 
 import asyncio
+import atexit
 import contextlib
+import logging
+import os
 import threading
 import traceback
 from types import CodeType
@@ -62,6 +65,16 @@ class ActiveRun:
 
 # The run that started last, unless another was active at that time.
 _sole_run: list[ActiveRun | None] = [None]
+
+
+os.register_at_fork(after_in_child=ActiveRun._active_runs.clear)
+
+
+@atexit.register
+def _report_active_runs() -> None:
+    """Their functions need an event loop that has stopped, or a daemon thread, for which an exit does not wait."""
+    if run_count := len(ActiveRun._active_runs):
+        logging.getLogger("tillerkv").error("the exit left %d calls of run unfinished; wait for them first", run_count)
 
 
 def _get_caller_id() -> int:

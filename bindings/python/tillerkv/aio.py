@@ -517,7 +517,11 @@ class OwnerLease(_ownership.OwnerLeaseBase):
             watch.cancel()
 
     async def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
-        await _wait_for(self._lease.close(timeout))
+        try:
+            await _start_created_tasks()
+        finally:
+            closing = self._lease.close(timeout)
+        await _wait_for(closing)
 
     async def __aenter__(self) -> Self:
         return self
