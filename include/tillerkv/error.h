@@ -18,7 +18,8 @@ enum class ErrorCode : std::uint32_t {
   transaction_too_old = 2,
   aborted = 3,  // get_outcome decided the sequence before the commit arrived, or its session rules it out.
   future_version = 4,
-  range_lost = 5,  // An operator has declared every replica of a key that is read or written lost. Not retryable.
+  range_lost = 5,      // An operator has declared every replica of a key that is read or written lost. Not retryable.
+  range_reserved = 6,  // An import or a restore has reserved a key that is written. Not retryable.
 
   // Refusals of one copy of a request. They say nothing about earlier copies.
   no_leader = 10,

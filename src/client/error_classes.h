@@ -13,7 +13,7 @@ inline bool is_retryable_rejection(ErrorCode code) {
 
 // The transaction did not take effect and never will.
 inline bool is_decided_rejection(ErrorCode code) {
-  return is_retryable_rejection(code) || code == ErrorCode::range_lost;
+  return is_retryable_rejection(code) || code == ErrorCode::range_lost || code == ErrorCode::range_reserved;
 }
 
 // Every further copy of the commit gets the same kind of answer, and running the transaction again is not safe.

@@ -14,6 +14,8 @@ std::string_view get_error_name(ErrorCode code) {
       return "future_version";
     case ErrorCode::range_lost:
       return "range_lost";
+    case ErrorCode::range_reserved:
+      return "range_reserved";
     case ErrorCode::no_leader:
       return "no_leader";
     case ErrorCode::overloaded:

@@ -112,9 +112,9 @@ LogRecordPtr LogRecord::create(const RecordHeader& header, std::string_view entr
 }
 
 LogRecordPtr LogRecord::create_difference(const RecordHeader& header, const proto::Topology& previous,
-                                          const proto::Topology& next) {
+                                          const proto::Topology& next, std::string_view entries) {
   auto difference = std::make_unique<proto::TopologyDifference>(compute_difference(previous, next));
-  const auto record = encode_record(header, kDifferenceMarker + difference->SerializeAsString(), "");
+  const auto record = encode_record(header, kDifferenceMarker + difference->SerializeAsString(), entries);
   record->topology_difference_ = std::move(difference);
   return record;
 }
@@ -177,6 +177,13 @@ bool LogRecord::parse_topology(std::string_view bytes) {
 Result<TopologyPtr> LogRecord::apply_topology(const TopologyPtr& previous) const {
   if (topology_difference_) return apply_difference(previous, *topology_difference_);
   return topology_ ? topology_ : previous;
+}
+
+const proto::ImportJob* LogRecord::find_publication() const {
+  if (!changes_topology()) return nullptr;
+  const auto& jobs = topology_ ? topology_->imports() : topology_difference_->changes().imports();
+  const auto job = std::ranges::find(jobs, header_.index, &proto::ImportJob::publication_index);
+  return job == jobs.end() ? nullptr : &*job;
 }
 
 std::string_view LogRecord::convert_entries() const {

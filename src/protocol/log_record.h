@@ -50,9 +50,9 @@ class LogRecord {
  public:
   // `topology` is null unless the record holds a whole topology.
   static LogRecordPtr create(const RecordHeader& header, std::string_view entries, const proto::Topology* topology);
-  // Returns a record without entries that changes the topology from `previous` to `next`.
+  // Returns a record that changes the topology from `previous` to `next`.
   static LogRecordPtr create_difference(const RecordHeader& header, const proto::Topology& previous,
-                                        const proto::Topology& next);
+                                        const proto::Topology& next, std::string_view entries = {});
   // Returns `corruption` unless the checksum, the format version and the structure are valid. Accepts earlier formats.
   static Result<LogRecordPtr> parse(std::string bytes);
 
@@ -64,6 +64,8 @@ class LogRecord {
   // A record that changes the topology has one of these two.
   const TopologyPtr& get_whole_topology() const { return topology_; }
   const proto::TopologyDifference* get_topology_difference() const { return topology_difference_.get(); }
+  // Returns the job that this record publishes, or null. The only entry of such a record clears the job's range.
+  const proto::ImportJob* find_publication() const;
 
   // The entries in the current format, for decode_entries.
   std::string_view get_entries() const { return has_packed_entries_ ? convert_entries() : get_stored_entries(); }

@@ -1,5 +1,7 @@
 #include "protocol/lost_ranges.h"
 
+#include "protocol/import_jobs.h"
+
 namespace tillerkv {
 
 std::vector<KeyRange> list_lost_ranges(const proto::Topology& topology) {
@@ -19,10 +21,23 @@ Error make_lost_range_error(const KeyRange& range) {
 }
 
 BlockedRangesPtr create_blocked_ranges(const proto::Topology& topology) {
-  const std::vector<KeyRange> lost_ranges = list_lost_ranges(topology);
-  if (lost_ranges.empty()) return nullptr;
+  std::vector<BlockedRanges::Entry> entries;
+  for (const proto::ImportJob& job : topology.imports()) {
+    if (!is_job_active(job)) continue;
+    entries.push_back(
+        {get_job_range(job), format_error(ErrorCode::range_reserved,
+                                          "the keys in {} are reserved until the import job {} is published or aborted",
+                                          quote_range(get_job_range(job)), quote_key(job.name()))});
+  }
+  for (int index = 0; index < topology.shards_size(); ++index) {
+    if (!topology.shards(index).is_lost() || is_shard_reserved(topology, index)) continue;
+    const KeyRange range = get_shard_range(topology, index);
+    entries.push_back({range, make_lost_range_error(range)});
+  }
+  if (entries.empty()) return nullptr;
+  std::ranges::sort(entries, {}, [](const BlockedRanges::Entry& entry) { return std::string_view(entry.range.begin); });
   auto blocked_ranges = std::make_shared<BlockedRanges>();
-  for (const KeyRange& range : lost_ranges) blocked_ranges->add_range({range, make_lost_range_error(range)});
+  for (BlockedRanges::Entry& entry : entries) blocked_ranges->add_range(std::move(entry));
   return blocked_ranges;
 }
 

@@ -14,6 +14,7 @@ std::vector<KeyRange> list_lost_ranges(const proto::Topology& topology);
 // Returns the `range_lost` error for a read or a write in `range`.
 Error make_lost_range_error(const KeyRange& range);
 
+// Returns the lost ranges, and those that imports have reserved.
 BlockedRangesPtr create_blocked_ranges(const proto::Topology& topology);
 
 }  // namespace tillerkv

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "common/keys.h"
+#include "protocol/import_jobs.h"
 #include "protocol/ownership_rows.h"
 #include "protocol/read_groups.h"
 #include "protocol/rows.h"
@@ -233,6 +234,9 @@ Result<void> validate_read_request(const proto::ReadRequest& request, Role role)
 
 Role get_required_role(const proto::CommitRequest& request) {
   if (request.kind() == proto::CommitRequest::ADMIN) {
+    if (request.admin().has_import_step()) {
+      return request.admin().import_step().job().end() <= kSystemKeyBegin ? Role::read_write : Role::admin;
+    }
     const proto::AdminRequest::Restore& restore = request.admin().restore();
     const bool is_prefix_restore = restore.step() == proto::AdminRequest::Restore::ADVANCE_VERSION;
     return is_prefix_restore && restore.backup_version() <= kMaxReadWriteRestoredVersion ? Role::read_write
@@ -260,7 +264,9 @@ Result<void> validate_commit_request(const proto::CommitRequest& request, Role r
   RETURN_IF_ERROR(validate_annotation(request.annotation()));
   RETURN_IF_ERROR(validate_ownership_request(request));
   if (request.kind() == Request::ADMIN) {
-    const std::size_t row_bytes = request.admin().has_restore() ? request.mutations().size() : 0;
+    if (request.admin().has_import_step()) RETURN_IF_ERROR(validate_import_request(request.admin().import_step()));
+    const std::size_t row_bytes =
+        request.admin().has_restore() ? request.mutations().size() : request.admin().import_step().ByteSizeLong();
     RETURN_IF_ERROR(validate_size("admin request",
                                   request.admin().ByteSizeLong() + request.client_id().size() + request.reads().size() +
                                       request.read_groups().size() + request.mutations().size() - row_bytes,

@@ -24,7 +24,16 @@ inline constexpr std::size_t kMaxFrameBytes = std::size_t{64} << 20;
 
 // The component that a connection addresses. The numbers are part of the wire format.
 // `admin` reaches the acceptor of `client`; without TLS, it counts against the connection limit of operators.
-enum class Service : std::uint8_t { client = 1, peer = 2, log = 3, shard = 4, watch = 5, admin = 6, follower = 7 };
+enum class Service : std::uint8_t {
+  client = 1,
+  peer = 2,
+  log = 3,
+  shard = 4,
+  watch = 5,
+  admin = 6,
+  follower = 7,
+  staging = 8
+};
 
 // What an outgoing connection waits for. The handshake timeout of the host bounds all of it.
 enum class ConnectPhase { name_resolution, peer_reply, tls_handshake, complete };

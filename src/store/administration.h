@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <string>
 #include <string_view>
@@ -10,6 +11,11 @@
 
 namespace tillerkv {
 
+namespace proto {
+class ImportReply;
+class ImportRequest;
+}  // namespace proto
+
 // What a store adds to `tillerkv status` and to the metrics. Every field may be empty.
 struct StoreStatus {
   std::string election_failure_reason;
@@ -18,6 +24,16 @@ struct StoreStatus {
   // For the store's own tools. The node appends it to its encoded status.
   std::string details;
 };
+
+// The arguments of FencedLog::append_batch for the batch that publishes an import.
+struct PublicationBatch {
+  std::string_view entries;
+  Version version = 0;
+  std::uint64_t history_time_ms = 0;
+};
+
+// Seals a batch whose only commit clears `range`. The store must append it before any other.
+using PublicationSealer = std::function<PublicationBatch(std::string_view job_name, const KeyRange& range)>;
 
 // What operators ask of the store. A change requires a FencedLog, is fenced like a batch, and is durable once a later
 // batch is. Repeating a change is harmless, and `overloaded` means that the caller should do so shortly.
@@ -35,6 +51,12 @@ class Administration {
   // Starts a command of the store's own tools, such as the removal of a server. Fails with `invalid_argument` if the
   // store does not know it.
   virtual Result<void> execute_command(std::string_view command) = 0;
+  // Optional: decides a valid step of an import, and describes its job in `reply`.
+  virtual Result<void> execute_import_step(const proto::ImportRequest& /*request*/,
+                                           const PublicationSealer& /*seal_publication*/,
+                                           proto::ImportReply& /*reply*/) {
+    return make_error(ErrorCode::invalid_argument, "this store does not support imports");
+  }
   virtual StoreStatus get_status() const = 0;
 };
 

@@ -47,6 +47,11 @@ export class RangeLostError extends TillerKvError {
   override readonly name = "RangeLostError";
 }
 
+/** An import or a restore has reserved a key that is written. */
+export class RangeReservedError extends TillerKvError {
+  override readonly name = "RangeReservedError";
+}
+
 /** No leader was elected within the timeout. */
 export class NoLeaderError extends TillerKvError {
   override readonly name = "NoLeaderError";
@@ -149,6 +154,7 @@ const CLASS_BY_CODE: Partial<Record<string, typeof TillerKvError>> = {
   aborted: AbortedError,
   future_version: FutureVersionError,
   range_lost: RangeLostError,
+  range_reserved: RangeReservedError,
   no_leader: NoLeaderError,
   overloaded: OverloadedError,
   out_of_space: OutOfSpaceError,

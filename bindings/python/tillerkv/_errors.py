@@ -56,6 +56,12 @@ class RangeLostError(Error):
     code = "range_lost"
 
 
+class RangeReservedError(Error):
+    """An import or a restore has reserved a key that is written."""
+
+    code = "range_reserved"
+
+
 class NoLeaderError(Error):
     """No leader was elected within the timeout."""
 

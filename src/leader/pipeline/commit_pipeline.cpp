@@ -180,7 +180,8 @@ void CommitPipeline::form_batches() {
     for (; !membership_requests_.empty(); membership_requests_.pop_front()) {
       const auto& pending = membership_requests_.front();
       proto::CommitReply reply;
-      execute_admin(pending.request, reply);
+      pending.request.admin->has_import_step() ? execute_import_step(pending.request, reply)
+                                               : execute_admin(pending.request, reply);
       replies.emplace_back(pending.origin, make_pending_reply(pending.request, reply));
     }
     resolver_.set_blocked_ranges(administration_.get_blocked_ranges());
@@ -287,6 +288,12 @@ bool CommitPipeline::try_hold_request(PendingRequest& pending) {
 }
 
 void CommitPipeline::execute_admin(const RequestView& request, proto::CommitReply& reply) {
+  // A publication needs an empty batch, which only membership_requests_ find.
+  if (request.admin->has_import_step()) {
+    return encode_error(
+        format_error(ErrorCode::overloaded, "the leader holds {} administrative requests", kMaxMembershipRequestCount),
+        *reply.mutable_error());
+  }
   const Result<void> result =
       request.admin->has_restore()
           ? execute_restore_step(request, administration_.get_restore_state(), loader_.is_loading(), resolver_,
@@ -295,6 +302,21 @@ void CommitPipeline::execute_admin(const RequestView& request, proto::CommitRepl
   resolver_.set_session_sequence_floor(administration_.get_restore_state().session_sequence_floor);
   if (!result) encode_error(result.error(), *reply.mutable_error());
   // Also for a rejection, which a deposed leader would derive from an obsolete topology.
+  needs_batch_ = true;
+}
+
+void CommitPipeline::execute_import_step(const RequestView& request, proto::CommitReply& reply) {
+  const auto seal_publication = [this](std::string_view job_name, const KeyRange& range) {
+    resolver_.publish_range(job_name, range);
+    const Instant now = loop_.get_time();
+    const std::uint64_t history_time_ms = to_milliseconds(now - history_origin_);
+    const Resolver::Batch batch = resolver_.seal_batch(history_time_ms);
+    batches_.push_back({.last_version = batch.last_version, .append_time = now});
+    return PublicationBatch{batch.entries, batch.last_version, history_time_ms};
+  };
+  const Result<void> result = administration_.execute_import_step(request.admin->import_step(), seal_publication,
+                                                                  *reply.mutable_import_state());
+  if (!result) encode_error(result.error(), *reply.mutable_error());
   needs_batch_ = true;
 }
 

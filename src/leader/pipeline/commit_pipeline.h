@@ -77,6 +77,7 @@ class CommitPipeline {
   bool decide_next_request(std::vector<HeldReply>& replies);
   // Takes `pending` and returns true if it cannot be decided yet.
   bool try_hold_request(PendingRequest& pending);
+  void execute_import_step(const RequestView& request, proto::CommitReply& reply);
   void execute_admin(const RequestView& request, proto::CommitReply& reply);
   void validate_reads(const PendingRequest& pending);
   void release_checked_requests(std::vector<PendingRequest>& requests);

@@ -97,7 +97,7 @@ PendingRequest RequestPacker::pack_request(proto::CommitRequest& request, const 
 
 PendingReply make_pending_reply(const RequestView& request, proto::CommitReply& reply) {
   PendingReply pending{.id = request.id, .version = reply.version()};
-  if (reply.has_error() || reply.generation() != 0 || request.ownership != nullptr) {
+  if (reply.has_error() || reply.generation() != 0 || request.ownership != nullptr || request.admin != nullptr) {
     pending.other_fields = std::make_unique<proto::CommitReply>(std::move(reply));
   }
   return pending;

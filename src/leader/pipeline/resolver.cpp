@@ -148,6 +148,15 @@ void Resolver::restore_rows(std::string_view mutations) {
   }
 }
 
+void Resolver::publish_range(std::string_view job_name, const KeyRange& range) {
+  CHECK_EQ(get_batch_bytes(), 0U);
+  std::string mutations;
+  append_mutation(mutations, {MutationType::clear_range, range.begin, range.end});
+  RequestView request{.mutations = mutations};
+  request.annotation = job_name;
+  commit_mutations(request);
+}
+
 void Resolver::advance_history(Version version, std::uint64_t history_time_ms) {
   timeline_.add_version(version, history_time_ms);
   conflict_index_.raise_floor(timeline_.get_oldest_retained_version());

@@ -79,6 +79,8 @@ class Resolver {
   void advance_version(Version version) { assigned_version_ = std::max(assigned_version_, version + 1); }
   // Adds `mutations`, which set either user rows or system rows, to the open batch.
   void restore_rows(std::string_view mutations);
+  // Adds a commit that writes all of `range` to the open batch, which must be empty.
+  void publish_range(std::string_view job_name, const KeyRange& range);
   // Commits that write to `ranges` are rejected from now on. If those include system rows, every request is refused.
   void set_blocked_ranges(BlockedRangesPtr ranges) { blocked_ranges_ = std::move(ranges); }
   // See proto::RestoreState.

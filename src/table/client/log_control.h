@@ -6,6 +6,7 @@
 
 #include "protocol/conversions.h"
 #include "protocol/topology.h"
+#include "store/administration.h"
 
 namespace tillerkv {
 
@@ -20,6 +21,8 @@ class LogControl {
   // Appends `topology` and sets its index. Requires can_change_topology(), and a joint topology between two sets of log
   // members.
   virtual void append_topology(proto::Topology topology) = 0;
+  // The same, in one record with `batch`, which publishes the import `job_id`. Sets that job's version and index.
+  virtual void append_publication(proto::Topology topology, std::uint64_t job_id, const PublicationBatch& batch) = 0;
   // True if log member or learner `name` is connected, verified and close to the end of the log.
   virtual bool is_replica_current(std::string_view name) const = 0;
   // The index through which log member or learner `name` has acknowledged the log. Absent while its writes fail.

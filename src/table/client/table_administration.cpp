@@ -68,6 +68,14 @@ Result<void> TableAdministration::execute_request(const proto::AdminRequest& req
   return manager->execute_admin(request);
 }
 
+Result<void> TableAdministration::execute_import_step(const proto::ImportRequest& request,
+                                                      const PublicationSealer& seal_publication,
+                                                      proto::ImportReply& reply) {
+  TableManager* manager = lease_.get_log() ? lease_.get_log()->get_manager() : nullptr;
+  if (!manager) return make_error(ErrorCode::overloaded, "epoch_start is being committed");
+  return manager->execute_import_step(request, seal_publication, reply);
+}
+
 StoreStatus TableAdministration::get_status() const {
   StoreStatus status{.election_failure_reason = lease_.get_failure_reason()};
   status.counters["wrong_suspicions_total"] = lease_.get_wrong_suspicion_count();

@@ -17,6 +17,8 @@ class TableAdministration : public Administration {
   Result<void> append_restore_state(const RestoreState& state) override;
   BlockedRangesPtr get_blocked_ranges() override;
   Result<void> execute_command(std::string_view command) override;
+  Result<void> execute_import_step(const proto::ImportRequest& request, const PublicationSealer& seal_publication,
+                                   proto::ImportReply& reply) override;
   StoreStatus get_status() const override;
 
  private:

@@ -7,6 +7,7 @@
 #include <queue>
 
 #include "common/test_hooks.h"
+#include "protocol/import_jobs.h"
 
 namespace tillerkv {
 namespace {
@@ -127,6 +128,7 @@ class Balancer {
       const bool is_negligible =
           plan_.get_weight(index).get_sum() < kMinRelativeWeight * shard_weight_.get_mean().get_sum();
       if (is_load_rising || is_negligible || usage.is_oversized || !plan_.can_move_replica(index, source)) continue;
+      if (is_shard_reserved(*plan_.get_view().topology, index)) continue;
       shards.push_back({index, plan_.get_domains().list_final_domains(plan_.get_shard(index))});
       shards.back().other_domains.remove_domain(source.domain);
     }

@@ -5,6 +5,7 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/import_jobs.h"
 #include "table/placement/status_sizes.h"
 
 namespace tillerkv {
@@ -73,7 +74,7 @@ bool can_merge_with_next(const ClusterView& view, const Thresholds& thresholds, 
   const auto is_mergeable = [&](int shard_index) {
     const proto::Shard& shard = next.shards(shard_index);
     return usage[shard_index].is_known && view.shard_ages[shard_index] >= view.options.merge_delay &&
-           shard.incoming().empty() && shard.outgoing().empty() &&
+           shard.incoming().empty() && shard.outgoing().empty() && !is_shard_reserved(next, shard_index) &&
            std::ranges::all_of(shard.replicas(), [&](auto& name) { return view.has_durable_copy(name, shard_index); });
   };
   // A shard that is only briefly small would soon be split again.
@@ -104,6 +105,8 @@ void plan_shard_boundaries(const ClusterView& view, std::span<const ShardUsage> 
   for (int index = 0; index < next.shards_size(); ++index) {
     const proto::Shard& shard = next.shards(index);
     *shards.Add() = shard;
+    // Each staged file of an import must stay inside one shard.
+    if (is_shard_reserved(next, index)) continue;
     if (const std::string_view key = choose_split_key(view, thresholds, index, usage[index]);
         !key.empty() && status_sizes.can_split_shard(shard)) {
       status_sizes.add_split(shard, key);

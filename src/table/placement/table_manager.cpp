@@ -5,6 +5,8 @@
 
 #include "common/logging.h"
 #include "common/test_hooks.h"
+#include "protocol/import_jobs.h"
+#include "table/placement/import_steps.h"
 #include "table/placement/membership.h"
 
 namespace tillerkv {
@@ -91,6 +93,38 @@ void TableManager::execute_plan(Plan plan) {
   if (plan.next_topology) log_.append_topology(std::move(*plan.next_topology));
 }
 
+ClusterView TableManager::create_view() const {
+  ClusterView view = get_summary()->view;
+  view.options = options_;
+  view.unix_time_ms = loop_.get_unix_time_ms();
+  view.topology = log_.get_topology();
+  view.shard_ages.resize(view.topology->shards_size());
+  view.present_servers = discovery_.get_present_servers();
+  return view;
+}
+
+Result<void> TableManager::execute_import_step(const proto::ImportRequest& request,
+                                               const PublicationSealer& seal_publication, proto::ImportReply& reply) {
+  if (log_.can_change_topology()) {
+    Result<std::optional<proto::Topology>> next = plan_import_step(create_view(), request);
+    RETURN_IF_ERROR(next);
+    if (*next) {
+      LOG_INFO("import job {}: step {}", quote_key(request.job().name()),
+               proto::ImportRequest::Step_Name(request.step()));
+    }
+    if (*next && request.step() == proto::ImportRequest::PUBLISH) {
+      log_.append_publication(std::move(**next), request.job_id(),
+                              seal_publication(request.job().name(), get_job_range(request.job())));
+    } else if (*next) {
+      log_.append_topology(std::move(**next));
+    }
+  } else if (request.step() != proto::ImportRequest::QUERY) {
+    return make_error(ErrorCode::overloaded, "a topology change is being committed");
+  }
+  reply = describe_import(*log_.get_topology(), request);
+  return {};
+}
+
 Result<void> TableManager::execute_admin(const proto::AdminRequest& request) {
   if (!log_.can_change_topology()) return make_error(ErrorCode::overloaded, "a topology change is being committed");
   committed_topology_ = log_.get_topology();
@@ -103,13 +137,7 @@ Result<void> TableManager::execute_admin(const proto::AdminRequest& request) {
     if (state.is_complete()) state.set_first_version(log_.get_commit_point().version);
     state.set_session_sequence_floor(request.restore().session_sequence_floor());
   } else {
-    ClusterView view = get_summary()->view;
-    view.options = options_;
-    view.unix_time_ms = loop_.get_unix_time_ms();
-    view.topology = committed_topology_;
-    view.shard_ages.resize(view.topology->shards_size());
-    view.present_servers = discovery_.get_present_servers();
-    RETURN_IF_ERROR(plan_admin_request(view, request, next));
+    RETURN_IF_ERROR(plan_admin_request(create_view(), request, next));
   }
   if (next.SerializeAsString() != committed_topology_->SerializeAsString()) log_.append_topology(std::move(next));
   return {};

@@ -45,12 +45,17 @@ class TableManager {
   std::shared_ptr<const ServerSummary> get_summary() const { return state_->summary.get_value(); }
   // Starts the operation by appending a topology, or refuses it. Idempotent. `overloaded` means: ask again shortly.
   Result<void> execute_admin(const proto::AdminRequest& request);
+  // As in Administration.
+  Result<void> execute_import_step(const proto::ImportRequest& request, const PublicationSealer& seal_publication,
+                                   proto::ImportReply& reply);
 
  private:
   std::int64_t get_committed_offset() const { return static_cast<std::int64_t>(log_.get_committed_bytes()); }
   // Returns a function that any thread may call. It posts `method` to this manager, unless that no longer exists.
   template <typename Method>
   auto bind_to_loop(Method method);
+  // The servers as last summarized, with the newest topology.
+  ClusterView create_view() const;
   void send_snapshot();
   void trim_log(const Plan& plan);
   void execute_plan(Plan plan);

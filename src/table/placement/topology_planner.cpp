@@ -1,5 +1,6 @@
 #include "table/placement/topology_planner.h"
 
+#include "table/placement/import_steps.h"
 #include "table/placement/log_placement.h"
 #include "table/placement/maintenance.h"
 #include "table/placement/membership.h"
@@ -18,6 +19,7 @@ proto::Topology plan_topology(const ClusterView& view) {
   plan_shard_boundaries(view, usage, next);
   plan_server_list(view, next);
   end_expired_maintenance(view, next);
+  drop_shard_totals(next);
   return next;
 }
 

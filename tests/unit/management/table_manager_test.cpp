@@ -18,6 +18,9 @@ class FakeLog : public LogControl {
  public:
   const TopologyPtr& get_topology() const override { return topology; }
   bool can_change_topology() const override { return true; }
+  void append_publication(proto::Topology next, std::uint64_t /*job_id*/, const PublicationBatch& /*batch*/) override {
+    append_topology(std::move(next));
+  }
   void append_topology(proto::Topology next) override {
     next.set_index(++commit_index);
     topology = std::make_shared<proto::Topology>(std::move(next));

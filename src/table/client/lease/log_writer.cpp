@@ -29,7 +29,7 @@ LogWriter::LogWriter(EventLoop& loop, ReplicaDiscovery& discovery, proto::Holder
   tick_timer_->start(renewer_.get_tick_interval());
 }
 
-void LogWriter::append_batch(std::string_view entries, Version last_version, std::uint64_t history_time_ms) {
+RecordHeader LogWriter::create_batch_header(Version last_version, std::uint64_t history_time_ms) {
   const RecordHeader& last = log_.get_last();
   CHECK_LT(last.last_version, last_version);
   renewer_.record_use();
@@ -37,23 +37,40 @@ void LogWriter::append_batch(std::string_view entries, Version last_version, std
   // A quorum has reached this time, so no minority of wrong clocks moves it into the future (I20).
   const std::uint64_t median_time_ms = membership_.find_quorum_value(
       [now](const ReplicaProgress& progress) { return progress.clock.estimate_unix_time_ms(now); });
-  const RecordHeader header{
+  return {
       last.epoch,          last.index + 1, last_version, history_time_ms, std::max(last.commit_time_ms, median_time_ms),
       last.cluster_version};
-  append_record(LogRecord::create(header, entries, nullptr));
+}
+
+void LogWriter::append_batch(std::string_view entries, Version last_version, std::uint64_t history_time_ms) {
+  append_record(LogRecord::create(create_batch_header(last_version, history_time_ms), entries, nullptr));
 }
 
 void LogWriter::append_topology(proto::Topology topology) {
-  CHECK(validate_topology(topology).has_value());
   RecordHeader header = log_.get_last();
-  topology.set_index(++header.index);
+  ++header.index;
+  append_topology_record(std::move(topology), header, "");
+}
+
+void LogWriter::append_publication(proto::Topology topology, std::uint64_t job_id, const PublicationBatch& batch) {
+  const RecordHeader header = create_batch_header(batch.version, batch.history_time_ms);
+  proto::ImportJob& job = *std::ranges::find(*topology.mutable_imports(), job_id, &proto::ImportJob::id);
+  job.set_version(batch.version);
+  job.set_publication_index(header.index);
+  append_topology_record(std::move(topology), header, batch.entries);
+}
+
+void LogWriter::append_topology_record(proto::Topology topology, RecordHeader header, std::string_view entries) {
+  CHECK(validate_topology(topology).has_value());
+  topology.set_index(header.index);
   CHECK_LE(header.cluster_version, get_cluster_version(topology));
   header.cluster_version = get_cluster_version(topology);
   record_table_addresses(discovery_, topology);
   if (!std::ranges::equal(topology.log_members(), membership_.get_topology()->log_members())) replicator_.stop_relay();
   const proto::Topology& previous = *membership_.get_topology();
-  append_record(can_use_difference(previous, topology) ? LogRecord::create_difference(header, previous, topology)
-                                                       : LogRecord::create(header, "", &topology));
+  append_record(can_use_difference(previous, topology)
+                    ? LogRecord::create_difference(header, previous, topology, entries)
+                    : LogRecord::create(header, entries, &topology));
   membership_.set_topology(std::make_shared<proto::Topology>(std::move(topology)));
 }
 

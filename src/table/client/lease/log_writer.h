@@ -43,6 +43,7 @@ class LogWriter : public LogControl {
   const TopologyPtr& get_topology() const override { return membership_.get_topology(); }
   bool can_change_topology() const override { return membership_.can_change_topology(); }
   void append_topology(proto::Topology topology) override;
+  void append_publication(proto::Topology topology, std::uint64_t job_id, const PublicationBatch& batch) override;
   bool is_replica_current(std::string_view name) const override { return membership_.is_replica_current(name); }
   std::optional<std::uint64_t> find_durable_index(std::string_view name) const override {
     return membership_.find_durable_index(name);
@@ -53,6 +54,8 @@ class LogWriter : public LogControl {
   void set_trim_index(std::uint64_t index) override { log_.advance_trim_index(index); }
 
  private:
+  RecordHeader create_batch_header(Version last_version, std::uint64_t history_time_ms);
+  void append_topology_record(proto::Topology topology, RecordHeader header, std::string_view entries);
   void append_record(LogRecordPtr record);
   void schedule_flush();
   void flush_messages();

@@ -1,0 +1,185 @@
+#include "table/placement/import_steps.h"
+
+#include <xxhash.h>
+
+#include "common/logging.h"
+#include "common/test_hooks.h"
+#include "protocol/import_jobs.h"
+#include "table/placement/import_placement.h"
+
+namespace tillerkv {
+namespace {
+
+using Request = proto::ImportRequest;
+
+constexpr int kMaxActiveJobCount = 16;
+// An importer that has missed the end of its job can ask for it until this many newer jobs have ended.
+constexpr int kMaxEndedJobCount = 32;
+
+std::uint64_t get_last_job_id(const proto::Topology& topology) {
+  std::uint64_t id = 0;
+  for (const proto::ImportJob& job : topology.imports()) id = std::max(id, job.id());
+  return id;
+}
+
+const proto::ImportJob* find_requested_job(const proto::Topology& topology, const Request& request) {
+  if (request.job_id() != 0) return find_job(topology, request.job_id());
+  const proto::ImportJob* newest = nullptr;
+  for (const proto::ImportJob& job : topology.imports()) {
+    if (job.name() == request.job().name() && (!newest || job.id() > newest->id())) newest = &job;
+  }
+  return newest;
+}
+
+Result<void> reserve_range(const ClusterView& view, const Request& request, proto::Topology& next) {
+  const KeyRange range = get_job_range(request.job());
+  if (request.last_job_id() != get_last_job_id(next)) {
+    return make_error(ErrorCode::conflict, "an import job has begun after job {}", request.last_job_id());
+  }
+  for (const proto::ImportJob& job : next.imports()) {
+    if (!is_job_active(job) || job.end() <= range.begin || range.end <= job.begin()) continue;
+    return make_error(ErrorCode::range_reserved,
+                      "the import job {} has reserved {}; complete it, or end it with --abort", quote_key(job.name()),
+                      quote_range(get_job_range(job)));
+  }
+  if (std::ranges::count_if(next.imports(), is_job_active) >= kMaxActiveJobCount) {
+    return make_error(ErrorCode::too_large, "{} import jobs are active, which is the limit", kMaxActiveJobCount);
+  }
+  proto::ImportJob& job = *next.add_imports();
+  job.set_id(request.last_job_id() + 1);
+  job.set_name(request.job().name());
+  job.set_begin(range.begin);
+  job.set_end(range.end);
+  job.set_part_count(request.job().part_count());
+  job.set_replaces_rows(request.job().replaces_rows());
+  const std::string_view bounds[] = {range.begin, range.end};
+  split_shards(bounds, next);
+  return assign_refill_servers(view, range, next);
+}
+
+Result<void> begin_part(const ClusterView& view, const Request& request, proto::ImportJob& job, proto::Topology& next) {
+  RETURN_IF_ERROR(place_part(view, job, request, next));
+  proto::ImportPart& part = *job.add_parts();
+  part.set_index(request.part().index());
+  part.set_fingerprint(request.part().fingerprint());
+  part.set_begin(request.part().begin());
+  part.set_end(request.part().end());
+  return {};
+}
+
+// Invalidates `job`.
+void end_job(proto::ImportJob::State state, proto::ImportJob& job, proto::Topology& next) {
+  job.set_state(state);
+  for (proto::ImportPart& part : *job.mutable_parts()) {
+    part.clear_begin();
+    part.clear_end();
+  }
+  for (auto [index, end_index] = find_shard_indexes(next, get_job_range(job)); index < end_index; ++index) {
+    proto::Shard& shard = *next.mutable_shards(index);
+    if (shard.is_lost() && state == proto::ImportJob::PUBLISHED) {
+      count_probe("lost_shard_refilled");
+      shard.set_is_lost(false);
+      *shard.mutable_replicas() = shard.refill_servers();
+    }
+    shard.clear_refill_servers();
+  }
+  auto& jobs = *next.mutable_imports();
+  const std::uint64_t last_id = get_last_job_id(next);
+  const auto position = std::find(jobs.pointer_begin(), jobs.pointer_end(), &job);
+  std::rotate(position, position + 1, jobs.pointer_end());
+  const auto is_removable = [&](const proto::ImportJob& other) {
+    return !is_job_active(other) && other.id() != last_id;
+  };
+  if (std::ranges::count_if(jobs, is_removable) > kMaxEndedJobCount)
+    jobs.erase(std::ranges::find_if(jobs, is_removable));
+}
+
+Result<void> publish_job(const Request& request, proto::ImportJob& job, proto::Topology& next) {
+  const proto::ImportReply state = describe_import(next, request);
+  if (!are_all_parts_staged(job) || state.layout_hash() != request.layout_hash() ||
+      std::ranges::any_of(state.shards(), &proto::ImportShard::is_moving)) {
+    return make_error(ErrorCode::conflict, "a part of import job {} is not staged, or its shards have moved", job.id());
+  }
+  const std::vector<RowTotals> shard_totals = decode_shard_totals(request.shard_totals());
+  RowTotals totals;
+  for (const RowTotals& shard : shard_totals) totals += shard;
+  if (std::ssize(shard_totals) != state.shards_size() || totals != sum_part_totals(job)) {
+    return make_error(ErrorCode::invalid_argument, "the {} rows of {} shards are not the {} rows of the parts",
+                      totals.row_count, shard_totals.size(), sum_part_totals(job).row_count);
+  }
+  count_probe("import_published");
+  job.set_shard_totals(request.shard_totals());
+  end_job(proto::ImportJob::PUBLISHED, job, next);
+  return {};
+}
+
+// Whether `request` has nothing left to change in the active `job`.
+bool is_step_applied(const Request& request, const proto::ImportJob& job) {
+  const proto::ImportPart* part = find_part(job, request.part().index());
+  if (request.step() == Request::BEGIN_PART) return part != nullptr;
+  if (request.step() == Request::FINISH_PART) return !part || part->is_staged();
+  return request.step() == Request::QUERY || request.step() == Request::RESERVE;
+}
+
+Result<void> apply_step(const ClusterView& view, const Request& request, proto::ImportJob& job, proto::Topology& next) {
+  if (get_job_range(request.job()) != get_job_range(job) || request.job().part_count() != job.part_count()) {
+    return make_error(ErrorCode::invalid_argument, "import job {} has the range {} and {} part(s)",
+                      quote_key(job.name()), quote_range(get_job_range(job)), job.part_count());
+  }
+  if (request.step() == Request::BEGIN_PART) return begin_part(view, request, job, next);
+  if (request.step() == Request::PUBLISH) return publish_job(request, job, next);
+  if (request.step() == Request::FINISH_PART) {
+    auto& part = *std::ranges::find(*job.mutable_parts(), request.part().index(), &proto::ImportPart::index);
+    part.set_is_staged(true);
+    *part.mutable_totals() = encode_totals(decode_totals(request.part().totals()));
+  } else {
+    count_probe("import_aborted");
+    job.set_abort_reason(request.abort_reason());
+    job.clear_parts();
+    end_job(proto::ImportJob::ABORTED, job, next);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::optional<proto::Topology>> plan_import_step(const ClusterView& view, const Request& request) {
+  const proto::ImportJob* job = find_requested_job(*view.topology, request);
+  std::optional<proto::Topology> next;
+  if (!job || !is_job_active(*job)) {
+    if (request.step() == Request::RESERVE) RETURN_IF_ERROR(reserve_range(view, request, next.emplace(*view.topology)));
+  } else if (request.job_id() != 0 && !is_step_applied(request, *job)) {
+    auto& jobs = *next.emplace(*view.topology).mutable_imports();
+    RETURN_IF_ERROR(apply_step(view, request, *std::ranges::find(jobs, job->id(), &proto::ImportJob::id), *next));
+  } else if (needs_refill_servers(view, get_job_range(*job))) {
+    RETURN_IF_ERROR(assign_refill_servers(view, get_job_range(*job), next.emplace(*view.topology)));
+  }
+  return next;
+}
+
+proto::ImportReply describe_import(const proto::Topology& topology, const Request& request) {
+  proto::ImportReply reply;
+  reply.set_last_job_id(get_last_job_id(topology));
+  const proto::ImportJob* job = find_requested_job(topology, request);
+  if (job) *reply.mutable_job() = *job;
+  if (!job || !is_job_active(*job)) return reply;
+  for (auto [index, end_index] = find_shard_indexes(topology, get_job_range(*job)); index < end_index; ++index) {
+    proto::ImportShard& shard = *reply.add_shards();
+    shard.set_begin(topology.shards(index).begin());
+    shard.set_end(std::string(get_shard_end(topology, index)));
+    for (std::string& name : list_staging_servers(topology.shards(index))) shard.add_servers(std::move(name));
+    shard.set_is_moving(!topology.shards(index).incoming().empty());
+    const std::string bytes = shard.SerializeAsString();
+    reply.set_layout_hash(XXH3_64bits_withSeed(bytes.data(), bytes.size(), reply.layout_hash()));
+  }
+  for (const proto::Server& server : topology.servers()) {
+    (*reply.mutable_server_addresses())[server.name()] = server.address();
+  }
+  return reply;
+}
+
+void drop_shard_totals(proto::Topology& next) {
+  for (proto::ImportJob& job : *next.mutable_imports()) job.clear_shard_totals();
+}
+
+}  // namespace tillerkv

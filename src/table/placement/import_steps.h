@@ -1,0 +1,21 @@
+// The steps of an import, as changes of the topology. They perform no I/O.
+#pragma once
+
+#include <optional>
+
+#include "import.pb.h"
+#include "table/placement/cluster_view.h"
+
+namespace tillerkv {
+
+// Returns the topology after the valid `request`, or nothing if it is unchanged. A job that it publishes lacks its
+// version and publication_index.
+Result<std::optional<proto::Topology>> plan_import_step(const ClusterView& view, const proto::ImportRequest& request);
+
+// Returns the state of the job that `request` names.
+proto::ImportReply describe_import(const proto::Topology& topology, const proto::ImportRequest& request);
+
+// Drops what only the record of a publication needs, since every topology difference repeats all jobs.
+void drop_shard_totals(proto::Topology& next);
+
+}  // namespace tillerkv
