@@ -1,6 +1,5 @@
 #include "bench/bench_command.h"
 
-#include <charconv>
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -12,16 +11,6 @@ namespace tillerkv {
 namespace {
 
 using bench::BenchOptions;
-
-void parse_part(const std::string& text, BenchOptions& options) {
-  const char* end = text.data() + text.size();
-  const auto index = std::from_chars(text.data(), end, options.part_index);
-  if (index.ec == std::errc() && *index.ptr == '/') {
-    const auto count = std::from_chars(index.ptr + 1, end, options.part_count);
-    if (count.ec == std::errc() && count.ptr == end && options.part_index < options.part_count) return;
-  }
-  throw CLI::ValidationError("--part", "expected I/N with 0 <= I < N, got " + text);
-}
 
 void add_data_options(CLI::App& command, BenchOptions& options) {
   command.add_option("--addresses", options.addresses, "Nodes, as host:port,host:port,...")
@@ -58,9 +47,9 @@ void add_traffic_options(CLI::App& command, BenchOptions& options) {
       ->check(CLI::Range(0, 100'000));
   command.add_option("--snapshot-rate", options.snapshot_rate, "Concurrent snapshot reads per second, over all parts")
       ->check(CLI::Range(0.0, 1e7));
-  auto* part = command.add_option_function<std::string>(
-      "--part", [&options](const std::string& text) { parse_part(text, options); },
-      "I/N: run only the actors with actor_id mod N = I; verify afterwards with --verify-only");
+  auto* part =
+      cli::add_part_option(command, options.part_index, options.part_count,
+                           "Load or verify part I of N of the data, or run the actors with actor_id mod N = I");
   command.add_option("--start-time", options.start_unix_seconds, "Unix time at which the traffic starts")
       ->check(CLI::Range(0.0, 4e9));
   command.add_flag("--single-actor", options.has_single_actor, "Run update_state on one actor, as fast as it can")

@@ -1,2 +1,2 @@
-tillerkv_add_library(arcade tillerkv_client tillerkv_runtime)
+tillerkv_add_library(arcade tillerkv_import tillerkv_runtime)
 target_include_directories(tillerkv_arcade PUBLIC ${PROJECT_SOURCE_DIR})

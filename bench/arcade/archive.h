@@ -3,15 +3,16 @@
 
 #include <span>
 
-#include "bench/arcade/schema.h"
+#include "bench/arcade/options.h"
 #include "tillerkv/tillerkv.h"
 
 namespace tillerkv::bench {
 
-// Writes the archive rows of the actors of `guild`.
-Future<void> load_archive_rows(Database client, DataSet data_set, std::uint32_t guild);
+// Imports this part's share of the archive rows, unless an actor has rows already. Returns once all parts are
+// published.
+Result<void> import_archive_rows(const Database& client, const BenchOptions& options);
 
-// Reads every archive row. Returns the number of those that are missing, changed or unexpected.
-Result<std::uint64_t> count_wrong_archive_rows(std::span<const Database> clients, const DataSet& data_set);
+// Reads this part's share of the archive rows. Returns the number of those that are missing, changed or unexpected.
+Result<std::uint64_t> count_wrong_archive_rows(std::span<const Database> clients, const BenchOptions& options);
 
 }  // namespace tillerkv::bench

@@ -112,12 +112,15 @@ class Benchmark {
   Result<void> verify_data(std::int64_t expected_counter_sum) {
     fmt::print(stderr, "verifying\n");
     is_verified_ = false;
-    Totals totals(data_set_);
-    RETURN_IF_ERROR(scan_data(clients_, data_set_, totals));
-    report_["counter_sum"] = totals.get_counter_sum();
-    for (std::string& violation : totals.find_violations(expected_counter_sum, expected_checksum_))
-      failures_.push_back(std::move(violation));
-    const Result<std::uint64_t> wrong_row_count = count_wrong_archive_rows(clients_, data_set_);
+    // The totals need all live rows at one version.
+    if (options_.part_index == 0) {
+      Totals totals(data_set_);
+      RETURN_IF_ERROR(scan_data(clients_, data_set_, totals));
+      report_["counter_sum"] = totals.get_counter_sum();
+      for (std::string& violation : totals.find_violations(expected_counter_sum, expected_checksum_))
+        failures_.push_back(std::move(violation));
+    }
+    const Result<std::uint64_t> wrong_row_count = count_wrong_archive_rows(clients_, options_);
     RETURN_IF_ERROR(wrong_row_count);
     if (*wrong_row_count > 0) {
       failures_.push_back(fmt::format("{} archive rows are missing, changed or unexpected", *wrong_row_count));

@@ -66,7 +66,6 @@ Result<std::vector<std::uint32_t>> find_missing_guilds(const Database& client, c
 Future<void> load_guild(Database client, DataSet data_set, std::uint32_t guild) {
   const ActorId begin = guild * kActorsPerGuild;
   const ActorId end = std::min(begin + kActorsPerGuild, data_set.actor_count);
-  if (Result<void> result = co_await load_archive_rows(client, data_set, guild); !result) co_return result;
   co_return co_await client.run([&](Transaction& transaction) { return write_missing_guild(transaction, begin, end); },
                                 kLoadTimeout);
 }
@@ -100,6 +99,7 @@ Result<void> check_data_set(const Database& client, const DataSet& data_set, boo
 Result<void> load_data(std::span<const Database> clients, const BenchOptions& options) {
   const DataSet data_set = options.get_data_set();
   RETURN_IF_ERROR(check_data_set(clients.front(), data_set, /*may_create=*/true));
+  RETURN_IF_ERROR(import_archive_rows(clients.front(), options));
   while (true) {
     auto guilds = find_missing_guilds(clients.front(), data_set);
     if (!guilds) return std::unexpected(guilds.error());

@@ -13,7 +13,8 @@ namespace tillerkv::bench {
 // A counter-based generator with 16 bytes of state, so that every action can have its own.
 class Random {
  public:
-  explicit Random(std::uint64_t seed) : seed_(seed) {}
+  explicit Random(std::uint64_t seed, std::uint64_t skipped_draw_count = 0)
+      : seed_(seed), counter_(skipped_draw_count) {}
 
   std::uint64_t draw_bits() {
     ++counter_;

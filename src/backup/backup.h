@@ -1,9 +1,9 @@
 #pragma once
 
 #include "backup/backup_directory.h"
-#include "backup/transfer.h"
 #include "common.pb.h"
 #include "common/keys.h"
+#include "import/transfer.h"
 #include "tillerkv/database.h"
 
 namespace tillerkv {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "backup/backup_directory.h"
-#include "backup/transfer.h"
 #include "client.pb.h"
+#include "import/transfer.h"
 #include "tillerkv/database.h"
 
 namespace tillerkv {

@@ -4,6 +4,8 @@
 
 namespace tillerkv::client {
 
+std::shared_ptr<ClientCore> RawClient::get_core() const { return database_.owner_->get_core(); }
+
 Future<proto::Message> RawClient::send_request(proto::Message message) const {
   const std::shared_ptr<ClientCore> core = database_.owner_->get_core();
   return core->start_operation<proto::Message>([core, deadline = core->compute_deadline(timeout_),

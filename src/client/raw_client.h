@@ -6,6 +6,8 @@
 
 namespace tillerkv::client {
 
+class ClientCore;
+
 // Sends the requests of administrative tools through the connections of a Database, with its resends and failover.
 // Thread-safe.
 class RawClient {
@@ -13,6 +15,7 @@ class RawClient {
   // `timeout` bounds each request.
   RawClient(Database database, Timeout timeout) : database_(std::move(database)), timeout_(timeout) {}
 
+  std::shared_ptr<ClientCore> get_core() const;
   // A reply with an error yields that error.
   Future<proto::CommitReply> send_commit(proto::CommitRequest request) const;
   // Yields a version that includes every commit acknowledged before the call. It is the last version of a batch, so the

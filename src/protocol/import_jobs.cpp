@@ -23,8 +23,8 @@ Result<void> validate_job(const proto::ImportJob& job) {
     return make_error(ErrorCode::invalid_argument, "the part count {} is not between 1 and {}", job.part_count(),
                       kMaxImportPartCount);
   }
-  if (job.name().empty() || job.name().size() > kMaxImportNameBytes) {
-    return make_error(ErrorCode::invalid_argument, "the job name has {} bytes, not 1 to {}", job.name().size(),
+  if (job.name().size() > kMaxImportNameBytes) {
+    return make_error(ErrorCode::invalid_argument, "the job name has {} bytes, and the limit is {}", job.name().size(),
                       kMaxImportNameBytes);
   }
   return {};

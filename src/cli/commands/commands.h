@@ -27,6 +27,7 @@ void add_outcome_command(CLI::App& app);
 void add_upgrade_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
+void add_import_command(CLI::App& app);
 void add_chaos_command(CLI::App& app);
 
 }  // namespace tillerkv::cli

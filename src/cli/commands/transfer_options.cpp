@@ -10,6 +10,10 @@ namespace tillerkv::cli {
 
 void add_transfer_options(CLI::App& command, TransferArguments& arguments, const std::string& directory_description) {
   command.add_option("directory", arguments.directory, directory_description)->required()->check(check_local_path);
+  add_transfer_options(command, arguments);
+}
+
+void add_transfer_options(CLI::App& command, TransferArguments& arguments) {
   add_client_options(command, arguments.client);
   command.add_option("--threads", arguments.thread_count, "Shards or files to transfer in parallel")
       ->check(CLI::Range(1, 256));
@@ -21,6 +25,18 @@ TransferOptions get_transfer_options(const TransferArguments& arguments) {
           .max_bytes_per_second = std::uint64_t{arguments.max_mib_per_second} << 20,
           .request_timeout = arguments.client.timeout,
           .report_progress = print_diagnostic};
+}
+
+Result<ExitCode> report_abort(Result<proto::ImportJob> job, bool is_json) {
+  RETURN_IF_ERROR(job);
+  if (job->state() == proto::ImportJob::PUBLISHED) {
+    return make_error(ErrorCode::invalid_argument, "import job {} cannot be aborted: it was published at version {}",
+                      quote_key(job->name()), job->version());
+  }
+  print_result(is_json, {{"job", job->id() != 0 ? Json(job->name()) : Json()}},
+               job->id() != 0 ? fmt::format("import job {} is aborted", quote_key(job->name()))
+                              : "no such import job has reserved the prefix");
+  return ExitCode::success;
 }
 
 void print_lost_ranges(const proto::BackupManifest& manifest) {

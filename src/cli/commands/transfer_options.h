@@ -1,9 +1,10 @@
-// What the `backup` and `restore` commands share.
+// What the `import`, `backup` and `restore` commands share.
 #pragma once
 
 #include "backup.pb.h"
-#include "backup/transfer.h"
 #include "cli/support/client_options.h"
+#include "common.pb.h"
+#include "import/transfer.h"
 
 namespace tillerkv::cli {
 
@@ -14,8 +15,12 @@ struct TransferArguments {
   std::uint32_t max_mib_per_second = 0;
 };
 
+void add_transfer_options(CLI::App& command, TransferArguments& arguments);
+// Also adds the directory of a backup.
 void add_transfer_options(CLI::App& command, TransferArguments& arguments, const std::string& directory_description);
 TransferOptions get_transfer_options(const TransferArguments& arguments);
+// Prints the result of abort_import.
+Result<ExitCode> report_abort(Result<proto::ImportJob> job, bool is_json);
 void print_lost_ranges(const proto::BackupManifest& manifest);
 Json describe_transfer(const proto::BackupManifest& manifest, const TransferTotals& totals, Instant start_time);
 

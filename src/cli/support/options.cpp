@@ -127,6 +127,20 @@ CLI::Option* add_bytes_option(CLI::App& command, const std::string& name, std::s
       ->multi_option_policy(CLI::MultiOptionPolicy::Throw);
 }
 
+CLI::Option* add_part_option(CLI::App& command, std::uint32_t& part_index, std::uint32_t& part_count,
+                             const std::string& description) {
+  const auto parse_part = [&part_index, &part_count](const std::string& text) {
+    const char* end = text.data() + text.size();
+    const auto index = std::from_chars(text.data(), end, part_index);
+    if (index.ec == std::errc() && *index.ptr == '/') {
+      const auto count = std::from_chars(index.ptr + 1, end, part_count);
+      if (count.ec == std::errc() && count.ptr == end && part_index < part_count) return;
+    }
+    throw CLI::ValidationError("--part", "expected I/N with 0 <= I < N, got " + text);
+  };
+  return command.add_option_function<std::string>("--part", parse_part, description)->type_name("I/N");
+}
+
 CLI::Option* add_positive_option(CLI::App& command, const std::string& name, std::uint64_t& value,
                                  const std::string& description, std::uint64_t maximum) {
   const auto parse = [maximum](const std::string& text) { return parse_number<std::uint64_t>(text, 1, maximum); };

@@ -26,6 +26,9 @@ CLI::Option* add_mebibytes_option(CLI::App& command, const std::string& name, st
 // Stores the bytes that the argument denotes; see text.h. A repetition is refused, since it would drop a key.
 CLI::Option* add_bytes_option(CLI::App& command, const std::string& name, std::string& bytes,
                               const std::string& description);
+// Adds --part I/N.
+CLI::Option* add_part_option(CLI::App& command, std::uint32_t& part_index, std::uint32_t& part_count,
+                             const std::string& description);
 // An integer from 1 to `maximum`.
 CLI::Option* add_positive_option(CLI::App& command, const std::string& name, std::uint64_t& value,
                                  const std::string& description, std::uint64_t maximum = INT64_MAX);

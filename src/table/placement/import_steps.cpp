@@ -5,6 +5,7 @@
 #include "common/logging.h"
 #include "common/test_hooks.h"
 #include "protocol/import_jobs.h"
+#include "protocol/lost_ranges.h"
 #include "table/placement/import_placement.h"
 
 namespace tillerkv {
@@ -26,7 +27,9 @@ const proto::ImportJob* find_requested_job(const proto::Topology& topology, cons
   if (request.job_id() != 0) return find_job(topology, request.job_id());
   const proto::ImportJob* newest = nullptr;
   for (const proto::ImportJob& job : topology.imports()) {
-    if (job.name() == request.job().name() && (!newest || job.id() > newest->id())) newest = &job;
+    const bool is_match = request.job().name().empty() ? get_job_range(job) == get_job_range(request.job())
+                                                       : job.name() == request.job().name();
+    if (is_match && (!newest || job.id() > newest->id())) newest = &job;
   }
   return newest;
 }
@@ -122,7 +125,7 @@ bool is_step_applied(const Request& request, const proto::ImportJob& job) {
 }
 
 Result<void> apply_step(const ClusterView& view, const Request& request, proto::ImportJob& job, proto::Topology& next) {
-  if (get_job_range(request.job()) != get_job_range(job) || request.job().part_count() != job.part_count()) {
+  if (get_job_range(request.job()) != get_job_range(job) || request.part().index() >= job.part_count()) {
     return make_error(ErrorCode::invalid_argument, "import job {} has the range {} and {} part(s)",
                       quote_key(job.name()), quote_range(get_job_range(job)), job.part_count());
   }
@@ -160,6 +163,11 @@ Result<std::optional<proto::Topology>> plan_import_step(const ClusterView& view,
 proto::ImportReply describe_import(const proto::Topology& topology, const Request& request) {
   proto::ImportReply reply;
   reply.set_last_job_id(get_last_job_id(topology));
+  for (const KeyRange& range : list_lost_ranges(topology)) {
+    proto::KeyRange& lost_range = *reply.add_lost_ranges();
+    lost_range.set_begin(range.begin);
+    lost_range.set_end(range.end);
+  }
   const proto::ImportJob* job = find_requested_job(topology, request);
   if (job) *reply.mutable_job() = *job;
   if (!job || !is_job_active(*job)) return reply;

@@ -1,4 +1,4 @@
-#include "backup/transfer.h"
+#include "import/transfer.h"
 
 #include <algorithm>
 #include <atomic>

@@ -1,4 +1,4 @@
-// What the phases of a backup and a restore share: worker threads, a rate limit and progress reports.
+// What the phases of an import and a backup share: worker threads, a rate limit and progress reports.
 #pragma once
 
 #include <functional>
@@ -13,8 +13,9 @@ namespace tillerkv {
 struct TransferOptions {
   int thread_count = 8;
   std::uint64_t max_bytes_per_second = 0;  // 0: no limit.
-  // Bounds each request with its resends, and so the outage that a transfer survives.
-  Duration request_timeout = 60s;
+  // Bounds each request with its resends, and so the outage that a transfer survives. It outlasts the
+  // replacement of a dead table server.
+  Duration request_timeout = 120s;
   // Called about once a second, by one thread at a time.
   std::function<void(std::string_view)> report_progress = [](std::string_view) {};
 };

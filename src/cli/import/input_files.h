@@ -1,0 +1,12 @@
+#pragma once
+
+#include "import/import.h"
+
+namespace tillerkv::cli {
+
+// Checks every line of the files at `paths`, which may be compressed with gzip, and sets the fingerprint, the keys and
+// the sample of `plan`. Returns a source that reads the files again.
+Result<ImportSource> scan_input_files(const std::vector<std::string>& paths, const TransferOptions& options,
+                                      ImportPlan& plan);
+
+}  // namespace tillerkv::cli

@@ -1,0 +1,23 @@
+// Parses the rows that `tillerkv scan --json` prints.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "common/keys.h"
+#include "common/result.h"
+
+namespace tillerkv::cli {
+
+// Consecutive whole lines of one file.
+struct LineBlock {
+  std::string_view path;
+  std::uint64_t first_line_number = 1;
+  std::string text;
+};
+
+// Returns the rows of `blocks`, packed and in key order. Fails with invalid_argument, and names the file and the line,
+// if a line is malformed, exceeds a limit, repeats a key or has one outside `range`.
+Result<std::string> parse_sorted_run(std::vector<LineBlock> blocks, const KeyRange& range);
+
+}  // namespace tillerkv::cli

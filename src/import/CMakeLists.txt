@@ -1,0 +1,1 @@
+tillerkv_add_library(import tillerkv_client)

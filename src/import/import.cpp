@@ -1,0 +1,88 @@
+#include "import/import.h"
+
+#include <xxhash.h>
+
+namespace tillerkv {
+namespace {
+
+Result<RowTotals> stage_part(PartImporter& importer, const ImportSource& source, const TransferOptions& options) {
+  Transfer transfer(options, "staged", source.expected_bytes);
+  std::mutex mutex;
+  RowTotals part_totals;
+  RETURN_IF_ERROR(source.produce_sorted_runs(transfer, [&](std::uint64_t run_number, std::string rows) -> Result<void> {
+    Future<RowTotals> staged = importer.stage_sorted_run(run_number, rows);
+    const std::size_t byte_count = std::exchange(rows, {}).size();
+    Result<RowTotals> totals = staged.wait();
+    RETURN_IF_ERROR(totals);
+    RETURN_IF_ERROR(transfer.add_progress({totals->row_count, byte_count}));
+    const std::lock_guard lock(mutex);
+    part_totals += *totals;
+    return {};
+  }));
+  return part_totals;
+}
+
+Result<ImportResult> complete_part(PartImporter& importer, Result<PartImporter::Status> status,
+                                   const ImportSource& source, const TransferOptions& options) {
+  // A part that is staged already sends only the files that its servers have lost.
+  if (status->version == 0 && !status->are_all_parts_staged) {
+    Result<RowTotals> totals = stage_part(importer, source, options);
+    RETURN_IF_ERROR(totals);
+    status = importer.finish_part(*totals).wait();
+    RETURN_IF_ERROR(status);
+  }
+  const std::uint64_t row_count = status->staged_totals.value_or(RowTotals()).row_count;
+  if (!status->are_all_parts_staged) return ImportResult{row_count};
+  Result<Version> version = importer.publish_job(options.report_progress).wait();
+  if (!version && version.error().code == ErrorCode::range_lost) {
+    options.report_progress(version.error().message + "; sending the missing files of this part");
+    RETURN_IF_ERROR(stage_part(importer, source, options));
+    version = importer.publish_job(options.report_progress).wait();
+  }
+  RETURN_IF_ERROR(version);
+  return ImportResult{row_count, *version};
+}
+
+Result<ImportResult> run_importer(PartImporter& importer, const ImportSource& source, const TransferOptions& options) {
+  Result<PartImporter::Status> status = importer.begin_part().wait();
+  RETURN_IF_ERROR(status);
+  if (status->version != 0) {
+    options.report_progress(
+        fmt::format("this input was published at version {} already; nothing changes", status->version));
+  }
+  Result<ImportResult> result = complete_part(importer, status, source, options);
+  if (result || result.error().code == ErrorCode::aborted) return result;
+  Error& error = result.error();
+  if (error.code == ErrorCode::invalid_argument) {
+    const Result<proto::ImportJob> job = importer.abort_job(error.message).wait();
+    if (job && job->state() == proto::ImportJob::ABORTED)
+      return make_error(error.code, "{}; nothing was imported", error.message);
+  }
+  return make_error(error.code,
+                    "{}; the range may stay reserved until you repeat the command{}, or end the job with --abort",
+                    error.message, error.code == ErrorCode::range_lost ? " for every part" : "");
+}
+
+}  // namespace
+
+std::string derive_job_name(std::string_view command, const KeyRange& range) {
+  return fmt::format("{}-{:016x}", command, XXH3_64bits(range.begin.data(), range.begin.size()));
+}
+
+Result<ImportResult> import_part(const Database& database, const ImportPlan& plan, const ImportSource& source,
+                                 const TransferOptions& options) {
+  PartImporter importer(database, plan, options.request_timeout);
+  Result<ImportResult> result = run_importer(importer, source, options);
+  std::ignore = importer.close_importer().wait();
+  return result;
+}
+
+Result<proto::ImportJob> abort_import(const Database& database, const std::string& job_name, const KeyRange& range,
+                                      Duration timeout) {
+  PartImporter importer(database, {.job_name = job_name, .range = range}, timeout);
+  Result<proto::ImportJob> job = importer.abort_job("an operator has ended it with --abort").wait();
+  std::ignore = importer.close_importer().wait();
+  return job;
+}
+
+}  // namespace tillerkv

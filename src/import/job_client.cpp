@@ -1,0 +1,142 @@
+#include "import/job_client.h"
+
+#include "client/client_core.h"
+
+namespace tillerkv {
+namespace {
+
+// Enough to keep a server's link and disk busy, and few enough that a slow server does not collect all requests.
+constexpr int kMaxServerSlotCount = 4;
+constexpr int kMaxClientSlotCount = 128;
+constexpr Duration kRefreshInterval = 500ms;
+
+bool is_permanent(ErrorCode code) { return client::is_request_error(code) || code == ErrorCode::cancelled; }
+
+std::unexpected<Error> make_cancellation() { return make_error(ErrorCode::cancelled, "the import was interrupted"); }
+
+}  // namespace
+
+Future<void> wait_for_all(std::vector<Future<void>> futures) {
+  Result<void> first_result;
+  for (Future<void>& future : futures) {
+    Result<void> result = co_await std::move(future);
+    if (first_result) first_result = std::move(result);
+  }
+  co_return first_result;
+}
+
+JobClient::JobClient(const Database& database, proto::ImportJob job, Duration timeout)
+    : client_(database, timeout), core_(client_.get_core()), job_(std::move(job)), timeout_(timeout) {}
+
+void JobClient::post_task(const std::function<void(const Result<void>&)>& task) {
+  if (!core_->post_task([task] { task({}); })) task(std::unexpected(core_->get_closed_error()));
+}
+
+Future<void> JobClient::close_client() {
+  const Promise<void> promise;
+  post_task([this, promise](Result<void> status) {
+    is_closed_ = true;
+    if (connections_) connections_->close_connections(make_cancellation().error());
+    promise.set_result(std::move(status));
+  });
+  return promise.get_future();
+}
+
+Future<void> JobClient::send_step(proto::ImportRequest::Step step, proto::ImportRequest request) {
+  if (is_closed_) co_return make_cancellation();
+  request.set_step(step);
+  request.set_job_id(job_id_);
+  *request.mutable_job() = job_;
+  CO_RETURN_IF_ERROR(validate_import_request(request));
+  proto::CommitRequest commit;
+  commit.set_kind(proto::CommitRequest::ADMIN);
+  *commit.mutable_admin()->mutable_import_step() = std::move(request);
+  Result<proto::CommitReply> reply = co_await client_.send_commit(std::move(commit));
+  CO_RETURN_IF_ERROR(reply);
+  if (reply->known_point().index() >= state_index_) {
+    state_index_ = reply->known_point().index();
+    state_ = std::make_shared<proto::ImportReply>(std::move(*reply->mutable_import_state()));
+  }
+  co_return {};
+}
+
+Future<void> JobClient::refresh_state() {
+  if (const Instant now = core_->get_loop().get_time(); now >= refresh_time_) {
+    refresh_time_ = now + kRefreshInterval;
+    CO_RETURN_IF_ERROR(co_await send_step(proto::ImportRequest::QUERY));
+  }
+  co_return check_job();
+}
+
+Result<void> JobClient::check_job() const {
+  if (!state_->has_job()) {
+    return make_error(ErrorCode::outcome_discarded, "import job {} has ended, and the cluster no longer records how",
+                      quote_key(job_.name()));
+  }
+  if (state_->job().state() != proto::ImportJob::ABORTED) return {};
+  return make_error(ErrorCode::aborted, "import job {} was aborted, and has imported nothing: {}",
+                    quote_key(job_.name()), escape_bytes(state_->job().abort_reason()));
+}
+
+Future<proto::StagingReply> JobClient::send_staging_request(std::string server_name,
+                                                            std::shared_ptr<proto::Message> message) {
+  if (is_closed_ || core_->is_closed()) co_return make_cancellation();
+  const auto address = state_->server_addresses().find(server_name);
+  if (address == state_->server_addresses().end()) {
+    co_return make_error(ErrorCode::unavailable, "table server {} has no address", server_name);
+  }
+  if (!connections_) connections_.emplace(core_->get_loop(), core_->get_dispatcher().get_connections().get_identity());
+  message->mutable_staging_request()->set_job_id(job_id_);
+  message->mutable_staging_request()->set_server_name(server_name);
+  const Promise<proto::StagingReply> promise;
+  connections_->send_request(address->second, std::move(message),
+                             [promise](Result<proto::StagingReply> reply) { promise.set_result(std::move(reply)); });
+  Result<proto::StagingReply> reply = co_await promise.get_future();
+  if (!reply && !is_permanent(reply.error().code)) {
+    reply.error().message = fmt::format("table server {}: {}", server_name, reply.error().message);
+  }
+  co_return reply;
+}
+
+Future<void> JobClient::acquire_slot(Slots& slots, int max_count) {
+  if (slots.used_count == max_count) co_return co_await slots.waiters.emplace_back().get_future();
+  ++slots.used_count;
+  co_return {};
+}
+
+void JobClient::release_slot(Slots& slots) {
+  if (slots.waiters.empty()) {
+    --slots.used_count;
+    return;
+  }
+  // A direct call would nest as deeply as the queue is long while requests fail at once.
+  post_task([waiter = slots.waiters.front()](const Result<void>& /*status*/) { waiter.set_result({}); });
+  slots.waiters.pop_front();
+}
+
+Future<void> JobClient::acquire_slots(std::vector<std::string> server_names) {
+  for (const std::string& name : server_names)
+    std::ignore = co_await acquire_slot(server_slots_[name], kMaxServerSlotCount);
+  co_return co_await acquire_slot(client_slots_, kMaxClientSlotCount);
+}
+
+void JobClient::release_slots(const std::vector<std::string>& server_names) {
+  release_slot(client_slots_);
+  for (const std::string& name : server_names) release_slot(server_slots_[name]);
+}
+
+Instant JobClient::compute_deadline() const { return core_->compute_deadline(timeout_); }
+
+Future<void> JobClient::wait_for_retry(Error cause, Instant deadline, Duration delay) {
+  if (is_closed_ || core_->is_closed()) co_return make_cancellation();
+  if (is_permanent(cause.code)) co_return std::unexpected(std::move(cause));
+  const Instant now = core_->get_loop().get_time();
+  if (now >= deadline) {
+    co_return make_error(ErrorCode::timeout, "no progress for {} s: {}", to_seconds(timeout_), cause.message);
+  }
+  const Promise<void> promise;
+  core_->get_delays().schedule_task(now + delay, [promise] { promise.set_result({}); });
+  co_return co_await promise.get_future();
+}
+
+}  // namespace tillerkv

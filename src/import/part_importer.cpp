@@ -1,0 +1,276 @@
+#include "import/part_importer.h"
+
+#include "common/bytes.h"
+#include "common/test_hooks.h"
+#include "import/publisher.h"
+
+namespace tillerkv {
+namespace {
+
+using Request = proto::ImportRequest;
+
+constexpr int kRunNumberBits = 48;
+constexpr Duration kMinRetryDelay = 5ms;
+constexpr Duration kMaxRetryDelay = 1s;
+
+proto::ImportJob describe_job(const ImportPlan& plan) {
+  proto::ImportJob job;
+  job.set_name(plan.job_name);
+  job.set_begin(plan.range.begin);
+  job.set_end(plan.range.end);
+  job.set_part_count(plan.part_count);
+  job.set_replaces_rows(plan.replaces_rows);
+  return job;
+}
+
+// Returns a range with short bounds that contains the plan's keys.
+KeyRange compute_span(const ImportPlan& plan) {
+  if (plan.sampled_bytes == 0) return {plan.range.begin, plan.range.begin};
+  const std::size_t max_bytes = plan.range.begin.size() + kMaxSpanSuffixBytes;
+  const std::string end = plan.last_key.size() < max_bytes ? get_successor_key(plan.last_key)
+                                                           : get_prefix_range(plan.last_key.substr(0, max_bytes)).end;
+  return {plan.first_key.substr(0, max_bytes), std::min(end, plan.range.end)};
+}
+
+std::string pack_sample(const std::vector<std::string>& keys) {
+  for (std::size_t stride = 1;; stride *= 2) {
+    std::string packed;
+    for (std::size_t index = stride / 2; index < keys.size(); index += stride) append_string(packed, keys[index]);
+    if (packed.size() <= kMaxImportSampleBytes) return packed;
+  }
+}
+
+std::vector<std::string> list_servers(const proto::ImportReply& state, std::string_view key) {
+  const auto shard =
+      std::ranges::partition_point(state.shards(), [&](const auto& other) { return other.end() <= key; });
+  if (shard == state.shards().end()) return {};
+  return {shard->servers().begin(), shard->servers().end()};
+}
+
+}  // namespace
+
+PartImporter::PartImporter(const Database& database, ImportPlan plan, Duration timeout)
+    : plan_(std::move(plan)), client_(database, describe_job(plan_), timeout) {}
+
+PartImporter::Status PartImporter::get_status() const {
+  const proto::ImportJob& job = client_.get_state()->job();
+  const proto::ImportPart* part = find_part(job, plan_.part_index);
+  return {part && part->is_staged() ? std::optional(decode_totals(part->totals())) : std::nullopt,
+          are_all_parts_staged(job), job.version()};
+}
+
+Future<PartImporter::Status> PartImporter::begin_part() {
+  return client_.run_on_loop<Status>([this] { return reserve_and_place(); });
+}
+
+Future<PartImporter::Status> PartImporter::reserve_and_place() {
+  Result<void> reserved = co_await reserve_range();
+  while (!reserved && reserved.error().code == ErrorCode::conflict) reserved = co_await reserve_range();
+  CO_RETURN_IF_ERROR(reserved);
+  const proto::ImportJob job = client_.get_state()->job();
+  if (get_job_range(job) != plan_.range || job.part_count() != plan_.part_count ||
+      job.replaces_rows() != plan_.replaces_rows) {
+    co_return make_error(ErrorCode::invalid_argument, "the active import job {} has the range {} and {} part(s)",
+                         quote_key(job.name()), quote_range(get_job_range(job)), job.part_count());
+  }
+  client_.adopt_job();
+  is_resumed_ = find_part(job, plan_.part_index) != nullptr;
+  if (!is_resumed_) CO_RETURN_IF_ERROR(co_await register_part());
+  CO_RETURN_IF_ERROR(client_.check_job());
+  const proto::ImportPart* part = find_part(client_.get_state()->job(), plan_.part_index);
+  if (!part || part->fingerprint() != plan_.fingerprint) {
+    co_return make_error(
+        ErrorCode::invalid_argument,
+        "part {} of import job {} has begun with other input; pass the same, or end the job with --abort",
+        plan_.part_index, quote_key(plan_.job_name));
+  }
+  for (const proto::ImportShard& shard : client_.get_state()->shards()) shard_ends_.push_back(shard.end());
+  co_return get_status();
+}
+
+Future<void> PartImporter::reserve_range() {
+  CO_RETURN_IF_ERROR(co_await client_.send_step(Request::QUERY));
+  const std::shared_ptr<const proto::ImportReply> state = client_.get_state();
+  if (state->has_job() && is_job_active(state->job())) co_return {};
+  // This first check keeps a mistaken command from rejecting the writes to a range that is in use.
+  if (Result<void> emptiness = plan_.replaces_rows ? Result<void>() : co_await check_range_is_empty(); !emptiness) {
+    const proto::ImportPart* part = find_part(state->job(), plan_.part_index);
+    const bool is_published =
+        part && part->fingerprint() == plan_.fingerprint && get_job_range(state->job()) == plan_.range;
+    co_return is_published&& emptiness.error().code == ErrorCode::invalid_argument ? Result<void>() : emptiness;
+  }
+  Request request;
+  request.set_last_job_id(state->last_job_id());
+  co_return co_await client_.send_step(Request::RESERVE, std::move(request));
+}
+
+// Fails with invalid_argument if it finds a row.
+Future<void> PartImporter::check_range_is_empty() {
+  const std::shared_ptr<const proto::ImportReply> state = client_.get_state();
+  std::vector<KeyRange> ranges = {plan_.range};
+  for (const proto::KeyRange& lost : state->lost_ranges()) {
+    if (lost.end() <= plan_.range.begin || lost.begin() >= plan_.range.end) continue;
+    ranges.back().end = lost.begin();
+    ranges.push_back({lost.end(), plan_.range.end});
+  }
+  Result<Version> version = co_await client_.get_raw_client().confirm_version();
+  CO_RETURN_IF_ERROR(version);
+  for (KeyRange& range : ranges) {
+    while (range.begin < range.end) {
+      Result<proto::RangeReply> page = co_await client_.get_raw_client().read_page(*version, range, /*limit=*/1);
+      CO_RETURN_IF_ERROR(page);
+      if (page->row_count() > 0) {
+        co_return make_error(ErrorCode::invalid_argument, "the range {} is not empty: it holds the key {}",
+                             quote_range(plan_.range), quote_key(ByteReader(page->rows()).read_string()));
+      }
+      range.begin = page->has_resume_key() ? page->resume_key() : range.end;
+    }
+  }
+  co_return {};
+}
+
+Future<void> PartImporter::register_part() {
+  bool is_empty = true;
+  // A part is registered only after this check, and the reservation has excluded all writes since.
+  if (plan_.replaces_rows || client_.get_state()->job().parts().empty()) {
+    Result<void> emptiness = co_await check_range_is_empty();
+    is_empty = emptiness.has_value() || !is_safeguard_enabled("import_emptiness");
+    if (!is_empty && emptiness.error().code != ErrorCode::invalid_argument) co_return emptiness;
+    if (!is_empty && !plan_.replaces_rows) {
+      Result<proto::ImportJob> job = co_await send_abort(emptiness.error().message);
+      CO_RETURN_IF_ERROR(job);
+      co_return job->state() == proto::ImportJob::PUBLISHED ? Result<void>() : emptiness;
+    }
+  }
+  const KeyRange span = compute_span(plan_);
+  Request request;
+  request.mutable_part()->set_index(plan_.part_index);
+  request.mutable_part()->set_fingerprint(plan_.fingerprint);
+  request.mutable_part()->set_begin(span.begin);
+  request.mutable_part()->set_end(span.end);
+  // Moving a populated range would copy the rows that are about to be replaced.
+  if (is_empty) request.set_sample_keys(pack_sample(plan_.sample_keys));
+  request.set_sampled_bytes(plan_.sampled_bytes);
+  const Result<void> result = co_await client_.send_step(Request::BEGIN_PART, std::move(request));
+  if (!result && result.error().code == ErrorCode::too_large) std::ignore = co_await send_abort(result.error().message);
+  co_return result;
+}
+
+Future<RowTotals> PartImporter::stage_sorted_run(std::uint64_t run_number, std::string_view rows) {
+  std::vector<std::shared_ptr<proto::Message>> messages;
+  RowTotals run_totals;
+  while (!rows.empty()) {
+    const std::string_view first_key = ByteReader(rows).read_string();
+    const auto shard_end = std::ranges::upper_bound(shard_ends_, first_key);
+    if (first_key < plan_.range.begin || shard_end == shard_ends_.end()) {
+      co_return make_error(ErrorCode::invalid_argument, "the key {} is outside {}", quote_key(first_key),
+                           quote_range(plan_.range));
+    }
+    RowTotals totals;
+    std::size_t file_bytes = 0;
+    for (ByteReader reader(rows); !reader.is_at_end();) {
+      const std::string_view key = reader.read_string();
+      const std::string_view value = reader.read_string();
+      const std::size_t end_offset = rows.size() - reader.get_remaining().size();
+      if (key >= *shard_end || end_offset > kMaxStagedFileBytes) break;
+      totals.add_row(key, value);
+      file_bytes = end_offset;
+    }
+    proto::StagingRequest& request =
+        *messages.emplace_back(std::make_shared<proto::Message>())->mutable_staging_request();
+    request.set_rows(rows.data(), file_bytes);
+    *request.mutable_totals() = encode_totals(totals);
+    rows.remove_prefix(file_bytes);
+    run_totals += totals;
+  }
+  const std::uint64_t source = (std::uint64_t{plan_.part_index} + 1) << kRunNumberBits | run_number;
+  const auto stage_files = [&] {
+    std::vector<Future<void>> futures;
+    for (std::shared_ptr<proto::Message>& message : messages) {
+      proto::StagingRequest& request = *message->mutable_staging_request();
+      request.set_file_name(
+          StagedName{client_.get_state()->job().id(), source, decode_totals(request.totals())}.format_name());
+      futures.push_back(stage_file(std::move(message)));
+    }
+    return wait_for_all(std::move(futures));
+  };
+  CO_RETURN_IF_ERROR(co_await client_.run_on_loop<void>(stage_files));
+  co_return run_totals;
+}
+
+Future<void> PartImporter::stage_file(std::shared_ptr<proto::Message> message) {
+  const std::string_view first_key = ByteReader(message->staging_request().rows()).read_string();
+  std::optional<Instant> deadline;
+  for (Duration delay = kMinRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    CO_RETURN_IF_ERROR(client_.check_job());
+    const std::vector<std::string> server_names = list_servers(*client_.get_state(), first_key);
+    std::ignore = co_await client_.acquire_slots(server_names);
+    const Result<void> result = co_await write_file(message, server_names, is_resumed_ || deadline);
+    client_.release_slots(server_names);
+    if (result) co_return {};
+    if (!deadline) deadline = client_.compute_deadline();
+    CO_RETURN_IF_ERROR(co_await client_.wait_for_retry(result.error(), *deadline, delay));
+    CO_RETURN_IF_ERROR(co_await client_.refresh_state());
+  }
+}
+
+Future<void> PartImporter::write_file(std::shared_ptr<proto::Message> message, std::vector<std::string> server_names,
+                                      bool may_exist) {
+  std::vector<std::string> target_names;
+  for (const std::string& name : server_names) {
+    if (may_exist) {
+      const auto query = std::make_shared<proto::Message>();
+      query->mutable_staging_request()->set_kind(proto::StagingRequest::FIND);
+      query->mutable_staging_request()->set_file_name(message->staging_request().file_name());
+      Result<proto::StagingReply> reply = co_await client_.send_staging_request(name, query);
+      CO_RETURN_IF_ERROR(reply);
+      if (reply->is_complete()) continue;
+    }
+    target_names.push_back(name);
+  }
+  if (target_names.empty()) {
+    count_probe("import_file_skipped");
+    co_return {};
+  }
+  // The last server of the chain relays nothing, so the servers take turns.
+  std::ranges::rotate(target_names,
+                      target_names.begin() + static_cast<std::ptrdiff_t>(++file_count_ % target_names.size()));
+  message->mutable_staging_request()->mutable_relay_servers()->Assign(target_names.begin() + 1, target_names.end());
+  CO_RETURN_IF_ERROR(co_await client_.send_staging_request(target_names.front(), message));
+  co_return {};
+}
+
+Future<PartImporter::Status> PartImporter::finish_part(RowTotals totals) {
+  return client_.run_on_loop<Status>([this, totals] { return record_totals(totals); });
+}
+
+Future<PartImporter::Status> PartImporter::record_totals(RowTotals totals) {
+  Request request;
+  request.mutable_part()->set_index(plan_.part_index);
+  *request.mutable_part()->mutable_totals() = encode_totals(totals);
+  CO_RETURN_IF_ERROR(co_await client_.send_step(Request::FINISH_PART, std::move(request)));
+  CO_RETURN_IF_ERROR(client_.check_job());
+  co_return get_status();
+}
+
+Future<Version> PartImporter::publish_job(std::function<void(std::string_view)> report_wait) {
+  return client_.run_on_loop<Version>(
+      [this, report_wait = std::move(report_wait)] { return publish_staged_job(client_, report_wait); });
+}
+
+Future<proto::ImportJob> PartImporter::abort_job(std::string reason) {
+  return client_.run_on_loop<proto::ImportJob>([this, reason = std::move(reason)] { return send_abort(reason); });
+}
+
+Future<proto::ImportJob> PartImporter::send_abort(std::string reason) {
+  CO_RETURN_IF_ERROR(co_await client_.send_step(Request::QUERY));
+  if (client_.get_state()->has_job() && is_job_active(client_.get_state()->job())) {
+    client_.adopt_job();
+    Request request;
+    request.set_abort_reason(reason.substr(0, kMaxAbortReasonBytes));
+    CO_RETURN_IF_ERROR(co_await client_.send_step(Request::ABORT, std::move(request)));
+  }
+  co_return client_.get_state()->job();
+}
+
+}  // namespace tillerkv

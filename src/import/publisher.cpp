@@ -1,0 +1,115 @@
+#include "import/publisher.h"
+
+namespace tillerkv {
+namespace {
+
+constexpr Duration kMinPollInterval = 10ms;
+constexpr Duration kMaxPollInterval = 1s;
+
+struct ShardProgress {
+  std::vector<RowTotals> server_totals;
+  RowTotals totals;  // The highest of them. Each server holds a subset of the shard's rows.
+  bool is_ready = false;
+};
+
+std::shared_ptr<proto::Message> create_request(proto::StagingRequest::Kind kind, const proto::ImportShard& shard) {
+  auto message = std::make_shared<proto::Message>();
+  proto::StagingRequest& request = *message->mutable_staging_request();
+  request.set_kind(kind);
+  request.mutable_shard()->set_begin(shard.begin());
+  request.mutable_shard()->set_end(shard.end());
+  return message;
+}
+
+Future<proto::StagingReply> send_in_slot(JobClient& client, std::string name, std::shared_ptr<proto::Message> message) {
+  const std::vector names = {name};
+  std::ignore = co_await client.acquire_slots(names);
+  Result<proto::StagingReply> reply = co_await client.send_staging_request(name, std::move(message));
+  client.release_slots(names);
+  co_return reply;
+}
+
+Future<void> count_rows(JobClient& client, const proto::ImportShard& shard, ShardProgress& progress) {
+  for (const std::string& name : shard.servers()) {
+    auto reply = co_await send_in_slot(client, name, create_request(proto::StagingRequest::COUNT, shard));
+    CO_RETURN_IF_ERROR(reply);
+    progress.totals = std::max(progress.totals, progress.server_totals.emplace_back(decode_totals(reply->totals())));
+  }
+  co_return {};
+}
+
+// The first server with all rows sends them to those that have joined the shard during the import, or lost their disk.
+Future<void> seal_shard(JobClient& client, const proto::ImportShard& shard, ShardProgress& progress) {
+  std::vector<std::string> incomplete_names;
+  for (int index = 0; index < shard.servers_size(); ++index) {
+    if (progress.server_totals[index] != progress.totals) incomplete_names.push_back(shard.servers(index));
+  }
+  progress.is_ready = incomplete_names.empty() && !shard.is_moving();
+  for (int index = 0; index < shard.servers_size(); ++index) {
+    if (progress.server_totals[index] != progress.totals) continue;
+    const auto message = create_request(proto::StagingRequest::SEAL, shard);
+    *message->mutable_staging_request()->mutable_totals() = encode_totals(progress.totals);
+    for (const std::string& name : std::exchange(incomplete_names, {}))
+      message->mutable_staging_request()->add_relay_servers(name);
+    auto reply = co_await send_in_slot(client, shard.servers(index), message);
+    CO_RETURN_IF_ERROR(reply);
+    progress.is_ready &= reply->is_complete();
+  }
+  co_return {};
+}
+
+using ShardStep = Future<void> (*)(JobClient&, const proto::ImportShard&, ShardProgress&);
+
+Future<void> run_for_shards(ShardStep step, JobClient& client, const proto::ImportReply& state,
+                            std::vector<ShardProgress>& shards) {
+  std::vector<Future<void>> futures;
+  futures.reserve(shards.size());
+  for (int index = 0; index < state.shards_size(); ++index)
+    futures.push_back(step(client, state.shards(index), shards[index]));
+  return wait_for_all(std::move(futures));
+}
+
+// Fails with `conflict` while the servers are working.
+Future<void> try_publish_job(JobClient& client, std::shared_ptr<const proto::ImportReply> state) {
+  std::vector<ShardProgress> shards(state->shards_size());
+  CO_RETURN_IF_ERROR(co_await run_for_shards(count_rows, client, *state, shards));
+  std::vector<RowTotals> shard_totals;
+  RowTotals totals;
+  for (const ShardProgress& shard : shards) totals += shard_totals.emplace_back(shard.totals);
+  if (const RowTotals expected = sum_part_totals(state->job()); totals != expected) {
+    co_return make_error(ErrorCode::range_lost, "the table servers hold {} of the {} staged rows", totals.row_count,
+                         expected.row_count);
+  }
+  CO_RETURN_IF_ERROR(co_await run_for_shards(seal_shard, client, *state, shards));
+  if (const auto count = std::ranges::count(shards, false, &ShardProgress::is_ready); count > 0) {
+    co_return make_error(ErrorCode::conflict, "{} of {} shards are merging or copying their files, or moving", count,
+                         shards.size());
+  }
+  proto::ImportRequest request;
+  request.set_layout_hash(state->layout_hash());
+  request.set_shard_totals(encode_shard_totals(shard_totals));
+  co_return co_await client.send_step(proto::ImportRequest::PUBLISH, std::move(request));
+}
+
+}  // namespace
+
+Future<Version> publish_staged_job(JobClient& client, std::function<void(std::string_view)> report_wait) {
+  Instant deadline = client.compute_deadline();
+  for (Duration delay = kMinPollInterval;; delay = std::min(delay * 5 / 4, kMaxPollInterval)) {
+    CO_RETURN_IF_ERROR(client.check_job());
+    const std::shared_ptr<const proto::ImportReply> state = client.get_state();
+    if (!is_job_active(state->job())) co_return state->job().version();
+    Result<void> result = co_await try_publish_job(client, state);
+    if (result) continue;
+    if (result.error().code == ErrorCode::conflict) deadline = client.compute_deadline();
+    if (delay == kMaxPollInterval) report_wait("waiting to publish: " + result.error().message);
+    CO_RETURN_IF_ERROR(co_await client.wait_for_retry(result.error(), deadline, delay));
+    CO_RETURN_IF_ERROR(co_await client.send_step(proto::ImportRequest::QUERY));
+    // The servers also remove their files when the job ends.
+    if (result.error().code == ErrorCode::range_lost && client.get_state()->layout_hash() == state->layout_hash()) {
+      co_return std::unexpected(std::move(result.error()));
+    }
+  }
+}
+
+}  // namespace tillerkv
