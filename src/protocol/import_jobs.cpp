@@ -126,6 +126,12 @@ const proto::ImportJob* find_job(const proto::Topology& topology, std::uint64_t 
   return job == topology.imports().end() ? nullptr : &*job;
 }
 
+std::uint64_t get_last_job_id(const proto::Topology& topology) {
+  std::uint64_t id = 0;
+  for (const proto::ImportJob& job : topology.imports()) id = std::max(id, job.id());
+  return id;
+}
+
 bool is_shard_reserved(const proto::Topology& topology, int shard_index) {
   const std::string& key = topology.shards(shard_index).begin();
   return std::ranges::any_of(topology.imports(), [&](const proto::ImportJob& job) {

@@ -7,6 +7,7 @@
 
 #include "import.pb.h"
 #include "protocol/topology.h"
+#include "runtime/event_loop.h"
 
 namespace tillerkv {
 
@@ -59,10 +60,14 @@ struct StagedName {
 
 inline KeyRange get_job_range(const proto::ImportJob& job) { return {job.begin(), job.end()}; }
 inline bool is_job_active(const proto::ImportJob& job) { return job.state() == proto::ImportJob::ACTIVE; }
+inline Role get_required_role(const proto::ImportJob& job) {
+  return job.end() <= kSystemKeyBegin ? Role::read_write : Role::admin;
+}
 bool are_all_parts_staged(const proto::ImportJob& job);
 // Each returns null if there is none.
 const proto::ImportPart* find_part(const proto::ImportJob& job, std::uint32_t part_index);
 const proto::ImportJob* find_job(const proto::Topology& topology, std::uint64_t job_id);
+std::uint64_t get_last_job_id(const proto::Topology& topology);
 // A reserved range consists of whole shards.
 bool is_shard_reserved(const proto::Topology& topology, int shard_index);
 // Returns the indexes [first, end) of the shards that overlap `range`, which is not empty.

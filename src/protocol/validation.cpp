@@ -234,9 +234,7 @@ Result<void> validate_read_request(const proto::ReadRequest& request, Role role)
 
 Role get_required_role(const proto::CommitRequest& request) {
   if (request.kind() == proto::CommitRequest::ADMIN) {
-    if (request.admin().has_import_step()) {
-      return request.admin().import_step().job().end() <= kSystemKeyBegin ? Role::read_write : Role::admin;
-    }
+    if (request.admin().has_import_step()) return get_required_role(request.admin().import_step().job());
     const proto::AdminRequest::Restore& restore = request.admin().restore();
     const bool is_prefix_restore = restore.step() == proto::AdminRequest::Restore::ADVANCE_VERSION;
     return is_prefix_restore && restore.backup_version() <= kMaxReadWriteRestoredVersion ? Role::read_write

@@ -17,12 +17,6 @@ constexpr int kMaxActiveJobCount = 16;
 // An importer that has missed the end of its job can ask for it until this many newer jobs have ended.
 constexpr int kMaxEndedJobCount = 32;
 
-std::uint64_t get_last_job_id(const proto::Topology& topology) {
-  std::uint64_t id = 0;
-  for (const proto::ImportJob& job : topology.imports()) id = std::max(id, job.id());
-  return id;
-}
-
 const proto::ImportJob* find_requested_job(const proto::Topology& topology, const Request& request) {
   if (request.job_id() != 0) return find_job(topology, request.job_id());
   const proto::ImportJob* newest = nullptr;

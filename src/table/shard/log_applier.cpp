@@ -271,7 +271,7 @@ void LogApplier::handle_records(std::span<const LogRecordPtr> records) {
   while (!records.empty()) {
     const auto change =
         std::ranges::find_if(records, [](const LogRecordPtr& record) { return record->changes_topology(); });
-    const bool has_change = change != records.end();
+    const bool has_change = change != records.end() && (change == records.begin() || !(*change)->find_publication());
     const std::span batch(records.begin(), has_change ? change + 1 : change);
     records = records.subspan(batch.size());
     const std::vector<KeyRange> filter = has_change ? writer_->get_assigned() : std::vector<KeyRange>();
@@ -281,6 +281,12 @@ void LogApplier::handle_records(std::span<const LogRecordPtr> records) {
     watches_.publish_records(batch);
     copier_.keep_records(batch);
     timeline_.add_version(writer_->get_position().point.version, writer_->get_position().history_time_ms);
+    if (batch.back()->find_publication()) {
+      // Replaying the record would not add the imported rows to a copy that began before it.
+      copier_.restart_copying(nullptr);
+      copier_.restart_copying(writer_.get());
+      needs_prompt_flush_ = true;
+    }
     // The remaining records were filtered for the old assignment.
     if (has_change && writer_->get_assigned() != filter) return follow_log();
   }

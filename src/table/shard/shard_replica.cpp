@@ -1,6 +1,7 @@
 #include "table/shard/shard_replica.h"
 
 #include "common/logging.h"
+#include "table/import/staging_server.h"
 #include "table/shard/log_applier.h"
 #include "table/shard/shard_reader.h"
 #include "table/shard/store_monitor.h"
@@ -24,7 +25,8 @@ class ShardReplica::Implementation {
               watches_.notify_change();
             },
             watches_, std::move(handle_notice)),
-        monitor_(host.create_loop("shard-monitor"), state_, identity_.name) {
+        monitor_(host.create_loop("shard-monitor"), state_, identity_.name),
+        staging_(host, state_, identity_) {
     const ShardReader::Handlers handlers{
         .handle_commit_hint = [this](const CommitPoint& point) { post_commit_hint(point); },
         .handle_store_error = [this](std::uint64_t generation, const Error& error) { post_error(generation, error); }};
@@ -60,6 +62,7 @@ class ShardReplica::Implementation {
   WatchNotifier watches_;
   LogApplier applier_;
   StoreMonitor monitor_;
+  StagingServer staging_;
   std::vector<std::unique_ptr<ShardReader>> readers_;
   Guarded<CommitPoint> hint_;
   std::atomic<bool> is_hint_posted_ = false;

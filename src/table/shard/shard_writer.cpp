@@ -71,12 +71,13 @@ void ShardWriter::add_entries(const LogRecord& record, ClearRangeClipper& clippe
   });
 }
 
-Result<void> ShardWriter::write_entries() {
+Result<void> ShardWriter::write_entries(const Ingestion* ingestion) {
   const std::string revocation_mutations = std::exchange(revocation_mutations_, {});
   if (!revocation_mutations.empty()) entries_.push_back({position_.point.version, revocation_mutations});
   for (const VersionedMutations& entry : entries_) written_bytes_ += entry.mutations.size();
   state_.write_start_time = loop_.get_time();
-  Result<void> result = view_.store->write_mutations(entries_, encode_position(position_));
+  Result<void> result = ingestion ? view_.store->ingest_files(*ingestion, entries_, encode_position(position_))
+                                  : view_.store->write_mutations(entries_, encode_position(position_));
   state_.write_start_time = Instant::max();
   entries_.clear();
   if (result) {
@@ -114,6 +115,10 @@ Result<void> ShardWriter::apply_records(std::span<const LogRecordPtr> records) {
   const LogRecord& last = *records.back();
   Result<TopologyPtr> topology = last.apply_topology(view_.layout.topology);
   RETURN_IF_ERROR(topology);
+  if (last.find_publication()) {
+    CHECK_EQ(records.size(), 1U);
+    return apply_publication(last, std::move(*topology));
+  }
   const bool should_filter = has_missing_ranges() && is_safeguard_enabled("skip_unavailable_mutations");
   ClearRangeClipper clipper(should_filter ? available_ranges_ : assigned_);
   for (const LogRecordPtr& record : records) add_entries(*record, clipper, should_filter);

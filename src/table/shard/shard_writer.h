@@ -48,7 +48,7 @@ class ShardWriter {
   std::uint64_t get_written_bytes() const { return written_bytes_; }
 
   // `records` follow the position and are filtered for the assigned ranges. Those without an effect may be missing.
-  // Only the last may change the topology.
+  // Only the last may change the topology, and the publication of an import comes alone.
   Result<void> apply_records(std::span<const LogRecordPtr> records);
   // Discards all rows and continues after `base`, which is ahead of the position.
   Result<void> skip_to_base(const proto::LogBase& base);
@@ -65,7 +65,11 @@ class ShardWriter {
   void add_entries(const LogRecord& record, ClearRangeClipper& clipper, bool should_filter);
   // Adopts `topology`, clears what is outside `kept` at `drop_version`, and writes both after entries_.
   Result<void> change_layout(TopologyPtr topology, std::span<const KeyRange> kept, Version drop_version);
-  Result<void> write_entries();
+  Result<void> apply_publication(const LogRecord& record, TopologyPtr topology);
+  // Makes `range` missing from `version` on.
+  void discard_range(const KeyRange& range, Version version);
+  // `ingestion`, if any, precedes entries_ in the same write.
+  Result<void> write_entries(const Ingestion* ingestion = nullptr);
   void publish_view();
 
   EventLoop& loop_;

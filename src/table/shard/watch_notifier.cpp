@@ -73,6 +73,12 @@ void WatchNotifier::handle_events() {
 
 void WatchNotifier::handle_event(const LogRecordPtr& record) {
   const Result<CommitPoint> point = record->get_header().get_point();
+  if (const proto::ImportJob* job = record->find_publication()) {
+    subscriptions_.add_write(point->version, {MutationType::set, job->begin(), ""}, job->end());
+    end_watches(job->begin(), job->end(), point);
+    point_ = *point;
+    return;
+  }
   std::array<std::pair<Version, Mutation>, RangeIndex::kPrefetchKeyCount> writes;
   std::array<std::string_view, RangeIndex::kPrefetchKeyCount> keys;
   std::size_t write_count = 0;

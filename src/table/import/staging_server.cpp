@@ -1,0 +1,145 @@
+#include "table/import/staging_server.h"
+
+#include "protocol/conversions.h"
+#include "protocol/validation.h"
+
+namespace tillerkv {
+namespace {
+
+using Request = proto::StagingRequest;
+
+// One builds a file while the others wait for their syncs.
+constexpr int kWriteLoopCount = 3;
+constexpr std::size_t kMaxQueuedBytes = std::size_t{256} << 20;
+constexpr std::size_t kCallOverheadBytes = 4096;
+
+Result<const proto::ImportJob*> find_active_job(const ShardView& view, std::uint64_t job_id) {
+  const proto::ImportJob* job = view.store && view.layout.topology ? find_job(*view.layout.topology, job_id) : nullptr;
+  if (job && is_job_active(*job)) return job;
+  return make_error(ErrorCode::unavailable, "import job {} is not active in the topology that it has applied", job_id);
+}
+
+}  // namespace
+
+Result<void> validate_staged_rows(const Request& request, const proto::Topology& topology, const proto::ImportJob& job,
+                                  std::string_view server_name) {
+  RowTotals totals;
+  std::string_view last_key;
+  for (ByteReader reader(request.rows()); !reader.is_at_end();) {
+    const std::string_view key = reader.read_string();
+    const std::string_view value = reader.read_string();
+    if (!reader.is_valid() || (totals.row_count > 0 && key <= last_key)) {
+      return make_error(ErrorCode::invalid_argument, "the staged row after {} is malformed or out of order",
+                        quote_key(last_key));
+    }
+    RETURN_IF_ERROR(validate_restored_row(key, value));
+    totals.add_row(key, value);
+    last_key = key;
+  }
+  const std::string_view first_key = ByteReader(request.rows()).read_string();
+  if (totals.row_count == 0 || request.rows().size() > kMaxStagedFileBytes || first_key < job.begin() ||
+      last_key >= job.end()) {
+    return make_error(ErrorCode::invalid_argument, "a staged file of {} bytes is empty, too large or outside {}",
+                      request.rows().size(), quote_range(get_job_range(job)));
+  }
+  const std::optional<StagedName> name = StagedName::parse_name(request.file_name());
+  if (!name || name->job_id != job.id() || name->totals != totals) {
+    return make_error(ErrorCode::corruption, "the rows of the staged file {} have another checksum",
+                      quote_key(request.file_name()));
+  }
+  const int shard_index = find_shard_index(topology, first_key);
+  if (last_key >= get_shard_end(topology, shard_index) ||
+      !is_staging_server(topology.shards(shard_index), server_name)) {
+    return make_error(ErrorCode::wrong_shard, "none of its shards holds the keys from {} through {}",
+                      quote_key(first_key), quote_key(last_key));
+  }
+  return {};
+}
+
+StagingServer::StagingServer(Host& host, ShardState& state, const Identity& identity)
+    : loop_(host.create_loop("import")),
+      sealer_loop_(host.create_loop("import-seal")),
+      state_(state),
+      server_name_(identity.name),
+      sealer_(sealer_loop_, state, identity),
+      connections_(loop_, identity),
+      server_(host, loop_, Service::staging, identity, kStagingIdleTimeout, Role::read_write,
+              {.handle_message = std::bind_front(&StagingServer::handle_message, this)}) {
+  for (int index = 0; index < kWriteLoopCount; ++index)
+    write_loops_.push_back(&host.create_loop(fmt::format("import-write-{}", index)));
+}
+
+Result<void> StagingServer::handle_message(ChannelId channel_id, Channel& channel, proto::Message& message) {
+  if (!message.has_staging_request() || !Request::Kind_IsValid(message.staging_request().kind()))
+    return reject_message(message);
+  const auto call = std::make_shared<Call>(channel_id, std::make_shared<proto::Message>(std::move(message)));
+  call->byte_count = call->message->ByteSizeLong() + kCallOverheadBytes;
+  queued_bytes_ += call->byte_count;
+  if (const Result<void> result = start_call(call, channel.get_peer_role()); !result)
+    complete_step(*call, std::unexpected(result.error()));
+  return {};
+}
+
+Result<void> StagingServer::start_call(const std::shared_ptr<Call>& call, Role role) {
+  Request& request = *call->message->mutable_staging_request();
+  if (request.server_name() != server_name_)
+    return make_error(ErrorCode::unavailable, "its address belongs to {}", server_name_);
+  if (queued_bytes_ > kMaxQueuedBytes)
+    return make_error(ErrorCode::overloaded, "it has {} bytes to stage", queued_bytes_);
+  const ShardViewPtr view = state_.view.get_value();
+  Result<const proto::ImportJob*> job = find_active_job(*view, request.job_id());
+  RETURN_IF_ERROR(job);
+  RETURN_IF_ERROR(validate_role(role, get_required_role(**job)));
+  if (request.kind() == Request::WRITE && !request.relay_servers().empty()) {
+    const proto::Server* next = find_server(*view->layout.topology, request.relay_servers(0));
+    if (!next) return make_error(ErrorCode::unavailable, "it knows no server {}", quote_key(request.relay_servers(0)));
+    request.set_server_name(next->name());
+    request.mutable_relay_servers()->DeleteSubrange(0, 1);
+    ++call->pending_count;
+    connections_.send_request(next->address(), call->message, [this, call](Result<proto::StagingReply> reply) {
+      if (!reply)
+        reply.error().message =
+            fmt::format("its relay {}: {}", call->message->staging_request().server_name(), reply.error().message);
+      complete_step(*call, std::move(reply));
+    });
+  }
+  const bool is_for_sealer = request.kind() == Request::COUNT || request.kind() == Request::SEAL;
+  (is_for_sealer ? sealer_loop_ : *write_loops_[++call_count_ % write_loops_.size()]).post([this, call] {
+    loop_.post(
+        [this, call, reply = execute_request(call->message->staging_request())] { complete_step(*call, reply); });
+  });
+  return {};
+}
+
+Result<proto::StagingReply> StagingServer::execute_request(const Request& request) {
+  // A task that owned the store and never ran would outlive the server.
+  const ShardViewPtr view = state_.view.get_value();
+  Result<const proto::ImportJob*> job = find_active_job(*view, request.job_id());
+  RETURN_IF_ERROR(job);
+  proto::StagingReply reply;
+  if (request.kind() == Request::WRITE) {
+    RETURN_IF_ERROR(validate_staged_rows(request, *view->layout.topology, **job, server_name_));
+    RETURN_IF_ERROR(check_staging_space(state_));
+    RETURN_IF_ERROR(view->store->get_staged_files().write_file(request.file_name(), request.rows()));
+  } else if (request.kind() == Request::FIND) {
+    reply.set_is_complete(view->store->get_staged_files().open_file(request.file_name()).has_value());
+  } else {
+    return sealer_.handle_request(request, view);
+  }
+  return reply;
+}
+
+void StagingServer::complete_step(Call& call, Result<proto::StagingReply> reply) {
+  if (call.reply) call.reply = std::move(reply);
+  if (--call.pending_count > 0) return;
+  queued_bytes_ -= call.byte_count;
+  proto::Message message;
+  if (call.reply) {
+    *message.mutable_staging_reply() = std::move(*call.reply);
+  } else {
+    encode_error(call.reply.error(), *message.mutable_staging_reply()->mutable_error());
+  }
+  server_.send_message(call.channel_id, message);
+}
+
+}  // namespace tillerkv

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "protocol/channel_server.h"
+#include "table/import/shard_sealer.h"
+
+namespace tillerkv {
+
+// Checks that the rows of the WRITE `request` are well-formed, have the totals in its file name, and lie in one shard
+// of `job` that the server of the request stages.
+Result<void> validate_staged_rows(const proto::StagingRequest& request, const proto::Topology& topology,
+                                  const proto::ImportJob& job, std::string_view server_name);
+
+// Serves proto::StagingRequest. It has a loop for its connections, and others for the disk.
+class StagingServer {
+ public:
+  StagingServer(Host& host, ShardState& state, const Identity& identity);
+
+ private:
+  // A request whose disk operation and relay have not both ended.
+  struct Call {
+    ChannelId channel_id = 0;
+    std::shared_ptr<proto::Message> message;
+    int pending_count = 1;
+    std::size_t byte_count = 0;
+    Result<proto::StagingReply> reply;
+  };
+
+  Result<void> handle_message(ChannelId channel_id, Channel& channel, proto::Message& message);
+  Result<void> start_call(const std::shared_ptr<Call>& call, Role role);
+  // Runs on a disk loop.
+  Result<proto::StagingReply> execute_request(const proto::StagingRequest& request);
+  void complete_step(Call& call, Result<proto::StagingReply> reply);
+
+  EventLoop& loop_;
+  EventLoop& sealer_loop_;
+  std::vector<EventLoop*> write_loops_;
+  ShardState& state_;
+  std::string server_name_;
+  ShardSealer sealer_;
+  StagingConnections connections_;
+  ChannelServer server_;
+  std::size_t call_count_ = 0;
+  std::size_t queued_bytes_ = 0;
+};
+
+}  // namespace tillerkv

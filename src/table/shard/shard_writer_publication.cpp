@@ -1,0 +1,48 @@
+// The part of ShardWriter that applies the publication of an import.
+#include "protocol/operations.h"
+#include "table/import/shard_files.h"
+#include "table/shard/shard_writer.h"
+
+namespace tillerkv {
+
+void ShardWriter::discard_range(const KeyRange& range, Version version) {
+  const std::optional<Availability> availability = view_.layout.available.find_range(range.begin, range.end);
+  std::vector<KeyRange> kept = {{"", range.begin}, {range.end, std::string(kKeySpaceEnd)}};
+  std::erase_if(kept, [](const KeyRange& other) { return other.begin == other.end; });
+  view_.revocation_count += view_.layout.available.retain_ranges(kept).size();
+  view_.layout.past.add_range(range, availability ? availability->readable_from : version, version);
+  publish_view();
+}
+
+// The record's own entry, which clears the range, is not applied. Its topology takes no shard from this server.
+Result<void> ShardWriter::apply_publication(const LogRecord& record, TopologyPtr topology) {
+  const Version version = record.get_header().last_version;
+  const PublicationPlan plan = plan_publication(*topology, *record.find_publication(), server_name_, *view_.store);
+  std::string mutations;
+  for (const KeyRange& range : plan.unstaged_ranges) {
+    discard_range(range, version);
+    append_mutation(mutations, {MutationType::clear_range, range.begin, range.end});
+  }
+  // The files complete a shard that was lost, or was being copied.
+  std::vector<KeyRange> completed_ranges = plan.ingestion.ranges;
+  std::erase_if(completed_ranges,
+                [&](const KeyRange& range) { return view_.layout.available.find_range(range.begin, range.end); });
+  for (const KeyRange& range : completed_ranges) discard_range(range, version);
+  for (const KeyRange& range : completed_ranges) {
+    view_.layout.available.add_range(range, {version, ++position_.copy_sequence}, range.begin);
+  }
+  position_.point = record.get_header().get_point();
+  position_.history_time_ms = record.get_header().history_time_ms;
+  assigned_ = get_assigned_ranges(*topology, server_name_);
+  view_.layout.topology = std::move(topology);
+  append_topology_row(mutations, *view_.layout.topology);
+  append_available_row(mutations, view_.layout.available);
+  append_past_row(mutations, view_.layout.past);
+  entries_.push_back({version, mutations});
+  RETURN_IF_ERROR(write_entries(plan.ingestion.ranges.empty() ? nullptr : &plan.ingestion));
+  publish_view();
+  notify_readers_();
+  return {};
+}
+
+}  // namespace tillerkv
