@@ -47,8 +47,8 @@ class JobClient {
   const client::RawClient& get_raw_client() const { return client_; }
   // The newest reply of the leader.
   const std::shared_ptr<const proto::ImportReply>& get_state() const { return state_; }
-  // Later steps name the job of get_state(), and no longer the newest one with its name.
-  void adopt_job() { job_id_ = state_->job().id(); }
+  // Later steps concern this job, and no longer the newest one with its name.
+  void adopt_job(std::uint64_t job_id) { job_id_ = job_id; }
   // Sets the job of `request`, and updates the state.
   Future<void> send_step(proto::ImportRequest::Step step, proto::ImportRequest request = {});
   // Updates the state, unless it is recent. Fails if the job is aborted.

@@ -55,7 +55,7 @@ PartImporter::PartImporter(const Database& database, ImportPlan plan, Duration t
 PartImporter::Status PartImporter::get_status() const {
   const proto::ImportJob& job = client_.get_state()->job();
   const proto::ImportPart* part = find_part(job, plan_.part_index);
-  return {part && part->is_staged() ? std::optional(decode_totals(part->totals())) : std::nullopt,
+  return {job.id(), part && part->is_staged() ? std::optional(decode_totals(part->totals())) : std::nullopt,
           are_all_parts_staged(job), job.version()};
 }
 
@@ -73,7 +73,7 @@ Future<PartImporter::Status> PartImporter::reserve_and_place() {
     co_return make_error(ErrorCode::invalid_argument, "the active import job {} has the range {} and {} part(s)",
                          quote_key(job.name()), quote_range(get_job_range(job)), job.part_count());
   }
-  client_.adopt_job();
+  client_.adopt_job(job.id());
   is_resumed_ = find_part(job, plan_.part_index) != nullptr;
   if (!is_resumed_) CO_RETURN_IF_ERROR(co_await register_part());
   CO_RETURN_IF_ERROR(client_.check_job());
@@ -258,14 +258,17 @@ Future<Version> PartImporter::publish_job(std::function<void(std::string_view)> 
       [this, report_wait = std::move(report_wait)] { return publish_staged_job(client_, report_wait); });
 }
 
-Future<proto::ImportJob> PartImporter::abort_job(std::string reason) {
-  return client_.run_on_loop<proto::ImportJob>([this, reason = std::move(reason)] { return send_abort(reason); });
+Future<proto::ImportJob> PartImporter::abort_job(std::string reason, std::uint64_t job_id) {
+  return client_.run_on_loop<proto::ImportJob>([this, reason = std::move(reason), job_id] {
+    if (job_id != 0) client_.adopt_job(job_id);
+    return send_abort(reason);
+  });
 }
 
 Future<proto::ImportJob> PartImporter::send_abort(std::string reason) {
   CO_RETURN_IF_ERROR(co_await client_.send_step(Request::QUERY));
   if (client_.get_state()->has_job() && is_job_active(client_.get_state()->job())) {
-    client_.adopt_job();
+    client_.adopt_job(client_.get_state()->job().id());
     Request request;
     request.set_abort_reason(reason.substr(0, kMaxAbortReasonBytes));
     CO_RETURN_IF_ERROR(co_await client_.send_step(Request::ABORT, std::move(request)));

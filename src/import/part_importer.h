@@ -28,6 +28,7 @@ struct ImportPlan {
 class PartImporter {
  public:
   struct Status {
+    std::uint64_t job_id = 0;
     std::optional<RowTotals> staged_totals;  // Present once the part is staged.
     bool are_all_parts_staged = false;
     Version version = 0;  // Of the publication; 0 before it.
@@ -45,9 +46,9 @@ class PartImporter {
   Future<Status> finish_part(RowTotals totals);
   // See publish_staged_job.
   Future<Version> publish_job(std::function<void(std::string_view)> report_wait);
-  // Ends the job of begin_part, or else the newest with the plan's name or range, unless it has ended. Yields it, with
-  // the ID 0 if there is none.
-  Future<proto::ImportJob> abort_job(std::string reason);
+  // Ends a job, unless it has ended: `job_id`, or else that of begin_part, or else the newest with the plan's name or
+  // range. Yields it, with the ID 0 if there is none.
+  Future<proto::ImportJob> abort_job(std::string reason, std::uint64_t job_id = 0);
   // Interrupts all steps.
   Future<void> close_importer() { return client_.close_client(); }
 

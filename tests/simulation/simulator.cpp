@@ -190,6 +190,7 @@ int main(int argc, char** argv) {
   app.add_flag("--actors", options.focus.has_actors, "Run mostly cached sessions in every seed");
   app.add_flag("--zones", options.focus.has_zone_faults, "Fail one whole zone at a time in every seed");
   app.add_flag("--owner-leases", options.focus.has_owner_leases, "Run engines with owner leases in every seed");
+  app.add_flag("--imports", options.focus.has_imports, "Run imports and prefix restores in every seed");
   app.add_flag("--wrong-suspicions", options.focus.has_wrong_suspicions, "Bound the suspicion timeout in every seed");
   app.add_flag("-v,--verbose", options.verbosity, "Print faults and log messages; twice: every frame too");
   app.add_flag("--probes", options.prints_probes, "Print how often each rare branch and fault occurred");

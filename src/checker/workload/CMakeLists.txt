@@ -1,1 +1,1 @@
-tillerkv_add_library(workload tillerkv_checker tillerkv_client)
+tillerkv_add_library(workload tillerkv_checker tillerkv_import)

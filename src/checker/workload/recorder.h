@@ -124,6 +124,7 @@ class Recorder {
   bool is_expired() const { return is_closed_ || loop_.get_time() >= deadline_; }
   std::uint64_t get_commit_count() const { return commit_count_; }
   const Database& get_database(std::size_t index) const { return databases_[index]; }
+  Outcome finish_event(Event event, Outcome outcome);
   void add_lease_fact(LeaseFact fact) { history_.lease_facts.push_back(std::move(fact)); }
   void report_violation(const Error& error) { unexpected_error_ = unexpected_error_.value_or(error); }
   // The first error that no fault explains.
@@ -132,7 +133,6 @@ class Recorder {
  private:
   Event start_event(EventKind kind, const char* label, const CommitId& id = {}) const;
   Event start_transaction_event(const Source& source, const char* label) const;
-  Outcome finish_event(Event event, Outcome outcome);
   void note_error(Event& event, const Error& error);
   void note_unexpected_error(const Event& event, std::string_view description, const Error& error);
   void finish_transaction_event(Event event, const RecordedTransaction& transaction, Outcome outcome);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "checker/workload/actions.h"
+#include "checker/workload/imports.h"
 
 namespace tillerkv::checker {
 namespace {
@@ -64,18 +65,22 @@ class Workload::Implementation {
         action_arrivals_(loop, options_.actions_per_second, options_.max_concurrency,
                          [this] { return actions_.execute_random_action(); }),
         snapshot_arrivals_(loop, options_.leaderless_snapshots_per_second, options_.max_concurrency,
-                           [this] { return actions_.read_leaderless_snapshot(); }) {
+                           [this] { return actions_.read_leaderless_snapshot(); }),
+        import_arrivals_(loop, options_.imports_per_second, /*max_concurrency=*/1,
+                         [this] { return run_import(recorder_, options_); }) {
     if (!options_.get_time) options_.get_time = [&loop] { return loop.get_time().time_since_epoch().count(); };
   }
 
   void start_actions() {
     action_arrivals_.start_arrivals();
     snapshot_arrivals_.start_arrivals();
+    import_arrivals_.start_arrivals();
   }
 
   Future<void> stop_actions(Duration timeout) {
     action_arrivals_.stop_arrivals();
     snapshot_arrivals_.stop_arrivals();
+    import_arrivals_.stop_arrivals();
     recorder_.set_deadline(loop_.get_time() + timeout);
     while (get_active_count() > 0 && !recorder_.is_expired()) co_await recorder_.sleep_up_to(kMaxPollDelay);
     if (const std::optional<Error>& error = recorder_.get_unexpected_error()) co_return std::unexpected(*error);
@@ -101,7 +106,8 @@ class Workload::Implementation {
 
  private:
   std::size_t get_active_count() const {
-    return action_arrivals_.get_active_count() + snapshot_arrivals_.get_active_count();
+    return action_arrivals_.get_active_count() + snapshot_arrivals_.get_active_count() +
+           import_arrivals_.get_active_count();
   }
 
   EventLoop& loop_;
@@ -111,6 +117,7 @@ class Workload::Implementation {
   Actions actions_;
   ArrivalProcess action_arrivals_;
   ArrivalProcess snapshot_arrivals_;
+  ArrivalProcess import_arrivals_;
 };
 
 Workload::Workload(EventLoop& loop, std::vector<Database> databases, WorkloadOptions options, History& history)

@@ -27,6 +27,8 @@ struct WorkloadOptions {
   std::uint64_t watch_percent = 0;
   // The share of actions that run several engines with owner leases.
   std::uint64_t engine_percent = 0;
+  // At most one import runs at a time.
+  double imports_per_second = 0;
   // An action that arrives while this many are in progress is skipped.
   std::size_t max_concurrency = 256;
   // Stale and explicit snapshots have their own rate and concurrency, so that they continue during an election.

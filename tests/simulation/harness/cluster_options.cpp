@@ -144,6 +144,10 @@ ClusterOptions draw_cluster_options(SimulatedRandom& random, const SeedFocus& fo
   options.loop_delay.maximum_spike = 20ms;
   options.fault_duration = random.draw_bool(0.98) ? random.draw_duration(400ms, 2s) : random.draw_duration(2s, 12s);
   if (random.draw_bool(focus.has_actors ? 0.5 : 0.15)) accelerate_sharding(random, options);
+  if (focus.has_imports) {
+    accelerate_sharding(random, options);
+    options.workload.imports_per_second = 50;
+  }
   if (random.draw_bool(0.05)) {
     options.table_count = options.log_member_count + kMinAwaitedWitnessCount + 1;
     options.node.store.absent_server_delay = options.node.store.recovery_delay;

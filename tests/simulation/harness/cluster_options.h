@@ -44,6 +44,7 @@ struct SeedFocus {
   bool has_wrong_suspicions = false;
   bool has_zone_faults = false;
   bool has_owner_leases = false;  // Only this focus adds them.
+  bool has_imports = false;       // Only this focus adds them.
 };
 
 // The production defaults, with small segments and a light workload.

@@ -163,8 +163,9 @@ Result<void> run_availability_check(Simulation& simulation, bool has_zone_faults
 }  // namespace
 
 SeedResult run_seed(std::uint64_t seed, const SeedFocus& focus) {
-  const bool checks_availability = focus.has_zone_faults || (seed % kSeedsPerAvailabilityRun == 0 &&
-                                                             !focus.has_actors && !focus.has_wrong_suspicions);
+  const bool checks_availability =
+      focus.has_zone_faults ||
+      (seed % kSeedsPerAvailabilityRun == 0 && !focus.has_actors && !focus.has_imports && !focus.has_wrong_suspicions);
   const auto draw_options = focus.has_zone_faults ? draw_zone_options : draw_availability_options;
   SimulatedRandom option_random(seed);
   auto options = checks_availability ? std::optional(draw_options(option_random)) : std::nullopt;

@@ -1,0 +1,191 @@
+"""`tillerkv import` against real clusters."""
+
+import contextlib
+import gzip
+import json
+import pathlib
+import random
+import subprocess
+
+import pytest
+import tillerkv
+from local_cluster import wait_until
+from test_backup import kill_leader, read_rows, require_failure, require_success, write_rows
+from test_zones import FAST_MOVES, run_successfully
+
+
+def encode_text(data):
+    return "".join("\\\\" if byte == 92 else chr(byte) if 32 <= byte < 127 else f"\\x{byte:02x}" for byte in data)
+
+
+def format_lines(rows):
+    return [json.dumps({"key": encode_text(key), "value": value.decode()}) for key, value in rows]
+
+
+def write_file(path, rows):
+    path.write_text("".join(line + "\n" for line in format_lines(rows)))
+    return path
+
+
+def generate_rows(prefix, row_count, value_bytes):
+    """Returns rows in random order."""
+    generator = random.Random(row_count)
+    indexes = generator.sample(range(row_count), row_count)
+    return [(b"%s%07d" % (prefix, index), generator.randbytes(value_bytes // 2).hex().encode()) for index in indexes]
+
+
+def read_prefix(cluster, prefix):
+    return read_rows(cluster, prefix, prefix[:-1] + b"0")
+
+
+def count_staged_files(cluster):
+    return sum(len(list(pathlib.Path(table.data_dir).glob("**/staged/*"))) for table in cluster.tables)
+
+
+@contextlib.contextmanager
+def start_slow_import(cluster, *arguments):
+    """Yields the process once it has staged some rows."""
+    command = cluster.build_command("import", *arguments, "--max-mib-per-second", 12, "--threads", 1)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            assert any(" staged " in line for line in process.stderr)
+            yield process
+        finally:
+            process.kill()
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster()
+
+
+@pytest.fixture(scope="module")
+def large_input(tmp_path_factory):
+    """Several sorted runs, which all overlap."""
+    rows = generate_rows(b"large/", 15_000, 4000)
+    return write_file(tmp_path_factory.mktemp("input") / "large.jsonl", rows), sorted(rows)
+
+
+def test_output_of_scan_appears_in_one_commit(cluster, tmp_path):
+    rows = [(b"all/", b""), (b"all/" + bytes(range(256)), bytes(range(256))), (b"all/\xff\xff", b"\0" * (1 << 20))]
+    path = tmp_path / "rows.jsonl"
+    with tillerkv.connect(cluster.addresses) as db:
+        write_rows(db, rows)
+        path.write_bytes(subprocess.check_output(cluster.build_command("scan", "--prefix", "all/")))
+        assert "is not empty" in require_failure(cluster, "import", "--prefix", "all/", path)
+        db.run(lambda transaction: transaction.clear_range(b"all/", b"all0"))
+        session = db.open_session(b"cached", cache_ranges=[(b"all/", b"all0")])
+        assert session.run(lambda transaction: transaction.get_range(b"all/", b"all0")) == []
+        reader = db.begin()
+        assert reader.get(b"all/absent") is None
+
+        result = require_success(cluster, "import", "--prefix", "all/", path)
+
+        assert (result["rows"], result["is_published"]) == (3, True)
+        assert db.snapshot(version=result["version"]).get_range(b"all/", b"all0") == rows
+        assert db.snapshot(version=result["version"] - 1).get_range(b"all/", b"all0") == []
+        assert session.run(lambda transaction: transaction.get_range(b"all/", b"all0")) == rows
+        reader.set(b"elsewhere", b"")
+        with pytest.raises(tillerkv.ConflictError):
+            reader.commit()
+        write_rows(db, [(b"all/", b"later")])
+    assert require_success(cluster, "import", "--prefix", "all/", path)["version"] == result["version"]
+    assert "was published" in require_failure(cluster, "import", "--prefix", "all/", "--abort")
+    assert read_prefix(cluster, b"all/") == [(b"all/", b"later"), *rows[1:]]
+
+
+SAVED_FORMS = {
+    "crlf": lambda lines: "\r\n".join(lines).encode(),
+    "bom": lambda lines: "\n".join(lines).encode("utf-8-sig"),
+    "blank": lambda lines: ("\n" + "\n \t\r\n\n".join(lines) + "\n\n").encode("utf-8-sig"),
+    "gzip": lambda lines: b"".join(gzip.compress(line.encode() + b"\n") for line in lines),
+}
+
+
+@pytest.mark.parametrize("form", SAVED_FORMS)
+def test_saved_form_loads_like_a_clean_file(cluster, tmp_path, form):
+    rows = generate_rows(form.encode() + b"/", 20, 10)
+    (tmp_path / "rows").write_bytes(SAVED_FORMS[form](format_lines(rows[:10])))
+    (tmp_path / "empty").touch()
+    paths = [tmp_path / "rows", tmp_path / "empty", write_file(tmp_path / "clean", rows[10:])]
+    require_success(cluster, "import", "--prefix", form + "/", *paths)
+    assert read_prefix(cluster, form.encode() + b"/") == sorted(rows)
+
+
+BAD_LINES = {
+    "not one JSON object": b'{"key": "bad/2", "value": "',
+    'string field "value"': b'{"key": "bad/2", "value": 7}',
+    'string field "key"': b'["bad/2", ""]',
+    "outside the prefix": b'{"key": "other", "value": ""}',
+    "has an escape": b'{"key": "bad/\\\\q", "value": ""}',
+    "duplicate key": b'{"key": "bad/1", "value": ""}',
+    "1048576": b'{"key": "bad/2", "value": "%s"}' % (b"x" * (1 + (1 << 20))),
+    "the line exceeds": b"x" * (10 << 20),
+    "UTF-16": '{"key": "bad/2", "value": ""}'.encode("utf-16"),
+}
+
+
+@pytest.mark.parametrize("cause", BAD_LINES)
+def test_bad_line_is_named_and_reserves_nothing(cluster, tmp_path, cause):
+    path = tmp_path / "rows.jsonl"
+    path.write_bytes(b'{"key": "bad/1", "value": ""}\n\n' + BAD_LINES[cause] + b"\n")
+    message = require_failure(cluster, "import", "--prefix", "bad/", path)
+    assert f"{path}, line 3: " in message and cause in message
+    assert read_prefix(cluster, b"bad/") == []
+    require_success(cluster, "clear", "bad/1")
+
+
+def test_truncated_gzip_file_is_refused(cluster, tmp_path):
+    path = tmp_path / "rows.gz"
+    path.write_bytes(gzip.compress(b'{"key": "bad/1", "value": ""}\n')[:-4])
+    assert "damaged gzip file" in require_failure(cluster, "import", "--prefix", "bad/", path)
+
+
+def test_last_part_publishes_unless_a_key_repeats(cluster, tmp_path):
+    rows = generate_rows(b"parts/", 100, 10)
+    paths = [write_file(tmp_path / name, part) for name, part in dict(a=rows[:50], b=rows[50:], c=rows[49:]).items()]
+    command = ["import", "--prefix", "parts/", "--job", "parts", "--part"]
+    assert not require_success(cluster, *command, "0/2", paths[0])["is_published"]
+    assert f'duplicate key "{rows[49][0].decode()}"' in require_failure(cluster, *command, "1/2", paths[2])
+
+    assert not require_success(cluster, *command, "1/2", paths[1])["is_published"]
+    assert "other input" in require_failure(cluster, *command, "1/2", paths[2])
+    assert "has reserved" in require_failure(cluster, "import", "--prefix", "parts", paths[0])
+    assert read_prefix(cluster, b"parts/") == []
+    assert require_success(cluster, *command, "0/2", paths[0])["is_published"]
+    assert read_prefix(cluster, b"parts/") == sorted(rows)
+
+
+def test_abort_frees_the_range_and_the_files(cluster, large_input):
+    with start_slow_import(cluster, "--prefix", "large/", large_input[0]) as process:
+        with tillerkv.connect(cluster.addresses) as db, pytest.raises(tillerkv.RangeReservedError, match="import"):
+            write_rows(db, [(b"large/key", b"")])
+        assert count_staged_files(cluster) > 0
+        require_success(cluster, "import", "--prefix", "large/", "--abort")
+        assert "was aborted" in process.communicate(timeout=60)[1]
+    require_success(cluster, "set", "large/key", "value")
+    assert read_prefix(cluster, b"large/") == [(b"large/key", b"value")]
+    wait_until(lambda: count_staged_files(cluster) == 0, "the removal of the staged files")
+
+
+def test_import_spreads_over_zones_and_resumes_after_failures(start_cluster, large_input):
+    path, rows = large_input
+    cluster = start_cluster("--tables", 6, "--zones", 3, *FAST_MOVES)
+    with start_slow_import(cluster, "--prefix", "large/", path):
+        kill_leader(cluster)
+    cluster.tables[0].stop_process()
+    cluster.tables[0].start_if_stopped()
+    drained_name = cluster.tables[4].get_option("--name")
+    run_successfully(cluster, "drain", drained_name)
+    assert read_prefix(cluster, b"large/") == []
+
+    require_success(cluster, "import", "--prefix", "large/", path)
+
+    for table in cluster.tables:
+        table.stop_process()
+    for table in cluster.tables:
+        table.start_if_stopped()
+    assert read_prefix(cluster, b"large/") == rows
+    shards = [shard for shard in run_successfully(cluster, "shards") if shard["begin"].startswith("large/0")]
+    assert len({name for shard in shards for name in shard["replicas"]} - {drained_name}) == 5
+    wait_until(lambda: count_staged_files(cluster) == 0, "the removal of the staged files")
