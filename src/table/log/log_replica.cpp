@@ -87,7 +87,7 @@ Result<void> LogReplica::handle_message(ChannelId id, Channel& channel, proto::M
     case proto::Message::kAppendRequest:
       if (has_fork() || !has_joined()) return {};
       if (message.append_request().is_relayed()) {
-        handle_relayed_append(id, *message.mutable_append_request());
+        handle_relayed_append(*message.mutable_append_request());
         return {};
       }
       if (message.append_request().epoch() == state_.promised_epoch()) relay_sender_.relay_append(message);
@@ -148,7 +148,6 @@ void LogReplica::handle_close(ChannelId id) {
   tunnels_.close_tunnel(id);
   broadcaster_.remove_subscriber(id);
   lease_.handle_channel_close(id);
-  match_.relays.remove_stream(id);
 }
 
 void LogReplica::handle_tick() {
@@ -225,6 +224,7 @@ void LogReplica::promise_epoch(std::uint64_t epoch, const proto::Holder& holder)
   *state_.mutable_holder() = holder;
   save_state();
   match_ = {};
+  reorder_buffer_.clear_appends();
   ++failed_epoch_count_;
   lease_.start_epoch();
 }
@@ -256,7 +256,9 @@ Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& reque
   }
 
   bool is_refused = false;
-  if (!request.needs_status()) {
+  if (request.follows_relayed_records() && request.previous_index() > match_.matched_index && !request.has_base()) {
+    is_refused = !reorder_buffer_.add_append(request);
+  } else if (!request.needs_status()) {
     if (request.has_base()) RETURN_IF_ERROR(install_base(request.base()));
     const Result<bool> is_stored = store_records(request);
     RETURN_IF_ERROR(is_stored);
@@ -282,28 +284,33 @@ Result<void> LogReplica::handle_append(ChannelId id, proto::AppendRequest& reque
 }
 
 // To the protocol, a relayed append is a delayed copy of one that the holder could have sent to this replica.
-void LogReplica::handle_relayed_append(ChannelId id, proto::AppendRequest& request) {
+void LogReplica::handle_relayed_append(proto::AppendRequest& request) {
   if (request.epoch() != state_.promised_epoch() || match_.matched_index == 0) return;
   match_.commit_index = std::max(match_.commit_index, request.commit_index());
-  match_.relays.add_append(id, std::move(request));
-  advance_match();
+  // A dropped request leaves a gap.
+  if (reorder_buffer_.add_append(request)) advance_match();
 }
 
-// Stores the relayed appends that now extend the log, and commits what the holder has announced.
+// Stores the buffered appends that now extend the log, and commits what the holder has announced.
 void LogReplica::advance_match() {
-  match_.relays.store_appends([this](proto::AppendRequest& request) {
-    if (request.previous_index() > match_.matched_index) return false;
-    if (request.previous_index() + request.records_size() > match_.matched_index) {
-      count_probe("relayed_append_stored");
-      // A request that is refused now is dropped. The holder then sends its records directly.
-      if (const Result<bool> is_stored = store_records(request); !is_stored) {
-        LOG_WARNING("a relayed append is invalid: {}", is_stored.error().message);
-      }
-      lease_.record_progress();
-    }
-    return true;
-  });
+  while (std::optional<proto::AppendRequest> request = reorder_buffer_.take_append(match_.matched_index)) {
+    if (request->previous_index() + request->records_size() <= match_.matched_index) continue;
+    count_probe("relayed_append_stored");
+    lease_.record_progress();
+    const Result<bool> is_stored = store_records(*request);
+    if (is_stored.value_or(false)) continue;
+    if (!is_stored) LOG_WARNING("a relayed append is invalid: {}", is_stored.error().message);
+    proto::Message message = create_append_reply(request->epoch());
+    message.mutable_append_reply()->set_is_refused(true);
+    channels_.send_message(lease_.get_channel_id(), message);
+  }
   advance_commit(std::min(match_.commit_index, match_.matched_index));
+}
+
+void LogReplica::report_gap() {
+  proto::Message message = create_append_reply(state_.promised_epoch());
+  message.mutable_append_reply()->set_has_gap(true);
+  channels_.send_message(lease_.get_channel_id(), message);
 }
 
 Result<void> LogReplica::install_base(const proto::LogBase& base) {
@@ -460,7 +467,8 @@ proto::Message LogReplica::create_append_reply(std::uint64_t epoch) const {
   reply.set_promised_epoch(state_.promised_epoch());
   reply.set_durable_index(match_.durable_index);
   reply.set_unix_time_ms(loop_.get_unix_time_ms());
-  reply.set_relayed_index(match_.relays.get_relayed_index());
+  reply.set_received_index(match_.matched_index);
+  reply.set_can_relay(relay_sender_.can_relay());
   reply.set_is_verified(is_verified_ && !is_trusted());
   reply.set_needs_verification((is_trusted() || (!is_verified_ && !is_verifying_)) && match_.verify_index == 0);
   if (disk_.get_error()) encode_error(*disk_.get_error(), *reply.mutable_disk_error());

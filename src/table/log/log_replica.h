@@ -13,6 +13,7 @@
 #include "table/log/log_publisher.h"
 #include "table/log/log_recovery.h"
 #include "table/log/notice_broadcaster.h"
+#include "table/log/reorder_buffer.h"
 #include "table/log/replication_lag.h"
 
 namespace tillerkv {
@@ -38,7 +39,6 @@ class LogReplica {
     std::uint64_t durable_index = 0;
     std::uint64_t verify_index = 0;
     std::uint64_t commit_index = 0;  // May exceed matched_index.
-    RelayReceiver relays;
   };
 
   Result<void> handle_message(ChannelId id, Channel& channel, proto::Message& message);
@@ -53,8 +53,9 @@ class LogReplica {
   void promise_epoch(std::uint64_t epoch, const proto::Holder& holder);
 
   Result<void> handle_append(ChannelId id, proto::AppendRequest& request);
-  void handle_relayed_append(ChannelId id, proto::AppendRequest& request);
+  void handle_relayed_append(proto::AppendRequest& request);
   void advance_match();
+  void report_gap();
   Result<void> install_base(const proto::LogBase& base);
   Result<bool> store_records(proto::AppendRequest& request);
   void record_match(std::uint64_t index);
@@ -115,6 +116,7 @@ class LogReplica {
   FollowerHub follower_hub_;
   LogPublisher publisher_;
   RelaySender relay_sender_{loop_, identity_};
+  ReorderBuffer reorder_buffer_{loop_, [this] { report_gap(); }};
   LeaderTunnels tunnels_{loop_, identity_, channels_};
   std::unique_ptr<Timer> tick_timer_;
   LeaseState lease_;

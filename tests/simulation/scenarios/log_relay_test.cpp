@@ -1,5 +1,4 @@
 #include <map>
-#include <set>
 
 #include "common/test_hooks.h"
 #include "tests/simulation/scenarios/scenario.h"
@@ -9,18 +8,18 @@ namespace {
 
 constexpr Duration kCommitInterval = 1ms;
 constexpr Duration kOneWayDelay = 1ms;
+constexpr Duration kMaxResendDelay = 20ms;
 
 class LogRelayTest : public Scenario {
  protected:
   void start_load(int member_count = 3) {
-    ClusterOptions options = get_default_options();
     options.table_count = options.log_member_count = member_count;
     options.network_latency = {.minimum = kOneWayDelay, .maximum = kOneWayDelay};
     options.node.store.min_relay_bytes_per_second = 500'000;
     start_cluster(options, /*has_workload=*/false);
     database_ = connect_client(get_follower());
     intercept_frames(FrameAction::hold, [this](const SimulatedFrame& frame) {
-      if (has_records(frame)) receivers_[frame.source_address].insert(frame.target_address);
+      if (has_records(frame)) sent_bytes_[frame.source_address] += frame.payload.size();
       return false;
     });
   }
@@ -29,7 +28,7 @@ class LogRelayTest : public Scenario {
   Duration run_load(Duration duration, std::size_t value_bytes = 1000) {
     Duration max_latency{};
     int pending_count = 0;
-    receivers_.clear();
+    sent_bytes_.clear();
     for (const Duration end_time = get_time() + duration; get_time() < end_time; run_for(kCommitInterval)) {
       const Transaction transaction = database_->begin(10s);
       require_value(transaction.set("row", std::string(value_bytes, 'x')));
@@ -44,61 +43,97 @@ class LogRelayTest : public Scenario {
     return max_latency;
   }
 
-  // Returns the number of log members to which the leader sends records.
-  std::size_t count_direct_members(std::size_t value_bytes = 1000) {
+  // Returns how often the leader sends each record.
+  long count_leader_copies(std::size_t value_bytes = 4000) {
+    constexpr Duration kDuration = 100ms;
     run_load(700ms, value_bytes);
-    run_load(50ms, value_bytes);
-    return receivers_[get_leader().address].size();
+    run_load(kDuration, value_bytes);
+    double total_bytes = 0;
+    for (const auto& [address, bytes] : sent_bytes_) total_bytes += static_cast<double>(bytes);
+    const auto member_count = static_cast<double>(get_cluster().get_tables().size());
+    // No member receives a record twice.
+    EXPECT_LT(total_bytes, member_count * (kDuration / kCommitInterval) * static_cast<double>(value_bytes + 300));
+    return std::lround(static_cast<double>(sent_bytes_[get_leader().address]) / total_bytes * member_count);
   }
 
+  ClusterOptions options = get_default_options();
   std::optional<Database> database_;
-  std::map<std::string, std::set<std::string>> receivers_;  // Of records, by sender.
+  std::map<std::string, std::size_t> sent_bytes_;  // Of appends with records, by sender.
 };
 
-TEST_F(LogRelayTest, LeaderSendsOnlyToQuorumWhileLoadIsHigh) {
+TEST_F(LogRelayTest, LeaderSendsEachRecordOnceWhileLoadIsHigh) {
   start_load();
-  EXPECT_EQ(count_direct_members(10), 3);
-  EXPECT_EQ(count_direct_members(), 2);
-  EXPECT_EQ(receivers_.size(), 3);
-  EXPECT_EQ(count_direct_members(10), 3);
-  EXPECT_EQ(receivers_.size(), 1);
+  EXPECT_EQ(count_leader_copies(10), 3);
+  const Duration direct_latency = run_load(200ms, 10);
+  EXPECT_EQ(count_leader_copies(), 1);
+  for (const Machine& table : get_cluster().get_tables()) {
+    EXPECT_LT(sent_bytes_[table.address], sent_bytes_[get_leader().address] * 3 / 4);
+  }
+  EXPECT_LT(run_load(200ms), direct_latency + 1.5 * kOneWayDelay);
+  EXPECT_EQ(count_leader_copies(10), 3);
+  EXPECT_EQ(sent_bytes_.size(), 1);
   EXPECT_EQ(probe_counts["log_relay_lagged"], 0);
   EXPECT_EQ(probe_counts["append_refused"], 0);
 }
 
-TEST_F(LogRelayTest, LeaderSendsToThreeOfFiveMembers) {
+TEST_F(LogRelayTest, LeaderSendsEachRecordOnceForFiveMembers) {
   start_load(5);
-  EXPECT_EQ(count_direct_members(), 3);
+  EXPECT_EQ(count_leader_copies(), 1);
 }
 
-TEST_F(LogRelayTest, PauseOfAnyMemberCostsAtMostOneDelay) {
+TEST_F(LogRelayTest, PauseOfAnyMemberCostsOneResend) {
   start_load();
   for (const Machine& table : get_cluster().get_tables()) {
     run_load(1s);
-    ASSERT_EQ(count_direct_members(), 2);
+    ASSERT_EQ(count_leader_copies(), 1);
     const Duration usual_latency = run_load(200ms);
     table.host->set_paused(true);
+    EXPECT_LT(run_load(50ms), usual_latency + kMaxResendDelay);
     EXPECT_LT(run_load(600ms), usual_latency + 1.5 * kOneWayDelay);
     table.host->set_paused(false);
   }
 }
 
+TEST_F(LogRelayTest, LostRecordWithoutSuccessorIsResent) {
+  start_load();
+  ASSERT_EQ(count_leader_copies(), 1);
+  const Duration usual_latency = run_load(200ms);
+  get_table(0).host->set_paused(true);
+  for (int count = 0; count < 3; ++count) EXPECT_LT(run_load(kCommitInterval), usual_latency + kMaxResendDelay);
+  EXPECT_EQ(probe_counts["log_relay_lagged"], 1);
+}
+
 TEST_F(LogRelayTest, MembersThatCannotReachEachOtherAreSentToDirectly) {
   start_load();
-  ASSERT_EQ(count_direct_members(), 2);
+  ASSERT_EQ(count_leader_copies(), 1);
   const Duration usual_latency = run_load(200ms);
   for (const int index : {0, 1, 2}) {
     get_network().set_partitioned(get_table(index).address, get_table((index + 1) % 3).address, true);
   }
-  EXPECT_LT(run_load(300ms), usual_latency + 1.5 * kOneWayDelay);
-  EXPECT_EQ(count_direct_members(), 3);
+  EXPECT_LT(run_load(4s), usual_latency + kMaxResendDelay);
+  EXPECT_LT(run_load(5s), usual_latency + 1.5 * kOneWayDelay);
+  EXPECT_EQ(count_leader_copies(), 3);
   for (const int index : {0, 1, 2}) EXPECT_EQ(get_monitor().get_log_status(get_table(index)).lag_ms(), 0);
+}
+
+// See journal/bugs/rewind-behind-catch-up.md.
+TEST_F(LogRelayTest, GapIsFilledAfterLeaderHasEvictedItsRecords) {
+  options.node.store.retained_log_bytes = 1;
+  options.node.store.catch_up_window_bytes = 8000;
+  start_load();
+  ASSERT_EQ(count_leader_copies(), 1);
+  for (const int index : {0, 1}) get_network().set_partitioned(get_table(index).address, get_table(2).address, true);
+  run_load(1s);
+  run_for(1s);
+  EXPECT_EQ(get_monitor().get_log_status(get_table(2)).lag_ms(), 0);
+  EXPECT_GT(probe_counts["log_catch_up_started"], 0);
 }
 
 TEST_F(LogRelayTest, RelayStartsAlthoughItOvertakesLeadersOwnAppends) {
   start_load();
   get_network().set_bandwidth(get_leader().address, get_table(2).address, 1'150'000);
-  EXPECT_EQ(count_direct_members(), 2);
+  EXPECT_EQ(count_leader_copies(1000), 1);
+  EXPECT_EQ(probe_counts["append_refused"], 0);
   EXPECT_EQ(probe_counts["log_relay_lagged"], 0);
 }
 

@@ -46,6 +46,7 @@ proto::AppendRequest& LeaseRenewer::start_request(const ReplicaProgress& progres
   request.set_previous_index(progress.sent_index);
   request.set_previous_epoch(progress.sent_epoch);
   request.set_commit_index(log_.get_commit_index());
+  request.set_follows_relayed_records(progress.awaits_relayed_records());
   const int missed_round_count = std::max(0, static_cast<int>(tick_count_ - contact_tick_) - 1);
   request.set_silence_ms(to_milliseconds(missed_round_count * get_tick_interval()));
   return request;
@@ -64,6 +65,9 @@ void LeaseRenewer::send_heartbeat(const std::string& name, const ReplicaProgress
   request.set_trim_index(log_.get_trim_index());
   request.set_needs_status(!progress.is_matched);
   for (const std::string& address : standbys_) request.add_standbys(address);
+  for (const std::string& address : relay_addresses_) {
+    if (address != replica->link->get_address()) request.add_relay_addresses(address);
+  }
   if (progress.verify_index != 0) {
     request.set_verify_incarnation(replica->link->get_peer().incarnation());
     request.set_verify_index(progress.verify_index);

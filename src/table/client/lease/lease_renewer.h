@@ -21,6 +21,8 @@ class LeaseRenewer {
         holder_(std::move(holder)) {}
 
   void set_standbys(std::vector<std::string> addresses) { standbys_ = std::move(addresses); }
+  // The replicas at these addresses connect to each other.
+  void set_relay_addresses(std::vector<std::string> addresses) { relay_addresses_ = std::move(addresses); }
   void set_scheduling_delay(Duration delay) { scheduling_delay_ = delay; }
   // The replicas suspect the holder of an unused lease later.
   void record_use() { use_time_ = loop_.get_time(); }
@@ -56,6 +58,7 @@ class LeaseRenewer {
   const LogMembership& membership_;
   proto::Holder holder_;
   std::vector<std::string> standbys_;
+  std::vector<std::string> relay_addresses_;
   Duration scheduling_delay_{};
   Instant use_time_;  // Of the last batch or requested round.
 

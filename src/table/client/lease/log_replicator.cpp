@@ -12,6 +12,11 @@ namespace {
 
 constexpr std::size_t kMaxRequestBytes = std::size_t{1} << 20;
 constexpr Duration kFetchTimeout = 1s;
+// A replica detects a missing record only when a later request arrives, so a direct one follows each relayed append
+// within this time.
+constexpr Duration kPositionDelay = 4ms;
+// After a gap, a replica is sent to directly for this long, so that the stalls of several failed sources do not add up.
+constexpr Duration kDirectDuration = 50ms;
 
 }  // namespace
 
@@ -20,11 +25,10 @@ void LogReplicator::record_append(std::size_t bytes) { has_new_large_record_ |= 
 void LogReplicator::flush_records() {
   // Each copy of a very large record takes milliseconds, so each gets its own iteration of the loop.
   if (std::exchange(has_new_large_record_, false)) return schedule_flush_();
+  if (relay_.is_load_high() && log_.is_established()) relay_records();
+  flushed_index_ = log_.get_last().index;
   for (auto& [name, progress] : membership_.get_replicas()) {
-    if (!progress.is_matched || !discovery_.find_replica(name)) continue;
-    if (relay_.is_relayed(name)) {
-      send_commit_index(name, progress);
-    } else if (send_records(name, progress)) {
+    if (progress.is_matched && discovery_.find_replica(name) && send_records(name, progress)) {
       schedule_flush_();
       break;
     }
@@ -60,35 +64,89 @@ bool LogReplicator::send_records(const std::string& name, ReplicaProgress& progr
       if (pacer) pacer->record_send(record->get_bytes().size());
     }
     progress.sent_commit_index = std::min(log_.get_commit_index(), progress.sent_index);
-    if (!request.records().empty()) {
-      for (std::string& address : relay_.list_target_addresses(name)) request.add_relay_addresses(std::move(address));
-    }
     discovery_.send_message(name, message);
     if (has_large_record) return true;
   }
   return false;
 }
 
-void LogReplicator::send_commit_index(const std::string& name, ReplicaProgress& progress) {
-  if (progress.sent_commit_index >= log_.get_commit_index()) return;
-  proto::Message message;
-  renewer_.start_request(progress, message);
-  progress.sent_commit_index = log_.get_commit_index();
-  discovery_.send_message(name, message);
+LogReplicator::Members LogReplicator::list_relay_members() const {
+  Members members;
+  const Instant now = loop_.get_time();
+  for (Member& member : membership_.get_replicas()) {
+    auto& [name, progress] = member;
+    if (progress.is_matched && progress.sent_index == flushed_index_ && !progress.catch_up &&
+        now - progress.gap_time >= kDirectDuration && progress.durable_index >= log_.get_epoch_start().index &&
+        discovery_.find_replica(name) && contains_name(membership_.get_topology()->log_members(), name) &&
+        progress.check_window(log_.get_uncommitted_bytes(), options_)) {
+      members.push_back(&member);
+    }
+  }
+  return members;
 }
 
-void LogReplicator::update_relay() {
-  // The planner sends directly to a majority of the members, which need not be a joint quorum.
-  if (membership_.get_topology()->is_log_joint()) return relay_.stop_relay();
-  std::vector<RelayPlanner::Member> members;
-  for (const std::string& name : membership_.get_topology()->log_members()) {
-    const ReplicaDiscovery::Replica* replica = discovery_.find_replica(name);
-    const ReplicaProgress& progress = membership_.get_replicas().at(name);
-    if (!replica || !progress.is_matched || progress.catch_up || !membership_.is_replica_current(name))
-      return relay_.stop_relay();
-    members.push_back({name, replica->link->get_address(), progress.durable_index, progress.relayed_index});
+const LogReplicator::Member* LogReplicator::select_source(const Members& members) {
+  const Instant now = loop_.get_time();
+  for (std::size_t count = 0; count < members.size(); ++count) {
+    const Member* member = members[(relay_count_ + count) % members.size()];
+    if (member->second.can_relay && relay_.is_source_allowed(member->first, now)) return member;
   }
-  relay_.update_plan(std::move(members), log_.get_last().index, loop_.get_time());
+  return nullptr;
+}
+
+void LogReplicator::relay_records() {
+  const Members members = list_relay_members();
+  const std::uint64_t last_index = log_.get_last().index;
+  const auto needs_request = [&](const Member* member) {
+    return flushed_index_ < last_index || member->second.sent_commit_index < log_.get_commit_index();
+  };
+  // A source would take longer than the gap timeout to receive and relay a very large record.
+  if (members.size() < 2 || std::ranges::none_of(members, needs_request) ||
+      log_.count_bytes(flushed_index_ + 1, last_index) > kMaxRequestBytes) {
+    return;
+  }
+  const Member* source = select_source(members);
+  if (source == nullptr) return;
+  proto::Message message;
+  proto::AppendRequest& request = renewer_.start_request(source->second, message);
+  BorrowedStrings records(*request.mutable_records());
+  for (std::uint64_t index = flushed_index_ + 1; index <= last_index; ++index) {
+    const LogRecord& record = log_.get_record(index);
+    records.add_string(record.get_bytes());
+    for (Member* member : members) {
+      member->second.record_send(record, member == source ? std::string_view() : source->first);
+    }
+  }
+  for (Member* member : members) {
+    member->second.sent_commit_index = log_.get_commit_index();
+    if (member != source) request.add_relay_addresses(discovery_.find_replica(member->first)->link->get_address());
+  }
+  discovery_.send_message(source->first, message);
+  relay_count_ += flushed_index_ < last_index;
+  if (!position_timer_->is_pending()) position_timer_->start(kPositionDelay);
+}
+
+void LogReplicator::send_positions() {
+  for (const auto& [name, progress] : membership_.get_replicas()) {
+    if (!progress.is_matched) continue;
+    proto::Message message;
+    renewer_.start_request(progress, message);
+    discovery_.send_message(name, message);
+  }
+}
+
+void LogReplicator::handle_gap(ReplicaProgress& progress) {
+  const std::string source_name = progress.get_awaited_source();
+  if (source_name.empty()) return;
+  progress.gap_time = loop_.get_time();
+  relay_.record_failure(source_name, progress.gap_time);
+  auto& replicas = membership_.get_replicas();
+  if (const auto source = replicas.find(source_name); source != replicas.end()) source->second.can_relay = false;
+  progress.rewind_relayed_records();
+}
+
+void LogReplicator::rewind_relayed_records() {
+  for (auto& [name, progress] : membership_.get_replicas()) progress.rewind_relayed_records();
 }
 
 const LogRecord* LogReplicator::find_next_record(ReplicaProgress& progress) const {
@@ -203,7 +261,12 @@ void LogReplicator::handle_tick() {
     progress.resize_window(options_, now);
   }
   relay_.update_load(log_.get_appended_bytes(), now);
-  update_relay();
+  std::vector<std::string> addresses;
+  for (const std::string& name : membership_.get_topology()->log_members()) {
+    const ReplicaDiscovery::Replica* replica = discovery_.find_replica(name);
+    if (replica && relay_.is_load_high()) addresses.push_back(replica->link->get_address());
+  }
+  renewer_.set_relay_addresses(std::move(addresses));
 }
 
 }  // namespace tillerkv

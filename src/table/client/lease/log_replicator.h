@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <functional>
 
 #include "table/client/lease/lease_renewer.h"
@@ -13,8 +15,8 @@ class LogReplicator {
  public:
   // `schedule_flush` must lead to a later call of flush_records. Fetches have IDs above `last_fetch_id`.
   LogReplicator(EventLoop& loop, const ReplicaDiscovery& discovery, const StoreOptions& options, const EpochLog& log,
-                LogMembership& membership, const LeaseRenewer& renewer, ReplicationPacer& pacer,
-                std::uint64_t last_fetch_id, std::function<void()> schedule_flush)
+                LogMembership& membership, LeaseRenewer& renewer, ReplicationPacer& pacer, std::uint64_t last_fetch_id,
+                std::function<void()> schedule_flush)
       : loop_(loop),
         discovery_(discovery),
         options_(options),
@@ -30,17 +32,25 @@ class LogReplicator {
   void flush_records();
   Result<void> handle_fetch_reply(proto::FetchReply& reply);
   void handle_tick();
+  // The replica has reported that the record after its received_index is overdue.
+  void handle_gap(ReplicaProgress& progress);
   // Advances the sent position over the records that the replica has received from other replicas.
   void skip_relayed_records(ReplicaProgress& progress) const;
-  // Sends to every member directly again.
-  void stop_relay() { relay_.stop_relay(); }
+  // The next flush repeats every relayed record that is not known to have arrived.
+  void rewind_relayed_records();
   void cancel_fetches();
 
  private:
+  using Member = std::pair<const std::string, ReplicaProgress>;
+  using Members = absl::InlinedVector<Member*, 8>;
+
   // Returns true if it stopped after a very large record.
   bool send_records(const std::string& name, ReplicaProgress& progress);
-  void send_commit_index(const std::string& name, ReplicaProgress& progress);
-  void update_relay();
+  // Sends the next records and the commit index once for all members that have been sent every earlier record.
+  void relay_records();
+  Members list_relay_members() const;
+  const Member* select_source(const Members& members);
+  void send_positions();
   void update_catch_up(const std::string& name, ReplicaProgress& progress);
   void send_base(const std::string& name, ReplicaProgress& progress, proto::LogBase base);
   // Returns null unless the record after the replica's sent position is in memory and fits into its window.
@@ -53,11 +63,14 @@ class LogReplicator {
   const StoreOptions& options_;
   const EpochLog& log_;
   LogMembership& membership_;
-  const LeaseRenewer& renewer_;
+  LeaseRenewer& renewer_;
   ReplicationPacer& pacer_;
   std::uint64_t last_fetch_id_;
   std::function<void()> schedule_flush_;
   RelayPlanner relay_{options_.min_relay_bytes_per_second};
+  std::size_t relay_count_ = 0;      // Of requests with records. It rotates the source.
+  std::uint64_t flushed_index_ = 0;  // The last record at the previous flush.
+  std::unique_ptr<Timer> position_timer_ = loop_.create_timer([this] { send_positions(); });
   bool has_new_large_record_ = false;
 };
 

@@ -66,7 +66,6 @@ void LogWriter::append_topology_record(proto::Topology topology, RecordHeader he
   CHECK_LE(header.cluster_version, get_cluster_version(topology));
   header.cluster_version = get_cluster_version(topology);
   record_table_addresses(discovery_, topology);
-  if (!std::ranges::equal(topology.log_members(), membership_.get_topology()->log_members())) replicator_.stop_relay();
   const proto::Topology& previous = *membership_.get_topology();
   append_record(can_use_difference(previous, topology)
                     ? LogRecord::create_difference(header, previous, topology, entries)
@@ -98,7 +97,7 @@ void LogWriter::flush_messages() {
 void LogWriter::handle_link_reset(const std::string& name) {
   if (!membership_.get_replicas().contains(name)) return;
   membership_.reset_replica(name);
-  replicator_.stop_relay();
+  replicator_.rewind_relayed_records();
   if (membership_.is_voter_awaited(name)) {
     return report_failure(fmt::format("the connection to {} closed before it stored epoch_start", name));
   }
@@ -127,6 +126,7 @@ void LogWriter::handle_append_reply(const std::string& name, const proto::Append
   progress.record_reply(reply, loop_.get_time(), renewer_.get_tick_count());
   if (progress.durable_index >= log_.get_epoch_start().index) membership_.record_stored_epoch_start(name);
   replicator_.skip_relayed_records(progress);
+  if (reply.has_gap()) replicator_.handle_gap(progress);
   if (renewer_.update_confirmation()) event_timer_->start(Duration::zero());
   update_commit();
   if (auto topology = membership_.start_disk_binding()) append_topology(std::move(*topology));

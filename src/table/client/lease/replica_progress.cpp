@@ -15,6 +15,7 @@ void ReplicaProgress::match_log(const proto::LogStatus& status, std::span<const 
   unacknowledged.clear();
   unacknowledged_bytes = 0;
   sent_commit_index = 0;
+  relayed_index = 0;
   fetch_id = 0;
   catch_up.reset();
   // A committed prefix always matches, and a replica ignores the epoch that accompanies it.
@@ -37,11 +38,31 @@ void ReplicaProgress::match_log(const proto::LogStatus& status, std::span<const 
   matched_index = sent_index;
 }
 
-void ReplicaProgress::record_send(const LogRecord& record) {
+void ReplicaProgress::record_send(const LogRecord& record, std::string_view source_name) {
   sent_index = record.get_header().index;
   sent_epoch = record.get_header().epoch;
-  unacknowledged.push_back({sent_index, record.get_bytes().size()});
+  unacknowledged.push_back({sent_index, record.get_bytes().size(), std::string(source_name)});
   unacknowledged_bytes += record.get_bytes().size();
+  if (!source_name.empty()) relayed_index = sent_index;
+}
+
+std::string ReplicaProgress::get_awaited_source() const {
+  const auto record = std::ranges::find(unacknowledged, received_index + 1, &SentRecord::index);
+  return record == unacknowledged.end() ? "" : record->source_name;
+}
+
+// sent_epoch stays, because only records after `epoch_start` are relayed.
+void ReplicaProgress::rewind_relayed_records() {
+  const auto first = std::ranges::find_if(unacknowledged, [this](const SentRecord& record) {
+    return record.index > received_index && !record.source_name.empty();
+  });
+  if (first == unacknowledged.end()) return;
+  sent_index = first->index - 1;
+  sent_commit_index = relayed_index = 0;
+  // Its stream starts after the old position.
+  catch_up.reset();
+  for (auto record = first; record != unacknowledged.end(); ++record) unacknowledged_bytes -= record->bytes;
+  unacknowledged.erase(first, unacknowledged.end());
 }
 
 void ReplicaProgress::record_reply(const proto::AppendReply& reply, Instant now, std::uint64_t tick_count) {
@@ -52,7 +73,8 @@ void ReplicaProgress::record_reply(const proto::AppendReply& reply, Instant now,
     unacknowledged.pop_front();
   }
   acknowledged_round = std::max(acknowledged_round, reply.round());
-  relayed_index = reply.relayed_index();
+  received_index = std::max(received_index, reply.received_index());
+  can_relay = reply.can_relay();
   clock.record_reading(reply.unix_time_ms(), now);
   reply_time = now;
   reply_tick = tick_count;

@@ -18,12 +18,18 @@ struct ReplicaProgress {
   struct SentRecord {
     std::uint64_t index;
     std::size_t bytes;
+    std::string source_name;  // Of the replica that relays it; empty if it was sent directly.
   };
 
   // Sets the sent position to the end of the prefix that the replica's log shares with the log of `epochs`.
   void match_log(const proto::LogStatus& status, std::span<const proto::EpochSpan> epochs);
   // Counts `record`, which follows the sent position, as sent.
-  void record_send(const LogRecord& record);
+  void record_send(const LogRecord& record, std::string_view source_name = {});
+  bool awaits_relayed_records() const { return received_index < relayed_index; }
+  // Returns the source_name of the record after received_index.
+  std::string get_awaited_source() const;
+  // Moves the sent position back to before the first relayed record that the replica has not received.
+  void rewind_relayed_records();
   // `tick_count` is the writer's.
   void record_reply(const proto::AppendReply& reply, Instant now, std::uint64_t tick_count);
 
@@ -48,7 +54,10 @@ struct ReplicaProgress {
   std::uint64_t sent_epoch = 0;
   std::uint64_t sent_commit_index = 0;
   std::uint64_t durable_index = 0;
-  std::uint64_t relayed_index = 0;
+  std::uint64_t received_index = 0;
+  std::uint64_t relayed_index = 0;  // The last record that was sent through another replica.
+  bool can_relay = false;           // As in AppendReply. After a failure to relay, false until the next reply.
+  Instant gap_time{};               // When it last lacked a relayed record.
   std::deque<SentRecord> unacknowledged;
   std::size_t unacknowledged_bytes = 0;
   double catch_up_window_factor = 1;
