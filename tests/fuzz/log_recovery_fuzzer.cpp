@@ -1,8 +1,11 @@
 // Writes a log, damages its files, and recovers it. Recovery must return only records that were written, and may
 // declare the replica verified only if it has them all.
+#include <xxhash.h>
+
 #include "common/logging.h"
 #include "protocol/topology.h"
 #include "table/log/log_recovery.h"
+#include "table/log/storage/segment_summary.h"
 #include "tests/fuzz/fuzz_input.h"
 #include "tests/support/simulated_file_system.h"
 
@@ -51,6 +54,21 @@ void damage_files(FuzzedDataProvider& input, SimulatedFileSystem& disk) {
   disk.restore_image(image);
 }
 
+// Damages a summary behind a valid checksum. The decoder may reject it, but must not invent a record.
+void check_summary(FuzzedDataProvider& input, const std::vector<LogRecordPtr>& records) {
+  const EncodedFrame frame = encode_frame(records, {}, 0, 1, 1);
+  SummaryBuilder builder;
+  builder.add_frame(frame.blocks.get_bytes(), records, frame.locations, {});
+  std::string body = builder.encode_summary().substr(sizeof(std::uint64_t));
+  damage_bytes(input, body, 1);
+  std::string bytes;
+  append_fixed64(bytes, XXH3_64bits(body.data(), body.size()));
+  const SegmentSummary summary = decode_summary(bytes + body).value_or(SegmentSummary());
+  for (const LogRecordPtr& record : summary.records) {
+    CHECK_EQ(record->get_header().epoch, records.at(record->get_header().index - 1)->get_header().epoch);
+  }
+}
+
 }  // namespace
 }  // namespace tillerkv
 
@@ -63,6 +81,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                            .marker_directory = std::string(kVolatileDirectory)};
   const std::vector<LogRecordPtr> records = write_log(input, disk, options);
   damage_files(input, disk);
+  check_summary(input, records);
   // The second recovery must not forget the damage that the first one found.
   for (const std::uint64_t incarnation : {kIncarnation + 1, kIncarnation + 2}) {
     Identity identity{"cluster", "a", "a:1", incarnation};

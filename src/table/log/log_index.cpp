@@ -73,6 +73,13 @@ void LogIndex::put_record(const LogRecordPtr& record, const TopologyPtr& topolog
   first_cached_index_ = std::min(first_cached_index_, index);
 }
 
+void LogIndex::put_summarized_record(const LogRecordPtr& record, std::size_t full_bytes) {
+  put_record(record, /*topology=*/nullptr);
+  const std::uint64_t index = record->get_header().index;
+  entries_.back().end_offset = get_end_offset(index - 1) + std::max(full_bytes, kBlockBytes);
+  evict_records(index, 0);
+}
+
 void LogIndex::trim_to_base(const proto::LogBase& base) {
   const std::uint64_t index = base.point().index();
   base_offset_ = get_end_offset(index);

@@ -38,6 +38,8 @@ class LogIndex {
   // Replaces the records from its index on. Requires: that index is above the base and leaves no gap.
   // `topology` is the one after the record. Recovery passes null, and calls resolve_topologies once it knows the base.
   void put_record(const LogRecordPtr& record, const TopologyPtr& topology);
+  // Like put_record during recovery, for a record without its entries. No record stays in memory.
+  void put_summarized_record(const LogRecordPtr& record, std::size_t full_bytes);
   Result<void> resolve_topologies() { return topologies_.resolve_changes(); }
   // Discards the records through `base`. Requires: its index is the present base or a record.
   void trim_to_base(const proto::LogBase& base);

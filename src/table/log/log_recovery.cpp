@@ -27,12 +27,14 @@ bool is_base_record(const LogRecord& record) {
 
 // Builds the index from the stored records. Until the state's base is known, a log that does not start with a base
 // record or the first record has a provisional base without an epoch or a topology.
-void replay_record(LogIndex& index, const LogRecordPtr& record, std::size_t cache_bytes) {
+void replay_record(LogIndex& index, const LogRecordPtr& record, std::optional<std::size_t> full_bytes,
+                   std::size_t cache_bytes) {
   const RecordHeader& header = record->get_header();
   if (is_base_record(*record)) return index.reset_to_base(create_base(header, record->get_whole_topology().get()));
   if (header.index <= index.get_base().index || header.index > index.get_last().index + 1) {
     index.reset_to_base(create_base({.index = header.index - 1}, nullptr));
   }
+  if (full_bytes) return index.put_summarized_record(record, *full_bytes);
   index.put_record(record, /*topology=*/nullptr);
   index.evict_records(header.index, cache_bytes);
 }
@@ -117,7 +119,10 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, Identity& identity, co
   LogStorage::Recovery recovery;
   auto storage = LogStorage::open(
       file_system, options.storage,
-      [&](const LogRecordPtr& record) { replay_record(log.index, record, options.cache_bytes); }, recovery);
+      [&](const LogRecordPtr& record, std::optional<std::size_t> full_bytes) {
+        replay_record(log.index, record, full_bytes, options.cache_bytes);
+      },
+      recovery);
   RETURN_IF_ERROR(storage);
   log.storage = std::move(*storage);
   proto::LogState& state = log.state;

@@ -31,6 +31,7 @@ struct OpenedLog {
   std::unique_ptr<LogStorage> storage;
   LogStorage::Recovery recovery;
   RecordMap records;
+  std::size_t summarized_count = 0;
 
   std::uint64_t get_last_index() const { return records.empty() ? 0 : records.rbegin()->first; }
 };
@@ -38,7 +39,12 @@ struct OpenedLog {
 inline Result<OpenedLog> open_log(FileSystem& file_system, const LogStorageOptions& options) {
   OpenedLog log;
   auto storage = LogStorage::open(
-      file_system, options, [&](const LogRecordPtr& record) { apply_record(log.records, *record); }, log.recovery);
+      file_system, options,
+      [&](const LogRecordPtr& record, std::optional<std::size_t> full_bytes) {
+        apply_record(log.records, *record);
+        log.summarized_count += full_bytes.has_value();
+      },
+      log.recovery);
   if (!storage) return std::unexpected(storage.error());
   log.storage = std::move(*storage);
   return log;

@@ -5,8 +5,7 @@
 namespace tillerkv {
 
 Result<std::unique_ptr<LogStorage>> LogStorage::open(FileSystem& file_system, const LogStorageOptions& options,
-                                                     const std::function<void(const LogRecordPtr&)>& visit_record,
-                                                     Recovery& recovery) {
+                                                     const RecordVisitor& visit_record, Recovery& recovery) {
   if (options.segment_bytes < kBlockBytes) {
     return make_error(ErrorCode::invalid_argument, "segment_bytes={} is below the block size of {} bytes",
                       options.segment_bytes, kBlockBytes);

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -15,6 +16,9 @@ struct LogStorageOptions {
   std::string directory;
   std::size_t segment_bytes = std::size_t{64} << 20;
   bool is_direct = true;
+  // Recovery reads the segments that hold this much of the newest data, and those with uncommitted records. For the
+  // others it reads a summary.
+  std::size_t scanned_tail_bytes = std::size_t{128} << 20;
 };
 
 // The durable state of a log replica: consecutive records in recycled, preallocated segments, and one small state
@@ -36,13 +40,15 @@ class LogStorage {
     CommitPoint commit_point;  // The highest that was passed to append_records with a recovered record.
   };
 
+  // A record from a summary may lack its entries. `full_bytes` is then its size with them, and otherwise empty.
+  using RecordVisitor = std::function<void(const LogRecordPtr& record, std::optional<std::size_t> full_bytes)>;
+
   // Recovers the directory, or creates it, and makes what it found durable. Works on a full disk if the directory
   // was opened before. Calls `visit_record` for the stored records in the order of writing: a record whose index
   // does not follow that of its predecessor replaces all records from that index on, or all records after a gap.
   // Returns an error for an I/O failure or an unknown format version, not for damage.
   static Result<std::unique_ptr<LogStorage>> open(FileSystem& file_system, const LogStorageOptions& options,
-                                                  const std::function<void(const LogRecordPtr&)>& visit_record,
-                                                  Recovery& recovery);
+                                                  const RecordVisitor& visit_record, Recovery& recovery);
   virtual ~LogStorage() = default;
 
   // Writes consecutive `records` with one sync. If the first index is not above the last stored one, they atomically
@@ -61,8 +67,8 @@ class LogStorage {
   // Returns consecutive records from `first_index`: at least one, then more up to about `max_bytes`.
   // Returns `corruption` if the record at first_index is invalid, and `unavailable` if it is not stored.
   virtual Result<std::vector<LogRecordPtr>> read_records(std::uint64_t first_index, std::size_t max_bytes) = 0;
-  // Removes surplus segments and ensures that a spare one exists, so that append_records need not extend a file.
-  // Cheap if there is nothing to do. Call it after appends and after trim_records.
+  // Writes summaries, removes surplus segments and ensures that a spare one exists, so that append_records need not
+  // extend a file. Cheap if there is nothing to do. Call it after appends and after trim_records.
   virtual Result<void> prepare_segment() = 0;
 };
 

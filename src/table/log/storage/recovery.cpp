@@ -38,6 +38,8 @@ Result<LogStorage::Recovery> SegmentedLog::recover_directory(const RecordVisitor
   const std::uint64_t tail_generation = std::exchange(manifest_.tail_generation, {}).value_or(manifest_.generation);
   const std::vector<SegmentInfo> segments = std::exchange(manifest_.segments, {});
   std::set<std::uint64_t> discarded_files = *stored ? std::set<std::uint64_t>() : std::exchange(unused_files, {});
+  const std::size_t old_count = count_old_segments(segments);
+  std::set<std::uint64_t> summarized_generations;
   for (const SegmentInfo& segment : segments) {
     pool_.reserve_number(segment.file_number);
     const bool is_present = unused_files.erase(segment.file_number) != 0;
@@ -46,6 +48,8 @@ Result<LogStorage::Recovery> SegmentedLog::recover_directory(const RecordVisitor
     } else if (!is_present) {
       LOG_ERROR("log segment {} is missing", pool_.get_path(segment.file_number));
       has_new_damage = true;
+    } else if (manifest_.segments.size() < old_count && try_recover_from_summary(segment, visit_record)) {
+      summarized_generations.insert(segment.first_generation);
     } else {
       const bool has_tail = &segment == &segments.back() && !segment.is_faulty;
       auto condition = recover_segment(segment, has_tail ? std::optional(tail_generation) : std::nullopt, visit_record);
@@ -58,6 +62,7 @@ Result<LogStorage::Recovery> SegmentedLog::recover_directory(const RecordVisitor
     }
   }
 
+  summary_files_.remove_other_files(summarized_generations);
   if (has_new_damage) {
     count_probe("log_damage_found");
     manifest_.is_damaged = true;
@@ -71,6 +76,7 @@ Result<LogStorage::Recovery> SegmentedLog::recover_directory(const RecordVisitor
   // The new generation invalidates the blocks of a torn frame, so that appends can overwrite them.
   RETURN_IF_ERROR(commit_manifest(manifest_));
   for (const std::uint64_t number : unused_files) RETURN_IF_ERROR(recover_spare(number));
+  if (!manifest_.segments.empty()) summarize_old_segments(recovered_commit_point_.index);
   return Recovery{.state = manifest_.state,
                   .is_damaged = manifest_.is_damaged,
                   .is_truncation_provisional = retained_manifest_.has_value(),
@@ -93,6 +99,24 @@ Result<void> SegmentedLog::commit_truncation() {
   return quarantine_files(discarded_files, *names);
 }
 
+bool SegmentedLog::try_recover_from_summary(const SegmentInfo& info, const RecordVisitor& visit_record) {
+  auto opened_file = file_system_.open_file(pool_.get_path(info.file_number), options_.is_direct);
+  if (!opened_file) return false;
+  const std::shared_ptr<File> file = std::move(*opened_file);
+  const std::optional<SegmentSummary> summary = summary_files_.read_summary(info, *file);
+  if (!summary) return false;
+  count_probe("log_segment_recovered_from_summary");
+  recovered_commit_point_.advance_to(summary->commit_point);
+  for (std::size_t index = 0; index < summary->records.size(); ++index) {
+    const LogRecordPtr& record = summary->records[index];
+    index_.add_records({info.first_generation, file, record->get_header().index, {summary->locations[index]}});
+    visit_record(record, summary->locations[index].size);
+  }
+  manifest_.segments.push_back(info);
+  files_.push_back(file);
+  return true;
+}
+
 Result<SegmentedLog::SegmentCondition> SegmentedLog::recover_segment(SegmentInfo info,
                                                                      std::optional<std::uint64_t> tail_generation,
                                                                      const RecordVisitor& visit_record) {
@@ -106,9 +130,12 @@ Result<SegmentedLog::SegmentCondition> SegmentedLog::recover_segment(SegmentInfo
   const SegmentScan scan = scan_segment(*content, info, tail_generation, [&](DecodedFrame& frame) {
     manifest_.write_count = std::max(manifest_.write_count, frame.header.write_count);
     recovered_commit_point_.advance_to(frame.commit_point);
+    summary_builders_[info.first_generation].add_frame(
+        content->get_blocks(frame.locations.front().get_first_block(), frame.header.frame_block_count), frame.records,
+        frame.locations, frame.commit_point);
     index_.add_records(
         {info.first_generation, file, frame.records.front()->get_header().index, std::move(frame.locations)});
-    std::ranges::for_each(frame.records, std::cref(visit_record));
+    for (const LogRecordPtr& record : frame.records) visit_record(record, std::nullopt);
   });
   if (scan.is_damaged) {
     LOG_ERROR("log segment {} is damaged or truncated after offset {}", path, scan.end_block * kBlockBytes);

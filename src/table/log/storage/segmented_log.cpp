@@ -23,7 +23,10 @@ Result<void> SegmentedLog::append_records(std::span<const LogRecordPtr> records,
     manifest_.cluster_version = record->get_header().cluster_version;
     is_manifest_uncertain_ = true;
   }
-  if (needs_new_segment(count_frame_blocks(records, commit_point))) RETURN_IF_ERROR(start_segment());
+  if (needs_new_segment(count_frame_blocks(records, commit_point))) {
+    RETURN_IF_ERROR(start_segment());
+    summarize_old_segments(commit_point.index);
+  }
   if (is_manifest_uncertain_) RETURN_IF_ERROR(commit_manifest(manifest_));
 
   SegmentInfo& segment = manifest_.segments.back();
@@ -41,8 +44,29 @@ Result<void> SegmentedLog::append_records(std::span<const LogRecordPtr> records,
   segment.end_block += frame.blocks.get_block_count();
   segment.allocated_blocks = std::max(segment.allocated_blocks, segment.end_block);
   write_count_ = ++manifest_.write_count;
+  summary_builders_[segment.first_generation].add_frame(frame.blocks.get_bytes(), records, frame.locations,
+                                                        commit_point);
   index_.add_records({segment.first_generation, files_.back(), first_index, std::move(frame.locations)});
   return {};
+}
+
+std::size_t SegmentedLog::count_old_segments(std::span<const SegmentInfo> segments) const {
+  std::size_t count = segments.size();
+  for (std::uint64_t tail_bytes = 0; count > 0 && tail_bytes <= options_.scanned_tail_bytes;) {
+    tail_bytes += segments[--count].end_block * kBlockBytes;
+  }
+  return count;
+}
+
+// An election may need any uncommitted record, so recovery must verify those.
+void SegmentedLog::summarize_old_segments(std::uint64_t commit_index) {
+  if (retained_manifest_) return;
+  const std::uint64_t end_generation = manifest_.segments[count_old_segments(manifest_.segments)].first_generation;
+  for (auto entry = summary_builders_.begin(); entry != summary_builders_.end() && entry->first < end_generation &&
+                                               entry->second.get_highest_index() <= commit_index;
+       entry = summary_builders_.erase(entry)) {
+    summary_files_.schedule_write(entry->first, std::move(entry->second));
+  }
 }
 
 bool SegmentedLog::needs_new_segment(std::uint64_t frame_blocks) const {
@@ -127,6 +151,7 @@ Result<void> SegmentedLog::trim_records(std::uint64_t index) {
 }
 
 void SegmentedLog::release_segment(const SegmentInfo& info, std::shared_ptr<File> file) {
+  if (summary_builders_.erase(info.first_generation) == 0) summary_files_.schedule_removal(info.first_generation);
   pool_.release_file({info.file_number, info.allocated_blocks, std::move(file)}, /*is_reusable=*/!info.is_faulty);
 }
 
@@ -151,6 +176,8 @@ Result<std::vector<LogRecordPtr>> SegmentedLog::read_records(std::uint64_t first
     auto record = decode_record(*blocks, first_block, location);
     if (!record || (*record)->get_header().index != index) {
       count_probe("log_read_corruption");
+      // The next start then finds the damage, and repairs the log.
+      summary_files_.schedule_removal(run->segment_generation);
       // No other replica may be able to serve the preceding records.
       if (!records.empty()) break;
       return make_error(ErrorCode::corruption, "log record {} in {} is invalid: {}", index, options_.directory,
@@ -162,6 +189,7 @@ Result<std::vector<LogRecordPtr>> SegmentedLog::read_records(std::uint64_t first
 }
 
 Result<void> SegmentedLog::prepare_segment() {
+  summary_files_.apply_changes();
   Result<void> removal = pool_.remove_obsolete_files();
   RETURN_IF_ERROR(pool_.prepare_spare());
   return removal;

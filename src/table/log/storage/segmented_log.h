@@ -8,6 +8,7 @@
 #include "table/log/storage/manifest.h"
 #include "table/log/storage/record_index.h"
 #include "table/log/storage/segment_pool.h"
+#include "table/log/storage/summary_files.h"
 
 namespace tillerkv {
 
@@ -15,8 +16,6 @@ namespace tillerkv {
 // segment, abandoning a failed write and trimming are each one atomic manifest write.
 class SegmentedLog final : public LogStorage {
  public:
-  using RecordVisitor = std::function<void(const LogRecordPtr&)>;
-
   SegmentedLog(FileSystem& file_system, const LogStorageOptions& options);
 
   // Must succeed before any other call. Defined in recovery.cpp.
@@ -36,9 +35,14 @@ class SegmentedLog final : public LogStorage {
   // Adds the valid frames of one segment to the log. `tail_generation` is as for scan_segment.
   Result<SegmentCondition> recover_segment(SegmentInfo info, std::optional<std::uint64_t> tail_generation,
                                            const RecordVisitor& visit_record);
+  // Adds the records of a closed segment to the log, unless it has no usable summary.
+  bool try_recover_from_summary(const SegmentInfo& info, const RecordVisitor& visit_record);
   Result<void> quarantine_files(const std::set<std::uint64_t>& file_numbers, const std::vector<std::string>& names);
   Result<void> recover_spare(std::uint64_t file_number);
 
+  // Returns how many of the first `segments` precede the scanned tail.
+  std::size_t count_old_segments(std::span<const SegmentInfo> segments) const;
+  void summarize_old_segments(std::uint64_t commit_index);
   bool is_retained(const SegmentInfo& segment) const;
   bool needs_new_segment(std::uint64_t frame_blocks) const;
   Result<void> start_segment();
@@ -51,6 +55,7 @@ class SegmentedLog final : public LogStorage {
   ManifestSlots slots_;
   SegmentPool pool_;
   RecordIndex index_;
+  SummaryFiles summary_files_{file_system_, options_.directory};
   std::atomic<std::uint64_t> write_count_ = 0;
 
   // The rest belongs to the writing thread. The last segment's entry is ahead of the stored manifest.
@@ -59,6 +64,8 @@ class SegmentedLog final : public LogStorage {
   std::optional<Manifest> retained_manifest_;
   CommitPoint recovered_commit_point_;
   std::deque<std::shared_ptr<File>> files_;  // Parallel to manifest_.segments.
+  // By first_generation, for the segments whose summary has not been written.
+  std::map<std::uint64_t, SummaryBuilder> summary_builders_;
   // After a failed manifest write, recovery may find either generation, so no frame can be written until one succeeds.
   bool is_manifest_uncertain_ = false;
 };

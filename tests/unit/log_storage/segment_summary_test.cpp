@@ -1,0 +1,132 @@
+#include <random>
+
+#include "tests/support/simulated_file_system.h"
+#include "tests/unit/log_storage/test_log.h"
+
+namespace tillerkv {
+namespace {
+
+// Segments have four blocks, and each record takes one.
+class SegmentSummaryTest : public testing::Test {
+ protected:
+  SegmentSummaryTest() {
+    reopen_log();
+    EXPECT_TRUE(log_.storage->prepare_segment());
+  }
+
+  void reopen_log() {
+    log_ = {};
+    log_ = open_log(disk_, options_).value();
+  }
+
+  void append_record(std::uint64_t index, std::uint64_t commit_index, std::uint64_t epoch = 1) {
+    const LogRecordPtr record = create_record(index, 100, epoch);
+    ASSERT_TRUE(log_.storage->append_records({&record, 1}, {.epoch = 1, .index = commit_index}));
+    ASSERT_TRUE(log_.storage->prepare_segment());
+    apply_record(expected_records_, *record);
+  }
+
+  void append_committed_records(std::uint64_t count) {
+    for (std::uint64_t index = 1; index <= count; ++index) append_record(index, index - 1);
+  }
+
+  void check_records() {
+    EXPECT_FALSE(log_.recovery.is_damaged);
+    EXPECT_EQ(log_.get_last_index(), expected_records_.rbegin()->first);
+    for (const auto& [index, bytes] : expected_records_) {
+      ASSERT_EQ(log_.storage->read_records(index, 1).value().front()->get_bytes(), bytes);
+    }
+  }
+
+  void edit_image(const std::function<void(SimulatedFileSystem::Image&)>& edit) {
+    log_ = {};
+    auto image = disk_.copy_image();
+    edit(image);
+    disk_.restore_image(image);
+    reopen_log();
+  }
+
+  SimulatedScheduler scheduler_;
+  SimulatedFileSystem disk_{scheduler_};
+  LogStorageOptions options_{
+      .directory = "/log", .segment_bytes = 4 * kBlockBytes, .scanned_tail_bytes = 4 * kBlockBytes};
+  OpenedLog log_;
+  RecordMap expected_records_;
+};
+
+TEST_F(SegmentSummaryTest, RestartScansOnlyNewestSegments) {
+  append_committed_records(400);
+  reopen_log();
+  EXPECT_GE(log_.summarized_count, 388);
+  check_records();
+}
+
+TEST_F(SegmentSummaryTest, RestartScansUncommittedRecords) {
+  for (std::uint64_t index = 1; index <= 40; ++index) append_record(index, std::min<std::uint64_t>(index - 1, 9));
+  reopen_log();
+  EXPECT_EQ(log_.summarized_count, 8);
+}
+
+TEST_F(SegmentSummaryTest, DamagedSummariesAreWrittenAgain) {
+  append_committed_records(40);
+  edit_image([](auto& image) {
+    for (auto& [path, bytes] : image) {
+      if (path.contains("summary-")) bytes.pop_back();
+    }
+  });
+  EXPECT_EQ(log_.summarized_count, 0);
+  check_records();
+  ASSERT_TRUE(log_.storage->prepare_segment());
+  reopen_log();
+  EXPECT_EQ(log_.summarized_count, 32);
+  check_records();
+}
+
+TEST_F(SegmentSummaryTest, RestartFindsDamageAfterReadHasFailed) {
+  append_committed_records(40);
+  edit_image([](auto& image) { image.at("/log/segment-00000002")[kBlockBytes + 100] ^= 1; });
+  EXPECT_EQ(log_.storage->read_records(6, 1).error().code, ErrorCode::corruption);
+  ASSERT_TRUE(log_.storage->prepare_segment());
+  reopen_log();
+  EXPECT_TRUE(log_.recovery.is_damaged);
+  EXPECT_EQ(log_.get_last_index(), 5);
+}
+
+TEST_F(SegmentSummaryTest, RestartFindsReplacedSegment) {
+  append_committed_records(40);
+  edit_image([](auto& image) { image.at("/log/segment-00000002") = image.at("/log/segment-00000001"); });
+  EXPECT_TRUE(log_.recovery.is_damaged);
+}
+
+TEST_F(SegmentSummaryTest, TrimRemovesSummaries) {
+  append_committed_records(40);
+  ASSERT_TRUE(log_.storage->trim_records(36));
+  ASSERT_TRUE(log_.storage->prepare_segment());
+  for (const auto& [path, bytes] : disk_.copy_image()) EXPECT_FALSE(path.contains("summary-")) << path;
+}
+
+TEST_F(SegmentSummaryTest, MatchesModelAfterReplacementsTrimsAndPowerLosses) {
+  std::mt19937_64 random(1);
+  std::uint64_t commit_index = 0;
+  std::uint64_t last_index = 0;
+  std::size_t summarized_count = 0;
+  for (std::uint64_t step = 1; step <= 3000; ++step) {
+    if (random() % 10 == 0) last_index = commit_index + random() % (last_index - commit_index + 1);
+    if (random() % 5 == 0) commit_index = last_index;
+    append_record(++last_index, commit_index, step);
+    if (random() % 100 == 0 && commit_index > 30) {
+      ASSERT_TRUE(log_.storage->trim_records(commit_index - 30));
+      expected_records_.erase(expected_records_.begin(), expected_records_.upper_bound(commit_index - 30));
+    }
+    if (random() % 30 != 0) continue;
+    log_ = {};
+    if (random() % 4 == 0) disk_.lose_power(PowerLossMode::drop_all);
+    reopen_log();
+    check_records();
+    summarized_count += log_.summarized_count;
+  }
+  EXPECT_GT(summarized_count, 1000);
+}
+
+}  // namespace
+}  // namespace tillerkv
