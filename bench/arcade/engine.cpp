@@ -38,6 +38,8 @@ Future<void> Engine::prepare() {
   for (ActorId actor = options_.part_index; actor < options_.actor_count; actor += options_.part_count) {
     actors.push_back(actor);
   }
+  // A rehash during a takeover would stop all actors for several milliseconds.
+  actors_.reserve(2 * actors.size());
   const Result<std::int64_t> count = co_await claim_actors(actors, get_own_node());
   if (!count) co_return std::unexpected(count.error());
   if (*count == std::ssize(actors)) co_return {};
@@ -188,6 +190,12 @@ Future<void> Engine::generate_arrivals(std::vector<ActorId> actors, Instant begi
   for (Instant arrival = begin + draw_interval(); arrival < arrival_end_; arrival += draw_interval()) {
     if (const Duration delay = arrival - loop_.get_time(); delay > Duration::zero()) {
       (void)co_await client_->sleep_for(std::max(delay, kMinArrivalInterval));
+      // If this process was paused and has lost its lease, other engines have run the arrivals since then.
+      if (loop_.get_time() - arrival > convert_seconds(options_.lease_ttl_seconds)) {
+        const Result<std::vector<LeaseRecord>> leases = co_await client_->list_leases();
+        const auto is_own = [&](const LeaseRecord& lease) { return lease.id == lease_id && lease.is_live; };
+        if (leases && std::ranges::none_of(*leases, is_own)) break;
+      }
     }
     if (lease_->get_id() != lease_id) break;
     const auto actor = actors_.find(actors[distribution.draw_actor(random_)]);

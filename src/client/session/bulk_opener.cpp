@@ -11,7 +11,6 @@ namespace {
 // See journal/activation.md. A step takes the client's thread about 0.5 ms, and its requests share one packet.
 constexpr std::size_t kOpeningsPerStep = 256;
 constexpr Duration kStepInterval = 1ms;
-constexpr std::size_t kMaxOpeningCount = 2048;
 
 }  // namespace
 
@@ -35,9 +34,9 @@ class BulkOpener::Call final : public LoopStream<SessionResult> {
     }
     if (!valid) return add_result(request, std::unexpected(classify_unapplied_error(std::move(valid.error()))));
     ++opener.opening_count_;
-    auto finish_opening = [this, self = shared_from_this(), &opener, &request](Result<Session> result) {
-      --opener.opening_count_;
-      opener.schedule_step();
+    auto finish_opening = [this, self = shared_from_this(), &opener, &request,
+                           start_time = opener.step_time_](Result<Session> result) {
+      opener.finish_opening(start_time, result.has_value());
       add_result(request, std::move(result));
     };
     open_session({.core = get_core(), .deadline = deadline_, .callback = std::move(finish_opening), .is_in_bulk = true},
@@ -76,7 +75,15 @@ class BulkOpener::Call final : public LoopStream<SessionResult> {
 
 void BulkOpener::add_call(std::shared_ptr<Call> call) {
   core_.get_delays().schedule_task(call->get_deadline(), [this] { schedule_step(); });
+  if (calls_.empty() && opening_count_ == 0) window_ = {};
   calls_.push_back(std::move(call));
+  schedule_step();
+}
+
+void BulkOpener::finish_opening(Instant start_time, bool is_successful) {
+  --opening_count_;
+  if (core_.is_closed()) return;
+  if (is_successful) window_.record_opening(core_.get_loop().get_time() - start_time, get_node_count());
   schedule_step();
 }
 
@@ -90,10 +97,11 @@ void BulkOpener::schedule_step() {
 
 void BulkOpener::start_openings() {
   step_time_ = core_.get_loop().get_time();
+  const std::size_t window_size = window_.get_size(get_node_count());
   std::size_t started_count = 0;
   for (auto position = calls_.begin(); position != calls_.end();) {
     Call& call = **position;
-    while (call.has_unstarted_requests() && (opening_count_ < kMaxOpeningCount || call.get_deadline() <= step_time_)) {
+    while (call.has_unstarted_requests() && (opening_count_ < window_size || call.get_deadline() <= step_time_)) {
       if (++started_count > kOpeningsPerStep) return schedule_step();
       call.start_opening(*this);
     }

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/client_core.h"
+#include "client/session/opening_window.h"
 
 namespace tillerkv::client {
 
@@ -19,12 +20,16 @@ class BulkOpener {
   void close() { calls_.clear(); }
 
  private:
+  std::size_t get_node_count() const { return core_.get_dispatcher().get_connections().get_address_count(); }
+  // `is_successful` excludes the refusals, which load no cache, from the measured latency.
+  void finish_opening(Instant start_time, bool is_successful);
   void schedule_step();
   void start_openings();
 
   ClientCore& core_;
   std::list<std::shared_ptr<Call>> calls_;  // They have requests that have not started.
   std::size_t opening_count_ = 0;           // Until their caches are loaded.
+  OpeningWindow window_;
   Instant step_time_{};
   bool is_step_scheduled_ = false;
 };

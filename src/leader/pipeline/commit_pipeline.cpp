@@ -186,6 +186,7 @@ void CommitPipeline::form_batches() {
     }
     resolver_.set_blocked_ranges(administration_.get_blocked_ranges());
     end_expired_leases();
+    activations_.start_batch();
     const conflict::Work work_limit =
         index.get_total_work() + kMaxConflictStepsPerBatch * (options_.conflict_step_duration / 1ns);
     for (std::size_t count = 0;
@@ -208,7 +209,7 @@ void CommitPipeline::form_batches() {
       for (HeldReply& held : replies) release_reply(held);
     }
     // The next batch forms in the next iteration, after this one and the loader's reads were written to the sockets.
-    if (has_more) return schedule_batch();
+    if (has_more || activations_.needs_next_batch()) return schedule_batch();
   }
 }
 

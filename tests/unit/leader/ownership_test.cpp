@@ -293,6 +293,33 @@ TEST_F(LeaseExpiryTest, RenewalDiscardsInheritedTime) {
   EXPECT_EQ(expiry.get_silent_leases().SerializeAsString(), make_silent_leases(400ms).SerializeAsString());
 }
 
+TEST(ActivationQueueTest, KeepsBatchesSmallOnlyWhileCommitsArrive) {
+  ActivationQueue activations;
+  for (int index = 0; index < 10'000; ++index) {
+    PendingRequest opening{.request = {.kind = Request::OPEN_SESSION_IN_BULK}};
+    ASSERT_TRUE(activations.try_hold_request(opening));
+  }
+  PendingRequest commit{.request = {.kind = Request::COMMIT}};
+  ASSERT_FALSE(activations.try_hold_request(commit));
+  const auto fill_batch = [&] {
+    activations.start_batch();
+    for (std::size_t request_count = 0;;) {
+      std::deque<PendingRequest> queue;
+      activations.release_requests(queue);
+      if (queue.empty()) return request_count;
+      request_count += queue.size();
+    }
+  };
+
+  for (int index = 0; index < 32; ++index) {
+    EXPECT_EQ(fill_batch(), 128U);
+    EXPECT_TRUE(activations.needs_next_batch());
+  }
+
+  EXPECT_EQ(fill_batch(), 10'000U - 32 * 128);
+  EXPECT_FALSE(activations.needs_next_batch());
+}
+
 TEST(ActivationQueueTest, GivesFifthOfDecisionsToBacklogWithUrgentOpeningsFirst) {
   ActivationQueue activations;
   std::deque<PendingRequest> queue;
