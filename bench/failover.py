@@ -24,6 +24,7 @@ from bench.local_cluster import DEFAULT_BINARY, Json, LocalCluster, Server, read
 
 FAULT_SECONDS = 1.5
 WARM_UP_SECONDS = 4.0
+SETTLE_TIMEOUT_SECONDS = 600
 BUSY_LOOP = ("sh", "-c", "while :; do :; done")
 SUMMARIZED_FIELDS = ("stall_ms", "recovery_ms", "surviving_recovery_ms", "p99_before_ms")
 TAKEOVER_FIELDS = ("lease_end_ms", "actor_takeover_ms", "taken_over_actor_count")
@@ -151,6 +152,8 @@ def measure_fault(cluster: LocalCluster, name: str, options: argparse.Namespace,
     duration = WARM_UP_SECONDS + options.count * options.interval
     arguments = ["--duration", duration, "--fault-times", times_path, "--skip-verification", *bench_arguments]
     arguments += ["--actors", options.actors, "--rate", options.rate]
+    # Shards still move after the load, and a fault waits until they have arrived.
+    cluster.wait_until_healthy(needs_history=False, timeout=SETTLE_TIMEOUT_SECONDS)
     with contextlib.ExitStack() as cleanup:
         engines = None
         if "--owner-leases" in bench_arguments:
@@ -168,7 +171,9 @@ def measure_fault(cluster: LocalCluster, name: str, options: argparse.Namespace,
                 engines.resume_engines()
         report = engines.read_report() if engines else read_report(bench)
     faults = report["faults"]
-    summary = {"fault": name, "count": len(faults)}
+    if not faults:
+        raise RuntimeError(f"no fault {name} was injected: the cluster was not healthy within the {duration} s of traffic")
+    summary = {"fault": name, "count": len(faults), "skipped_count": options.count - len(faults)}
     for field in faults[0]:
         if field in SUMMARIZED_FIELDS + TAKEOVER_FIELDS or "snapshot" in field:
             summary[field] = summarize_values([fault[field] for fault in faults])

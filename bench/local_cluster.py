@@ -114,7 +114,7 @@ class LocalCluster:
         address = self.wait_for_leader()["leader"]["address"]
         return next(node for node in self.nodes if node.address == address)
 
-    def wait_until_healthy(self, needs_history: bool = True) -> Json:
+    def wait_until_healthy(self, needs_history: bool = True, timeout: float = 60) -> Json:
         """Returns the status once there is a leader with its standbys, and no problem.
 
         Without `needs_history`, the first standby may lack the conflict history, which takes up to 30 s to collect.
@@ -126,7 +126,7 @@ class LocalCluster:
             problems = [text for text in status["problems"] if needs_history or "conflict history" not in text]
             return status if status["leader"] and has_standbys and not problems else None
 
-        return wait_until(find_healthy_status, "a healthy cluster")
+        return wait_until(find_healthy_status, "a healthy cluster", timeout)
 
     @contextlib.contextmanager
     def start_bench(self, *arguments: object, stderr: int | None = None) -> Iterator[subprocess.Popen[str]]:
