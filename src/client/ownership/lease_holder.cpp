@@ -42,9 +42,10 @@ Future<OwnerLease> LeaseHolder::open_lease(std::string name, LeaseOptions option
     renewer_.remove_lease(token);
     co_return std::unexpected(std::move(record.error()));
   }
-  const auto lease = std::make_shared<LeaseState>(core, token, std::move(*record));
+  const auto lease =
+      std::make_shared<LeaseState>(core, token, std::move(*record), options.renew == LeaseRenewal::manual);
   leases_.emplace(lease->record.id, lease);
-  if (options.renew == LeaseRenewal::manual) renewer_.require_calls(token, lease->renew_call_count);
+  if (lease->is_manual) renewer_.require_calls(token, lease->renew_call_count);
   lease->record.is_live ? watch_for_end(lease, reply->commit_reply().lease_row()) : handle_lease_end(lease->record.id);
   co_return OwnerLease(lease);
 }
@@ -77,6 +78,8 @@ Future<void> LeaseHolder::end_lease(std::uint64_t lease_id, Instant deadline) {
 Future<void> LeaseHolder::close_lease(std::uint64_t lease_id, Timeout timeout) {
   const std::shared_ptr<ClientCore> core = owner_.lock();
   const Instant limit = core->compute_deadline(timeout);
+  if (const auto held = leases_.find(lease_id); held != leases_.end())
+    renewer_.require_calls(held->second->token, nullptr);
   std::vector<std::function<bool()>> call_checks;  // Each is true while an earlier call of one session is unfinished.
   for (const std::shared_ptr<SessionState>& session : core->get_sessions().list_sessions()) {
     if (session->entry->lease_id != lease_id) continue;
@@ -94,6 +97,12 @@ Future<void> LeaseHolder::close_lease(std::uint64_t lease_id, Timeout timeout) {
     }
   }
   co_return co_await end_lease(lease_id, core->compute_deadline(timeout));
+}
+
+void LeaseHolder::set_finishing_calls(bool is_finishing) {
+  for (const auto& [lease_id, lease] : leases_) {
+    if (lease->is_manual) renewer_.require_calls(lease->token, is_finishing ? nullptr : lease->renew_call_count);
+  }
 }
 
 void LeaseHolder::end_all_leases(Task task) {

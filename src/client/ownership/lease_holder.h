@@ -17,6 +17,7 @@ struct LeaseState {
   const std::shared_ptr<ClientCore> core;
   const std::uint64_t token;
   const LeaseRecord record;
+  const bool is_manual;
   const LeaseRenewer::CallCount renew_call_count = std::make_shared<std::atomic<std::uint64_t>>(0);
   std::atomic<bool> is_ended = false;
   std::atomic<bool> is_abandoned = false;  // The client has closed.
@@ -36,6 +37,8 @@ class LeaseHolder {
   Future<void> end_lease(std::uint64_t lease_id, Instant deadline);
   // The same, once the calls that the lease's sessions have accepted have ended, or `timeout` has passed.
   Future<void> close_lease(std::uint64_t lease_id, Timeout timeout);
+  // While the application waits for its last calls, it cannot call `renew`, so the manual leases need no such calls.
+  void set_finishing_calls(bool is_finishing);
   // Ends every held lease, and then runs `task`. A disconnected client runs it at once, and its leases expire.
   void end_all_leases(Task task);
   // Stops renewing, and fences the sessions of the lease. Does nothing unless it is held.

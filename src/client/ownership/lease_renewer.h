@@ -25,7 +25,7 @@ class LeaseRenewer {
 
   void set_nodes(const Nodes& nodes) { nodes_ = nodes; }
   void add_lease(std::uint64_t token, Duration ttl);
-  // From now on, renews only until a leader has confirmed the newest value of `call_count`.
+  // From now on, renews only until a leader has confirmed the newest value of `call_count`. Null: always renews.
   void require_calls(std::uint64_t token, CallCount call_count);
   void remove_lease(std::uint64_t token) { leases_.erase(token); }
 

@@ -20,6 +20,7 @@ void RenewerProxy::add_lease(std::uint64_t token, Duration ttl) {
 }
 
 void RenewerProxy::require_calls(std::uint64_t token, LeaseRenewer::CallCount call_count) {
+  if (!tokens_.contains(token)) return;
   renewal_loop_.post(std::bind_front(&LeaseRenewer::require_calls, renewer_.get(), token, std::move(call_count)));
 }
 

@@ -221,6 +221,23 @@ TEST_F(OwnerLeaseTest, ManualLeaseEndsWhenCallsStop) {
   EXPECT_EQ(get_result_name(engine.lease.renew()), "lease_ended");
 }
 
+TEST_F(OwnerLeaseTest, ManualLeaseLastsWhileCloseWaitsForCalls) {
+  start_nodes();
+  run_for(4s);
+  for (const bool closes_only_lease : {true, false}) {
+    const Engine& engine = start_engine(get_follower(), LeaseRenewal::manual);
+    const Session session = claim_actor(engine, closes_only_lease ? "first" : "second");
+    Future<void> call = session.run([&](Transaction& transaction) -> Future<void> {
+      std::ignore = co_await engine.database.sleep_for(4 * kTtl);
+      co_return transaction.add("count", 1);
+    });
+
+    require_value(wait_for(closes_only_lease ? engine.lease.close() : engine.database.finish_calls()));
+
+    EXPECT_TRUE(is_success(wait_for(std::move(call))));
+  }
+}
+
 TEST_F(OwnerLeaseTest, WatchReportsEveryChangeAcrossFailover) {
   start_nodes();
   const Engine& engine = start_engine(get_leader());
